@@ -1,0 +1,3 @@
+//! The `shardfeed` binary.
+
+fn main() {}

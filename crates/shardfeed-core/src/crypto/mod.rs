@@ -1,0 +1,1 @@
+//! Signatures, key derivation and encryption.

@@ -1,0 +1,1 @@
+//! Group membership, epochs and keys.

@@ -1,0 +1,26 @@
+//! Shardfeed's data model: entries, logs, metafeeds, proofs, group state and keys.
+//!
+//! This crate performs no I/O. Callers supply the time and the random number generator.
+
+#![forbid(unsafe_code)]
+
+pub mod batch;
+pub mod codec;
+pub mod crypto;
+pub mod group;
+mod id;
+pub mod log;
+pub mod replica;
+mod secret;
+mod time;
+mod topic;
+pub mod tree;
+
+pub use id::{BlobId, DeviceId, GroupId, Hash, LogId, ParseIdError, PeerKey, UserId};
+pub use secret::Secret;
+pub use time::Instant;
+pub use topic::{Selection, Subscription, Topic};
+
+/// The cryptographic generator behind every random choice. A node seeds it from the operating
+/// system; a simulation seeds it from the run's seed.
+pub type SeededRng = rand_chacha::ChaCha20Rng;

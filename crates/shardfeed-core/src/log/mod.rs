@@ -1,0 +1,1 @@
+//! Entries and runs of signed logs.

@@ -1,0 +1,201 @@
+//! The interface between the sync state machines and storage.
+//!
+//! To a sync session a topic is a set of [`Head`]s, and data is an opaque, self-contained batch.
+//! The session finds which heads differ; the [`Replica`] encodes, verifies and stores the entries,
+//! certificates and proofs behind them.
+
+use std::collections::VecDeque;
+use std::error::Error;
+
+use crate::{Hash, LogId, PeerKey, Subscription, Topic};
+
+/// One element of a topic's replicated state. For one `log_id`, a greater `sequence` supersedes a
+/// smaller one.
+///
+/// An announced, empty log has sequence 0. Fork markers and inbox envelopes are heads with
+/// derived ids.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Head {
+    /// The log. Ids are uniformly distributed unless an author grinds them.
+    pub log_id: LogId,
+    /// The sequence of the last entry; the first entry has sequence 1.
+    pub sequence: u64,
+    /// The hash of the last entry.
+    pub hash: Hash,
+}
+
+/// A position in one store's arrival order.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
+pub struct Cursor {
+    /// Random; it differs after the store was wiped, copied or restored.
+    pub incarnation: u64,
+    /// Increases with every change of a head.
+    pub position: u64,
+}
+
+/// A head that advanced.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct HeadChange {
+    /// The current head.
+    pub head: Head,
+    /// The sequence before the change, or `None` if the log was unknown.
+    pub previous_sequence: Option<u64>,
+}
+
+/// Where stored data came from.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Origin {
+    /// Written on this device, or imported from a file.
+    Local,
+    /// The session on the link with this id.
+    Link(u64),
+    /// The session on the circuit with this id.
+    Circuit(u64),
+    /// A multicast frame received on the link with this id.
+    Multicast(u64),
+}
+
+/// What one commit made durable in one topic from one origin.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct TopicChange {
+    /// The topic.
+    pub topic: Topic,
+    /// The source of the data.
+    pub origin: Origin,
+    /// The heads that advanced.
+    pub heads: Vec<HeadChange>,
+}
+
+/// A log of which the receiver lacks a part.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct LogRequest {
+    /// The log.
+    pub log_id: LogId,
+    /// The receiver's sequence. `None` means that it does not know the log or that its head is not
+    /// on the local chain; it then gets the certificates and the log from its start.
+    pub remote_sequence: Option<u64>,
+}
+
+/// The progress of one transfer, which [`Replica::export_batch`] turns into batches.
+#[derive(Debug, Clone)]
+pub struct Export {
+    /// What the receiver may get. Requests outside it are skipped.
+    pub subscription: Subscription,
+    /// The logs still to send.
+    pub pending: VecDeque<LogRequest>,
+    /// Whether batches carry full log ids, previous hashes and all certificates, so that a
+    /// verification failure proves misbehaviour.
+    pub explicit: bool,
+    /// Identifies the certificates that the receiver holds or that an earlier batch carried.
+    pub known_certificates: std::collections::BTreeSet<Hash>,
+}
+
+/// The result of importing a batch that showed no misbehaviour.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
+pub struct ImportOutcome {
+    /// Records that were verified and stored.
+    pub stored_count: usize,
+    /// Records that were already stored.
+    pub duplicate_count: usize,
+    /// Records dropped because they do not attach to local state: a gap, an unknown log, a
+    /// missing certificate or a possible fork. An explicit export resolves them.
+    pub unlinked_count: usize,
+    /// Records dropped by a local quota or block list. Requesting them again does not help.
+    pub refused_count: usize,
+}
+
+/// A replica operation failed.
+#[derive(Debug, thiserror::Error)]
+pub enum ReplicaError {
+    /// The batch is malformed or forged. Its sender must be disconnected.
+    #[error("invalid batch: {0}")]
+    InvalidBatch(#[source] Box<dyn Error + Send + Sync>),
+    /// Local storage failed. The peer is not at fault.
+    #[error("storage failure: {0}")]
+    Storage(#[source] Box<dyn Error + Send + Sync>),
+}
+
+/// The state machine that owns a per-peer record.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub enum PeerStateKind {
+    /// Cursors and the subscription set.
+    Session,
+    /// Channel interest.
+    Router,
+}
+
+/// Storage as the sync state machines see it.
+///
+/// Reads see earlier writes at once. The caller commits before it transmits anything, so no
+/// message can describe data that is not durable.
+pub trait Replica {
+    /// Returns the current end of the arrival order.
+    fn get_cursor(&self) -> Cursor;
+
+    /// Returns the collision-resistant hash of the subscription's heads; all zeros if it has none.
+    fn get_fingerprint(&mut self, subscription: &Subscription) -> Result<Hash, ReplicaError>;
+
+    /// Lists the subscription's heads, ordered by `log_id`.
+    fn list_heads(&mut self, subscription: &Subscription) -> Result<Vec<Head>, ReplicaError>;
+
+    /// Lists the topics that changed after `position`, with the position of their last change.
+    fn list_changed_topics(&mut self, position: u64) -> Result<Vec<(Topic, u64)>, ReplicaError>;
+
+    /// Returns the position of the topic's last change, or 0 if it is empty.
+    fn get_topic_position(&mut self, topic: &Topic) -> Result<u64, ReplicaError>;
+
+    /// Lists the heads that advanced after `position`, each with its sequence at `position`.
+    fn list_changed_heads(
+        &mut self,
+        subscription: &Subscription,
+        position: u64,
+    ) -> Result<Vec<HeadChange>, ReplicaError>;
+
+    /// Returns the hash that the log's head had at `sequence`, if it is known.
+    fn get_head_hash(
+        &mut self,
+        topic: &Topic,
+        log_id: &LogId,
+        sequence: u64,
+    ) -> Result<Option<Hash>, ReplicaError>;
+
+    /// Plans a transfer: dependencies first, then logs by newest activity. The receiver is assumed
+    /// to hold every head of `subscription` that `requests` does not name.
+    fn start_export(
+        &mut self,
+        subscription: &Subscription,
+        requests: Vec<LogRequest>,
+        explicit: bool,
+    ) -> Result<Export, ReplicaError>;
+
+    /// Encodes the next batch of about `target_bytes`, or returns `None` when `export` is complete.
+    /// Batches must be imported in order.
+    fn export_batch(
+        &mut self,
+        export: &mut Export,
+        target_bytes: usize,
+    ) -> Result<Option<Vec<u8>>, ReplicaError>;
+
+    /// Verifies `batch` and stores what belongs to `subscription`.
+    fn import_batch(
+        &mut self,
+        subscription: &Subscription,
+        batch: &[u8],
+        origin: Origin,
+    ) -> Result<ImportOutcome, ReplicaError>;
+
+    /// Loads the record last saved for `peer`.
+    fn load_peer_state(
+        &mut self,
+        peer: &PeerKey,
+        kind: PeerStateKind,
+    ) -> Result<Option<Vec<u8>>, ReplicaError>;
+
+    /// Saves a record for `peer`. It is a hint: a crash or eviction may lose it.
+    fn save_peer_state(
+        &mut self,
+        peer: &PeerKey,
+        kind: PeerStateKind,
+        state: &[u8],
+    ) -> Result<(), ReplicaError>;
+}

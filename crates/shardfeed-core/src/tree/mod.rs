@@ -1,0 +1,1 @@
+//! The metafeed tree: roots, shards, certificates and proofs.

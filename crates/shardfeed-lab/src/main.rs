@@ -1,0 +1,3 @@
+//! The `shardfeed-lab` binary.
+
+fn main() {}

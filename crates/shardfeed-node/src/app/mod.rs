@@ -1,0 +1,5 @@
+//! Application state and operations, without networking.
+
+pub mod feed;
+pub mod groups;
+pub mod identity;

@@ -1,0 +1,6 @@
+//! The embeddable Shardfeed node.
+
+pub mod api;
+pub mod app;
+pub mod engine;
+pub mod runtime;

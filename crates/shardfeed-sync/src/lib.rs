@@ -1,0 +1,15 @@
+//! Shardfeed's protocols, as state machines without I/O.
+//!
+//! Inputs are `handle_*` methods that take the current time; outputs are `poll_*` methods.
+//! A [`link`] carries messages between two neighbours, a [`session`] replicates the topics that two
+//! nodes share, and the [`router`] connects subscribers through nodes that do not hold a topic.
+
+#![forbid(unsafe_code)]
+
+pub mod link;
+pub mod reconcile;
+pub mod router;
+pub mod session;
+mod types;
+
+pub use types::{CircuitId, LinkId, MAX_MESSAGE_BYTES, PeerInfo, Priority, Role};

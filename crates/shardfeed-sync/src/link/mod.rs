@@ -1,0 +1,1 @@
+//! The encrypted, prioritised message link.

@@ -1,0 +1,1 @@
+//! Spanning tree, channels, circuits and multicast.
