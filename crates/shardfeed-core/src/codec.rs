@@ -140,7 +140,7 @@ pub fn write_bytes(output: &mut Vec<u8>, bytes: &[u8]) {
 
 /// Encodes `value` in the postcard format.
 pub fn encode_value<T: Serialize + ?Sized>(value: &T) -> Vec<u8> {
-    postcard::to_extend(value, Vec::new()).expect("derived Serialize implementations do not fail")
+    postcard::to_vec(value).expect("derived Serialize implementations do not fail")
 }
 
 /// Decodes a postcard value that fills `input` exactly.
