@@ -7,6 +7,7 @@
 #![forbid(unsafe_code)]
 
 pub mod link;
+pub mod noise;
 pub mod reconcile;
 pub mod router;
 pub mod session;
