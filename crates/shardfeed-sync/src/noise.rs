@@ -15,7 +15,9 @@ pub const TAG_BYTES: usize = 16;
 ///
 /// If `pattern`, such as `XX` or `NNpsk0`, is not a Noise handshake pattern.
 pub fn create_builder<'a>(pattern: &'static str, rng: &mut SeededRng) -> snow::Builder<'a> {
-    let parameters = format!("Noise_{pattern}_25519_ChaChaPoly_SHA256").parse().expect("pattern is a Noise handshake pattern");
+    let parameters = format!("Noise_{pattern}_25519_ChaChaPoly_SHA256")
+        .parse()
+        .expect("pattern is a Noise handshake pattern");
     snow::Builder::with_resolver(parameters, Box::new(SeededResolver(Secret::generate(rng))))
 }
 
@@ -23,7 +25,9 @@ struct SeededResolver(Secret);
 
 impl CryptoResolver for SeededResolver {
     fn resolve_rng(&self) -> Option<Box<dyn Random>> {
-        Some(Box::new(SeededRandom(SeededRng::from_seed(*self.0.as_bytes()))))
+        Some(Box::new(SeededRandom(SeededRng::from_seed(
+            *self.0.as_bytes(),
+        ))))
     }
 
     fn resolve_dh(&self, choice: &DHChoice) -> Option<Box<dyn Dh>> {

@@ -1,0 +1,13 @@
+//! The `shardfeed` program: the node daemon, its HTTP API and web app, and the subcommands.
+//!
+//! The library also exports an API client and process helpers for tests and tools.
+
+mod client;
+mod endpoint;
+mod process;
+mod proxy;
+
+pub use client::{Client, ClientError, MAX_PAGE_SIZE, Method, append_query, read_json};
+pub use endpoint::Endpoint;
+pub use process::{NodeProcess, SpawnError, poll_until};
+pub use proxy::{Direction, LinkState, Proxy};
