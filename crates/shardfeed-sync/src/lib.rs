@@ -11,6 +11,8 @@ pub mod noise;
 pub mod reconcile;
 pub mod router;
 pub mod session;
+mod token_bucket;
 mod types;
 
+pub use token_bucket::TokenBucket;
 pub use types::{CircuitId, LinkId, MAX_MESSAGE_BYTES, PeerInfo, Priority, Role};

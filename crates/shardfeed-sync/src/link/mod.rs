@@ -1,1 +1,283 @@
-//! The encrypted, prioritised message link.
+//! An encrypted message link over a byte stream, with four priorities and a send window.
+//!
+//! Priorities only work if bytes wait here instead of in socket buffers, so the receiver
+//! acknowledges records and the sender keeps no more in flight than the path delivers in about two
+//! round trips.
+
+mod error;
+mod frame;
+mod handshake;
+mod lanes;
+mod scheduler;
+#[cfg(test)]
+mod tests;
+mod uplink;
+mod window;
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use shardfeed_core::codec::Reader;
+use shardfeed_core::{Instant, PeerKey, Secret, SeededRng};
+
+pub use self::error::LinkError;
+use self::frame::Frame;
+pub use self::frame::Protocol;
+use self::handshake::Handshake;
+use self::lanes::{Reassembler, SendLanes};
+pub use self::scheduler::{EgressEvent, EgressScheduler};
+use self::window::SendWindow;
+use crate::noise::TAG_BYTES;
+use crate::{PeerInfo, Priority, Role};
+
+/// The version of the wire format, sent in the clear as the first byte in each direction.
+pub const WIRE_VERSION: u8 = 1;
+/// A link that sent nothing for this long sends an empty record.
+pub const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(10);
+/// A link that received nothing for this long is dead.
+pub const IDLE_TIMEOUT: Duration = Duration::from_secs(24);
+/// The handshake must complete within this time.
+pub const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(20);
+/// A link whose unsent messages exceed this many bytes is closed.
+pub const MAX_QUEUED_BYTES: usize = 16 << 20;
+
+const MAX_RECORD_PLAINTEXT_BYTES: usize = 16 * 1024;
+const RECORD_LENGTH_BYTES: usize = 2;
+/// Records without bulk data are acknowledged once they add up to this many bytes.
+const ACKNOWLEDGEMENT_THRESHOLD_BYTES: u64 = 4096;
+
+/// The local parameters of a link.
+#[derive(Debug, Clone)]
+pub struct LinkConfig {
+    /// This node's role; the side that dialled is the initiator.
+    pub role: Role,
+    /// This node's static X25519 secret key.
+    pub static_secret: Secret,
+    /// Whether this node is a relay.
+    pub is_relay: bool,
+    /// The key that the peer must have.
+    pub expected_key: Option<PeerKey>,
+}
+
+/// An output of [`Link::poll_event`].
+#[derive(Debug, PartialEq, Eq)]
+pub enum LinkEvent {
+    /// The handshake completed. This is the first event.
+    Established(PeerInfo),
+    /// A whole message arrived.
+    Message(Protocol, Vec<u8>),
+}
+
+enum State {
+    Handshaking(Box<Handshake>),
+    Established(snow::TransportState),
+    Failed,
+}
+
+/// One end of a link.
+///
+/// Pass received bytes to [`handle_bytes`](Self::handle_bytes), then drain
+/// [`poll_event`](Self::poll_event). An [`EgressScheduler`] takes the bytes to send. Call
+/// [`handle_timeout`](Self::handle_timeout) at [`poll_timeout`](Self::poll_timeout). After any error,
+/// close the stream and drop the link.
+pub struct Link {
+    state: State,
+    input: Vec<u8>,
+    handshake_output: Vec<u8>,
+    events: VecDeque<LinkEvent>,
+    lanes: SendLanes,
+    reassembler: Reassembler,
+    window: SendWindow,
+    unacknowledged_received_bytes: u64,
+    acknowledgement_due: bool,
+    keepalive_due: bool,
+    last_sent_at: Instant,
+    receive_deadline: Instant,
+}
+
+impl Link {
+    /// Starts the handshake on a newly connected stream.
+    pub fn new(now: Instant, config: &LinkConfig, rng: &mut SeededRng) -> Result<Self, LinkError> {
+        let mut handshake_output = Vec::new();
+        let handshake = Handshake::start(now, config, rng, &mut handshake_output)?;
+        Ok(Self {
+            state: State::Handshaking(Box::new(handshake)),
+            input: Vec::new(),
+            handshake_output,
+            events: VecDeque::new(),
+            lanes: SendLanes::default(),
+            reassembler: Reassembler::default(),
+            window: SendWindow::new(Duration::ZERO),
+            unacknowledged_received_bytes: 0,
+            acknowledgement_due: false,
+            keepalive_due: false,
+            last_sent_at: now,
+            receive_deadline: now + HANDSHAKE_TIMEOUT,
+        })
+    }
+
+    /// Consumes bytes read from the stream, split at any boundary.
+    pub fn handle_bytes(&mut self, now: Instant, bytes: &[u8]) -> Result<(), LinkError> {
+        let mut input = std::mem::take(&mut self.input);
+        input.extend_from_slice(bytes);
+        let mut unread = input.as_slice();
+        self.advance_handshake(now, &mut unread)?;
+        while let Some(plaintext) = self.open_record(&mut unread)? {
+            self.handle_record(now, &plaintext)?;
+        }
+        if matches!(self.state, State::Established(_)) {
+            self.receive_deadline = now + IDLE_TIMEOUT;
+        }
+        self.input = if unread.len() == input.len() {
+            input
+        } else {
+            unread.to_vec()
+        };
+        Ok(())
+    }
+
+    /// Returns the next event.
+    pub fn poll_event(&mut self) -> Option<LinkEvent> {
+        self.events.pop_front()
+    }
+
+    /// Queues a message. Messages of one priority arrive in order.
+    pub fn send_message(
+        &mut self,
+        priority: Priority,
+        protocol: Protocol,
+        message: Vec<u8>,
+    ) -> Result<(), LinkError> {
+        self.lanes.push_message(priority, protocol, message)
+    }
+
+    /// Returns the number of unsent message bytes of `priority`.
+    pub fn get_queued_bytes(&self, priority: Priority) -> usize {
+        self.lanes.get_queued_bytes(priority)
+    }
+
+    /// Returns the smallest round-trip time observed.
+    pub fn get_round_trip_time(&self) -> Duration {
+        self.window.round_trip_time
+    }
+
+    /// Returns when [`handle_timeout`](Self::handle_timeout) must be called next.
+    pub fn poll_timeout(&self) -> Instant {
+        self.receive_deadline
+            .min(self.last_sent_at + KEEPALIVE_INTERVAL)
+    }
+
+    /// Schedules a keepalive, or fails if the peer has been silent for too long.
+    pub fn handle_timeout(&mut self, now: Instant) -> Result<(), LinkError> {
+        let is_established = matches!(self.state, State::Established(_));
+        if now >= self.receive_deadline {
+            return Err(if is_established {
+                LinkError::IdleTimeout
+            } else {
+                LinkError::HandshakeTimeout
+            });
+        }
+        if now >= self.last_sent_at + KEEPALIVE_INTERVAL {
+            self.keepalive_due = is_established;
+            self.last_sent_at = now;
+        }
+        Ok(())
+    }
+
+    /// Appends at most one record of `max_bytes`, with messages down to `lowest_priority`, to `output`. Returns
+    /// whether it appended anything.
+    fn write_record(
+        &mut self,
+        now: Instant,
+        lowest_priority: Priority,
+        max_bytes: usize,
+        output: &mut Vec<u8>,
+    ) -> Result<bool, LinkError> {
+        if !self.handshake_output.is_empty() {
+            output.extend(std::mem::take(&mut self.handshake_output));
+            return Ok(true);
+        }
+        let State::Established(transport) = &mut self.state else {
+            return Ok(false);
+        };
+        let mut plaintext = Vec::new();
+        if std::mem::take(&mut self.acknowledgement_due) {
+            Frame::Acknowledgement(std::mem::take(&mut self.unacknowledged_received_bytes))
+                .encode(&mut plaintext);
+        }
+        if let Some(allowed) = self.window.get_lowest_allowed_priority(now) {
+            self.lanes
+                .fill_record(allowed.min(lowest_priority), max_bytes, &mut plaintext);
+        }
+        if !std::mem::take(&mut self.keepalive_due) && plaintext.is_empty() {
+            return Ok(false);
+        }
+        let ciphertext_length = plaintext.len() + TAG_BYTES;
+        output.extend_from_slice(&(ciphertext_length as u16).to_be_bytes());
+        let start = output.len();
+        output.resize(start + ciphertext_length, 0);
+        transport.write_message(&plaintext, &mut output[start..])?;
+        self.window.record_sent(now, plaintext.len() as u64);
+        self.last_sent_at = now;
+        Ok(true)
+    }
+
+    fn advance_handshake(&mut self, now: Instant, unread: &mut &[u8]) -> Result<(), LinkError> {
+        let State::Handshaking(handshake) = &mut self.state else {
+            return Ok(());
+        };
+        let Some(peer) = handshake.advance(now, unread, &mut self.handshake_output)? else {
+            return Ok(());
+        };
+        if let State::Handshaking(handshake) = std::mem::replace(&mut self.state, State::Failed) {
+            self.state = State::Established(handshake.into_transport()?);
+        }
+        self.window = SendWindow::new(peer.round_trip_time);
+        self.events.push_back(LinkEvent::Established(peer));
+        Ok(())
+    }
+
+    /// Decrypts the next record of `unread` if it is complete.
+    fn open_record(&mut self, unread: &mut &[u8]) -> Result<Option<Vec<u8>>, LinkError> {
+        let (State::Established(transport), Some((length, rest))) = (
+            &mut self.state,
+            unread.split_first_chunk::<RECORD_LENGTH_BYTES>(),
+        ) else {
+            return Ok(None);
+        };
+        let length = usize::from(u16::from_be_bytes(*length));
+        if !(TAG_BYTES..=MAX_RECORD_PLAINTEXT_BYTES + TAG_BYTES).contains(&length) {
+            return Err(LinkError::InvalidRecordLength(length));
+        }
+        let Some((ciphertext, rest)) = rest.split_at_checked(length) else {
+            return Ok(None);
+        };
+        *unread = rest;
+        let mut plaintext = vec![0; length];
+        let plaintext_length = transport.read_message(ciphertext, &mut plaintext)?;
+        plaintext.truncate(plaintext_length);
+        Ok(Some(plaintext))
+    }
+
+    fn handle_record(&mut self, now: Instant, plaintext: &[u8]) -> Result<(), LinkError> {
+        self.unacknowledged_received_bytes += plaintext.len() as u64;
+        self.acknowledgement_due |=
+            self.unacknowledged_received_bytes >= ACKNOWLEDGEMENT_THRESHOLD_BYTES;
+        let mut reader = Reader::new(plaintext);
+        while !reader.is_empty() {
+            match Frame::decode(&mut reader)? {
+                Frame::Acknowledgement(byte_count) => {
+                    self.window.record_acknowledged(now, byte_count)?
+                }
+                Frame::Fragment(fragment) => {
+                    self.acknowledgement_due |= fragment.priority >= Priority::CatchUp;
+                    if let Some(message) = self.reassembler.push_fragment(&fragment)? {
+                        self.events
+                            .push_back(LinkEvent::Message(fragment.protocol, message));
+                    }
+                }
+            }
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,77 @@
+//! The frames inside a record.
+//!
+//! A frame starts with one varint: `length << 5 | protocol << 3 | priority << 1 | is_last`.
+//! Protocol 0 is an acknowledgement of `length` plaintext bytes and has no body.
+
+use shardfeed_core::codec::{DecodeError, Reader, write_varint};
+
+use crate::Priority;
+
+pub(super) const PRIORITIES: [Priority; 4] = [
+    Priority::Control,
+    Priority::Interactive,
+    Priority::CatchUp,
+    Priority::File,
+];
+pub(super) const MAX_FRAGMENT_HEADER_BYTES: usize = 3;
+
+/// The state machine that a message is for.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Protocol {
+    /// The sync session with the neighbour.
+    Session = 1,
+    /// The tree, channels, circuits and multicast.
+    Router = 2,
+    /// File transfer.
+    File = 3,
+}
+
+#[derive(Debug)]
+pub(super) struct Fragment<'a> {
+    pub(super) protocol: Protocol,
+    pub(super) priority: Priority,
+    pub(super) is_last: bool,
+    pub(super) bytes: &'a [u8],
+}
+
+#[derive(Debug)]
+pub(super) enum Frame<'a> {
+    Acknowledgement(u64),
+    Fragment(Fragment<'a>),
+}
+
+impl<'a> Frame<'a> {
+    pub(super) fn encode(&self, output: &mut Vec<u8>) {
+        match self {
+            Self::Acknowledgement(byte_count) => write_varint(output, byte_count << 5),
+            Self::Fragment(Fragment {
+                protocol,
+                priority,
+                is_last,
+                bytes,
+            }) => {
+                let flags = (*protocol as u64) << 3 | (*priority as u64) << 1 | u64::from(*is_last);
+                write_varint(output, (bytes.len() as u64) << 5 | flags);
+                output.extend_from_slice(bytes);
+            }
+        }
+    }
+
+    pub(super) fn decode(reader: &mut Reader<'a>) -> Result<Self, DecodeError> {
+        let header = reader.read_varint()?;
+        let length = header >> 5;
+        let protocol = match header >> 3 & 3 {
+            0 => return Ok(Self::Acknowledgement(length)),
+            1 => Protocol::Session,
+            2 => Protocol::Router,
+            _ => Protocol::File,
+        };
+        let bytes = reader.read_slice(usize::try_from(length).unwrap_or(usize::MAX))?;
+        Ok(Self::Fragment(Fragment {
+            protocol,
+            priority: PRIORITIES[(header >> 1 & 3) as usize],
+            is_last: header & 1 == 1,
+            bytes,
+        }))
+    }
+}

@@ -1,0 +1,121 @@
+//! The Noise XX handshake. Its three messages have fixed lengths, so they need no framing.
+
+use shardfeed_core::{Hash, Instant, PeerKey, SeededRng};
+
+use super::{LinkConfig, LinkError, WIRE_VERSION};
+use crate::{PeerInfo, Role, noise};
+
+/// The first message has no payload; the others carry one byte of flags.
+const MESSAGE_LENGTHS: [usize; 3] = [32, 97, 65];
+const RELAY_FLAG: u8 = 1;
+
+pub(super) struct Handshake {
+    noise: snow::HandshakeState,
+    role: Role,
+    flags: u8,
+    expected_key: Option<PeerKey>,
+    is_version_checked: bool,
+    message_index: usize,
+    last_sent_at: Instant,
+}
+
+impl Handshake {
+    pub(super) fn start(
+        now: Instant,
+        config: &LinkConfig,
+        rng: &mut SeededRng,
+        output: &mut Vec<u8>,
+    ) -> Result<Self, LinkError> {
+        let prologue = [b"shardfeed link".as_slice(), &[WIRE_VERSION]].concat();
+        let builder = noise::create_builder("XX", rng)
+            .prologue(&prologue)?
+            .local_private_key(config.static_secret.as_bytes())?;
+        let mut handshake = Self {
+            noise: match config.role {
+                Role::Initiator => builder.build_initiator()?,
+                Role::Responder => builder.build_responder()?,
+            },
+            role: config.role,
+            flags: if config.is_relay { RELAY_FLAG } else { 0 },
+            expected_key: config.expected_key,
+            is_version_checked: false,
+            message_index: 0,
+            last_sent_at: now,
+        };
+        output.push(WIRE_VERSION);
+        if config.role == Role::Initiator {
+            handshake.write_message(now, &[], output)?;
+        }
+        Ok(handshake)
+    }
+
+    /// Consumes the complete messages of `unread`. Returns the peer once the handshake is finished.
+    pub(super) fn advance(
+        &mut self,
+        now: Instant,
+        unread: &mut &[u8],
+        output: &mut Vec<u8>,
+    ) -> Result<Option<PeerInfo>, LinkError> {
+        if !self.is_version_checked {
+            match unread.split_off_first() {
+                None => return Ok(None),
+                Some(&WIRE_VERSION) => self.is_version_checked = true,
+                Some(&version) => return Err(LinkError::UnsupportedVersion(version)),
+            }
+        }
+        while let Some(message) = unread.split_off(..MESSAGE_LENGTHS[self.message_index]) {
+            let mut peer_flags = [0];
+            self.noise.read_message(message, &mut peer_flags)?;
+            self.message_index += 1;
+            let round_trip_time = now - self.last_sent_at;
+            // The initiator checks the pin before it reveals its own key.
+            let key = self.check_peer_key()?;
+            if !self.noise.is_handshake_finished() {
+                self.write_message(now, &[self.flags], output)?;
+            }
+            if let Some(key) = key {
+                return Ok(Some(PeerInfo {
+                    key,
+                    role: self.role,
+                    handshake_hash: Hash(blake3::hash(self.noise.get_handshake_hash()).into()),
+                    is_relay: peer_flags[0] & RELAY_FLAG != 0,
+                    is_pinned: self.expected_key.is_some(),
+                    round_trip_time,
+                }));
+            }
+        }
+        Ok(None)
+    }
+
+    pub(super) fn into_transport(self) -> Result<snow::TransportState, LinkError> {
+        Ok(self.noise.into_transport_mode()?)
+    }
+
+    fn check_peer_key(&self) -> Result<Option<PeerKey>, LinkError> {
+        let key = self
+            .noise
+            .get_remote_static()
+            .and_then(|key| key.try_into().ok())
+            .map(PeerKey);
+        match (self.expected_key, key) {
+            (Some(expected), Some(actual)) if expected != actual => {
+                Err(LinkError::KeyMismatch { expected, actual })
+            }
+            _ => Ok(key),
+        }
+    }
+
+    fn write_message(
+        &mut self,
+        now: Instant,
+        payload: &[u8],
+        output: &mut Vec<u8>,
+    ) -> Result<(), LinkError> {
+        let mut message = [0; 128];
+        let length = self.noise.write_message(payload, &mut message)?;
+        output.extend_from_slice(&message[..length]);
+        self.message_index += 1;
+        self.last_sent_at = now;
+        Ok(())
+    }
+}

@@ -1,0 +1,204 @@
+use rand::SeedableRng;
+
+use super::*;
+use crate::{LinkId, MAX_MESSAGE_BYTES};
+
+const ID: LinkId = LinkId(0);
+
+fn create_link(role: Role, expected_key: Option<PeerKey>) -> Link {
+    let mut rng = SeededRng::seed_from_u64(role as u64);
+    let config = LinkConfig {
+        role,
+        static_secret: Secret::generate(&mut rng),
+        is_relay: role == Role::Responder,
+        expected_key,
+    };
+    Link::new(Instant::ZERO, &config, &mut rng).unwrap()
+}
+
+struct Pair {
+    now: Instant,
+    ends: [EgressScheduler; 2],
+    events: [Vec<LinkEvent>; 2],
+    wire_bytes: usize,
+}
+
+impl Pair {
+    fn new(expected_key: Option<PeerKey>, max_bytes_per_second: Option<u64>) -> Self {
+        let mut ends = [
+            EgressScheduler::new(max_bytes_per_second),
+            EgressScheduler::new(None),
+        ];
+        ends[0].insert_link(ID, create_link(Role::Initiator, expected_key));
+        ends[1].insert_link(ID, create_link(Role::Responder, None));
+        Self {
+            now: Instant::ZERO,
+            ends,
+            events: Default::default(),
+            wire_bytes: 0,
+        }
+    }
+
+    fn connect(max_bytes_per_second: Option<u64>) -> Self {
+        let mut pair = Self::new(None, max_bytes_per_second);
+        pair.exchange_bytes().unwrap();
+        pair.events = Default::default();
+        pair
+    }
+
+    fn take_output(&mut self, index: usize) -> Result<Vec<u8>, LinkError> {
+        let mut output = Vec::new();
+        while let Some(event) = self.ends[index].poll_event(self.now) {
+            match event {
+                EgressEvent::Transmit(_, bytes) => output.extend(bytes),
+                EgressEvent::Failed(_, error) => return Err(error),
+                EgressEvent::Turn(_) => {}
+            }
+        }
+        self.wire_bytes += output.len();
+        Ok(output)
+    }
+
+    fn deliver_bytes(&mut self, index: usize, bytes: &[u8]) -> Result<(), LinkError> {
+        let link = self.ends[index].get_link_mut(ID).unwrap();
+        bytes
+            .chunks(7)
+            .try_for_each(|chunk| link.handle_bytes(self.now, chunk))?;
+        self.events[index].extend(std::iter::from_fn(|| link.poll_event()));
+        Ok(())
+    }
+
+    fn exchange_bytes(&mut self) -> Result<(), LinkError> {
+        loop {
+            let outputs = [self.take_output(0)?, self.take_output(1)?];
+            if outputs.iter().all(Vec::is_empty) {
+                return Ok(());
+            }
+            self.deliver_bytes(1, &outputs[0])?;
+            self.deliver_bytes(0, &outputs[1])?;
+        }
+    }
+
+    fn send_message(&mut self, priority: Priority, message: Vec<u8>) -> Result<(), LinkError> {
+        self.ends[0]
+            .get_link_mut(ID)
+            .unwrap()
+            .send_message(priority, Protocol::Session, message)
+    }
+}
+
+#[test]
+fn handshake_authenticates_both_ends() {
+    let mut pair = Pair::new(None, None);
+    pair.exchange_bytes().unwrap();
+    let ([LinkEvent::Established(responder)], [LinkEvent::Established(initiator)]) =
+        (&pair.events[0][..], &pair.events[1][..])
+    else {
+        panic!("unexpected events {:?}", pair.events);
+    };
+    assert_eq!(responder.handshake_hash, initiator.handshake_hash);
+    assert!(responder.is_relay && !initiator.is_relay);
+    assert_eq!(pair.wire_bytes, 196);
+
+    assert_eq!(
+        Pair::new(Some(responder.key), None).exchange_bytes(),
+        Ok(())
+    );
+    assert_eq!(
+        Pair::new(Some(initiator.key), None).exchange_bytes(),
+        Err(LinkError::KeyMismatch {
+            expected: initiator.key,
+            actual: responder.key
+        })
+    );
+}
+
+#[test]
+fn other_protocols_are_refused_at_the_first_byte() {
+    assert_eq!(
+        Pair::new(None, None).deliver_bytes(1, b"G"),
+        Err(LinkError::UnsupportedVersion(b'G'))
+    );
+}
+
+#[test]
+fn urgent_message_overtakes_a_partly_sent_one() {
+    let mut pair = Pair::connect(None);
+    let large: Vec<u8> = (0..MAX_MESSAGE_BYTES)
+        .map(|index| (index % 251) as u8)
+        .collect();
+    pair.send_message(Priority::CatchUp, large.clone()).unwrap();
+    let first_window = pair.take_output(0).unwrap();
+    assert!(first_window.len() < 40_000);
+    pair.deliver_bytes(1, &first_window).unwrap();
+    pair.send_message(Priority::Interactive, vec![1]).unwrap();
+    pair.exchange_bytes().unwrap();
+    assert_eq!(
+        pair.events[1],
+        [vec![1], large].map(|message| LinkEvent::Message(Protocol::Session, message))
+    );
+}
+
+#[test]
+fn modified_record_fails_authentication() {
+    let mut pair = Pair::connect(None);
+    pair.send_message(Priority::Control, vec![1; 20]).unwrap();
+    let mut bytes = pair.take_output(0).unwrap();
+    bytes[5] ^= 1;
+    assert_eq!(
+        pair.deliver_bytes(1, &bytes),
+        Err(LinkError::Noise(snow::Error::Decrypt))
+    );
+}
+
+#[test]
+fn message_size_and_queue_size_are_limited() {
+    let mut pair = Pair::connect(None);
+    assert_eq!(
+        pair.send_message(Priority::File, vec![0; MAX_MESSAGE_BYTES + 1]),
+        Err(LinkError::MessageTooLarge(MAX_MESSAGE_BYTES + 1))
+    );
+    for _ in 0..MAX_QUEUED_BYTES / MAX_MESSAGE_BYTES {
+        pair.send_message(Priority::File, vec![0; MAX_MESSAGE_BYTES])
+            .unwrap();
+    }
+    assert_eq!(
+        pair.send_message(Priority::Control, vec![0]),
+        Err(LinkError::QueueOverflow)
+    );
+    assert_eq!(
+        pair.deliver_bytes(1, &[0xff, 0xff]),
+        Err(LinkError::InvalidRecordLength(0xffff))
+    );
+}
+
+#[test]
+fn keepalives_sustain_an_idle_link_and_silence_ends_it() {
+    let mut pair = Pair::connect(None);
+    while pair.now < Instant::ZERO + Duration::from_secs(3600) {
+        pair.now = pair.ends[0].poll_timeout().unwrap();
+        pair.exchange_bytes().unwrap();
+    }
+    assert_eq!(pair.wire_bytes, 196 + 2 * 360 * 18);
+    pair.now = pair.now + IDLE_TIMEOUT;
+    assert_eq!(pair.take_output(0), Err(LinkError::IdleTimeout));
+}
+
+#[test]
+fn bandwidth_limit_paces_bulk_messages() {
+    let mut pair = Pair::connect(Some(100_000));
+    for _ in 0..100 {
+        pair.send_message(Priority::CatchUp, vec![0; 10_000])
+            .unwrap();
+    }
+    pair.exchange_bytes().unwrap();
+    while pair.events[1].len() < 100 {
+        pair.now = pair.ends[0].poll_timeout().unwrap();
+        pair.exchange_bytes().unwrap();
+    }
+    assert!(
+        (9.0..10.5).contains(&(pair.now - Instant::ZERO).as_secs_f64()),
+        "finished at {:?}",
+        pair.now
+    );
+}

@@ -1,0 +1,108 @@
+//! Send windows sized by Little's law: bytes in flight = delivery rate x target delay.
+
+use std::time::Duration;
+
+use shardfeed_core::Instant;
+use shardfeed_core::codec::DecodeError;
+
+use crate::Priority;
+
+const MIN_WINDOW_BYTES: u64 = 16 * 1024;
+const MAX_WINDOW_BYTES: u64 = 8 << 20;
+/// Interactive messages may exceed the window by this much, and control messages by twice as much.
+const URGENT_ALLOWANCE_BYTES: u64 = 64 * 1024;
+/// Covers the receiver's verification and fsync, which precede its acknowledgement.
+const PROCESSING_ALLOWANCE: Duration = Duration::from_millis(100);
+
+/// Returns how long a byte should stay in flight on a path with this round-trip time.
+fn compute_target_delay(round_trip_time: Duration) -> Duration {
+    round_trip_time * 2 + PROCESSING_ALLOWANCE
+}
+
+/// The bytes delivered within the last target delay, as an exponentially decaying sum.
+///
+/// A window of this size grows while the actual delay is below the target and shrinks above it.
+#[derive(Default)]
+struct DeliveryEstimator {
+    byte_count: f64,
+    updated_at: Instant,
+}
+
+impl DeliveryEstimator {
+    fn get_bytes(&self, now: Instant, target_delay: Duration) -> u64 {
+        (self.byte_count * (-(now - self.updated_at).div_duration_f64(target_delay)).exp()) as u64
+    }
+
+    fn record_delivered(&mut self, now: Instant, target_delay: Duration, byte_count: u64) {
+        self.byte_count = (self.get_bytes(now, target_delay) + byte_count) as f64;
+        self.updated_at = now;
+    }
+}
+
+/// One link's unacknowledged plaintext bytes and their limit.
+pub(super) struct SendWindow {
+    pub(super) sent_bytes: u64,
+    pub(super) acknowledged_bytes: u64,
+    pub(super) round_trip_time: Duration,
+    delivered: DeliveryEstimator,
+    /// The value of `sent_bytes` after the record being timed, and its send time.
+    timed_record: Option<(u64, Instant)>,
+}
+
+impl SendWindow {
+    pub(super) fn new(round_trip_time: Duration) -> Self {
+        Self {
+            sent_bytes: 0,
+            acknowledged_bytes: 0,
+            round_trip_time,
+            delivered: DeliveryEstimator::default(),
+            timed_record: None,
+        }
+    }
+
+    pub(super) fn get_lowest_allowed_priority(&self, now: Instant) -> Option<Priority> {
+        let delivered_bytes = self
+            .delivered
+            .get_bytes(now, compute_target_delay(self.round_trip_time));
+        let window_bytes = (MIN_WINDOW_BYTES + delivered_bytes).min(MAX_WINDOW_BYTES);
+        match (self.sent_bytes - self.acknowledged_bytes)
+            .checked_sub(window_bytes)
+            .map(|excess| excess / URGENT_ALLOWANCE_BYTES)
+        {
+            None => Some(Priority::File),
+            Some(0) => Some(Priority::Interactive),
+            Some(1) => Some(Priority::Control),
+            Some(_) => None,
+        }
+    }
+
+    pub(super) fn record_sent(&mut self, now: Instant, byte_count: u64) {
+        self.sent_bytes += byte_count;
+        if byte_count > 0 {
+            self.timed_record.get_or_insert((self.sent_bytes, now));
+        }
+    }
+
+    pub(super) fn record_acknowledged(
+        &mut self,
+        now: Instant,
+        byte_count: u64,
+    ) -> Result<(), DecodeError> {
+        if byte_count > self.sent_bytes - self.acknowledged_bytes {
+            return Err(DecodeError::Invalid("acknowledgement of unsent bytes"));
+        }
+        self.acknowledged_bytes += byte_count;
+        if let Some((_, sent_at)) = self
+            .timed_record
+            .take_if(|(end, _)| *end <= self.acknowledged_bytes)
+        {
+            self.round_trip_time = self.round_trip_time.min(now - sent_at);
+        }
+        self.delivered.record_delivered(
+            now,
+            compute_target_delay(self.round_trip_time),
+            byte_count,
+        );
+        Ok(())
+    }
+}
