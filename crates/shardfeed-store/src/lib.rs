@@ -1,1 +1,56 @@
-//! Durable storage and queries.
+//! Shardfeed's durable storage and queries, on SQLite.
+//!
+//! Writes join one implicit transaction and are visible to reads at once. [`Store::commit`] makes
+//! them durable with one fsync and reports the heads that advanced. The store never reads a clock
+//! or operating system randomness.
+
+#![forbid(unsafe_code)]
+
+mod authors;
+mod database;
+mod entries;
+mod error;
+mod fingerprint;
+mod heads;
+mod log_row;
+mod logs;
+mod open;
+mod peer_state;
+mod records;
+mod topics;
+mod transaction;
+
+pub use authors::AuthorUsage;
+pub use entries::EntryRow;
+pub use error::StoreError;
+pub use heads::ScopeFilter;
+pub use log_row::{LogKey, LogKind, LogRow, NewLog, Scope};
+pub use open::DATABASE_FILE_NAME;
+pub use records::{KeyValue, RecordOwner};
+pub use transaction::Savepoint;
+
+/// One node's database.
+pub struct Store {
+    database: database::Database,
+    /// `None` for a store in memory. Declared after `database`, so the lock is released last.
+    directory: Option<open::LockedDirectory>,
+    incarnation: u64,
+    wall_clock_ms: u64,
+    counters: transaction::Counters,
+    changes: Vec<transaction::PendingChange>,
+    /// The number of leading `changes` that `take_unreviewed_changes` has returned.
+    reviewed_change_count: usize,
+    topics: topics::TopicCache,
+    pending_usage: authors::PendingUsage,
+    peer_states: peer_state::PendingPeerStates,
+}
+
+impl std::fmt::Debug for Store {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        formatter
+            .debug_struct("Store")
+            .field("directory", &self.get_directory())
+            .field("cursor", &self.read_cursor())
+            .finish_non_exhaustive()
+    }
+}

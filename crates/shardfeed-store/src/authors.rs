@@ -1,0 +1,82 @@
+//! Author rows: integer keys for user ids, and storage accounting.
+
+use std::collections::BTreeMap;
+
+use shardfeed_core::UserId;
+
+use crate::{Store, StoreError};
+
+/// What one author's logs occupy, over all topics.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
+pub struct AuthorUsage {
+    /// The bytes of payloads and certificates, plus a fixed overhead for each row.
+    pub stored_bytes: u64,
+    /// The number of log rows.
+    pub log_count: u64,
+}
+
+#[derive(Clone, Copy, Default)]
+pub(crate) struct UsageChange {
+    stored_bytes: i64,
+    log_count: i64,
+}
+
+/// Unwritten changes by author key.
+pub(crate) type PendingUsage = BTreeMap<i64, UsageChange>;
+
+/// The approximate size of a log or entry row and its index rows, without the payload.
+pub(crate) const ROW_OVERHEAD_BYTES: i64 = 160;
+
+impl Store {
+    /// Returns what `author`'s logs occupy.
+    pub fn get_author_usage(&self, author: &UserId) -> Result<AuthorUsage, StoreError> {
+        let sql = "SELECT key, stored_bytes, log_count FROM authors WHERE user_id = ?";
+        let usage = self.database.query_row(sql, [author.0], |row| {
+            let change = self
+                .pending_usage
+                .get(&row.get(0)?)
+                .copied()
+                .unwrap_or_default();
+            Ok(AuthorUsage {
+                stored_bytes: row
+                    .get::<_, u64>(1)?
+                    .saturating_add_signed(change.stored_bytes),
+                log_count: row
+                    .get::<_, u64>(2)?
+                    .saturating_add_signed(change.log_count),
+            })
+        })?;
+        Ok(usage.unwrap_or_default())
+    }
+
+    pub(crate) fn find_author_key(&self, author: &UserId) -> Result<Option<i64>, StoreError> {
+        self.database
+            .query_value("SELECT key FROM authors WHERE user_id = ?", [author.0])
+    }
+
+    pub(crate) fn intern_author(&mut self, author: &UserId) -> Result<i64, StoreError> {
+        if let Some(key) = self.find_author_key(author)? {
+            return Ok(key);
+        }
+        self.database
+            .execute("INSERT INTO authors (user_id) VALUES (?)", [author.0])?;
+        Ok(self.database.connection.last_insert_rowid())
+    }
+
+    pub(crate) fn add_usage(&mut self, author_key: i64, stored_bytes: i64, log_count: i64) {
+        let change = self.pending_usage.entry(author_key).or_default();
+        change.stored_bytes += stored_bytes;
+        change.log_count += log_count;
+    }
+
+    pub(crate) fn flush_usage(&mut self) -> Result<(), StoreError> {
+        for (author_key, change) in std::mem::take(&mut self.pending_usage) {
+            self.database.execute(
+                "UPDATE authors SET stored_bytes = max(0, stored_bytes + ?),
+                     log_count = max(0, log_count + ?) WHERE key = ?",
+                [change.stored_bytes, change.log_count, author_key],
+            )?;
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,148 @@
+//! The SQLite connection: cached statements, the implicit transaction and failure tracking.
+
+use std::cell::RefCell;
+use std::ops::ControlFlow;
+
+use rusqlite::{Connection, Params, Row};
+
+use crate::StoreError;
+
+/// The largest integer that SQLite stores.
+pub(crate) const INTEGER_MAX: u64 = i64::MAX as u64;
+
+pub(crate) struct Database {
+    pub(crate) connection: Connection,
+    /// The first failed statement since the last rollback. SQLite may roll back a
+    /// transaction by itself after a failure, so every later write and the commit must fail too.
+    failure: RefCell<Option<StoreError>>,
+}
+
+impl Database {
+    pub(crate) fn new(connection: Connection) -> Self {
+        connection.set_prepared_statement_cache_capacity(96);
+        Self {
+            connection,
+            failure: RefCell::new(None),
+        }
+    }
+
+    pub(crate) fn is_in_transaction(&self) -> bool {
+        !self.connection.is_autocommit()
+    }
+
+    pub(crate) fn check_failure(&self) -> Result<(), StoreError> {
+        self.failure.borrow().clone().map_or(Ok(()), Err)
+    }
+
+    pub(crate) fn record_failure(&self, error: &StoreError) {
+        self.failure
+            .borrow_mut()
+            .get_or_insert_with(|| error.clone());
+    }
+
+    /// Runs a write in the implicit transaction and returns the number of changed rows.
+    pub(crate) fn execute(&self, sql: &str, parameters: impl Params) -> Result<usize, StoreError> {
+        self.check_failure()?;
+        if !self.is_in_transaction() {
+            self.execute_statement("BEGIN", [])?;
+        }
+        self.execute_statement(sql, parameters)
+    }
+
+    fn execute_statement(&self, sql: &str, parameters: impl Params) -> Result<usize, StoreError> {
+        self.connection
+            .prepare_cached(sql)
+            .and_then(|mut statement| statement.execute(parameters))
+            .map_err(StoreError::from)
+            .inspect_err(|error| self.record_failure(error))
+    }
+
+    pub(crate) fn commit(&self) -> Result<(), StoreError> {
+        self.check_failure()?;
+        if self.is_in_transaction() {
+            self.execute_statement("COMMIT", [])?;
+        }
+        Ok(())
+    }
+
+    pub(crate) fn rollback(&self) -> Result<(), StoreError> {
+        if self.is_in_transaction() {
+            self.execute_statement("ROLLBACK", [])?;
+        }
+        self.failure.take();
+        Ok(())
+    }
+
+    /// Calls `visit` with each row of a query until it breaks.
+    pub(crate) fn visit_rows(
+        &self,
+        sql: &str,
+        parameters: impl Params,
+        mut visit: impl FnMut(&Row<'_>) -> Result<ControlFlow<()>, StoreError>,
+    ) -> Result<(), StoreError> {
+        let run_query = || {
+            let mut statement = self.connection.prepare_cached(sql)?;
+            let mut rows = statement.query(parameters)?;
+            while let Some(row) = rows.next()? {
+                if visit(row)?.is_break() {
+                    break;
+                }
+            }
+            Ok(())
+        };
+        run_query().inspect_err(|error| self.record_failure(error))
+    }
+
+    pub(crate) fn query_rows<T>(
+        &self,
+        sql: &str,
+        parameters: impl Params,
+        mut decode: impl FnMut(&Row<'_>) -> Result<T, StoreError>,
+    ) -> Result<Vec<T>, StoreError> {
+        let mut values = Vec::new();
+        self.visit_rows(sql, parameters, |row| {
+            values.push(decode(row)?);
+            Ok(ControlFlow::Continue(()))
+        })?;
+        Ok(values)
+    }
+
+    pub(crate) fn query_row<T>(
+        &self,
+        sql: &str,
+        parameters: impl Params,
+        mut decode: impl FnMut(&Row<'_>) -> Result<T, StoreError>,
+    ) -> Result<Option<T>, StoreError> {
+        let mut value = None;
+        self.visit_rows(sql, parameters, |row| {
+            value = Some(decode(row)?);
+            Ok(ControlFlow::Break(()))
+        })?;
+        Ok(value)
+    }
+
+    /// Returns the first column of the first row, or `None` if there is no row or it is NULL.
+    pub(crate) fn query_value<T: rusqlite::types::FromSql>(
+        &self,
+        sql: &str,
+        parameters: impl Params,
+    ) -> Result<Option<T>, StoreError> {
+        Ok(self
+            .query_row(sql, parameters, |row| Ok(row.get(0)?))?
+            .flatten())
+    }
+}
+
+/// Computes a row's CRC-32. SQLite checks the structure of its pages, but not their content.
+pub(crate) fn compute_checksum(fields: &[&[u8]]) -> i32 {
+    let mut hasher = crc32fast::Hasher::new();
+    fields.iter().for_each(|field| hasher.update(field));
+    hasher.finalize().cast_signed()
+}
+
+pub(crate) fn verify_checksum(table: &str, stored: i32, computed: i32) -> Result<(), StoreError> {
+    if stored == computed {
+        return Ok(());
+    }
+    Err(StoreError::Damaged(format!("checksum mismatch in {table}")))
+}

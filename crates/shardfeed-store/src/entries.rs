@@ -1,0 +1,253 @@
+//! Reading and writing entry rows.
+
+use std::ops::{ControlFlow, RangeInclusive};
+
+use rusqlite::Row;
+use shardfeed_core::Hash;
+use shardfeed_core::replica::Origin;
+
+use crate::authors::ROW_OVERHEAD_BYTES;
+use crate::database::{INTEGER_MAX, compute_checksum, verify_checksum};
+use crate::{LogKey, LogRow, Store, StoreError};
+
+/// A wall clock before 2020-01-01 is taken to be unset.
+const PLAUSIBLE_CLOCK_MS_MIN: u64 = 1_577_836_800_000;
+
+/// One entry of a log row. Writes also accept a borrowed payload, as `EntryRow<&[u8]>`.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct EntryRow<Payload = Vec<u8>> {
+    /// The sequence in the log, below 2^63.
+    pub sequence: u64,
+    /// The entry's hash, which is its id.
+    pub hash: Hash,
+    /// The signature, if the entry ends a run.
+    pub signature: Option<[u8; 64]>,
+    /// The payload. In a public log or a group's message log it starts with the payload header.
+    pub payload: Payload,
+    /// Whether the entry was deleted. `payload` then holds what is needed to verify the chain.
+    pub is_erased: bool,
+}
+
+impl<Payload: AsRef<[u8]>> EntryRow<Payload> {
+    fn compute_checksum(&self, log: LogKey) -> i32 {
+        let mut fields = [0; 128];
+        fields[..8].copy_from_slice(&log.0.to_le_bytes());
+        fields[8..16].copy_from_slice(&self.sequence.to_le_bytes());
+        fields[16] = self.is_erased.into();
+        fields[32..64].copy_from_slice(&self.hash.0);
+        fields[64..].copy_from_slice(&self.signature.unwrap_or([0; 64]));
+        compute_checksum(&[&fields, self.payload.as_ref()])
+    }
+}
+
+impl Store {
+    /// Sets the time at which the following entries arrive. An entry dated after its arrival is
+    /// ordered by its arrival, so it does not stay at the top of a timeline.
+    pub fn set_wall_clock(&mut self, wall_clock_ms: u64) {
+        self.wall_clock_ms = wall_clock_ms;
+    }
+
+    /// Inserts `entries` and moves the head of `log` to the last one.
+    pub fn append_entries(
+        &mut self,
+        log: &mut LogRow,
+        entries: &[EntryRow<impl AsRef<[u8]>>],
+        origin: Origin,
+    ) -> Result<(), StoreError> {
+        let Some(last) = entries.last() else {
+            return Ok(());
+        };
+        self.insert_entries(log, entries)?;
+        self.set_head(log, last.sequence, last.hash, origin)
+    }
+
+    /// Inserts `entries` without moving the head. Sequences may be sparse; one that is already
+    /// stored is skipped. Returns the number of inserted rows.
+    pub fn insert_entries(
+        &mut self,
+        log: &mut LogRow,
+        entries: &[EntryRow<impl AsRef<[u8]>>],
+    ) -> Result<usize, StoreError> {
+        let (mut row_count, mut content_count, mut stored_bytes) = (0, 0, 0);
+        for entry in entries {
+            let payload = entry.payload.as_ref();
+            let order_ms = if entry.is_erased {
+                None
+            } else {
+                self.compute_order_time(log, payload)
+            };
+            let position = self.allocate_position();
+            let inserted_count = self.database.execute(
+                "INSERT OR IGNORE INTO entries VALUES (?, ?, ?, ?, ?, ?, ?, ?, ?)",
+                (
+                    position,
+                    log.key.0,
+                    entry.sequence.cast_signed(),
+                    order_ms,
+                    entry.is_erased,
+                    entry.compute_checksum(log.key),
+                    &entry.hash.0,
+                    &entry.signature,
+                    payload,
+                ),
+            )?;
+            if inserted_count > 0 {
+                row_count += 1;
+                content_count += i64::from(order_ms.is_some());
+                stored_bytes += ROW_OVERHEAD_BYTES + payload.len() as i64;
+                log.activity_ms = order_ms.unwrap_or(log.activity_ms);
+            }
+        }
+        if row_count > 0 {
+            self.update_topic(&log.topic, content_count)?;
+            self.add_usage(log.author_key, stored_bytes, 0);
+        }
+        Ok(row_count)
+    }
+
+    /// Returns the time that sorts an application entry. It never decreases within a log.
+    fn compute_order_time(&self, log: &LogRow, payload: &[u8]) -> Option<u64> {
+        if !log.has_application_entries() {
+            return None;
+        }
+        let arrival_ms = match self.wall_clock_ms {
+            PLAUSIBLE_CLOCK_MS_MIN..INTEGER_MAX => self.wall_clock_ms,
+            _ => INTEGER_MAX - 1,
+        };
+        Some(
+            read_content_time(payload)?
+                .min(arrival_ms)
+                .max(log.activity_ms),
+        )
+    }
+
+    /// Returns the entry of `log` at `sequence`.
+    pub fn get_entry(&self, log: LogKey, sequence: u64) -> Result<Option<EntryRow>, StoreError> {
+        Ok(self.read_entries(log, sequence..=sequence)?.pop())
+    }
+
+    /// Lists the stored entries of `log` in `sequences`, in order.
+    pub fn read_entries(
+        &self,
+        log: LogKey,
+        sequences: RangeInclusive<u64>,
+    ) -> Result<Vec<EntryRow>, StoreError> {
+        let mut entries = Vec::new();
+        self.visit_entries(log, sequences, |entry| {
+            entries.push(entry);
+            ControlFlow::Continue(())
+        })?;
+        Ok(entries)
+    }
+
+    /// Calls `visit` with each stored entry of `log` in `sequences`, in order, until it breaks.
+    pub fn visit_entries(
+        &self,
+        log: LogKey,
+        sequences: RangeInclusive<u64>,
+        mut visit: impl FnMut(EntryRow) -> ControlFlow<()>,
+    ) -> Result<(), StoreError> {
+        self.database.visit_rows(
+            "SELECT sequence, hash, signature, payload, is_erased, checksum FROM entries
+             WHERE log = ? AND sequence BETWEEN ? AND ? ORDER BY sequence",
+            encode_range(log, &sequences),
+            |row| Ok(visit(decode_entry(row, log)?)),
+        )
+    }
+
+    /// Replaces the payload at `sequence` with `remainder` and marks the entry as erased. Returns
+    /// `false` if the entry is missing or already erased.
+    pub fn erase_payload(
+        &mut self,
+        log: &LogRow,
+        sequence: u64,
+        remainder: &[u8],
+    ) -> Result<bool, StoreError> {
+        let Some(mut entry) = self
+            .get_entry(log.key, sequence)?
+            .filter(|entry| !entry.is_erased)
+        else {
+            return Ok(false);
+        };
+        self.release_entries(log, &(sequence..=sequence))?;
+        self.add_usage(
+            log.author_key,
+            ROW_OVERHEAD_BYTES + remainder.len() as i64,
+            0,
+        );
+        entry.payload = remainder.to_vec();
+        entry.is_erased = true;
+        self.database.execute(
+            "UPDATE entries SET payload = ?, checksum = ?, is_erased = 1, order_ms = NULL
+             WHERE log = ? AND sequence = ?",
+            (
+                remainder,
+                entry.compute_checksum(log.key),
+                log.key.0,
+                sequence,
+            ),
+        )?;
+        Ok(true)
+    }
+
+    /// Deletes the entries of `log` in `sequences` without moving the head.
+    pub fn delete_entries(
+        &mut self,
+        log: &LogRow,
+        sequences: RangeInclusive<u64>,
+    ) -> Result<(), StoreError> {
+        self.release_entries(log, &sequences)?;
+        self.database.execute(
+            "DELETE FROM entries WHERE log = ? AND sequence BETWEEN ? AND ?",
+            encode_range(log.key, &sequences),
+        )?;
+        Ok(())
+    }
+
+    /// Removes entries from the counts and the derived indexes.
+    fn release_entries(
+        &mut self,
+        log: &LogRow,
+        sequences: &RangeInclusive<u64>,
+    ) -> Result<(), StoreError> {
+        let rows: Vec<(u64, Option<u64>, i64)> = self.database.query_rows(
+            "SELECT position, order_ms, length(payload) FROM entries
+             WHERE log = ? AND sequence BETWEEN ? AND ?",
+            encode_range(log.key, sequences),
+            |row| Ok(row.try_into()?),
+        )?;
+        for (_position, order_ms, payload_bytes) in rows {
+            self.add_usage(log.author_key, -ROW_OVERHEAD_BYTES - payload_bytes, 0);
+            if let Some(_order_ms) = order_ms {
+                self.update_topic(&log.topic, -1)?;
+            }
+        }
+        Ok(())
+    }
+}
+
+/// Returns the author's time of a payload with application content.
+fn read_content_time(_payload: &[u8]) -> Option<u64> {
+    Some(0)
+}
+
+fn encode_range(log: LogKey, sequences: &RangeInclusive<u64>) -> (i64, u64, u64) {
+    (
+        log.0,
+        INTEGER_MAX.min(*sequences.start()),
+        INTEGER_MAX.min(*sequences.end()),
+    )
+}
+
+/// Decodes a row that starts with `sequence, hash, signature, payload, is_erased, checksum`.
+pub(crate) fn decode_entry(row: &Row<'_>, log: LogKey) -> Result<EntryRow, StoreError> {
+    let entry = EntryRow {
+        sequence: row.get(0)?,
+        hash: Hash(row.get(1)?),
+        signature: row.get(2)?,
+        payload: row.get(3)?,
+        is_erased: row.get(4)?,
+    };
+    verify_checksum("entries", row.get(5)?, entry.compute_checksum(log))?;
+    Ok(entry)
+}

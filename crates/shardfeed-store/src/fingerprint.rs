@@ -1,0 +1,176 @@
+//! Fingerprints: collision-resistant hashes of a subscription's heads.
+//!
+//! A small set is hashed as one sorted list. A large set is split into 256 buckets by the first
+//! byte of the log id, so a change rehashes one bucket. Results are cached until a head changes.
+
+use std::collections::BTreeSet;
+
+use shardfeed_core::codec::encode_value;
+use shardfeed_core::replica::Head;
+use shardfeed_core::{Hash, LogId, Selection, Subscription};
+
+use crate::log_row::serialize_head;
+use crate::{Store, StoreError};
+
+/// The largest set that is hashed as one list. Part of the protocol.
+const FLAT_HEAD_COUNT_MAX: usize = 256;
+/// The number of selections of one topic whose fingerprints are cached.
+const CACHED_SELECTION_COUNT_MAX: usize = 6;
+/// Above this many stale buckets, one scan of the topic is cheaper than an index scan per bucket.
+const STALE_BUCKET_COUNT_MAX: usize = 64;
+
+#[derive(Default)]
+pub(crate) struct FingerprintCache {
+    /// Least recently used first.
+    fingerprints: Vec<CachedFingerprint>,
+}
+
+struct CachedFingerprint {
+    selection_id: Hash,
+    hash: Hash,
+    buckets: Option<Box<Buckets>>,
+}
+
+struct Buckets {
+    hashes: [[u8; 32]; 256],
+    head_counts: [usize; 256],
+    stale: BTreeSet<u8>,
+}
+
+impl FingerprintCache {
+    pub(crate) fn invalidate_log(&mut self, log_id: &LogId) {
+        self.fingerprints.retain_mut(|fingerprint| {
+            fingerprint.buckets.as_mut().is_some_and(|buckets| {
+                buckets.stale.insert(log_id.0[0]);
+                buckets.stale.len() <= STALE_BUCKET_COUNT_MAX
+            })
+        });
+    }
+
+    fn take(&mut self, selection_id: &Hash) -> Option<CachedFingerprint> {
+        let index = self
+            .fingerprints
+            .iter()
+            .position(|cached| cached.selection_id == *selection_id)?;
+        Some(self.fingerprints.remove(index))
+    }
+
+    fn insert(&mut self, fingerprint: CachedFingerprint) {
+        if self.fingerprints.len() == CACHED_SELECTION_COUNT_MAX {
+            self.fingerprints.remove(0);
+        }
+        self.fingerprints.reserve_exact(1);
+        self.fingerprints.push(fingerprint);
+    }
+}
+
+impl Buckets {
+    fn new(sorted_heads: &[Head]) -> Self {
+        let mut buckets = Self {
+            hashes: [[0; 32]; 256],
+            head_counts: [0; 256],
+            stale: BTreeSet::new(),
+        };
+        for heads in sorted_heads.chunk_by(|left, right| left.log_id.0[0] == right.log_id.0[0]) {
+            buckets.set_heads(heads[0].log_id.0[0], heads);
+        }
+        buckets
+    }
+
+    fn set_heads(&mut self, bucket: u8, sorted_heads: &[Head]) {
+        self.hashes[usize::from(bucket)] = hash_heads(sorted_heads).0;
+        self.head_counts[usize::from(bucket)] = sorted_heads.len();
+    }
+
+    fn compute_root(&self) -> Hash {
+        Hash(
+            blake3::keyed_hash(
+                b"shardfeed v1 fingerprint buckets",
+                self.hashes.as_flattened(),
+            )
+            .into(),
+        )
+    }
+}
+
+impl Store {
+    /// Returns the hash of the subscription's heads; all zeros if it has none.
+    pub fn read_fingerprint(&mut self, subscription: &Subscription) -> Result<Hash, StoreError> {
+        let Some(state) = self.load_topic(&subscription.topic)? else {
+            return Ok(Hash::default());
+        };
+        let selection_id = compute_selection_id(&subscription.selection);
+        let refreshed = match state.fingerprints.take(&selection_id) {
+            Some(cached) => self.refresh_buckets(subscription, cached)?,
+            None => None,
+        };
+        let fingerprint = match refreshed {
+            Some(fingerprint) => fingerprint,
+            None => compute_fingerprint(selection_id, &self.read_heads(subscription)?),
+        };
+        let hash = fingerprint.hash;
+        if let Some(state) = self.load_topic(&subscription.topic)? {
+            state.fingerprints.insert(fingerprint);
+        }
+        Ok(hash)
+    }
+
+    /// Rehashes stale buckets. Returns `None` if the set has become too small for buckets.
+    fn refresh_buckets(
+        &self,
+        subscription: &Subscription,
+        mut cached: CachedFingerprint,
+    ) -> Result<Option<CachedFingerprint>, StoreError> {
+        if let Some(buckets) = cached
+            .buckets
+            .as_mut()
+            .filter(|buckets| !buckets.stale.is_empty())
+        {
+            for bucket in std::mem::take(&mut buckets.stale) {
+                buckets.set_heads(bucket, &self.read_bucket_heads(subscription, bucket)?);
+            }
+            if buckets.head_counts.iter().sum::<usize>() <= FLAT_HEAD_COUNT_MAX {
+                return Ok(None);
+            }
+            cached.hash = buckets.compute_root();
+        }
+        Ok(Some(cached))
+    }
+}
+
+/// Returns a fixed-size cache key, because a peer chooses the size of a purpose list.
+fn compute_selection_id(selection: &Selection) -> Hash {
+    match selection {
+        Selection::Complete => Hash([0; 32]),
+        Selection::AllPurposes => Hash([1; 32]),
+        _ => Hash(blake3::hash(&encode_value(selection)).into()),
+    }
+}
+
+fn compute_fingerprint(selection_id: Hash, sorted_heads: &[Head]) -> CachedFingerprint {
+    let buckets =
+        (sorted_heads.len() > FLAT_HEAD_COUNT_MAX).then(|| Box::new(Buckets::new(sorted_heads)));
+    let hash = buckets.as_ref().map_or_else(
+        || hash_heads(sorted_heads),
+        |buckets| buckets.compute_root(),
+    );
+    CachedFingerprint {
+        selection_id,
+        hash,
+        buckets,
+    }
+}
+
+fn hash_heads(sorted_heads: &[Head]) -> Hash {
+    if sorted_heads.is_empty() {
+        return Hash::default();
+    }
+    let serialized: Vec<_> = sorted_heads.iter().map(serialize_head).collect();
+    Hash(
+        blake3::keyed_hash(
+            b"shardfeed v1 fingerprint of list",
+            serialized.as_flattened(),
+        )
+        .into(),
+    )
+}

@@ -1,0 +1,279 @@
+//! Reading and writing log rows.
+
+use rusqlite::Params;
+use shardfeed_core::replica::{Head, HeadChange, Origin};
+use shardfeed_core::{Hash, LogId, Topic, UserId};
+
+use crate::authors::ROW_OVERHEAD_BYTES;
+use crate::database::INTEGER_MAX;
+use crate::log_row::{SELECT_LOGS, decode_log, encode_head};
+use crate::transaction::PendingChange;
+use crate::{LogKey, LogKind, LogRow, NewLog, Scope, Store, StoreError};
+
+/// The length of the log id prefix in the index `logs_by_id`.
+const INDEXED_PREFIX_BYTES: usize = 6;
+
+impl Store {
+    /// Inserts a row. The caller has checked that the topic has no row with this log id.
+    pub fn insert_log(
+        &mut self,
+        new_log: NewLog<'_>,
+        origin: Origin,
+    ) -> Result<LogRow, StoreError> {
+        let NewLog {
+            topic,
+            head,
+            kind,
+            scope,
+            author,
+            certificate,
+        } = new_log;
+        let topic_key = self.intern_topic(&topic)?;
+        let last_key = self.database.query_value(
+            "SELECT max(key) FROM logs WHERE key > ?1 << 32 AND key < (?1 + 1) << 32",
+            [topic_key],
+        )?;
+        let log = LogRow {
+            key: LogKey(last_key.unwrap_or(topic_key << 32) + 1),
+            topic,
+            head,
+            kind,
+            scope,
+            author,
+            position: self.allocate_position(),
+            activity_ms: 0,
+            visible_limit: (kind == LogKind::Group).then_some(0),
+            fork_sequence: None,
+            author_key: self.intern_author(&author)?,
+        };
+        let (sequence, hash, checksum) = encode_head(&head);
+        self.database.execute(
+            "INSERT OR FAIL INTO logs (key, position, created_position, scope, purpose, log_id,
+                 sequence, hash, checksum, kind, author, visible_limit)
+             VALUES (?1, ?2, ?2, ?3, ?4, ?5, ?6, ?7, ?8, ?9, ?10, ?11)",
+            (
+                log.key.0,
+                log.position,
+                log.scope.to_code(),
+                log.scope.as_purpose(),
+                head.log_id.0,
+                sequence,
+                hash,
+                checksum,
+                kind as u8,
+                log.author_key,
+                log.visible_limit,
+            ),
+        )?;
+        if !certificate.is_empty() {
+            self.write_certificate(&log, certificate, 0)?;
+        }
+        self.counters.log_count += u64::from(log.is_log());
+        self.add_usage(log.author_key, ROW_OVERHEAD_BYTES, 1);
+        self.record_head_change(&log, None, origin)?;
+        Ok(log)
+    }
+
+    /// Moves the head of `log`.
+    pub fn set_head(
+        &mut self,
+        log: &mut LogRow,
+        sequence: u64,
+        hash: Hash,
+        origin: Origin,
+    ) -> Result<(), StoreError> {
+        let previous_sequence = log.head.sequence;
+        log.head = Head {
+            sequence,
+            hash,
+            ..log.head
+        };
+        log.position = self.allocate_position();
+        let (sequence, hash, checksum) = encode_head(&log.head);
+        self.database.execute(
+            "UPDATE OR FAIL logs SET sequence = ?, hash = ?, checksum = ?, position = ?, activity_ms = ?
+             WHERE key = ?",
+            (sequence, hash, checksum, log.position, log.activity_ms, log.key.0),
+        )?;
+        self.record_head_change(log, Some(previous_sequence), origin)
+    }
+
+    fn record_head_change(
+        &mut self,
+        log: &LogRow,
+        previous_sequence: Option<u64>,
+        origin: Origin,
+    ) -> Result<(), StoreError> {
+        if log.scope == Scope::Unlisted {
+            return Ok(());
+        }
+        let state = self.update_topic(&log.topic, 0)?;
+        state.position = log.position;
+        state.fingerprints.invalidate_log(&log.head.log_id);
+        let change = HeadChange {
+            head: log.head,
+            previous_sequence,
+        };
+        self.changes.push(PendingChange {
+            topic: log.topic,
+            origin,
+            change,
+        });
+        Ok(())
+    }
+
+    /// Changes the selections that cover `log`. Peers see it as a new head.
+    pub fn set_scope(
+        &mut self,
+        log: &mut LogRow,
+        scope: Scope,
+        origin: Origin,
+    ) -> Result<(), StoreError> {
+        self.remove_head(log)?;
+        log.scope = scope;
+        log.position = self.allocate_position();
+        self.counters.log_count += u64::from(log.is_log());
+        self.database.execute(
+            "UPDATE logs SET scope = ?1, purpose = ?2, position = ?3, created_position = ?3 WHERE key = ?4",
+            (log.scope.to_code(), log.scope.as_purpose(), log.position, log.key.0),
+        )?;
+        self.record_head_change(log, None, origin)
+    }
+
+    fn remove_head(&mut self, log: &LogRow) -> Result<(), StoreError> {
+        self.counters.log_count = self.counters.log_count.saturating_sub(log.is_log().into());
+        self.update_topic(&log.topic, 0)?
+            .fingerprints
+            .invalidate_log(&log.head.log_id);
+        Ok(())
+    }
+
+    /// Sets [`LogRow::visible_limit`].
+    pub fn set_visible_limit(
+        &mut self,
+        log: &mut LogRow,
+        visible_limit: Option<u64>,
+    ) -> Result<(), StoreError> {
+        let visible_limit = visible_limit.filter(|limit| *limit <= INTEGER_MAX);
+        if log.visible_limit != visible_limit {
+            log.visible_limit = visible_limit;
+            self.database.execute(
+                "UPDATE logs SET visible_limit = ? WHERE key = ?",
+                (visible_limit, log.key.0),
+            )?;
+        }
+        Ok(())
+    }
+
+    /// Sets [`LogRow::fork_sequence`].
+    pub fn set_fork_sequence(
+        &mut self,
+        log: &mut LogRow,
+        fork_sequence: Option<u64>,
+    ) -> Result<(), StoreError> {
+        log.fork_sequence = fork_sequence.map(|sequence| sequence.min(INTEGER_MAX));
+        self.database.execute(
+            "UPDATE logs SET fork_sequence = ? WHERE key = ?",
+            (log.fork_sequence, log.key.0),
+        )?;
+        Ok(())
+    }
+
+    /// Deletes `log` with its entries, certificate and records.
+    pub fn delete_log(&mut self, log: &LogRow) -> Result<(), StoreError> {
+        self.delete_entries(log, 0..=u64::MAX)?;
+        let certificate_bytes = self.get_certificate(log.key)?.len() as i64;
+        for sql in [
+            "DELETE FROM certificates WHERE log = ?",
+            "DELETE FROM records WHERE owner = ?",
+            "DELETE FROM logs WHERE key = ?",
+        ] {
+            self.database.execute(sql, [log.key.0])?;
+        }
+        self.add_usage(log.author_key, -ROW_OVERHEAD_BYTES - certificate_bytes, -1);
+        self.remove_head(log)
+    }
+
+    /// Returns the row of `log_id` in `topic`.
+    pub fn get_log(&self, topic: &Topic, log_id: &LogId) -> Result<Option<LogRow>, StoreError> {
+        Ok(self.find_logs_by_prefix(topic, &log_id.0)?.pop())
+    }
+
+    /// Returns the row with the local `key`.
+    pub fn get_log_by_key(&self, key: LogKey) -> Result<Option<LogRow>, StoreError> {
+        Ok(self.select_logs("logs.key = ?", [key.0])?.pop())
+    }
+
+    /// Lists the rows of `topic` whose log id starts with `prefix`.
+    pub fn find_logs_by_prefix(
+        &self,
+        topic: &Topic,
+        prefix: &[u8],
+    ) -> Result<Vec<LogRow>, StoreError> {
+        let (first, last) = compute_prefix_range(prefix);
+        let mut logs = self.select_logs(
+            "logs.key >> 32 = ? AND substr(log_id, 1, 6) BETWEEN ? AND ?",
+            (self.find_topic_key(topic)?, first, last),
+        )?;
+        logs.retain(|log| log.head.log_id.0.starts_with(prefix));
+        Ok(logs)
+    }
+
+    /// Lists every row of `topic`, in insertion order.
+    pub fn list_topic_logs(&self, topic: &Topic) -> Result<Vec<LogRow>, StoreError> {
+        self.select_logs(
+            "logs.key > ?1 << 32 AND logs.key < (?1 + 1) << 32 ORDER BY logs.key",
+            [self.find_topic_key(topic)?],
+        )
+    }
+
+    /// Lists the rows of `kind` in `topic`, in insertion order.
+    pub fn list_logs_of_kind(
+        &self,
+        topic: &Topic,
+        kind: LogKind,
+    ) -> Result<Vec<LogRow>, StoreError> {
+        self.select_logs(
+            "logs.key > ?1 << 32 AND logs.key < (?1 + 1) << 32 AND kind = ?2 ORDER BY logs.key",
+            (self.find_topic_key(topic)?, kind as u8),
+        )
+    }
+
+    /// Lists the rows of `author` in `topic`, in insertion order.
+    pub fn list_author_logs(
+        &self,
+        topic: &Topic,
+        author: &UserId,
+    ) -> Result<Vec<LogRow>, StoreError> {
+        self.select_logs(
+            "logs.key > ?1 << 32 AND logs.key < (?1 + 1) << 32 AND author = ?2 ORDER BY logs.key",
+            [self.find_topic_key(topic)?, self.find_author_key(author)?],
+        )
+    }
+
+    /// Returns the number of metafeeds and leaf logs.
+    pub fn count_logs(&self) -> u64 {
+        self.counters.log_count
+    }
+
+    pub(crate) fn select_logs(
+        &self,
+        condition: &str,
+        parameters: impl Params,
+    ) -> Result<Vec<LogRow>, StoreError> {
+        self.database.query_rows(
+            &format!("{SELECT_LOGS} WHERE {condition}"),
+            parameters,
+            decode_log,
+        )
+    }
+}
+
+/// Returns the first and last key in `logs_by_id` that a log id with `prefix` can have.
+pub(crate) fn compute_prefix_range(
+    prefix: &[u8],
+) -> ([u8; INDEXED_PREFIX_BYTES], [u8; INDEXED_PREFIX_BYTES]) {
+    let pad_prefix =
+        |padding| std::array::from_fn(|index| prefix.get(index).copied().unwrap_or(padding));
+    (pad_prefix(0), pad_prefix(u8::MAX))
+}

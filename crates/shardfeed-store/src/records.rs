@@ -1,0 +1,199 @@
+//! Opaque values: certificates, records attached to other rows, and the key-value table.
+
+use rusqlite::Row;
+use serde::{Serialize, de::DeserializeOwned};
+use shardfeed_core::codec::{decode_value, encode_value};
+use shardfeed_core::{Topic, UserId};
+
+use crate::database::{compute_checksum, verify_checksum};
+use crate::{LogKey, LogRow, Store, StoreError};
+
+/// A key or record name, and its value.
+pub type KeyValue<Value = Vec<u8>> = (Vec<u8>, Value);
+
+/// The row that a record is attached to and deleted with.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum RecordOwner {
+    /// A user, in all topics: for example a root proof.
+    Author(UserId),
+    /// A topic: for example a group's announcement key.
+    Topic(Topic),
+    /// A log: for example a branch of a fork.
+    Log(LogKey),
+}
+
+impl Store {
+    /// Returns the value at `key` in `namespace`.
+    pub fn get_value<T: DeserializeOwned>(
+        &self,
+        namespace: &str,
+        key: &[u8],
+    ) -> Result<Option<T>, StoreError> {
+        self.database
+            .query_row(
+                "SELECT value, checksum FROM key_values WHERE namespace = ? AND name = ?",
+                (namespace, key),
+                |row| decode_checked(row, key),
+            )?
+            .map(|bytes| Ok(decode_value(&bytes)?))
+            .transpose()
+    }
+
+    /// Stores `value`, encoded with postcard, at `key` in `namespace`.
+    pub fn put_value<T: Serialize + ?Sized>(
+        &mut self,
+        namespace: &str,
+        key: &[u8],
+        value: &T,
+    ) -> Result<(), StoreError> {
+        let value = encode_value(value);
+        let parameters = (namespace, key, &value, compute_checksum(&[key, &value]));
+        self.database
+            .execute("REPLACE INTO key_values VALUES (?, ?, ?, ?)", parameters)
+            .map(drop)
+    }
+
+    /// Deletes the value at `key` in `namespace` and returns whether it existed.
+    pub fn delete_value(&mut self, namespace: &str, key: &[u8]) -> Result<bool, StoreError> {
+        let sql = "DELETE FROM key_values WHERE namespace = ? AND name = ?";
+        Ok(self.database.execute(sql, (namespace, key))? > 0)
+    }
+
+    /// Lists the values in `namespace` whose key starts with `prefix`, ordered by key.
+    pub fn list_values<T: DeserializeOwned>(
+        &self,
+        namespace: &str,
+        prefix: &[u8],
+    ) -> Result<Vec<KeyValue<T>>, StoreError> {
+        let sql = "SELECT value, checksum, name FROM key_values
+                   WHERE namespace = ? AND name >= ? ORDER BY name";
+        self.scan_prefix(sql, namespace, prefix)?
+            .into_iter()
+            .map(|(key, bytes)| Ok((key, decode_value(&bytes)?)))
+            .collect()
+    }
+
+    /// Returns the certificate of `log`; empty if it has none.
+    pub fn get_certificate(&self, log: LogKey) -> Result<Vec<u8>, StoreError> {
+        let sql = "SELECT value, checksum FROM certificates WHERE log = ?";
+        let certificate = self.database.query_row(sql, [log.0], |row| {
+            decode_checked(row, &log.0.to_le_bytes())
+        })?;
+        Ok(certificate.unwrap_or_default())
+    }
+
+    /// Replaces the certificate of `log`.
+    pub fn set_certificate(&mut self, log: &LogRow, certificate: &[u8]) -> Result<(), StoreError> {
+        let previous_bytes = self.get_certificate(log.key)?.len();
+        self.write_certificate(log, certificate, previous_bytes)
+    }
+
+    pub(crate) fn write_certificate(
+        &mut self,
+        log: &LogRow,
+        certificate: &[u8],
+        previous_bytes: usize,
+    ) -> Result<(), StoreError> {
+        self.add_usage(
+            log.author_key,
+            certificate.len() as i64 - previous_bytes as i64,
+            0,
+        );
+        let checksum = compute_checksum(&[&log.key.0.to_le_bytes(), certificate]);
+        self.database
+            .execute(
+                "REPLACE INTO certificates VALUES (?, ?, ?)",
+                (log.key.0, certificate, checksum),
+            )
+            .map(drop)
+    }
+
+    /// Returns the record `name` of `owner`.
+    pub fn get_record(
+        &self,
+        owner: RecordOwner,
+        name: &[u8],
+    ) -> Result<Option<Vec<u8>>, StoreError> {
+        self.database.query_row(
+            "SELECT value, checksum FROM records WHERE owner = ? AND name = ?",
+            (self.find_owner_key(owner)?, name),
+            |row| decode_checked(row, name),
+        )
+    }
+
+    /// Stores the record `name` of `owner`.
+    pub fn put_record(
+        &mut self,
+        owner: RecordOwner,
+        name: &[u8],
+        value: &[u8],
+    ) -> Result<(), StoreError> {
+        let owner_key = match owner {
+            RecordOwner::Author(author) => self.intern_author(&author)?,
+            RecordOwner::Topic(topic) => self.intern_topic(&topic)? << 32,
+            RecordOwner::Log(log) => log.0,
+        };
+        let parameters = (owner_key, name, value, compute_checksum(&[name, value]));
+        self.database
+            .execute("REPLACE INTO records VALUES (?, ?, ?, ?)", parameters)
+            .map(drop)
+    }
+
+    /// Deletes the record `name` of `owner` and returns whether it existed.
+    pub fn delete_record(&mut self, owner: RecordOwner, name: &[u8]) -> Result<bool, StoreError> {
+        let sql = "DELETE FROM records WHERE owner = ? AND name = ?";
+        Ok(self
+            .database
+            .execute(sql, (self.find_owner_key(owner)?, name))?
+            > 0)
+    }
+
+    /// Lists the records of `owner` whose name starts with `prefix`, ordered by name.
+    pub fn list_records(
+        &self,
+        owner: RecordOwner,
+        prefix: &[u8],
+    ) -> Result<Vec<KeyValue>, StoreError> {
+        let sql =
+            "SELECT value, checksum, name FROM records WHERE owner = ? AND name >= ? ORDER BY name";
+        self.scan_prefix(sql, self.find_owner_key(owner)?, prefix)
+    }
+
+    fn find_owner_key(&self, owner: RecordOwner) -> Result<Option<i64>, StoreError> {
+        match owner {
+            RecordOwner::Author(author) => self.find_author_key(&author),
+            RecordOwner::Topic(topic) => Ok(self.find_topic_key(&topic)?.map(|key| key << 32)),
+            RecordOwner::Log(log) => Ok(Some(log.0)),
+        }
+    }
+
+    fn scan_prefix(
+        &self,
+        sql: &str,
+        owner: impl rusqlite::ToSql,
+        prefix: &[u8],
+    ) -> Result<Vec<KeyValue>, StoreError> {
+        let mut values = Vec::new();
+        self.database.visit_rows(sql, (owner, prefix), |row| {
+            let name: Vec<u8> = row.get(2)?;
+            if !name.starts_with(prefix) {
+                return Ok(std::ops::ControlFlow::Break(()));
+            }
+            let value = decode_checked(row, &name)?;
+            values.push((name, value));
+            Ok(std::ops::ControlFlow::Continue(()))
+        })?;
+        Ok(values)
+    }
+}
+
+/// Decodes a row that starts with `value, checksum`.
+pub(crate) fn decode_checked(row: &Row<'_>, name: &[u8]) -> Result<Vec<u8>, StoreError> {
+    let value: Vec<u8> = row.get(0)?;
+    verify_checksum(
+        "a stored value",
+        row.get(1)?,
+        compute_checksum(&[name, &value]),
+    )?;
+    Ok(value)
+}

@@ -1,0 +1,124 @@
+//! Topic rows and their cache.
+
+use std::collections::{BTreeMap, HashMap, hash_map::Entry};
+
+use shardfeed_core::Topic;
+use shardfeed_core::codec::{decode_value, encode_value};
+
+use crate::database::INTEGER_MAX;
+use crate::fingerprint::FingerprintCache;
+use crate::{Store, StoreError};
+
+#[derive(Default)]
+pub(crate) struct TopicCache {
+    /// Holds only topics that have a row, so a peer cannot grow it by naming unknown topics.
+    states: HashMap<Topic, TopicState>,
+    /// Topics whose rows are out of date, with the change of their entry count.
+    unflushed: BTreeMap<Topic, i64>,
+}
+
+pub(crate) struct TopicState {
+    pub(crate) key: i64,
+    pub(crate) position: u64,
+    pub(crate) fingerprints: FingerprintCache,
+}
+
+impl Store {
+    /// Returns the position of the topic's last change, or 0 if it is empty.
+    pub fn read_topic_position(&mut self, topic: &Topic) -> Result<u64, StoreError> {
+        Ok(self.load_topic(topic)?.map_or(0, |state| state.position))
+    }
+
+    /// Lists the topics that changed after `position`, ordered by the position of their last change.
+    pub fn read_changed_topics(&mut self, position: u64) -> Result<Vec<(Topic, u64)>, StoreError> {
+        self.flush_topics()?;
+        self.database.query_rows(
+            "SELECT topic, position FROM topics WHERE position > ? ORDER BY position",
+            [position.min(INTEGER_MAX)],
+            |row| Ok((decode_topic(row, 0)?, row.get(1)?)),
+        )
+    }
+
+    /// Returns the number of stored entries with application content in `topic`.
+    pub fn count_topic_entries(&mut self, topic: &Topic) -> Result<u64, StoreError> {
+        self.flush_topics()?;
+        let sql = "SELECT entry_count FROM topics WHERE topic = ?";
+        Ok(self
+            .database
+            .query_value(sql, [encode_value(topic)])?
+            .unwrap_or(0))
+    }
+
+    pub(crate) fn load_topic(
+        &mut self,
+        topic: &Topic,
+    ) -> Result<Option<&mut TopicState>, StoreError> {
+        let vacant = match self.topics.states.entry(*topic) {
+            Entry::Occupied(occupied) => return Ok(Some(occupied.into_mut())),
+            Entry::Vacant(vacant) => vacant,
+        };
+        let state = self
+            .database
+            .query_row(SELECT_TOPIC, [encode_value(topic)], |row| {
+                Ok(TopicState {
+                    key: row.get(0)?,
+                    position: row.get(1)?,
+                    fingerprints: Default::default(),
+                })
+            })?;
+        Ok(state.map(|state| vacant.insert(state)))
+    }
+
+    pub(crate) fn find_topic_key(&self, topic: &Topic) -> Result<Option<i64>, StoreError> {
+        match self.topics.states.get(topic) {
+            Some(state) => Ok(Some(state.key)),
+            None => self
+                .database
+                .query_value(SELECT_TOPIC, [encode_value(topic)]),
+        }
+    }
+
+    pub(crate) fn intern_topic(&mut self, topic: &Topic) -> Result<i64, StoreError> {
+        if let Some(state) = self.load_topic(topic)? {
+            return Ok(state.key);
+        }
+        self.database.execute(
+            "INSERT INTO topics (topic) VALUES (?)",
+            [encode_value(topic)],
+        )?;
+        Ok(self.database.connection.last_insert_rowid())
+    }
+
+    /// Returns the topic's state for modification and adds `entry_count_change` to the counts.
+    pub(crate) fn update_topic(
+        &mut self,
+        topic: &Topic,
+        entry_count_change: i64,
+    ) -> Result<&mut TopicState, StoreError> {
+        *self.topics.unflushed.entry(*topic).or_default() += entry_count_change;
+        self.counters.entry_count = self
+            .counters
+            .entry_count
+            .saturating_add_signed(entry_count_change);
+        self.load_topic(topic)?
+            .ok_or_else(|| StoreError::Damaged("a log has no topic row".into()))
+    }
+
+    pub(crate) fn flush_topics(&mut self) -> Result<(), StoreError> {
+        for (topic, entry_count_change) in std::mem::take(&mut self.topics.unflushed) {
+            if let Some(state) = self.topics.states.get(&topic) {
+                self.database.execute(
+                    "UPDATE topics SET position = ?, entry_count = entry_count + ? WHERE key = ?",
+                    (state.position, entry_count_change, state.key),
+                )?;
+            }
+        }
+        Ok(())
+    }
+}
+
+const SELECT_TOPIC: &str = "SELECT key, position FROM topics WHERE topic = ?";
+
+pub(crate) fn decode_topic(row: &rusqlite::Row<'_>, column: usize) -> Result<Topic, StoreError> {
+    Ok(decode_value(&row.get::<_, Vec<u8>>(column)?)?)
+}

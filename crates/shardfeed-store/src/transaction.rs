@@ -1,0 +1,201 @@
+//! Group commit, rollback and savepoints.
+
+use std::collections::BTreeMap;
+
+use shardfeed_core::Topic;
+use shardfeed_core::replica::{HeadChange, Origin, TopicChange};
+
+use crate::{Store, StoreError};
+
+/// The part of the `metadata` row that is kept in memory and written once per commit.
+#[derive(Debug, Clone, Copy, Default)]
+pub(crate) struct Counters {
+    pub(crate) position: u64,
+    pub(crate) entry_count: u64,
+    pub(crate) log_count: u64,
+    pub(crate) timeline_position: u64,
+    pub(crate) search_position: u64,
+}
+
+pub(crate) struct PendingChange {
+    pub(crate) topic: Topic,
+    pub(crate) origin: Origin,
+    pub(crate) change: HeadChange,
+}
+
+/// A point in the transaction. Pass it to [`Store::release_savepoint`] or
+/// [`Store::rollback_savepoint`], innermost first and before the next commit.
+#[derive(Debug)]
+#[must_use]
+pub struct Savepoint {
+    change_count: usize,
+    written_row_count: u64,
+}
+
+impl Store {
+    /// Makes every write since the last commit durable with one fsync, and returns the heads that
+    /// advanced. It performs no I/O if nothing was written.
+    ///
+    /// It fails if any statement failed since the last commit. All of the writes are then rolled
+    /// back, and the store is usable again.
+    pub fn commit(&mut self) -> Result<Vec<TopicChange>, StoreError> {
+        if let Err(error) = self.write_commit() {
+            self.rollback()?;
+            return Err(error);
+        }
+        self.reviewed_change_count = 0;
+        Ok(merge_changes(&std::mem::take(&mut self.changes)))
+    }
+
+    /// Returns the uncommitted changes since the last call, so that state derived from them can
+    /// be written in the same transaction. [`Store::commit`] still returns all of them.
+    pub fn take_unreviewed_changes(&mut self) -> Vec<TopicChange> {
+        let first_index = std::mem::replace(&mut self.reviewed_change_count, self.changes.len());
+        merge_changes(&self.changes[first_index..])
+    }
+
+    fn write_commit(&mut self) -> Result<(), StoreError> {
+        self.database.check_failure()?;
+        if !self.has_uncommitted_writes() {
+            return self.commit_peer_states();
+        }
+        self.flush_state()?;
+        self.flush_peer_states()?;
+        self.database.commit()
+    }
+
+    /// Whether the next commit will fsync.
+    pub fn has_uncommitted_writes(&self) -> bool {
+        self.database.is_in_transaction()
+    }
+
+    /// Discards every write since the last commit, as a crash does.
+    pub fn rollback(&mut self) -> Result<(), StoreError> {
+        self.changes.clear();
+        self.reviewed_change_count = 0;
+        self.peer_states = Default::default();
+        self.database.rollback()?;
+        self.reload_state()
+    }
+
+    /// Runs `operation` and undoes its writes if it fails.
+    pub fn run_atomically<T, E: From<StoreError>>(
+        &mut self,
+        operation: impl FnOnce(&mut Self) -> Result<T, E>,
+    ) -> Result<T, E> {
+        let savepoint = self.create_savepoint()?;
+        let result = operation(self);
+        match result {
+            Ok(_) => self.release_savepoint(savepoint)?,
+            Err(_) => self.rollback_savepoint(savepoint).map(drop)?,
+        }
+        result
+    }
+
+    /// Marks the current point in the transaction.
+    pub fn create_savepoint(&mut self) -> Result<Savepoint, StoreError> {
+        self.flush_state()?;
+        self.database.execute("SAVEPOINT operation", [])?;
+        Ok(Savepoint {
+            change_count: self.changes.len(),
+            written_row_count: self.database.connection.total_changes(),
+        })
+    }
+
+    /// Keeps the writes made since `savepoint`.
+    pub fn release_savepoint(&mut self, _savepoint: Savepoint) -> Result<(), StoreError> {
+        self.database.execute("RELEASE operation", []).map(drop)
+    }
+
+    /// Undoes the writes made since `savepoint` and returns whether there were any.
+    pub fn rollback_savepoint(&mut self, savepoint: Savepoint) -> Result<bool, StoreError> {
+        let has_writes = self.database.connection.total_changes() != savepoint.written_row_count;
+        if has_writes {
+            self.database.execute("ROLLBACK TO operation", [])?;
+            self.changes.truncate(savepoint.change_count);
+            self.reviewed_change_count = self.reviewed_change_count.min(savepoint.change_count);
+            self.reload_state()?;
+        }
+        self.release_savepoint(savepoint)?;
+        Ok(has_writes)
+    }
+
+    /// Writes the values whose updates are batched in memory.
+    fn flush_state(&mut self) -> Result<(), StoreError> {
+        self.flush_topics()?;
+        self.flush_usage()?;
+        let counters = self.counters;
+        self.database.execute(
+            "UPDATE metadata SET position = ?, entry_count = ?, log_count = ?,
+                 timeline_position = ?, search_position = ?",
+            [
+                counters.position,
+                counters.entry_count,
+                counters.log_count,
+                counters.timeline_position,
+                counters.search_position,
+            ],
+        )?;
+        Ok(())
+    }
+
+    /// Drops everything in memory that was derived from the database.
+    pub(crate) fn reload_state(&mut self) -> Result<(), StoreError> {
+        self.topics = Default::default();
+        self.pending_usage.clear();
+        let metadata = self.database.query_row(
+            "SELECT incarnation, position, entry_count, log_count, timeline_position, search_position
+             FROM metadata",
+            [],
+            |row| {
+                let counters = Counters {
+                    position: row.get(1)?,
+                    entry_count: row.get(2)?,
+                    log_count: row.get(3)?,
+                    timeline_position: row.get(4)?,
+                    search_position: row.get(5)?,
+                };
+                Ok((row.get::<_, i64>(0)?.cast_unsigned(), counters))
+            },
+        )?;
+        (self.incarnation, self.counters) =
+            metadata.ok_or_else(|| StoreError::Damaged("the metadata row is missing".into()))?;
+        Ok(())
+    }
+
+    pub(crate) fn allocate_position(&mut self) -> u64 {
+        self.counters.position += 1;
+        self.counters.position
+    }
+}
+
+/// Groups `changes` by topic and origin, with one element per log, in order of first occurrence.
+fn merge_changes(changes: &[PendingChange]) -> Vec<TopicChange> {
+    let mut merged: Vec<TopicChange> = Vec::new();
+    let mut topic_indexes = BTreeMap::new();
+    let mut head_indexes = BTreeMap::new();
+    for &PendingChange {
+        topic,
+        origin,
+        change,
+    } in changes
+    {
+        let topic_index = *topic_indexes.entry((topic, origin)).or_insert_with(|| {
+            merged.push(TopicChange {
+                topic,
+                origin,
+                heads: Vec::new(),
+            });
+            merged.len() - 1
+        });
+        let heads = &mut merged[topic_index].heads;
+        let head_index = *head_indexes
+            .entry((topic_index, change.head.log_id))
+            .or_insert_with(|| {
+                heads.push(change);
+                heads.len() - 1
+            });
+        heads[head_index].head = change.head;
+    }
+    merged
+}
