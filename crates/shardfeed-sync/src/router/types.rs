@@ -1,0 +1,98 @@
+//! The router's configuration, events and errors.
+
+use shardfeed_core::codec::DecodeError;
+use shardfeed_core::{Hash, PeerKey, Secret, Subscription};
+
+use crate::{CircuitId, LinkId, Role};
+
+/// What a router knows about its own node.
+#[derive(Debug, Clone, Copy)]
+pub struct RouterConfig {
+    /// The node's static link key.
+    pub local_key: PeerKey,
+    /// Whether the node replicates every public topic and is preferred for transit.
+    pub is_relay: bool,
+}
+
+/// Names a channel to subscribe to.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub enum ChannelSpec {
+    /// A part of a public topic.
+    Public(Subscription),
+    /// The channel of all holders of a key.
+    Private(Secret),
+}
+
+/// A local subscription to a channel. A router never reuses an id.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct ChannelId(pub u64);
+
+/// How a circuit ended.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum CloseReason {
+    /// The session completed. Messages sent before the close are delivered.
+    Finished,
+    /// The partner misbehaved, stalled or became unreachable. Unsent messages are dropped.
+    Failed,
+}
+
+/// Something that the router's owner must act on.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub enum RouterEvent {
+    /// A circuit to another subscriber is ready for messages.
+    CircuitOpened {
+        /// The new circuit.
+        circuit: CircuitId,
+        /// The local subscription.
+        channel: ChannelId,
+        /// This node's end. The initiator is the end that is expected to be behind.
+        role: Role,
+        /// Unique to the circuit and equal at both ends.
+        handshake_hash: Hash,
+    },
+    /// A whole message arrived. Messages of one circuit arrive in order.
+    CircuitMessage {
+        /// The circuit.
+        circuit: CircuitId,
+        /// The plaintext.
+        bytes: Vec<u8>,
+    },
+    /// A circuit that was not writable has become writable.
+    CircuitWritable {
+        /// The circuit.
+        circuit: CircuitId,
+    },
+    /// An opened circuit ended other than by a local `close_circuit`.
+    CircuitClosed {
+        /// The circuit.
+        circuit: CircuitId,
+        /// How it ended.
+        reason: CloseReason,
+    },
+    /// A multicast frame arrived on a subscribed channel.
+    Multicast {
+        /// The link that delivered it. That neighbour may only have forwarded it, unverified.
+        link: LinkId,
+        /// The local subscription.
+        channel: ChannelId,
+        /// The plaintext.
+        bytes: Vec<u8>,
+    },
+    /// Remote subscribers need a public channel that this node can serve: it is a relay, or it
+    /// subscribes to a wider selection of the topic. The owner subscribes while `is_active`.
+    PublicInterest {
+        /// The channel's subscription.
+        subscription: Subscription,
+        /// Whether the interest starts or ends.
+        is_active: bool,
+    },
+}
+
+/// A neighbour violated the forwarding protocol. The link must be closed.
+#[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
+#[non_exhaustive]
+pub enum RouterError {
+    /// The message is not a sequence of frames.
+    #[error("malformed router message: {0}")]
+    Malformed(#[from] DecodeError),
+}
