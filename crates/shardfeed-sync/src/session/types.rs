@@ -1,0 +1,118 @@
+//! The public types of the sync session.
+
+use shardfeed_core::codec::DecodeError;
+use shardfeed_core::replica::{Origin, ReplicaError};
+use shardfeed_core::{PeerKey, Secret, Topic};
+
+use crate::{CircuitId, LinkId};
+
+/// Names a session by the transport that carries it.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub enum SessionId {
+    /// The session with a neighbour. It covers every topic that both replicate.
+    Link(LinkId),
+    /// The session with a distant subscriber. It covers one topic and then finishes.
+    Circuit(CircuitId),
+}
+
+impl From<SessionId> for Origin {
+    fn from(session: SessionId) -> Self {
+        match session {
+            SessionId::Link(link) => Self::Link(link.0),
+            SessionId::Circuit(circuit) => Self::Circuit(circuit.0),
+        }
+    }
+}
+
+/// The fixed parameters of a [`Replicator`](super::Replicator).
+#[derive(Debug, Clone)]
+pub struct ReplicatorConfig {
+    /// This node's static link key.
+    pub local_key: PeerKey,
+    /// Whether this node replicates every public topic without subscribing to it.
+    pub is_relay: bool,
+}
+
+/// Why a session ended early.
+#[derive(Debug, thiserror::Error)]
+#[non_exhaustive]
+pub enum SessionError {
+    /// The peer sent bytes that are not a session message.
+    #[error("invalid session message: {0}")]
+    InvalidMessage(#[from] DecodeError),
+    /// The peer sent a well-formed message that the protocol forbids.
+    #[error("protocol violation: {0}")]
+    ProtocolViolation(&'static str),
+    /// The peer exceeded a resource limit.
+    #[error("peer exceeded the limit of {limit} {resource}")]
+    LimitExceeded {
+        /// What was counted.
+        resource: &'static str,
+        /// The largest allowed count.
+        limit: usize,
+    },
+    /// The peer sent forged data, or local storage failed.
+    #[error(transparent)]
+    Replica(#[from] ReplicaError),
+}
+
+impl SessionError {
+    /// Whether local storage failed, in which case the peer is not at fault.
+    pub fn is_storage_failure(&self) -> bool {
+        matches!(self, Self::Replica(ReplicaError::Storage(_)))
+    }
+}
+
+/// What the caller of a [`Replicator`](super::Replicator) must act on or may want to know.
+#[derive(Debug)]
+pub enum ReplicatorEvent {
+    /// The circuit's session is over and has been removed. Close the circuit gracefully: messages
+    /// that were already polled must still be delivered.
+    CircuitFinished(CircuitId),
+    /// The session has been removed. Close its link or circuit.
+    SessionFailed {
+        /// The session.
+        session: SessionId,
+        /// The cause.
+        error: SessionError,
+    },
+    /// The neighbour holds a service key with a different digest. Only one of the two nodes
+    /// gets this event.
+    ServiceMismatch {
+        /// The link to the neighbour.
+        link: LinkId,
+        /// The key given to `set_service`.
+        key: Secret,
+    },
+    /// The link's session started or stopped covering the whole local subscription to a topic.
+    /// A relay reports this only for topics given to `subscribe`.
+    Shared {
+        /// The link.
+        link: LinkId,
+        /// The topic.
+        topic: Topic,
+        /// Whether the session now covers the topic.
+        is_shared: bool,
+    },
+    /// A LAN neighbour started or stopped being responsible for fetching a topic over the relay.
+    Deferred {
+        /// The topic.
+        topic: Topic,
+        /// Whether repairs toward this node should be held back.
+        is_deferred: bool,
+    },
+    /// This node holds everything that the peer last advertised for a subscribed topic.
+    TopicSynced {
+        /// The session.
+        session: SessionId,
+        /// The topic.
+        topic: Topic,
+    },
+    /// A peer durably holds everything in a subscribed topic up to a local arrival position.
+    PeerStored {
+        /// The topic.
+        topic: Topic,
+        /// A position in the local arrival order.
+        position: u64,
+    },
+}
