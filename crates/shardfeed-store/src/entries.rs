@@ -216,9 +216,10 @@ impl Store {
             encode_range(log.key, sequences),
             |row| Ok(row.try_into()?),
         )?;
-        for (_position, order_ms, payload_bytes) in rows {
+        for (position, order_ms, payload_bytes) in rows {
             self.add_usage(log.author_key, -ROW_OVERHEAD_BYTES - payload_bytes, 0);
-            if let Some(_order_ms) = order_ms {
+            if let Some(order_ms) = order_ms {
+                self.unindex_entry(log, order_ms, position)?;
                 self.update_topic(&log.topic, -1)?;
             }
         }

@@ -16,6 +16,8 @@ mod log_row;
 mod logs;
 mod open;
 mod peer_state;
+mod policy;
+mod query;
 mod records;
 mod topics;
 mod transaction;
@@ -26,6 +28,10 @@ pub use error::StoreError;
 pub use heads::ScopeFilter;
 pub use log_row::{LogKey, LogKind, LogRow, NewLog, Scope};
 pub use open::DATABASE_FILE_NAME;
+pub use policy::{Refusal, StoragePolicy, UserList};
+pub use query::{
+    ContentEntry, EntryCursor, EntryFilter, EntryPage, EntryRange, LogFilter, Order, Page,
+};
 pub use records::{KeyValue, RecordOwner};
 pub use transaction::Savepoint;
 
@@ -36,6 +42,10 @@ pub struct Store {
     directory: Option<open::LockedDirectory>,
     incarnation: u64,
     wall_clock_ms: u64,
+    is_disk_full: bool,
+    policy: StoragePolicy,
+    /// The user whose data `policy` does not limit.
+    owner: Option<shardfeed_core::UserId>,
     counters: transaction::Counters,
     changes: Vec<transaction::PendingChange>,
     /// The number of leading `changes` that `take_unreviewed_changes` has returned.

@@ -91,9 +91,16 @@ impl Store {
         log.position = self.allocate_position();
         let (sequence, hash, checksum) = encode_head(&log.head);
         self.database.execute(
-            "UPDATE OR FAIL logs SET sequence = ?, hash = ?, checksum = ?, position = ?, activity_ms = ?
-             WHERE key = ?",
-            (sequence, hash, checksum, log.position, log.activity_ms, log.key.0),
+            "UPDATE OR FAIL logs SET sequence = ?, hash = ?, checksum = ?, position = ?,
+                 activity_ms = max(activity_ms, ?) WHERE key = ?",
+            (
+                sequence,
+                hash,
+                checksum,
+                log.position,
+                log.activity_ms,
+                log.key.0,
+            ),
         )?;
         self.record_head_change(log, Some(previous_sequence), origin)
     }

@@ -95,3 +95,8 @@ CREATE TABLE timeline (
     position INTEGER NOT NULL,
     PRIMARY KEY (feed, order_ms, position)
 ) WITHOUT ROWID;
+
+-- rowid is entries.position.
+CREATE VIRTUAL TABLE entry_terms USING fts5 (
+    terms, content = '', contentless_delete = 1, detail = none, tokenize = 'ascii'
+);

@@ -28,6 +28,8 @@ pub(crate) struct PendingChange {
 #[derive(Debug)]
 #[must_use]
 pub struct Savepoint {
+    /// Whether the transaction had earlier writes. If not, no SQL savepoint is needed.
+    is_nested: bool,
     change_count: usize,
     written_row_count: u64,
 }
@@ -39,7 +41,9 @@ impl Store {
     /// It fails if any statement failed since the last commit. All of the writes are then rolled
     /// back, and the store is usable again.
     pub fn commit(&mut self) -> Result<Vec<TopicChange>, StoreError> {
+        self.is_disk_full &= !self.has_uncommitted_writes();
         if let Err(error) = self.write_commit() {
+            self.is_disk_full = matches!(error, StoreError::DiskFull);
             self.rollback()?;
             return Err(error);
         }
@@ -62,6 +66,12 @@ impl Store {
         self.flush_state()?;
         self.flush_peer_states()?;
         self.database.commit()
+    }
+
+    /// Whether the last commit with writes failed for lack of space. Optional writes, such as
+    /// index updates, wait until a commit succeeds.
+    pub fn is_disk_full(&self) -> bool {
+        self.is_disk_full
     }
 
     /// Whether the next commit will fsync.
@@ -92,26 +102,46 @@ impl Store {
         result
     }
 
-    /// Marks the current point in the transaction.
+    /// Marks the current point in the transaction. It does not start a transaction.
     pub fn create_savepoint(&mut self) -> Result<Savepoint, StoreError> {
-        self.flush_state()?;
-        self.database.execute("SAVEPOINT operation", [])?;
+        self.database.check_failure()?;
+        let is_nested = self.has_uncommitted_writes();
+        if is_nested {
+            self.flush_state()?;
+            self.database.execute("SAVEPOINT operation", [])?;
+        }
         Ok(Savepoint {
+            is_nested,
             change_count: self.changes.len(),
             written_row_count: self.database.connection.total_changes(),
         })
     }
 
     /// Keeps the writes made since `savepoint`.
-    pub fn release_savepoint(&mut self, _savepoint: Savepoint) -> Result<(), StoreError> {
-        self.database.execute("RELEASE operation", []).map(drop)
+    pub fn release_savepoint(&mut self, savepoint: Savepoint) -> Result<(), StoreError> {
+        if savepoint.is_nested {
+            self.database.execute("RELEASE operation", [])?;
+        }
+        Ok(())
     }
 
     /// Undoes the writes made since `savepoint` and returns whether there were any.
     pub fn rollback_savepoint(&mut self, savepoint: Savepoint) -> Result<bool, StoreError> {
+        match self.database.check_failure() {
+            // No earlier write is lost, so the next commit need not fail.
+            Err(StoreError::DiskFull) if !savepoint.is_nested => {
+                self.is_disk_full = true;
+                return self.rollback().map(|()| true);
+            }
+            result => result?,
+        }
         let has_writes = self.database.connection.total_changes() != savepoint.written_row_count;
-        if has_writes {
+        if savepoint.is_nested {
             self.database.execute("ROLLBACK TO operation", [])?;
+        } else {
+            self.database.rollback()?;
+        }
+        if has_writes {
             self.changes.truncate(savepoint.change_count);
             self.reviewed_change_count = self.reviewed_change_count.min(savepoint.change_count);
             self.reload_state()?;

@@ -1,0 +1,182 @@
+//! Which data from peers is stored: the block list, the admission list, quotas and the disk cap.
+
+use shardfeed_core::UserId;
+
+use crate::{Store, StoreError};
+
+/// Limits on data received from peers. Local writes are not limited.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
+pub struct StoragePolicy {
+    /// The database size at which all new data is refused.
+    pub store_bytes_max: u64,
+    /// The [`stored_bytes`](crate::AuthorUsage::stored_bytes) at which an author's data is refused.
+    pub author_bytes_max: u64,
+    /// The number of logs at which an author's new logs are refused.
+    pub author_log_count_max: u64,
+    /// Whether only the users on the admission list are stored.
+    pub admitted_only: bool,
+}
+
+impl StoragePolicy {
+    /// The default of a device, which stores only what its user subscribes to.
+    pub const DEVICE: Self = Self {
+        store_bytes_max: 1 << 40,
+        author_bytes_max: 4 << 30,
+        author_log_count_max: 100_000,
+        admitted_only: false,
+    };
+    /// The default of a relay.
+    pub const RELAY: Self = Self {
+        store_bytes_max: 32 << 30,
+        author_bytes_max: 1 << 30,
+        ..Self::DEVICE
+    };
+
+    /// Returns the database size from which only admitted authors are stored, so
+    /// that free identities cannot use the last quarter of the cap.
+    fn get_reserve_start(&self) -> u64 {
+        self.store_bytes_max / 4 * 3
+    }
+}
+
+impl Default for StoragePolicy {
+    fn default() -> Self {
+        Self::DEVICE
+    }
+}
+
+/// Why data from a peer is not stored.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, thiserror::Error)]
+pub enum Refusal {
+    /// The author is on the block list.
+    #[error("the author is blocked")]
+    Blocked,
+    /// `admitted_only` is set and the author is not on the admission list.
+    #[error("the author is not on the admission list")]
+    NotAdmitted,
+    /// The author has reached `author_bytes_max`.
+    #[error("the author has reached author_bytes_max ({0})")]
+    AuthorBytes(u64),
+    /// The author has reached `author_log_count_max`.
+    #[error("the author has reached author_log_count_max ({0})")]
+    AuthorLogCount(u64),
+    /// The remaining space is reserved for admitted authors.
+    #[error("the last quarter of store_bytes_max ({0}) is reserved for admitted authors")]
+    Reserved(u64),
+    /// The database has reached `store_bytes_max`.
+    #[error("the store has reached store_bytes_max ({0})")]
+    StoreBytes(u64),
+}
+
+/// A set of users.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum UserList {
+    /// Users whose public data is refused and whose entries are never shown.
+    Blocked,
+    /// Users who are stored under `admitted_only`, and may use the reserved space.
+    Admitted,
+}
+
+impl UserList {
+    fn get_column(self) -> &'static str {
+        match self {
+            Self::Blocked => "is_blocked",
+            Self::Admitted => "is_admitted",
+        }
+    }
+}
+
+impl Store {
+    /// Sets the policy until the store is reopened. The data of `owner` is never refused.
+    pub fn set_policy(&mut self, policy: StoragePolicy, owner: Option<UserId>) {
+        self.policy = policy;
+        self.owner = owner;
+    }
+
+    /// Returns the current policy.
+    pub fn get_policy(&self) -> StoragePolicy {
+        self.policy
+    }
+
+    /// Returns the reason to refuse more data of `author`, if there is one. `adds_log` tells
+    /// whether the data creates a log. A limit is exceeded by at most one batch.
+    pub fn check_admission(
+        &self,
+        author: &UserId,
+        adds_log: bool,
+    ) -> Result<Option<Refusal>, StoreError> {
+        if self.owner == Some(*author) {
+            return Ok(None);
+        }
+        let policy = &self.policy;
+        let (is_blocked, is_admitted) = self.read_list_flags(author)?;
+        let used_bytes = self.get_used_bytes()?;
+        Ok(if is_blocked {
+            Some(Refusal::Blocked)
+        } else if policy.admitted_only && !is_admitted {
+            Some(Refusal::NotAdmitted)
+        } else if used_bytes >= policy.store_bytes_max {
+            Some(Refusal::StoreBytes(policy.store_bytes_max))
+        } else if used_bytes >= policy.get_reserve_start() && !is_admitted {
+            Some(Refusal::Reserved(policy.store_bytes_max))
+        } else {
+            self.check_quota(author, adds_log)?
+        })
+    }
+
+    /// Like [`Store::check_admission`], but checks only the per-author limits. Group data uses
+    /// this, because every member must hold the same logs whomever it blocks.
+    pub fn check_quota(
+        &self,
+        author: &UserId,
+        adds_log: bool,
+    ) -> Result<Option<Refusal>, StoreError> {
+        let (policy, usage) = (&self.policy, self.get_author_usage(author)?);
+        Ok(if self.owner == Some(*author) {
+            None
+        } else if usage.stored_bytes >= policy.author_bytes_max {
+            Some(Refusal::AuthorBytes(policy.author_bytes_max))
+        } else if adds_log && usage.log_count >= policy.author_log_count_max {
+            Some(Refusal::AuthorLogCount(policy.author_log_count_max))
+        } else {
+            None
+        })
+    }
+
+    /// Whether `user_id` is on the block list.
+    pub fn is_blocked(&self, user_id: &UserId) -> Result<bool, StoreError> {
+        Ok(self.read_list_flags(user_id)?.0)
+    }
+
+    /// Adds `user_id` to `list` or removes it.
+    pub fn set_listed(
+        &mut self,
+        list: UserList,
+        user_id: &UserId,
+        is_listed: bool,
+    ) -> Result<(), StoreError> {
+        let author_key = self.intern_author(user_id)?;
+        let sql = format!("UPDATE authors SET {} = ? WHERE key = ?", list.get_column());
+        self.database
+            .execute(&sql, (is_listed, author_key))
+            .map(drop)
+    }
+
+    /// Lists the users on `list`, ordered by id.
+    pub fn list_users(&self, list: UserList) -> Result<Vec<UserId>, StoreError> {
+        let sql = format!(
+            "SELECT user_id FROM authors WHERE {} ORDER BY +user_id",
+            list.get_column()
+        );
+        self.database
+            .query_rows(&sql, [], |row| Ok(UserId(row.get(0)?)))
+    }
+
+    fn read_list_flags(&self, user_id: &UserId) -> Result<(bool, bool), StoreError> {
+        let sql = "SELECT is_blocked, is_admitted FROM authors WHERE user_id = ?";
+        Ok(self
+            .database
+            .query_row(sql, [user_id.0], |row| Ok(row.try_into()?))?
+            .unwrap_or_default())
+    }
+}

@@ -1,0 +1,82 @@
+//! An inverted index from terms to entries, on SQLite FTS5.
+//!
+//! The caller extracts the terms, because only it can decrypt group content. A term consists of
+//! lower-case ASCII letters, ASCII digits and non-ASCII characters.
+
+use super::{ContentEntry, EntryFilter, EntryPage, EntryRange};
+use crate::{Store, StoreError};
+
+impl Store {
+    /// Returns the number of arrival positions that the term index does not cover yet.
+    pub fn get_term_backlog(&self) -> u64 {
+        self.counters
+            .position
+            .saturating_sub(self.counters.search_position)
+    }
+
+    /// Lists the next entries for the term index in arrival order, hidden ones included. Pass a
+    /// prefix of them to [`Store::set_entry_terms`]. An empty result clears the backlog.
+    pub fn list_unindexed_entries(
+        &mut self,
+        limit: usize,
+    ) -> Result<Vec<ContentEntry>, StoreError> {
+        let source = "FROM entries WHERE position > ? AND order_ms IS NOT NULL ORDER BY position";
+        let page = self.select_entries(source, [self.counters.search_position], limit, |_| {
+            Ok(u64::MAX)
+        })?;
+        if page.items.is_empty() {
+            self.counters.search_position = self.counters.position;
+        }
+        Ok(page.items)
+    }
+
+    /// Replaces the terms of the entry at `position`. `terms` is separated by spaces.
+    pub fn set_entry_terms(&mut self, position: u64, terms: &str) -> Result<(), StoreError> {
+        self.remove_terms(position)?;
+        self.database.execute(
+            "INSERT OR FAIL INTO entry_terms (rowid, terms) VALUES (?, ?)",
+            (position, terms),
+        )?;
+        self.counters.search_position = self.counters.search_position.max(position);
+        Ok(())
+    }
+
+    /// Lists the visible, indexed entries that match `filter` and have all of `terms`, in arrival
+    /// order. No entry matches an empty `terms`.
+    pub fn find_entries_by_terms(
+        &self,
+        terms: &[String],
+        filter: &EntryFilter,
+        range: EntryRange,
+    ) -> Result<EntryPage, StoreError> {
+        let (comparison, direction) = range.order.to_sql();
+        let source = format!(
+            "FROM entry_terms CROSS JOIN entries ON entries.position = entry_terms.rowid
+             WHERE entry_terms MATCH ? AND entry_terms.rowid {comparison} ?
+             ORDER BY entry_terms.rowid {direction}"
+        );
+        let escaped_terms: Vec<_> = terms
+            .iter()
+            .map(|term| term.replace(is_term_separator, ""))
+            .collect();
+        let parameters = (
+            format!("\"{}\"", escaped_terms.join("\" \"")),
+            range.get_start().position,
+        );
+        self.select_entries(&source, parameters, range.limit, |log| {
+            self.compute_shown_length(filter, log)
+        })
+    }
+
+    pub(super) fn remove_terms(&self, position: u64) -> Result<(), StoreError> {
+        if position <= self.counters.search_position {
+            self.database
+                .execute("DELETE FROM entry_terms WHERE rowid = ?", [position])?;
+        }
+        Ok(())
+    }
+}
+
+fn is_term_separator(character: char) -> bool {
+    character.is_ascii() && !character.is_ascii_alphanumeric()
+}
