@@ -1,0 +1,4 @@
+//! Tools that measure and check Shardfeed: scenario runs on real sockets and disks, and their reports.
+
+pub mod plan;
+pub mod scenario;

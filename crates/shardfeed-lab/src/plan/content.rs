@@ -1,0 +1,43 @@
+//! The JSON content of generated entries. It names the entry's index, so that any host can check
+//! a received entry without asking its writer.
+
+use data_encoding::BASE64URL_NOPAD;
+use rand::Rng;
+
+use super::EntryIndex;
+use super::random::derive_rng;
+
+const PREFIX: &str = r#"{"text":""#;
+const SUFFIX: &str = r#""}"#;
+/// The length of an entry index in Base64.
+const INDEX_LENGTH: usize = 6;
+/// Content sizes are raised to this value.
+pub(super) const MIN_CONTENT_BYTES: u16 = (PREFIX.len() + INDEX_LENGTH + SUFFIX.len()) as u16;
+/// Content sizes are lowered to this value, which is below the node's entry size limit.
+pub(super) const MAX_CONTENT_BYTES: u16 = 60_000;
+
+/// Generates a JSON object of `content_bytes` whose text is `entry` followed by random characters.
+pub(super) fn generate_content(seed: u64, entry: EntryIndex, content_bytes: u16) -> String {
+    let mut random = vec![0; usize::from(content_bytes - MIN_CONTENT_BYTES)];
+    derive_rng(seed, "content", &[entry]).fill_bytes(&mut random);
+    let mut content = String::from(PREFIX);
+    BASE64URL_NOPAD.encode_append(&entry.to_le_bytes(), &mut content);
+    BASE64URL_NOPAD.encode_append(&random, &mut content);
+    content.truncate(usize::from(content_bytes) - SUFFIX.len());
+    content + SUFFIX
+}
+
+/// Returns the entry index that `content` names.
+pub(super) fn parse_entry_index(content: &str) -> Option<EntryIndex> {
+    let encoded = content.strip_prefix(PREFIX)?.get(..INDEX_LENGTH)?;
+    let bytes = BASE64URL_NOPAD.decode(encoded.as_bytes()).ok()?;
+    Some(EntryIndex::from_le_bytes(bytes.try_into().ok()?))
+}
+
+/// Returns the name of the public purpose with index `purpose`.
+pub fn format_purpose(purpose: u32) -> String {
+    match purpose {
+        0 => "posts".to_owned(),
+        _ => format!("app-{purpose}"),
+    }
+}

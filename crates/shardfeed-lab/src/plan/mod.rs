@@ -1,0 +1,151 @@
+//! The generator. A [`Plan`] is a pure function of the scenario, so every process and every host
+//! derives the same members, links, entries and faults without communicating.
+
+mod content;
+mod expectation;
+mod faults;
+mod intervals;
+mod operations;
+mod population;
+mod random;
+mod reachability;
+#[cfg(test)]
+mod tests;
+mod topology;
+mod traffic;
+
+pub use content::format_purpose;
+pub use expectation::Requirement;
+pub use faults::{DiskLoss, Faults, NodeFaults, Rejoin};
+pub use intervals::Intervals;
+pub use operations::{Fork, MembershipChange, Operations};
+pub use population::Population;
+pub use random::{derive_bytes, derive_rng};
+pub use reachability::Reachability;
+pub use topology::{LinkClass, PlannedNode, Role, Topology};
+pub use traffic::{Delivery, PlannedEntry, Target, Traffic};
+
+use crate::scenario::{Scenario, ScenarioError};
+
+/// The index of a member in the population. Higher values name stand-ins and relays.
+pub type MemberIndex = u32;
+/// The index of a group in the population.
+pub type GroupIndex = u32;
+/// An index into [`Topology::nodes`].
+pub type NodeIndex = u32;
+/// An index into [`Traffic::entries`].
+pub type EntryIndex = u32;
+
+/// The time within which connected subscribers must hold each other's entries (promise P4).
+pub const DELIVERY_DEADLINE_S: f64 = 60.0;
+
+/// Everything that a scenario's seed determines.
+#[derive(Debug)]
+pub struct Plan {
+    /// The scenario.
+    pub scenario: Scenario,
+    /// Members and groups.
+    pub population: Population,
+    /// Nodes and links.
+    pub topology: Topology,
+    /// Outages and faults.
+    pub faults: Faults,
+    /// Connected components over time.
+    pub reachability: Reachability,
+    /// Invitations, exclusions and forks.
+    pub operations: Operations,
+    /// Entries.
+    pub traffic: Traffic,
+    /// The start of the longest outage. Earlier entries are history; later ones before time 0 are backlog.
+    pub history_end_s: f64,
+}
+
+impl Plan {
+    /// Generates the plan. Fails if an event needs more participants than the population has.
+    pub fn generate(scenario: Scenario) -> Result<Self, ScenarioError> {
+        let population = Population::generate(&scenario);
+        let topology = Topology::generate(&scenario, &population)?;
+        let faults = Faults::generate(&scenario, &topology)?;
+        let mut plan = Self {
+            reachability: Reachability::compute(&topology, &faults),
+            history_end_s: faults.get_history_end_s(),
+            operations: Operations::default(),
+            traffic: Traffic::default(),
+            scenario,
+            population,
+            topology,
+            faults,
+        };
+        plan.operations = Operations::generate(&plan)?;
+        plan.traffic = Traffic::generate(&plan)?;
+        Ok(plan)
+    }
+
+    /// Lists the groups that have a running member, sorted.
+    pub fn list_active_groups(&self) -> Vec<GroupIndex> {
+        let is_active = |&group: &GroupIndex| {
+            self.population
+                .get_group_members(group)
+                .iter()
+                .any(|&member| self.topology.is_running(member))
+        };
+        (0..self.scenario.population.groups)
+            .filter(is_active)
+            .collect()
+    }
+
+    /// Returns the member whose first device created `group` and is its admin.
+    pub fn get_founder(&self, group: GroupIndex) -> MemberIndex {
+        let members = self.population.get_group_members(group);
+        self.operations
+            .founders
+            .get(&group)
+            .copied()
+            .unwrap_or(members[group as usize % members.len()])
+    }
+
+    /// Generates the JSON content of `entry`.
+    pub fn generate_content(&self, entry: EntryIndex) -> String {
+        content::generate_content(
+            self.scenario.seed,
+            entry,
+            self.traffic.get_entry(entry).content_bytes,
+        )
+    }
+
+    /// Returns the entry whose content equals `content` byte for byte.
+    pub fn identify_content(&self, content: &str) -> Option<EntryIndex> {
+        content::parse_entry_index(content).filter(|&entry| {
+            (entry as usize) < self.traffic.entries.len() && self.generate_content(entry) == content
+        })
+    }
+
+    /// Returns the periods in which the link between `left` and `right` carries nothing.
+    pub fn list_link_outages(&self, left: NodeIndex, right: NodeIndex) -> Intervals {
+        let [left_valley, right_valley] =
+            [left, right].map(|node| self.topology.get_node(node).valley);
+        let offline = [left, right]
+            .into_iter()
+            .flat_map(|node| self.faults.get_node(node).offline.iter());
+        offline
+            .chain(self.faults.list_partitions(left_valley, right_valley))
+            .collect()
+    }
+
+    /// Describes `node` for messages.
+    pub fn describe_node(&self, node: NodeIndex) -> String {
+        let PlannedNode {
+            role,
+            member,
+            device,
+            valley,
+            ..
+        } = self.topology.get_node(node);
+        match role {
+            Role::Device => format!("node {node} (device {device} of member {member})"),
+            Role::StandIn => format!("node {node} (stand-in in valley {valley})"),
+            Role::CorruptPeer => format!("node {node} (corrupt peer)"),
+            Role::Relay => format!("node {node} (relay in valley {valley})"),
+        }
+    }
+}

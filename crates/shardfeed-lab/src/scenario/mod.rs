@@ -1,0 +1,306 @@
+//! The scenario file: a population, its network, its traffic and a list of events.
+
+mod event;
+mod overrides;
+mod validation;
+
+use std::path::{Path, PathBuf};
+
+use serde::{Deserialize, Serialize};
+
+pub use event::{Event, EventKind, FaultTarget};
+
+/// A scenario cannot be loaded or planned.
+#[derive(Debug, thiserror::Error)]
+pub enum ScenarioError {
+    /// The file is unreadable.
+    #[error("cannot read scenario {}", .0.display())]
+    Read(PathBuf, #[source] std::io::Error),
+    /// The text is not TOML, has an unknown key or lacks a required one.
+    #[error("invalid scenario")]
+    Parse(#[from] toml::de::Error),
+    /// A `key=value` override is malformed or names no existing table or event.
+    #[error("invalid override {0:?}: expected KEY=VALUE, such as events.0.spread_s=10")]
+    Override(String),
+    /// A value is out of range or contradicts another.
+    #[error("invalid scenario: {0}")]
+    Value(String),
+}
+
+/// A parsed and validated scenario.
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Scenario {
+    /// The name shown in the report.
+    pub name: String,
+    /// Determines every generated key, membership, entry and fault.
+    pub seed: u64,
+    /// Members, follows and groups.
+    pub population: PopulationConfig,
+    /// The part of the population that runs as nodes.
+    #[serde(default)]
+    pub online: OnlineConfig,
+    /// Which nodes have links.
+    #[serde(default)]
+    pub topology: TopologyConfig,
+    /// Rate, delay and loss of the links.
+    #[serde(default)]
+    pub links: LinksConfig,
+    /// Data that is synced before the run.
+    #[serde(default)]
+    pub history: HistoryConfig,
+    /// Entries written during outages and during the run.
+    #[serde(default)]
+    pub traffic: TrafficConfig,
+    /// The length of the run.
+    #[serde(default)]
+    pub run: RunConfig,
+    /// Timed events.
+    #[serde(default)]
+    pub events: Vec<Event>,
+}
+
+impl Scenario {
+    /// Reads the file at `path` and applies `overrides`, each of the form `table.key=value`.
+    pub fn load(path: &Path, overrides: &[String]) -> Result<Self, ScenarioError> {
+        let text = std::fs::read_to_string(path)
+            .map_err(|error| ScenarioError::Read(path.to_owned(), error))?;
+        Self::parse(&text, overrides)
+    }
+
+    /// Parses TOML `text` and applies `overrides`.
+    pub fn parse(text: &str, overrides: &[String]) -> Result<Self, ScenarioError> {
+        // Parsing the text directly keeps line numbers in error messages.
+        let mut scenario: Self = toml::from_str(text)?;
+        if !overrides.is_empty() {
+            let mut document = toml::Value::Table(toml::from_str(text)?);
+            for assignment in overrides {
+                overrides::apply_override(&mut document, assignment)
+                    .ok_or_else(|| ScenarioError::Override(assignment.clone()))?;
+            }
+            scenario = document.try_into()?;
+        }
+        validation::validate_scenario(&scenario)?;
+        Ok(scenario)
+    }
+}
+
+/// The `[population]` table.
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct PopulationConfig {
+    /// The number of users.
+    pub members: u32,
+    /// The mean number of devices of a member.
+    pub devices_per_member: f64,
+    /// How many other members each member follows.
+    pub follows_per_member: u32,
+    /// The Zipf exponent of popularity.
+    pub follow_zipf: f64,
+    /// The number of private groups.
+    pub groups: u32,
+    /// The mean number of groups of a member.
+    pub groups_per_member: f64,
+    /// The size limit of a group.
+    pub group_size_max: u32,
+    /// The Zipf exponent of group sizes.
+    pub group_size_zipf: f64,
+    /// The number of valleys, which have equal shares of the members.
+    pub valleys: u32,
+    /// The share of a member's follows, and of a group's members, from one valley.
+    pub locality: f64,
+    /// The public logs that each member has announced at time 0.
+    pub public_logs_per_member: u32,
+}
+
+impl Default for PopulationConfig {
+    fn default() -> Self {
+        Self {
+            members: 20,
+            devices_per_member: 1.0,
+            follows_per_member: 10,
+            follow_zipf: 0.8,
+            groups: 0,
+            groups_per_member: 1.0,
+            group_size_max: 1000,
+            group_size_zipf: 0.4,
+            valleys: 1,
+            locality: 0.8,
+            public_logs_per_member: 1,
+        }
+    }
+}
+
+/// The `[online]` table.
+#[derive(Debug, Clone, Default, PartialEq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct OnlineConfig {
+    /// How many devices run; by default all of those in `valleys`.
+    pub devices: Option<u32>,
+    /// The valleys of the running devices; by default all.
+    pub valleys: Option<Vec<u32>>,
+}
+
+/// The `[topology]` table.
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct TopologyConfig {
+    /// The number of relays in each valley.
+    pub relays_per_valley: u32,
+    /// Backhaul links per relay.
+    pub relay_degree: u32,
+    /// LAN links per device.
+    pub lan_peers: u32,
+    /// The share of devices with a link to a relay.
+    pub relay_access: f64,
+}
+
+impl Default for TopologyConfig {
+    fn default() -> Self {
+        Self {
+            relays_per_valley: 1,
+            relay_degree: 2,
+            lan_peers: 0,
+            relay_access: 1.0,
+        }
+    }
+}
+
+/// The `[links]` table. An omitted value leaves that property unshaped.
+#[derive(Debug, Clone, Default, PartialEq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct LinksConfig {
+    /// The rate that all devices of one relay share, each way.
+    pub relay_uplink_kbit_s: Option<f64>,
+    /// Links between a device and a relay.
+    pub access: LinkProfile,
+    /// Links between devices.
+    pub lan: LinkProfile,
+    /// Links between relays.
+    pub backhaul: LinkProfile,
+}
+
+/// The properties of one class of links.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct LinkProfile {
+    /// The rate each way.
+    pub kbit_s: Option<f64>,
+    /// The round-trip time without queueing.
+    pub rtt_ms: f64,
+    /// The share of segments that must be retransmitted.
+    pub loss_percent: f64,
+}
+
+/// The `[history]` table.
+#[derive(Debug, Clone, Default, PartialEq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct HistoryConfig {
+    /// The mean number of entries of a member that every subscriber holds at time 0.
+    pub entries_per_member: f64,
+    /// The length of the longest root metafeed.
+    pub root_entries_max: u32,
+}
+
+/// The `[traffic]` table.
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct TrafficConfig {
+    /// The mean write rate of a member.
+    pub entries_per_member_hour: f64,
+    /// The Zipf exponent of members' activity.
+    pub author_zipf: f64,
+    /// The Zipf exponent of groups' activity.
+    pub group_zipf: f64,
+    /// The share of entries that go to a group.
+    pub group_share: f64,
+    /// The median of the log-normal content size.
+    pub payload_bytes_median: f64,
+    /// The 99th percentile of the content size.
+    pub payload_bytes_p99: f64,
+    /// The share of live entries of running devices that have a file attached.
+    pub blob_share: f64,
+    /// The median of the log-normal file size.
+    pub blob_bytes_median: f64,
+}
+
+impl Default for TrafficConfig {
+    fn default() -> Self {
+        Self {
+            entries_per_member_hour: 0.83,
+            author_zipf: 0.7,
+            group_zipf: 0.7,
+            group_share: 0.7,
+            payload_bytes_median: 120.0,
+            payload_bytes_p99: 2000.0,
+            blob_share: 0.0,
+            blob_bytes_median: 100_000.0,
+        }
+    }
+}
+
+/// The `[run]` table.
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct RunConfig {
+    /// The time at which traffic and faults end and every catch-up must have finished.
+    pub duration_s: f64,
+}
+
+impl Default for RunConfig {
+    fn default() -> Self {
+        Self { duration_s: 300.0 }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const MINIMAL: &str = "name = 'test'\nseed = 1\n[population]\nmembers = 5\n";
+    const BURST: &str = "[[events]]\nat_s = 1\nkind = 'burst'\nmultiplier = 2\nduration_s = 3\n";
+
+    fn format_error(text: &str, overrides: &[&str]) -> String {
+        let overrides: Vec<String> = overrides.iter().map(ToString::to_string).collect();
+        format!(
+            "{:#}",
+            anyhow::Error::from(Scenario::parse(text, &overrides).unwrap_err())
+        )
+    }
+
+    #[test]
+    fn unknown_keys_are_named() {
+        assert!(format_error(&format!("{MINIMAL}memberz = 1"), &[]).contains("memberz"));
+        assert!(format_error(&format!("{MINIMAL}{BURST}share = 1"), &[]).contains("share"));
+        assert!(format_error(MINIMAL, &["links.lan.mtu=1"]).contains("mtu"));
+    }
+
+    #[test]
+    fn values_out_of_range_are_named() {
+        for assignment in [
+            "population.members=0",
+            "population.locality=1.5",
+            "links.access.kbit_s=0",
+            "traffic.author_zipf=nan",
+            "online.valleys=[1]",
+            "events.0.at_s=301",
+            "events.7.at_s=1",
+        ] {
+            let message = format_error(&format!("{MINIMAL}{BURST}"), &[assignment]);
+            assert!(
+                message.contains(assignment.split('=').next().unwrap()),
+                "{message}"
+            );
+        }
+    }
+
+    #[test]
+    fn overrides_reach_tables_events_and_strings() {
+        let overrides =
+            ["links.lan.rtt_ms = 7", "events.0.at_s=2.5", "name=山谷"].map(String::from);
+        let scenario = Scenario::parse(&format!("{MINIMAL}{BURST}"), &overrides).unwrap();
+        assert_eq!(scenario.links.lan.rtt_ms, 7.0);
+        assert_eq!(scenario.events[0].at_s, 2.5);
+        assert_eq!(scenario.name, "山谷");
+    }
+}
