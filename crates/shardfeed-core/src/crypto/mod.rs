@@ -9,7 +9,9 @@ pub use aead::{
     seal_deterministic, seal_randomized,
 };
 pub use public_key_encryption::{DecryptionKey, EncryptionKey, HPKE_OVERHEAD_BYTES};
-pub use signature::{Signature, SignatureCheck, SigningKey, VerifyingKey, verify_signatures};
+pub use signature::{
+    Signature, SignatureCheck, SigningKey, VerifyingKey, verify_each, verify_signatures,
+};
 
 use crate::Hash;
 

@@ -15,6 +15,11 @@ use crate::{DeviceId, Hash, Secret, SeededRng, UserId};
 #[serde(from = "[[u8; 32]; 2]", into = "[[u8; 32]; 2]")]
 pub struct Signature(pub [u8; 64]);
 
+impl Signature {
+    /// Fills a record's signature field until the record has been hashed.
+    pub(crate) const PLACEHOLDER: Self = Self([0; 64]);
+}
+
 impl From<[[u8; 32]; 2]> for Signature {
     fn from(halves: [[u8; 32]; 2]) -> Self {
         Self(std::array::from_fn(|index| halves[index / 32][index % 32]))
@@ -164,6 +169,31 @@ pub fn verify_signatures(checks: &[SignatureCheck]) -> Result<(), CryptoError> {
         [check] => check.verify(),
         _ => verify_chunk(chunk),
     })
+}
+
+/// Verifies the signatures of all `inputs` in one batch and returns a result for each. `prepare`
+/// validates one input and appends its signature checks. If the batch fails, the inputs are
+/// verified singly to find the invalid ones.
+pub fn verify_each<Input, Output, Error: From<CryptoError>>(
+    inputs: impl IntoIterator<Item = Input>,
+    mut prepare: impl FnMut(Input, &mut Vec<SignatureCheck>) -> Result<Output, Error>,
+) -> Vec<Result<Output, Error>> {
+    let mut checks = Vec::new();
+    let (mut results, ranges): (Vec<_>, Vec<_>) = inputs
+        .into_iter()
+        .map(|input| {
+            let start = checks.len();
+            (prepare(input, &mut checks), start..checks.len())
+        })
+        .unzip();
+    if verify_signatures(&checks).is_err() {
+        for (result, range) in results.iter_mut().zip(ranges) {
+            if let Err(error) = checks[range].iter().try_for_each(SignatureCheck::verify) {
+                *result = Err(error.into());
+            }
+        }
+    }
+    results
 }
 
 fn verify_chunk(checks: &[SignatureCheck]) -> Result<(), CryptoError> {

@@ -1,0 +1,128 @@
+//! The plaintext header that starts every payload.
+
+use crate::LogId;
+use crate::codec::{DecodeError, Reader, write_varint};
+use crate::tree::Record;
+
+/// The largest timestamp or logical clock. It is exact in JSON and in SQLite.
+pub const MAX_CLOCK: u64 = (1 << 53) - 1;
+
+const KIND_BITS: u32 = 2;
+
+/// The meaning of a payload's body.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum EntryKind {
+    /// Application data. In a group log the body is sealed.
+    Content = 0,
+    /// The body is a plaintext [`Tombstone`].
+    Tombstone = 1,
+    /// The writer continues in a successor log. The body is empty.
+    Close = 2,
+}
+
+/// What a store needs to index an entry without any key.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct PayloadHeader {
+    /// The meaning of the body.
+    pub kind: EntryKind,
+    /// The author's wall clock, in milliseconds since 1970. Validity never depends on it.
+    pub timestamp_ms: u64,
+    /// A hybrid logical clock: at least `timestamp_ms`, and above the clocks of the entries that
+    /// this one follows.
+    pub logical_clock: u64,
+}
+
+impl PayloadHeader {
+    /// Creates the header of an entry that sorts after `latest_clock`.
+    pub fn new(kind: EntryKind, timestamp_ms: u64, latest_clock: u64) -> Self {
+        let timestamp_ms = timestamp_ms.min(MAX_CLOCK);
+        let logical_clock = latest_clock
+            .saturating_add(1)
+            .clamp(timestamp_ms, MAX_CLOCK);
+        Self {
+            kind,
+            timestamp_ms,
+            logical_clock,
+        }
+    }
+
+    /// Returns this header followed by `body`.
+    pub fn build_payload(&self, body: &[u8]) -> Vec<u8> {
+        let mut payload = Vec::with_capacity(body.len() + 8);
+        self.encode(&mut payload);
+        payload.extend_from_slice(body);
+        payload
+    }
+
+    /// Splits `payload` into its header and its body.
+    pub fn split_payload(payload: &[u8]) -> Result<(Self, &[u8]), DecodeError> {
+        let mut reader = Reader::new(payload);
+        Ok((Self::decode(&mut reader)?, reader.read_remaining()))
+    }
+}
+
+impl Record for PayloadHeader {
+    fn encode(&self, output: &mut Vec<u8>) {
+        let timestamp_ms = self.timestamp_ms.min(MAX_CLOCK);
+        let clock_offset = self
+            .logical_clock
+            .min(MAX_CLOCK)
+            .saturating_sub(timestamp_ms);
+        write_varint(output, clock_offset << KIND_BITS | self.kind as u64);
+        write_varint(output, timestamp_ms);
+    }
+
+    fn decode(reader: &mut Reader<'_>) -> Result<Self, DecodeError> {
+        let kind_and_offset = reader.read_varint()?;
+        let kind = match kind_and_offset % (1 << KIND_BITS) {
+            0 => EntryKind::Content,
+            1 => EntryKind::Tombstone,
+            2 => EntryKind::Close,
+            _ => return Err(DecodeError::Invalid("entry kind")),
+        };
+        let timestamp_ms = reader.read_varint()?;
+        let logical_clock = timestamp_ms.saturating_add(kind_and_offset >> KIND_BITS);
+        if logical_clock > MAX_CLOCK {
+            return Err(DecodeError::Invalid("logical clock"));
+        }
+        Ok(Self {
+            kind,
+            timestamp_ms,
+            logical_clock,
+        })
+    }
+}
+
+/// The author's request to delete the payload of one of their entries.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct Tombstone {
+    /// The log of the deleted entry.
+    pub log_id: LogId,
+    /// The sequence of the deleted entry.
+    pub sequence: u64,
+}
+
+impl Record for Tombstone {
+    fn encode(&self, output: &mut Vec<u8>) {
+        output.extend(self.log_id.0);
+        write_varint(output, self.sequence);
+    }
+
+    fn decode(reader: &mut Reader<'_>) -> Result<Self, DecodeError> {
+        let log_id = LogId(reader.read_array()?);
+        match reader.read_varint()? {
+            sequence @ 1..=super::MAX_SEQUENCE => Ok(Self { log_id, sequence }),
+            _ => Err(DecodeError::Invalid("tombstone sequence")),
+        }
+    }
+}
+
+/// Checks that `payload` has a header, and a body that fits its kind.
+pub(super) fn validate_payload(payload: &[u8]) -> Result<(), DecodeError> {
+    let (header, body) = PayloadHeader::split_payload(payload)?;
+    match header.kind {
+        EntryKind::Content => Ok(()),
+        EntryKind::Tombstone => Tombstone::from_bytes(body).map(drop),
+        EntryKind::Close => Reader::new(body).finish(),
+    }
+}
