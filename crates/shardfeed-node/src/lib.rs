@@ -3,4 +3,12 @@
 pub mod api;
 pub mod app;
 pub mod engine;
+mod error;
+mod event;
 pub mod runtime;
+pub mod testing;
+
+pub use app::App;
+pub use error::{Error, Result};
+pub use event::Event;
+pub use runtime::{Node, NodeConfig};

@@ -16,6 +16,7 @@ mod log_row;
 mod logs;
 mod open;
 mod peer_state;
+mod pending;
 mod policy;
 mod query;
 mod records;

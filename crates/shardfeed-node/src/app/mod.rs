@@ -1,5 +1,200 @@
 //! Application state and operations, without networking.
 
+mod action;
 pub mod feed;
 pub mod groups;
 pub mod identity;
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use shardfeed_core::replica::TopicChange;
+use shardfeed_core::{Instant, SeededRng, Topic};
+use shardfeed_store::Store;
+use shardfeed_sync::CircuitId;
+
+pub(crate) use self::action::{Action, CircuitInput, Service, Timer};
+use self::identity::{Identity, IdentitySource};
+use crate::Result;
+
+/// Settings of the application layer.
+#[derive(Debug, Clone, Default)]
+pub struct AppConfig {
+    /// Whether the node is a relay, which replicates every public topic.
+    pub is_relay: bool,
+    /// How an empty store gets its identity.
+    pub identity: IdentitySource,
+}
+
+/// One device's user, feeds and groups.
+///
+/// Methods are synchronous and write to the store's open transaction. The engine commits that
+/// transaction before it returns their result or sends anything.
+pub struct App {
+    pub(crate) config: AppConfig,
+    pub(crate) store: Store,
+    pub(crate) rng: SeededRng,
+    pub(crate) now: Instant,
+    /// Milliseconds since the Unix epoch. It is used for timestamps only.
+    pub(crate) wall_clock_ms: u64,
+    pub(crate) identity: Identity,
+    pub(crate) feed: feed::Feed,
+    pub(crate) groups: groups::Groups,
+    actions: Vec<Action>,
+    timers: BTreeMap<Timer, Instant>,
+}
+
+impl App {
+    /// Loads the application state from `store`, creating the identity if the store is empty.
+    pub fn open(
+        config: AppConfig,
+        mut store: Store,
+        mut rng: SeededRng,
+        now: Instant,
+        wall_clock_ms: u64,
+    ) -> Result<Self> {
+        let identity = Identity::open(&config, &mut store, &mut rng)?;
+        let mut app = Self {
+            config,
+            store,
+            rng,
+            now,
+            wall_clock_ms,
+            identity,
+            feed: feed::Feed::default(),
+            groups: groups::Groups::default(),
+            actions: Vec::new(),
+            timers: BTreeMap::new(),
+        };
+        app.set_clock(now, wall_clock_ms);
+        app.start_modules()?;
+        Ok(app)
+    }
+
+    /// Returns the store, for bulk provisioning and inspection.
+    pub fn get_store(&mut self) -> &mut Store {
+        &mut self.store
+    }
+
+    /// Discards all state in memory and returns the store, without a commit.
+    pub fn into_store(self) -> Store {
+        self.store
+    }
+
+    /// Discards all state in memory and loads it again, after the store rolled back.
+    pub(crate) fn reload_state(&mut self) -> Result<()> {
+        self.identity = Identity::open(&self.config, &mut self.store, &mut self.rng)?;
+        self.feed = feed::Feed::default();
+        self.groups = groups::Groups::default();
+        self.start_modules()
+    }
+
+    fn start_modules(&mut self) -> Result<()> {
+        self.start_identity()?;
+        self.start_feed()?;
+        self.start_groups()
+    }
+
+    pub(crate) fn set_clock(&mut self, now: Instant, wall_clock_ms: u64) {
+        (self.now, self.wall_clock_ms) = (now, wall_clock_ms);
+        self.store.set_wall_clock(wall_clock_ms);
+    }
+
+    /// Runs `operation`, undoing its writes and their actions if it fails. The flag tells whether
+    /// anything was undone, in which case the state in memory is stale.
+    pub(crate) fn run_operation<T>(
+        &mut self,
+        operation: impl FnOnce(&mut Self) -> Result<T>,
+    ) -> (Result<T>, bool) {
+        let action_count = self.actions.len();
+        let savepoint = match self.store.create_savepoint() {
+            Ok(savepoint) => savepoint,
+            Err(error) => return (Err(error.into()), false),
+        };
+        let result = operation(self);
+        if result.is_ok() {
+            return (
+                self.store
+                    .release_savepoint(savepoint)
+                    .map_err(Into::into)
+                    .and(result),
+                false,
+            );
+        }
+        let is_rolled_back = self.store.rollback_savepoint(savepoint).unwrap_or(true);
+        if is_rolled_back {
+            self.actions.truncate(action_count);
+        }
+        (result, is_rolled_back)
+    }
+
+    pub(crate) fn has_actions(&self) -> bool {
+        !self.actions.is_empty()
+    }
+
+    pub(crate) fn push_action(&mut self, action: Action) {
+        self.actions.push(action);
+    }
+
+    pub(crate) fn take_actions(&mut self) -> Vec<Action> {
+        std::mem::take(&mut self.actions)
+    }
+
+    pub(crate) fn set_timer(&mut self, timer: Timer, delay: Duration) {
+        self.timers.insert(timer, self.now + delay);
+    }
+
+    pub(crate) fn poll_timeout(&self) -> Option<Instant> {
+        self.timers.values().min().copied()
+    }
+
+    pub(crate) fn handle_timeout(&mut self) -> Result<()> {
+        let now = self.now;
+        let expired: Vec<_> = self
+            .timers
+            .extract_if(.., |_, deadline| *deadline <= now)
+            .collect();
+        let results = expired.into_iter().map(|(timer, _)| match timer {
+            Timer::Identity => self.handle_identity_timeout(),
+            Timer::Feed => self.handle_feed_timeout(),
+            Timer::Groups => self.handle_groups_timeout(),
+        });
+        results.reduce(Result::and).unwrap_or(Ok(()))
+    }
+
+    /// Lets modules react to uncommitted changes, so that the reaction is in the same transaction.
+    pub(crate) fn prepare_commit(&mut self) -> Result<()> {
+        let mut result = Ok(());
+        loop {
+            let changes = self.store.take_unreviewed_changes();
+            if changes.is_empty() {
+                return result;
+            }
+            result = result
+                .and(self.review_identity_changes(&changes))
+                .and(self.review_groups_changes(&changes))
+                .and(self.review_feed_changes(&changes));
+        }
+    }
+
+    /// This device holds everything of `topic` that one peer held.
+    pub(crate) fn handle_topic_synced(&mut self, topic: Topic) -> Result<()> {
+        self.handle_identity_topic_synced(topic)
+            .and(self.handle_groups_topic_synced(topic))
+    }
+
+    /// An error closes the circuit as failed.
+    pub(crate) fn handle_circuit(
+        &mut self,
+        circuit: CircuitId,
+        service: Service,
+        input: CircuitInput,
+    ) -> Result<()> {
+        match service {
+            Service::GroupControl(group_id) => {
+                self.handle_control_circuit(circuit, group_id, input)
+            }
+            Service::Pairing(code_id) => self.handle_pairing_circuit(circuit, code_id, input),
+        }
+    }
+}

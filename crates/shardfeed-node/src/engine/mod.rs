@@ -1,1 +1,274 @@
-//! The whole node as one state machine.
+//! The whole node as one state machine, driven by the tokio runtime and by the simulator.
+//!
+//! A driver repeats three stages: it sets the clock and passes in every pending input, it calls
+//! [`Engine::run_step`], and it drains [`Engine::poll_output`]. The step commits before it produces
+//! any output, so nothing is sent, shown or acknowledged unless it is durable.
+
+mod channels;
+mod connections;
+mod dispatch;
+mod peers;
+mod status;
+mod transmit;
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::time::Duration;
+
+use rand::SeedableRng;
+use shardfeed_core::replica::TopicChange;
+use shardfeed_core::{Instant, SeededRng};
+use shardfeed_store::{Store, StoreError};
+pub use shardfeed_sync::LinkId;
+use shardfeed_sync::link::EgressScheduler;
+use shardfeed_sync::router::{Router, RouterConfig};
+use shardfeed_sync::session::{Replicator, ReplicatorConfig, SessionId};
+
+use self::channels::Channels;
+use self::connections::Connections;
+pub use self::connections::{MAX_DEVICE_LINKS, MAX_PENDING_HANDSHAKES, MAX_RELAY_LINKS};
+use self::peers::Peer;
+pub use self::peers::{MAX_PEERS, PeerAddress, PeerSource};
+pub use self::status::{PeerStatus, TrafficCounters};
+use crate::app::AppConfig;
+use crate::{App, Event, Result};
+
+const RELOAD_RETRY_INTERVAL: Duration = Duration::from_secs(1);
+
+/// The settings of an [`Engine`].
+#[derive(Debug, Clone, Default)]
+pub struct EngineConfig {
+    /// Settings of the application layer.
+    pub app: AppConfig,
+    /// Peers to dial, in addition to those saved in the store.
+    pub peers: Vec<PeerAddress>,
+    /// The limit on bytes sent per second over all links.
+    pub max_upload_bytes_per_second: Option<u64>,
+}
+
+/// A reading of both clocks.
+#[derive(Debug, Clone, Copy)]
+pub struct Clock {
+    /// Monotonic time, for every timer.
+    pub now: Instant,
+    /// Milliseconds since the Unix epoch, for timestamps only.
+    pub wall_clock_ms: u64,
+}
+
+/// Work for the driver.
+#[derive(Debug)]
+pub enum Output {
+    /// Connect to the address, then call [`Engine::handle_connected`] or
+    /// [`Engine::handle_disconnected`].
+    Dial(LinkId, String),
+    /// Write the bytes to the link's stream.
+    Transmit(LinkId, Vec<u8>),
+    /// Close the link's stream, or cancel its dial.
+    Close(LinkId),
+    /// These changes became durable.
+    Committed(Vec<TopicChange>),
+    /// Deliver the event to the application.
+    Event(Event),
+}
+
+/// One node: its links, sync sessions, router, application and store.
+pub struct Engine {
+    app: App,
+    links: EgressScheduler,
+    connections: Connections,
+    /// The peers that this node dials, by address.
+    peers: BTreeMap<String, Peer>,
+    replicator: Replicator,
+    router: Router,
+    channels: Channels,
+    /// Sessions to poll besides those that the replicator reports.
+    ready_sessions: BTreeSet<SessionId>,
+    outputs: VecDeque<Output>,
+    traffic: TrafficCounters,
+    /// Set while the state in memory is older or newer than the store.
+    reload_at: Option<Instant>,
+}
+
+impl Engine {
+    /// Opens the node in `store`. A new identity is durable when this returns.
+    pub fn open(config: EngineConfig, store: Store, rng: SeededRng, clock: Clock) -> Result<Self> {
+        let mut app = App::open(config.app, store, rng, clock.now, clock.wall_clock_ms)?;
+        let (replicator, router) = create_protocols(&mut app);
+        let mut engine = Self {
+            app,
+            links: EgressScheduler::new(config.max_upload_bytes_per_second),
+            connections: Connections::default(),
+            peers: BTreeMap::new(),
+            replicator,
+            router,
+            channels: Channels::default(),
+            ready_sessions: BTreeSet::new(),
+            outputs: VecDeque::new(),
+            traffic: TrafficCounters::default(),
+            reload_at: None,
+        };
+        engine.load_saved_peers()?;
+        for address in config.peers {
+            engine.add_peer(address, PeerSource::Configured)?;
+        }
+        engine.run_step()?;
+        Ok(engine)
+    }
+
+    /// Sets the time of the following inputs and step.
+    pub fn set_clock(&mut self, clock: Clock) {
+        self.app.set_clock(clock.now, clock.wall_clock_ms);
+    }
+
+    /// Runs an application operation, all or nothing. Its result must not be used before the next
+    /// [`run_step`](Self::run_step) has succeeded.
+    pub fn call<T>(&mut self, operation: impl FnOnce(&mut App) -> Result<T>) -> Result<T> {
+        self.reload_if_stale()?;
+        let (result, is_rolled_back) = self.app.run_operation(operation);
+        if is_rolled_back {
+            self.close_service_circuits();
+            self.reload_at = Some(self.app.now);
+        }
+        result
+    }
+
+    /// Runs timers, commits, and produces outputs. An error means that the operations called since
+    /// the last step were not saved; the engine stays usable.
+    pub fn run_step(&mut self) -> Result<(), StoreError> {
+        log_failure("reload the application state", self.reload_if_stale());
+        self.run_timers();
+        self.dispatch_events();
+        self.commit_and_transmit()?;
+        // The operations are durable now, so later failures are not theirs.
+        while (self.dispatch_events()
+            || self.app.has_actions()
+            || self.app.store.has_uncommitted_writes())
+            && self.commit_and_transmit().is_ok()
+        {}
+        Ok(())
+    }
+
+    /// Whether anything was written since the last step.
+    pub fn has_uncommitted_writes(&self) -> bool {
+        self.app.store.has_uncommitted_writes()
+    }
+
+    /// Returns the next output.
+    pub fn poll_output(&mut self) -> Option<Output> {
+        self.outputs.pop_front()
+    }
+
+    /// Returns when the next step is due even without input.
+    pub fn poll_timeout(&self) -> Option<Instant> {
+        [
+            self.reload_at,
+            self.app.poll_timeout(),
+            self.links.poll_timeout(),
+            self.replicator.poll_timeout(),
+            self.router.poll_timeout(),
+            self.poll_dial_timeout(),
+        ]
+        .into_iter()
+        .flatten()
+        .min()
+    }
+
+    /// Closes every link and saves the per-peer state that makes the next connection cheap.
+    pub fn shut_down(&mut self) -> Result<(), StoreError> {
+        self.peers.clear();
+        for link in self.connections.list_links() {
+            self.close_link(link, &"the node is shutting down");
+        }
+        self.run_step()
+    }
+
+    /// Discards everything that is not durable, as a crash does, and returns the store.
+    pub fn into_store(self) -> Result<Store, StoreError> {
+        let mut store = self.app.into_store();
+        store.rollback()?;
+        Ok(store)
+    }
+
+    fn run_timers(&mut self) {
+        let now = self.app.now;
+        let is_due = |deadline: Option<Instant>| deadline.is_some_and(|deadline| deadline <= now);
+        log_failure("run an application timer", self.app.handle_timeout());
+        if is_due(self.replicator.poll_timeout()) {
+            self.replicator.handle_timeout(now, &mut self.app.store);
+        }
+        if is_due(self.router.poll_timeout()) {
+            self.router.handle_timeout(now);
+        }
+        self.dial_due_peers();
+    }
+
+    fn commit_and_transmit(&mut self) -> Result<(), StoreError> {
+        log_failure("prepare a commit", self.app.prepare_commit());
+        let changes = self
+            .app
+            .store
+            .commit()
+            .inspect_err(|error| self.reset_after_rollback(error))?;
+        // Actions come first: a new epoch's key must replace the old one before its entries leave.
+        self.apply_actions();
+        if !changes.is_empty() {
+            self.replicator
+                .handle_commit(self.app.now, &mut self.app.store, &changes);
+            log_failure("update channels", self.update_channels(&changes));
+            self.outputs.push_back(Output::Committed(changes));
+        }
+        // An action may have caused a write; then transmission waits for the next commit.
+        if !self.app.store.has_uncommitted_writes() {
+            self.transmit_messages();
+        }
+        Ok(())
+    }
+
+    /// Discards all protocol state, because it may refer to writes that were rolled back.
+    fn reset_after_rollback(&mut self, error: &StoreError) {
+        tracing::error!(%error, "commit failed; closing all links");
+        self.traffic.failed_commit_count += 1;
+        (self.replicator, self.router) = create_protocols(&mut self.app);
+        self.channels = Channels::default();
+        for link in self.connections.list_links() {
+            self.remove_connection(link, error);
+        }
+        self.app.take_actions();
+        self.reload_at = Some(self.app.now + RELOAD_RETRY_INTERVAL);
+    }
+
+    fn reload_if_stale(&mut self) -> Result<()> {
+        if self.reload_at.is_some() {
+            self.reload_at = Some(self.app.now + RELOAD_RETRY_INTERVAL);
+            self.app.reload_state()?;
+            self.reload_at = None;
+        }
+        Ok(())
+    }
+}
+
+fn create_protocols(app: &mut App) -> (Replicator, Router) {
+    let (local_key, is_relay) = (app.identity.get_peer_key(), app.config.is_relay);
+    (
+        Replicator::new(
+            ReplicatorConfig {
+                local_key,
+                is_relay,
+            },
+            SeededRng::from_rng(&mut app.rng),
+        ),
+        Router::new(
+            RouterConfig {
+                local_key,
+                is_relay,
+            },
+            SeededRng::from_rng(&mut app.rng),
+        ),
+    )
+}
+
+/// For background work, which has no caller. A storage failure also fails the next commit.
+fn log_failure<E: std::fmt::Display>(operation: &str, result: Result<(), E>) {
+    if let Err(error) = result {
+        tracing::error!(%error, "cannot {operation}");
+    }
+}

@@ -1,0 +1,71 @@
+//! What the application asks of the network, and what the network reports back.
+
+use shardfeed_core::{GroupId, Hash, Secret, Subscription, Topic};
+use shardfeed_sync::{CircuitId, Role};
+
+use crate::Event;
+
+/// A private channel that carries an application protocol. Two holders of its key whose digests
+/// differ are connected by a circuit.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Service {
+    /// A group's control channel.
+    GroupControl(GroupId),
+    /// The linking of a new device, identified by the hash of the link code.
+    Pairing(Hash),
+}
+
+/// A request to the engine. Actions take effect in order, after the next commit.
+#[derive(Debug)]
+pub(crate) enum Action {
+    /// Adds or replaces the subscription to a topic. A private topic needs its sync `key`.
+    Subscribe {
+        subscription: Subscription,
+        key: Option<Secret>,
+    },
+    Unsubscribe(Topic),
+    /// Adds a service or updates its digest.
+    SetService {
+        service: Service,
+        key: Secret,
+        digest: Hash,
+    },
+    RemoveService(Service),
+    /// Gives a subscribed topic interactive priority until its first sync completes.
+    PrioritizeTopic(Topic),
+    /// Gives a service interactive priority until its first circuit closes.
+    PrioritizeService(Service),
+    /// Sends one message of at most `MAX_MESSAGE_BYTES`. [`CircuitInput::Writable`] follows.
+    SendCircuit {
+        circuit: CircuitId,
+        message: Vec<u8>,
+    },
+    /// Closes a circuit after its queued messages. If `failed`, the next partner is another one.
+    CloseCircuit {
+        circuit: CircuitId,
+        failed: bool,
+    },
+    Emit(Event),
+}
+
+/// Something happened on a service's circuit.
+#[derive(Debug)]
+pub(crate) enum CircuitInput {
+    Opened {
+        role: Role,
+        handshake_hash: Hash,
+    },
+    Message(Vec<u8>),
+    /// The circuit has room for another message.
+    Writable,
+    /// The last input of every circuit, whichever side closed it.
+    Closed,
+}
+
+/// The application's timers. Setting a timer replaces its previous deadline.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Timer {
+    Identity,
+    Feed,
+    Groups,
+}

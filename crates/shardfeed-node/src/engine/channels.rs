@@ -1,0 +1,297 @@
+//! Maps the application's subscriptions and services to the replicator and to router channels.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use shardfeed_core::replica::{LogRequest, Origin, Replica, ReplicaError, TopicChange};
+use shardfeed_core::{Hash, Secret, Subscription, Topic};
+use shardfeed_sync::CircuitId;
+use shardfeed_sync::router::{ChannelId, ChannelSpec, CloseReason, MAX_MULTICAST_BYTES};
+
+use super::{Engine, Output, log_failure};
+use crate::app::{Action, Service};
+
+/// A change of more logs than this is left to repairs.
+const MAX_MULTICAST_LOG_COUNT: usize = 64;
+
+/// What a channel carries.
+#[derive(Clone, PartialEq)]
+pub(super) enum Content {
+    Topic(Subscription),
+    Service(Service),
+}
+
+struct Channel {
+    content: Content,
+    key: Option<Secret>,
+    reference_count: usize,
+}
+
+#[derive(Default)]
+pub(super) struct Channels {
+    by_id: BTreeMap<ChannelId, Channel>,
+    by_topic: BTreeSet<(Topic, ChannelId)>,
+    /// The application's subscriptions.
+    pub(super) subscribed: BTreeMap<Topic, ChannelId>,
+    /// Public channels that this node serves to remote subscribers.
+    served: BTreeMap<Subscription, ChannelId>,
+    services: BTreeMap<Service, ChannelId>,
+    pub(super) circuits: BTreeMap<CircuitId, ChannelId>,
+    /// Service circuits that are owed a `CircuitInput::Writable`.
+    pub(super) awaiting_writable: BTreeSet<CircuitId>,
+}
+
+impl Channels {
+    pub(super) fn get_content(&self, channel: ChannelId) -> Option<&Content> {
+        self.by_id.get(&channel).map(|channel| &channel.content)
+    }
+
+    pub(super) fn get_circuit_service(&self, circuit: CircuitId) -> Option<Service> {
+        match self.get_content(*self.circuits.get(&circuit)?)? {
+            Content::Service(service) => Some(*service),
+            Content::Topic(_) => None,
+        }
+    }
+
+    pub(super) fn find_service_channel(&self, key: &Secret) -> Option<ChannelId> {
+        self.services
+            .values()
+            .copied()
+            .find(|channel| self.by_id[channel].key.as_ref() == Some(key))
+    }
+
+    fn is_unchanged(&self, channel: ChannelId, content: &Content, key: Option<&Secret>) -> bool {
+        let channel = &self.by_id[&channel];
+        channel.content == *content && channel.key.as_ref() == key
+    }
+}
+
+impl Engine {
+    pub(super) fn apply_actions(&mut self) {
+        let now = self.app.now;
+        for action in self.app.take_actions() {
+            match action {
+                Action::Subscribe { subscription, key } => self.subscribe(subscription, key),
+                Action::Unsubscribe(topic) => {
+                    self.replicator.unsubscribe(now, &topic);
+                    let channel = self.channels.subscribed.remove(&topic);
+                    self.release_channel(channel);
+                }
+                Action::SetService {
+                    service,
+                    key,
+                    digest,
+                } => self.set_service(service, key, digest),
+                Action::RemoveService(service) => self.remove_service(service),
+                Action::PrioritizeTopic(topic) => {
+                    self.set_urgent(self.channels.subscribed.get(&topic).copied(), true)
+                }
+                Action::PrioritizeService(service) => {
+                    self.set_urgent(self.channels.services.get(&service).copied(), true)
+                }
+                Action::SendCircuit { circuit, message } => {
+                    if self.channels.circuits.contains_key(&circuit) {
+                        self.router.send_circuit(now, circuit, &message);
+                        self.channels.awaiting_writable.insert(circuit);
+                    }
+                }
+                Action::CloseCircuit { circuit, failed } => self.close_circuit(
+                    circuit,
+                    if failed {
+                        CloseReason::Failed
+                    } else {
+                        CloseReason::Finished
+                    },
+                ),
+                Action::Emit(event) => self.outputs.push_back(Output::Event(event)),
+            }
+        }
+    }
+
+    pub(super) fn set_urgent(&mut self, channel: Option<ChannelId>, is_urgent: bool) {
+        if let Some(channel) = channel {
+            self.router.set_urgent(self.app.now, channel, is_urgent);
+        }
+    }
+
+    pub(super) fn set_public_interest(&mut self, subscription: Subscription, is_active: bool) {
+        if !is_active {
+            let channel = self.channels.served.remove(&subscription);
+            self.release_channel(channel);
+        } else if !self.channels.served.contains_key(&subscription) {
+            let channel = self.acquire_topic_channel(subscription.clone(), None);
+            self.channels.served.insert(subscription, channel);
+        }
+    }
+
+    /// Multicasts local entries and gives the router the new fingerprints.
+    pub(super) fn update_channels(&mut self, changes: &[TopicChange]) -> Result<(), ReplicaError> {
+        let (now, store) = (self.app.now, &mut self.app.store);
+        let mut changed_channels = BTreeMap::new();
+        for change in changes {
+            for (_, channel) in self
+                .channels
+                .by_topic
+                .range((change.topic, ChannelId(0))..=(change.topic, ChannelId(u64::MAX)))
+            {
+                let Some(Content::Topic(subscription)) = self.channels.get_content(*channel) else {
+                    continue;
+                };
+                changed_channels.insert(*channel, subscription);
+                if change.origin == Origin::Local
+                    && !self.connections.by_link.is_empty()
+                    && let Some(batch) = export_change(store, subscription, change)?
+                {
+                    self.router.multicast(now, *channel, &batch);
+                }
+            }
+        }
+        for (channel, subscription) in changed_channels {
+            self.router
+                .set_fingerprint(now, channel, store.get_fingerprint(subscription)?);
+        }
+        Ok(())
+    }
+
+    fn subscribe(&mut self, subscription: Subscription, key: Option<Secret>) {
+        let topic = subscription.topic;
+        assert!(
+            topic.is_public() || key.is_some(),
+            "private topic {topic:?} needs a sync key"
+        );
+        let previous = self.channels.subscribed.get(&topic).copied();
+        if previous.is_some_and(|channel| {
+            self.channels
+                .is_unchanged(channel, &Content::Topic(subscription.clone()), key.as_ref())
+        }) {
+            return;
+        }
+        self.release_channel(previous);
+        self.replicator
+            .subscribe(self.app.now, subscription.clone(), key.clone());
+        let channel = self.acquire_topic_channel(subscription, key);
+        self.channels.subscribed.insert(topic, channel);
+    }
+
+    fn set_service(&mut self, service: Service, key: Secret, digest: Hash) {
+        let content = Content::Service(service);
+        let existing = self
+            .channels
+            .services
+            .get(&service)
+            .copied()
+            .filter(|channel| self.channels.is_unchanged(*channel, &content, Some(&key)));
+        let channel = existing.unwrap_or_else(|| {
+            self.remove_service(service);
+            self.acquire_channel(
+                ChannelSpec::Private(key.clone()),
+                content,
+                Some(key.clone()),
+            )
+        });
+        self.channels.services.insert(service, channel);
+        self.router.set_fingerprint(self.app.now, channel, digest);
+        self.replicator.set_service(self.app.now, key, digest);
+    }
+
+    fn remove_service(&mut self, service: Service) {
+        let channel = self.channels.services.remove(&service);
+        if let Some(key) = channel.and_then(|channel| self.channels.by_id[&channel].key.as_ref()) {
+            self.replicator.remove_service(self.app.now, key);
+        }
+        self.release_channel(channel);
+    }
+
+    fn acquire_topic_channel(
+        &mut self,
+        subscription: Subscription,
+        key: Option<Secret>,
+    ) -> ChannelId {
+        let topic = subscription.topic;
+        let fingerprint = self.app.store.get_fingerprint(&subscription);
+        let spec = key.clone().map_or_else(
+            || ChannelSpec::Public(subscription.clone()),
+            ChannelSpec::Private,
+        );
+        let channel = self.acquire_channel(spec, Content::Topic(subscription), key);
+        self.channels.by_topic.insert((topic, channel));
+        log_failure(
+            "read a fingerprint",
+            fingerprint.map(|fingerprint| {
+                self.router
+                    .set_fingerprint(self.app.now, channel, fingerprint)
+            }),
+        );
+        channel
+    }
+
+    fn acquire_channel(
+        &mut self,
+        spec: ChannelSpec,
+        content: Content,
+        key: Option<Secret>,
+    ) -> ChannelId {
+        let channel = self.router.subscribe(self.app.now, spec);
+        self.channels
+            .by_id
+            .entry(channel)
+            .or_insert(Channel {
+                content,
+                key,
+                reference_count: 0,
+            })
+            .reference_count += 1;
+        channel
+    }
+
+    /// Dropping the last reference closes the channel's circuits, so none outlives its epoch's key.
+    fn release_channel(&mut self, channel: Option<ChannelId>) {
+        let Some((id, channel)) =
+            channel.and_then(|id| Some((id, self.channels.by_id.get_mut(&id)?)))
+        else {
+            return;
+        };
+        channel.reference_count -= 1;
+        if channel.reference_count == 0 {
+            let circuits: Vec<_> = self
+                .channels
+                .circuits
+                .iter()
+                .filter(|(_, channel)| **channel == id)
+                .map(|(circuit, _)| *circuit)
+                .collect();
+            for circuit in circuits {
+                self.close_circuit(circuit, CloseReason::Finished);
+            }
+            if let Some(Channel {
+                content: Content::Topic(subscription),
+                ..
+            }) = self.channels.by_id.remove(&id)
+            {
+                self.channels.by_topic.remove(&(subscription.topic, id));
+            }
+        }
+        self.router.unsubscribe(self.app.now, id);
+    }
+}
+
+/// Encodes `change` as one batch, or returns `None` if it does not fit a multicast frame.
+fn export_change(
+    replica: &mut dyn Replica,
+    subscription: &Subscription,
+    change: &TopicChange,
+) -> Result<Option<Vec<u8>>, ReplicaError> {
+    if change.heads.len() > MAX_MULTICAST_LOG_COUNT {
+        return Ok(None);
+    }
+    let requests = change
+        .heads
+        .iter()
+        .map(|change| LogRequest {
+            log_id: change.head.log_id,
+            remote_sequence: change.previous_sequence,
+        })
+        .collect();
+    let mut export = replica.start_export(subscription, requests, false)?;
+    let batch = replica.export_batch(&mut export, MAX_MULTICAST_BYTES)?;
+    Ok(batch.filter(|batch| export.pending.is_empty() && batch.len() <= MAX_MULTICAST_BYTES))
+}

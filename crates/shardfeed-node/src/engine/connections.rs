@@ -1,0 +1,286 @@
+//! The life of a connection: accepting, handshake, incoming messages and closing.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::fmt::Display;
+
+use shardfeed_core::replica::{PeerStateKind, Replica};
+use shardfeed_core::{Instant, PeerKey};
+use shardfeed_sync::link::{Link, LinkConfig, LinkEvent, Protocol};
+use shardfeed_sync::session::SessionId;
+use shardfeed_sync::{LinkId, PeerInfo, Role};
+
+use super::{Engine, Output, log_failure};
+use crate::Event;
+
+/// The largest number of connections of a relay.
+pub const MAX_RELAY_LINKS: usize = 16_384;
+/// The largest number of connections of any other node.
+pub const MAX_DEVICE_LINKS: usize = 1024;
+/// The largest number of accepted connections in the handshake. One more closes the oldest.
+pub const MAX_PENDING_HANDSHAKES: usize = 2048;
+
+pub(super) struct Connection {
+    pub(super) address: String,
+    pub(super) role: Role,
+    /// The peer and the time of the handshake, once it is complete.
+    pub(super) established: Option<(PeerInfo, Instant)>,
+    pub(super) is_synced: bool,
+    pub(super) bytes_sent: u64,
+    pub(super) bytes_received: u64,
+}
+
+#[derive(Default)]
+pub(super) struct Connections {
+    pub(super) by_link: BTreeMap<LinkId, Connection>,
+    by_key: BTreeSet<(PeerKey, LinkId)>,
+    pending_handshakes: BTreeSet<LinkId>,
+    last_link: u64,
+}
+
+impl Connections {
+    pub(super) fn insert_outgoing(&mut self, address: String) -> LinkId {
+        self.insert_connection(address, Role::Initiator)
+    }
+
+    pub(super) fn list_links(&self) -> Vec<LinkId> {
+        self.by_link.keys().copied().collect()
+    }
+
+    pub(super) fn find_links(&self, key: PeerKey) -> impl Iterator<Item = LinkId> {
+        self.by_key
+            .range((key, LinkId(0))..=(key, LinkId(u64::MAX)))
+            .map(|(_, link)| *link)
+    }
+
+    pub(super) fn get_peer(&self, link: LinkId) -> Option<&PeerInfo> {
+        Some(&self.by_link.get(&link)?.established.as_ref()?.0)
+    }
+
+    fn insert_connection(&mut self, address: String, role: Role) -> LinkId {
+        self.last_link += 1;
+        let link = LinkId(self.last_link);
+        self.by_link.insert(
+            link,
+            Connection {
+                address,
+                role,
+                established: None,
+                is_synced: false,
+                bytes_sent: 0,
+                bytes_received: 0,
+            },
+        );
+        link
+    }
+}
+
+impl Engine {
+    /// Registers an incoming connection from `address`.
+    pub fn accept_link(&mut self, address: String) -> LinkId {
+        let max_links = if self.app.config.is_relay {
+            MAX_RELAY_LINKS
+        } else {
+            MAX_DEVICE_LINKS
+        };
+        let link = self.connections.insert_connection(address, Role::Responder);
+        self.connections.pending_handshakes.insert(link);
+        let pending = &self.connections.pending_handshakes;
+        if (pending.len() > MAX_PENDING_HANDSHAKES || self.connections.by_link.len() > max_links)
+            && let Some(&oldest) = pending.first()
+        {
+            self.reject_link(oldest, &format_args!("over the limit of {max_links} links or {MAX_PENDING_HANDSHAKES} pending handshakes"));
+        }
+        self.handle_connected(link);
+        link
+    }
+
+    /// Starts the handshake after an [`Output::Dial`] succeeded.
+    pub fn handle_connected(&mut self, link: LinkId) {
+        let Some(connection) = self.connections.by_link.get(&link) else {
+            return;
+        };
+        let mut config = LinkConfig {
+            role: connection.role,
+            static_secret: self.app.identity.get_transport_secret(),
+            is_relay: self.app.config.is_relay,
+            expected_key: None,
+        };
+        if let Some(peer) = self
+            .peers
+            .get_mut(&connection.address)
+            .filter(|peer| peer.link == Some(link))
+        {
+            peer.deadline = None;
+            config.expected_key = peer.get_required_key();
+        }
+        match Link::new(self.app.now, &config, &mut self.app.rng) {
+            Ok(state) => self.links.insert_link(link, state),
+            Err(error) => self.close_link(link, &error),
+        }
+    }
+
+    /// Consumes bytes read from the link's stream.
+    pub fn handle_bytes(&mut self, link: LinkId, bytes: &[u8]) {
+        let (Some(connection), Some(state)) = (
+            self.connections.by_link.get_mut(&link),
+            self.links.get_link_mut(link),
+        ) else {
+            return;
+        };
+        connection.bytes_received += bytes.len() as u64;
+        self.traffic.bytes_received += bytes.len() as u64;
+        if let Err(error) = state.handle_bytes(self.app.now, bytes) {
+            return self.reject_link(link, &error);
+        }
+        while let Some(event) = self.links.get_link_mut(link).and_then(Link::poll_event) {
+            match event {
+                LinkEvent::Established(peer) => self.handle_established(link, peer),
+                LinkEvent::Message(protocol, message) => {
+                    self.handle_link_message(link, protocol, &message)
+                }
+            }
+        }
+    }
+
+    /// Reports that the link's stream ended or its dial failed.
+    pub fn handle_disconnected(&mut self, link: LinkId, reason: &dyn Display) {
+        self.close_link(link, reason);
+    }
+
+    fn handle_established(&mut self, link: LinkId, mut peer: PeerInfo) {
+        let now = self.app.now;
+        let address = self.connections.by_link[&link].address.clone();
+        if peer.role == Role::Initiator {
+            self.record_peer_key(&address, peer.key);
+        }
+        let opposite = self
+            .connections
+            .find_links(peer.key)
+            .find(|other| self.connections.by_link[other].role != peer.role);
+        if let Some(opposite) = opposite {
+            if self
+                .connections
+                .get_peer(opposite)
+                .is_some_and(|other| other.handshake_hash == peer.handshake_hash)
+            {
+                self.close_link(opposite, &"the address is this node's own");
+                return self.close_link(link, &"the address is this node's own");
+            }
+            // Of two nodes that dialled each other, the one with the greater key withdraws its link.
+            if self.app.identity.get_peer_key() > peer.key {
+                self.close_link(
+                    if peer.role == Role::Initiator {
+                        link
+                    } else {
+                        opposite
+                    },
+                    &"the peer is connected by another link",
+                );
+            }
+        }
+        peer.is_pinned = self.is_key_pinned(peer.key);
+        let Some(connection) = self.connections.by_link.get_mut(&link) else {
+            return;
+        };
+        connection.established = Some((peer.clone(), now));
+        self.connections.pending_handshakes.remove(&link);
+        self.connections.by_key.insert((peer.key, link));
+        tracing::debug!(address, key = %peer.key, is_relay = peer.is_relay, "link established");
+        if self.app.config.is_relay && peer.is_relay && peer.is_pinned {
+            self.links.mark_backhaul(link);
+        }
+        let saved_state = self
+            .app
+            .store
+            .load_peer_state(&peer.key, PeerStateKind::Router)
+            .ok()
+            .flatten();
+        self.router
+            .handle_link_up(now, link, &peer, saved_state.as_deref());
+        self.replicator
+            .open_link_session(now, &mut self.app.store, link, &peer);
+        self.outputs.push_back(Output::Event(Event::Peers));
+    }
+
+    fn handle_link_message(&mut self, link: LinkId, protocol: Protocol, message: &[u8]) {
+        tracing::trace!(target: "shardfeed_wire", link = link.0, ?protocol, bytes = %data_encoding::HEXLOWER.encode_display(message), "message received");
+        let now = self.app.now;
+        match protocol {
+            Protocol::Session => {
+                self.traffic.session_bytes_received += message.len() as u64;
+                self.handle_session_message(SessionId::Link(link), message);
+            }
+            Protocol::Router => {
+                self.traffic.router_bytes_received += message.len() as u64;
+                if let Err(error) = self.router.handle_message(now, link, message) {
+                    self.reject_link(link, &error);
+                }
+            }
+            Protocol::File => self.reject_link(link, &"unexpected file transfer message"),
+        }
+    }
+
+    /// Closes the link of a peer that broke the protocol or a limit.
+    pub(super) fn reject_link(&mut self, link: LinkId, reason: &dyn Display) {
+        if let Some(connection) = self.connections.by_link.get(&link) {
+            tracing::warn!(address = connection.address, %reason, "disconnecting peer");
+            self.traffic.rejected_link_count += 1;
+            self.close_link(link, reason);
+        }
+    }
+
+    pub(super) fn close_link(&mut self, link: LinkId, reason: &dyn Display) {
+        if self.connections.get_peer(link).is_some() {
+            self.replicator
+                .close_session(self.app.now, &mut self.app.store, SessionId::Link(link));
+            if let Some(state) = self.router.handle_link_down(self.app.now, link) {
+                self.save_router_state(link, &state);
+            }
+        }
+        self.remove_connection(link, reason);
+    }
+
+    pub(super) fn save_router_state(&mut self, link: LinkId, state: &[u8]) {
+        if let Some(peer) = self.connections.get_peer(link) {
+            log_failure(
+                "save router state",
+                self.app
+                    .store
+                    .save_peer_state(&peer.key, PeerStateKind::Router, state),
+            );
+        }
+    }
+
+    /// Drops the connection without notifying the replicator or the router, and schedules redials.
+    pub(super) fn remove_connection(&mut self, link: LinkId, reason: &dyn Display) {
+        let Some(connection) = self.connections.by_link.remove(&link) else {
+            return;
+        };
+        tracing::debug!(address = connection.address, %reason, "link closed");
+        let now = self.app.now;
+        self.connections.pending_handshakes.remove(&link);
+        self.links.remove_link(link);
+        self.outputs.push_back(Output::Close(link));
+        let (key, lifetime) = connection
+            .established
+            .map(|(peer, established_at)| (peer.key, now - established_at))
+            .unzip();
+        if let Some(key) = key {
+            self.connections.by_key.remove(&(key, link));
+            self.outputs.push_back(Output::Event(Event::Peers));
+        }
+        for peer in self.peers.values_mut() {
+            if peer
+                .link
+                .map_or(key.is_some() && peer.current_key == key, |outgoing| {
+                    outgoing == link
+                })
+            {
+                peer.last_error = Some(reason.to_string());
+                peer.closed_link_bytes.0 += connection.bytes_sent;
+                peer.closed_link_bytes.1 += connection.bytes_received;
+                peer.schedule_redial(now, lifetime.unwrap_or_default(), &mut self.app.rng);
+            }
+        }
+    }
+}

@@ -1,0 +1,219 @@
+//! Passes events between the router, the replicator and the application.
+
+use shardfeed_core::replica::{Origin, Replica};
+use shardfeed_sync::CircuitId;
+use shardfeed_sync::router::{CloseReason, RouterEvent};
+use shardfeed_sync::session::{ReplicatorEvent, SessionError, SessionId};
+
+use super::channels::Content;
+use super::{Engine, log_failure};
+use crate::app::CircuitInput;
+
+impl Engine {
+    /// Handles all pending events and returns whether there was any.
+    pub(super) fn dispatch_events(&mut self) -> bool {
+        let writable: Vec<_> = self
+            .channels
+            .awaiting_writable
+            .extract_if(.., |circuit| self.router.is_circuit_writable(*circuit))
+            .collect();
+        let mut has_progressed = !writable.is_empty();
+        for circuit in writable {
+            self.deliver_circuit_input(circuit, CircuitInput::Writable);
+        }
+        loop {
+            if let Some(event) = self.replicator.poll_event() {
+                self.handle_replicator_event(event);
+            } else if let Some(event) = self.router.poll_event() {
+                self.handle_router_event(event);
+            } else if let Some((link, state)) = self.router.poll_peer_state() {
+                self.save_router_state(link, &state);
+            } else {
+                return has_progressed;
+            }
+            has_progressed = true;
+        }
+    }
+
+    pub(super) fn handle_session_message(&mut self, session: SessionId, message: &[u8]) {
+        match self
+            .replicator
+            .handle_message(self.app.now, &mut self.app.store, session, message)
+        {
+            Ok(()) => drop(self.ready_sessions.insert(session)),
+            Err(error) => self.handle_session_failure(session, &error),
+        }
+    }
+
+    pub(super) fn close_circuit(&mut self, circuit: CircuitId, reason: CloseReason) {
+        if self.channels.circuits.contains_key(&circuit) {
+            self.router.close_circuit(self.app.now, circuit, reason);
+            self.remove_circuit(circuit, reason);
+        }
+    }
+
+    pub(super) fn close_service_circuits(&mut self) {
+        let circuits: Vec<_> = self
+            .channels
+            .circuits
+            .keys()
+            .copied()
+            .filter(|circuit| self.channels.get_circuit_service(*circuit).is_some())
+            .collect();
+        for circuit in circuits {
+            self.close_circuit(circuit, CloseReason::Failed);
+        }
+    }
+
+    fn handle_replicator_event(&mut self, event: ReplicatorEvent) {
+        let now = self.app.now;
+        match event {
+            ReplicatorEvent::CircuitFinished(circuit) => {
+                self.close_circuit(circuit, CloseReason::Finished)
+            }
+            ReplicatorEvent::SessionFailed { session, error } => {
+                self.handle_session_failure(session, &error)
+            }
+            ReplicatorEvent::ServiceMismatch { link, key } => {
+                if let Some(channel) = self.channels.find_service_channel(&key) {
+                    self.router.open_direct_circuit(now, link, channel);
+                }
+            }
+            ReplicatorEvent::Shared {
+                link,
+                topic,
+                is_shared,
+            } => {
+                if let Some(channel) = self.channels.subscribed.get(&topic) {
+                    self.router.set_shared(now, link, *channel, is_shared);
+                }
+            }
+            ReplicatorEvent::Deferred { topic, is_deferred } => {
+                if let Some(channel) = self.channels.subscribed.get(&topic) {
+                    self.router.set_deferred(now, *channel, is_deferred);
+                }
+            }
+            ReplicatorEvent::TopicSynced { topic, .. } => {
+                self.set_urgent(self.channels.subscribed.get(&topic).copied(), false);
+                log_failure(
+                    "process a synced topic",
+                    self.app.handle_topic_synced(topic),
+                );
+            }
+            ReplicatorEvent::PeerStored { topic, position } => log_failure(
+                "record a peer's receipt",
+                self.app.handle_peer_stored(topic, position),
+            ),
+        }
+    }
+
+    fn handle_router_event(&mut self, event: RouterEvent) {
+        match event {
+            RouterEvent::CircuitOpened {
+                circuit,
+                channel,
+                role,
+                handshake_hash,
+            } => {
+                let Some(content) = self.channels.get_content(channel).cloned() else {
+                    return self
+                        .router
+                        .close_circuit(self.app.now, circuit, CloseReason::Failed);
+                };
+                self.traffic.circuit_count += 1;
+                self.channels.circuits.insert(circuit, channel);
+                match content {
+                    Content::Topic(subscription) => self.replicator.open_circuit_session(
+                        self.app.now,
+                        circuit,
+                        subscription,
+                        role,
+                        handshake_hash,
+                    ),
+                    Content::Service(_) => self.deliver_circuit_input(
+                        circuit,
+                        CircuitInput::Opened {
+                            role,
+                            handshake_hash,
+                        },
+                    ),
+                }
+            }
+            RouterEvent::CircuitMessage { circuit, bytes } => {
+                tracing::trace!(target: "shardfeed_wire", circuit = circuit.0, bytes = %data_encoding::HEXLOWER.encode_display(&bytes), "circuit message received");
+                self.traffic.circuit_bytes_received += bytes.len() as u64;
+                if self.channels.get_circuit_service(circuit).is_some() {
+                    self.deliver_circuit_input(circuit, CircuitInput::Message(bytes));
+                } else if self.channels.circuits.contains_key(&circuit) {
+                    self.handle_session_message(SessionId::Circuit(circuit), &bytes);
+                }
+            }
+            RouterEvent::CircuitWritable { circuit } => {
+                drop(self.ready_sessions.insert(SessionId::Circuit(circuit)))
+            }
+            RouterEvent::CircuitClosed { circuit, reason } => self.remove_circuit(circuit, reason),
+            RouterEvent::Multicast {
+                link,
+                channel,
+                bytes,
+            } => {
+                tracing::trace!(target: "shardfeed_wire", link = link.0, bytes = %data_encoding::HEXLOWER.encode_display(&bytes), "multicast frame received");
+                self.traffic.multicast_bytes_received += bytes.len() as u64;
+                // The neighbour may only have forwarded the frame, so a bad one does not close the link.
+                if let Some(Content::Topic(subscription)) = self.channels.get_content(channel)
+                    && let Err(error) =
+                        self.app
+                            .store
+                            .import_batch(subscription, &bytes, Origin::Multicast(link.0))
+                {
+                    tracing::warn!(link = link.0, %error, "dropping a multicast frame");
+                }
+            }
+            RouterEvent::PublicInterest {
+                subscription,
+                is_active,
+            } => self.set_public_interest(subscription, is_active),
+        }
+    }
+
+    fn handle_session_failure(&mut self, session: SessionId, error: &SessionError) {
+        match session {
+            SessionId::Link(link) if error.is_storage_failure() => self.close_link(link, error),
+            SessionId::Link(link) => self.reject_link(link, error),
+            SessionId::Circuit(circuit) => {
+                tracing::warn!(circuit = circuit.0, %error, "closing a circuit");
+                self.close_circuit(circuit, CloseReason::Failed);
+            }
+        }
+    }
+
+    fn deliver_circuit_input(&mut self, circuit: CircuitId, input: CircuitInput) {
+        if let Some(service) = self.channels.get_circuit_service(circuit)
+            && let Err(error) = self.app.handle_circuit(circuit, service, input)
+        {
+            tracing::warn!(circuit = circuit.0, %error, "closing a service circuit");
+            self.close_circuit(circuit, CloseReason::Failed);
+        }
+    }
+
+    fn remove_circuit(&mut self, circuit: CircuitId, reason: CloseReason) {
+        let service = self.channels.get_circuit_service(circuit);
+        let channel = self.channels.circuits.remove(&circuit);
+        self.channels.awaiting_writable.remove(&circuit);
+        match service {
+            Some(service) => {
+                self.set_urgent(channel.filter(|_| reason == CloseReason::Finished), false);
+                log_failure(
+                    "close a service circuit",
+                    self.app
+                        .handle_circuit(circuit, service, CircuitInput::Closed),
+                );
+            }
+            None => self.replicator.close_session(
+                self.app.now,
+                &mut self.app.store,
+                SessionId::Circuit(circuit),
+            ),
+        }
+    }
+}

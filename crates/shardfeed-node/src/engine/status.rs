@@ -1,0 +1,142 @@
+//! Read-only views of a node's peers and traffic.
+
+use std::collections::BTreeSet;
+
+use serde::{Deserialize, Serialize};
+use shardfeed_core::PeerKey;
+use shardfeed_sync::LinkId;
+use shardfeed_sync::session::SessionId;
+
+use super::peers::Peer;
+use super::{Engine, Output, PeerSource};
+use crate::Event;
+
+/// A peer that this node dials, or that is connected to it.
+#[derive(Debug, Clone, Serialize, utoipa::ToSchema)]
+pub struct PeerStatus {
+    /// The dialled address, or the source address of an incoming connection.
+    pub address: String,
+    /// Whether a link is established.
+    pub connected: bool,
+    /// Whether both sides hold the same entries of every topic that they share.
+    pub synced: bool,
+    /// Stream bytes sent since the node started or the incoming connection opened.
+    pub bytes_sent: u64,
+    /// Stream bytes received over the same period.
+    pub bytes_received: u64,
+    /// The key that the peer presented last.
+    #[schema(value_type = Option<String>)]
+    pub key: Option<PeerKey>,
+    /// Whether `key` differs from the key pinned on first use.
+    pub key_changed: bool,
+    /// Whether the peer says that it is a relay.
+    pub is_relay: bool,
+    /// Why this node dials the peer; null for an incoming connection.
+    pub source: Option<PeerSource>,
+    /// The smallest round-trip time of the current link.
+    pub round_trip_ms: Option<u64>,
+    /// Why the last connection or dial ended, while the peer is disconnected.
+    pub last_error: Option<String>,
+}
+
+/// Totals since the node started.
+#[derive(Debug, Clone, Copy, Default, Serialize, Deserialize)]
+pub struct TrafficCounters {
+    /// Stream bytes sent.
+    pub bytes_sent: u64,
+    /// Stream bytes received.
+    pub bytes_received: u64,
+    /// Message bytes received by sessions with neighbours.
+    pub session_bytes_received: u64,
+    /// Message bytes received by the router, whether forwarded or delivered.
+    pub router_bytes_received: u64,
+    /// Plaintext bytes that circuits delivered to this node.
+    pub circuit_bytes_received: u64,
+    /// Plaintext bytes that multicast delivered to this node.
+    pub multicast_bytes_received: u64,
+    /// Circuits that ended at this node.
+    pub circuit_count: u64,
+    /// Links closed because the peer broke the protocol or a limit.
+    pub rejected_link_count: u64,
+    /// Commits that failed.
+    pub failed_commit_count: u64,
+}
+
+impl Engine {
+    /// Returns this node's key in the link handshake.
+    pub fn get_peer_key(&self) -> PeerKey {
+        self.app.identity.get_peer_key()
+    }
+
+    /// Returns the traffic totals.
+    pub fn get_traffic(&self) -> TrafficCounters {
+        self.traffic
+    }
+
+    /// Lists the dialled peers by address, then the incoming connections.
+    pub fn list_peers(&self) -> Vec<PeerStatus> {
+        let mut listed_links = BTreeSet::new();
+        let mut statuses = Vec::new();
+        for (address, peer) in &self.peers {
+            let link = peer
+                .link
+                .or_else(|| self.connections.find_links(peer.current_key?).last());
+            listed_links.extend(link);
+            statuses.push(self.describe_peer(address, Some(peer), link));
+        }
+        let incoming = self
+            .connections
+            .by_link
+            .iter()
+            .filter(|(link, connection)| {
+                connection.established.is_some() && !listed_links.contains(link)
+            });
+        statuses.extend(
+            incoming.map(|(link, connection)| {
+                self.describe_peer(&connection.address, None, Some(*link))
+            }),
+        );
+        statuses
+    }
+
+    /// Emits [`Event::Peers`] if the link's sync state changed.
+    pub(super) fn refresh_sync_state(&mut self, link: LinkId) {
+        let is_synced = self.replicator.is_synced(SessionId::Link(link));
+        if let Some(connection) = self.connections.by_link.get_mut(&link)
+            && std::mem::replace(&mut connection.is_synced, is_synced) != is_synced
+        {
+            self.outputs.push_back(Output::Event(Event::Peers));
+        }
+    }
+
+    fn describe_peer(
+        &self,
+        address: &str,
+        peer: Option<&Peer>,
+        link: Option<LinkId>,
+    ) -> PeerStatus {
+        let connection = link.and_then(|link| self.connections.by_link.get(&link));
+        let info = link.and_then(|link| self.connections.get_peer(link));
+        let established_link = link.filter(|_| info.is_some());
+        let (closed_sent, closed_received) = peer.map_or((0, 0), |peer| peer.closed_link_bytes);
+        PeerStatus {
+            address: address.into(),
+            connected: info.is_some(),
+            synced: established_link
+                .is_some_and(|link| self.replicator.is_synced(SessionId::Link(link))),
+            bytes_sent: closed_sent + connection.map_or(0, |connection| connection.bytes_sent),
+            bytes_received: closed_received
+                + connection.map_or(0, |connection| connection.bytes_received),
+            key: info.map(|info| info.key).or_else(|| peer?.current_key),
+            key_changed: peer.is_some_and(Peer::has_key_changed),
+            is_relay: info.is_some_and(|info| info.is_relay),
+            source: peer.map(|peer| peer.source),
+            round_trip_ms: established_link
+                .and_then(|link| self.links.get_link(link))
+                .map(|link| link.get_round_trip_time().as_millis() as u64),
+            last_error: peer
+                .filter(|_| info.is_none())
+                .and_then(|peer| peer.last_error.clone()),
+        }
+    }
+}

@@ -1,0 +1,45 @@
+//! The error type of the application API.
+
+use shardfeed_core::replica::ReplicaError;
+use shardfeed_store::StoreError;
+
+/// The result of a node operation.
+pub type Result<T, E = Error> = std::result::Result<T, E>;
+
+/// A node operation failed. A failed operation stores nothing.
+#[derive(Debug, thiserror::Error)]
+#[non_exhaustive]
+pub enum Error {
+    /// A parameter is malformed. The message names it and its value.
+    #[error("{0}")]
+    InvalidArgument(String),
+    /// A size, count or rate is above its documented limit.
+    #[error("{0}")]
+    LimitExceeded(String),
+    /// The named object is not on this device.
+    #[error("{0}")]
+    NotFound(String),
+    /// This user or device lacks the authority for the operation.
+    #[error("{0}")]
+    Forbidden(String),
+    /// The operation is not possible in the current state; it may succeed after a sync.
+    #[error("{0}")]
+    Conflict(String),
+    /// The store failed, for example because the disk is full.
+    #[error(transparent)]
+    Store(#[from] StoreError),
+    /// Replicated data could not be read, verified or stored.
+    #[error(transparent)]
+    Replica(#[from] ReplicaError),
+    /// A file or socket operation failed.
+    #[error("cannot {operation}: {source}")]
+    Io {
+        /// What was attempted, with its path or address.
+        operation: String,
+        /// The operating system's error.
+        source: std::io::Error,
+    },
+    /// The node has shut down.
+    #[error("the node has stopped")]
+    Stopped,
+}

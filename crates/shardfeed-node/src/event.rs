@@ -1,0 +1,41 @@
+//! Notifications for applications.
+
+use serde::Serialize;
+use shardfeed_core::{GroupId, LogId, UserId};
+
+/// Something changed. An event is emitted after the change is durable; read the new state with the
+/// matching query.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, utoipa::ToSchema)]
+#[serde(tag = "type", rename_all = "snake_case")]
+#[non_exhaustive]
+pub enum Event {
+    /// A user's public logs or a group's logs changed.
+    Entries {
+        /// The author, for public logs.
+        #[schema(value_type = Option<String>)]
+        author: Option<UserId>,
+        /// The group, for group logs.
+        #[schema(value_type = Option<String>)]
+        group_id: Option<GroupId>,
+    },
+    /// A group's state, name or roster changed, or an invitation arrived.
+    Group {
+        /// The group.
+        #[schema(value_type = String)]
+        group_id: GroupId,
+    },
+    /// A log was flagged as forked.
+    Fork {
+        /// The log.
+        #[schema(value_type = String)]
+        log_id: LogId,
+    },
+    /// This user's devices changed.
+    Devices,
+    /// This user's follows or blocks changed.
+    Follows,
+    /// A peer stored entries written on this device.
+    Stored,
+    /// A peer connected, disconnected, fell behind or caught up.
+    Peers,
+}

@@ -1,0 +1,153 @@
+//! The tasks that move bytes between streams and the driver.
+
+use std::convert::Infallible;
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+
+use shardfeed_sync::LinkId;
+use shardfeed_sync::link::MAX_QUEUED_BYTES;
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
+use tokio::task::JoinHandle;
+
+use super::{BoxedStream, Transport};
+
+/// An idle connection holds a small read buffer; it grows while reads fill it.
+const MIN_READ_BYTES: usize = 2 * 1024;
+const MAX_READ_BYTES: usize = 256 * 1024;
+/// How much one connection may have waiting for the engine, which bounds its share of a step.
+const MAX_UNPROCESSED_BYTES: usize = 2 << 20;
+const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
+
+/// Bytes, and their share of a queue's capacity.
+pub(super) type Chunk = (Vec<u8>, OwnedSemaphorePermit);
+
+pub(super) enum Input {
+    Accepted(BoxedStream, String),
+    Connected(LinkId),
+    Bytes(LinkId, Chunk),
+    Disconnected(LinkId, io::Error),
+}
+
+/// Dropping it closes the stream.
+pub(super) struct Connection {
+    chunks: mpsc::UnboundedSender<Chunk>,
+    capacity: Arc<Semaphore>,
+    task: JoinHandle<()>,
+}
+
+impl Connection {
+    pub(super) fn spawn(
+        link: LinkId,
+        stream: impl Future<Output = io::Result<BoxedStream>> + Send + 'static,
+        inputs: mpsc::Sender<Input>,
+    ) -> Self {
+        let (chunks, chunk_receiver) = mpsc::unbounded_channel();
+        let task = tokio::spawn(async move {
+            let transfer = async {
+                let (reader, writer) = tokio::io::split(stream.await?);
+                tokio::try_join!(
+                    read_stream(link, reader, &inputs),
+                    write_stream(writer, chunk_receiver)
+                )
+            };
+            let Err(error) = transfer.await;
+            drop(inputs.send(Input::Disconnected(link, error)).await);
+        });
+        Self {
+            chunks,
+            capacity: Arc::new(Semaphore::new(MAX_QUEUED_BYTES)),
+            task,
+        }
+    }
+
+    /// Queues `bytes`. It fails only for a peer that acknowledges bytes without reading them.
+    pub(super) fn write_bytes(&self, bytes: Vec<u8>) -> Result<(), &'static str> {
+        let permit = self
+            .capacity
+            .clone()
+            .try_acquire_many_owned(bytes.len() as u32)
+            .map_err(|_| "the peer does not read its stream")?;
+        drop(self.chunks.send((bytes, permit)));
+        Ok(())
+    }
+}
+
+impl Drop for Connection {
+    fn drop(&mut self) {
+        self.task.abort();
+    }
+}
+
+pub(super) async fn dial_stream(
+    transport: Arc<dyn Transport>,
+    link: LinkId,
+    address: String,
+    inputs: mpsc::Sender<Input>,
+) -> io::Result<BoxedStream> {
+    let stream = transport.dial(&address).await?;
+    send_input(&inputs, Input::Connected(link)).await?;
+    Ok(stream)
+}
+
+pub(super) async fn accept_streams(
+    transport: Arc<dyn Transport>,
+    inputs: mpsc::Sender<Input>,
+) -> io::Result<Infallible> {
+    loop {
+        match transport.accept().await {
+            Ok((stream, address)) => send_input(&inputs, Input::Accepted(stream, address)).await?,
+            Err(error) => {
+                tracing::warn!(%error, "cannot accept a connection");
+                tokio::time::sleep(ACCEPT_RETRY_DELAY).await;
+            }
+        }
+    }
+}
+
+async fn read_stream(
+    link: LinkId,
+    mut reader: impl AsyncRead + Unpin,
+    inputs: &mpsc::Sender<Input>,
+) -> io::Result<Infallible> {
+    let capacity = Arc::new(Semaphore::new(MAX_UNPROCESSED_BYTES));
+    let mut buffer_bytes = MIN_READ_BYTES;
+    loop {
+        let mut bytes = Vec::with_capacity(buffer_bytes);
+        let length = reader.read_buf(&mut bytes).await?;
+        if length == 0 {
+            return Err(io::Error::new(
+                io::ErrorKind::UnexpectedEof,
+                "the peer closed the connection",
+            ));
+        }
+        buffer_bytes = (length * 2).clamp(MIN_READ_BYTES, MAX_READ_BYTES);
+        let permit = capacity
+            .clone()
+            .acquire_many_owned(length as u32)
+            .await
+            .map_err(io::Error::other)?;
+        send_input(inputs, Input::Bytes(link, (bytes, permit))).await?;
+    }
+}
+
+async fn write_stream(
+    mut writer: impl AsyncWrite + Unpin,
+    mut chunks: mpsc::UnboundedReceiver<Chunk>,
+) -> io::Result<()> {
+    while let Some((bytes, _permit)) = chunks.recv().await {
+        writer.write_all(&bytes).await?;
+        if chunks.is_empty() {
+            writer.flush().await?;
+        }
+    }
+    Ok(())
+}
+
+async fn send_input(inputs: &mpsc::Sender<Input>, input: Input) -> io::Result<()> {
+    inputs
+        .send(input)
+        .await
+        .map_err(|_| io::Error::other("the node has stopped"))
+}

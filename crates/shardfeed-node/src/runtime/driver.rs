@@ -1,0 +1,233 @@
+//! The task that owns the engine. Everything that arrives during one step forms the next step's
+//! batch, so the busier the node, the more writes share an fsync.
+
+use std::collections::HashMap;
+use std::future::ready;
+use std::sync::Arc;
+use std::time::{Duration, SystemTime};
+
+use rand::SeedableRng;
+use shardfeed_core::{Instant, PeerKey, SeededRng};
+use shardfeed_store::{Store, StoreError};
+use shardfeed_sync::LinkId;
+use tokio::sync::{broadcast, mpsc};
+
+use super::connection::{Connection, Input, accept_streams, dial_stream};
+use super::{CommitObserver, NodeConfig, REQUEST_QUEUE_LENGTH, Transport};
+use crate::engine::{Clock, Engine, Output};
+use crate::{Event, Result};
+
+const INPUT_QUEUE_LENGTH: usize = 512;
+const RELAY_CACHE_SIZE_BYTES: u64 = 64 << 20;
+const MAX_SLEEP: Duration = Duration::from_secs(3600);
+
+/// Delivers a call's result, given the result of the commit that covered it.
+type Reply = Box<dyn FnOnce(Result<(), StoreError>) + Send>;
+
+pub(super) enum Request {
+    Call(Box<dyn FnOnce(&mut Engine) -> Reply + Send>),
+    ShutDown,
+    Abort,
+}
+
+struct SystemClock {
+    origin: tokio::time::Instant,
+    wall_clock_offset_ms: i64,
+}
+
+impl SystemClock {
+    fn read_clock(&self) -> Clock {
+        let since_epoch = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
+        Clock {
+            now: Instant::ZERO + self.origin.elapsed(),
+            wall_clock_ms: (since_epoch.as_millis() as u64)
+                .saturating_add_signed(self.wall_clock_offset_ms),
+        }
+    }
+}
+
+pub(super) struct Driver {
+    engine: Engine,
+    clock: SystemClock,
+    transport: Arc<dyn Transport>,
+    connections: HashMap<LinkId, Connection>,
+    input_sender: mpsc::Sender<Input>,
+    input_receiver: mpsc::Receiver<Input>,
+    events: broadcast::Sender<Event>,
+    commit_observer: Option<CommitObserver>,
+}
+
+impl Driver {
+    pub(super) fn open(
+        config: NodeConfig,
+        transport: Arc<dyn Transport>,
+        events: broadcast::Sender<Event>,
+    ) -> Result<Box<Self>> {
+        let mut rng = SeededRng::from_rng(&mut rand::rng());
+        let mut store = Store::open(&config.data_directory, &mut rng)?;
+        if let Some(size_bytes) =
+            config
+                .cache_size_bytes
+                .or(config.engine.app.is_relay.then_some(RELAY_CACHE_SIZE_BYTES))
+        {
+            store.set_cache_size(size_bytes)?;
+        }
+        let clock = SystemClock {
+            origin: tokio::time::Instant::now(),
+            wall_clock_offset_ms: config.wall_clock_offset_ms,
+        };
+        let engine = Engine::open(config.engine, store, rng, clock.read_clock())?;
+        let (input_sender, input_receiver) = mpsc::channel(INPUT_QUEUE_LENGTH);
+        Ok(Box::new(Self {
+            engine,
+            clock,
+            transport,
+            connections: HashMap::new(),
+            input_sender,
+            input_receiver,
+            events,
+            commit_observer: config.commit_observer,
+        }))
+    }
+
+    pub(super) fn get_peer_key(&self) -> PeerKey {
+        self.engine.get_peer_key()
+    }
+
+    /// Runs until the node stops. `request_receiver` closes after the store and the listener.
+    pub(super) async fn run(self: Box<Self>, mut request_receiver: mpsc::Receiver<Request>) {
+        let listener = accept_streams(self.transport.clone(), self.input_sender.clone());
+        let steps = async {
+            let (mut driver, mut inputs, mut requests) = (self, Vec::new(), Vec::new());
+            while let Some(Some(next)) =
+                run_blocking(move || driver.run_step(inputs, requests).then_some(driver)).await
+            {
+                driver = next;
+                (inputs, requests) = driver.wait_for_work(&mut request_receiver).await;
+            }
+        };
+        tokio::select! {
+            _ = listener => {}
+            () = steps => {}
+        }
+    }
+
+    async fn wait_for_work(
+        &mut self,
+        request_receiver: &mut mpsc::Receiver<Request>,
+    ) -> (Vec<Input>, Vec<Request>) {
+        let delay = self
+            .engine
+            .poll_timeout()
+            .map_or(MAX_SLEEP, |deadline| deadline - self.clock.read_clock().now);
+        let (mut inputs, mut requests) = (Vec::new(), Vec::new());
+        tokio::select! {
+            input = self.input_receiver.recv() => inputs.extend(input),
+            request = request_receiver.recv() => requests.push(request.unwrap_or(Request::ShutDown)),
+            () = tokio::time::sleep(delay) => {}
+        }
+        inputs.extend(
+            std::iter::from_fn(|| self.input_receiver.try_recv().ok()).take(INPUT_QUEUE_LENGTH),
+        );
+        requests.extend(
+            std::iter::from_fn(|| request_receiver.try_recv().ok()).take(REQUEST_QUEUE_LENGTH),
+        );
+        (inputs, requests)
+    }
+
+    /// Returns whether the node keeps running.
+    fn run_step(&mut self, inputs: Vec<Input>, requests: Vec<Request>) -> bool {
+        self.engine.set_clock(self.clock.read_clock());
+        let (mut replies, mut is_running) = (Vec::new(), true);
+        for request in requests {
+            match request {
+                Request::Call(call) => {
+                    let reply = call(&mut self.engine);
+                    // A query of durable state does not depend on the commit.
+                    if self.engine.has_uncommitted_writes() {
+                        replies.push(reply)
+                    } else {
+                        reply(Ok(()))
+                    }
+                }
+                Request::ShutDown => is_running = false,
+                Request::Abort => return false,
+            }
+        }
+        for input in inputs {
+            self.handle_input(input);
+        }
+        let result = if is_running {
+            self.engine.run_step()
+        } else {
+            self.engine.shut_down()
+        };
+        while let Some(output) = self.engine.poll_output() {
+            self.handle_output(output);
+        }
+        for reply in replies {
+            reply(result.clone());
+        }
+        is_running
+    }
+
+    fn handle_input(&mut self, input: Input) {
+        match input {
+            Input::Accepted(stream, address) => {
+                let link = self.engine.accept_link(address);
+                self.connections.insert(
+                    link,
+                    Connection::spawn(link, ready(Ok(stream)), self.input_sender.clone()),
+                );
+            }
+            Input::Connected(link) => self.engine.handle_connected(link),
+            Input::Bytes(link, (bytes, _permit)) => self.engine.handle_bytes(link, &bytes),
+            Input::Disconnected(link, error) => self.engine.handle_disconnected(link, &error),
+        }
+    }
+
+    fn handle_output(&mut self, output: Output) {
+        match output {
+            Output::Dial(link, address) => {
+                let stream = dial_stream(
+                    self.transport.clone(),
+                    link,
+                    address,
+                    self.input_sender.clone(),
+                );
+                self.connections.insert(
+                    link,
+                    Connection::spawn(link, stream, self.input_sender.clone()),
+                );
+            }
+            Output::Transmit(link, bytes) => {
+                if let Some(Err(reason)) = self
+                    .connections
+                    .get(&link)
+                    .map(|connection| connection.write_bytes(bytes))
+                {
+                    self.engine.handle_disconnected(link, &reason);
+                }
+            }
+            Output::Close(link) => drop(self.connections.remove(&link)),
+            Output::Committed(changes) => {
+                if let Some(observer) = &self.commit_observer {
+                    observer(&changes);
+                }
+            }
+            Output::Event(event) => drop(self.events.send(event)),
+        }
+    }
+}
+
+/// Runs `work` on the blocking pool. Returns `None` if the runtime is shutting down.
+pub(super) async fn run_blocking<T: Send + 'static>(
+    work: impl FnOnce() -> T + Send + 'static,
+) -> Option<T> {
+    let span = tracing::Span::current();
+    match tokio::task::spawn_blocking(move || span.in_scope(work)).await {
+        Ok(value) => Some(value),
+        Err(error) if error.is_panic() => std::panic::resume_unwind(error.into_panic()),
+        Err(_) => None,
+    }
+}

@@ -1,0 +1,75 @@
+//! The byte streams under links.
+
+use std::future::pending;
+use std::io;
+use std::net::SocketAddr;
+use std::pin::Pin;
+
+use tokio::io::{AsyncRead, AsyncWrite};
+use tokio::net::{TcpListener, TcpStream};
+
+/// Large enough for a valley that reconnects at once. The kernel may cap it.
+const LISTEN_BACKLOG: i32 = 4096;
+
+/// A reliable, ordered byte stream.
+pub trait Stream: AsyncRead + AsyncWrite + Send + Unpin {}
+
+impl<T: AsyncRead + AsyncWrite + Send + Unpin> Stream for T {}
+
+/// A stream of any transport.
+pub type BoxedStream = Box<dyn Stream>;
+
+/// The future of a [`Transport`] method.
+pub type BoxedFuture<'a, T> = Pin<Box<dyn Future<Output = io::Result<T>> + Send + 'a>>;
+
+/// Makes and accepts streams. The link layer authenticates and encrypts them.
+pub trait Transport: Send + Sync {
+    /// Connects to `address`, which has the form `host:port`.
+    fn dial<'a>(&'a self, address: &'a str) -> BoxedFuture<'a, BoxedStream>;
+
+    /// Waits for an incoming stream and returns it with its source address.
+    fn accept(&self) -> BoxedFuture<'_, (BoxedStream, String)>;
+}
+
+/// TCP. The default value dials but does not listen.
+#[derive(Debug, Default)]
+pub struct TcpTransport {
+    listener: Option<TcpListener>,
+}
+
+impl TcpTransport {
+    /// Listens on `address`.
+    pub async fn bind(address: &str) -> io::Result<Self> {
+        let listener = TcpListener::bind(address.trim()).await?;
+        socket2::SockRef::from(&listener).listen(LISTEN_BACKLOG)?;
+        Ok(Self {
+            listener: Some(listener),
+        })
+    }
+
+    /// Returns the bound address.
+    pub fn get_listen_address(&self) -> Option<SocketAddr> {
+        self.listener.as_ref()?.local_addr().ok()
+    }
+}
+
+impl Transport for TcpTransport {
+    fn dial<'a>(&'a self, address: &'a str) -> BoxedFuture<'a, BoxedStream> {
+        Box::pin(async move { configure_stream(TcpStream::connect(address).await?) })
+    }
+
+    fn accept(&self) -> BoxedFuture<'_, (BoxedStream, String)> {
+        Box::pin(async {
+            let Some(listener) = &self.listener else {
+                return pending().await;
+            };
+            let (stream, address) = listener.accept().await?;
+            Ok((configure_stream(stream)?, address.to_string()))
+        })
+    }
+}
+
+fn configure_stream(stream: TcpStream) -> io::Result<BoxedStream> {
+    stream.set_nodelay(true)?;
+    Ok(Box::new(stream))
+}

@@ -1,0 +1,87 @@
+//! Faults of nodes and paths.
+
+use rand::SeedableRng;
+use shardfeed_core::SeededRng;
+use shardfeed_store::Store;
+
+use super::{Network, NodeIndex, PathConditions};
+use crate::Result;
+use crate::engine::{Engine, EngineConfig};
+
+impl Network {
+    /// Creates an empty store, such as a wiped node has.
+    pub fn create_store(&mut self) -> Store {
+        Store::open_in_memory(&mut self.rng).expect("a store in memory opens")
+    }
+
+    /// Returns the settings with which `node` starts next.
+    pub fn get_config_mut(&mut self, node: NodeIndex) -> &mut EngineConfig {
+        &mut self.nodes[node.0].config
+    }
+
+    /// Starts `node`, which must be down, on `store`.
+    pub fn start_node(&mut self, node: NodeIndex, store: Store) -> Result<()> {
+        assert!(
+            self.nodes[node.0].engine.is_none(),
+            "{node:?} is already up"
+        );
+        let rng = SeededRng::from_rng(&mut self.rng);
+        self.nodes[node.0].engine = Some(Engine::open(
+            self.nodes[node.0].config.clone(),
+            store,
+            rng,
+            self.read_clock(node),
+        )?);
+        self.drain_outputs(node);
+        Ok(())
+    }
+
+    /// Shuts `node` down cleanly and returns its store.
+    pub fn stop_node(&mut self, node: NodeIndex) -> Store {
+        drop(self.run_step(node, Engine::shut_down));
+        self.crash_node(node)
+    }
+
+    /// Cuts the power of `node` and returns its store. Peers notice only when they next send.
+    pub fn crash_node(&mut self, node: NodeIndex) -> Store {
+        let engine = self.nodes[node.0].engine.take().expect("the node is up");
+        self.streams.remove_node_streams(node);
+        self.set_paused(node, false);
+        engine.into_store().expect("a store in memory rolls back")
+    }
+
+    /// Freezes or resumes `node`. Bytes sent to a frozen node wait for it.
+    pub fn set_paused(&mut self, node: NodeIndex, is_paused: bool) {
+        self.nodes[node.0].is_paused = is_paused;
+        self.streams.set_paused(self.now, node, is_paused);
+        self.drain_outputs(node);
+    }
+
+    /// Whether `node` is up and not paused.
+    pub fn is_running(&self, node: NodeIndex) -> bool {
+        self.nodes[node.0].engine.is_some() && !self.nodes[node.0].is_paused
+    }
+
+    /// Blocks or opens one direction of a path. As in TCP, blocked bytes arrive after it opens.
+    pub fn set_blocked(&mut self, source: NodeIndex, destination: NodeIndex, is_blocked: bool) {
+        self.streams
+            .set_blocked(self.now, (source, destination), is_blocked);
+    }
+
+    /// Sets the conditions of both directions of a path.
+    pub fn set_conditions(
+        &mut self,
+        left: NodeIndex,
+        right: NodeIndex,
+        conditions: PathConditions,
+    ) {
+        self.streams.set_conditions((left, right), conditions);
+        self.streams.set_conditions((right, left), conditions);
+    }
+
+    /// Steps the wall clock of `node` to `wall_clock_ms`.
+    pub fn set_wall_clock(&mut self, node: NodeIndex, wall_clock_ms: u64) {
+        self.nodes[node.0].wall_clock_origin_ms =
+            wall_clock_ms.wrapping_sub(self.get_elapsed_time().as_millis() as u64);
+    }
+}

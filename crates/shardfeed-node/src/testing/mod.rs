@@ -1,0 +1,296 @@
+//! Whole nodes on a simulated clock, network and disk. A run is a function of its seed.
+//!
+//! ```
+//! use std::time::Duration;
+//! use shardfeed_node::testing::Network;
+//!
+//! let mut network = Network::new(1);
+//! let (relay, phone) = (network.add_relay(), network.add_device());
+//! network.connect(phone, relay);
+//! network.run_for(Duration::from_secs(5));
+//! assert!(network.get_engine(phone).list_peers()[0].connected);
+//! ```
+
+mod faults;
+mod streams;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use rand::SeedableRng;
+use shardfeed_core::{Instant, SeededRng};
+use shardfeed_store::{Store, StoreError};
+
+pub use self::streams::PathConditions;
+use self::streams::{Delivery, Streams};
+use crate::app::AppConfig;
+use crate::engine::{Clock, Engine, EngineConfig, Output, PeerAddress, PeerSource};
+use crate::{App, Event, Result};
+
+const INITIAL_WALL_CLOCK_MS: u64 = 1_800_000_000_000;
+const POLL_INTERVAL: Duration = Duration::from_millis(100);
+/// A step takes simulated time, so a timer that is always due cannot stop the clock.
+const MIN_STEP_INTERVAL: Duration = Duration::from_millis(1);
+
+/// A node of a [`Network`]. Indexes count from 0 in the order of creation.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct NodeIndex(pub usize);
+
+struct SimulatedNode {
+    config: EngineConfig,
+    /// `None` while the node is down.
+    engine: Option<Engine>,
+    is_paused: bool,
+    wall_clock_origin_ms: u64,
+    deadline: Option<Instant>,
+    events: Vec<Event>,
+}
+
+/// Engines joined by simulated TCP streams. Methods panic if they need a node that is down.
+pub struct Network {
+    now: Instant,
+    rng: SeededRng,
+    nodes: Vec<SimulatedNode>,
+    addresses: BTreeMap<String, NodeIndex>,
+    deadlines: BTreeSet<(Instant, NodeIndex)>,
+    streams: Streams,
+}
+
+impl Network {
+    /// Creates a network without nodes.
+    pub fn new(seed: u64) -> Self {
+        let mut rng = SeededRng::seed_from_u64(seed);
+        let streams = Streams::new(SeededRng::from_rng(&mut rng));
+        Self {
+            now: Instant::ZERO,
+            rng,
+            nodes: Vec::new(),
+            addresses: BTreeMap::new(),
+            deadlines: BTreeSet::new(),
+            streams,
+        }
+    }
+
+    /// Starts the first device of a new user.
+    pub fn add_device(&mut self) -> NodeIndex {
+        self.add_node(AppConfig::default())
+    }
+
+    /// Starts a relay.
+    pub fn add_relay(&mut self) -> NodeIndex {
+        self.add_node(AppConfig {
+            is_relay: true,
+            ..AppConfig::default()
+        })
+    }
+
+    /// Starts a node with an empty store.
+    pub fn add_node(&mut self, app: AppConfig) -> NodeIndex {
+        let node = NodeIndex(self.nodes.len());
+        let config = EngineConfig {
+            app,
+            ..EngineConfig::default()
+        };
+        self.nodes.push(SimulatedNode {
+            config,
+            engine: None,
+            is_paused: false,
+            wall_clock_origin_ms: INITIAL_WALL_CLOCK_MS,
+            deadline: None,
+            events: Vec::new(),
+        });
+        self.addresses.insert(format_address(node), node);
+        let store = self.create_store();
+        self.start_node(node, store)
+            .expect("a node starts with an empty store");
+        node
+    }
+
+    /// Makes `dialler` dial `listener` from now on, also after restarts.
+    pub fn connect(&mut self, dialler: NodeIndex, listener: NodeIndex) {
+        let peer = PeerAddress {
+            key: None,
+            address: format_address(listener),
+        };
+        self.nodes[dialler.0].config.peers.push(peer.clone());
+        self.call_engine(dialler, |engine| {
+            engine.add_peer(peer, PeerSource::Configured)
+        })
+        .expect("the peer can be added");
+    }
+
+    /// Reverses [`connect`](Self::connect) and closes the link.
+    pub fn disconnect(&mut self, dialler: NodeIndex, listener: NodeIndex) {
+        let address = format_address(listener);
+        self.nodes[dialler.0]
+            .config
+            .peers
+            .retain(|peer| peer.address != address);
+        self.call_engine(dialler, |engine| engine.remove_peer(&address))
+            .expect("the nodes were connected");
+    }
+
+    /// Runs an application operation on `node` and commits it.
+    pub fn call<T>(
+        &mut self,
+        node: NodeIndex,
+        operation: impl FnOnce(&mut App) -> Result<T>,
+    ) -> Result<T> {
+        self.call_engine(node, |engine| engine.call(operation))
+    }
+
+    /// Like [`call`](Self::call), with access to the whole engine.
+    pub fn call_engine<T>(
+        &mut self,
+        node: NodeIndex,
+        operation: impl FnOnce(&mut Engine) -> Result<T>,
+    ) -> Result<T> {
+        self.run_step(node, operation)?
+    }
+
+    /// Returns the engine of `node` for inspection.
+    pub fn get_engine(&self, node: NodeIndex) -> &Engine {
+        self.nodes[node.0].engine.as_ref().expect("the node is up")
+    }
+
+    /// Returns the events that `node` emitted since the last call.
+    pub fn take_events(&mut self, node: NodeIndex) -> Vec<Event> {
+        std::mem::take(&mut self.nodes[node.0].events)
+    }
+
+    /// Returns the simulated time since the network was created.
+    pub fn get_elapsed_time(&self) -> Duration {
+        self.now - Instant::ZERO
+    }
+
+    /// Returns a hash of every byte sent and its time. Runs with one seed have one hash.
+    pub fn get_trace_hash(&self) -> shardfeed_core::Hash {
+        self.streams.get_trace_hash()
+    }
+
+    /// Advances the clock by `duration`.
+    pub fn run_for(&mut self, duration: Duration) {
+        let end = self.now + duration;
+        loop {
+            let timer = self
+                .deadlines
+                .first()
+                .copied()
+                .filter(|(deadline, _)| *deadline <= end);
+            let limit = timer.map_or(end, |(deadline, _)| deadline);
+            if let Some((time, node, delivery)) = self.streams.pop_delivery(limit) {
+                self.now = time;
+                self.deliver(node, delivery);
+            } else if let Some((deadline, node)) = timer {
+                self.now = deadline;
+                drop(self.run_step(node, |_| ()));
+            } else {
+                self.now = end;
+                return;
+            }
+        }
+    }
+
+    /// Advances the clock until `condition` holds. Returns whether it did within `timeout`.
+    #[must_use]
+    pub fn run_until(
+        &mut self,
+        timeout: Duration,
+        mut condition: impl FnMut(&mut Self) -> bool,
+    ) -> bool {
+        let deadline = self.now + timeout;
+        while !condition(self) {
+            if self.now >= deadline {
+                return false;
+            }
+            self.run_for(POLL_INTERVAL);
+        }
+        true
+    }
+
+    fn deliver(&mut self, node: NodeIndex, delivery: Delivery) {
+        if self.nodes[node.0].engine.is_none() {
+            if let Delivery::Incoming(remote) = delivery {
+                self.streams.refuse_stream(self.now, node, remote);
+            }
+            return;
+        }
+        if let Delivery::Incoming(remote) = delivery {
+            let link = self
+                .prepare_engine(node)
+                .accept_link(format!("{}:incoming", format_address(remote.0)));
+            self.streams.accept_stream(self.now, (node, link), remote);
+        }
+        drop(self.run_step(node, |engine| match delivery {
+            Delivery::Incoming(_) => {}
+            Delivery::Connected(link) => engine.handle_connected(link),
+            Delivery::Bytes(link, bytes) => engine.handle_bytes(link, &bytes),
+            Delivery::Disconnected(link) => engine.handle_disconnected(link, &"connection reset"),
+        }));
+    }
+
+    fn read_clock(&self, node: NodeIndex) -> Clock {
+        let elapsed_ms = self.get_elapsed_time().as_millis() as u64;
+        Clock {
+            now: self.now,
+            wall_clock_ms: self.nodes[node.0]
+                .wall_clock_origin_ms
+                .wrapping_add(elapsed_ms),
+        }
+    }
+
+    fn prepare_engine(&mut self, node: NodeIndex) -> &mut Engine {
+        let clock = self.read_clock(node);
+        let engine = self.nodes[node.0].engine.as_mut().expect("the node is up");
+        engine.set_clock(clock);
+        engine
+    }
+
+    fn run_step<T>(
+        &mut self,
+        node: NodeIndex,
+        input: impl FnOnce(&mut Engine) -> T,
+    ) -> Result<T, StoreError> {
+        let _span =
+            tracing::error_span!("node", index = node.0, time = ?self.get_elapsed_time()).entered();
+        let engine = self.prepare_engine(node);
+        let value = input(engine);
+        let result = engine.run_step();
+        self.drain_outputs(node);
+        result.map(|()| value)
+    }
+
+    fn drain_outputs(&mut self, node: NodeIndex) {
+        let simulated = &mut self.nodes[node.0];
+        while let Some(output) = simulated.engine.as_mut().and_then(Engine::poll_output) {
+            match output {
+                Output::Dial(link, address) => {
+                    if let Some(listener) = self.addresses.get(&address) {
+                        self.streams.dial_stream(self.now, (node, link), *listener);
+                    }
+                }
+                Output::Transmit(link, bytes) => {
+                    self.streams.send_bytes(self.now, (node, link), bytes)
+                }
+                Output::Close(link) => self.streams.close_stream(self.now, (node, link)),
+                Output::Committed(_) => {}
+                Output::Event(event) => simulated.events.push(event),
+            }
+        }
+        if let Some(deadline) = simulated.deadline {
+            self.deadlines.remove(&(deadline, node));
+        }
+        let deadline = simulated
+            .engine
+            .as_ref()
+            .filter(|_| !simulated.is_paused)
+            .and_then(Engine::poll_timeout);
+        simulated.deadline = deadline.map(|deadline| deadline.max(self.now + MIN_STEP_INTERVAL));
+        self.deadlines
+            .extend(simulated.deadline.map(|deadline| (deadline, node)));
+    }
+}
+
+fn format_address(node: NodeIndex) -> String {
+    format!("simulated-{}:1", node.0)
+}
