@@ -1,5 +1,6 @@
 //! The peers that a node dials: addresses, key pins and reconnection with jitter.
 
+use std::collections::BTreeSet;
 use std::fmt;
 use std::str::FromStr;
 use std::time::Duration;
@@ -199,6 +200,21 @@ impl Engine {
                 .store
                 .delete_value(NAMESPACE, address.as_bytes())
                 .map(drop)?),
+        }
+    }
+
+    /// Replaces the peers found on the local network. One that is connected is kept.
+    pub fn set_discovered_peers(&mut self, addresses: BTreeSet<String>) {
+        self.peers.retain(|address, peer| {
+            peer.source != PeerSource::Discovered
+                || peer.link.is_some()
+                || addresses.contains(address)
+        });
+        for address in addresses {
+            log_failure(
+                "dial a discovered peer",
+                self.add_peer(PeerAddress { key: None, address }, PeerSource::Discovered),
+            );
         }
     }
 

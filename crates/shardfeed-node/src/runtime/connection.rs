@@ -1,5 +1,6 @@
 //! The tasks that move bytes between streams and the driver.
 
+use std::collections::BTreeSet;
 use std::convert::Infallible;
 use std::io;
 use std::sync::Arc;
@@ -28,6 +29,8 @@ pub(super) enum Input {
     Connected(LinkId),
     Bytes(LinkId, Chunk),
     Disconnected(LinkId, io::Error),
+    /// The addresses to dial on the local network.
+    Discovered(BTreeSet<String>),
 }
 
 /// Dropping it closes the stream.

@@ -13,6 +13,7 @@ use shardfeed_sync::LinkId;
 use tokio::sync::{broadcast, mpsc};
 
 use super::connection::{Connection, Input, accept_streams, dial_stream};
+use super::discovery::Discovery;
 use super::{CommitObserver, NodeConfig, REQUEST_QUEUE_LENGTH, Transport};
 use crate::engine::{Clock, Engine, Output};
 use crate::{Event, Result};
@@ -95,8 +96,18 @@ impl Driver {
     }
 
     /// Runs until the node stops. `request_receiver` closes after the store and the listener.
-    pub(super) async fn run(self: Box<Self>, mut request_receiver: mpsc::Receiver<Request>) {
+    pub(super) async fn run(
+        self: Box<Self>,
+        mut request_receiver: mpsc::Receiver<Request>,
+        discovery: Option<Discovery>,
+    ) {
         let listener = accept_streams(self.transport.clone(), self.input_sender.clone());
+        let input_sender = self.input_sender.clone();
+        let browser = async {
+            if let Some(discovery) = discovery {
+                discovery.report_peers(input_sender).await;
+            }
+        };
         let steps = async {
             let (mut driver, mut inputs, mut requests) = (self, Vec::new(), Vec::new());
             while let Some(Some(next)) =
@@ -107,7 +118,7 @@ impl Driver {
             }
         };
         tokio::select! {
-            _ = listener => {}
+            _ = async { tokio::join!(listener, browser) } => {}
             () = steps => {}
         }
     }
@@ -180,6 +191,7 @@ impl Driver {
                     Connection::spawn(link, ready(Ok(stream)), self.input_sender.clone()),
                 );
             }
+            Input::Discovered(addresses) => self.engine.set_discovered_peers(addresses),
             Input::Connected(link) => self.engine.handle_connected(link),
             Input::Bytes(link, (bytes, _permit)) => self.engine.handle_bytes(link, &bytes),
             Input::Disconnected(link, error) => self.engine.handle_disconnected(link, &error),

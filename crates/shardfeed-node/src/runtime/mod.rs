@@ -2,6 +2,7 @@
 //! tasks, and its steps run on the runtime's blocking pool.
 
 mod connection;
+mod discovery;
 mod driver;
 mod transport;
 
@@ -14,6 +15,7 @@ use shardfeed_core::replica::TopicChange;
 use tokio::sync::{broadcast, mpsc, oneshot};
 use tracing::Instrument;
 
+use self::discovery::Discovery;
 use self::driver::{Driver, Request};
 pub use self::transport::{BoxedFuture, BoxedStream, Stream, TcpTransport, Transport};
 use crate::engine::{Engine, EngineConfig, PeerAddress, PeerSource, PeerStatus, TrafficCounters};
@@ -91,13 +93,19 @@ impl Node {
                     (Arc::new(transport), listen_address)
                 }
             };
+        let discovery_address = listen_address.filter(|_| config.discovery);
         let (requests, request_receiver) = mpsc::channel(REQUEST_QUEUE_LENGTH);
         let (event_sender, events) = broadcast::channel(EVENT_QUEUE_LENGTH);
         let driver = driver::run_blocking(move || Driver::open(config, transport, event_sender))
             .await
             .ok_or(Error::Stopped)??;
         let peer_key = driver.get_peer_key();
-        tokio::spawn(driver.run(request_receiver).in_current_span());
+        let discovery = discovery_address.and_then(|address| {
+            Discovery::start(address)
+                .inspect_err(|error| tracing::warn!(%error, "cannot start mDNS discovery"))
+                .ok()
+        });
+        tokio::spawn(driver.run(request_receiver, discovery).in_current_span());
         Ok(Self {
             requests,
             events: Arc::new(events),
