@@ -4,6 +4,7 @@ use std::ops::{ControlFlow, RangeInclusive};
 
 use rusqlite::Row;
 use shardfeed_core::Hash;
+use shardfeed_core::log::{EntryKind, PayloadHeader};
 use shardfeed_core::replica::Origin;
 
 use crate::authors::ROW_OVERHEAD_BYTES;
@@ -177,6 +178,7 @@ impl Store {
         );
         entry.payload = remainder.to_vec();
         entry.is_erased = true;
+self.needs_checkpoint = true;
         self.database.execute(
             "UPDATE entries SET payload = ?, checksum = ?, is_erased = 1, order_ms = NULL
              WHERE log = ? AND sequence = ?",
@@ -228,8 +230,9 @@ impl Store {
 }
 
 /// Returns the author's time of a payload with application content.
-fn read_content_time(_payload: &[u8]) -> Option<u64> {
-    Some(0)
+fn read_content_time(payload: &[u8]) -> Option<u64> {
+    let (header, _) = PayloadHeader::split_payload(payload).ok()?;
+    (header.kind == EntryKind::Content).then_some(header.logical_clock)
 }
 
 fn encode_range(log: LogKey, sequences: &RangeInclusive<u64>) -> (i64, u64, u64) {

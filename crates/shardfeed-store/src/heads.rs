@@ -5,6 +5,7 @@ use std::ops::ControlFlow;
 
 use rusqlite::{Params, Row};
 use shardfeed_core::replica::{Cursor, Head, HeadChange};
+use shardfeed_core::tree::ShardIndex;
 use shardfeed_core::{Selection, Subscription, Topic};
 
 use crate::database::INTEGER_MAX;
@@ -25,7 +26,7 @@ impl<'a> ScopeFilter<'a> {
         let shard_codes = match (&subscription.topic, &subscription.selection) {
             (Topic::User(user_id), Selection::Purposes(purposes)) => purposes
                 .iter()
-                .map(|purpose| Scope::Shard(compute_shard_index(user_id, purpose)).to_code())
+                .map(|purpose| Scope::Shard(ShardIndex::for_purpose(user_id, purpose).into()).to_code())
                 .collect(),
             _ => BTreeSet::new(),
         };
@@ -52,10 +53,6 @@ impl<'a> ScopeFilter<'a> {
             },
         }
     }
-}
-
-fn compute_shard_index(_user_id: &shardfeed_core::UserId, _purpose: &str) -> u8 {
-    todo!("use the function of core::tree")
 }
 
 impl Store {

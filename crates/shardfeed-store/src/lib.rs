@@ -14,6 +14,7 @@ mod fingerprint;
 mod heads;
 mod log_row;
 mod logs;
+mod maintenance;
 mod open;
 mod peer_state;
 mod pending;
@@ -44,6 +45,9 @@ pub struct Store {
     incarnation: u64,
     wall_clock_ms: u64,
     is_disk_full: bool,
+    /// Whether the WAL holds deleted bytes.
+    needs_checkpoint: bool,
+    new_forks: Vec<shardfeed_core::LogId>,
     policy: StoragePolicy,
     /// The user whose data `policy` does not limit.
     owner: Option<shardfeed_core::UserId>,

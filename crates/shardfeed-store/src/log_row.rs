@@ -2,7 +2,7 @@
 
 use rusqlite::Row;
 use shardfeed_core::replica::Head;
-use shardfeed_core::{Hash, LogId, Topic, UserId};
+use shardfeed_core::{GroupId, Hash, LogId, Topic, UserId};
 
 use crate::StoreError;
 use crate::database::{compute_checksum, verify_checksum};
@@ -165,6 +165,14 @@ impl LogRow {
             .sequence
             .min(common_length)
             .min(self.visible_limit.unwrap_or(u64::MAX))
+    }
+
+    /// Returns the group of a row in a group's topic.
+    pub fn get_group_id(&self) -> Option<GroupId> {
+        match self.topic {
+            Topic::Group(group_id) => Some(group_id),
+            _ => None,
+        }
     }
 
     /// Whether the row is listed and counted as a log.

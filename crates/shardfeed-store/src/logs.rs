@@ -178,12 +178,20 @@ impl Store {
         log: &mut LogRow,
         fork_sequence: Option<u64>,
     ) -> Result<(), StoreError> {
+        if fork_sequence.is_some() && fork_sequence != log.fork_sequence {
+            self.new_forks.push(log.head.log_id);
+        }
         log.fork_sequence = fork_sequence.map(|sequence| sequence.min(INTEGER_MAX));
         self.database.execute(
             "UPDATE logs SET fork_sequence = ? WHERE key = ?",
             (log.fork_sequence, log.key.0),
         )?;
         Ok(())
+    }
+
+    /// Returns the logs that were flagged as forked since the last call.
+    pub fn take_new_forks(&mut self) -> Vec<LogId> {
+        std::mem::take(&mut self.new_forks)
     }
 
     /// Deletes `log` with its entries, certificate and records.

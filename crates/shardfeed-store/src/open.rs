@@ -199,7 +199,7 @@ impl Store {
             directory: None,
             incarnation: 0,
             wall_clock_ms: 0,
-            is_disk_full: false,
+            is_disk_full: false, needs_checkpoint: false, new_forks: Vec::new(),
             policy: Default::default(),
             owner: None,
             counters: Default::default(),

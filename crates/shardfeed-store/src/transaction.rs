@@ -47,6 +47,7 @@ impl Store {
             self.rollback()?;
             return Err(error);
         }
+        self.run_checkpoint();
         self.reviewed_change_count = 0;
         Ok(merge_changes(&std::mem::take(&mut self.changes)))
     }
@@ -81,7 +82,7 @@ impl Store {
 
     /// Discards every write since the last commit, as a crash does.
     pub fn rollback(&mut self) -> Result<(), StoreError> {
-        self.changes.clear();
+        self.changes.clear(); self.new_forks.clear();
         self.reviewed_change_count = 0;
         self.peer_states = Default::default();
         self.database.rollback()?;

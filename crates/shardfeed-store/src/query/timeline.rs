@@ -6,7 +6,7 @@
 use std::collections::{HashMap, hash_map::Entry};
 
 use shardfeed_core::codec::encode_value;
-use shardfeed_core::{GroupId, Topic, UserId};
+use shardfeed_core::{GroupId, UserId};
 
 use super::{EntryFilter, EntryPage, EntryRange};
 use crate::{LogKey, LogRow, Store, StoreError};
@@ -152,10 +152,7 @@ fn merge_pages(mut page: EntryPage, other: EntryPage, range: EntryRange) -> Entr
 
 fn compute_log_feeds(log: &LogRow) -> [i32; 4] {
     let purpose = log.scope.as_purpose();
-    let group_id = match log.topic {
-        Topic::Group(group_id) => Some(group_id),
-        _ => None,
-    };
+    let group_id = log.get_group_id();
     [
         compute_feed_key(None, None, None),
         compute_feed_key(None, purpose, group_id),

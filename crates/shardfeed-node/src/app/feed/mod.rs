@@ -1,25 +1,90 @@
 //! Publishing, follows and queries.
 
-use shardfeed_core::Topic;
+mod append;
+mod content;
+mod entries;
+mod follows;
+mod indexer;
+mod logs;
+mod paging;
+mod pending;
+mod profile;
+mod publish;
+mod receipts;
+mod scan;
+mod search;
+mod storage;
+mod terms;
+mod timeline;
+mod unread;
+
+use std::collections::{BTreeMap, BTreeSet};
+
 use shardfeed_core::replica::TopicChange;
+use shardfeed_core::{Instant, Selection, Topic, UserId};
+use shardfeed_store::EntryCursor;
 
-use super::App;
-use crate::Result;
+pub use self::append::PublishedEntry;
+pub use self::content::{MAX_CONTENT_BYTES, MAX_CONTENT_DEPTH, Plaintext};
+pub use self::entries::{Entry, EntryList, EntryQuery};
+pub use self::follows::{Follow, FollowList, MAX_FOLLOW_COUNT, MAX_FOLLOW_PURPOSE_COUNT};
+pub use self::logs::{Fork, ForkList, Log, LogKind, LogList, LogQuery};
+pub use self::paging::{DEFAULT_PAGE_LIMIT, EntryOrder, MAX_PAGE_LIMIT, PageRequest};
+pub use self::profile::Profile;
+pub use self::publish::{Audience, MAX_BATCH_ENTRY_COUNT, NewEntry};
+pub use self::search::{MAX_SEARCH_CHARACTERS, SearchQuery};
+pub use self::storage::{ListedUser, ListedUsers, StorageLimits, StorageStatus};
+pub use self::timeline::{MAX_REACTION_COUNT, Timeline, TimelineEntry, TimelineQuery};
+pub use self::unread::{MAX_UNREAD_COUNT, UnreadCount};
+use super::Action;
+use crate::{App, Event, Result};
+#[allow(unused_imports)]
+use crate::app::feed::pending::Pending as _;
 
+/// The purpose of posts: `{text, reply_to?, attachments?}`.
+pub const POSTS_PURPOSE: &str = "posts";
+/// The purpose of likes: `{target}`.
+pub const LIKES_PURPOSE: &str = "likes";
+/// The purpose of profiles: `{name, about}`.
+pub const PROFILE_PURPOSE: &str = "profile";
+
+/// The feed module's state in memory.
 #[derive(Default)]
-pub(crate) struct Feed {}
+pub(crate) struct Feed {
+    follows: BTreeMap<UserId, Selection>,
+    /// Users whose root head another module needs.
+    root_interests: BTreeSet<UserId>,
+    unconfirmed: receipts::UnconfirmedWrites,
+    /// The time of the first change since the last slice of indexing.
+    indexing_pending_since: Option<Instant>,
+    /// Where the next retry of undecryptable entries starts.
+    sealed_cursor: Option<EntryCursor>,
+    /// Whether a timeline was served while the term index was incomplete.
+    has_served_stale_counts: bool,
+}
 
 impl App {
-    pub(super) fn start_feed(&mut self) -> Result<()> {
+    pub(crate) fn start_feed(&mut self) -> Result<()> {
+        self.load_storage_policy()?;
+        self.load_follows()?;
+        self.load_unconfirmed_writes()?;
+        self.schedule_indexing();
         Ok(())
     }
-    pub(super) fn handle_feed_timeout(&mut self) -> Result<()> {
-        Ok(())
-    }
-    pub(super) fn review_feed_changes(&mut self, _changes: &[TopicChange]) -> Result<()> {
-        Ok(())
-    }
-    pub(crate) fn handle_peer_stored(&mut self, _topic: Topic, _position: u64) -> Result<()> {
+
+    pub(crate) fn review_feed_changes(&mut self, changes: &[TopicChange]) -> Result<()> {
+        for topic in changes.iter().map(|change| change.topic).collect::<BTreeSet<_>>() {
+            let (author, group_id) = match topic {
+                Topic::User(author) => (Some(author), None),
+                Topic::Group(group_id) if Some(group_id) != self.get_own_devices_group_id() => (None, Some(group_id)),
+                _ => continue,
+            };
+            self.push_action(Action::Emit(Event::Entries { author, group_id }));
+            self.schedule_indexing();
+        }
+        for log_id in self.store.take_new_forks() {
+            self.push_action(Action::Emit(Event::Fork { log_id }));
+        }
         Ok(())
     }
 }

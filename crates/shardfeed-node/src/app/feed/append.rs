@@ -1,0 +1,57 @@
+//! Appending to this device's logs.
+
+use serde::Serialize;
+use shardfeed_core::log::{EntryKind, LogWriter, PayloadHeader};
+use shardfeed_core::tree::{LeafDescriptor, LeafKind, LeafSpec};
+use shardfeed_core::{Hash, LogId};
+
+use crate::{App, Error, Result};
+#[allow(unused_imports)]
+use crate::app::feed::pending::Pending as _;
+
+/// An entry that this device wrote.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, utoipa::ToSchema)]
+pub struct PublishedEntry {
+    /// The entry's hash.
+    #[schema(value_type = String)]
+    pub entry_id: Hash,
+    /// Its log.
+    #[schema(value_type = String)]
+    pub log_id: LogId,
+    /// Its sequence in the log, from 1.
+    pub sequence: u64,
+}
+
+impl App {
+    /// Appends one entry per body to this device's log for `spec`.
+    pub(crate) fn append_entries(&mut self, spec: &LeafSpec, kind: EntryKind, bodies: &[impl AsRef<[u8]>]) -> Result<Vec<PublishedEntry>> {
+        let previous_position = self.store.read_cursor().position;
+        let (leaf, mut writer) = self.open_log(spec)?;
+        let latest_clock = match leaf.kind {
+            LeafKind::Group(_) => self.store.read_latest_activity(&leaf.topic())?,
+            _ => 0,
+        };
+        let header = PayloadHeader::new(kind, self.wall_clock_ms, latest_clock);
+        let runs = writer
+            .append_runs(bodies.iter().map(|body| header.build_payload(body.as_ref())))
+            .map_err(|error| Error::LimitExceeded(error.to_string()))?;
+        self.store.insert_local_runs(&leaf, &runs)?;
+        self.record_local_write(leaf.topic(), previous_position)?;
+        let entries = runs.iter().flat_map(|run| (run.first_sequence..).zip(run.hashes()));
+        Ok(entries.map(|(sequence, &entry_id)| PublishedEntry { entry_id, log_id: leaf.log_id, sequence }).collect())
+    }
+
+    /// Returns this device's log for `spec` and a writer at its head. The first call announces it.
+    pub(crate) fn open_log(&mut self, spec: &LeafSpec) -> Result<(LeafDescriptor, LogWriter)> {
+        let mut tree_writer = self.create_tree_writer();
+        let (leaf, mut writer) = tree_writer.derive_log(spec);
+        if let Some(log) = self.store.get_log(&leaf.topic(), &leaf.log_id)? {
+            writer.resume_after(log.head.sequence, log.head.hash);
+        } else {
+            tree_writer.resume_shard(leaf.shard.index, self.store.load_shard_history(&leaf.shard)?);
+            let (announcement, ..) = tree_writer.announce_log(spec).map_err(|error| Error::LimitExceeded(error.to_string()))?;
+            self.store.insert_local_announcement(&leaf, &announcement)?;
+        }
+        Ok((leaf, writer))
+    }
+}

@@ -1,0 +1,124 @@
+//! Lists of application entries.
+
+use serde::{Deserialize, Serialize};
+use serde_json::value::RawValue;
+use shardfeed_core::{GroupId, Hash, LogId, UserId};
+use shardfeed_store::{ContentEntry, EntryFilter};
+
+use super::content::parse_content;
+use super::paging::encode_cursor;
+use super::{EntryOrder, PageRequest};
+use crate::{App, Result};
+#[allow(unused_imports)]
+use crate::app::feed::pending::Pending as _;
+
+/// Conditions on entries. An entry must satisfy all that are set.
+#[derive(Debug, Clone, Default, Deserialize, utoipa::IntoParams)]
+#[into_params(parameter_in = Query)]
+pub struct EntryQuery {
+    /// The author.
+    #[param(value_type = Option<String>)]
+    pub author: Option<UserId>,
+    /// The purpose of a public log, such as `posts`.
+    pub purpose: Option<String>,
+    /// The group.
+    #[param(value_type = Option<String>)]
+    pub group_id: Option<GroupId>,
+    /// The log.
+    #[param(value_type = Option<String>)]
+    pub log_id: Option<LogId>,
+    /// The direction.
+    #[serde(default)]
+    #[param(inline)]
+    pub order: EntryOrder,
+}
+
+/// An application entry.
+#[derive(Debug, Clone, Serialize, utoipa::ToSchema)]
+pub struct Entry {
+    /// The entry's hash.
+    #[schema(value_type = String)]
+    pub entry_id: Hash,
+    /// The user who wrote it.
+    #[schema(value_type = String)]
+    pub author: UserId,
+    /// Its log.
+    #[schema(value_type = String)]
+    pub log_id: LogId,
+    /// Its sequence in the log, from 1.
+    pub sequence: u64,
+    /// The author's wall clock, in milliseconds since the Unix epoch. It is not verified.
+    pub timestamp: u64,
+    /// The purpose, for a public entry.
+    pub purpose: Option<String>,
+    /// The group, for a group entry.
+    #[schema(value_type = Option<String>)]
+    pub group_id: Option<GroupId>,
+    /// The JSON object that the author published, byte for byte; `{}` if the author signed
+    /// anything else.
+    #[schema(value_type = Object)]
+    pub content: Box<RawValue>,
+}
+
+impl Entry {
+    /// Parses `content`.
+    pub fn parse_content(&self) -> serde_json::Value {
+        serde_json::from_str(self.content.get()).unwrap_or_default()
+    }
+}
+
+/// A page of entries.
+#[derive(Debug, Clone, Default, Serialize, utoipa::ToSchema)]
+pub struct EntryList {
+    /// The entries. A page of very large entries may have fewer than `limit`.
+    pub entries: Vec<Entry>,
+    /// The `after` value of the next page, or null on the last.
+    pub next: Option<String>,
+}
+
+impl App {
+    /// Lists entries by time, each log's in sequence order.
+    pub fn list_entries(&mut self, query: &EntryQuery, page: &PageRequest) -> Result<EntryList> {
+        let filter = self.create_entry_filter(query);
+        let page = self.store.list_entries(&filter, page.to_range(query.order)?)?;
+        let entries = page.items.iter().filter_map(|item| self.decode_entry(item).transpose());
+        Ok(EntryList { entries: entries.collect::<Result<_>>()?, next: page.next.map(encode_cursor) })
+    }
+
+    /// Returns the number of stored application entries, without those that carry settings
+    /// between this user's devices.
+    pub fn count_entries(&mut self) -> Result<u64> {
+        let internal_count = match self.get_own_devices_group_id() {
+            Some(group_id) => self.store.count_topic_entries(&shardfeed_core::Topic::Group(group_id))?,
+            None => 0,
+        };
+        Ok(self.store.count_entries().saturating_sub(internal_count))
+    }
+
+    pub(super) fn create_entry_filter(&self, query: &EntryQuery) -> EntryFilter {
+        EntryFilter {
+            author: query.author,
+            purpose: query.purpose.as_deref().map(|purpose| purpose.trim().to_owned()),
+            group_id: query.group_id,
+            log_id: query.log_id,
+            excluded_group_id: self.get_own_devices_group_id(),
+        }
+    }
+
+    /// Returns `None` if this device has no key for the entry.
+    pub(super) fn decode_entry(&mut self, item: &ContentEntry) -> Result<Option<Entry>> {
+        let Some(plaintext) = self.read_plaintext(item)? else {
+            return Ok(None);
+        };
+        Ok(Some(Entry {
+            entry_id: item.entry.hash,
+            author: item.log.author,
+            log_id: item.log.head.log_id,
+            sequence: item.entry.sequence,
+            timestamp: plaintext.timestamp_ms,
+            purpose: item.log.scope.as_purpose().map(str::to_owned),
+            group_id: item.log.get_group_id(),
+            content: parse_content(&plaintext.content).or_else(|_| parse_content(b"{}"))?.to_owned(),
+        }))
+    }
+}

@@ -1,0 +1,152 @@
+//! Follows, and the subscriptions to other users' topics.
+
+use std::collections::BTreeSet;
+
+use serde::Serialize;
+use shardfeed_core::{Selection, Subscription, Topic, UserId};
+
+use super::PageRequest;
+use super::publish::parse_purpose;
+use crate::app::Action;
+use crate::{App, Error, Event, Result};
+#[allow(unused_imports)]
+use crate::app::feed::pending::Pending as _;
+
+/// The most users that one user follows.
+pub const MAX_FOLLOW_COUNT: usize = 10_000;
+/// The most purposes that one follow names.
+pub const MAX_FOLLOW_PURPOSE_COUNT: usize = 256;
+const NAMESPACE: &str = "follows";
+
+/// A followed user.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, utoipa::ToSchema)]
+pub struct Follow {
+    /// The user.
+    #[schema(value_type = String)]
+    pub user_id: UserId,
+    /// The chosen purposes, or null for every public purpose.
+    pub purposes: Option<BTreeSet<String>>,
+}
+
+/// A page of follows.
+#[derive(Debug, Clone, Serialize, utoipa::ToSchema)]
+pub struct FollowList {
+    /// The follows, ordered by user id.
+    pub follows: Vec<Follow>,
+    /// The `after` value of the next page, or null on the last.
+    pub next: Option<String>,
+}
+
+impl App {
+    /// Replicates the logs of `user_id` with `purposes`, or with every public purpose, on all of
+    /// this user's devices. It replaces an earlier follow.
+    pub fn follow_user(&mut self, user_id: UserId, purposes: Option<&[String]>) -> Result<()> {
+        let selection = purposes.map_or(Ok(Selection::AllPurposes), parse_selection)?;
+        if self.store.is_blocked(&user_id)? {
+            return Err(Error::Conflict(format!("user {user_id} is blocked; unblock the user first")));
+        }
+        if self.feed.follows.len() >= MAX_FOLLOW_COUNT && !self.feed.follows.contains_key(&user_id) {
+            return Err(Error::LimitExceeded(format!("the limit of {MAX_FOLLOW_COUNT} follows is reached")));
+        }
+        self.change_follow(user_id, Some(selection))
+    }
+
+    /// Stops following `user_id` and deletes that user's public logs from this device.
+    pub fn unfollow_user(&mut self, user_id: UserId) -> Result<()> {
+        self.change_follow(user_id, None)
+    }
+
+    /// Lists the followed users.
+    pub fn list_follows(&self, page: &PageRequest) -> Result<FollowList> {
+        let mut follows = Vec::from_iter(self.feed.follows.iter().map(|(&user_id, selection)| Follow {
+            user_id,
+            purposes: match selection {
+                Selection::Purposes(purposes) => Some(purposes.clone()),
+                _ => None,
+            },
+        }));
+        let next = page.retain_page(&mut follows, |follow| follow.user_id)?;
+        Ok(FollowList { follows, next })
+    }
+
+    /// Follows every public purpose of `user_ids` on this device only, without appending to a log.
+    pub fn provision_follows(&mut self, user_ids: impl IntoIterator<Item = UserId>) -> Result<()> {
+        user_ids.into_iter().try_for_each(|user_id| self.apply_follow(user_id, Some(Selection::AllPurposes)))
+    }
+
+    fn change_follow(&mut self, user_id: UserId, selection: Option<Selection>) -> Result<()> {
+        if self.feed.follows.get(&user_id) == selection.as_ref() {
+            return Ok(());
+        }
+        self.apply_follow(user_id, selection.clone())?;
+        self.share_follow(user_id, selection)
+    }
+
+    /// Sets or removes a follow on this device only.
+    pub(crate) fn apply_follow(&mut self, user_id: UserId, selection: Option<Selection>) -> Result<()> {
+        if self.feed.follows.get(&user_id) == selection.as_ref() {
+            return Ok(());
+        }
+        let previous = match selection {
+            Some(selection) => {
+                self.store.put_value(NAMESPACE, &user_id.0, &(user_id, &selection))?;
+                self.feed.follows.insert(user_id, selection)
+            }
+            None => {
+                self.store.delete_value(NAMESPACE, &user_id.0)?;
+                self.feed.follows.remove(&user_id)
+            }
+        };
+        if previous.is_some() && user_id != self.get_user_id() && !self.config.is_relay {
+            self.purge_unselected(Topic::User(user_id), self.get_user_selection(&user_id).as_ref())?;
+        }
+        self.update_user_subscription(user_id);
+        self.push_action(Action::Emit(Event::Follows));
+        Ok(())
+    }
+
+    /// Sets whether the root head of `user_id` is replicated even if the user is not followed.
+    pub(crate) fn set_root_interest(&mut self, user_id: UserId, is_interested: bool) {
+        let interests = &mut self.feed.root_interests;
+        let has_changed = if is_interested { interests.insert(user_id) } else { interests.remove(&user_id) };
+        if has_changed && !self.feed.follows.contains_key(&user_id) {
+            self.update_user_subscription(user_id);
+        }
+    }
+
+    pub(super) fn load_follows(&mut self) -> Result<()> {
+        for (_, (user_id, selection)) in self.store.list_values(NAMESPACE, &[])? {
+            self.feed.follows.insert(user_id, selection);
+            self.update_user_subscription(user_id);
+        }
+        Ok(())
+    }
+
+    fn get_user_selection(&self, user_id: &UserId) -> Option<Selection> {
+        let root_only = || self.feed.root_interests.contains(user_id).then(|| Selection::Purposes(BTreeSet::new()));
+        self.feed.follows.get(user_id).cloned().or_else(root_only)
+    }
+
+    /// The identity module subscribes to this user's own topic, and a relay to every user's.
+    fn update_user_subscription(&mut self, user_id: UserId) {
+        if user_id == self.get_user_id() || self.config.is_relay {
+            return;
+        }
+        let topic = Topic::User(user_id);
+        self.push_action(match self.get_user_selection(&user_id) {
+            Some(selection) => Action::Subscribe { subscription: Subscription { topic, selection }, key: None },
+            None => Action::Unsubscribe(topic),
+        });
+    }
+}
+
+fn parse_selection(purposes: &[String]) -> Result<Selection> {
+    match purposes.len() {
+        0 => Err(Error::InvalidArgument("purposes is empty; omit it to follow every public purpose".into())),
+        1..=MAX_FOLLOW_PURPOSE_COUNT => {
+            let purposes = purposes.iter().map(|purpose| parse_purpose(purpose));
+            purposes.collect::<Result<_>>().map(Selection::Purposes)
+        }
+        count => Err(Error::LimitExceeded(format!("purposes has {count} elements, above the limit of {MAX_FOLLOW_PURPOSE_COUNT}"))),
+    }
+}

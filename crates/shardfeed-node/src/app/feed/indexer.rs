@@ -1,0 +1,108 @@
+//! Background maintenance of the timeline index and the term index.
+
+use std::time::Duration;
+
+use shardfeed_store::{ContentEntry, EntryFilter, EntryRange, Order};
+
+use super::terms::{Relation, SEALED_TERM, append_text_terms, extract_text, read_reference};
+use crate::app::{Action, Timer};
+use crate::{App, Event, Result};
+#[allow(unused_imports)]
+use crate::app::feed::pending::Pending as _;
+
+/// Indexing starts this long after the last change, so it does not compete with a catch-up.
+const IDLE_DELAY: Duration = Duration::from_secs(2);
+/// The pause between two slices, in which other work runs.
+const SLICE_INTERVAL: Duration = Duration::from_millis(2);
+/// Under continuous traffic, a change postpones a slice only this long after the previous one.
+const POSTPONEMENT_MAX: Duration = Duration::from_secs(10);
+/// The number of entries that one slice adds to the timeline index.
+const TIMELINE_SLICE_ENTRY_COUNT: usize = 4_096;
+/// The timeline backlog above which slices run during a catch-up too. It bounds the work of the
+/// first query after a restart.
+const TIMELINE_BACKLOG_MAX: u64 = 120_000;
+/// The number of entries that one slice adds to the term index.
+const TERM_SLICE_ENTRY_COUNT: usize = 512;
+/// The payload size at which a slice of the term index ends early.
+const TERM_SLICE_BYTES: usize = 48 << 10;
+
+impl App {
+    /// Adds a bounded number of entries to the search index and returns whether it is complete.
+    /// The node also does this in the background.
+    pub fn update_search_index(&mut self) -> Result<bool> {
+        if self.store.is_disk_full() {
+            return Ok(true);
+        }
+        let mut payload_bytes = 0;
+        for item in self.store.list_unindexed_entries(TERM_SLICE_ENTRY_COUNT)? {
+            if payload_bytes >= TERM_SLICE_BYTES {
+                break;
+            }
+            payload_bytes += item.entry.payload.len();
+            let terms = self.extract_terms(&item)?;
+            self.store.set_entry_terms(item.cursor.position, terms.as_deref().unwrap_or(SEALED_TERM))?;
+        }
+        Ok(self.store.list_unindexed_entries(1)?.is_empty())
+    }
+
+    /// Indexes the next group entries whose key arrived after them.
+    pub(super) fn reindex_sealed_entries(&mut self) -> Result<()> {
+        let range = EntryRange { after: self.feed.sealed_cursor, ..EntryRange::new(Order::NewestFirst, TERM_SLICE_ENTRY_COUNT) };
+        let page = self.store.find_entries_by_terms(&[SEALED_TERM.into()], &EntryFilter::default(), range)?;
+        self.feed.sealed_cursor = page.next;
+        for item in page.items.iter().rev() {
+            if let Some(terms) = self.extract_terms(item)? {
+                self.store.set_entry_terms(item.cursor.position, &terms)?;
+            }
+        }
+        Ok(())
+    }
+
+    fn extract_terms(&mut self, item: &ContentEntry) -> Result<Option<String>> {
+        if item.log.get_group_id().is_some_and(|group_id| Some(group_id) == self.get_own_devices_group_id()) {
+            return Ok(Some(String::new()));
+        }
+        let Some(entry) = self.decode_entry(item)? else {
+            return Ok(None);
+        };
+        let content = entry.parse_content();
+        let mut terms = Relation::Identity.format_term(&entry.entry_id);
+        for (relation, field) in [(Relation::Reply, "reply_to"), (Relation::Like, "target")] {
+            if let Some(entry_id) = read_reference(&content, field) {
+                terms = format!("{terms} {}", relation.format_term(&entry_id));
+            }
+        }
+        append_text_terms(&extract_text(&content), &mut terms);
+        Ok(Some(terms))
+    }
+
+    /// A relay has no reader, so it builds the indexes only when it is queried.
+    pub(super) fn schedule_indexing(&mut self) {
+        if self.config.is_relay {
+            return;
+        }
+        let pending_since = *self.feed.indexing_pending_since.get_or_insert(self.now);
+        if self.store.get_timeline_backlog() > TIMELINE_BACKLOG_MAX {
+            self.set_timer(Timer::Feed, Duration::ZERO);
+        } else if self.now - pending_since < POSTPONEMENT_MAX {
+            self.set_timer(Timer::Feed, IDLE_DELAY);
+        }
+    }
+
+    /// Runs one slice of indexing.
+    pub(crate) fn handle_feed_timeout(&mut self) -> Result<()> {
+        self.feed.indexing_pending_since = None;
+        if self.store.is_disk_full() {
+            return Ok(());
+        }
+        let excess_count = self.store.get_timeline_backlog().saturating_sub(TIMELINE_BACKLOG_MAX);
+        self.store.update_timeline(TIMELINE_SLICE_ENTRY_COUNT + excess_count.min(TIMELINE_BACKLOG_MAX) as usize)?;
+        let is_complete = self.store.get_timeline_backlog() == 0 && self.update_search_index()?;
+        if !is_complete {
+            self.set_timer(Timer::Feed, SLICE_INTERVAL);
+        } else if std::mem::take(&mut self.feed.has_served_stale_counts) {
+            self.push_action(Action::Emit(Event::Entries { author: None, group_id: None }));
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,135 @@
+//! Lists of logs and forks.
+
+use serde::{Deserialize, Serialize};
+use shardfeed_core::{GroupId, LogId, UserId};
+use shardfeed_store::{LogFilter, LogKind as RowKind, LogRow};
+
+use super::PageRequest;
+use super::paging::encode_cursor;
+use crate::{App, Result};
+#[allow(unused_imports)]
+use crate::app::feed::pending::Pending as _;
+
+/// Conditions on logs. A log must satisfy all that are set.
+#[derive(Debug, Clone, Default, Deserialize, utoipa::IntoParams)]
+#[into_params(parameter_in = Query)]
+pub struct LogQuery {
+    /// The author.
+    #[param(value_type = Option<String>)]
+    pub author: Option<UserId>,
+    /// The group.
+    #[param(value_type = Option<String>)]
+    pub group_id: Option<GroupId>,
+}
+
+/// A log's role in its author's tree.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, utoipa::ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum LogKind {
+    /// The root metafeed.
+    Root,
+    /// A shard metafeed.
+    Shard,
+    /// A public log.
+    Public,
+    /// A group's message log.
+    Group,
+    /// A group's membership log.
+    Membership,
+}
+
+/// A log on this device.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, utoipa::ToSchema)]
+pub struct Log {
+    /// The log.
+    #[schema(value_type = String)]
+    pub log_id: LogId,
+    /// The user who writes it.
+    #[schema(value_type = String)]
+    pub author: UserId,
+    /// Its role.
+    pub kind: LogKind,
+    /// The purpose, for a public log.
+    pub purpose: Option<String>,
+    /// The group, for a message log or membership log.
+    #[schema(value_type = Option<String>)]
+    pub group_id: Option<GroupId>,
+    /// The length of the prefix that is shown: up to a cut-off, and before a fork.
+    pub length: u64,
+    /// Whether the author signed two different chains.
+    pub forked: bool,
+}
+
+/// A page of logs.
+#[derive(Debug, Clone, Serialize, utoipa::ToSchema)]
+pub struct LogList {
+    /// The logs.
+    pub logs: Vec<Log>,
+    /// The `after` value of the next page, or null on the last.
+    pub next: Option<String>,
+}
+
+/// A log with two different signed chains.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, utoipa::ToSchema)]
+pub struct Fork {
+    /// The log.
+    #[schema(value_type = String)]
+    pub log_id: LogId,
+    /// The user who writes it.
+    #[schema(value_type = String)]
+    pub author: UserId,
+    /// The earliest sequence at which the chains are known to differ.
+    pub sequence: u64,
+}
+
+/// A page of forks.
+#[derive(Debug, Clone, Serialize, utoipa::ToSchema)]
+pub struct ForkList {
+    /// The forks.
+    pub forks: Vec<Fork>,
+    /// The `after` value of the next page, or null on the last.
+    pub next: Option<String>,
+}
+
+impl App {
+    /// Lists the metafeeds and leaf logs on this device.
+    pub fn list_logs(&self, query: &LogQuery, page: &PageRequest) -> Result<LogList> {
+        let filter = LogFilter {
+            author: query.author,
+            group_id: query.group_id,
+            excluded_group_id: self.get_own_devices_group_id(),
+            forked_only: false,
+        };
+        let page = self.store.list_logs(&filter, page.decode_cursor()?, page.get_limit()?)?;
+        Ok(LogList { logs: page.items.iter().filter_map(describe_log).collect(), next: page.next.map(encode_cursor) })
+    }
+
+    /// Lists the forked logs on this device.
+    pub fn list_forks(&self, page: &PageRequest) -> Result<ForkList> {
+        let filter = LogFilter { forked_only: true, ..LogFilter::default() };
+        let page = self.store.list_logs(&filter, page.decode_cursor()?, page.get_limit()?)?;
+        let forks = page.items.iter().filter_map(|log| {
+            Some(Fork { log_id: log.head.log_id, author: log.author, sequence: log.fork_sequence? })
+        });
+        Ok(ForkList { forks: forks.collect(), next: page.next.map(encode_cursor) })
+    }
+}
+
+fn describe_log(log: &LogRow) -> Option<Log> {
+    Some(Log {
+        log_id: log.head.log_id,
+        author: log.author,
+        kind: match log.kind {
+            RowKind::Root => LogKind::Root,
+            RowKind::Shard => LogKind::Shard,
+            RowKind::Public => LogKind::Public,
+            RowKind::Group => LogKind::Group,
+            RowKind::Membership => LogKind::Membership,
+            _ => return None,
+        },
+        purpose: log.scope.as_purpose().map(str::to_owned),
+        group_id: log.get_group_id(),
+        length: log.get_visible_length(),
+        forked: log.fork_sequence.is_some(),
+    })
+}

@@ -1,0 +1,74 @@
+//! Full-text search.
+
+use std::collections::BTreeSet;
+
+use serde::Deserialize;
+
+use super::paging::encode_cursor;
+use super::terms::{extract_text, list_query_terms, normalize_text};
+use super::{Entry, EntryList, EntryQuery, PageRequest};
+use crate::{App, Error, Result};
+
+/// The longest search text, in characters.
+pub const MAX_SEARCH_CHARACTERS: usize = 1_000;
+/// The number of n-grams that select candidates. More would rarely narrow the result.
+const QUERY_TERM_COUNT_MAX: usize = 32;
+
+/// The text of a search.
+#[derive(Debug, Clone, Default, Deserialize, utoipa::IntoParams)]
+#[into_params(parameter_in = Query)]
+pub struct SearchQuery {
+    /// Words separated by spaces. An entry matches if it contains all of them, in any letter case
+    /// and width. No character has a special meaning.
+    #[serde(rename = "q")]
+    pub text: String,
+}
+
+impl App {
+    /// Lists the entries that contain every word of `text`, in the order of their arrival.
+    ///
+    /// After a large catch-up, call [`App::update_search_index`] until it returns `true` to
+    /// include the entries that background indexing has not reached.
+    pub fn search_entries(&mut self, text: &str, query: &EntryQuery, page: &PageRequest) -> Result<EntryList> {
+        let matches = self.find_text(text, query, page)?;
+        Ok(EntryList {
+            entries: matches.items.into_iter().map(|(_, entry)| entry).collect(),
+            next: matches.next.map(encode_cursor),
+        })
+    }
+
+    pub(super) fn find_text(&mut self, text: &str, query: &EntryQuery, page: &PageRequest) -> Result<super::scan::DecodedPage> {
+        let words = parse_words(text)?;
+        let range = page.to_range(query.order)?;
+        let terms: BTreeSet<_> = words.iter().flat_map(|word| list_query_terms(word)).collect();
+        let stride = terms.len().div_ceil(QUERY_TERM_COUNT_MAX);
+        let terms: Vec<_> = terms.into_iter().step_by(stride).collect();
+        self.update_search_index()?;
+        self.reindex_sealed_entries()?;
+        let filter = self.create_entry_filter(query);
+        self.scan_entries(
+            range,
+            |store, range| store.find_entries_by_terms(&terms, &filter, range),
+            |entry| contains_words(entry, &words),
+        )
+    }
+}
+
+fn contains_words(entry: &Entry, words: &[String]) -> bool {
+    let text = extract_text(&entry.parse_content());
+    words.iter().all(|word| text.contains(word))
+}
+
+fn parse_words(text: &str) -> Result<Vec<String>> {
+    let character_count = text.chars().count();
+    if character_count > MAX_SEARCH_CHARACTERS {
+        return Err(Error::LimitExceeded(format!(
+            "q has {character_count} characters, above the limit of {MAX_SEARCH_CHARACTERS}"
+        )));
+    }
+    let words: Vec<_> = normalize_text(text).split_whitespace().map(str::to_owned).collect();
+    if words.is_empty() {
+        return Err(Error::InvalidArgument("q must contain a character other than white space".into()));
+    }
+    Ok(words)
+}

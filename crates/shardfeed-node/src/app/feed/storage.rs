@@ -1,0 +1,163 @@
+//! Blocks, the admission list, storage limits and freeing space.
+
+use serde::{Deserialize, Serialize};
+use shardfeed_core::{Selection, Topic, UserId};
+use shardfeed_store::{StoragePolicy, UserList};
+
+use super::PageRequest;
+use crate::app::Action;
+use crate::{App, Error, Event, Result};
+#[allow(unused_imports)]
+use crate::app::feed::pending::Pending as _;
+
+const NAMESPACE: &str = "storage";
+const LIMITS_KEY: &[u8] = b"limits";
+
+/// Limits on data received from peers. In an update, a missing field keeps its value.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize, utoipa::ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct StorageLimits {
+    /// The database size at which new public data is refused. The last quarter is reserved for
+    /// admitted users.
+    pub store_bytes_max: Option<u64>,
+    /// The most bytes stored for one author.
+    pub author_bytes_max: Option<u64>,
+    /// The most logs stored for one author.
+    pub author_log_count_max: Option<u64>,
+    /// Whether only the public data of admitted users is stored.
+    pub admitted_only: Option<bool>,
+}
+
+impl StorageLimits {
+    fn apply_to(self, policy: StoragePolicy) -> StoragePolicy {
+        StoragePolicy {
+            store_bytes_max: self.store_bytes_max.unwrap_or(policy.store_bytes_max),
+            author_bytes_max: self.author_bytes_max.unwrap_or(policy.author_bytes_max),
+            author_log_count_max: self.author_log_count_max.unwrap_or(policy.author_log_count_max),
+            admitted_only: self.admitted_only.unwrap_or(policy.admitted_only),
+        }
+    }
+}
+
+/// The size of the store and its limits.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, utoipa::ToSchema)]
+pub struct StorageStatus {
+    /// The size of the database pages in use.
+    pub used_bytes: u64,
+    /// Whether the last write failed for lack of disk space.
+    pub disk_full: bool,
+    /// The limits in effect.
+    #[serde(flatten)]
+    pub limits: StorageLimits,
+}
+
+/// A user on the block list or the admission list.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, utoipa::ToSchema)]
+pub struct ListedUser {
+    /// The user.
+    #[schema(value_type = String)]
+    pub user_id: UserId,
+}
+
+/// A page of the block list or the admission list.
+#[derive(Debug, Clone, Serialize, utoipa::ToSchema)]
+pub struct ListedUsers {
+    /// The users, ordered by id.
+    pub users: Vec<ListedUser>,
+    /// The `after` value of the next page, or null on the last.
+    pub next: Option<String>,
+}
+
+impl App {
+    /// Unfollows `user_id`, deletes and refuses that user's public logs, and hides the user's
+    /// group messages, on all of this user's devices. The blocked user is not told.
+    pub fn block_user(&mut self, user_id: UserId) -> Result<()> {
+        if user_id == self.get_user_id() {
+            return Err(Error::InvalidArgument(format!("user_id {user_id} is this device's own user")));
+        }
+        self.unfollow_user(user_id)?;
+        self.apply_block(user_id, true)?;
+        self.share_block(user_id, true)
+    }
+
+    /// Removes a block. It does not restore the follow.
+    pub fn unblock_user(&mut self, user_id: UserId) -> Result<()> {
+        self.apply_block(user_id, false)?;
+        self.share_block(user_id, false)
+    }
+
+    /// Lists the blocked users.
+    pub fn list_blocks(&self, page: &PageRequest) -> Result<ListedUsers> {
+        self.list_users(UserList::Blocked, page)
+    }
+
+    /// Adds `user_id` to this node's admission list or removes it. Stored data is kept.
+    pub fn set_admitted(&mut self, user_id: UserId, is_admitted: bool) -> Result<()> {
+        Ok(self.store.set_listed(UserList::Admitted, &user_id, is_admitted)?)
+    }
+
+    /// Lists the admitted users.
+    pub fn list_admitted_users(&self, page: &PageRequest) -> Result<ListedUsers> {
+        self.list_users(UserList::Admitted, page)
+    }
+
+    /// Returns the size of the store and its limits.
+    pub fn get_storage_status(&self) -> Result<StorageStatus> {
+        let policy = self.store.get_policy();
+        Ok(StorageStatus {
+            used_bytes: self.store.get_used_bytes()?,
+            disk_full: self.store.is_disk_full(),
+            limits: StorageLimits {
+                store_bytes_max: Some(policy.store_bytes_max),
+                author_bytes_max: Some(policy.author_bytes_max),
+                author_log_count_max: Some(policy.author_log_count_max),
+                admitted_only: Some(policy.admitted_only),
+            },
+        })
+    }
+
+    /// Changes and saves the limits that are set in `limits`. Stored data is kept.
+    pub fn set_storage_limits(&mut self, limits: StorageLimits) -> Result<StorageStatus> {
+        self.store.put_value(NAMESPACE, LIMITS_KEY, &limits.apply_to(self.store.get_policy()))?;
+        self.load_storage_policy()?;
+        self.get_storage_status()
+    }
+
+    /// Sets or removes a block on this device only.
+    pub(crate) fn apply_block(&mut self, user_id: UserId, is_blocked: bool) -> Result<()> {
+        if user_id == self.get_user_id() || self.store.is_blocked(&user_id)? == is_blocked {
+            return Ok(());
+        }
+        self.store.set_listed(UserList::Blocked, &user_id, is_blocked)?;
+        if is_blocked {
+            self.purge_topic(Topic::User(user_id))?;
+            self.purge_topic(Topic::Inbox(user_id))?;
+        }
+        self.push_action(Action::Emit(Event::Follows));
+        Ok(())
+    }
+
+    /// Deletes the logs of `topic` from this device and returns the space to the file system.
+    pub(crate) fn purge_topic(&mut self, topic: Topic) -> Result<()> {
+        self.clear_unconfirmed(topic)?;
+        self.purge_unselected(topic, None)
+    }
+
+    pub(super) fn purge_unselected(&mut self, topic: Topic, selection: Option<&Selection>) -> Result<()> {
+        self.store.remove_unselected(&topic, selection)?;
+        Ok(self.store.release_free_pages()?)
+    }
+
+    pub(super) fn load_storage_policy(&mut self) -> Result<()> {
+        let default = if self.config.is_relay { StoragePolicy::RELAY } else { StoragePolicy::DEVICE };
+        let policy = self.store.get_value(NAMESPACE, LIMITS_KEY)?.unwrap_or(default);
+        self.store.set_policy(policy, Some(self.get_user_id()));
+        Ok(())
+    }
+
+    fn list_users(&self, list: UserList, page: &PageRequest) -> Result<ListedUsers> {
+        let mut users = Vec::from_iter(self.store.list_users(list)?.into_iter().map(|user_id| ListedUser { user_id }));
+        let next = page.retain_page(&mut users, |user| user.user_id)?;
+        Ok(ListedUsers { users, next })
+    }
+}

@@ -1,0 +1,7 @@
+//! Tests of the store's public API.
+
+mod durability;
+mod fixtures;
+mod heads;
+mod policy;
+mod queries;
