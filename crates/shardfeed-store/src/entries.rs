@@ -178,7 +178,7 @@ impl Store {
         );
         entry.payload = remainder.to_vec();
         entry.is_erased = true;
-self.needs_checkpoint = true;
+        self.needs_checkpoint = true;
         self.database.execute(
             "UPDATE entries SET payload = ?, checksum = ?, is_erased = 1, order_ms = NULL
              WHERE log = ? AND sequence = ?",

@@ -26,7 +26,9 @@ impl<'a> ScopeFilter<'a> {
         let shard_codes = match (&subscription.topic, &subscription.selection) {
             (Topic::User(user_id), Selection::Purposes(purposes)) => purposes
                 .iter()
-                .map(|purpose| Scope::Shard(ShardIndex::for_purpose(user_id, purpose).into()).to_code())
+                .map(|purpose| {
+                    Scope::Shard(ShardIndex::for_purpose(user_id, purpose).into()).to_code()
+                })
                 .collect(),
             _ => BTreeSet::new(),
         };

@@ -82,7 +82,8 @@ impl Store {
 
     /// Discards every write since the last commit, as a crash does.
     pub fn rollback(&mut self) -> Result<(), StoreError> {
-        self.changes.clear(); self.new_forks.clear();
+        self.changes.clear();
+        self.new_forks.clear();
         self.reviewed_change_count = 0;
         self.peer_states = Default::default();
         self.database.rollback()?;

@@ -167,12 +167,21 @@ impl Store {
     /// Returns the greatest order time of the entries in `topic`, or 0 if it has none.
     pub fn read_latest_activity(&self, topic: &Topic) -> Result<u64, StoreError> {
         let sql = "SELECT max(activity_ms) FROM logs WHERE key > ?1 << 32 AND key < (?1 + 1) << 32";
-        Ok(self.database.query_value(sql, [self.find_topic_key(topic)?])?.unwrap_or(0))
+        Ok(self
+            .database
+            .query_value(sql, [self.find_topic_key(topic)?])?
+            .unwrap_or(0))
     }
 
     /// Counts, up to `limit`, the visible entries of `topic` that arrived after `position` and
     /// were not written by `reader`.
-    pub fn count_arrivals(&self, topic: &Topic, position: u64, reader: &UserId, limit: u64) -> Result<u64, StoreError> {
+    pub fn count_arrivals(
+        &self,
+        topic: &Topic,
+        position: u64,
+        reader: &UserId,
+        limit: u64,
+    ) -> Result<u64, StoreError> {
         let changed_logs = self.select_logs(
             "logs.key > ?1 << 32 AND logs.key < (?1 + 1) << 32 AND logs.position > ?2",
             (self.find_topic_key(topic)?, position),
@@ -182,7 +191,11 @@ impl Store {
             self.database.visit_rows(
                 "SELECT position, order_ms IS NOT NULL FROM entries
                  WHERE log = ? AND sequence <= ? ORDER BY sequence DESC",
-                (log.key.0, self.compute_shown_length(&EntryFilter::default(), log)?.min(INTEGER_MAX)),
+                (
+                    log.key.0,
+                    self.compute_shown_length(&EntryFilter::default(), log)?
+                        .min(INTEGER_MAX),
+                ),
                 |row| {
                     if entry_count >= limit || row.get::<_, u64>(0)? <= position {
                         return Ok(ControlFlow::Break(()));

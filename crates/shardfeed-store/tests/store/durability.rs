@@ -14,28 +14,50 @@ fn reopening_keeps_exactly_the_committed_writes() {
     let mut log = insert_log(&mut store, 0, AUTHOR, "posts");
     append_entry(&mut store, &mut log, 1);
     let changes = store.commit().unwrap();
-    assert_eq!(changes[0].heads, [HeadChange { head: log.head, previous_sequence: None }]);
+    assert_eq!(
+        changes[0].heads,
+        [HeadChange {
+            head: log.head,
+            previous_sequence: None
+        }]
+    );
     let (committed_log, cursor) = (log.clone(), store.read_cursor());
     append_entry(&mut store, &mut log, 2);
     drop(store);
 
     let store = Store::open(directory.path(), &mut create_rng(2)).unwrap();
     assert_eq!(store.list_topic_logs(&TOPIC).unwrap(), [committed_log]);
-    assert_eq!((store.read_cursor(), store.count_entries(), store.count_logs()), (cursor, 1, 1));
+    assert_eq!(
+        (
+            store.read_cursor(),
+            store.count_entries(),
+            store.count_logs()
+        ),
+        (cursor, 1, 1)
+    );
 }
 
 #[test]
 fn second_open_is_refused() {
     let directory = tempdir().unwrap();
     let _store = Store::open(directory.path(), &mut create_rng(1)).unwrap();
-    assert!(matches!(Store::open(directory.path(), &mut create_rng(1)), Err(StoreError::Locked(_))));
+    assert!(matches!(
+        Store::open(directory.path(), &mut create_rng(1)),
+        Err(StoreError::Locked(_))
+    ));
 }
 
 #[test]
 fn copied_file_gets_a_new_incarnation() {
     let (original, copy) = (tempdir().unwrap(), tempdir().unwrap());
-    let cursor = Store::open(original.path(), &mut create_rng(1)).unwrap().read_cursor();
-    fs::copy(original.path().join(DATABASE_FILE_NAME), copy.path().join(DATABASE_FILE_NAME)).unwrap();
+    let cursor = Store::open(original.path(), &mut create_rng(1))
+        .unwrap()
+        .read_cursor();
+    fs::copy(
+        original.path().join(DATABASE_FILE_NAME),
+        copy.path().join(DATABASE_FILE_NAME),
+    )
+    .unwrap();
     let store = Store::open(copy.path(), &mut create_rng(2)).unwrap();
     assert_ne!(store.read_cursor().incarnation, cursor.incarnation);
 }
@@ -44,9 +66,14 @@ fn copied_file_gets_a_new_incarnation() {
 fn newer_schema_is_refused() {
     let directory = tempdir().unwrap();
     let connection = rusqlite::Connection::open(directory.path().join(DATABASE_FILE_NAME)).unwrap();
-    connection.execute_batch("PRAGMA user_version = 99").unwrap();
+    connection
+        .execute_batch("PRAGMA user_version = 99")
+        .unwrap();
     let result = Store::open(directory.path(), &mut create_rng(1));
-    assert!(matches!(result, Err(StoreError::UnsupportedVersion { actual: 99, .. })));
+    assert!(matches!(
+        result,
+        Err(StoreError::UnsupportedVersion { actual: 99, .. })
+    ));
 }
 
 #[test]
@@ -58,7 +85,10 @@ fn full_disk_fails_the_whole_commit_and_recovers() {
     store.set_size_limit(Some(0)).unwrap();
     let mut lost_log = log.clone();
     append_entry(&mut store, &mut lost_log, 1);
-    assert!(matches!(try_append(&mut store, &mut lost_log, 2, &[0; 50_000]), Err(StoreError::DiskFull)));
+    assert!(matches!(
+        try_append(&mut store, &mut lost_log, 2, &[0; 50_000]),
+        Err(StoreError::DiskFull)
+    ));
     assert!(store.put_value("test", b"key", &1).is_err());
     assert!(matches!(store.commit(), Err(StoreError::DiskFull)));
     assert!(store.is_disk_full());
@@ -74,16 +104,27 @@ fn full_disk_fails_the_whole_commit_and_recovers() {
 fn failed_operation_undoes_only_its_own_writes() {
     for earlier_log_count in 0..2 {
         let mut store = create_store();
-        let expected: Vec<_> = (0..earlier_log_count).map(|index| insert_log(&mut store, index, AUTHOR, "posts").head).collect();
+        let expected: Vec<_> = (0..earlier_log_count)
+            .map(|index| insert_log(&mut store, index, AUTHOR, "posts").head)
+            .collect();
         let result: Result<(), _> = store.run_atomically(|store| {
             insert_log(store, 9, AUTHOR, "likes");
             Err(StoreError::UncommittedWrites)
         });
         assert!(result.is_err());
         let changes = store.commit().unwrap();
-        assert!(changes.iter().flat_map(|change| &change.heads).map(|change| &change.head).eq(&expected));
+        assert!(
+            changes
+                .iter()
+                .flat_map(|change| &change.heads)
+                .map(|change| &change.head)
+                .eq(&expected)
+        );
         assert_eq!(store.read_heads(&TOPIC.into()).unwrap(), expected);
-        assert_eq!(store.get_author_usage(&AUTHOR).unwrap().log_count, earlier_log_count);
+        assert_eq!(
+            store.get_author_usage(&AUTHOR).unwrap().log_count,
+            earlier_log_count
+        );
     }
 }
 
@@ -91,22 +132,40 @@ fn failed_operation_undoes_only_its_own_writes() {
 fn reads_and_peer_state_start_no_durable_transaction() {
     let mut store = create_store();
     let peer = PeerKey([5; 32]);
-    store.run_atomically(|store| store.read_fingerprint(&TOPIC.into())).unwrap();
+    store
+        .run_atomically(|store| store.read_fingerprint(&TOPIC.into()))
+        .unwrap();
     store.put_peer_state(&peer, PeerStateKind::Session, b"cursor");
     assert!(!store.has_uncommitted_writes());
     store.commit().unwrap();
     let copy = store.copy_to_memory().unwrap();
-    assert_eq!(copy.get_peer_state(&peer, PeerStateKind::Session).unwrap().unwrap(), b"cursor");
-    assert_eq!(copy.get_peer_state(&peer, PeerStateKind::Router).unwrap(), None);
+    assert_eq!(
+        copy.get_peer_state(&peer, PeerStateKind::Session)
+            .unwrap()
+            .unwrap(),
+        b"cursor"
+    );
+    assert_eq!(
+        copy.get_peer_state(&peer, PeerStateKind::Router).unwrap(),
+        None
+    );
 }
 
 #[test]
 fn values_are_listed_by_namespace_and_prefix() {
     let mut store = create_store();
-    for (namespace, key, value) in [("a", "x2", 2), ("a", "x1", 1), ("a", "y", 3), ("b", "x3", 4)] {
+    for (namespace, key, value) in [
+        ("a", "x2", 2),
+        ("a", "x1", 1),
+        ("a", "y", 3),
+        ("b", "x3", 4),
+    ] {
         store.put_value(namespace, key.as_bytes(), &value).unwrap();
     }
-    assert_eq!(store.list_values::<i32>("a", b"x").unwrap(), [(b"x1".to_vec(), 1), (b"x2".to_vec(), 2)]);
+    assert_eq!(
+        store.list_values::<i32>("a", b"x").unwrap(),
+        [(b"x1".to_vec(), 1), (b"x2".to_vec(), 2)]
+    );
     assert!(store.delete_value("a", b"x1").unwrap());
     assert_eq!(store.list_values::<i32>("a", b"").unwrap().len(), 2);
 }

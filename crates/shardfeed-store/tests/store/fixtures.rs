@@ -23,7 +23,11 @@ pub(crate) fn describe_log(index: u64, author: UserId, purpose: &str) -> NewLog<
     let log_id = LogId(blake3::hash(&index.to_le_bytes()).into());
     NewLog {
         topic: Topic::User(author),
-        head: Head { log_id, sequence: 0, hash: Hash(log_id.0) },
+        head: Head {
+            log_id,
+            sequence: 0,
+            hash: Hash(log_id.0),
+        },
         kind: LogKind::Public,
         scope: Scope::Purpose(purpose.into()),
         author,
@@ -32,15 +36,27 @@ pub(crate) fn describe_log(index: u64, author: UserId, purpose: &str) -> NewLog<
 }
 
 pub(crate) fn insert_log(store: &mut Store, index: u64, author: UserId, purpose: &str) -> LogRow {
-    store.insert_log(describe_log(index, author, purpose), Origin::Local).unwrap()
+    store
+        .insert_log(describe_log(index, author, purpose), Origin::Local)
+        .unwrap()
 }
 
 pub(crate) fn insert_group_log(store: &mut Store, index: u64, author: UserId) -> LogRow {
-    let new_log = NewLog { topic: Topic::Group(GROUP), kind: LogKind::Group, scope: Scope::Complete, ..describe_log(index, author, "") };
+    let new_log = NewLog {
+        topic: Topic::Group(GROUP),
+        kind: LogKind::Group,
+        scope: Scope::Complete,
+        ..describe_log(index, author, "")
+    };
     store.insert_log(new_log, Origin::Local).unwrap()
 }
 
-pub(crate) fn try_append(store: &mut Store, log: &mut LogRow, timestamp_ms: u64, body: &[u8]) -> Result<(), StoreError> {
+pub(crate) fn try_append(
+    store: &mut Store,
+    log: &mut LogRow,
+    timestamp_ms: u64,
+    body: &[u8],
+) -> Result<(), StoreError> {
     let entry = EntryRow {
         sequence: log.head.sequence + 1,
         hash: Hash(blake3::hash(&log.head.hash.0).into()),

@@ -1,6 +1,6 @@
 use proptest::prelude::*;
-use shardfeed_core::tree::ShardIndex;
 use shardfeed_core::replica::{HeadChange, Origin};
+use shardfeed_core::tree::ShardIndex;
 use shardfeed_core::{Hash, Selection, Subscription};
 use shardfeed_store::{AuthorUsage, NewLog, Scope};
 
@@ -19,10 +19,16 @@ fn selections_cover_their_scopes() {
         Scope::Unlisted,
     ];
     let mut store = create_store();
-    let heads: Vec<_> = (0..).zip(scopes).map(|(index, scope)| {
-        let new_log = NewLog { scope, ..describe_log(index, AUTHOR, "") };
-        store.insert_log(new_log, Origin::Local).unwrap().head
-    }).collect();
+    let heads: Vec<_> = (0..)
+        .zip(scopes)
+        .map(|(index, scope)| {
+            let new_log = NewLog {
+                scope,
+                ..describe_log(index, AUTHOR, "")
+            };
+            store.insert_log(new_log, Origin::Local).unwrap().head
+        })
+        .collect();
     for (selection, head_count) in [
         (Selection::Membership, 1),
         (Selection::Purposes(["posts".into()].into()), 3),
@@ -31,7 +37,15 @@ fn selections_cover_their_scopes() {
     ] {
         let mut expected = heads[..head_count].to_vec();
         expected.sort();
-        assert_eq!(store.read_heads(&Subscription { topic: TOPIC, selection }).unwrap(), expected);
+        assert_eq!(
+            store
+                .read_heads(&Subscription {
+                    topic: TOPIC,
+                    selection
+                })
+                .unwrap(),
+            expected
+        );
     }
 }
 
@@ -45,19 +59,31 @@ fn deleting_a_log_releases_everything() {
     assert_eq!(store.count_topic_entries(&TOPIC).unwrap(), 2);
     store.delete_log(&log).unwrap();
     assert_eq!((store.count_entries(), store.count_logs()), (0, 0));
-    assert_eq!(store.get_author_usage(&AUTHOR).unwrap(), AuthorUsage::default());
-    assert_eq!(store.read_fingerprint(&TOPIC.into()).unwrap(), Hash::default());
+    assert_eq!(
+        store.get_author_usage(&AUTHOR).unwrap(),
+        AuthorUsage::default()
+    );
+    assert_eq!(
+        store.read_fingerprint(&TOPIC.into()).unwrap(),
+        Hash::default()
+    );
 }
 
 #[test]
 fn prefix_lookup_returns_exactly_the_matches() {
     let mut store = create_store();
-    let logs: Vec<_> = (0..600).map(|index| insert_log(&mut store, index, AUTHOR, "posts")).collect();
+    let logs: Vec<_> = (0..600)
+        .map(|index| insert_log(&mut store, index, AUTHOR, "posts"))
+        .collect();
     for length in [0, 1, 2, 6, 7, 32] {
         let prefix = &logs[17].head.log_id.0[..length];
         let mut found = store.find_logs_by_prefix(&TOPIC, prefix).unwrap();
         found.sort_by_key(|log| log.key);
-        assert!(found.iter().eq(logs.iter().filter(|log| log.head.log_id.0.starts_with(prefix))));
+        assert!(
+            found.iter().eq(logs
+                .iter()
+                .filter(|log| log.head.log_id.0.starts_with(prefix)))
+        );
     }
 }
 

@@ -9,15 +9,52 @@ fn each_limit_refuses_everyone_but_the_owner() {
     let default = StoragePolicy::RELAY;
     let used_bytes = store.get_used_bytes().unwrap();
     for (policy, refusal, is_lifted_by_admission) in [
-        (StoragePolicy { admitted_only: true, ..default }, Refusal::NotAdmitted, true),
-        (StoragePolicy { author_bytes_max: 100, ..default }, Refusal::AuthorBytes(100), false),
-        (StoragePolicy { author_log_count_max: 1, ..default }, Refusal::AuthorLogCount(1), false),
-        (StoragePolicy { store_bytes_max: used_bytes, ..default }, Refusal::StoreBytes(used_bytes), false),
-        (StoragePolicy { store_bytes_max: used_bytes + 1, ..default }, Refusal::Reserved(used_bytes + 1), true),
+        (
+            StoragePolicy {
+                admitted_only: true,
+                ..default
+            },
+            Refusal::NotAdmitted,
+            true,
+        ),
+        (
+            StoragePolicy {
+                author_bytes_max: 100,
+                ..default
+            },
+            Refusal::AuthorBytes(100),
+            false,
+        ),
+        (
+            StoragePolicy {
+                author_log_count_max: 1,
+                ..default
+            },
+            Refusal::AuthorLogCount(1),
+            false,
+        ),
+        (
+            StoragePolicy {
+                store_bytes_max: used_bytes,
+                ..default
+            },
+            Refusal::StoreBytes(used_bytes),
+            false,
+        ),
+        (
+            StoragePolicy {
+                store_bytes_max: used_bytes + 1,
+                ..default
+            },
+            Refusal::Reserved(used_bytes + 1),
+            true,
+        ),
     ] {
         store.set_policy(policy, None);
         for is_admitted in [true, false] {
-            store.set_listed(UserList::Admitted, &AUTHOR, is_admitted).unwrap();
+            store
+                .set_listed(UserList::Admitted, &AUTHOR, is_admitted)
+                .unwrap();
             let expected = (!(is_admitted && is_lifted_by_admission)).then_some(refusal);
             assert_eq!(store.check_admission(&AUTHOR, true).unwrap(), expected);
         }
@@ -31,6 +68,9 @@ fn block_refuses_only_that_author() {
     let mut store = create_store();
     store.set_listed(UserList::Blocked, &AUTHOR, true).unwrap();
     assert_eq!(store.list_users(UserList::Blocked).unwrap(), [AUTHOR]);
-    assert_eq!(store.check_admission(&AUTHOR, false).unwrap(), Some(Refusal::Blocked));
+    assert_eq!(
+        store.check_admission(&AUTHOR, false).unwrap(),
+        Some(Refusal::Blocked)
+    );
     assert_eq!(store.check_admission(&OTHER_AUTHOR, true).unwrap(), None);
 }

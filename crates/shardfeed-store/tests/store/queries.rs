@@ -3,12 +3,20 @@ use shardfeed_store::{EntryFilter, EntryRange, LogFilter, LogKey, Order, Store, 
 
 use crate::fixtures::*;
 
-fn list_all_pages(store: &mut Store, filter: &EntryFilter, mut range: EntryRange) -> Vec<(LogKey, u64)> {
+fn list_all_pages(
+    store: &mut Store,
+    filter: &EntryFilter,
+    mut range: EntryRange,
+) -> Vec<(LogKey, u64)> {
     let mut entries = Vec::new();
     loop {
         let page = store.list_entries(filter, range).unwrap();
         assert!(page.items.len() == range.limit || page.next.is_none());
-        entries.extend(page.items.iter().map(|item| (item.log.key, item.entry.sequence)));
+        entries.extend(
+            page.items
+                .iter()
+                .map(|item| (item.log.key, item.entry.sequence)),
+        );
         range.after = page.next;
         if range.after.is_none() {
             return entries;
@@ -17,7 +25,11 @@ fn list_all_pages(store: &mut Store, filter: &EntryFilter, mut range: EntryRange
 }
 
 fn list_visible(store: &mut Store) -> Vec<(LogKey, u64)> {
-    list_all_pages(store, &EntryFilter::default(), EntryRange::new(Order::OldestFirst, 100))
+    list_all_pages(
+        store,
+        &EntryFilter::default(),
+        EntryRange::new(Order::OldestFirst, 100),
+    )
 }
 
 #[test]
@@ -30,7 +42,10 @@ fn future_timestamp_is_ordered_by_arrival() {
     append_entry(&mut store, &mut ahead, NOW_MS * 2);
     store.set_wall_clock(NOW_MS + 5_000);
     append_entry(&mut store, &mut accurate, NOW_MS + 5_000);
-    assert_eq!(list_visible(&mut store), [(ahead.key, 1), (accurate.key, 1)]);
+    assert_eq!(
+        list_visible(&mut store),
+        [(ahead.key, 1), (accurate.key, 1)]
+    );
 }
 
 #[test]
@@ -56,13 +71,32 @@ fn logs_are_filtered_and_paged() {
     let mut other = insert_group_log(&mut store, 2, OTHER_AUTHOR);
     store.set_fork_sequence(&mut other, Some(1)).unwrap();
     for (filter, expected) in [
-        (LogFilter { author: Some(AUTHOR), ..Default::default() }, vec![public, own.clone()]),
-        (LogFilter { group_id: Some(GROUP), ..Default::default() }, vec![own, other.clone()]),
-        (LogFilter { forked_only: true, ..Default::default() }, vec![other]),
+        (
+            LogFilter {
+                author: Some(AUTHOR),
+                ..Default::default()
+            },
+            vec![public, own.clone()],
+        ),
+        (
+            LogFilter {
+                group_id: Some(GROUP),
+                ..Default::default()
+            },
+            vec![own, other.clone()],
+        ),
+        (
+            LogFilter {
+                forked_only: true,
+                ..Default::default()
+            },
+            vec![other],
+        ),
     ] {
         let mut page = store.list_logs(&filter, None, 1).unwrap();
         if page.next.is_some() {
-            page.items.extend(store.list_logs(&filter, page.next, 9).unwrap().items);
+            page.items
+                .extend(store.list_logs(&filter, page.next, 9).unwrap().items);
         }
         assert_eq!(page.items, expected);
     }
@@ -73,7 +107,13 @@ fn term_index_matches_all_terms_and_forgets_erased_entries() {
     let mut store = create_store();
     let mut log = insert_log(&mut store, 0, AUTHOR, "posts");
     (0..3).for_each(|time| append_entry(&mut store, &mut log, time));
-    for (item, terms) in store.list_unindexed_entries(9).unwrap().iter().zip(["a 茶", "a", "a 茶 not"]) {
+    for (item, terms) in
+        store
+            .list_unindexed_entries(9)
+            .unwrap()
+            .iter()
+            .zip(["a 茶", "a", "a 茶 not"])
+    {
         store.set_entry_terms(item.cursor.position, terms).unwrap();
     }
     assert!(store.list_unindexed_entries(9).unwrap().is_empty());
@@ -81,8 +121,13 @@ fn term_index_matches_all_terms_and_forgets_erased_entries() {
     let find_sequences = |terms: &[&str]| {
         let terms: Vec<_> = terms.iter().map(ToString::to_string).collect();
         let range = EntryRange::new(Order::NewestFirst, 9);
-        let page = store.find_entries_by_terms(&terms, &EntryFilter::default(), range).unwrap();
-        page.items.iter().map(|item| item.entry.sequence).collect::<Vec<_>>()
+        let page = store
+            .find_entries_by_terms(&terms, &EntryFilter::default(), range)
+            .unwrap();
+        page.items
+            .iter()
+            .map(|item| item.entry.sequence)
+            .collect::<Vec<_>>()
     };
     assert_eq!(find_sequences(&["a"]), [3, 2]);
     assert_eq!(find_sequences(&["a", "茶"]), [3]);

@@ -5,9 +5,9 @@ use shardfeed_core::log::{EntryKind, LogWriter, PayloadHeader};
 use shardfeed_core::tree::{LeafDescriptor, LeafKind, LeafSpec};
 use shardfeed_core::{Hash, LogId};
 
-use crate::{App, Error, Result};
 #[allow(unused_imports)]
 use crate::app::feed::pending::Pending as _;
+use crate::{App, Error, Result};
 
 /// An entry that this device wrote.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, utoipa::ToSchema)]
@@ -24,7 +24,12 @@ pub struct PublishedEntry {
 
 impl App {
     /// Appends one entry per body to this device's log for `spec`.
-    pub(crate) fn append_entries(&mut self, spec: &LeafSpec, kind: EntryKind, bodies: &[impl AsRef<[u8]>]) -> Result<Vec<PublishedEntry>> {
+    pub(crate) fn append_entries(
+        &mut self,
+        spec: &LeafSpec,
+        kind: EntryKind,
+        bodies: &[impl AsRef<[u8]>],
+    ) -> Result<Vec<PublishedEntry>> {
         let previous_position = self.store.read_cursor().position;
         let (leaf, mut writer) = self.open_log(spec)?;
         let latest_clock = match leaf.kind {
@@ -33,12 +38,24 @@ impl App {
         };
         let header = PayloadHeader::new(kind, self.wall_clock_ms, latest_clock);
         let runs = writer
-            .append_runs(bodies.iter().map(|body| header.build_payload(body.as_ref())))
+            .append_runs(
+                bodies
+                    .iter()
+                    .map(|body| header.build_payload(body.as_ref())),
+            )
             .map_err(|error| Error::LimitExceeded(error.to_string()))?;
         self.store.insert_local_runs(&leaf, &runs)?;
         self.record_local_write(leaf.topic(), previous_position)?;
-        let entries = runs.iter().flat_map(|run| (run.first_sequence..).zip(run.hashes()));
-        Ok(entries.map(|(sequence, &entry_id)| PublishedEntry { entry_id, log_id: leaf.log_id, sequence }).collect())
+        let entries = runs
+            .iter()
+            .flat_map(|run| (run.first_sequence..).zip(run.hashes()));
+        Ok(entries
+            .map(|(sequence, &entry_id)| PublishedEntry {
+                entry_id,
+                log_id: leaf.log_id,
+                sequence,
+            })
+            .collect())
     }
 
     /// Returns this device's log for `spec` and a writer at its head. The first call announces it.
@@ -48,8 +65,13 @@ impl App {
         if let Some(log) = self.store.get_log(&leaf.topic(), &leaf.log_id)? {
             writer.resume_after(log.head.sequence, log.head.hash);
         } else {
-            tree_writer.resume_shard(leaf.shard.index, self.store.load_shard_history(&leaf.shard)?);
-            let (announcement, ..) = tree_writer.announce_log(spec).map_err(|error| Error::LimitExceeded(error.to_string()))?;
+            tree_writer.resume_shard(
+                leaf.shard.index,
+                self.store.load_shard_history(&leaf.shard)?,
+            );
+            let (announcement, ..) = tree_writer
+                .announce_log(spec)
+                .map_err(|error| Error::LimitExceeded(error.to_string()))?;
             self.store.insert_local_announcement(&leaf, &announcement)?;
         }
         Ok((leaf, writer))

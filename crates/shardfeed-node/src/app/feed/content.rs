@@ -5,9 +5,9 @@ use shardfeed_core::Topic;
 use shardfeed_core::log::PayloadHeader;
 use shardfeed_store::{ContentEntry, StoreError};
 
-use crate::{App, Error, Result};
 #[allow(unused_imports)]
 use crate::app::feed::pending::Pending as _;
+use crate::{App, Error, Result};
 
 /// The largest `content` of an entry, as JSON text.
 pub const MAX_CONTENT_BYTES: usize = 255 * 1024;
@@ -26,12 +26,16 @@ pub struct Plaintext {
 impl App {
     /// Decrypts an entry. Returns `None` if this device has no key for it.
     pub fn read_plaintext(&mut self, item: &ContentEntry) -> Result<Option<Plaintext>> {
-        let (header, body) = PayloadHeader::split_payload(&item.entry.payload).map_err(StoreError::from)?;
+        let (header, body) =
+            PayloadHeader::split_payload(&item.entry.payload).map_err(StoreError::from)?;
         let content = match item.log.topic {
             Topic::Group(group_id) => self.open_group_content(group_id, item.log.author, body)?,
             _ => Some(body.to_vec()),
         };
-        Ok(content.map(|content| Plaintext { timestamp_ms: header.timestamp_ms, content }))
+        Ok(content.map(|content| Plaintext {
+            timestamp_ms: header.timestamp_ms,
+            content,
+        }))
     }
 }
 
@@ -77,29 +81,58 @@ mod tests {
     use super::*;
 
     fn nest_arrays(depth: usize) -> String {
-        format!("{{\"a\":{}{}}}", "[".repeat(depth - 1), "]".repeat(depth - 1))
+        format!(
+            "{{\"a\":{}{}}}",
+            "[".repeat(depth - 1),
+            "]".repeat(depth - 1)
+        )
     }
 
     #[test]
     fn valid_content_is_unchanged() {
         let brackets_in_text = format!(r#"{{"text":"\"{}"}}"#, "[".repeat(500));
-        for content in [r#"{"b": 12345678901234567890123, "a": 1.10}"#, &brackets_in_text, &nest_arrays(MAX_CONTENT_DEPTH)] {
+        for content in [
+            r#"{"b": 12345678901234567890123, "a": 1.10}"#,
+            &brackets_in_text,
+            &nest_arrays(MAX_CONTENT_DEPTH),
+        ] {
             assert_eq!(parse_content(content.as_bytes()).unwrap().get(), content);
         }
     }
 
     #[test]
     fn malformed_content_is_refused() {
-        for content in ["", "[]", "\"text\"", "{", "{} {}", r#"{"a":"\ud800"}"#, r#"{"a":1e999}"#] {
-            assert!(matches!(parse_content(content.as_bytes()), Err(Error::InvalidArgument(_))), "{content}");
+        for content in [
+            "",
+            "[]",
+            "\"text\"",
+            "{",
+            "{} {}",
+            r#"{"a":"\ud800"}"#,
+            r#"{"a":1e999}"#,
+        ] {
+            assert!(
+                matches!(
+                    parse_content(content.as_bytes()),
+                    Err(Error::InvalidArgument(_))
+                ),
+                "{content}"
+            );
         }
     }
 
     #[test]
     fn content_above_a_limit_is_refused() {
         let long = format!(r#"{{"text":"{}"}}"#, "a".repeat(MAX_CONTENT_BYTES));
-        for content in [long, nest_arrays(MAX_CONTENT_DEPTH + 1), nest_arrays(20_000)] {
-            assert!(matches!(parse_content(content.as_bytes()), Err(Error::LimitExceeded(_))));
+        for content in [
+            long,
+            nest_arrays(MAX_CONTENT_DEPTH + 1),
+            nest_arrays(20_000),
+        ] {
+            assert!(matches!(
+                parse_content(content.as_bytes()),
+                Err(Error::LimitExceeded(_))
+            ));
         }
     }
 }

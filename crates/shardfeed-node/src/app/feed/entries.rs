@@ -8,9 +8,9 @@ use shardfeed_store::{ContentEntry, EntryFilter};
 use super::content::parse_content;
 use super::paging::encode_cursor;
 use super::{EntryOrder, PageRequest};
-use crate::{App, Result};
 #[allow(unused_imports)]
 use crate::app::feed::pending::Pending as _;
+use crate::{App, Result};
 
 /// Conditions on entries. An entry must satisfy all that are set.
 #[derive(Debug, Clone, Default, Deserialize, utoipa::IntoParams)]
@@ -80,16 +80,26 @@ impl App {
     /// Lists entries by time, each log's in sequence order.
     pub fn list_entries(&mut self, query: &EntryQuery, page: &PageRequest) -> Result<EntryList> {
         let filter = self.create_entry_filter(query);
-        let page = self.store.list_entries(&filter, page.to_range(query.order)?)?;
-        let entries = page.items.iter().filter_map(|item| self.decode_entry(item).transpose());
-        Ok(EntryList { entries: entries.collect::<Result<_>>()?, next: page.next.map(encode_cursor) })
+        let page = self
+            .store
+            .list_entries(&filter, page.to_range(query.order)?)?;
+        let entries = page
+            .items
+            .iter()
+            .filter_map(|item| self.decode_entry(item).transpose());
+        Ok(EntryList {
+            entries: entries.collect::<Result<_>>()?,
+            next: page.next.map(encode_cursor),
+        })
     }
 
     /// Returns the number of stored application entries, without those that carry settings
     /// between this user's devices.
     pub fn count_entries(&mut self) -> Result<u64> {
         let internal_count = match self.get_own_devices_group_id() {
-            Some(group_id) => self.store.count_topic_entries(&shardfeed_core::Topic::Group(group_id))?,
+            Some(group_id) => self
+                .store
+                .count_topic_entries(&shardfeed_core::Topic::Group(group_id))?,
             None => 0,
         };
         Ok(self.store.count_entries().saturating_sub(internal_count))
@@ -98,7 +108,10 @@ impl App {
     pub(super) fn create_entry_filter(&self, query: &EntryQuery) -> EntryFilter {
         EntryFilter {
             author: query.author,
-            purpose: query.purpose.as_deref().map(|purpose| purpose.trim().to_owned()),
+            purpose: query
+                .purpose
+                .as_deref()
+                .map(|purpose| purpose.trim().to_owned()),
             group_id: query.group_id,
             log_id: query.log_id,
             excluded_group_id: self.get_own_devices_group_id(),
@@ -118,7 +131,9 @@ impl App {
             timestamp: plaintext.timestamp_ms,
             purpose: item.log.scope.as_purpose().map(str::to_owned),
             group_id: item.log.get_group_id(),
-            content: parse_content(&plaintext.content).or_else(|_| parse_content(b"{}"))?.to_owned(),
+            content: parse_content(&plaintext.content)
+                .or_else(|_| parse_content(b"{}"))?
+                .to_owned(),
         }))
     }
 }

@@ -8,9 +8,9 @@ use shardfeed_core::{Selection, Subscription, Topic, UserId};
 use super::PageRequest;
 use super::publish::parse_purpose;
 use crate::app::Action;
-use crate::{App, Error, Event, Result};
 #[allow(unused_imports)]
 use crate::app::feed::pending::Pending as _;
+use crate::{App, Error, Event, Result};
 
 /// The most users that one user follows.
 pub const MAX_FOLLOW_COUNT: usize = 10_000;
@@ -43,10 +43,15 @@ impl App {
     pub fn follow_user(&mut self, user_id: UserId, purposes: Option<&[String]>) -> Result<()> {
         let selection = purposes.map_or(Ok(Selection::AllPurposes), parse_selection)?;
         if self.store.is_blocked(&user_id)? {
-            return Err(Error::Conflict(format!("user {user_id} is blocked; unblock the user first")));
+            return Err(Error::Conflict(format!(
+                "user {user_id} is blocked; unblock the user first"
+            )));
         }
-        if self.feed.follows.len() >= MAX_FOLLOW_COUNT && !self.feed.follows.contains_key(&user_id) {
-            return Err(Error::LimitExceeded(format!("the limit of {MAX_FOLLOW_COUNT} follows is reached")));
+        if self.feed.follows.len() >= MAX_FOLLOW_COUNT && !self.feed.follows.contains_key(&user_id)
+        {
+            return Err(Error::LimitExceeded(format!(
+                "the limit of {MAX_FOLLOW_COUNT} follows is reached"
+            )));
         }
         self.change_follow(user_id, Some(selection))
     }
@@ -58,20 +63,28 @@ impl App {
 
     /// Lists the followed users.
     pub fn list_follows(&self, page: &PageRequest) -> Result<FollowList> {
-        let mut follows = Vec::from_iter(self.feed.follows.iter().map(|(&user_id, selection)| Follow {
-            user_id,
-            purposes: match selection {
-                Selection::Purposes(purposes) => Some(purposes.clone()),
-                _ => None,
-            },
-        }));
+        let mut follows =
+            Vec::from_iter(
+                self.feed
+                    .follows
+                    .iter()
+                    .map(|(&user_id, selection)| Follow {
+                        user_id,
+                        purposes: match selection {
+                            Selection::Purposes(purposes) => Some(purposes.clone()),
+                            _ => None,
+                        },
+                    }),
+            );
         let next = page.retain_page(&mut follows, |follow| follow.user_id)?;
         Ok(FollowList { follows, next })
     }
 
     /// Follows every public purpose of `user_ids` on this device only, without appending to a log.
     pub fn provision_follows(&mut self, user_ids: impl IntoIterator<Item = UserId>) -> Result<()> {
-        user_ids.into_iter().try_for_each(|user_id| self.apply_follow(user_id, Some(Selection::AllPurposes)))
+        user_ids
+            .into_iter()
+            .try_for_each(|user_id| self.apply_follow(user_id, Some(Selection::AllPurposes)))
     }
 
     fn change_follow(&mut self, user_id: UserId, selection: Option<Selection>) -> Result<()> {
@@ -83,13 +96,18 @@ impl App {
     }
 
     /// Sets or removes a follow on this device only.
-    pub(crate) fn apply_follow(&mut self, user_id: UserId, selection: Option<Selection>) -> Result<()> {
+    pub(crate) fn apply_follow(
+        &mut self,
+        user_id: UserId,
+        selection: Option<Selection>,
+    ) -> Result<()> {
         if self.feed.follows.get(&user_id) == selection.as_ref() {
             return Ok(());
         }
         let previous = match selection {
             Some(selection) => {
-                self.store.put_value(NAMESPACE, &user_id.0, &(user_id, &selection))?;
+                self.store
+                    .put_value(NAMESPACE, &user_id.0, &(user_id, &selection))?;
                 self.feed.follows.insert(user_id, selection)
             }
             None => {
@@ -98,7 +116,10 @@ impl App {
             }
         };
         if previous.is_some() && user_id != self.get_user_id() && !self.config.is_relay {
-            self.purge_unselected(Topic::User(user_id), self.get_user_selection(&user_id).as_ref())?;
+            self.purge_unselected(
+                Topic::User(user_id),
+                self.get_user_selection(&user_id).as_ref(),
+            )?;
         }
         self.update_user_subscription(user_id);
         self.push_action(Action::Emit(Event::Follows));
@@ -108,7 +129,11 @@ impl App {
     /// Sets whether the root head of `user_id` is replicated even if the user is not followed.
     pub(crate) fn set_root_interest(&mut self, user_id: UserId, is_interested: bool) {
         let interests = &mut self.feed.root_interests;
-        let has_changed = if is_interested { interests.insert(user_id) } else { interests.remove(&user_id) };
+        let has_changed = if is_interested {
+            interests.insert(user_id)
+        } else {
+            interests.remove(&user_id)
+        };
         if has_changed && !self.feed.follows.contains_key(&user_id) {
             self.update_user_subscription(user_id);
         }
@@ -123,7 +148,12 @@ impl App {
     }
 
     fn get_user_selection(&self, user_id: &UserId) -> Option<Selection> {
-        let root_only = || self.feed.root_interests.contains(user_id).then(|| Selection::Purposes(BTreeSet::new()));
+        let root_only = || {
+            self.feed
+                .root_interests
+                .contains(user_id)
+                .then(|| Selection::Purposes(BTreeSet::new()))
+        };
         self.feed.follows.get(user_id).cloned().or_else(root_only)
     }
 
@@ -134,7 +164,10 @@ impl App {
         }
         let topic = Topic::User(user_id);
         self.push_action(match self.get_user_selection(&user_id) {
-            Some(selection) => Action::Subscribe { subscription: Subscription { topic, selection }, key: None },
+            Some(selection) => Action::Subscribe {
+                subscription: Subscription { topic, selection },
+                key: None,
+            },
             None => Action::Unsubscribe(topic),
         });
     }
@@ -142,11 +175,15 @@ impl App {
 
 fn parse_selection(purposes: &[String]) -> Result<Selection> {
     match purposes.len() {
-        0 => Err(Error::InvalidArgument("purposes is empty; omit it to follow every public purpose".into())),
+        0 => Err(Error::InvalidArgument(
+            "purposes is empty; omit it to follow every public purpose".into(),
+        )),
         1..=MAX_FOLLOW_PURPOSE_COUNT => {
             let purposes = purposes.iter().map(|purpose| parse_purpose(purpose));
             purposes.collect::<Result<_>>().map(Selection::Purposes)
         }
-        count => Err(Error::LimitExceeded(format!("purposes has {count} elements, above the limit of {MAX_FOLLOW_PURPOSE_COUNT}"))),
+        count => Err(Error::LimitExceeded(format!(
+            "purposes has {count} elements, above the limit of {MAX_FOLLOW_PURPOSE_COUNT}"
+        ))),
     }
 }

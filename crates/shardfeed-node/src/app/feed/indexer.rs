@@ -5,10 +5,10 @@ use std::time::Duration;
 use shardfeed_store::{ContentEntry, EntryFilter, EntryRange, Order};
 
 use super::terms::{Relation, SEALED_TERM, append_text_terms, extract_text, read_reference};
-use crate::app::{Action, Timer};
-use crate::{App, Event, Result};
 #[allow(unused_imports)]
 use crate::app::feed::pending::Pending as _;
+use crate::app::{Action, Timer};
+use crate::{App, Event, Result};
 
 /// Indexing starts this long after the last change, so it does not compete with a catch-up.
 const IDLE_DELAY: Duration = Duration::from_secs(2);
@@ -40,15 +40,25 @@ impl App {
             }
             payload_bytes += item.entry.payload.len();
             let terms = self.extract_terms(&item)?;
-            self.store.set_entry_terms(item.cursor.position, terms.as_deref().unwrap_or(SEALED_TERM))?;
+            self.store.set_entry_terms(
+                item.cursor.position,
+                terms.as_deref().unwrap_or(SEALED_TERM),
+            )?;
         }
         Ok(self.store.list_unindexed_entries(1)?.is_empty())
     }
 
     /// Indexes the next group entries whose key arrived after them.
     pub(super) fn reindex_sealed_entries(&mut self) -> Result<()> {
-        let range = EntryRange { after: self.feed.sealed_cursor, ..EntryRange::new(Order::NewestFirst, TERM_SLICE_ENTRY_COUNT) };
-        let page = self.store.find_entries_by_terms(&[SEALED_TERM.into()], &EntryFilter::default(), range)?;
+        let range = EntryRange {
+            after: self.feed.sealed_cursor,
+            ..EntryRange::new(Order::NewestFirst, TERM_SLICE_ENTRY_COUNT)
+        };
+        let page = self.store.find_entries_by_terms(
+            &[SEALED_TERM.into()],
+            &EntryFilter::default(),
+            range,
+        )?;
         self.feed.sealed_cursor = page.next;
         for item in page.items.iter().rev() {
             if let Some(terms) = self.extract_terms(item)? {
@@ -59,7 +69,11 @@ impl App {
     }
 
     fn extract_terms(&mut self, item: &ContentEntry) -> Result<Option<String>> {
-        if item.log.get_group_id().is_some_and(|group_id| Some(group_id) == self.get_own_devices_group_id()) {
+        if item
+            .log
+            .get_group_id()
+            .is_some_and(|group_id| Some(group_id) == self.get_own_devices_group_id())
+        {
             return Ok(Some(String::new()));
         }
         let Some(entry) = self.decode_entry(item)? else {
@@ -95,13 +109,21 @@ impl App {
         if self.store.is_disk_full() {
             return Ok(());
         }
-        let excess_count = self.store.get_timeline_backlog().saturating_sub(TIMELINE_BACKLOG_MAX);
-        self.store.update_timeline(TIMELINE_SLICE_ENTRY_COUNT + excess_count.min(TIMELINE_BACKLOG_MAX) as usize)?;
+        let excess_count = self
+            .store
+            .get_timeline_backlog()
+            .saturating_sub(TIMELINE_BACKLOG_MAX);
+        self.store.update_timeline(
+            TIMELINE_SLICE_ENTRY_COUNT + excess_count.min(TIMELINE_BACKLOG_MAX) as usize,
+        )?;
         let is_complete = self.store.get_timeline_backlog() == 0 && self.update_search_index()?;
         if !is_complete {
             self.set_timer(Timer::Feed, SLICE_INTERVAL);
         } else if std::mem::take(&mut self.feed.has_served_stale_counts) {
-            self.push_action(Action::Emit(Event::Entries { author: None, group_id: None }));
+            self.push_action(Action::Emit(Event::Entries {
+                author: None,
+                group_id: None,
+            }));
         }
         Ok(())
     }

@@ -6,9 +6,9 @@ use shardfeed_store::{LogFilter, LogKind as RowKind, LogRow};
 
 use super::PageRequest;
 use super::paging::encode_cursor;
-use crate::{App, Result};
 #[allow(unused_imports)]
 use crate::app::feed::pending::Pending as _;
+use crate::{App, Result};
 
 /// Conditions on logs. A log must satisfy all that are set.
 #[derive(Debug, Clone, Default, Deserialize, utoipa::IntoParams)]
@@ -100,18 +100,35 @@ impl App {
             excluded_group_id: self.get_own_devices_group_id(),
             forked_only: false,
         };
-        let page = self.store.list_logs(&filter, page.decode_cursor()?, page.get_limit()?)?;
-        Ok(LogList { logs: page.items.iter().filter_map(describe_log).collect(), next: page.next.map(encode_cursor) })
+        let page = self
+            .store
+            .list_logs(&filter, page.decode_cursor()?, page.get_limit()?)?;
+        Ok(LogList {
+            logs: page.items.iter().filter_map(describe_log).collect(),
+            next: page.next.map(encode_cursor),
+        })
     }
 
     /// Lists the forked logs on this device.
     pub fn list_forks(&self, page: &PageRequest) -> Result<ForkList> {
-        let filter = LogFilter { forked_only: true, ..LogFilter::default() };
-        let page = self.store.list_logs(&filter, page.decode_cursor()?, page.get_limit()?)?;
+        let filter = LogFilter {
+            forked_only: true,
+            ..LogFilter::default()
+        };
+        let page = self
+            .store
+            .list_logs(&filter, page.decode_cursor()?, page.get_limit()?)?;
         let forks = page.items.iter().filter_map(|log| {
-            Some(Fork { log_id: log.head.log_id, author: log.author, sequence: log.fork_sequence? })
+            Some(Fork {
+                log_id: log.head.log_id,
+                author: log.author,
+                sequence: log.fork_sequence?,
+            })
         });
-        Ok(ForkList { forks: forks.collect(), next: page.next.map(encode_cursor) })
+        Ok(ForkList {
+            forks: forks.collect(),
+            next: page.next.map(encode_cursor),
+        })
     }
 }
 

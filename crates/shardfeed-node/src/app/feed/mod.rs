@@ -37,9 +37,9 @@ pub use self::storage::{ListedUser, ListedUsers, StorageLimits, StorageStatus};
 pub use self::timeline::{MAX_REACTION_COUNT, Timeline, TimelineEntry, TimelineQuery};
 pub use self::unread::{MAX_UNREAD_COUNT, UnreadCount};
 use super::Action;
-use crate::{App, Event, Result};
 #[allow(unused_imports)]
 use crate::app::feed::pending::Pending as _;
+use crate::{App, Event, Result};
 
 /// The purpose of posts: `{text, reply_to?, attachments?}`.
 pub const POSTS_PURPOSE: &str = "posts";
@@ -73,10 +73,16 @@ impl App {
     }
 
     pub(crate) fn review_feed_changes(&mut self, changes: &[TopicChange]) -> Result<()> {
-        for topic in changes.iter().map(|change| change.topic).collect::<BTreeSet<_>>() {
+        for topic in changes
+            .iter()
+            .map(|change| change.topic)
+            .collect::<BTreeSet<_>>()
+        {
             let (author, group_id) = match topic {
                 Topic::User(author) => (Some(author), None),
-                Topic::Group(group_id) if Some(group_id) != self.get_own_devices_group_id() => (None, Some(group_id)),
+                Topic::Group(group_id) if Some(group_id) != self.get_own_devices_group_id() => {
+                    (None, Some(group_id))
+                }
                 _ => continue,
             };
             self.push_action(Action::Emit(Event::Entries { author, group_id }));

@@ -37,18 +37,30 @@ impl PageRequest {
     pub(crate) fn get_limit(&self) -> Result<usize> {
         match self.limit.unwrap_or(DEFAULT_PAGE_LIMIT) {
             limit @ 1..=MAX_PAGE_LIMIT => Ok(limit),
-            limit => Err(Error::InvalidArgument(format!("limit must be from 1 to {MAX_PAGE_LIMIT}, got {limit}"))),
+            limit => Err(Error::InvalidArgument(format!(
+                "limit must be from 1 to {MAX_PAGE_LIMIT}, got {limit}"
+            ))),
         }
     }
 
     pub(crate) fn decode_cursor<Cursor: DeserializeOwned>(&self) -> Result<Option<Cursor>> {
-        let Some(after) = self.after.as_deref().map(str::trim).filter(|after| !after.is_empty()) else {
+        let Some(after) = self
+            .after
+            .as_deref()
+            .map(str::trim)
+            .filter(|after| !after.is_empty())
+        else {
             return Ok(None);
         };
         let bytes = HEXLOWER_PERMISSIVE.decode(after.as_bytes()).ok();
-        bytes.and_then(|bytes| decode_value(&bytes).ok()).map(Some).ok_or_else(|| {
-            Error::InvalidArgument(format!("after must be the next value of a page of this list, got \"{after:.80}\""))
-        })
+        bytes
+            .and_then(|bytes| decode_value(&bytes).ok())
+            .map(Some)
+            .ok_or_else(|| {
+                Error::InvalidArgument(format!(
+                    "after must be the next value of a page of this list, got \"{after:.80}\""
+                ))
+            })
     }
 
     pub(super) fn to_range(&self, order: EntryOrder) -> Result<EntryRange> {
@@ -56,7 +68,11 @@ impl PageRequest {
             EntryOrder::Oldest => Order::OldestFirst,
             EntryOrder::Newest => Order::NewestFirst,
         };
-        Ok(EntryRange { order, after: self.decode_cursor()?, limit: self.get_limit()? })
+        Ok(EntryRange {
+            order,
+            after: self.decode_cursor()?,
+            limit: self.get_limit()?,
+        })
     }
 
     /// Cuts the requested page out of `items`, which are ordered by `get_key`, and returns `next`.

@@ -24,10 +24,30 @@ pub struct Profile {
 impl App {
     /// Returns the profile of `user_id`. Its fields are empty if this device has none.
     pub fn get_profile(&mut self, user_id: UserId) -> Result<Profile> {
-        let query = EntryQuery { author: Some(user_id), purpose: Some(PROFILE_PURPOSE.into()), order: EntryOrder::Newest, ..EntryQuery::default() };
-        let newest = self.list_entries(&query, &PageRequest { limit: Some(1), after: None })?;
-        let content = newest.entries.first().map(Entry::parse_content).unwrap_or_default();
-        let read_field = |name: &str| content[name].as_str().map(str::trim).filter(|text| !text.is_empty());
+        let query = EntryQuery {
+            author: Some(user_id),
+            purpose: Some(PROFILE_PURPOSE.into()),
+            order: EntryOrder::Newest,
+            ..EntryQuery::default()
+        };
+        let newest = self.list_entries(
+            &query,
+            &PageRequest {
+                limit: Some(1),
+                after: None,
+            },
+        )?;
+        let content = newest
+            .entries
+            .first()
+            .map(Entry::parse_content)
+            .unwrap_or_default();
+        let read_field = |name: &str| {
+            content[name]
+                .as_str()
+                .map(str::trim)
+                .filter(|text| !text.is_empty())
+        };
         Ok(Profile {
             user_id,
             name: read_field("name").map(|name| name.chars().take(NAME_CHARACTERS_MAX).collect()),

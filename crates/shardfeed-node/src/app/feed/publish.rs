@@ -10,9 +10,9 @@ use shardfeed_core::{GroupId, Hash};
 
 use super::PublishedEntry;
 use super::content::parse_content;
-use crate::{App, Error, Result};
 #[allow(unused_imports)]
 use crate::app::feed::pending::Pending as _;
+use crate::{App, Error, Result};
 
 /// The most entries in one call of [`App::publish_entries`].
 pub const MAX_BATCH_ENTRY_COUNT: usize = 1_000;
@@ -48,14 +48,20 @@ impl NewEntry {
             Audience::Group(group_id) => (None, Some(group_id)),
         };
         let content = serde_json::value::to_raw_value(content).expect("a JSON value serializes");
-        Self { purpose, group_id, content }
+        Self {
+            purpose,
+            group_id,
+            content,
+        }
     }
 
     fn parse_audience(&self) -> Result<Audience> {
         match (&self.purpose, self.group_id) {
             (Some(purpose), None) => parse_purpose(purpose).map(Audience::Public),
             (None, Some(group_id)) => Ok(Audience::Group(group_id)),
-            _ => Err(Error::InvalidArgument("an entry needs exactly one of purpose and group_id".into())),
+            _ => Err(Error::InvalidArgument(
+                "an entry needs exactly one of purpose and group_id".into(),
+            )),
         }
     }
 }
@@ -77,32 +83,50 @@ impl App {
         let mut audience_indexes = BTreeMap::<_, Vec<_>>::new();
         for (index, entry) in entries.iter().enumerate() {
             parse_content(entry.content.get().as_bytes())?;
-            audience_indexes.entry(entry.parse_audience()?).or_default().push(index);
+            audience_indexes
+                .entry(entry.parse_audience()?)
+                .or_default()
+                .push(index);
         }
         let mut audience_indexes = Vec::from_iter(audience_indexes);
         audience_indexes.sort_by_key(|(_, indexes)| indexes[0]);
         let mut published = BTreeMap::new();
         for (audience, indexes) in audience_indexes {
-            let contents: Vec<_> = indexes.iter().map(|&index| entries[index].content.get()).collect();
-            published.extend(indexes.into_iter().zip(self.publish_bytes(&audience, &contents)?));
+            let contents: Vec<_> = indexes
+                .iter()
+                .map(|&index| entries[index].content.get())
+                .collect();
+            published.extend(
+                indexes
+                    .into_iter()
+                    .zip(self.publish_bytes(&audience, &contents)?),
+            );
         }
         Ok(published.into_values().collect())
     }
 
     /// Publishes one entry per element of `contents` without requiring JSON. Read them with
     /// [`App::read_plaintext`].
-    pub fn publish_bytes(&mut self, audience: &Audience, contents: &[impl AsRef<[u8]>]) -> Result<Vec<PublishedEntry>> {
+    pub fn publish_bytes(
+        &mut self,
+        audience: &Audience,
+        contents: &[impl AsRef<[u8]>],
+    ) -> Result<Vec<PublishedEntry>> {
         let group_id = match audience {
             Audience::Public(purpose) => {
                 let spec = LeafSpec::for_purpose(&parse_purpose(purpose)?);
                 return self.append_entries(&spec, EntryKind::Content, contents);
             }
             Audience::Group(group_id) if Some(*group_id) == self.get_own_devices_group_id() => {
-                return Err(Error::Forbidden(format!("group {group_id} carries only device settings")));
+                return Err(Error::Forbidden(format!(
+                    "group {group_id} carries only device settings"
+                )));
             }
             Audience::Group(group_id) => *group_id,
         };
-        let sealed = contents.iter().map(|content| self.seal_group_content(group_id, content.as_ref()));
+        let sealed = contents
+            .iter()
+            .map(|content| self.seal_group_content(group_id, content.as_ref()));
         let (specs, bodies): (Vec<_>, Vec<_>) = sealed.collect::<Result<_>>()?;
         match specs.last() {
             Some(spec) => self.append_entries(spec, EntryKind::Content, &bodies),
@@ -115,14 +139,20 @@ impl App {
     pub fn delete_entry(&mut self, entry_id: Hash) -> Result<()> {
         let item = self.find_entry(entry_id)?;
         if item.log.author != self.get_user_id() {
-            return Err(Error::Forbidden(format!("entry {entry_id} was written by another user")));
+            return Err(Error::Forbidden(format!(
+                "entry {entry_id} was written by another user"
+            )));
         }
         let spec = match item.log.get_group_id() {
             Some(group_id) => self.seal_group_content(group_id, &[])?.0,
             None => LeafSpec::for_purpose(item.log.scope.as_purpose().unwrap_or_default()),
         };
-        let tombstone = Tombstone { log_id: item.log.head.log_id, sequence: item.entry.sequence };
-        self.append_entries(&spec, EntryKind::Tombstone, &[tombstone.to_bytes()]).map(drop)
+        let tombstone = Tombstone {
+            log_id: item.log.head.log_id,
+            sequence: item.entry.sequence,
+        };
+        self.append_entries(&spec, EntryKind::Tombstone, &[tombstone.to_bytes()])
+            .map(drop)
     }
 }
 
@@ -130,7 +160,9 @@ impl App {
 pub(super) fn parse_purpose(purpose: &str) -> Result<String> {
     let purpose = purpose.trim();
     if purpose == KEYRING_PURPOSE {
-        return Err(Error::InvalidArgument(format!("purpose {purpose:?} is reserved")));
+        return Err(Error::InvalidArgument(format!(
+            "purpose {purpose:?} is reserved"
+        )));
     }
     validate_purpose(purpose).map_err(|error| Error::InvalidArgument(error.to_string()))?;
     Ok(purpose.to_owned())

@@ -8,9 +8,9 @@ use shardfeed_core::codec::encode_value;
 use shardfeed_store::ContentEntry;
 
 use crate::app::Action;
-use crate::{App, Event, Result};
 #[allow(unused_imports)]
 use crate::app::feed::pending::Pending as _;
+use crate::{App, Event, Result};
 
 const NAMESPACE: &str = "unconfirmed";
 
@@ -30,15 +30,28 @@ impl App {
     }
 
     /// Records that the changes of `topic` after `previous_position` were written here.
-    pub(super) fn record_local_write(&mut self, topic: Topic, previous_position: u64) -> Result<()> {
-        let first = self.feed.unconfirmed.get(&topic).map_or(previous_position + 1, |positions| *positions.start());
+    pub(super) fn record_local_write(
+        &mut self,
+        topic: Topic,
+        previous_position: u64,
+    ) -> Result<()> {
+        let first = self
+            .feed
+            .unconfirmed
+            .get(&topic)
+            .map_or(previous_position + 1, |positions| *positions.start());
         let last = self.store.read_topic_position(&topic)?;
         self.set_unconfirmed(topic, first..=last)
     }
 
     /// A peer durably holds this device's data of `topic` up to the arrival `position`.
     pub(crate) fn handle_peer_stored(&mut self, topic: Topic, position: u64) -> Result<()> {
-        let Some(positions) = self.feed.unconfirmed.get(&topic).filter(|positions| *positions.start() <= position) else {
+        let Some(positions) = self
+            .feed
+            .unconfirmed
+            .get(&topic)
+            .filter(|positions| *positions.start() <= position)
+        else {
             return Ok(());
         };
         self.set_unconfirmed(topic, position.saturating_add(1)..=*positions.end())?;
@@ -48,7 +61,8 @@ impl App {
 
     pub(super) fn is_stored_elsewhere(&self, item: &ContentEntry) -> bool {
         let positions = self.feed.unconfirmed.get(&item.log.topic);
-        item.log.author != self.get_user_id() || positions.is_none_or(|positions| !positions.contains(&item.cursor.position))
+        item.log.author != self.get_user_id()
+            || positions.is_none_or(|positions| !positions.contains(&item.cursor.position))
     }
 
     pub(super) fn clear_unconfirmed(&mut self, topic: Topic) -> Result<()> {
@@ -62,7 +76,8 @@ impl App {
         if positions.is_empty() {
             return self.clear_unconfirmed(topic);
         }
-        self.store.put_value(NAMESPACE, &encode_value(&topic), &(topic, &positions))?;
+        self.store
+            .put_value(NAMESPACE, &encode_value(&topic), &(topic, &positions))?;
         self.feed.unconfirmed.insert(topic, positions);
         Ok(())
     }

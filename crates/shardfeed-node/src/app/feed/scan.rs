@@ -33,13 +33,22 @@ impl App {
                 let previous_cursor = range.after.replace(item.cursor);
                 if let Some(entry) = self.decode_entry(&item)?.filter(&is_match) {
                     if items.len() == limit {
-                        return Ok(Page { items, next: previous_cursor });
+                        return Ok(Page {
+                            items,
+                            next: previous_cursor,
+                        });
                     }
                     items.push((item, entry));
                 }
             }
-            if candidates.next.is_none() || scanned_count >= SCANNED_ENTRY_COUNT_MAX || scanned_bytes >= SCANNED_BYTES_MAX {
-                return Ok(Page { items, next: candidates.next });
+            if candidates.next.is_none()
+                || scanned_count >= SCANNED_ENTRY_COUNT_MAX
+                || scanned_bytes >= SCANNED_BYTES_MAX
+            {
+                return Ok(Page {
+                    items,
+                    next: candidates.next,
+                });
             }
             range.limit = scanned_count.min(SCANNED_ENTRY_COUNT_MAX - scanned_count);
         }

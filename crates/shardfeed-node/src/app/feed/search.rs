@@ -29,7 +29,12 @@ impl App {
     ///
     /// After a large catch-up, call [`App::update_search_index`] until it returns `true` to
     /// include the entries that background indexing has not reached.
-    pub fn search_entries(&mut self, text: &str, query: &EntryQuery, page: &PageRequest) -> Result<EntryList> {
+    pub fn search_entries(
+        &mut self,
+        text: &str,
+        query: &EntryQuery,
+        page: &PageRequest,
+    ) -> Result<EntryList> {
         let matches = self.find_text(text, query, page)?;
         Ok(EntryList {
             entries: matches.items.into_iter().map(|(_, entry)| entry).collect(),
@@ -37,10 +42,18 @@ impl App {
         })
     }
 
-    pub(super) fn find_text(&mut self, text: &str, query: &EntryQuery, page: &PageRequest) -> Result<super::scan::DecodedPage> {
+    pub(super) fn find_text(
+        &mut self,
+        text: &str,
+        query: &EntryQuery,
+        page: &PageRequest,
+    ) -> Result<super::scan::DecodedPage> {
         let words = parse_words(text)?;
         let range = page.to_range(query.order)?;
-        let terms: BTreeSet<_> = words.iter().flat_map(|word| list_query_terms(word)).collect();
+        let terms: BTreeSet<_> = words
+            .iter()
+            .flat_map(|word| list_query_terms(word))
+            .collect();
         let stride = terms.len().div_ceil(QUERY_TERM_COUNT_MAX);
         let terms: Vec<_> = terms.into_iter().step_by(stride).collect();
         self.update_search_index()?;
@@ -66,9 +79,14 @@ fn parse_words(text: &str) -> Result<Vec<String>> {
             "q has {character_count} characters, above the limit of {MAX_SEARCH_CHARACTERS}"
         )));
     }
-    let words: Vec<_> = normalize_text(text).split_whitespace().map(str::to_owned).collect();
+    let words: Vec<_> = normalize_text(text)
+        .split_whitespace()
+        .map(str::to_owned)
+        .collect();
     if words.is_empty() {
-        return Err(Error::InvalidArgument("q must contain a character other than white space".into()));
+        return Err(Error::InvalidArgument(
+            "q must contain a character other than white space".into(),
+        ));
     }
     Ok(words)
 }

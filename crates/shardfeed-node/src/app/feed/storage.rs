@@ -6,9 +6,9 @@ use shardfeed_store::{StoragePolicy, UserList};
 
 use super::PageRequest;
 use crate::app::Action;
-use crate::{App, Error, Event, Result};
 #[allow(unused_imports)]
 use crate::app::feed::pending::Pending as _;
+use crate::{App, Error, Event, Result};
 
 const NAMESPACE: &str = "storage";
 const LIMITS_KEY: &[u8] = b"limits";
@@ -33,7 +33,9 @@ impl StorageLimits {
         StoragePolicy {
             store_bytes_max: self.store_bytes_max.unwrap_or(policy.store_bytes_max),
             author_bytes_max: self.author_bytes_max.unwrap_or(policy.author_bytes_max),
-            author_log_count_max: self.author_log_count_max.unwrap_or(policy.author_log_count_max),
+            author_log_count_max: self
+                .author_log_count_max
+                .unwrap_or(policy.author_log_count_max),
             admitted_only: self.admitted_only.unwrap_or(policy.admitted_only),
         }
     }
@@ -73,7 +75,9 @@ impl App {
     /// group messages, on all of this user's devices. The blocked user is not told.
     pub fn block_user(&mut self, user_id: UserId) -> Result<()> {
         if user_id == self.get_user_id() {
-            return Err(Error::InvalidArgument(format!("user_id {user_id} is this device's own user")));
+            return Err(Error::InvalidArgument(format!(
+                "user_id {user_id} is this device's own user"
+            )));
         }
         self.unfollow_user(user_id)?;
         self.apply_block(user_id, true)?;
@@ -93,7 +97,9 @@ impl App {
 
     /// Adds `user_id` to this node's admission list or removes it. Stored data is kept.
     pub fn set_admitted(&mut self, user_id: UserId, is_admitted: bool) -> Result<()> {
-        Ok(self.store.set_listed(UserList::Admitted, &user_id, is_admitted)?)
+        Ok(self
+            .store
+            .set_listed(UserList::Admitted, &user_id, is_admitted)?)
     }
 
     /// Lists the admitted users.
@@ -118,7 +124,11 @@ impl App {
 
     /// Changes and saves the limits that are set in `limits`. Stored data is kept.
     pub fn set_storage_limits(&mut self, limits: StorageLimits) -> Result<StorageStatus> {
-        self.store.put_value(NAMESPACE, LIMITS_KEY, &limits.apply_to(self.store.get_policy()))?;
+        self.store.put_value(
+            NAMESPACE,
+            LIMITS_KEY,
+            &limits.apply_to(self.store.get_policy()),
+        )?;
         self.load_storage_policy()?;
         self.get_storage_status()
     }
@@ -128,7 +138,8 @@ impl App {
         if user_id == self.get_user_id() || self.store.is_blocked(&user_id)? == is_blocked {
             return Ok(());
         }
-        self.store.set_listed(UserList::Blocked, &user_id, is_blocked)?;
+        self.store
+            .set_listed(UserList::Blocked, &user_id, is_blocked)?;
         if is_blocked {
             self.purge_topic(Topic::User(user_id))?;
             self.purge_topic(Topic::Inbox(user_id))?;
@@ -143,20 +154,36 @@ impl App {
         self.purge_unselected(topic, None)
     }
 
-    pub(super) fn purge_unselected(&mut self, topic: Topic, selection: Option<&Selection>) -> Result<()> {
+    pub(super) fn purge_unselected(
+        &mut self,
+        topic: Topic,
+        selection: Option<&Selection>,
+    ) -> Result<()> {
         self.store.remove_unselected(&topic, selection)?;
         Ok(self.store.release_free_pages()?)
     }
 
     pub(super) fn load_storage_policy(&mut self) -> Result<()> {
-        let default = if self.config.is_relay { StoragePolicy::RELAY } else { StoragePolicy::DEVICE };
-        let policy = self.store.get_value(NAMESPACE, LIMITS_KEY)?.unwrap_or(default);
+        let default = if self.config.is_relay {
+            StoragePolicy::RELAY
+        } else {
+            StoragePolicy::DEVICE
+        };
+        let policy = self
+            .store
+            .get_value(NAMESPACE, LIMITS_KEY)?
+            .unwrap_or(default);
         self.store.set_policy(policy, Some(self.get_user_id()));
         Ok(())
     }
 
     fn list_users(&self, list: UserList, page: &PageRequest) -> Result<ListedUsers> {
-        let mut users = Vec::from_iter(self.store.list_users(list)?.into_iter().map(|user_id| ListedUser { user_id }));
+        let mut users = Vec::from_iter(
+            self.store
+                .list_users(list)?
+                .into_iter()
+                .map(|user_id| ListedUser { user_id }),
+        );
         let next = page.retain_page(&mut users, |user| user.user_id)?;
         Ok(ListedUsers { users, next })
     }

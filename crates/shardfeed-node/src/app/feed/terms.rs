@@ -24,7 +24,11 @@ pub(super) enum Relation {
 impl Relation {
     /// Returns the term. It is longer than any n-gram, so text cannot produce it.
     pub(super) fn format_term(self, entry_id: &Hash) -> String {
-        format!("{}{}", self as u8, data_encoding::BASE32_DNSSEC.encode(&entry_id.0[..15]))
+        format!(
+            "{}{}",
+            self as u8,
+            data_encoding::BASE32_DNSSEC.encode(&entry_id.0[..15])
+        )
     }
 }
 
@@ -39,7 +43,10 @@ pub(super) fn normalize_text(text: &str) -> String {
         return text.to_ascii_lowercase();
     }
     // The detour through upper case equates ß with ss, and ς with σ.
-    text.nfkc().flat_map(char::to_uppercase).flat_map(char::to_lowercase).collect()
+    text.nfkc()
+        .flat_map(char::to_uppercase)
+        .flat_map(char::to_lowercase)
+        .collect()
 }
 
 /// Returns the normalized strings of `content`, one per line, without ids and media types.
@@ -54,7 +61,11 @@ pub(super) fn extract_text(content: &Value) -> String {
             }
             Value::Array(elements) => pending.extend(elements),
             Value::Object(members) => pending.extend(members.iter().filter_map(|(name, value)| {
-                (!matches!(name.as_str(), "reply_to" | "target" | "blob_id" | "media_type")).then_some(value)
+                (!matches!(
+                    name.as_str(),
+                    "reply_to" | "target" | "blob_id" | "media_type"
+                ))
+                .then_some(value)
             })),
             _ => {}
         }
@@ -80,7 +91,8 @@ pub(super) fn list_query_terms(word: &str) -> Vec<String> {
     let characters: Vec<char> = word.chars().collect();
     let (mut terms, mut covered_count) = (Vec::new(), 0);
     for start in 0..characters.len() {
-        let mut ngrams = (1..=ASCII_NGRAM_LENGTH).filter_map(|length| characters.get(start..start + length));
+        let mut ngrams =
+            (1..=ASCII_NGRAM_LENGTH).filter_map(|length| characters.get(start..start + length));
         if let Some(ngram) = ngrams.rfind(|ngram| is_indexed(ngram))
             && start + ngram.len() > covered_count
         {
@@ -100,7 +112,8 @@ fn is_indexed(ngram: &[char]) -> bool {
 fn escape_character(&character: &char) -> char {
     const FULL_WIDTH_OFFSET: u32 = 0xFEE0;
     if character.is_ascii() && !character.is_ascii_alphanumeric() {
-        char::from_u32(u32::from(character) + FULL_WIDTH_OFFSET).unwrap_or(char::REPLACEMENT_CHARACTER)
+        char::from_u32(u32::from(character) + FULL_WIDTH_OFFSET)
+            .unwrap_or(char::REPLACEMENT_CHARACTER)
     } else {
         character
     }
@@ -124,7 +137,12 @@ mod tests {
         for substring in (1..=characters.len()).flat_map(|length| characters.windows(length)) {
             let query_terms = list_query_terms(&String::from_iter(substring));
             assert!(!query_terms.is_empty());
-            assert!(query_terms.iter().all(|term| terms.split(' ').any(|indexed| indexed == term)), "{substring:?}");
+            assert!(
+                query_terms
+                    .iter()
+                    .all(|term| terms.split(' ').any(|indexed| indexed == term)),
+                "{substring:?}"
+            );
         }
     }
 }

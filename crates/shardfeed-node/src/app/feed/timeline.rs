@@ -10,9 +10,9 @@ use super::paging::encode_cursor;
 use super::scan::DecodedPage;
 use super::terms::{Relation, read_reference};
 use super::{Entry, EntryOrder, EntryQuery, LIKES_PURPOSE, POSTS_PURPOSE, PageRequest};
-use crate::{App, Error, Result};
 #[allow(unused_imports)]
 use crate::app::feed::pending::Pending as _;
+use crate::{App, Error, Result};
 
 /// Replies and likes of one entry are counted up to this number.
 pub const MAX_REACTION_COUNT: usize = 999;
@@ -67,7 +67,10 @@ impl App {
     pub fn list_timeline(&mut self, query: &TimelineQuery, page: &PageRequest) -> Result<Timeline> {
         let range = page.to_range(EntryOrder::Newest)?;
         self.feed.has_served_stale_counts |= !self.update_search_index()?;
-        let filter = EntryFilter { author: query.author, ..self.create_audience_filter(query.group_id, POSTS_PURPOSE) };
+        let filter = EntryFilter {
+            author: query.author,
+            ..self.create_audience_filter(query.group_id, POSTS_PURPOSE)
+        };
         let is_home = query.author.is_none() && query.group_id.is_none();
         let page = match query.reply_to {
             Some(entry_id) => self.list_replies(entry_id, &filter, range)?,
@@ -81,7 +84,12 @@ impl App {
     }
 
     /// Like [`App::search_entries`], but returns timeline entries.
-    pub fn search_timeline(&mut self, text: &str, query: &EntryQuery, page: &PageRequest) -> Result<Timeline> {
+    pub fn search_timeline(
+        &mut self,
+        text: &str,
+        query: &EntryQuery,
+        page: &PageRequest,
+    ) -> Result<Timeline> {
         let matches = self.find_text(text, query, page)?;
         self.annotate_page(matches)
     }
@@ -89,7 +97,9 @@ impl App {
     /// Returns the entry with `entry_id`. Like a search, it uses the search index.
     pub fn get_entry(&mut self, entry_id: Hash) -> Result<TimelineEntry> {
         let item = self.find_entry(entry_id)?;
-        let entry = self.decode_entry(&item)?.ok_or_else(|| create_missing_error(entry_id))?;
+        let entry = self
+            .decode_entry(&item)?
+            .ok_or_else(|| create_missing_error(entry_id))?;
         let author_name = self.get_profile(entry.author)?.name;
         self.annotate_entry(&item, entry, author_name)
     }
@@ -98,29 +108,56 @@ impl App {
         let is_index_complete = self.update_search_index()?;
         let filter = self.create_entry_filter(&EntryQuery::default());
         let candidates = self.list_related(Relation::Identity, entry_id, &filter)?;
-        match candidates.into_iter().find(|item| item.entry.hash == entry_id) {
+        match candidates
+            .into_iter()
+            .find(|item| item.entry.hash == entry_id)
+        {
             Some(item) => Ok(item),
             None if is_index_complete => Err(create_missing_error(entry_id)),
-            None => Err(Error::Conflict(format!("entry {entry_id} is not indexed yet; try again later"))),
+            None => Err(Error::Conflict(format!(
+                "entry {entry_id} is not indexed yet; try again later"
+            ))),
         }
     }
 
     /// Selects the entries of `group_id`, or the public entries of `purpose` if there is no group.
     fn create_audience_filter(&self, group_id: Option<GroupId>, purpose: &str) -> EntryFilter {
         let purpose = group_id.is_none().then(|| purpose.to_owned());
-        self.create_entry_filter(&EntryQuery { purpose, group_id, ..EntryQuery::default() })
+        self.create_entry_filter(&EntryQuery {
+            purpose,
+            group_id,
+            ..EntryQuery::default()
+        })
     }
 
-    fn list_related(&self, relation: Relation, entry_id: Hash, filter: &EntryFilter) -> Result<Vec<ContentEntry>> {
+    fn list_related(
+        &self,
+        relation: Relation,
+        entry_id: Hash,
+        filter: &EntryFilter,
+    ) -> Result<Vec<ContentEntry>> {
         let range = EntryRange::new(Order::NewestFirst, MAX_REACTION_COUNT);
-        Ok(self.store.find_entries_by_terms(&[relation.format_term(&entry_id)], filter, range)?.items)
+        Ok(self
+            .store
+            .find_entries_by_terms(&[relation.format_term(&entry_id)], filter, range)?
+            .items)
     }
 
     /// Pages follow the arrival order, and each page is sorted by time.
-    fn list_replies(&mut self, entry_id: Hash, filter: &EntryFilter, range: EntryRange) -> Result<DecodedPage> {
+    fn list_replies(
+        &mut self,
+        entry_id: Hash,
+        filter: &EntryFilter,
+        range: EntryRange,
+    ) -> Result<DecodedPage> {
         let terms = [Relation::Reply.format_term(&entry_id)];
-        let mut page = self.scan_entries(range, |store, range| store.find_entries_by_terms(&terms, filter, range), |_| true)?;
-        page.items.sort_by_key(|(item, _)| std::cmp::Reverse(item.cursor));
+        let mut page = self.scan_entries(
+            range,
+            |store, range| store.find_entries_by_terms(&terms, filter, range),
+            |_| true,
+        )?;
+        page.items
+            .sort_by_key(|(item, _)| std::cmp::Reverse(item.cursor));
         Ok(page)
     }
 
@@ -130,23 +167,44 @@ impl App {
         for (item, entry) in page.items {
             let name = match names.entry(entry.author) {
                 btree_map::Entry::Occupied(occupied) => occupied.into_mut(),
-                btree_map::Entry::Vacant(vacant) => vacant.insert(self.get_profile(entry.author)?.name),
+                btree_map::Entry::Vacant(vacant) => {
+                    vacant.insert(self.get_profile(entry.author)?.name)
+                }
             };
             entries.push(self.annotate_entry(&item, entry, name.clone())?);
         }
-        Ok(Timeline { entries, next: page.next.map(encode_cursor) })
+        Ok(Timeline {
+            entries,
+            next: page.next.map(encode_cursor),
+        })
     }
 
-    fn annotate_entry(&self, item: &ContentEntry, entry: Entry, author_name: Option<String>) -> Result<TimelineEntry> {
+    fn annotate_entry(
+        &self,
+        item: &ContentEntry,
+        entry: Entry,
+        author_name: Option<String>,
+    ) -> Result<TimelineEntry> {
         let list_reactions = |relation, purpose| {
-            self.list_related(relation, entry.entry_id, &self.create_audience_filter(entry.group_id, purpose))
+            self.list_related(
+                relation,
+                entry.entry_id,
+                &self.create_audience_filter(entry.group_id, purpose),
+            )
         };
         let likes = list_reactions(Relation::Like, LIKES_PURPOSE)?;
         Ok(TimelineEntry {
             author_name,
             reply_count: list_reactions(Relation::Reply, POSTS_PURPOSE)?.len(),
-            like_count: likes.iter().map(|like| like.log.author).collect::<BTreeSet<_>>().len(),
-            own_like_id: likes.iter().find(|like| like.log.author == self.get_user_id()).map(|like| like.entry.hash),
+            like_count: likes
+                .iter()
+                .map(|like| like.log.author)
+                .collect::<BTreeSet<_>>()
+                .len(),
+            own_like_id: likes
+                .iter()
+                .find(|like| like.log.author == self.get_user_id())
+                .map(|like| like.entry.hash),
             stored_elsewhere: self.is_stored_elsewhere(item),
             forked: item.log.fork_sequence.is_some(),
             entry,
@@ -155,5 +213,7 @@ impl App {
 }
 
 fn create_missing_error(entry_id: Hash) -> Error {
-    Error::NotFound(format!("entry {entry_id} is not on this device, or was deleted"))
+    Error::NotFound(format!(
+        "entry {entry_id} is not on this device, or was deleted"
+    ))
 }

@@ -4,9 +4,9 @@ use serde::Serialize;
 use shardfeed_core::{GroupId, Topic};
 
 use crate::app::Action;
-use crate::{App, Event, Result};
 #[allow(unused_imports)]
 use crate::app::feed::pending::Pending as _;
+use crate::{App, Event, Result};
 
 /// Unread messages of one group are counted up to this number.
 pub const MAX_UNREAD_COUNT: u64 = 999;
@@ -24,14 +24,20 @@ impl App {
     /// Counts by arrival, so an old message that was delayed is unread too.
     pub fn count_unread(&mut self, group_id: GroupId) -> Result<UnreadCount> {
         let position = self.store.get_value(NAMESPACE, &group_id.0)?.unwrap_or(0);
-        let unread_count = self.store.count_arrivals(&Topic::Group(group_id), position, &self.get_user_id(), MAX_UNREAD_COUNT)?;
+        let unread_count = self.store.count_arrivals(
+            &Topic::Group(group_id),
+            position,
+            &self.get_user_id(),
+            MAX_UNREAD_COUNT,
+        )?;
         Ok(UnreadCount { unread_count })
     }
 
     /// Marks every stored message of the group as read.
     pub fn mark_read(&mut self, group_id: GroupId) -> Result<()> {
         if self.count_unread(group_id)?.unread_count > 0 {
-            self.store.put_value(NAMESPACE, &group_id.0, &self.store.read_cursor().position)?;
+            self.store
+                .put_value(NAMESPACE, &group_id.0, &self.store.read_cursor().position)?;
             self.push_action(Action::Emit(Event::Group { group_id }));
         }
         Ok(())
