@@ -1,0 +1,196 @@
+//! The identity that a device keeps in its store.
+
+use rand::Rng;
+use serde::{Deserialize, Serialize};
+use shardfeed_core::crypto::{DecryptionKey, EncryptionKey};
+use shardfeed_core::tree::{DeviceKeys, RecoveryPhrase, UserKeys};
+use shardfeed_core::{PeerKey, Secret, SeededRng, UserId};
+use shardfeed_store::Store;
+
+use super::LinkCode;
+use crate::{Error, Result};
+
+const NAMESPACE: &str = "identity";
+/// The key names the version of the record's format.
+const RECORD_KEY: &[u8] = b"record v1";
+
+/// How an empty store gets its identity. A store that has one keeps it, and refuses a source that
+/// names another user.
+#[derive(Debug, Clone, Default)]
+pub enum IdentitySource {
+    /// Create a new user.
+    #[default]
+    NewUser,
+    /// Join the user whose primary device issued the code.
+    Link(LinkCode),
+    /// Become the primary device of the user with this phrase.
+    Recover(RecoveryPhrase),
+    /// Use existing keys, which the user's root already links or will link by public key.
+    Provisioned(Box<ProvisionedIdentity>),
+}
+
+/// The keys of a device that was set up outside the node.
+#[derive(Debug, Clone)]
+pub struct ProvisionedIdentity {
+    /// The user. The node does not store the signing key.
+    pub user: UserKeys,
+    /// The device.
+    pub device: DeviceKeys,
+    /// The writer generation. The store must hold everything written in it so far.
+    pub generation: u64,
+}
+
+impl IdentitySource {
+    fn get_user_id(&self) -> Option<UserId> {
+        match self {
+            Self::NewUser => None,
+            Self::Link(code) => Some(code.user_id),
+            Self::Recover(phrase) => Some(UserKeys::from_phrase(phrase).user_id()),
+            Self::Provisioned(identity) => Some(identity.user.user_id()),
+        }
+    }
+}
+
+/// The keys that all of a user's devices hold.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub(super) struct Account {
+    pub(super) secret: Secret,
+    pub(super) keyring_key: EncryptionKey,
+}
+
+impl From<&UserKeys> for Account {
+    fn from(user: &UserKeys) -> Self {
+        Self {
+            secret: user.account_secret().clone(),
+            keyring_key: user.keyring_key().encryption_key(),
+        }
+    }
+}
+
+/// What connects this device to its user's other devices.
+#[derive(Debug, Serialize, Deserialize)]
+pub(super) enum Credential {
+    /// Pairing has not completed.
+    LinkCode(LinkCode),
+    Account(Account),
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub(super) struct IdentityRecord {
+    pub(super) user_id: UserId,
+    pub(super) credential: Credential,
+    pub(super) device_secret: Secret,
+    pub(super) transport_secret: Secret,
+    pub(super) generation: u64,
+    /// The incarnation of the store in which `generation` is written.
+    incarnation: u64,
+    /// Kept until the user confirms the backup.
+    pub(super) unconfirmed_phrase: Option<RecoveryPhrase>,
+    /// Kept until this device has fetched the root and become its primary.
+    pub(super) takeover_phrase: Option<RecoveryPhrase>,
+    /// Set from the detection of a restore until the root has been compared with a peer's.
+    pub(super) is_catching_up: bool,
+}
+
+impl IdentityRecord {
+    /// Loads the record, or creates it from `source`.
+    pub(super) fn open(
+        source: &IdentitySource,
+        is_relay: bool,
+        store: &mut Store,
+        rng: &mut SeededRng,
+    ) -> Result<Self> {
+        let incarnation = store.read_cursor().incarnation;
+        let Some(mut record) = store.get_value::<Self>(NAMESPACE, RECORD_KEY)? else {
+            let record = Self::create(source, incarnation, rng);
+            return record.save(store).map(|()| record);
+        };
+        if let Some(user_id) = source
+            .get_user_id()
+            .filter(|user_id| *user_id != record.user_id)
+        {
+            return Err(Error::Conflict(format!(
+                "the data directory belongs to user {}, not {user_id}; link or recover into an empty directory",
+                record.user_id
+            )));
+        }
+        // A code that expired can be replaced without losing what the device wrote meanwhile.
+        if let (Credential::LinkCode(stored), IdentitySource::Link(code)) =
+            (&mut record.credential, source)
+            && stored.compute_id() != code.compute_id()
+        {
+            *stored = code.clone();
+            record.save(store)?;
+        }
+        if record.incarnation != incarnation {
+            tracing::warn!("the data directory was copied or restored; starting a new generation");
+            record.incarnation = incarnation;
+            record.generation = rng.next_u64();
+            record.is_catching_up = true;
+            // The original may still run, and links to one key displace each other. A relay keeps
+            // its key because members have pinned it.
+            if !is_relay {
+                record.transport_secret = Secret::generate(rng);
+            }
+            record.save(store)?;
+        }
+        Ok(record)
+    }
+
+    pub(super) fn save(&self, store: &mut Store) -> Result<()> {
+        Ok(store.put_value(NAMESPACE, RECORD_KEY, self)?)
+    }
+
+    pub(super) fn get_account(&self) -> Option<&Account> {
+        match &self.credential {
+            Credential::Account(account) => Some(account),
+            Credential::LinkCode(_) => None,
+        }
+    }
+
+    pub(super) fn compute_peer_key(&self) -> PeerKey {
+        PeerKey(
+            DecryptionKey::from_secret(&self.transport_secret)
+                .encryption_key()
+                .0,
+        )
+    }
+
+    fn create(source: &IdentitySource, incarnation: u64, rng: &mut SeededRng) -> Self {
+        let (device, generation) = match source {
+            IdentitySource::Provisioned(identity) => (identity.device.clone(), identity.generation),
+            _ => (DeviceKeys::generate(rng), rng.next_u64()),
+        };
+        let build_record = |user_id, credential| Self {
+            user_id,
+            credential,
+            device_secret: device.secret().clone(),
+            transport_secret: device.derive_transport_secret(),
+            generation,
+            incarnation,
+            unconfirmed_phrase: None,
+            takeover_phrase: None,
+            is_catching_up: false,
+        };
+        let build_user_record =
+            |user: &UserKeys| build_record(user.user_id(), Credential::Account(user.into()));
+        match source {
+            IdentitySource::NewUser => {
+                let phrase = RecoveryPhrase::generate(rng);
+                let record = build_user_record(&UserKeys::from_phrase(&phrase));
+                Self {
+                    unconfirmed_phrase: Some(phrase),
+                    ..record
+                }
+            }
+            IdentitySource::Link(code) => {
+                build_record(code.user_id, Credential::LinkCode(code.clone()))
+            }
+            IdentitySource::Recover(phrase) => Self {
+                takeover_phrase: Some(phrase.clone()),
+                ..build_user_record(&UserKeys::from_phrase(phrase))
+            },
+            IdentitySource::Provisioned(identity) => build_user_record(&identity.user),
+        }
+    }
+}
