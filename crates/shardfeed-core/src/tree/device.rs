@@ -8,8 +8,9 @@ use crate::log::MAX_SEQUENCE;
 use crate::replica::Head;
 use crate::{DeviceId, Hash, LogId};
 
-/// The largest number of non-empty public logs that one revocation can preserve.
-pub const MAX_CUTOFFS: usize = 32_768;
+/// The largest number of non-empty public logs that one revocation can preserve. The entry and
+/// the device proof then fit one 256 KiB message.
+pub const MAX_CUTOFFS: usize = 4096;
 
 /// The last entry of a revoked device's public log that keeps its authority.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
