@@ -3,11 +3,16 @@
 //! The library also exports an API client and process helpers for tests and tools.
 
 mod client;
+mod commands;
+mod daemon;
+mod demo;
 mod endpoint;
+mod http;
 mod process;
 mod proxy;
 
 pub use client::{Client, ClientError, MAX_PAGE_SIZE, Method, append_query, read_json};
+pub use commands::run_program;
 pub use endpoint::Endpoint;
 pub use process::{NodeProcess, SpawnError, poll_until};
 pub use proxy::{Direction, LinkState, Proxy};

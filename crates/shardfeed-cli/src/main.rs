@@ -1,3 +1,5 @@
 //! The `shardfeed` binary.
 
-fn main() {}
+fn main() -> std::process::ExitCode {
+    shardfeed_cli::run_program()
+}

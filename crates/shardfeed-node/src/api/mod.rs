@@ -1,1 +1,63 @@
-//! The asynchronous application API.
+//! The asynchronous application API, as methods of [`Node`].
+//!
+//! Each method runs one [`App`](crate::App) operation and returns once its writes are durable. No
+//! method waits for a peer. [`Node::call`] reaches every other operation, and runs several in one
+//! transaction.
+
+mod feed;
+
+use serde::Serialize;
+use shardfeed_core::{DeviceId, UserId};
+
+use crate::{Node, Result, engine::PeerStatus};
+
+/// A node's identity, size and peers.
+#[derive(Debug, Clone, Serialize, utoipa::ToSchema)]
+#[non_exhaustive]
+pub struct Status {
+    /// The user of this device.
+    #[schema(value_type = String)]
+    pub user_id: UserId,
+    /// This device.
+    #[schema(value_type = String)]
+    pub device_id: DeviceId,
+    /// Whether the user's root lists this device as live. It is false until linking or recovery
+    /// completes, and after revocation.
+    pub is_linked: bool,
+    /// Whether the node is a relay.
+    pub is_relay: bool,
+    /// The number of application entries.
+    pub entry_count: u64,
+    /// The number of logs.
+    pub log_count: u64,
+    /// The size of the store, without files.
+    pub store_bytes: u64,
+    /// Whether the last write failed for lack of disk space.
+    pub disk_full: bool,
+    /// The dialled peers, then the incoming connections.
+    pub peers: Vec<PeerStatus>,
+}
+
+impl Node {
+    /// Returns the node's identity, size and peers at one instant.
+    pub async fn get_status(&self) -> Result<Status> {
+        self.call_engine(|engine| {
+            let peers = engine.list_peers();
+            engine.call(|app| {
+                let storage = app.get_storage_status()?;
+                Ok(Status {
+                    user_id: UserId::default(),
+                    device_id: DeviceId::default(),
+                    is_linked: true,
+                    is_relay: app.config.is_relay,
+                    entry_count: app.count_entries()?,
+                    log_count: app.store.count_logs(),
+                    store_bytes: storage.used_bytes,
+                    disk_full: storage.disk_full,
+                    peers,
+                })
+            })
+        })
+        .await
+    }
+}

@@ -76,7 +76,7 @@ impl PageRequest {
     }
 
     /// Cuts the requested page out of `items`, which are ordered by `get_key`, and returns `next`.
-    pub(crate) fn retain_page<Item, Key: Ord + Serialize + DeserializeOwned>(
+    pub fn retain_page<Item, Key: Ord + Serialize + DeserializeOwned>(
         &self,
         items: &mut Vec<Item>,
         get_key: impl Fn(&Item) -> Key,

@@ -1,0 +1,100 @@
+//! Options and helpers that all subcommands share.
+
+use std::path::PathBuf;
+
+use anyhow::{Context as _, Result};
+use clap::Args;
+use serde_json::{Value, json};
+
+use super::output::{format_cell, format_table, print_line};
+use crate::{Client, append_query};
+
+/// Paging options of list subcommands.
+#[derive(Args)]
+pub(super) struct PageArguments {
+    /// Print one page of at most this many items [default: all pages]
+    #[arg(long)]
+    limit: Option<u32>,
+    /// Start after this cursor, the `next` value of the previous page
+    #[arg(long, value_name = "CURSOR", allow_hyphen_values = true)]
+    after: Option<String>,
+}
+
+/// The global options.
+pub(super) struct Context {
+    data_directory: Option<PathBuf>,
+    is_json: bool,
+}
+
+impl Context {
+    pub(super) fn new(data_directory: Option<PathBuf>, is_json: bool) -> Self {
+        Self {
+            data_directory,
+            is_json,
+        }
+    }
+
+    pub(super) fn get_data_directory(&self) -> Result<PathBuf> {
+        self.data_directory
+            .clone()
+            .or_else(|| Some(dirs::data_local_dir()?.join("shardfeed")))
+            .context("this user has no home directory: set --data-dir")
+    }
+
+    pub(super) fn create_client(&self) -> Result<Client> {
+        Ok(Client::from_data_directory(&self.get_data_directory()?)?)
+    }
+
+    /// Prints `response` with `--json`, and `text` otherwise.
+    pub(super) fn print_response(&self, response: &Value, text: &str) -> Result<()> {
+        if self.is_json {
+            print_line(response)
+        } else {
+            print_line(text)
+        }
+    }
+
+    /// Prints `response` with `--json`, and only its field `key` otherwise.
+    pub(super) fn print_field(&self, response: &Value, key: &str) -> Result<()> {
+        self.print_response(response, &format_cell(&response[key]))
+    }
+
+    /// Fetches the list at `path` and prints the `columns` of the items under `key`.
+    pub(super) fn print_table(
+        &self,
+        path: &str,
+        page: PageArguments,
+        key: &str,
+        columns: &[&str],
+    ) -> Result<()> {
+        self.print_list(path, page, key, |items| format_table(items, columns))
+    }
+
+    /// Fetches the list at `path` and prints the items under `key` with `format_items`.
+    pub(super) fn print_list(
+        &self,
+        path: &str,
+        page: PageArguments,
+        key: &str,
+        format_items: impl FnOnce(&[Value]) -> String,
+    ) -> Result<()> {
+        let client = self.create_client()?;
+        let response = if page.limit.is_none() && page.after.is_none() {
+            json!({key: client.list_all(path, key)?, "next": null})
+        } else {
+            let limit = page.limit.map(|limit| limit.to_string());
+            client.get(&append_query(
+                path,
+                [("limit", limit), ("after", page.after)],
+            ))?
+        };
+        let mut text = match response[key].as_array() {
+            Some(items) if !items.is_empty() => format_items(items),
+            _ => format!("No {key}."),
+        };
+        if let Some(next) = response["next"].as_str() {
+            text += &format!("\nNext page: --after {next}");
+        }
+        self.print_response(&response, &text)
+    }
+}

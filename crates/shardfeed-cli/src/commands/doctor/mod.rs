@@ -1,0 +1,184 @@
+//! `shardfeed doctor`: checks a node and says what to do about each problem.
+
+mod peers;
+
+use std::{fmt, path::Path};
+
+use anyhow::{Result, ensure};
+use serde::Serialize;
+use serde_json::{Value, json};
+
+use super::{
+    context::Context,
+    format_error,
+    node::{fetch_metrics, parse_metrics},
+    output::escape_text,
+};
+use crate::{Client, daemon::Config};
+
+#[derive(Debug, Clone, Copy, PartialEq, Serialize)]
+#[serde(rename_all = "lowercase")]
+enum Severity {
+    Ok,
+    Warning,
+    Error,
+}
+
+#[derive(Serialize)]
+struct Finding {
+    severity: Severity,
+    code: &'static str,
+    message: String,
+    advice: Option<String>,
+}
+
+impl Finding {
+    fn ok(code: &'static str, message: impl Into<String>) -> Self {
+        Self {
+            severity: Severity::Ok,
+            code,
+            message: message.into(),
+            advice: None,
+        }
+    }
+
+    fn warning(code: &'static str, message: impl Into<String>, advice: impl Into<String>) -> Self {
+        Self {
+            severity: Severity::Warning,
+            advice: Some(advice.into()),
+            ..Self::ok(code, message)
+        }
+    }
+
+    fn error(code: &'static str, message: impl Into<String>, advice: impl Into<String>) -> Self {
+        Self {
+            severity: Severity::Error,
+            ..Self::warning(code, message, advice)
+        }
+    }
+}
+
+impl fmt::Display for Finding {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let severity = format!("{:?}", self.severity).to_lowercase();
+        write!(formatter, "{severity:<9}{}", escape_text(&self.message))?;
+        self.advice
+            .iter()
+            .try_for_each(|advice| write!(formatter, "\n{:<9}{advice}", ""))
+    }
+}
+
+/// Prints the findings, and fails if any is an error.
+pub(super) fn run_command(context: &Context) -> Result<()> {
+    let findings = collect_findings(&context.get_data_directory()?)?;
+    let lines: Vec<_> = findings.iter().map(ToString::to_string).collect();
+    context.print_response(&json!({"findings": findings}), &lines.join("\n"))?;
+    let error_count = findings
+        .iter()
+        .filter(|finding| finding.severity == Severity::Error)
+        .count();
+    ensure!(
+        error_count == 0,
+        "{error_count} of {} checks failed",
+        findings.len()
+    );
+    Ok(())
+}
+
+fn collect_findings(data_directory: &Path) -> Result<Vec<Finding>> {
+    let mut findings = Vec::new();
+    if let Err(error) =
+        Config::read(data_directory, None).and_then(|config| config.to_node_config(data_directory))
+    {
+        findings.push(Finding::error(
+            "invalid_config",
+            format_error(&error),
+            "Correct config.toml: the node cannot start with it.",
+        ));
+    }
+    let connection = Client::from_data_directory(data_directory)
+        .and_then(|client| Ok((client.get("/v1/status")?, client)));
+    let (status, client) = match connection {
+        Ok(connection) => connection,
+        Err(error) => {
+            let advice = "Start the node. If it exits, its log says why: `journalctl -u shardfeed-relay` for a relay.";
+            findings.push(Finding::error(
+                "not_running",
+                format_error(&error.into()),
+                advice,
+            ));
+            return Ok(findings);
+        }
+    };
+    findings.push(Finding::ok(
+        "running",
+        format!(
+            "The node is running and accepts peers on {}.",
+            client.endpoint().listen
+        ),
+    ));
+    findings.extend(check_node(&client, &status)?);
+    findings.extend(peers::check_peers(&client)?);
+    findings.extend(check_subscriptions(&client, &status)?);
+    Ok(findings)
+}
+
+fn check_node(client: &Client, status: &Value) -> Result<Vec<Finding>> {
+    let mut findings = Vec::new();
+    if status["disk_full"] == true {
+        findings.push(Finding::error(
+            "disk_full",
+            "The disk is full, so the node stores nothing.",
+            "Free space. The node resumes by itself.",
+        ));
+    }
+    if status["is_linked"] == false {
+        findings.push(Finding::error(
+            "device_not_linked",
+            "This device is not a live device of its user, so what it writes does not spread.",
+            "After --link, keep the primary device reachable. After --recover-file, connect to a relay. A revoked device needs a new data directory.",
+        ));
+    }
+    let rejected_count = &parse_metrics(&fetch_metrics(client)?)["shardfeed_rejected_links_total"];
+    if rejected_count != 0 {
+        findings.push(Finding::warning(
+            "rejected_links",
+            format!(
+                "Links closed for a protocol or limit violation since the start: {rejected_count}."
+            ),
+            "The log names each peer and the reason.",
+        ));
+    }
+    Ok(findings)
+}
+
+fn check_subscriptions(client: &Client, status: &Value) -> Result<Vec<Finding>> {
+    let mut findings = Vec::new();
+    let groups = client.list_all("/v1/groups", "groups")?;
+    if status["is_relay"] == false
+        && groups.is_empty()
+        && client.list_all("/v1/follows", "follows")?.is_empty()
+    {
+        findings.push(Finding::warning(
+            "no_subscriptions",
+            "This user follows nobody and is in no group, so there is nothing to fetch.",
+            "Run `shardfeed follow USER_ID`.",
+        ));
+    }
+    for group in groups.iter().filter(|group| group["state"] == "joining") {
+        findings.push(Finding::warning(
+            "join_pending",
+            format!("The join of group {} has not reached a member yet.", group["group_id"]),
+            "Relays do not store groups: a member or mirror that knows of the invitation must be online together with this device.",
+        ));
+    }
+    let fork_count = client.list_all("/v1/forks", "forks")?.len();
+    if fork_count > 0 {
+        findings.push(Finding::warning(
+            "forks",
+            format!("Forked logs, whose entries after the fork are hidden: {fork_count}."),
+            "`shardfeed forks` lists them.",
+        ));
+    }
+    Ok(findings)
+}

@@ -1,0 +1,172 @@
+//! Explains the state of each peer.
+
+use std::{
+    io,
+    net::{TcpStream, ToSocketAddrs},
+    thread,
+    time::Duration,
+};
+
+use anyhow::Result;
+use serde::Deserialize;
+
+use super::Finding;
+use crate::Client;
+
+const PROBE_TIMEOUT: Duration = Duration::from_secs(5);
+/// How long to watch the byte counters of a peer that is not synced.
+const SAMPLE_INTERVAL: Duration = Duration::from_secs(3);
+/// Keepalives alone move fewer bytes than this in one sample.
+const MIN_PROGRESS_BYTES: u64 = 512;
+
+#[derive(Deserialize)]
+struct Peer {
+    address: String,
+    connected: bool,
+    synced: bool,
+    bytes_sent: u64,
+    bytes_received: u64,
+    key_changed: bool,
+    source: Option<String>,
+    last_error: Option<String>,
+}
+
+impl Peer {
+    fn get_byte_count(&self) -> u64 {
+        self.bytes_sent + self.bytes_received
+    }
+}
+
+fn fetch_peers(client: &Client) -> Result<Vec<Peer>> {
+    Ok(serde_json::from_value(
+        client.list_all("/v1/peers", "peers")?.into(),
+    )?)
+}
+
+pub(super) fn check_peers(client: &Client) -> Result<Vec<Finding>> {
+    let earlier_peers = fetch_peers(client)?;
+    if earlier_peers
+        .iter()
+        .any(|peer| peer.connected && !peer.synced)
+    {
+        thread::sleep(SAMPLE_INTERVAL);
+    }
+    let peers = fetch_peers(client)?;
+    if peers.is_empty() {
+        let advice = format!(
+            "Add a relay with `shardfeed peer add ADDRESS`. If others should dial this node, check that a firewall does not block {}.",
+            client.endpoint().listen
+        );
+        return Ok(vec![Finding::warning(
+            "no_peers",
+            "No peer is configured, discovered or connected.",
+            advice,
+        )]);
+    }
+
+    let (synced_incoming, others): (Vec<_>, Vec<_>) = peers
+        .iter()
+        .partition(|peer| peer.synced && peer.source.is_none());
+    let mut findings = Vec::new();
+    thread::scope(|scope| {
+        let mut probes = Vec::new();
+        for peer in others {
+            if peer.connected {
+                let earlier = earlier_peers
+                    .iter()
+                    .find(|earlier| earlier.address == peer.address);
+                findings.push(check_connected_peer(
+                    peer,
+                    earlier.map_or(0, Peer::get_byte_count),
+                ));
+            } else {
+                probes.push(scope.spawn(|| probe_disconnected_peer(peer)));
+            }
+        }
+        findings.extend(probes.into_iter().flat_map(|probe| probe.join()));
+    });
+    if !synced_incoming.is_empty() {
+        findings.push(Finding::ok(
+            "incoming_synced",
+            format!("Synced incoming peers: {}.", synced_incoming.len()),
+        ));
+    }
+    Ok(findings)
+}
+
+fn check_connected_peer(peer: &Peer, earlier_byte_count: u64) -> Finding {
+    let address = &peer.address;
+    let byte_count = peer.get_byte_count().saturating_sub(earlier_byte_count);
+    if peer.key_changed {
+        Finding::warning(
+            "key_changed",
+            format!(
+                "{address} presents a different key than on first use, so it is not trusted as a relay."
+            ),
+            format!(
+                "If its operator reinstalled it, accept the new key with `shardfeed peer add {address}`."
+            ),
+        )
+    } else if peer.synced {
+        Finding::ok("peer_synced", format!("{address} is connected and synced."))
+    } else if byte_count >= MIN_PROGRESS_BYTES {
+        let kbit_s = byte_count * 8 / 1000 / SAMPLE_INTERVAL.as_secs();
+        Finding::ok(
+            "peer_syncing",
+            format!("{address} is exchanging a backlog at {kbit_s} kbit/s."),
+        )
+    } else {
+        Finding::warning(
+            "peer_stalled",
+            format!(
+                "{address} is connected but not synced, and moved {byte_count} bytes in {SAMPLE_INTERVAL:?}."
+            ),
+            "A busy relay queues catch-ups. If this lasts for minutes, run `shardfeed doctor` on the peer: its disk or a quota may be full.",
+        )
+    }
+}
+
+/// Repeats the steps of a dial to find the first that fails.
+fn probe_disconnected_peer(peer: &Peer) -> Finding {
+    let address = &peer.address;
+    let socket_addresses = match address.to_socket_addrs() {
+        Ok(socket_addresses) => socket_addresses,
+        Err(error) => {
+            let advice = "Check the host name and this machine's DNS, or use the IP address.";
+            return Finding::error(
+                "dns_failure",
+                format!("{address} does not resolve: {error}."),
+                advice,
+            );
+        }
+    };
+    let mut result = Err(io::ErrorKind::AddrNotAvailable.into());
+    for socket_address in socket_addresses {
+        result = result
+            .or_else(|_: io::Error| TcpStream::connect_timeout(&socket_address, PROBE_TIMEOUT));
+    }
+    match result {
+        Err(error) if error.kind() == io::ErrorKind::ConnectionRefused => Finding::error(
+            "connection_refused",
+            format!(
+                "{address} refuses connections: the machine is up, but nothing listens on that port."
+            ),
+            "Start the peer, and check that the port is its --listen port.",
+        ),
+        Err(error) => Finding::error(
+            "unreachable",
+            format!("{address} is unreachable: {error}."),
+            "Check that the peer's machine is on, that both have a network, and that no firewall blocks the port.",
+        ),
+        Ok(_) => Finding::error(
+            "handshake_failure",
+            format!(
+                "{address} accepts TCP connections, but no link is established: {}.",
+                peer.last_error
+                    .as_deref()
+                    .unwrap_or("it has not answered the handshake")
+            ),
+            "Check that the port is the peer's --listen port and not its --api port, and that any KEY@ prefix matches `shardfeed address` on the peer. A peer that has just started is redialled within 10 s.",
+        ),
+    }
+}

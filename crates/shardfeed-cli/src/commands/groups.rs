@@ -1,0 +1,124 @@
+//! `shardfeed group`.
+
+use anyhow::Result;
+use clap::{Args, Subcommand};
+use serde_json::json;
+use shardfeed_core::{GroupId, UserId};
+
+use super::{
+    context::{Context, PageArguments},
+    output::format_fields,
+};
+
+#[derive(Subcommand)]
+pub(super) enum Command {
+    /// Create a group and print its id
+    Create {
+        /// The name that members see
+        name: String,
+        /// Let every member invite, not only admins
+        #[arg(long)]
+        members_can_invite: bool,
+    },
+    /// Start a direct conversation with a user and print its group id
+    Direct { user_id: UserId },
+    /// List groups and invitations
+    List(PageArguments),
+    /// Show one group
+    Show { group_id: GroupId },
+    /// List a group's members
+    Members {
+        group_id: GroupId,
+        #[command(flatten)]
+        page: PageArguments,
+    },
+    /// Invite a user and print the invite code
+    Invite(Membership),
+    /// Accept an invitation or a request to be a mirror
+    Join {
+        /// The group id of a received invitation, or an invite code
+        invitation: String,
+    },
+    /// Decline an invitation
+    Decline { group_id: GroupId },
+    /// Leave a group
+    Leave { group_id: GroupId },
+    /// Remove a member or mirror and replace the group's keys
+    Exclude(Membership),
+    /// Make a member an admin
+    AddAdmin(Membership),
+    /// Invite a relay to store the group's messages without reading them
+    AddMirror(Membership),
+}
+
+#[derive(Args)]
+pub(super) struct Membership {
+    group_id: GroupId,
+    user_id: UserId,
+}
+
+pub(super) fn run_command(context: &Context, command: Command) -> Result<()> {
+    let client = context.create_client()?;
+    let post_and_print =
+        |path: &str, body, key| context.print_field(&client.post(path, &body)?, key);
+    match command {
+        Command::Create {
+            name,
+            members_can_invite,
+        } => post_and_print(
+            "/v1/groups",
+            json!({"name": name, "members_can_invite": members_can_invite}),
+            "group_id",
+        ),
+        Command::Direct { user_id } => {
+            post_and_print("/v1/groups/direct", json!({"user_id": user_id}), "group_id")
+        }
+        Command::List(page) => {
+            let columns = ["group_id", "state", "role", "member_count", "name"];
+            context.print_table("/v1/groups", page, "groups", &columns)
+        }
+        Command::Show { group_id } => {
+            let group = client.get(&format!("/v1/groups/{group_id}"))?;
+            context.print_response(&group, &format_fields(&group))
+        }
+        Command::Members { group_id, page } => {
+            let path = format!("/v1/groups/{group_id}/members");
+            context.print_table(&path, page, "members", &["user_id", "role"])
+        }
+        Command::Invite(Membership { group_id, user_id }) => {
+            let path = format!("/v1/groups/{group_id}/members");
+            post_and_print(&path, json!({"user_id": user_id}), "invite_code")
+        }
+        Command::AddMirror(Membership { group_id, user_id }) => {
+            let path = format!("/v1/groups/{group_id}/mirrors");
+            post_and_print(&path, json!({"user_id": user_id}), "invite_code")
+        }
+        Command::Join { invitation } => {
+            let key = if invitation.parse::<GroupId>().is_ok() {
+                "group_id"
+            } else {
+                "invite_code"
+            };
+            post_and_print("/v1/groups/join", json!({key: invitation}), "group_id")
+        }
+        Command::Decline { group_id } => {
+            let response = client.post(&format!("/v1/groups/{group_id}/decline"), &json!({}))?;
+            context.print_response(&response, "Declined the invitation")
+        }
+        Command::Leave { group_id } => {
+            let response = client.post(&format!("/v1/groups/{group_id}/leave"), &json!({}))?;
+            context.print_response(&response, "Left the group")
+        }
+        Command::Exclude(Membership { group_id, user_id }) => {
+            let response = client.delete(&format!("/v1/groups/{group_id}/members/{user_id}"))?;
+            context.print_response(&response, &format!("Excluded {user_id}"))
+        }
+        Command::AddAdmin(Membership { group_id, user_id }) => {
+            let response = client.put(
+                &format!("/v1/groups/{group_id}/admins/{user_id}"),
+                &json!({}),
+            )?;
+            context.print_response(&response, &format!("{user_id} is an admin"))
+        }
+    }
+}

@@ -1,0 +1,115 @@
+//! The command line. Every subcommand except `run`, `demo` and `relay setup` is a client of the HTTP API.
+
+mod context;
+mod doctor;
+mod entries;
+mod follows;
+mod groups;
+mod node;
+mod output;
+mod relay;
+
+use std::{io, path::PathBuf, process::ExitCode};
+
+use anyhow::Result;
+use clap::{Parser, Subcommand};
+
+use self::context::Context;
+use crate::{daemon, demo};
+
+/// Peer-to-peer feeds and private groups that work offline.
+#[derive(Parser)]
+#[command(name = "shardfeed", version)]
+struct Arguments {
+    /// The node's data directory [default: "shardfeed" in the user's data directory]
+    #[arg(
+        long = "data-dir",
+        global = true,
+        env = "SHARDFEED_DATA_DIR",
+        value_name = "DIR"
+    )]
+    data_directory: Option<PathBuf>,
+    /// Print JSON instead of text
+    #[arg(long, global = true)]
+    json: bool,
+    #[command(subcommand)]
+    command: Command,
+}
+
+#[derive(Subcommand)]
+enum Command {
+    /// Start relays and devices as separate processes and show them syncing
+    Demo(demo::DemoArguments),
+    /// Run a node until it is interrupted
+    Run(Box<daemon::RunArguments>),
+    #[command(flatten)]
+    Entries(entries::Command),
+    #[command(flatten)]
+    Follows(follows::Command),
+    /// Create, join and manage private groups
+    #[command(subcommand)]
+    Group(groups::Command),
+    #[command(flatten)]
+    Node(node::Command),
+    /// Set up and operate a relay
+    #[command(subcommand)]
+    Relay(relay::Command),
+    /// Check the node and explain why a peer is not syncing
+    Doctor,
+}
+
+/// Parses the process arguments, runs the subcommand and reports its error.
+pub fn run_program() -> ExitCode {
+    match run_command(Arguments::parse()) {
+        Ok(()) => ExitCode::SUCCESS,
+        Err(error) if is_broken_pipe(&error) => ExitCode::SUCCESS,
+        Err(error) => {
+            eprintln!("error: {}", format_error(&error));
+            ExitCode::FAILURE
+        }
+    }
+}
+
+/// Joins the chain of causes, skipping any that the previous message already includes.
+fn format_error(error: &anyhow::Error) -> String {
+    let messages = error.chain().map(ToString::to_string);
+    messages
+        .reduce(|text, cause| {
+            if text.contains(&cause) {
+                text
+            } else {
+                format!("{text}: {cause}")
+            }
+        })
+        .unwrap_or_default()
+}
+
+fn is_broken_pipe(error: &anyhow::Error) -> bool {
+    error
+        .downcast_ref::<io::Error>()
+        .is_some_and(|error| error.kind() == io::ErrorKind::BrokenPipe)
+}
+
+fn run_command(arguments: Arguments) -> Result<()> {
+    let context = Context::new(arguments.data_directory, arguments.json);
+    match arguments.command {
+        Command::Demo(arguments) => demo::run_demo(&arguments),
+        Command::Run(arguments) => daemon::run_node(&context.get_data_directory()?, *arguments),
+        Command::Entries(command) => entries::run_command(&context, command),
+        Command::Follows(command) => follows::run_command(&context, command),
+        Command::Group(command) => groups::run_command(&context, command),
+        Command::Node(command) => node::run_command(&context, command),
+        Command::Relay(command) => relay::run_command(&context, command),
+        Command::Doctor => doctor::run_command(&context),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use clap::CommandFactory;
+
+    #[test]
+    fn argument_definitions_are_consistent() {
+        super::Arguments::command().debug_assert();
+    }
+}

@@ -1,0 +1,133 @@
+//! Subcommands that inspect the node and manage its peers.
+
+use std::io::{self, BufRead, BufReader};
+
+use anyhow::Result;
+use clap::Subcommand;
+use serde_json::{Value, json};
+use shardfeed_node::engine::PeerAddress;
+
+use super::{
+    context::{Context, PageArguments},
+    output::{format_cell, format_fields, format_qr_code, format_table, print_line},
+};
+use crate::{Client, Method};
+
+const PEER_COLUMNS: [&str; 6] = [
+    "address",
+    "connected",
+    "synced",
+    "bytes_sent",
+    "bytes_received",
+    "last_error",
+];
+
+#[derive(Subcommand)]
+pub(super) enum Command {
+    /// Print the link that opens the web app
+    App,
+    /// Show this node's ids, counts and peers
+    Status,
+    /// Print the address that others dial, with a QR code
+    Address,
+    /// List, add and remove peers
+    #[command(subcommand)]
+    Peer(PeerCommand),
+    /// Print change notifications as JSON lines until interrupted
+    Events,
+    /// Print Prometheus metrics
+    Metrics,
+    /// Print the OpenAPI document
+    Openapi,
+}
+
+#[derive(Subcommand)]
+pub(super) enum PeerCommand {
+    /// List dialled and incoming peers
+    List(PageArguments),
+    /// Dial a peer from now on, and reset its pinned key
+    Add {
+        /// HOST:PORT or KEY@HOST:PORT
+        address: PeerAddress,
+    },
+    /// Stop dialling a peer
+    Remove {
+        /// HOST:PORT
+        address: PeerAddress,
+    },
+}
+
+pub(super) fn run_command(context: &Context, command: Command) -> Result<()> {
+    let client = context.create_client()?;
+    match command {
+        Command::App => {
+            client.get("/v1/status")?;
+            context.print_field(&json!({"link": client.endpoint().get_app_link()}), "link")
+        }
+        Command::Status => {
+            let status = client.get("/v1/status")?;
+            context.print_response(&status, &format_status(&status))
+        }
+        Command::Address => {
+            let address = format_cell(&client.get("/v1/status")?["peer_address"]);
+            context.print_response(
+                &json!({"address": address}),
+                &format!("{}\n{address}", format_qr_code(&address)?),
+            )
+        }
+        Command::Peer(PeerCommand::List(page)) => {
+            context.print_table("/v1/peers", page, "peers", &PEER_COLUMNS)
+        }
+        Command::Peer(PeerCommand::Add { address }) => {
+            let response = client.post("/v1/peers", &json!({"address": address.to_string()}))?;
+            context.print_response(&response, &format!("Dialling {address}"))
+        }
+        Command::Peer(PeerCommand::Remove { address }) => {
+            let segment: String =
+                form_urlencoded::byte_serialize(address.address.as_bytes()).collect();
+            context.print_response(
+                &client.delete(&format!("/v1/peers/{segment}"))?,
+                &format!("Removed {address}"),
+            )
+        }
+        Command::Events => {
+            for line in BufReader::new(client.send(Method::GET, "/v1/events", None, ())?).lines() {
+                line?.strip_prefix("data: ").map(print_line).transpose()?;
+            }
+            Ok(())
+        }
+        Command::Metrics => {
+            let text = fetch_metrics(&client)?;
+            context.print_response(&parse_metrics(&text), text.trim_end())
+        }
+        Command::Openapi => print_line(format_args!("{:#}", client.get("/openapi.json")?)),
+    }
+}
+
+pub(super) fn fetch_metrics(client: &Client) -> Result<String> {
+    Ok(io::read_to_string(client.send(
+        Method::GET,
+        "/metrics",
+        None,
+        (),
+    )?)?)
+}
+
+/// Converts Prometheus text to an object that maps each sample's name to its value.
+pub(super) fn parse_metrics(text: &str) -> Value {
+    let samples = text
+        .lines()
+        .filter(|line| !line.starts_with('#'))
+        .filter_map(|line| line.rsplit_once(' '));
+    samples
+        .map(|(name, value)| (name, value.parse::<Value>().unwrap_or_default()))
+        .collect()
+}
+
+fn format_status(status: &Value) -> String {
+    let peers = match status["peers"].as_array() {
+        Some(peers) if !peers.is_empty() => format_table(peers, &PEER_COLUMNS),
+        _ => "No peers.".to_owned(),
+    };
+    format!("{}\n\n{peers}", format_fields(status))
+}

@@ -1,0 +1,145 @@
+//! Formats API responses for a terminal.
+
+use std::{
+    fmt::Display,
+    io::{self, IsTerminal, Write},
+};
+
+use anyhow::Result;
+use jiff::{Timestamp, tz::TimeZone};
+use qrcode::{QrCode, render::unicode::Dense1x2};
+use serde_json::Value;
+use unicode_width::UnicodeWidthStr;
+
+/// Writes a line to standard output. Unlike `println!`, it does not panic on a closed pipe.
+pub(super) fn print_line(line: impl Display) -> Result<()> {
+    Ok(writeln!(io::stdout(), "{line}")?)
+}
+
+/// Escapes control characters, so that another user's text cannot control the terminal.
+pub(super) fn escape_text(text: &str) -> String {
+    let mut escaped = String::with_capacity(text.len());
+    for character in text.chars() {
+        if character.is_control() {
+            escaped.extend(character.escape_default());
+        } else {
+            escaped.push(character);
+        }
+    }
+    escaped
+}
+
+/// Formats a JSON value on one line.
+pub(super) fn format_cell(value: &Value) -> String {
+    match value {
+        Value::Null => "-".to_owned(),
+        Value::Bool(true) => "yes".to_owned(),
+        Value::Bool(false) => "no".to_owned(),
+        Value::String(text) => escape_text(text),
+        Value::Array(items) => items.iter().map(format_cell).collect::<Vec<_>>().join(", "),
+        Value::Number(_) | Value::Object(_) => escape_text(&value.to_string()),
+    }
+}
+
+/// Formats each field of `object` that is not an array on its own line.
+pub(super) fn format_fields(object: &Value) -> String {
+    let fields = object
+        .as_object()
+        .into_iter()
+        .flatten()
+        .filter(|(_, value)| !value.is_array());
+    fields
+        .map(|(key, value)| format!("{key:<16} {}", format_cell(value)))
+        .collect::<Vec<_>>()
+        .join("\n")
+}
+
+/// Formats the fields `columns` of `items` as an aligned table with a header.
+pub(super) fn format_table(items: &[Value], columns: &[&str]) -> String {
+    let mut lines = vec![String::new(); items.len() + 1];
+    for column in columns {
+        let mut cells = vec![column.to_uppercase()];
+        cells.extend(items.iter().map(|item| format_cell(&item[column])));
+        let width = cells.iter().map(|cell| cell.width()).max().unwrap_or(0) + 2;
+        for (line, cell) in lines.iter_mut().zip(cells) {
+            *line += &cell;
+            *line += &" ".repeat(width - cell.width());
+        }
+    }
+    lines
+        .iter()
+        .map(|line| line.trim_end())
+        .collect::<Vec<_>>()
+        .join("\n")
+}
+
+/// Formats each entry as a header line followed by its indented text.
+pub(super) fn format_entries(entries: &[Value]) -> String {
+    entries
+        .iter()
+        .map(format_entry)
+        .collect::<Vec<_>>()
+        .join("\n\n")
+}
+
+fn format_entry(entry: &Value) -> String {
+    let author: String = format_cell(&entry["author"]).chars().take(12).collect();
+    let timestamp = format_timestamp(&entry["timestamp"]);
+    let mut lines = vec![format!(
+        "{timestamp}  author {author}  entry {}",
+        format_cell(&entry["entry_id"])
+    )];
+    match entry["content"]["text"].as_str() {
+        Some(text) => lines.extend(text.lines().map(escape_text)),
+        None => lines.push(format_cell(&entry["content"])),
+    }
+    lines.join("\n    ")
+}
+
+fn format_timestamp(milliseconds: &Value) -> String {
+    match milliseconds.as_i64().map(Timestamp::from_millisecond) {
+        Some(Ok(timestamp)) => timestamp
+            .to_zoned_datetime(TimeZone::system())
+            .strftime("%F %R")
+            .to_string(),
+        _ => format_cell(milliseconds),
+    }
+}
+
+/// Draws `text` as a QR code. On a terminal it sets black on white, which every scanner reads.
+pub(super) fn format_qr_code(text: &str) -> Result<String> {
+    let image = QrCode::new(text)?.render::<Dense1x2>().build();
+    if !io::stdout().is_terminal() {
+        return Ok(image);
+    }
+    Ok(image
+        .lines()
+        .map(|line| format!("\x1b[30;107m{line}\x1b[0m"))
+        .collect::<Vec<_>>()
+        .join("\n"))
+}
+
+#[cfg(test)]
+mod tests {
+    use serde_json::json;
+
+    use super::*;
+
+    #[test]
+    fn table_aligns_wide_characters() {
+        let items = [
+            json!({"name": "茶园组", "count": 2}),
+            json!({"name": "tea"}),
+        ];
+        assert_eq!(
+            format_table(&items, &["name", "count"]),
+            "NAME    COUNT\n茶园组  2\ntea     -"
+        );
+    }
+
+    #[test]
+    fn entry_text_cannot_emit_terminal_escapes() {
+        let entry = json!({"timestamp": u64::MAX, "content": {"text": "a\u{1b}[2J\r\nb\u{9b}"}});
+        assert!(format_entry(&entry).ends_with("\n    a\\u{1b}[2J\n    b\\u{9b}"));
+    }
+}

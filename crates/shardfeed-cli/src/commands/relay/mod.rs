@@ -1,0 +1,24 @@
+//! Subcommands for a relay's operator.
+
+mod setup;
+
+use anyhow::Result;
+use clap::Subcommand;
+
+use super::context::Context;
+use crate::daemon::Config;
+
+#[derive(Subcommand)]
+pub(super) enum Command {
+    /// Create a relay's keys, config.toml and systemd unit, and print its address
+    ///
+    /// Running it again keeps the keys and updates only the given settings.
+    #[command(mut_arg("relay", |argument| argument.hide(true)))]
+    Setup(Box<Config>),
+}
+
+pub(super) fn run_command(context: &Context, command: Command) -> Result<()> {
+    match command {
+        Command::Setup(overrides) => setup::set_up_relay(context, *overrides),
+    }
+}

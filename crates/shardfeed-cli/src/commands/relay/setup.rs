@@ -1,0 +1,133 @@
+//! `shardfeed relay setup`.
+
+use std::{
+    env, fs,
+    net::ToSocketAddrs,
+    path::{self, Path},
+};
+
+use anyhow::{Context as _, Result, ensure};
+use serde_json::json;
+use shardfeed_core::{PeerKey, UserId};
+use shardfeed_node::{Node, NodeConfig};
+
+use crate::{
+    commands::{context::Context, output::format_qr_code},
+    daemon::{Config, DEFAULT_LISTEN_ADDRESS, create_data_directory, resolve_wildcard},
+    endpoint::write_private_file,
+};
+
+const UNIT_NAME: &str = "shardfeed-relay.service";
+const UNIT_TEMPLATE: &str = include_str!("shardfeed-relay.service");
+const CONFIG_HEADER: &str =
+    "# `shardfeed run --help` describes every setting. Restart the relay after a change.\n";
+
+pub(super) fn set_up_relay(context: &Context, overrides: Config) -> Result<()> {
+    let directory = path::absolute(context.get_data_directory()?)?;
+    let overrides = Config {
+        relay: true,
+        ..overrides
+    };
+    let config = Config::read(&directory, None)?.merge(&overrides)?;
+    let node_config = config.to_node_config(&directory)?;
+    let public_address = get_public_address(&config)?;
+    let executable = env::current_exe()?;
+    let unit = render_unit(&executable, &directory)?;
+
+    create_data_directory(&directory)?;
+    let (key, user_id) = initialize_store(node_config)?;
+    let (config_path, unit_path) = (
+        Config::get_default_path(&directory),
+        directory.join(UNIT_NAME),
+    );
+    update_config_file(&config_path, &overrides)
+        .with_context(|| format!("cannot write {config_path:?}"))?;
+    fs::write(&unit_path, unit).with_context(|| format!("cannot write {unit_path:?}"))?;
+
+    let address = format!("{key}@{public_address}");
+    let text = format!(
+        "Give members this address. They scan it under Settings > Network, or pass it to --peer.\n\n\
+         {qr_code}\n{address}\n\n\
+         Groups that want this relay as a mirror need its user id:\n{user_id}\n\n\
+         The settings are in {config_path:?}. Start the relay in this terminal:\n    \
+         {executable:?} run --data-dir {directory:?}\n\n\
+         Or start it now and at every boot:\n    \
+         sudo install -m 644 {unit_path:?} /etc/systemd/system/\n    \
+         sudo systemctl enable --now {UNIT_NAME}",
+        qr_code = format_qr_code(&address)?,
+    );
+    let response = json!({"address": address, "user_id": user_id, "config_path": config_path, "unit_path": unit_path});
+    context.print_response(&response, &text)
+}
+
+fn get_public_address(config: &Config) -> Result<String> {
+    let listen = config.listen.as_deref().unwrap_or(DEFAULT_LISTEN_ADDRESS);
+    let address = listen
+        .trim()
+        .to_socket_addrs()
+        .ok()
+        .and_then(|mut addresses| addresses.next());
+    let address = address
+        .with_context(|| format!("invalid listen address {listen:?}: expected HOST:PORT"))?;
+    if let Some(public_address) = config.parse_public_address()? {
+        return Ok(public_address);
+    }
+    ensure!(
+        address.port() != 0,
+        "listen address {listen:?} has port 0, but members need a fixed port"
+    );
+    Ok(resolve_wildcard(address).to_string())
+}
+
+/// Opens the store without networking, which creates the keys on first use.
+#[tokio::main(flavor = "current_thread")]
+async fn initialize_store(mut config: NodeConfig) -> Result<(PeerKey, UserId)> {
+    config.listen_address = None;
+    config.discovery = false;
+    config.engine.peers.clear();
+    let node = Node::start(config).await?;
+    let status = node.get_status().await;
+    node.shut_down().await;
+    Ok((node.get_peer_key(), status?.user_id))
+}
+
+/// Sets the keys of `overrides` in the file, keeping the operator's other keys and comments.
+fn update_config_file(path: &Path, overrides: &Config) -> Result<()> {
+    let settings = toml::to_string(overrides)?;
+    let text = if path.exists() {
+        let mut document: toml_edit::DocumentMut = fs::read_to_string(path)?.parse()?;
+        for (key, item) in settings.parse::<toml_edit::DocumentMut>()?.iter() {
+            document[key] = item.clone();
+        }
+        document.to_string()
+    } else {
+        format!("{CONFIG_HEADER}{settings}")
+    };
+    Ok(write_private_file(path, text.as_bytes())?)
+}
+
+fn render_unit(executable: &Path, data_directory: &Path) -> Result<String> {
+    #[cfg(unix)]
+    let user = rustix::process::geteuid().as_raw().to_string();
+    #[cfg(not(unix))]
+    let user = String::from("shardfeed");
+    Ok(UNIT_TEMPLATE
+        .replace("{user}", &user)
+        .replace("{executable}", &quote_unit_path(executable)?)
+        .replace("{data_directory}", &quote_unit_path(data_directory)?))
+}
+
+/// Quotes `path` as one word of a systemd setting.
+fn quote_unit_path(path: &Path) -> Result<String> {
+    let text = path
+        .to_str()
+        .filter(|text| !text.contains(char::is_control));
+    let text = text
+        .with_context(|| format!("path {path:?} is not UTF-8 or contains a control character"))?;
+    Ok(format!(
+        "\"{}\"",
+        text.replace('\\', "\\\\")
+            .replace('"', "\\\"")
+            .replace('%', "%%")
+    ))
+}

@@ -1,0 +1,152 @@
+//! The node's settings, read from `config.toml` and from the command line.
+
+use std::{
+    fs, io,
+    num::NonZeroU32,
+    path::{Path, PathBuf},
+};
+
+use anyhow::{Context, Result};
+use clap::{Args, ValueEnum};
+use serde::{Deserialize, Serialize};
+use shardfeed_node::{NodeConfig, engine::PeerAddress};
+
+/// Where a node accepts peers unless `listen` is set.
+pub(crate) const DEFAULT_LISTEN_ADDRESS: &str = "0.0.0.0:7655";
+/// Where a node serves the API unless `api` is set. The web app's follow links name this address.
+pub(crate) const DEFAULT_API_ADDRESS: &str = "127.0.0.1:7656";
+
+/// Every field is both a TOML key and an option. An unset field must not serialize, so that it does
+/// not override the file in [`Config::merge`].
+#[derive(Debug, Default, PartialEq, Args, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub(crate) struct Config {
+    /// Store and serve all public logs, and forward group traffic
+    #[arg(long)]
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub(crate) relay: bool,
+    /// Accept peers on this address; port 0 picks a free port [default: 0.0.0.0:7655]
+    #[arg(long, value_name = "ADDR")]
+    pub(crate) listen: Option<String>,
+    /// Serve the HTTP API and the web app on this address [default: 127.0.0.1:7656]
+    #[arg(long, value_name = "ADDR")]
+    pub(crate) api: Option<String>,
+    /// The HOST:PORT that others dial, if it is not this machine's own address
+    #[arg(long, value_name = "ADDR")]
+    pub(crate) public_address: Option<String>,
+    /// Dial this HOST:PORT or KEY@HOST:PORT; repeatable
+    #[arg(long = "peer", value_name = "ADDR")]
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub(crate) peers: Vec<String>,
+    /// Do not use mDNS: dial only the given addresses
+    #[arg(long)]
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub(crate) no_discovery: bool,
+    /// Limit the upload rate over all links [default: no limit]
+    #[arg(long, value_name = "KBIT_S")]
+    pub(crate) max_upload_kbit_s: Option<NonZeroU32>,
+    /// The format of the log on standard error [default: text]
+    #[arg(long)]
+    pub(crate) log_format: Option<LogFormat>,
+    /// The log level or filter, such as "debug" or "info,shardfeed_sync=debug" [default: $RUST_LOG or info]
+    #[arg(long, value_name = "FILTER")]
+    pub(crate) log_filter: Option<String>,
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, ValueEnum, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub(crate) enum LogFormat {
+    Text,
+    Json,
+}
+
+impl Config {
+    pub(crate) fn get_default_path(data_directory: &Path) -> PathBuf {
+        data_directory.join("config.toml")
+    }
+
+    /// Reads `explicit_path`, which must exist, or else the optional file in `data_directory`.
+    pub(crate) fn read(data_directory: &Path, explicit_path: Option<&Path>) -> Result<Self> {
+        let path =
+            explicit_path.map_or_else(|| Self::get_default_path(data_directory), Path::to_owned);
+        match fs::read_to_string(&path) {
+            Ok(text) => {
+                toml::from_str(&text).with_context(|| format!("invalid configuration in {path:?}"))
+            }
+            Err(error) if error.kind() == io::ErrorKind::NotFound && explicit_path.is_none() => {
+                Ok(Self::default())
+            }
+            Err(error) => Err(error).with_context(|| format!("cannot read {path:?}")),
+        }
+    }
+
+    /// Replaces the fields that are set in `overrides`.
+    pub(crate) fn merge(self, overrides: &Self) -> Result<Self> {
+        let mut table = toml::Table::try_from(self)?;
+        table.extend(toml::Table::try_from(overrides)?);
+        Ok(table.try_into()?)
+    }
+
+    pub(crate) fn parse_public_address(&self) -> Result<Option<String>> {
+        let address = self
+            .public_address
+            .as_deref()
+            .map(str::parse::<PeerAddress>)
+            .transpose();
+        Ok(address
+            .context("invalid public_address")?
+            .map(|parsed| parsed.address))
+    }
+
+    pub(crate) fn to_node_config(&self, data_directory: &Path) -> Result<NodeConfig> {
+        let mut config = NodeConfig::new(data_directory);
+        config.listen_address = Some(
+            self.listen
+                .as_deref()
+                .unwrap_or(DEFAULT_LISTEN_ADDRESS)
+                .to_owned(),
+        );
+        config.discovery = !self.no_discovery;
+        config.engine.app.is_relay = self.relay;
+        config.engine.peers = self
+            .peers
+            .iter()
+            .map(|peer| peer.parse())
+            .collect::<Result<_, _>>()?;
+        config.engine.max_upload_bytes_per_second = self.max_upload_kbit_s.map(to_bytes_per_second);
+        Ok(config)
+    }
+}
+
+fn to_bytes_per_second(kbit_s: NonZeroU32) -> u64 {
+    u64::from(kbit_s.get()) * 1000 / 8
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn unset_options_do_not_override_the_file() {
+        assert_eq!(toml::to_string(&Config::default()).unwrap(), "");
+    }
+
+    #[test]
+    fn set_options_override_the_file() {
+        let file: Config =
+            toml::from_str("relay = true\npeers = ['a:1']\nmax_upload_kbit_s = 8").unwrap();
+        let options = Config {
+            peers: vec!["b:2".into()],
+            ..Config::default()
+        };
+        let engine = file
+            .merge(&options)
+            .unwrap()
+            .to_node_config(Path::new("data"))
+            .unwrap()
+            .engine;
+        assert!(engine.app.is_relay);
+        assert_eq!(engine.peers, ["b:2".parse().unwrap()]);
+        assert_eq!(engine.max_upload_bytes_per_second, Some(1000));
+    }
+}

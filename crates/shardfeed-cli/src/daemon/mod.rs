@@ -1,0 +1,189 @@
+//! `shardfeed run`: a node and its HTTP server in one process.
+
+mod config;
+mod system;
+
+use std::{
+    fs,
+    io::{self, IsTerminal},
+    net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr},
+    path::{Path, PathBuf},
+    time::Duration,
+};
+
+use anyhow::{Context, Result, anyhow};
+use clap::Args;
+use data_encoding::HEXLOWER;
+use shardfeed_node::{Node, app::identity::IdentitySource};
+use tokio::{net::TcpListener, sync::watch};
+
+pub(crate) use self::{
+    config::{Config, DEFAULT_API_ADDRESS, DEFAULT_LISTEN_ADDRESS},
+    system::{create_data_directory, listen_for_termination, resolve_wildcard},
+};
+use crate::{Endpoint, endpoint::write_private_file, http};
+
+/// How long requests in progress may take to finish after a termination signal.
+const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(5);
+const TOKEN_BYTES: usize = 16;
+
+#[derive(Args)]
+pub(crate) struct RunArguments {
+    #[command(flatten)]
+    overrides: Config,
+    /// Read settings from this file; options override it [default: DIR/config.toml, if present]
+    #[arg(long = "config", value_name = "FILE")]
+    config_path: Option<PathBuf>,
+    /// Become a new device of an existing user, with a code from `shardfeed device link-code`
+    #[arg(long = "link", value_name = "CODE", conflicts_with = "recover_file")]
+    link_code: Option<String>,
+    /// Become a new device of the user whose recovery phrase is in this file
+    #[arg(long, value_name = "FILE")]
+    recover_file: Option<PathBuf>,
+    /// Shut down when standard input closes, so that the node ends with its parent process
+    #[arg(long)]
+    exit_on_stdin_close: bool,
+}
+
+impl RunArguments {
+    fn read_identity_source(&self) -> Result<IdentitySource> {
+        if let Some(code) = &self.link_code {
+            todo!("{code}");
+        }
+        let Some(path) = &self.recover_file else {
+            return Ok(IdentitySource::NewUser);
+        };
+        let phrase = fs::read_to_string(path).with_context(|| format!("cannot read {path:?}"))?;
+        todo!("{}", phrase.len())
+    }
+}
+
+/// Runs the node until a termination signal, then shuts it down cleanly.
+#[tokio::main]
+pub(crate) async fn run_node(data_directory: &Path, arguments: RunArguments) -> Result<()> {
+    let config = Config::read(data_directory, arguments.config_path.as_deref())?
+        .merge(&arguments.overrides)?;
+    system::initialize_logging(&config)?;
+    system::raise_open_file_limit();
+    let signal = listen_for_termination()?;
+    let termination = async {
+        tokio::select! {
+            () = signal => {}
+            () = system::wait_for_stdin_close(), if arguments.exit_on_stdin_close => {}
+        }
+    };
+
+    let mut node_config = config.to_node_config(data_directory)?;
+    node_config.engine.app.identity = arguments.read_identity_source()?;
+    if config.listen.is_none() && !config.relay {
+        node_config.listen_address = Some(select_free_address(DEFAULT_LISTEN_ADDRESS)?);
+    }
+    create_data_directory(data_directory)?;
+    // The node locks the directory, so a second process fails here without touching api.json.
+    let node = Node::start(node_config).await?;
+    let result = serve_api(&node, data_directory, &config, termination).await;
+    drop(fs::remove_file(Endpoint::get_path(data_directory)));
+    node.shut_down().await;
+    tracing::info!("node stopped");
+    result
+}
+
+async fn serve_api(
+    node: &Node,
+    data_directory: &Path,
+    config: &Config,
+    termination: impl Future<Output = ()>,
+) -> Result<()> {
+    let api_address = config
+        .api
+        .clone()
+        .map_or_else(|| select_free_address(DEFAULT_API_ADDRESS), Ok)?;
+    let listener = TcpListener::bind(api_address.trim())
+        .await
+        .with_context(|| format!("cannot serve the API on {api_address}"))?;
+    let listen_address = node
+        .get_listen_address()
+        .context("the node has no listen address")?;
+    let endpoint = Endpoint {
+        url: format_api_url(listener.local_addr()?),
+        token: load_token(data_directory)?,
+        listen: listen_address.to_string(),
+    };
+    let (shutdown_sender, mut shutdown) = watch::channel(false);
+    let state = http::ApiState {
+        node: node.clone(),
+        data_directory: data_directory.into(),
+        public_address: config.parse_public_address()?,
+        shutdown: shutdown.clone(),
+    };
+    let peer_address = state.get_peer_address();
+    let listener =
+        axum::serve::ListenerExt::tap_io(listener, |stream| drop(stream.set_nodelay(true)));
+    let server = axum::serve(listener, http::create_router(state, &endpoint.token))
+        .with_graceful_shutdown(async move { drop(shutdown.changed().await) });
+    let server = tokio::spawn(server.into_future());
+
+    endpoint
+        .write(data_directory)
+        .with_context(|| format!("cannot write api.json in {data_directory:?}"))?;
+    tracing::info!(
+        url = endpoint.url,
+        peer_address,
+        is_relay = config.relay,
+        "node ready"
+    );
+    // The link contains the token, so it stays out of log files.
+    if io::stdout().is_terminal() {
+        println!("Open the app: {}", endpoint.get_app_link());
+    }
+    let result = tokio::select! {
+        () = termination => Ok(()),
+        () = node.wait_until_stopped() => Err(anyhow!("the node stopped unexpectedly")),
+    };
+    shutdown_sender.send_replace(true);
+    if tokio::time::timeout(SHUTDOWN_TIMEOUT, server)
+        .await
+        .is_err()
+    {
+        tracing::warn!("aborting API requests that did not finish within {SHUTDOWN_TIMEOUT:?}");
+    }
+    result
+}
+
+/// Returns `default_address`, with port 0 if another process uses its port.
+fn select_free_address(default_address: &str) -> Result<String> {
+    let mut address: SocketAddr = default_address.parse()?;
+    if std::net::TcpListener::bind(address).is_err() {
+        tracing::warn!(%address, "the default address is in use; picking a free port");
+        address.set_port(0);
+    }
+    Ok(address.to_string())
+}
+
+fn format_api_url(mut address: SocketAddr) -> String {
+    if !address.ip().is_loopback() {
+        tracing::warn!(%address, "the API is reachable from other machines over unencrypted HTTP");
+    }
+    match address.ip() {
+        IpAddr::V4(Ipv4Addr::UNSPECIFIED) => address.set_ip(Ipv4Addr::LOCALHOST.into()),
+        IpAddr::V6(Ipv6Addr::UNSPECIFIED) => address.set_ip(Ipv6Addr::LOCALHOST.into()),
+        _ => {}
+    }
+    format!("http://{address}")
+}
+
+/// Reads or creates the token. It outlives restarts so that browsers and scrapers stay signed in.
+fn load_token(data_directory: &Path) -> Result<String> {
+    let path = data_directory.join("api-token");
+    if let Ok(token) = fs::read_to_string(&path)
+        && HEXLOWER
+            .decode(token.trim().as_bytes())
+            .is_ok_and(|bytes| bytes.len() >= TOKEN_BYTES)
+    {
+        return Ok(token.trim().to_owned());
+    }
+    let token = HEXLOWER.encode(&rand::random::<[u8; TOKEN_BYTES]>());
+    write_private_file(&path, token.as_bytes())
+        .with_context(|| format!("cannot write {path:?}"))?;
+    Ok(token)
+}

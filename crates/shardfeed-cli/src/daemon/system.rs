@@ -1,0 +1,108 @@
+//! The daemon's dealings with the operating system: signals, limits, logging and addresses.
+
+use std::{
+    env, fs,
+    io::{self, IsTerminal},
+    net::{Ipv4Addr, SocketAddr},
+    path::Path,
+    thread,
+};
+
+use anyhow::{Context, Result};
+use tokio::sync::oneshot;
+use tracing_subscriber::EnvFilter;
+
+use super::config::{Config, LogFormat};
+
+/// Installs handlers for SIGINT and SIGTERM and returns a future that completes on either.
+#[cfg(unix)]
+pub(crate) fn listen_for_termination() -> io::Result<impl Future<Output = ()>> {
+    use tokio::signal::unix::{SignalKind, signal};
+    let mut interrupt = signal(SignalKind::interrupt())?;
+    let mut terminate = signal(SignalKind::terminate())?;
+    Ok(async move {
+        tokio::select! {
+            _ = interrupt.recv() => {}
+            _ = terminate.recv() => {}
+        }
+    })
+}
+
+/// Returns a future that completes on Ctrl-C.
+#[cfg(not(unix))]
+pub(crate) fn listen_for_termination() -> io::Result<impl Future<Output = ()>> {
+    Ok(async { drop(tokio::signal::ctrl_c().await) })
+}
+
+/// Completes at the end of standard input.
+pub(super) async fn wait_for_stdin_close() {
+    let (sender, receiver) = oneshot::channel();
+    // A read on tokio's blocking pool would prevent the runtime from shutting down.
+    thread::spawn(|| sender.send(io::copy(&mut io::stdin(), &mut io::sink())));
+    drop(receiver.await);
+}
+
+/// Raises the soft limit on open files, which is often 1,024, because each link is a socket.
+pub(super) fn raise_open_file_limit() {
+    #[cfg(unix)]
+    {
+        use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+        let maximum = getrlimit(Resource::Nofile).maximum;
+        if let Err(error) = setrlimit(
+            Resource::Nofile,
+            Rlimit {
+                current: maximum,
+                maximum,
+            },
+        ) {
+            tracing::debug!(%error, "cannot raise the limit on open files");
+        }
+    }
+}
+
+/// Creates `path` with mode 0700 if it is missing, because it holds private keys.
+pub(crate) fn create_data_directory(path: &Path) -> Result<()> {
+    let mut builder = fs::DirBuilder::new();
+    #[cfg(unix)]
+    std::os::unix::fs::DirBuilderExt::mode(&mut builder, 0o700);
+    builder
+        .recursive(true)
+        .create(path)
+        .with_context(|| format!("cannot create data directory {path:?}"))
+}
+
+pub(super) fn initialize_logging(config: &Config) -> Result<()> {
+    let directives = config
+        .log_filter
+        .clone()
+        .or_else(|| env::var("RUST_LOG").ok());
+    let directives = directives.as_deref().unwrap_or("info");
+    let filter = EnvFilter::try_new(directives)
+        .with_context(|| format!("invalid log_filter {directives:?}"))?;
+    let subscriber = tracing_subscriber::fmt()
+        .with_env_filter(filter)
+        .with_writer(io::stderr)
+        .with_ansi(io::stderr().is_terminal())
+        // Reporting a failed log write panics if standard error is a file on a full disk.
+        .log_internal_errors(false);
+    match config.log_format {
+        Some(LogFormat::Json) => subscriber.json().flatten_event(true).init(),
+        Some(LogFormat::Text) | None => subscriber.init(),
+    }
+    Ok(())
+}
+
+/// Replaces a wildcard IP address with this machine's first non-loopback IPv4 address.
+pub(crate) fn resolve_wildcard(mut address: SocketAddr) -> SocketAddr {
+    if address.ip().is_unspecified() {
+        let interfaces = if_addrs::get_if_addrs().unwrap_or_default();
+        let usable = interfaces.iter().find(|interface| {
+            interface.ip().is_ipv4()
+                && interface.is_oper_up()
+                && !interface.is_loopback()
+                && !interface.is_link_local()
+        });
+        address.set_ip(usable.map_or(Ipv4Addr::LOCALHOST.into(), |interface| interface.ip()));
+    }
+    address
+}

@@ -1,0 +1,91 @@
+//! Publishing and listing entries, logs and forks.
+
+use axum::extract::State;
+use serde::{Deserialize, Serialize};
+use shardfeed_node::{
+    Node,
+    app::feed::{
+        EntryList, EntryQuery, ForkList, LogList, LogQuery, NewEntry, PageRequest, PublishedEntry,
+    },
+};
+use utoipa::ToSchema;
+use utoipa_axum::routes;
+
+use super::{ApiResult, ApiRouter, Json, Query};
+
+pub(super) fn create_router() -> ApiRouter {
+    ApiRouter::new()
+        .routes(routes!(publish_entry, list_entries))
+        .routes(routes!(publish_entries))
+        .routes(routes!(list_logs))
+        .routes(routes!(list_forks))
+}
+
+#[derive(Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+struct BatchRequest {
+    #[schema(max_items = 1000)]
+    entries: Vec<NewEntry>,
+}
+
+#[derive(Serialize, ToSchema)]
+struct BatchResponse {
+    /// In the order of the request.
+    entries: Vec<PublishedEntry>,
+}
+
+/// Publish an entry.
+///
+/// The response is sent once the entry is durable on this device.
+#[utoipa::path(post, path = "/v1/entries", tag = "entries", request_body = NewEntry,
+    responses((status = OK, body = PublishedEntry)))]
+async fn publish_entry(
+    State(node): State<Node>,
+    Json(entry): Json<NewEntry>,
+) -> ApiResult<PublishedEntry> {
+    Ok(Json(node.publish_entry(entry).await?))
+}
+
+/// Publish several entries, all or none.
+#[utoipa::path(post, path = "/v1/entries/batch", tag = "entries", request_body = BatchRequest,
+    responses((status = OK, body = BatchResponse)))]
+async fn publish_entries(
+    State(node): State<Node>,
+    Json(request): Json<BatchRequest>,
+) -> ApiResult<BatchResponse> {
+    Ok(Json(BatchResponse {
+        entries: node.publish_entries(request.entries).await?,
+    }))
+}
+
+/// List application entries, each log's in sequence order.
+#[utoipa::path(get, path = "/v1/entries", tag = "entries", params(EntryQuery, PageRequest),
+    responses((status = OK, body = EntryList)))]
+async fn list_entries(
+    State(node): State<Node>,
+    Query(query): Query<EntryQuery>,
+    Query(page): Query<PageRequest>,
+) -> ApiResult<EntryList> {
+    Ok(Json(node.list_entries(query, page).await?))
+}
+
+/// List the logs on this device.
+#[utoipa::path(get, path = "/v1/logs", tag = "entries", params(LogQuery, PageRequest),
+    responses((status = OK, body = LogList)))]
+async fn list_logs(
+    State(node): State<Node>,
+    Query(query): Query<LogQuery>,
+    Query(page): Query<PageRequest>,
+) -> ApiResult<LogList> {
+    Ok(Json(node.list_logs(query, page).await?))
+}
+
+/// List forked logs.
+#[utoipa::path(get, path = "/v1/forks", tag = "entries", params(PageRequest),
+    responses((status = OK, body = ForkList)))]
+async fn list_forks(
+    State(node): State<Node>,
+    Query(page): Query<PageRequest>,
+) -> ApiResult<ForkList> {
+    Ok(Json(node.list_forks(page).await?))
+}

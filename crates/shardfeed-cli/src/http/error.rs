@@ -1,0 +1,106 @@
+//! The API's error responses.
+
+use axum::{
+    http::StatusCode,
+    response::{IntoResponse, Response},
+};
+use serde::Serialize;
+use shardfeed_core::replica::ReplicaError;
+use shardfeed_node::Error;
+use shardfeed_store::StoreError;
+use utoipa::ToSchema;
+
+use super::Json;
+
+/// The result of a handler that returns JSON.
+pub(super) type ApiResult<T> = Result<Json<T>, ApiError>;
+
+/// A failed call.
+#[derive(Debug)]
+pub(super) struct ApiError {
+    status: StatusCode,
+    message: String,
+}
+
+/// The body of every 4xx and 5xx response.
+#[derive(Serialize, ToSchema)]
+pub(super) struct ErrorBody {
+    error: ErrorDetail,
+}
+
+#[derive(Serialize, ToSchema)]
+struct ErrorDetail {
+    /// A stable identifier, such as `invalid_argument` or `not_found`.
+    code: &'static str,
+    /// An explanation in English.
+    message: String,
+}
+
+impl ApiError {
+    pub(super) fn new(status: StatusCode, message: impl Into<String>) -> Self {
+        Self {
+            status,
+            message: message.into(),
+        }
+    }
+
+    pub(super) fn invalid_argument(message: impl Into<String>) -> Self {
+        Self::new(StatusCode::BAD_REQUEST, message)
+    }
+
+    fn code(&self) -> &'static str {
+        match self.status {
+            StatusCode::BAD_REQUEST => "invalid_argument",
+            StatusCode::UNAUTHORIZED => "unauthorized",
+            StatusCode::FORBIDDEN => "forbidden",
+            StatusCode::NOT_FOUND => "not_found",
+            StatusCode::METHOD_NOT_ALLOWED => "method_not_allowed",
+            StatusCode::CONFLICT => "conflict",
+            StatusCode::PAYLOAD_TOO_LARGE => "limit_exceeded",
+            StatusCode::TOO_MANY_REQUESTS => "too_many_requests",
+            StatusCode::SERVICE_UNAVAILABLE => "unavailable",
+            StatusCode::INSUFFICIENT_STORAGE => "disk_full",
+            _ => "internal",
+        }
+    }
+}
+
+impl From<Error> for ApiError {
+    fn from(error: Error) -> Self {
+        let status = match &error {
+            Error::InvalidArgument(_) => StatusCode::BAD_REQUEST,
+            Error::LimitExceeded(_) => StatusCode::PAYLOAD_TOO_LARGE,
+            Error::NotFound(_) => StatusCode::NOT_FOUND,
+            Error::Forbidden(_) => StatusCode::FORBIDDEN,
+            Error::Conflict(_) => StatusCode::CONFLICT,
+            Error::Stopped => StatusCode::SERVICE_UNAVAILABLE,
+            _ if is_disk_full(&error) => StatusCode::INSUFFICIENT_STORAGE,
+            _ => StatusCode::INTERNAL_SERVER_ERROR,
+        };
+        if status.is_server_error() {
+            tracing::error!(%error, "API call failed");
+        }
+        Self::new(status, error.to_string())
+    }
+}
+
+fn is_disk_full(error: &Error) -> bool {
+    match error {
+        Error::Store(StoreError::DiskFull) => true,
+        Error::Replica(ReplicaError::Storage(source)) => {
+            matches!(source.downcast_ref(), Some(StoreError::DiskFull))
+        }
+        Error::Io { source, .. } => source.kind() == std::io::ErrorKind::StorageFull,
+        _ => false,
+    }
+}
+
+impl IntoResponse for ApiError {
+    fn into_response(self) -> Response {
+        let error = ErrorDetail {
+            code: self.code(),
+            message: self.message,
+        };
+        (self.status, Json(ErrorBody { error })).into_response()
+    }
+}

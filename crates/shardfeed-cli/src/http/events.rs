@@ -1,0 +1,46 @@
+//! The stream of server-sent events.
+
+use std::convert::Infallible;
+
+use axum::{
+    extract::State,
+    response::sse::{self, KeepAlive, Sse},
+};
+use futures_util::{Stream, StreamExt, stream};
+use serde_json::json;
+use shardfeed_node::Event;
+use tokio::sync::broadcast::error::RecvError;
+use utoipa_axum::routes;
+
+use super::{ApiRouter, ApiState};
+
+pub(super) fn create_router() -> ApiRouter {
+    ApiRouter::new().routes(routes!(stream_events))
+}
+
+/// Stream change notifications.
+///
+/// Each event's data is a JSON object. `{"type": "reset"}` comes first, and again whenever the client
+/// was too slow and missed events: it should then reload what it displays.
+#[utoipa::path(get, path = "/v1/events", tag = "node",
+    responses((status = OK, content_type = "text/event-stream", body = Event)))]
+async fn stream_events(
+    State(state): State<ApiState>,
+) -> Sse<impl Stream<Item = Result<sse::Event, Infallible>>> {
+    let ApiState {
+        node, mut shutdown, ..
+    } = state;
+    let create_reset = || json!({"type": "reset"});
+    let changes = stream::unfold(node.subscribe_events(), move |mut receiver| async move {
+        match receiver.recv().await {
+            Ok(event) => Some((json!(event), receiver)),
+            Err(RecvError::Lagged(_)) => Some((create_reset(), receiver)),
+            Err(RecvError::Closed) => None,
+        }
+    });
+    let events = stream::iter([create_reset()])
+        .chain(changes)
+        .map(|event| Ok(sse::Event::default().data(event.to_string())))
+        .take_until(async move { drop(shutdown.wait_for(|is_stopping| *is_stopping).await) });
+    Sse::new(events).keep_alive(KeepAlive::default())
+}

@@ -1,0 +1,142 @@
+//! The HTTP server: the JSON API, its OpenAPI document and the web app.
+//!
+//! Each area of the API is a module with a `create_router` function, merged in [`create_api`].
+
+mod access;
+mod entries;
+mod error;
+mod events;
+mod extract;
+mod follows;
+mod metrics;
+mod peers;
+mod status;
+
+use std::sync::Arc;
+
+use axum::{
+    Router,
+    extract::{DefaultBodyLimit, FromRef},
+    http::{Method, StatusCode, Uri},
+    middleware,
+    routing::get,
+};
+use serde::Serialize;
+use shardfeed_node::Node;
+use tokio::sync::watch;
+use utoipa::{
+    OpenApi, ToSchema,
+    openapi::{
+        ContentBuilder, Ref, ResponseBuilder,
+        security::{Http, HttpAuthScheme, SecurityScheme},
+    },
+};
+use utoipa_axum::router::OpenApiRouter;
+
+use self::{
+    error::{ApiError, ApiResult, ErrorBody},
+    extract::{Json, MAX_JSON_BODY_BYTES, Path, Query},
+};
+
+/// What handlers can extract with `State`.
+#[derive(Clone)]
+pub(crate) struct ApiState {
+    pub(crate) node: Node,
+    pub(crate) data_directory: Arc<std::path::Path>,
+    /// The configured `HOST:PORT` that peers dial.
+    pub(crate) public_address: Option<String>,
+    /// Becomes true when the server starts to shut down.
+    pub(crate) shutdown: watch::Receiver<bool>,
+}
+
+impl FromRef<ApiState> for Node {
+    fn from_ref(state: &ApiState) -> Self {
+        state.node.clone()
+    }
+}
+
+type ApiRouter = OpenApiRouter<ApiState>;
+
+/// The response of a call that returns no data.
+#[derive(Serialize, ToSchema)]
+struct Empty {}
+
+#[derive(OpenApi)]
+#[openapi(
+    info(title = "Shardfeed", description = "The HTTP API of a Shardfeed node."),
+    components(schemas(ErrorBody)),
+    security(("token" = []))
+)]
+struct BaseDocument;
+
+fn create_api() -> ApiRouter {
+    OpenApiRouter::with_openapi(BaseDocument::openapi())
+        .merge(entries::create_router())
+        .merge(events::create_router())
+        .merge(follows::create_router())
+        .merge(metrics::create_router())
+        .merge(peers::create_router())
+        .merge(status::create_router())
+}
+
+/// Returns the router of the whole server. Every API call must carry `token`.
+pub(crate) fn create_router(state: ApiState, token: &str) -> Router {
+    let (api, mut document) = create_api().split_for_parts();
+    complete_document(&mut document);
+    let access = Arc::new(access::AccessControl::new(token));
+    api.route("/openapi.json", get(async move || Json(document)))
+        .fallback(reject_path)
+        .method_not_allowed_fallback(reject_method)
+        .layer(DefaultBodyLimit::max(MAX_JSON_BODY_BYTES))
+        .layer(middleware::from_fn_with_state(
+            access,
+            access::admit_request,
+        ))
+        .layer(middleware::map_response(access::add_security_headers))
+        .with_state(state)
+}
+
+/// Adds what all operations share: the bearer scheme and the error response.
+fn complete_document(document: &mut utoipa::openapi::OpenApi) {
+    let scheme = SecurityScheme::Http(Http::new(HttpAuthScheme::Bearer));
+    document
+        .components
+        .get_or_insert_default()
+        .add_security_scheme("token", scheme);
+    let content = ContentBuilder::new()
+        .schema(Some(Ref::from_schema_name(ErrorBody::name())))
+        .build();
+    let error = ResponseBuilder::new()
+        .description("The call failed.")
+        .content("application/json", content)
+        .build();
+    for item in document.paths.paths.values_mut() {
+        let operations = [
+            &mut item.get,
+            &mut item.post,
+            &mut item.put,
+            &mut item.patch,
+            &mut item.delete,
+        ];
+        for operation in operations.into_iter().flatten() {
+            operation
+                .responses
+                .responses
+                .insert("default".to_owned(), error.clone().into());
+        }
+    }
+}
+
+async fn reject_path(uri: Uri) -> ApiError {
+    ApiError::new(
+        StatusCode::NOT_FOUND,
+        format!("unknown path {}; /openapi.json lists all calls", uri.path()),
+    )
+}
+
+async fn reject_method(method: Method, uri: Uri) -> ApiError {
+    ApiError::new(
+        StatusCode::METHOD_NOT_ALLOWED,
+        format!("{} does not accept {method}", uri.path()),
+    )
+}

@@ -1,0 +1,54 @@
+//! Entries, logs and follows.
+
+use shardfeed_core::UserId;
+
+use crate::{
+    Node, Result,
+    app::feed::{
+        EntryList, EntryQuery, FollowList, ForkList, LogList, LogQuery, NewEntry, PageRequest,
+        PublishedEntry,
+    },
+};
+
+impl Node {
+    /// Appends an entry to a public log or a group log.
+    pub async fn publish_entry(&self, entry: NewEntry) -> Result<PublishedEntry> {
+        self.call(move |app| app.publish_entry(&entry)).await
+    }
+
+    /// Appends all of `entries` or none.
+    pub async fn publish_entries(&self, entries: Vec<NewEntry>) -> Result<Vec<PublishedEntry>> {
+        self.call(move |app| app.publish_entries(&entries)).await
+    }
+
+    /// Lists the application entries that match `query`.
+    pub async fn list_entries(&self, query: EntryQuery, page: PageRequest) -> Result<EntryList> {
+        self.call(move |app| app.list_entries(&query, &page)).await
+    }
+
+    /// Lists the logs that match `query`.
+    pub async fn list_logs(&self, query: LogQuery, page: PageRequest) -> Result<LogList> {
+        self.call(move |app| app.list_logs(&query, &page)).await
+    }
+
+    /// Lists the logs that are flagged as forked.
+    pub async fn list_forks(&self, page: PageRequest) -> Result<ForkList> {
+        self.call(move |app| app.list_forks(&page)).await
+    }
+
+    /// Replicates the `purposes` of a user, or every public purpose if `None`.
+    pub async fn follow_user(&self, user_id: UserId, purposes: Option<Vec<String>>) -> Result<()> {
+        self.call(move |app| app.follow_user(user_id, purposes.as_deref()))
+            .await
+    }
+
+    /// Stops replicating a user's logs.
+    pub async fn unfollow_user(&self, user_id: UserId) -> Result<()> {
+        self.call(move |app| app.unfollow_user(user_id)).await
+    }
+
+    /// Lists the followed users.
+    pub async fn list_follows(&self, page: PageRequest) -> Result<FollowList> {
+        self.call(move |app| app.list_follows(&page)).await
+    }
+}

@@ -1,0 +1,72 @@
+//! Private groups.
+
+use shardfeed_core::{GroupId, UserId};
+
+use crate::{Node, Result, app::groups::{GroupView, MemberView, NewGroup}};
+
+impl Node {
+    /// Creates a group with this user as its admin.
+    pub async fn create_group(&self, group: NewGroup) -> Result<GroupId> {
+        self.call(move |app| app.create_group(group)).await
+    }
+
+    /// Starts a direct conversation with a user, or returns the existing one.
+    pub async fn create_direct_group(&self, user_id: UserId) -> Result<GroupId> {
+        self.call(move |app| app.create_direct_group(user_id)).await
+    }
+
+    /// Lists groups and invitations.
+    pub async fn list_groups(&self, ) -> Result<Vec<GroupView>> {
+        self.call(|app| app.list_groups()).await
+    }
+
+    /// Returns one group.
+    pub async fn get_group(&self, group_id: GroupId) -> Result<GroupView> {
+        self.call(move |app| app.get_group(group_id)).await
+    }
+
+    /// Lists a group's members and mirrors.
+    pub async fn list_members(&self, group_id: GroupId) -> Result<Vec<MemberView>> {
+        self.call(move |app| app.list_members(group_id)).await
+    }
+
+    /// Sends an invitation to a user's inbox and returns the equivalent invite code.
+    pub async fn invite_member(&self, group_id: GroupId, user_id: UserId) -> Result<String> {
+        self.call(move |app| app.invite_member(group_id, user_id)).await
+    }
+
+    /// Invites a relay's user as a mirror and returns the invite code.
+    pub async fn add_mirror(&self, group_id: GroupId, user_id: UserId) -> Result<String> {
+        self.call(move |app| app.add_mirror(group_id, user_id)).await
+    }
+
+    /// Accepts a received invitation. The join completes once a member is reached.
+    pub async fn join_group(&self, group_id: GroupId) -> Result<()> {
+        self.call(move |app| app.join_group(group_id)).await
+    }
+
+    /// Accepts an invitation by its code.
+    pub async fn join_group_by_code(&self, invite_code: String) -> Result<GroupId> {
+        self.call(move |app| app.join_group_by_code(&invite_code)).await
+    }
+
+    /// Declines a received invitation.
+    pub async fn decline_invitation(&self, group_id: GroupId) -> Result<()> {
+        self.call(move |app| app.decline_invitation(group_id)).await
+    }
+
+    /// Leaves a group.
+    pub async fn leave_group(&self, group_id: GroupId) -> Result<()> {
+        self.call(move |app| app.leave_group(group_id)).await
+    }
+
+    /// Removes a member or mirror and starts a new epoch.
+    pub async fn exclude_member(&self, group_id: GroupId, user_id: UserId) -> Result<()> {
+        self.call(move |app| app.exclude_member(group_id, user_id)).await
+    }
+
+    /// Makes a member an admin.
+    pub async fn appoint_admin(&self, group_id: GroupId, user_id: UserId) -> Result<()> {
+        self.call(move |app| app.appoint_admin(group_id, user_id)).await
+    }
+}
