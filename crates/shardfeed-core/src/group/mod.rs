@@ -1,1 +1,30 @@
 //! Group membership, epochs and keys.
+//!
+//! Each device writes [`Operation`]s to its own membership log. [`Roster::compute`] turns any set
+//! of operations into the members, the visible part of every log, and the epochs whose secret no
+//! removed party holds. Secrets are never part of the roster: devices hand them to each other
+//! after checking it.
+
+mod attestation;
+mod descriptor;
+mod graph;
+mod invitation;
+mod keys;
+mod notice;
+mod operation;
+mod resolve;
+mod roster;
+#[cfg(test)]
+mod tests;
+
+pub use attestation::{Attestation, Claim};
+pub use descriptor::{GroupDescriptor, GroupKind, MAX_GROUP_NAME_BYTES};
+pub use graph::{Change, OperationGraph, OperationSource, VerifiedOperation};
+pub use invitation::{Invitation, InviteCodeError};
+pub use keys::{EpochId, EpochKey, EpochKeys, SEALED_OVERHEAD_BYTES};
+pub use notice::RemovalNotice;
+pub use operation::{
+    Author, CutOff, MAX_PREDECESSORS, Membership, Operation, OperationBody, OperationError, Role,
+    encode_founding_operations,
+};
+pub use roster::{Roster, Standing, Visibility};

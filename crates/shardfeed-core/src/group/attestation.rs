@@ -1,0 +1,60 @@
+//! Claims about membership that can be verified without the membership logs.
+
+use serde::{Deserialize, Serialize};
+
+use super::{Author, Membership, Role};
+use crate::codec::encode_value;
+use crate::crypto::compute_hash;
+use crate::tree::{AuthorityProof, TreeError};
+use crate::{GroupId, Hash};
+
+/// A statement about one membership.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Claim {
+    /// The signer invited the member in this role.
+    Invited(Membership, Role),
+    /// The signer made the member an admin.
+    Appointed(Membership),
+    /// The signer excluded the member, or is the member and left.
+    Removed(Membership),
+}
+
+impl Claim {
+    /// Computes the hash that the signer's device signs.
+    pub fn compute_challenge(&self, group_id: &GroupId, signer_admission: u32) -> Hash {
+        compute_hash(
+            "shardfeed v1 group claim",
+            &[&group_id.0, &encode_value(&(signer_admission, self))],
+        )
+    }
+}
+
+/// A claim with its signer's chain of authority.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Attestation {
+    /// The statement.
+    pub claim: Claim,
+    /// The admission under which the signer acts.
+    pub signer_admission: u32,
+    /// Signs [`Claim::compute_challenge`].
+    pub proof: AuthorityProof,
+}
+
+impl Attestation {
+    /// Verifies the signature and returns the signer. The roster decides whether the signer had
+    /// the right to make the claim.
+    pub fn verify_signer(&self, group_id: &GroupId) -> Result<Author, TreeError> {
+        let authority = self.proof.verify(
+            &self
+                .claim
+                .compute_challenge(group_id, self.signer_admission),
+        )?;
+        Ok(Author {
+            membership: Membership {
+                user_id: authority.user_id,
+                admission: self.signer_admission,
+            },
+            device_id: authority.device_id,
+        })
+    }
+}

@@ -1,0 +1,89 @@
+//! Invitations and their text form, the invite code.
+
+use data_encoding::BASE32_NOPAD_NOCASE;
+use serde::{Deserialize, Serialize};
+
+use super::{Attestation, GroupDescriptor, GroupKind, MAX_GROUP_NAME_BYTES, Membership, Role};
+use crate::codec::{decode_value, encode_value};
+use crate::crypto::compute_hash;
+
+/// Starts every code and names its format version.
+const CODE_PREFIX: &str = "sfinvite1";
+const CHECKSUM_BYTES: usize = 4;
+/// The longest text accepted as an invite code.
+const MAX_INVITE_CODE_BYTES: usize = 32 * 1024;
+
+/// The text is not an invite code.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, thiserror::Error)]
+pub enum InviteCodeError {
+    /// The text is something else, or of another format version.
+    #[error("invite_code must start with {CODE_PREFIX:?}")]
+    WrongPrefix,
+    /// The text exceeds the length limit.
+    #[error("invite_code is longer than {MAX_INVITE_CODE_BYTES} bytes")]
+    TooLong,
+    /// Characters are missing or altered.
+    #[error("invite_code is truncated or mistyped: its checksum does not match")]
+    ChecksumMismatch,
+    /// The checksum matches, but the content is not an invitation.
+    #[error("invite_code does not encode a valid invitation")]
+    Malformed,
+}
+
+/// What an invitee needs to reach a group's members and be admitted.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct Invitation {
+    /// The group.
+    pub descriptor: GroupDescriptor,
+    /// A signed [`Claim::Invited`](super::Claim::Invited). It convinces a member that has not yet
+    /// received the inviter's operation.
+    pub attestation: Attestation,
+}
+
+impl Invitation {
+    /// Returns the invited membership and its role, if the invitation is well formed and signed.
+    pub fn verify_invitee(&self) -> Option<(Membership, Role)> {
+        let super::Claim::Invited(membership, role) = self.attestation.claim else {
+            return None;
+        };
+        self.attestation
+            .verify_signer(&self.descriptor.compute_group_id())
+            .ok()?;
+        let is_well_formed = self.descriptor.name.len() <= MAX_GROUP_NAME_BYTES
+            && self.descriptor.kind != GroupKind::OwnDevices;
+        is_well_formed.then_some((membership, role))
+    }
+
+    /// Encodes the invitation in lower-case letters and digits.
+    pub fn encode_code(&self) -> String {
+        let mut bytes = encode_value(self);
+        bytes.extend(compute_checksum(&bytes));
+        CODE_PREFIX.to_owned() + &BASE32_NOPAD_NOCASE.encode(&bytes).to_ascii_lowercase()
+    }
+
+    /// Parses an invite code, ignoring letter case, white space and hyphens.
+    pub fn parse_code(text: &str) -> Result<Self, InviteCodeError> {
+        if text.len() > MAX_INVITE_CODE_BYTES {
+            return Err(InviteCodeError::TooLong);
+        }
+        let mut code = text.to_ascii_lowercase();
+        code.retain(|character| !character.is_whitespace() && character != '-');
+        let digits = code
+            .strip_prefix(CODE_PREFIX)
+            .ok_or(InviteCodeError::WrongPrefix)?;
+        let bytes = BASE32_NOPAD_NOCASE
+            .decode(digits.as_bytes())
+            .unwrap_or_default();
+        match bytes.split_last_chunk() {
+            Some((encoded, checksum)) if *checksum == compute_checksum(encoded) => {
+                decode_value(encoded).map_err(|_| InviteCodeError::Malformed)
+            }
+            _ => Err(InviteCodeError::ChecksumMismatch),
+        }
+    }
+}
+
+fn compute_checksum(bytes: &[u8]) -> [u8; CHECKSUM_BYTES] {
+    let hash = compute_hash("shardfeed v1 invite code", &[bytes]);
+    std::array::from_fn(|index| hash.0[index])
+}

@@ -1,0 +1,100 @@
+//! The evidence that a removed member gets instead of the membership logs.
+
+use std::collections::BTreeSet;
+
+use serde::{Deserialize, Serialize};
+
+use super::{
+    Attestation, Author, Change, Claim, Membership, OperationGraph, Role, Roster, Standing,
+};
+use crate::GroupId;
+
+/// The most appointments that a notice carries.
+const MAX_APPOINTMENT_CHAIN: usize = 8;
+
+/// A signed removal, with the appointments that made its signer an admin.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct RemovalNotice {
+    /// Starts with the appointment of the removal's signer and leads toward the founder.
+    appointments: Vec<Attestation>,
+    removal: Attestation,
+}
+
+impl RemovalNotice {
+    /// Builds the notice for `membership`, if a valid operation removed it.
+    pub fn build(roster: &Roster, graph: &OperationGraph, membership: Membership) -> Option<Self> {
+        let find_claim = |claim: Claim| {
+            roster.iter_valid_operations(graph).find_map(|operation| {
+                let attestation = operation
+                    .attestation
+                    .as_deref()
+                    .filter(|attestation| attestation.claim == claim)?;
+                Some((attestation.clone(), operation.source.author.membership))
+            })
+        };
+        let (removal, mut signer) = find_claim(Claim::Removed(membership))?;
+        let mut appointments = Vec::new();
+        while appointments.len() < MAX_APPOINTMENT_CHAIN
+            && let Some((appointment, appointer)) = find_claim(Claim::Appointed(signer))
+        {
+            appointments.push(appointment);
+            signer = appointer;
+        }
+        Some(Self {
+            appointments,
+            removal,
+        })
+    }
+
+    /// Returns who removed `membership`, if the notice is convincing given the recipient's own,
+    /// possibly stale, `roster`.
+    pub fn verify_remover(
+        &self,
+        group_id: &GroupId,
+        roster: &Roster,
+        graph: &OperationGraph,
+        membership: Membership,
+    ) -> Option<Membership> {
+        if self.removal.claim != Claim::Removed(membership)
+            || self.appointments.len() > MAX_APPOINTMENT_CHAIN
+        {
+            return None;
+        }
+        let mut appointed = BTreeSet::new();
+        let is_admin = |signer: &Author, appointed: &BTreeSet<Membership>| {
+            roster.get_role(&signer.membership) == Some(Role::Admin)
+                || appointed.contains(&signer.membership)
+        };
+        let verify_signer = |attestation: &Attestation| {
+            attestation
+                .verify_signer(group_id)
+                .ok()
+                .filter(|signer| !is_overruled(roster, graph, signer, membership))
+        };
+        for appointment in self.appointments.iter().rev() {
+            if let Claim::Appointed(admin) = appointment.claim
+                && verify_signer(appointment).is_some_and(|signer| is_admin(&signer, &appointed))
+            {
+                appointed.insert(admin);
+            }
+        }
+        let signer = verify_signer(&self.removal)?;
+        (signer.membership == membership || is_admin(&signer, &appointed))
+            .then_some(signer.membership)
+    }
+}
+
+/// Whether `signer` was removed, other than by a `recipient` that is not its senior.
+fn is_overruled(
+    roster: &Roster,
+    graph: &OperationGraph,
+    signer: &Author,
+    recipient: Membership,
+) -> bool {
+    let is_senior = roster.get_precedence(&signer.membership) <= roster.get_precedence(&recipient);
+    roster.get_device_standing(&signer.membership.user_id, &signer.device_id) == Standing::Revoked
+        || roster.iter_valid_operations(graph).any(|operation| {
+            matches!(operation.change, Change::Remove { membership, .. } if membership == signer.membership)
+                && !(is_senior && operation.source.author.membership == recipient)
+        })
+}

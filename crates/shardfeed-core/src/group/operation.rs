@@ -1,0 +1,201 @@
+//! The entries of membership logs.
+
+use serde::{Deserialize, Serialize};
+
+use super::{Attestation, EpochId, EpochKey};
+use crate::codec::{DecodeError, decode_value, encode_value};
+use crate::crypto::EncryptionKey;
+use crate::tree::{DeviceCertificate, TreeError};
+use crate::{DeviceId, Hash, LogId, UserId};
+
+const OPERATION_VERSION: u8 = 1;
+
+/// The most causal predecessors that one operation names.
+pub const MAX_PREDECESSORS: usize = 256;
+
+/// The most users that are added by one operation, so that it fits in an entry.
+const MAX_ADDITIONS_PER_OPERATION: usize = 1024;
+
+/// One period of a user's membership, from an addition to a removal.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Membership {
+    /// The member.
+    pub user_id: UserId,
+    /// 0 when the user is first added, and greater each time the user is added again.
+    pub admission: u32,
+}
+
+impl From<UserId> for Membership {
+    /// Returns the user's first membership.
+    fn from(user_id: UserId) -> Self {
+        Self {
+            user_id,
+            admission: 0,
+        }
+    }
+}
+
+/// The writer of a group log.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Author {
+    /// The membership that the log was announced for.
+    pub membership: Membership,
+    /// The device that signs the log.
+    pub device_id: DeviceId,
+}
+
+/// What a member may do.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Role {
+    /// Stores and serves ciphertext.
+    Mirror,
+    /// Reads and writes.
+    Member,
+    /// Also invites, excludes and appoints admins.
+    Admin,
+}
+
+/// The last entry of a log that keeps its authority after a removal.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct CutOff {
+    /// The log.
+    pub log_id: LogId,
+    /// The entry's sequence.
+    pub sequence: u64,
+    /// The entry's hash.
+    pub hash: Hash,
+}
+
+/// What an operation does.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub enum OperationBody {
+    /// Adds users.
+    Add {
+        /// The new memberships.
+        memberships: Vec<Membership>,
+        /// Their role.
+        role: Role,
+    },
+    /// Records a claim: an invitation, an appointment or a removal.
+    Attest {
+        /// The signed claim, which can also be shown without the log around it.
+        attestation: Box<Attestation>,
+        /// For a removal, what is kept of the member's logs. Other logs are cut at zero.
+        cut_offs: Vec<CutOff>,
+    },
+    /// Copies a device's revocation from its user's root metafeed.
+    RevokeDevice {
+        /// Proves the revocation.
+        proof: Box<DeviceCertificate>,
+        /// What is kept of the device's logs. It counts only if the author is the same user.
+        /// `None` withholds new secrets from the device without cutting its logs.
+        cut_offs: Option<Vec<CutOff>>,
+    },
+    /// Starts an epoch.
+    StartEpoch {
+        /// Commits to the epoch's keys.
+        epoch_id: EpochId,
+        /// The [`Roster::get_removal_digest`](super::Roster::get_removal_digest) of the author.
+        removal_digest: Hash,
+    },
+    /// Asks for the secrets of epochs of which a mirror supplied only the sync keys.
+    RequestSecrets {
+        /// The epochs.
+        epoch_ids: Vec<EpochId>,
+        /// The key to seal them to.
+        encryption_key: EncryptionKey,
+    },
+    /// Answers a request for secrets.
+    GrantSecrets {
+        /// The key named by the request.
+        encryption_key: EncryptionKey,
+        /// The epochs whose secrets are sealed.
+        epoch_ids: Vec<EpochId>,
+        /// The HPKE ciphertext of the secrets.
+        sealed_secrets: Vec<u8>,
+    },
+}
+
+/// The body of an entry in a membership log. Its id is the entry's hash.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct Operation {
+    /// The newest operations that the author held.
+    pub predecessors: Vec<Hash>,
+    /// What the operation does.
+    pub body: OperationBody,
+}
+
+/// An entry of a membership log is not a valid operation. The roster ignores it.
+#[derive(Debug, thiserror::Error)]
+pub enum OperationError {
+    /// The bytes are not an operation.
+    #[error("malformed operation: {0}")]
+    Malformed(#[from] DecodeError),
+    /// An embedded proof does not verify.
+    #[error("invalid proof in operation: {0}")]
+    InvalidProof(#[from] TreeError),
+    /// The author of the log may not record this claim.
+    #[error("the author of the operation is not the signer of its claim")]
+    WrongAuthor,
+    /// The certificate shows a device that was not removed.
+    #[error("the certificate in a revocation does not show a removed device")]
+    DeviceNotRemoved,
+}
+
+impl Operation {
+    /// Encodes the operation with its format version.
+    pub fn encode(&self) -> Vec<u8> {
+        encode_value(&(OPERATION_VERSION, self))
+    }
+
+    /// Decodes the output of [`Self::encode`].
+    pub fn decode(bytes: &[u8]) -> Result<Self, DecodeError> {
+        let [OPERATION_VERSION, encoded @ ..] = bytes else {
+            return Err(DecodeError::Invalid("operation version"));
+        };
+        let operation: Self = decode_value(encoded)?;
+        if operation.predecessors.len() > MAX_PREDECESSORS {
+            return Err(DecodeError::LimitExceeded {
+                field: "predecessor count",
+                actual: operation.predecessors.len() as u64,
+                limit: MAX_PREDECESSORS,
+            });
+        }
+        Ok(operation)
+    }
+}
+
+/// Encodes the one operation that adds `user_ids` to a new group as members.
+fn encode_addition(user_ids: &[UserId]) -> Vec<u8> {
+    let memberships = user_ids.iter().copied().map(Membership::from).collect();
+    Operation {
+        predecessors: Vec::new(),
+        body: OperationBody::Add {
+            memberships,
+            role: Role::Member,
+        },
+    }
+    .encode()
+}
+
+/// Encodes the first entry bodies of a founder's membership log: the start of the epoch of `key`,
+/// then the addition of `user_ids`.
+pub fn encode_founding_operations(key: &EpochKey, user_ids: &[UserId]) -> Vec<Vec<u8>> {
+    let body = OperationBody::StartEpoch {
+        epoch_id: key.compute_epoch_id(),
+        removal_digest: Hash::default(),
+    };
+    let mut bodies = vec![
+        Operation {
+            predecessors: Vec::new(),
+            body,
+        }
+        .encode(),
+    ];
+    bodies.extend(
+        user_ids
+            .chunks(MAX_ADDITIONS_PER_OPERATION)
+            .map(encode_addition),
+    );
+    bodies
+}

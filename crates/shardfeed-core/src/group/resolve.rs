@@ -1,0 +1,299 @@
+//! Decides which operations have authority.
+//!
+//! Without removals, one replay in causal order decides it. A removal voids the operations beyond
+//! its cut-offs and whatever depended on them, which can include other removals. A removal that no
+//! other voids is applied first. Where removals void each other in a cycle, the most senior
+//! author wins.
+
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, BTreeSet};
+
+use super::{
+    Change, GroupDescriptor, GroupKind, Membership, OperationGraph, Role, VerifiedOperation,
+};
+use crate::UserId;
+
+/// A membership that an authorized operation created.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub(super) struct Grant {
+    pub(super) role: Role,
+    /// The position in causal order at which the member got `role`. Smaller is more senior.
+    pub(super) rank: u32,
+}
+
+impl Grant {
+    /// Returns a key that sorts admins first, and by seniority within a role.
+    pub(super) fn get_precedence(&self) -> (Reverse<Role>, u32) {
+        (Reverse(self.role), self.rank)
+    }
+}
+
+/// The outcome of applying operations in causal order.
+#[derive(Debug, Default)]
+pub(super) struct Replay {
+    pub(super) grants: BTreeMap<Membership, Grant>,
+    pub(super) removed: BTreeSet<Membership>,
+    /// Whether each operation, in causal order, has authority.
+    pub(super) is_valid: Vec<bool>,
+    active_admins: BTreeSet<Membership>,
+}
+
+impl Replay {
+    fn run(
+        descriptor: &GroupDescriptor,
+        operations: &[&VerifiedOperation],
+        is_void: impl Fn(usize) -> bool,
+    ) -> Self {
+        let mut replay = Self::default();
+        replay.set_role(descriptor.founder.into(), Role::Admin, 0);
+        if let GroupKind::Direct(partner) = descriptor.kind {
+            replay.set_role(partner.into(), Role::Admin, 1);
+        }
+        for (index, operation) in operations.iter().enumerate() {
+            let is_valid =
+                !is_void(index) && replay.apply_operation(descriptor, operation, index as u32 + 2);
+            replay.is_valid.push(is_valid);
+            if is_valid && replay.active_admins.is_empty() {
+                replay.appoint_successor(index as u32 + 2);
+            }
+        }
+        replay
+    }
+
+    fn apply_operation(
+        &mut self,
+        descriptor: &GroupDescriptor,
+        operation: &VerifiedOperation,
+        rank: u32,
+    ) -> bool {
+        let author = operation.source.author.membership;
+        let author_role = self.get_role(&author);
+        match &operation.change {
+            Change::Add { memberships, role } => {
+                self.add_members(descriptor, author_role, memberships, *role, rank)
+            }
+            Change::Admit {
+                inviter,
+                membership,
+                role,
+            } => {
+                let inviter_role = self.get_role(&inviter.membership);
+                self.add_members(descriptor, inviter_role, &[*membership], *role, rank)
+            }
+            Change::Appoint(membership) => {
+                let is_valid = author_role == Some(Role::Admin)
+                    && self.get_role(membership) >= Some(Role::Member);
+                if is_valid {
+                    self.set_role(*membership, Role::Admin, rank);
+                }
+                is_valid
+            }
+            // An invitee can decline before it holds the operation that added it.
+            Change::Remove { membership, .. } => {
+                let is_valid = *membership == author || author_role == Some(Role::Admin);
+                if is_valid {
+                    self.removed.insert(*membership);
+                    self.active_admins.remove(membership);
+                }
+                is_valid
+            }
+            Change::RevokeDevice { .. } => author_role.is_some(),
+            Change::StartEpoch { .. }
+            | Change::RequestSecrets { .. }
+            | Change::GrantSecrets { .. } => author_role >= Some(Role::Member),
+        }
+    }
+
+    fn get_role(&self, membership: &Membership) -> Option<Role> {
+        self.grants.get(membership).map(|grant| grant.role)
+    }
+
+    fn add_members(
+        &mut self,
+        descriptor: &GroupDescriptor,
+        inviter_role: Option<Role>,
+        memberships: &[Membership],
+        role: Role,
+        rank: u32,
+    ) -> bool {
+        // Bounding `admission` by `rank` keeps a next admission available for every user.
+        let is_valid = inviter_role.is_some_and(|inviter_role| {
+            memberships.iter().all(|membership| {
+                membership.admission <= rank
+                    && descriptor.allows_addition(inviter_role, membership, role)
+            })
+        });
+        if is_valid {
+            for membership in memberships {
+                self.grants
+                    .entry(*membership)
+                    .or_insert(Grant { role, rank });
+            }
+        }
+        is_valid
+    }
+
+    /// Raises the member's role. A member that already has `role` keeps its rank.
+    fn set_role(&mut self, membership: Membership, role: Role, rank: u32) {
+        if self.get_role(&membership) < Some(role) {
+            self.grants.insert(membership, Grant { role, rank });
+        }
+        if role == Role::Admin && !self.removed.contains(&membership) {
+            self.active_admins.insert(membership);
+        }
+    }
+
+    /// Makes the most senior member an admin.
+    fn appoint_successor(&mut self, rank: u32) {
+        let successor = self
+            .grants
+            .iter()
+            .filter(|(membership, grant)| {
+                grant.role == Role::Member && !self.removed.contains(membership)
+            })
+            .min_by_key(|(_, grant)| grant.rank);
+        if let Some((successor, _)) = successor {
+            self.set_role(*successor, Role::Admin, rank);
+        }
+    }
+}
+
+/// Sets of operations, by index in causal order.
+type IndexSets = BTreeMap<usize, BTreeSet<usize>>;
+
+/// Replays `operations`, which are `graph` in causal order, after settling conflicts of removals.
+pub(super) fn resolve_operations(
+    descriptor: &GroupDescriptor,
+    graph: &OperationGraph,
+    operations: &[&VerifiedOperation],
+) -> Replay {
+    let mut undecided = find_cut_operations(graph, operations);
+    let mut void = BTreeSet::new();
+    loop {
+        let replay = Replay::run(descriptor, operations, |index| void.contains(&index));
+        undecided.retain(|removal, _| replay.is_valid[*removal]);
+        if undecided.is_empty() {
+            return replay;
+        }
+        let conflicts: IndexSets = undecided
+            .iter()
+            .map(|(removal, cut)| {
+                let trial = Replay::run(descriptor, operations, |index| {
+                    void.contains(&index) || cut.contains(&index)
+                });
+                let victims = undecided.keys().filter(|other| !trial.is_valid[**other]);
+                (*removal, victims.copied().collect())
+            })
+            .collect();
+        let find_opponents = |removal: usize| {
+            conflicts
+                .iter()
+                .filter(move |(_, victims)| victims.contains(&removal))
+                .map(|(opponent, _)| *opponent)
+        };
+
+        // A removal that cuts off the source of its own authority has none.
+        let void_count = void.len();
+        void.extend(
+            conflicts
+                .keys()
+                .filter(|removal| conflicts[removal].contains(removal)),
+        );
+        if void.len() > void_count {
+            continue;
+        }
+        let mut winners: Vec<usize> = conflicts
+            .keys()
+            .copied()
+            .filter(|removal| find_opponents(*removal).next().is_none())
+            .collect();
+        if winners.is_empty() {
+            winners.extend(
+                find_source_cycles(&conflicts)
+                    .min_by_key(|removal| get_removal_precedence(&replay, operations[*removal])),
+            );
+        }
+        for winner in winners {
+            void.extend(find_opponents(winner));
+            void.extend(undecided.remove(&winner).unwrap_or_default());
+        }
+    }
+}
+
+/// Maps each removal to the operations beyond its cut-offs. Most removals have none and are omitted.
+fn find_cut_operations(graph: &OperationGraph, operations: &[&VerifiedOperation]) -> IndexSets {
+    let mut indexes_by_signer: BTreeMap<UserId, Vec<usize>> = BTreeMap::new();
+    for (index, operation) in operations.iter().enumerate() {
+        let signer = match &operation.change {
+            Change::Admit { inviter, .. } => inviter,
+            _ => &operation.source.author,
+        };
+        indexes_by_signer
+            .entry(signer.membership.user_id)
+            .or_default()
+            .push(index);
+    }
+    let mut cut_operations = IndexSets::new();
+    for (removal_index, removal) in operations.iter().enumerate() {
+        let Some((user_id, cut_offs)) = removal.get_cut_offs() else {
+            continue;
+        };
+        let ancestors = std::cell::LazyCell::new(|| graph.collect_ancestors(removal));
+        for &index in indexes_by_signer.get(&user_id).into_iter().flatten() {
+            let source = &operations[index].source;
+            let is_cut = match &operations[index].change {
+                // An invitation is in no log of its signer, so it stands only if the remover saw it.
+                Change::Admit { inviter, .. } => {
+                    removal.removes(inviter) && !ancestors.contains(&source.id)
+                }
+                _ if index == removal_index || !removal.removes(&source.author) => false,
+                // A sequence does not identify an entry on a branch of a forked log.
+                _ if source.is_on_branch => !ancestors.contains(&source.id),
+                _ => !cut_offs.iter().any(|cut_off| {
+                    cut_off.log_id == source.log_id && cut_off.sequence >= source.sequence
+                }),
+            };
+            if is_cut {
+                cut_operations
+                    .entry(removal_index)
+                    .or_default()
+                    .insert(index);
+            }
+        }
+    }
+    cut_operations
+}
+
+/// Yields the removals that transitively void every removal that transitively voids them.
+fn find_source_cycles(conflicts: &IndexSets) -> impl Iterator<Item = usize> {
+    let mut reachable = conflicts.clone();
+    for middle in conflicts.keys() {
+        let victims = reachable[middle].clone();
+        for targets in reachable
+            .values_mut()
+            .filter(|targets| targets.contains(middle))
+        {
+            targets.extend(&victims);
+        }
+    }
+    conflicts.keys().copied().filter(move |removal| {
+        reachable.iter().all(|(other, targets)| {
+            !targets.contains(removal) || reachable[removal].contains(other)
+        })
+    })
+}
+
+/// Orders removals by their authors' seniority. Between the devices of one user, a revocation
+/// under a later delegation comes first, and any revocation precedes leaving.
+fn get_removal_precedence(replay: &Replay, removal: &VerifiedOperation) -> impl Ord + use<> {
+    let grant = replay.grants.get(&removal.source.author.membership);
+    let delegation = match removal.change {
+        Change::RevokeDevice { delegation, .. } => Some(delegation),
+        _ => None,
+    };
+    (
+        grant.is_none(),
+        grant.map(Grant::get_precedence),
+        Reverse(delegation),
+    )
+}

@@ -1,0 +1,264 @@
+//! The state of a group as a deterministic function of its operations.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use super::resolve::{Grant, resolve_operations};
+use super::{
+    Author, Change, CutOff, EpochId, GroupDescriptor, MAX_PREDECESSORS, Membership, OperationGraph,
+    Role, VerifiedOperation,
+};
+use crate::codec::encode_value;
+use crate::crypto::compute_hash;
+use crate::{DeviceId, Hash, LogId, UserId};
+
+/// What the roster says about a device.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Standing {
+    /// Its user is on the roster.
+    Active(Membership, Role),
+    /// Its user's latest membership ended.
+    Removed(Membership),
+    /// Its user revoked it.
+    Revoked,
+    /// No held operation adds its user.
+    Unknown,
+}
+
+/// How much of a message log has authority.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Visibility {
+    /// No entry.
+    Hidden,
+    /// The entries up to and including the cut-off.
+    Until(CutOff),
+    /// Every entry.
+    Visible,
+}
+
+/// Members, cut-offs and epochs. Equal sets of operations give equal rosters.
+#[derive(Debug, Clone, Default, PartialEq, Eq)]
+pub struct Roster {
+    grants: BTreeMap<Membership, Grant>,
+    /// The cut-off list of each valid removal.
+    removed_memberships: BTreeMap<Membership, Vec<Vec<CutOff>>>,
+    revoked_devices: BTreeMap<(UserId, DeviceId), Vec<Vec<CutOff>>>,
+    removal_digest: Hash,
+    /// The epochs started with `removal_digest`, newest first.
+    safe_epochs: Vec<EpochId>,
+    known_epochs: BTreeSet<EpochId>,
+    valid_operations: Vec<Hash>,
+    frontier: Vec<Hash>,
+}
+
+impl Roster {
+    /// Computes the roster of the group `descriptor` from `graph`.
+    pub fn compute(descriptor: &GroupDescriptor, graph: &OperationGraph) -> Self {
+        let operations = graph.sort_causally();
+        let replay = resolve_operations(descriptor, graph, &operations);
+        let mut roster = Self {
+            grants: replay.grants,
+            frontier: find_frontier(&operations),
+            ..Self::default()
+        };
+        let mut removal_ids = BTreeSet::new();
+        let mut valid_epochs = Vec::new();
+        for (operation, is_valid) in operations.iter().zip(replay.is_valid) {
+            if let Change::StartEpoch {
+                epoch_id,
+                removal_digest,
+            } = operation.change
+            {
+                // Members may have written under a void epoch before they knew that it was void.
+                roster.known_epochs.insert(epoch_id);
+                valid_epochs.extend(is_valid.then_some((epoch_id, removal_digest)));
+            }
+            if is_valid {
+                roster.valid_operations.push(operation.source.id);
+                if roster.record_removal(&operation.change) {
+                    removal_ids.insert(operation.source.id);
+                }
+            }
+        }
+        if !removal_ids.is_empty() {
+            roster.removal_digest = compute_hash(
+                "shardfeed v1 group removals",
+                &[&encode_value(&removal_ids)],
+            );
+        }
+        valid_epochs.retain(|(_, removal_digest)| *removal_digest == roster.removal_digest);
+        roster.safe_epochs = valid_epochs
+            .into_iter()
+            .rev()
+            .map(|(epoch_id, _)| epoch_id)
+            .collect();
+        roster
+    }
+
+    /// Returns whether `change` is a removal.
+    fn record_removal(&mut self, change: &Change) -> bool {
+        match change {
+            Change::Remove {
+                membership,
+                cut_offs,
+            } => self
+                .removed_memberships
+                .entry(*membership)
+                .or_default()
+                .push(cut_offs.clone()),
+            Change::RevokeDevice {
+                user_id,
+                device_id,
+                cut_offs,
+                ..
+            } => self
+                .revoked_devices
+                .entry((*user_id, *device_id))
+                .or_default()
+                .extend(cut_offs.clone()),
+            _ => return false,
+        }
+        true
+    }
+
+    /// Iterates over the current members, mirrors included, in the order of their user ids.
+    pub fn iter_members(&self) -> impl Iterator<Item = (Membership, Role)> {
+        self.grants
+            .iter()
+            .map(|(membership, grant)| (*membership, grant.role))
+            .filter(|(membership, role)| {
+                self.get_user_standing(&membership.user_id) == Standing::Active(*membership, *role)
+            })
+    }
+
+    /// Iterates over the user's memberships that were not removed, oldest first. There are several
+    /// only if a removal became void after the user was added again.
+    pub fn iter_active_memberships(&self, user_id: &UserId) -> impl Iterator<Item = Membership> {
+        self.iter_memberships(user_id)
+            .filter(|membership| !self.is_removed(membership))
+    }
+
+    fn iter_memberships(&self, user_id: &UserId) -> impl Iterator<Item = Membership> {
+        let last = Membership {
+            user_id: *user_id,
+            admission: u32::MAX,
+        };
+        self.grants
+            .range(Membership::from(*user_id)..=last)
+            .map(|(membership, _)| *membership)
+    }
+
+    /// Returns the standing of the user's devices that are not revoked.
+    pub fn get_user_standing(&self, user_id: &UserId) -> Standing {
+        match self
+            .iter_active_memberships(user_id)
+            .min_by_key(|membership| self.get_precedence(membership))
+        {
+            Some(membership) => Standing::Active(membership, self.grants[&membership].role),
+            None => self
+                .iter_memberships(user_id)
+                .last()
+                .map_or(Standing::Unknown, Standing::Removed),
+        }
+    }
+
+    /// Returns the standing of one device.
+    pub fn get_device_standing(&self, user_id: &UserId, device_id: &DeviceId) -> Standing {
+        if self.revoked_devices.contains_key(&(*user_id, *device_id)) {
+            return Standing::Revoked;
+        }
+        self.get_user_standing(user_id)
+    }
+
+    /// Returns the role that `membership` has, or had when it was removed.
+    pub fn get_role(&self, membership: &Membership) -> Option<Role> {
+        self.grants.get(membership).map(|grant| grant.role)
+    }
+
+    /// Whether a valid operation removed `membership`.
+    pub fn is_removed(&self, membership: &Membership) -> bool {
+        self.removed_memberships.contains_key(membership)
+    }
+
+    /// Returns a key that sorts admins first, then by seniority, and unknown memberships last.
+    pub fn get_precedence(&self, membership: &Membership) -> impl Ord + use<> {
+        let grant = self.grants.get(membership);
+        (grant.is_none(), grant.map(Grant::get_precedence))
+    }
+
+    /// Returns the membership that adding `user_id` now creates. Concurrent additions name the same
+    /// one, so a removal that saw one of them ends them all.
+    pub fn get_next_membership(&self, user_id: &UserId) -> Membership {
+        let mut membership = Membership::from(*user_id);
+        membership.admission = self
+            .iter_memberships(user_id)
+            .last()
+            .map_or(0, |last| last.admission + 1);
+        while self.is_removed(&membership) {
+            membership.admission += 1;
+        }
+        membership
+    }
+
+    /// Returns how much of the message log `log_id` is shown. Of several cut-offs, the earliest applies.
+    pub fn get_visibility(&self, author: &Author, log_id: &LogId) -> Visibility {
+        if self.get_role(&author.membership) < Some(Role::Member) {
+            return Visibility::Hidden;
+        }
+        let removals = self.removed_memberships.get(&author.membership);
+        let revocations = self
+            .revoked_devices
+            .get(&(author.membership.user_id, author.device_id));
+        let earliest = removals
+            .into_iter()
+            .chain(revocations)
+            .flatten()
+            .map(|cut_offs| cut_offs.iter().find(|cut_off| cut_off.log_id == *log_id))
+            .min_by_key(|cut_off| cut_off.map(|cut_off| cut_off.sequence));
+        match earliest {
+            None => Visibility::Visible,
+            Some(None) => Visibility::Hidden,
+            Some(Some(cut_off)) => Visibility::Until(*cut_off),
+        }
+    }
+
+    /// Returns the hash of the set of valid removals, or zeros if there are none.
+    pub fn get_removal_digest(&self) -> Hash {
+        self.removal_digest
+    }
+
+    /// Returns the epochs whose authors knew of every removal, in order of preference.
+    pub fn get_safe_epochs(&self) -> &[EpochId] {
+        &self.safe_epochs
+    }
+
+    /// Whether any held operation, valid or void, started `epoch_id`.
+    pub fn is_known_epoch(&self, epoch_id: &EpochId) -> bool {
+        self.known_epochs.contains(epoch_id)
+    }
+
+    /// Returns the predecessors for a new operation.
+    pub fn get_frontier(&self) -> &[Hash] {
+        &self.frontier
+    }
+
+    /// Iterates in causal order over the operations that have authority. `graph` is the one that
+    /// the roster was computed from.
+    pub fn iter_valid_operations<'a>(
+        &'a self,
+        graph: &'a OperationGraph,
+    ) -> impl DoubleEndedIterator<Item = &'a VerifiedOperation> {
+        self.valid_operations.iter().filter_map(|id| graph.get(id))
+    }
+}
+
+/// Finds the operations without successors, deepest first.
+fn find_frontier(operations: &[&VerifiedOperation]) -> Vec<Hash> {
+    let referenced: BTreeSet<_> = operations
+        .iter()
+        .flat_map(|operation| &operation.predecessors)
+        .collect();
+    let ids = operations.iter().rev().map(|operation| operation.source.id);
+    ids.filter(|id| !referenced.contains(id))
+        .take(MAX_PREDECESSORS)
+        .collect()
+}
