@@ -6,6 +6,7 @@ use std::{
     time::Duration,
 };
 
+use serde::Serialize;
 use serde_json::Value;
 pub use ureq::http::Method;
 use ureq::{Agent, AsSendBody, http::Request};
@@ -50,9 +51,9 @@ pub enum ClientError {
         /// The explanation.
         message: String,
     },
-    /// The response body is not JSON.
-    #[error("the response body is not valid JSON")]
-    Response(#[from] serde_json::Error),
+    /// A body could not be encoded or decoded.
+    #[error("invalid JSON body")]
+    Json(#[from] serde_json::Error),
 }
 
 /// A connection to one node's HTTP API.
@@ -100,12 +101,12 @@ impl Client {
     }
 
     /// Sends a POST request with a JSON body.
-    pub fn post(&self, path: &str, body: &Value) -> Result<Value, ClientError> {
+    pub fn post(&self, path: &str, body: &impl Serialize) -> Result<Value, ClientError> {
         self.send_json(Method::POST, path, body)
     }
 
     /// Sends a PUT request with a JSON body.
-    pub fn put(&self, path: &str, body: &Value) -> Result<Value, ClientError> {
+    pub fn put(&self, path: &str, body: &impl Serialize) -> Result<Value, ClientError> {
         self.send_json(Method::PUT, path, body)
     }
 
@@ -136,9 +137,14 @@ impl Client {
         &self,
         method: Method,
         path: &str,
-        body: &Value,
+        body: &impl Serialize,
     ) -> Result<Value, ClientError> {
-        read_json(self.send(method, path, Some("application/json"), body.to_string())?)
+        read_json(self.send(
+            method,
+            path,
+            Some("application/json"),
+            serde_json::to_vec(body)?,
+        )?)
     }
 
     /// Sends a request with any body, such as a file, and returns the response body as a stream.

@@ -1,13 +1,17 @@
 //! Subcommands that publish and list entries.
 
 use std::{
+    collections::BTreeMap,
     fs, io,
     path::{Path, PathBuf},
 };
 
 use anyhow::{Context as _, Result};
 use clap::{Args, Subcommand};
-use serde_json::{Value, json};
+use serde_json::{
+    json,
+    value::{RawValue, to_raw_value},
+};
 use shardfeed_core::{GroupId, LogId, UserId};
 
 use super::{
@@ -118,16 +122,22 @@ pub(super) fn run_command(context: &Context, command: Command) -> Result<()> {
     }
 }
 
+/// Content is forwarded as raw JSON, so that numbers of any size and the order of keys survive.
 fn publish_entry(context: &Context, arguments: PostArguments) -> Result<()> {
-    let content: Value = match (arguments.content, arguments.text.as_deref()) {
-        (Some(content), _) => content.parse().context("--content is not valid JSON")?,
-        (None, Some(path @ "-")) => json!({"text": read_input(path.as_ref())?.trim_end()}),
-        (None, text) => json!({"text": text}),
+    let content = match (arguments.content, arguments.text.as_deref()) {
+        (Some(content), _) => {
+            RawValue::from_string(content).context("--content is not valid JSON")?
+        }
+        (None, Some(path @ "-")) => {
+            to_raw_value(&json!({"text": read_input(path.as_ref())?.trim_end()}))?
+        }
+        (None, text) => to_raw_value(&json!({"text": text}))?,
     };
-    let body = match arguments.group_id {
-        Some(group_id) => json!({"group_id": group_id, "content": content}),
-        None => json!({"purpose": arguments.purpose, "content": content}),
+    let audience = match arguments.group_id {
+        Some(group_id) => ("group_id", to_raw_value(&group_id)?),
+        None => ("purpose", to_raw_value(&arguments.purpose)?),
     };
+    let body = BTreeMap::from([audience, ("content", content)]);
     context.print_field(
         &context.create_client()?.post("/v1/entries", &body)?,
         "entry_id",
@@ -137,11 +147,10 @@ fn publish_entry(context: &Context, arguments: PostArguments) -> Result<()> {
 fn publish_batch(context: &Context, path: &Path) -> Result<()> {
     let entries = serde_json::Deserializer::from_str(&read_input(path)?)
         .into_iter()
-        .collect::<Result<Vec<Value>, _>>()
+        .collect::<Result<Vec<Box<RawValue>>, _>>()
         .with_context(|| format!("{path:?} is not valid JSON Lines"))?;
-    let response = context
-        .create_client()?
-        .post("/v1/entries/batch", &json!({"entries": entries}))?;
+    let body = BTreeMap::from([("entries", &entries)]);
+    let response = context.create_client()?.post("/v1/entries/batch", &body)?;
     context.print_response(&response, &format!("Entries saved: {}", entries.len()))
 }
 

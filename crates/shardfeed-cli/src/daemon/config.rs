@@ -98,7 +98,9 @@ impl Config {
             .map(|parsed| parsed.address))
     }
 
+    /// Validates every address and returns the node's part of the settings.
     pub(crate) fn to_node_config(&self, data_directory: &Path) -> Result<NodeConfig> {
+        self.parse_public_address()?;
         let mut config = NodeConfig::new(data_directory);
         config.listen_address = Some(
             self.listen

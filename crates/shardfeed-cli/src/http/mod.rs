@@ -10,7 +10,9 @@ mod extract;
 mod follows;
 mod metrics;
 mod peers;
+mod qr_codes;
 mod status;
+mod web_app;
 
 use std::sync::Arc;
 
@@ -85,6 +87,7 @@ pub(crate) fn create_router(state: ApiState, token: &str) -> Router {
     complete_document(&mut document);
     let access = Arc::new(access::AccessControl::new(token));
     api.route("/openapi.json", get(async move || Json(document)))
+        .merge(qr_codes::create_router())
         .fallback(reject_path)
         .method_not_allowed_fallback(reject_method)
         .layer(DefaultBodyLimit::max(MAX_JSON_BODY_BYTES))
@@ -92,6 +95,7 @@ pub(crate) fn create_router(state: ApiState, token: &str) -> Router {
             access,
             access::admit_request,
         ))
+        .merge(web_app::create_router())
         .layer(middleware::map_response(access::add_security_headers))
         .with_state(state)
 }

@@ -362,16 +362,31 @@ impl TestNode {
             .unwrap()
     }
 
+    /// Runs a subcommand that must succeed, and returns its output without the final newline.
+    #[track_caller]
+    pub fn run_text_command(&self, arguments: &[&str]) -> String {
+        let output = self.run_command(arguments);
+        assert!(output.status.success(), "{arguments:?}: {output:?}");
+        String::from_utf8(output.stdout)
+            .unwrap()
+            .trim_end()
+            .to_owned()
+    }
+
     /// Runs a subcommand that must succeed with `--json`, and parses its output.
     #[track_caller]
     pub fn run_json_command(&self, arguments: &[&str]) -> Value {
-        let output = self.run_command(&[&["--json"], arguments].concat());
-        assert!(
-            output.status.success(),
-            "{arguments:?}: {}",
-            String::from_utf8_lossy(&output.stderr)
-        );
-        serde_json::from_slice(&output.stdout).unwrap()
+        self.run_text_command(&[&["--json"], arguments].concat())
+            .parse()
+            .unwrap()
+    }
+
+    /// Runs a subcommand that must exit with code 1, and returns its standard error.
+    #[track_caller]
+    pub fn run_failing_command(&self, arguments: &[&str]) -> String {
+        let output = self.run_command(arguments);
+        assert_eq!(output.status.code(), Some(1), "{arguments:?}: {output:?}");
+        String::from_utf8(output.stderr).unwrap()
     }
 }
 

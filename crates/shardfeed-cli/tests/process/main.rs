@@ -1,3 +1,8 @@
 //! Tests that run the `shardfeed` binary as separate processes with real sockets and disks.
 
 pub mod harness;
+
+mod api;
+mod commands;
+mod daemon;
+mod relay_operation;

@@ -1,0 +1,107 @@
+//! Relay set-up, metrics and `shardfeed doctor`.
+
+use std::fs;
+
+use serde_json::Value;
+use tokio::net::TcpSocket;
+
+use crate::harness::{TestNode, get_string, wait_until};
+
+/// Waits until doctor reports `code`, and returns whether that run succeeded.
+#[track_caller]
+fn wait_for_finding(node: &TestNode, code: &str) -> bool {
+    let mut is_success = false;
+    wait_until(&format!("doctor reports {code}"), || {
+        let output = node.run_command(&["doctor", "--json"]);
+        is_success = output.status.success();
+        let report: Value = serde_json::from_slice(&output.stdout).unwrap();
+        report["findings"]
+            .as_array()
+            .unwrap()
+            .iter()
+            .any(|finding| finding["code"] == code)
+    });
+    is_success
+}
+
+#[test]
+fn setup_prints_an_address_through_which_members_sync() {
+    let mut relay = TestNode::new(&[]);
+    let setup = relay.run_json_command(&["relay", "setup", "--public-address", &relay.address()]);
+    let unit = fs::read_to_string(get_string(&setup, "unit_path")).unwrap();
+    assert!(
+        unit.contains(&format!("run --data-dir {:?}", relay.data_directory())),
+        "{unit}"
+    );
+
+    relay.restart();
+    assert_eq!(
+        relay.run_json_command(&["address"])["address"],
+        setup["address"]
+    );
+    let member = TestNode::start(&["--peer", &get_string(&setup, "address")]);
+    member.publish_post("hello");
+    relay.wait_for_texts("purpose=posts", &["hello"]);
+
+    let metrics = relay.run_json_command(&["metrics"]);
+    assert_eq!(metrics["shardfeed_entries"], 1);
+    assert_eq!(metrics["shardfeed_peers_connected"], 1);
+    assert!(metrics["shardfeed_received_bytes_total"].as_u64().unwrap() > 0);
+}
+
+#[test]
+fn repeated_setup_keeps_keys_settings_and_comments() {
+    let relay = TestNode::new(&[]);
+    let first = relay.run_json_command(&["relay", "setup", "--public-address", &relay.address()]);
+    let path = get_string(&first, "config_path");
+    let config = format!(
+        "{}# For the log collector\nlog_format = 'json'\n",
+        fs::read_to_string(&path).unwrap()
+    );
+    fs::write(&path, &config).unwrap();
+    assert_eq!(
+        relay.run_json_command(&["relay", "setup", "--max-upload-kbit-s=800"]),
+        first
+    );
+    assert_eq!(
+        fs::read_to_string(&path).unwrap(),
+        format!("{config}max_upload_kbit_s = 800\n")
+    );
+}
+
+#[test]
+fn doctor_reports_a_stopped_node_and_missing_peers() {
+    let mut node = TestNode::start(&[]);
+    assert!(wait_for_finding(&node, "no_peers"));
+    node.kill();
+    assert!(!wait_for_finding(&node, "not_running"));
+}
+
+#[test]
+fn doctor_distinguishes_a_closed_port_from_an_incorrect_key() {
+    // A socket that is bound but not listening reserves the port and refuses connections.
+    let socket = TcpSocket::new_v4().unwrap();
+    socket.bind("127.0.0.1:0".parse().unwrap()).unwrap();
+    let node = TestNode::start(&["--peer", &socket.local_addr().unwrap().to_string()]);
+    assert!(!wait_for_finding(&node, "connection_refused"));
+
+    let relay = TestNode::start_relay(&[]);
+    let node = TestNode::start(&[
+        "--peer",
+        &format!("{}@{}", "ab".repeat(32), relay.address()),
+    ]);
+    assert!(!wait_for_finding(&node, "handshake_failure"));
+}
+
+#[test]
+fn doctor_reports_a_reinstalled_relay_until_its_key_is_accepted() {
+    let mut relay = TestNode::start_relay(&[]);
+    let node = TestNode::start_device(&[&relay]);
+    assert!(wait_for_finding(&node, "peer_synced"));
+    relay.kill();
+    fs::remove_dir_all(relay.data_directory()).unwrap();
+    relay.restart();
+    wait_for_finding(&node, "key_changed");
+    node.run_text_command(&["peer", "add", &relay.address()]);
+    assert!(wait_for_finding(&node, "peer_synced"));
+}

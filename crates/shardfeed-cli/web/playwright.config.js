@@ -1,0 +1,21 @@
+import { existsSync } from "node:fs";
+import { delimiter, join } from "node:path";
+import { defineConfig } from "@playwright/test";
+
+/** Returns `$CHROMIUM`, or Chromium on the `PATH`, or `undefined` for Playwright's own download. */
+function findChromium() {
+  const directories = (process.env.PATH ?? "").split(delimiter);
+  const paths = ["chromium", "chromium-browser", "google-chrome"].flatMap((name) =>
+    directories.map((directory) => join(directory, name)),
+  );
+  return process.env.CHROMIUM ?? paths.find(existsSync);
+}
+
+export default defineConfig({
+  testDir: "tests",
+  timeout: 240_000,
+  expect: { timeout: 90_000 },
+  workers: 2,
+  reporter: "list",
+  use: { launchOptions: { executablePath: findChromium(), args: ["--disable-quic"] } },
+});

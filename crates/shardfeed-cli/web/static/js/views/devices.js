@@ -1,0 +1,68 @@
+/** Linking, renaming and revoking the user's devices. */
+
+import { fetchList, sendJson } from "../api.js";
+import { createCodeDisplay } from "../components/codes.js";
+import { createButton, createField } from "../components/controls.js";
+import { createConfirmButton, showDialog, showFormDialog } from "../components/dialog.js";
+import { createList } from "../components/list.js";
+import { createContainer, createElement, createHint, createSection } from "../dom.js";
+import { translate } from "../i18n.js";
+import { sendChange, status } from "../session.js";
+
+/** @returns {View} */
+export function createDevicesView() {
+  const { element, refresh } = createList({
+    fetchItems: (itemCount) => fetchList("/v1/devices", "devices", {}, itemCount),
+    renderItem: createDeviceCard,
+  });
+  const linkButton = createButton(translate("linkDevice"), showLinkDialog, "primary");
+  return {
+    title: translate("devices"),
+    parentHash: "#/settings",
+    children: [linkButton, element],
+    refresh,
+  };
+}
+
+async function showLinkDialog() {
+  const { code } = await sendJson("POST", "/v1/devices/link-codes", {});
+  showDialog(
+    translate("linkDevice"),
+    createHint(translate("linkDeviceHint")),
+    createCodeDisplay(code),
+  );
+}
+
+/** @param {Device} device */
+function createDeviceCard({ device_id, name, state, is_primary }) {
+  const path = `/v1/devices/${device_id}`;
+  const isCurrent = device_id === status.device_id;
+  const showRenameDialog = () => {
+    const { input, element } = createField(translate("deviceName"), {
+      value: name,
+      maxlength: "20",
+    });
+    showFormDialog(translate("rename"), translate("save"), [element], () =>
+      sendChange("PATCH", path, { name: input.value.trim() }),
+    );
+  };
+  return createSection(
+    name || translate("unnamedDevice"),
+    createContainer(
+      "row wrap",
+      createElement("code", { class: "muted" }, device_id.slice(0, 8)),
+      isCurrent && createContainer("tag synced", translate("currentDevice")),
+      is_primary && createContainer("tag", translate("primaryDevice")),
+      state !== "live" && createContainer("tag unreachable", translate(`device_${state}`)),
+    ),
+    state === "live" &&
+      createContainer(
+        "row actions",
+        createButton(translate("rename"), showRenameDialog),
+        !isCurrent &&
+          createConfirmButton(translate("revoke"), translate("revokeHint"), () =>
+            sendChange("DELETE", path),
+          ),
+      ),
+  );
+}

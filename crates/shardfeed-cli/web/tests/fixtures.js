@@ -1,0 +1,227 @@
+/** Starts real `shardfeed` processes and opens their web app in a phone-sized window. */
+
+import { spawn } from "node:child_process";
+import { once } from "node:events";
+import { existsSync } from "node:fs";
+import { mkdtemp, readFile, rm } from "node:fs/promises";
+import { tmpdir } from "node:os";
+import { join } from "node:path";
+import { test as baseTest, expect } from "@playwright/test";
+
+export { expect };
+
+/** @typedef {import("@playwright/test").Page} Page */
+
+const EXECUTABLE =
+  process.env.SHARDFEED ?? join(import.meta.dirname, "../../../../target/debug/shardfeed");
+export const PHONE_VIEWPORT = { width: 390, height: 780 };
+
+export class TestNode {
+  endpoint = { url: "http://127.0.0.1:0", token: "", listen: "127.0.0.1:0" };
+  userId = "";
+  stop = async () => {};
+
+  /**
+   * @param {string} dataDirectory
+   * @param {string[]} options
+   */
+  constructor(dataDirectory, options) {
+    this.dataDirectory = dataDirectory;
+    this.options = options;
+  }
+
+  /** Starts the process. A restart reuses the ports. */
+  async start() {
+    const addresses = [
+      `--listen=${this.endpoint.listen}`,
+      `--api=${new URL(this.endpoint.url).host}`,
+    ];
+    const options = [
+      "--no-discovery",
+      "--exit-on-stdin-close",
+      "--log-filter=warn",
+      ...addresses,
+      ...this.options,
+    ];
+    const child = spawn(EXECUTABLE, ["run", "--data-dir", this.dataDirectory, ...options], {
+      stdio: ["pipe", "inherit", "inherit"],
+    });
+    const exit = once(child, "exit");
+    this.stop = async () => {
+      child.kill();
+      expect(await exit).toEqual([0, null]);
+    };
+    const path = join(this.dataDirectory, "api.json");
+    await expect.poll(() => existsSync(path) || child.exitCode !== null).toBe(true);
+    this.endpoint = JSON.parse(await readFile(path, "utf8"));
+    this.userId = (await this.callApi("GET", "/v1/status")).user_id;
+  }
+
+  /**
+   * @param {string} method
+   * @param {string} path
+   * @param {object} [body]
+   */
+  async callApi(method, path, body) {
+    const headers = { authorization: `Bearer ${this.endpoint.token}` };
+    const response = await fetch(this.endpoint.url + path, {
+      method,
+      headers,
+      body: JSON.stringify(body),
+    });
+    if (!response.ok) throw new Error(`${method} ${path}: ${await response.text()}`);
+    return response.json();
+  }
+
+  /**
+   * @param {string} purpose
+   * @param {object} content
+   */
+  publishEntry(purpose, content) {
+    return this.callApi("POST", "/v1/entries", { purpose, content });
+  }
+
+  /** @param {TestNode} author */
+  followUser(author) {
+    return this.callApi("PUT", `/v1/follows/${author.userId}`, {});
+  }
+}
+
+class Cluster {
+  /** @type {TestNode[]} */
+  nodes = [];
+  /** @type {Page[]} */
+  pages = [];
+  /** @type {Error[]} */
+  pageErrors = [];
+
+  /**
+   * @param {import("@playwright/test").Browser} browser
+   * @param {string} directory
+   */
+  constructor(browser, directory) {
+    this.browser = browser;
+    this.directory = directory;
+  }
+
+  /** @param {string[]} options Further options of `shardfeed run`. */
+  async startNode(...options) {
+    const node = new TestNode(join(this.directory, String(this.nodes.length)), options);
+    this.nodes.push(node);
+    await node.start();
+    return node;
+  }
+
+  /**
+   * Starts a device whose user has completed the first run.
+   * @param {string} name
+   * @param {TestNode[]} peers
+   */
+  async startMember(name, ...peers) {
+    const node = await this.startNode(...peers.map((peer) => `--peer=${peer.endpoint.listen}`));
+    await node.publishEntry("profile", { name });
+    await node.callApi("DELETE", "/v1/recovery-phrase");
+    return node;
+  }
+
+  /** @param {TestNode} node */
+  async openApp(node, locale = "en-GB") {
+    const page = await this.browser.newPage({
+      locale,
+      viewport: PHONE_VIEWPORT,
+      baseURL: node.endpoint.url,
+    });
+    this.pages.push(page);
+    page.on("pageerror", (error) => this.pageErrors.push(error));
+    await page.goto(`/#token=${node.endpoint.token}`);
+    await page.locator("main").waitFor();
+    return page;
+  }
+}
+
+/** @type {import("@playwright/test").Fixtures<{cluster: Cluster}, {}, {}, import("@playwright/test").PlaywrightWorkerArgs>} */
+const fixtures = {
+  async cluster({ browser }, use) {
+    const cluster = new Cluster(browser, await mkdtemp(join(tmpdir(), "shardfeed-web-")));
+    await use(cluster);
+    await Promise.all(cluster.pages.map((page) => page.close()));
+    await Promise.all(cluster.nodes.map((node) => node.stop()));
+    await rm(cluster.directory, { recursive: true });
+    expect(cluster.pageErrors).toEqual([]);
+  },
+};
+
+export const test = baseTest.extend(fixtures);
+
+/**
+ * @param {Page | import("@playwright/test").Locator} scope
+ * @param {string} name
+ */
+export function clickButton(scope, name) {
+  return scope.getByRole("button", { name, exact: true }).click();
+}
+
+/**
+ * Follows the links with these names, one after another.
+ * @param {Page} page
+ * @param {string[]} names
+ */
+export async function followLinks(page, ...names) {
+  for (const name of names) await page.getByRole("link", { name }).first().click();
+}
+
+/**
+ * Opens a dialog with the button `name`, fills its fields by label and submits it.
+ * @param {Page} page
+ * @param {string} name
+ * @param {Record<string, string>} fields
+ */
+export async function submitDialog(page, name, fields = {}) {
+  await clickButton(page, name);
+  const form = page.locator("dialog form");
+  for (const [label, value] of Object.entries(fields)) await form.getByLabel(label).fill(value);
+  await form.locator(".primary").click();
+  await expect(form).toHaveCount(0);
+}
+
+/**
+ * Writes a post, reply or message and waits until it is saved.
+ * @param {Page} page
+ * @param {string} text
+ * @param {{name: string, mimeType: string, buffer: Buffer}[]} files
+ */
+export async function submitComposer(page, text, files = []) {
+  const composer = page.locator(".composer");
+  await composer.getByRole("textbox").fill(text);
+  await composer.locator("input").setInputFiles(files);
+  await composer.locator(".primary").click();
+  await expect(composer.getByRole("textbox")).toHaveValue("");
+}
+
+/**
+ * Draws a PNG of hills, 720 pixels wide.
+ * @param {Page} page
+ */
+export async function createPicture(page) {
+  const url = await page.evaluate(() => {
+    const canvas = Object.assign(document.createElement("canvas"), { width: 720, height: 280 });
+    const context = /** @type {CanvasRenderingContext2D} */ (canvas.getContext("2d"));
+    for (let layer = 0; layer < 7; layer++) {
+      context.fillStyle = `hsl(${190 - layer * 14} 35% ${88 - layer * 9}%)`;
+      for (let x = 0; x < canvas.width; x++) {
+        context.fillRect(
+          x,
+          layer && 40 + layer * 34 + 26 * Math.sin(x / (50 + layer * 16) + layer * 2),
+          1,
+          canvas.height,
+        );
+      }
+    }
+    return canvas.toDataURL();
+  });
+  return {
+    name: "hills.png",
+    mimeType: "image/png",
+    buffer: Buffer.from(url.split(",")[1], "base64"),
+  };
+}
