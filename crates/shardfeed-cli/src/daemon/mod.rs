@@ -112,7 +112,6 @@ async fn serve_api(
     let (shutdown_sender, mut shutdown) = watch::channel(false);
     let state = http::ApiState {
         node: node.clone(),
-        data_directory: data_directory.into(),
         public_address: config.parse_public_address()?,
         shutdown: shutdown.clone(),
     };

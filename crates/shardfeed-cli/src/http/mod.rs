@@ -44,7 +44,6 @@ use self::{
 #[derive(Clone)]
 pub(crate) struct ApiState {
     pub(crate) node: Node,
-    pub(crate) data_directory: Arc<std::path::Path>,
     /// The configured `HOST:PORT` that peers dial.
     pub(crate) public_address: Option<String>,
     /// Becomes true when the server starts to shut down.
