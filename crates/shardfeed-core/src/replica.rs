@@ -24,6 +24,26 @@ pub struct Head {
     pub hash: Hash,
 }
 
+/// Returns the wrapping sum of `sequence + 1` over `heads`. Each new log or entry adds one, so of
+/// two replicas the one with the smaller weight is normally behind. It is only a hint.
+pub fn compute_weight(heads: &[Head]) -> u32 {
+    heads.iter().fold(0, |weight: u32, head| {
+        weight.wrapping_add(head.sequence as u32).wrapping_add(1)
+    })
+}
+
+/// Builds a fingerprint: 28 bytes of `heads_hash`, then `weight` in little-endian order.
+pub fn build_fingerprint(mut heads_hash: Hash, weight: u32) -> Hash {
+    heads_hash.0[28..].copy_from_slice(&weight.to_le_bytes());
+    heads_hash
+}
+
+/// Returns the weight that [`build_fingerprint`] stored in `fingerprint`.
+pub fn get_fingerprint_weight(fingerprint: &Hash) -> u32 {
+    let [.., a, b, c, d] = fingerprint.0;
+    u32::from_le_bytes([a, b, c, d])
+}
+
 /// A position in one store's arrival order.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
 pub struct Cursor {
@@ -132,7 +152,8 @@ pub trait Replica {
     /// Returns the current end of the arrival order.
     fn get_cursor(&self) -> Cursor;
 
-    /// Returns the collision-resistant hash of the subscription's heads; all zeros if it has none.
+    /// Returns the [fingerprint](build_fingerprint) of the subscription's heads; all zeros if it
+    /// has none.
     fn get_fingerprint(&mut self, subscription: &Subscription) -> Result<Hash, ReplicaError>;
 
     /// Lists the subscription's heads, ordered by `log_id`.

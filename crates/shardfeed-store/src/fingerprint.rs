@@ -6,7 +6,7 @@
 use std::collections::BTreeSet;
 
 use shardfeed_core::codec::encode_value;
-use shardfeed_core::replica::Head;
+use shardfeed_core::replica::{Head, build_fingerprint, compute_weight, get_fingerprint_weight};
 use shardfeed_core::{Hash, LogId, Selection, Subscription};
 
 use crate::log_row::serialize_head;
@@ -83,13 +83,17 @@ impl Buckets {
     }
 
     fn compute_root(&self) -> Hash {
-        Hash(
-            blake3::keyed_hash(
-                b"shardfeed v1 fingerprint buckets",
-                self.hashes.as_flattened(),
-            )
-            .into(),
+        let weight = self
+            .hashes
+            .iter()
+            .map(|hash| get_fingerprint_weight(&Hash(*hash)))
+            .fold(0, u32::wrapping_add);
+        let hash = blake3::keyed_hash(
+            b"shardfeed v1 fingerprint buckets",
+            self.hashes.as_flattened(),
         )
+        .into();
+        build_fingerprint(Hash(hash), weight)
     }
 }
 
@@ -166,11 +170,10 @@ fn hash_heads(sorted_heads: &[Head]) -> Hash {
         return Hash::default();
     }
     let serialized: Vec<_> = sorted_heads.iter().map(serialize_head).collect();
-    Hash(
-        blake3::keyed_hash(
-            b"shardfeed v1 fingerprint of list",
-            serialized.as_flattened(),
-        )
-        .into(),
+    let hash = blake3::keyed_hash(
+        b"shardfeed v1 fingerprint of list",
+        serialized.as_flattened(),
     )
+    .into();
+    build_fingerprint(Hash(hash), compute_weight(sorted_heads))
 }
