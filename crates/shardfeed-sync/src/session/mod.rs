@@ -1,82 +1,34 @@
-//! The sync session.
-#![allow(unused_variables, missing_docs)]
+//! The sync session: replication of the topics that two nodes share.
+//!
+//! Sync is pull-based. A node *advertises* the digest and weight of a topic that changed. A peer
+//! whose digest differs and whose weight is not greater *pulls*: it describes its heads and gets
+//! the batches that it lacks. Live entries are *pushed* together with their advertisement.
+//!
+//! A link session first agrees on a table of shared topics, or resumes a saved one, and then
+//! audits all fingerprints. A circuit session covers one topic and finishes when both sides are
+//! equal. The [`Replicator`] owns all sessions, so that each topic is pulled from one peer at a
+//! time and LAN neighbours do not fetch the same topic through a relay.
+//!
+//! `docs/protocol/session.md` describes the frames and the rules.
 
+mod advertise;
+mod fetch;
+mod frame;
+mod index;
+pub mod limits;
+mod negotiate;
+mod node;
+mod opening;
+mod outbox;
+mod pull;
+mod replicator;
+mod serve;
+mod service;
+mod state;
+mod table;
 mod types;
 
-use shardfeed_core::replica::{Replica, TopicChange};
-use shardfeed_core::{Hash, Instant, Secret, SeededRng, Subscription, Topic};
+pub use replicator::Replicator;
+pub use types::{ReplicatorConfig, ReplicatorEvent, SessionError, SessionId, SyncCounters};
 
-pub use types::{ReplicatorConfig, ReplicatorEvent, SessionError, SessionId};
-
-use crate::{CircuitId, LinkId, PeerInfo, Priority, Role};
-
-/// All sync sessions of one node.
-pub struct Replicator {}
-
-impl Replicator {
-    pub fn new(config: ReplicatorConfig, rng: SeededRng) -> Self {
-        Self {}
-    }
-    pub fn subscribe(&mut self, now: Instant, subscription: Subscription, key: Option<Secret>) {}
-    pub fn unsubscribe(&mut self, now: Instant, topic: &Topic) {}
-    pub fn set_service(&mut self, now: Instant, key: Secret, digest: Hash) {}
-    pub fn remove_service(&mut self, now: Instant, key: &Secret) {}
-    pub fn open_link_session(
-        &mut self,
-        now: Instant,
-        replica: &mut dyn Replica,
-        link: LinkId,
-        peer: &PeerInfo,
-    ) {
-    }
-    pub fn open_circuit_session(
-        &mut self,
-        now: Instant,
-        circuit: CircuitId,
-        subscription: Subscription,
-        role: Role,
-        handshake_hash: Hash,
-    ) {
-    }
-    pub fn close_session(&mut self, now: Instant, replica: &mut dyn Replica, session: SessionId) {}
-    /// On error the session has been removed; close its link or circuit.
-    pub fn handle_message(
-        &mut self,
-        now: Instant,
-        replica: &mut dyn Replica,
-        session: SessionId,
-        message: &[u8],
-    ) -> Result<(), SessionError> {
-        Ok(())
-    }
-    pub fn handle_commit(
-        &mut self,
-        now: Instant,
-        replica: &mut dyn Replica,
-        changes: &[TopicChange],
-    ) {
-    }
-    pub fn handle_timeout(&mut self, now: Instant, replica: &mut dyn Replica) {}
-    pub fn poll_timeout(&self) -> Option<Instant> {
-        None
-    }
-    /// Returns each session with new output once. Call `poll_transmit` until it returns `None`.
-    pub fn poll_ready(&mut self) -> Option<SessionId> {
-        None
-    }
-    pub fn poll_transmit(
-        &mut self,
-        now: Instant,
-        replica: &mut dyn Replica,
-        session: SessionId,
-        bulk_allowed: bool,
-    ) -> Option<(Priority, Vec<u8>)> {
-        None
-    }
-    pub fn poll_event(&mut self) -> Option<ReplicatorEvent> {
-        None
-    }
-    pub fn is_synced(&self, session: SessionId) -> bool {
-        false
-    }
-}
+type Result<T = ()> = std::result::Result<T, SessionError>;

@@ -51,6 +51,9 @@ pub enum SessionError {
         /// The largest allowed count.
         limit: usize,
     },
+    /// The peer left a pull unanswered or a circuit silent.
+    #[error("peer made no progress for {} s", .0.as_secs())]
+    Stalled(std::time::Duration),
     /// The peer sent forged data, or local storage failed.
     #[error(transparent)]
     Replica(#[from] ReplicaError),
@@ -115,4 +118,23 @@ pub enum ReplicatorEvent {
         /// A position in the local arrival order.
         position: u64,
     },
+}
+
+/// Totals over all sessions since the replicator was created.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
+pub struct SyncCounters {
+    /// Pulls that this node started.
+    pub pull_count: u64,
+    /// Pulls that were repeated with exact heads because fingerprints still differed.
+    pub exact_pull_count: u64,
+    /// Additional round trips in which a peer asked for a longer summary.
+    pub summary_retry_count: u64,
+    /// Bytes of batches received from relays and circuits.
+    pub remote_batch_bytes: u64,
+    /// Bytes of batches received from neighbours that are not relays.
+    pub lan_batch_bytes: u64,
+    /// Records that were verified and stored.
+    pub stored_record_count: u64,
+    /// Records that were already stored when they arrived.
+    pub duplicate_record_count: u64,
 }

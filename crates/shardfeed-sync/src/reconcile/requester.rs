@@ -1,0 +1,97 @@
+//! The side of reconciliation that describes its heads.
+
+use shardfeed_core::Hash;
+use shardfeed_core::replica::Head;
+
+use super::MAX_SYMBOLS;
+use super::iblt::encode_symbols;
+use super::key::{HeadKey, Precision};
+use super::summary::{MAX_LIST_BYTES, MAX_SUMMARY_SYMBOLS, Summary, SummaryBody};
+
+/// A changed log is two differing keys, and a key needs about 1.5 symbols.
+const SYMBOLS_PER_CHANGE: usize = 3;
+/// Small differences need relatively more symbols.
+const MIN_SYMBOLS: usize = 6;
+/// Bounds the first summary, because the missing entries may all be in one log.
+const MAX_FIRST_SYMBOLS: usize = 160;
+/// A symbol is about twice as long as a listed key.
+const KEYS_PER_SYMBOL: usize = 2;
+
+/// Produces ever longer descriptions of one snapshot of a topic's heads.
+#[derive(Debug)]
+pub struct Requester {
+    precision: Precision,
+    keys: Vec<HeadKey>,
+    expected_symbol_count: usize,
+    sent_symbol_count: usize,
+    is_exhausted: bool,
+}
+
+impl Requester {
+    /// Takes a snapshot of `heads`. `missing_entry_count` estimates how many entries this side
+    /// lacks; it affects only the cost.
+    pub fn new(
+        heads: &[Head],
+        salt: &Hash,
+        precision: Precision,
+        missing_entry_count: usize,
+    ) -> Self {
+        let mut keys: Vec<_> = heads
+            .iter()
+            .map(|head| HeadKey::new(head, salt, precision))
+            .collect();
+        keys.sort_unstable();
+        keys.dedup();
+        Self {
+            precision,
+            keys,
+            expected_symbol_count: missing_entry_count.min(MAX_SYMBOLS) * SYMBOLS_PER_CHANGE
+                + MIN_SYMBOLS,
+            sent_symbol_count: 0,
+            is_exhausted: false,
+        }
+    }
+
+    /// Returns the next summary, or `None` if the previous one was enough for any responder.
+    pub fn create_summary(&mut self) -> Option<Summary> {
+        if self.is_exhausted {
+            return None;
+        }
+        let (start, end) = (self.sent_symbol_count, self.choose_symbol_count());
+        if end > MAX_SYMBOLS {
+            // An empty list requests every log, which is always sufficient.
+            self.keys.clear();
+        }
+        if self.keys.len() <= end * KEYS_PER_SYMBOL {
+            let list = self.wrap_body(SummaryBody::List(self.keys.clone()));
+            if list.compute_encoded_length() <= MAX_LIST_BYTES {
+                self.is_exhausted = true;
+                return Some(list);
+            }
+        }
+        self.sent_symbol_count = end;
+        let symbols = encode_symbols(self.keys.iter().copied(), start..end, self.precision);
+        Some(self.wrap_body(match start {
+            0 => SummaryBody::FirstSymbols(symbols),
+            _ => SummaryBody::NextSymbols(symbols),
+        }))
+    }
+
+    /// Grows the prefix fourfold up to the expected length, and by half beyond it.
+    fn choose_symbol_count(&self) -> usize {
+        let sent = self.sent_symbol_count;
+        let toward_expected = (sent * 4)
+            .max(MAX_FIRST_SYMBOLS)
+            .min(self.expected_symbol_count);
+        toward_expected
+            .max(sent + sent / 2 + MIN_SYMBOLS)
+            .min(sent + MAX_SUMMARY_SYMBOLS)
+    }
+
+    fn wrap_body(&self, body: SummaryBody) -> Summary {
+        Summary {
+            precision: self.precision,
+            body,
+        }
+    }
+}

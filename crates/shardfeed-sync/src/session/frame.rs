@@ -1,0 +1,356 @@
+//! The wire format. A session message is a sequence of frames.
+//!
+//! A frame starts with a varint. Its low four bits are the kind. The remaining bits are the
+//! [`Target`], or the subtype of a frame of kind 0, which concerns the whole session.
+
+use shardfeed_core::codec::{DecodeError, Reader, write_bytes, write_varint};
+use shardfeed_core::{Topic, UserId};
+
+use super::table::{Answer, Offer, SlotId};
+use crate::MAX_MESSAGE_BYTES;
+use crate::reconcile::{Summary, read_integer, write_integer};
+
+/// The width of a salted fingerprint.
+pub(super) const DIGEST_BYTES: usize = 6;
+/// The most digests in an audit.
+pub(super) const MAX_AUDIT_BUCKETS: usize = 4_096;
+const PROTOCOL_VERSION: u8 = 1;
+
+/// A salted, truncated hash. The digest of an empty topic is 0.
+pub(super) type Digest = u64;
+
+/// Names the topic or service of a frame.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub(super) enum Target {
+    Slot(SlotId),
+    /// A public topic between two relays, which keep no table of those.
+    Topic(Topic),
+}
+
+/// What a node advertises about a topic.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub(super) struct TopicState {
+    pub(super) digest: Digest,
+    pub(super) weight: u32,
+}
+
+/// A LAN node's announcement that it fetches a topic through a relay.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub(super) struct Claim {
+    /// Random. Of concurrent claims the lowest rank wins.
+    pub(super) rank: u32,
+    /// How many more times the claim may be forwarded.
+    pub(super) hop_limit: u8,
+}
+
+/// How a requester describes what it holds.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub(super) enum PullBasis {
+    /// It holds what the responder held at the cursor, which is less by `weight_difference`.
+    Cursor {
+        weight_difference: u32,
+    },
+    Summary(Summary),
+}
+
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub(super) enum Frame<'a> {
+    /// The first frame on a link. `table_digest` is 0 if no table is saved.
+    Hello {
+        table_digest: Digest,
+    },
+    /// Follows the advertisements of the topics that changed since the saved cursor.
+    Opened,
+    /// Covers all services, and the topics that neither side advertised before `Opened`.
+    Audit {
+        service_digest: Digest,
+        buckets: Vec<Digest>,
+    },
+    /// The sender has completely handled this many offers, advertisements and pushes.
+    Ack {
+        count: u64,
+    },
+    Topic(Target, TopicFrame<'a>),
+}
+
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub(super) enum TopicFrame<'a> {
+    Offer(Offer),
+    Answer(Answer),
+    Close,
+    /// With `is_ahead`, the receiver must pull even if its weight is greater.
+    Advertise {
+        state: TopicState,
+        is_ahead: bool,
+    },
+    Push {
+        state: TopicState,
+        batch: &'a [u8],
+    },
+    /// `digest_hint` is the low byte of the advertised digest that the requester expects to reach.
+    Pull {
+        digest_hint: u8,
+        basis: PullBasis,
+    },
+    /// The pull's basis was not sufficient.
+    Retry,
+    Batch(&'a [u8]),
+    /// Ends a pull. `digest` is absent if it matches the hint; `batch` may be empty.
+    Done {
+        is_requester_ahead: bool,
+        digest: Option<Digest>,
+        batch: &'a [u8],
+    },
+    /// The sender does not store what was advertised.
+    Decline,
+    Claim(Claim),
+    Release,
+    ServiceDigest(Digest),
+}
+
+impl<'a> Frame<'a> {
+    pub(super) fn encode(&self, output: &mut Vec<u8>) {
+        match self {
+            Self::Hello { table_digest } => {
+                output.extend([0x00, PROTOCOL_VERSION]);
+                write_digest(output, *table_digest);
+            }
+            Self::Opened => output.push(0x10),
+            Self::Audit {
+                service_digest,
+                buckets,
+            } => {
+                output.push(0x20);
+                write_digest(output, *service_digest);
+                write_varint(output, buckets.len() as u64);
+                buckets
+                    .iter()
+                    .for_each(|digest| write_digest(output, *digest));
+            }
+            Self::Ack { count } => {
+                output.push(0x30);
+                write_varint(output, *count);
+            }
+            Self::Topic(Target::Slot(slot), frame) => {
+                write_varint(
+                    output,
+                    (u64::from(*slot) + 1) << 4 | u64::from(frame.get_kind()),
+                );
+                frame.encode_body(output);
+            }
+            Self::Topic(Target::Topic(topic), frame) => {
+                output.push(frame.get_kind());
+                write_public_topic(output, topic);
+                frame.encode_body(output);
+            }
+        }
+    }
+
+    pub(super) fn decode(reader: &mut Reader<'a>) -> Result<Self, DecodeError> {
+        Ok(match reader.read_varint()? {
+            0x00 => match reader.read_u8()? {
+                PROTOCOL_VERSION => Self::Hello {
+                    table_digest: read_digest(reader)?,
+                },
+                _ => return Err(DecodeError::Invalid("session protocol version")),
+            },
+            0x10 => Self::Opened,
+            0x20 => {
+                let service_digest = read_digest(reader)?;
+                let count = reader.read_count("audit bucket count", MAX_AUDIT_BUCKETS)?;
+                if count == 0 {
+                    return Err(DecodeError::Invalid("audit bucket count"));
+                }
+                let buckets = (0..count)
+                    .map(|_| read_digest(reader))
+                    .collect::<Result<_, _>>()?;
+                Self::Audit {
+                    service_digest,
+                    buckets,
+                }
+            }
+            0x30 => Self::Ack {
+                count: reader.read_varint()?,
+            },
+            header => {
+                let target = match (header >> 4).checked_sub(1) {
+                    Some(slot) => Target::Slot(convert_u32("slot", slot)?),
+                    None => Target::Topic(read_public_topic(reader)?),
+                };
+                Self::Topic(target, TopicFrame::decode_body(header & 0xf, reader)?)
+            }
+        })
+    }
+}
+
+impl<'a> TopicFrame<'a> {
+    /// Whether [`Frame::Ack`] counts this frame.
+    pub(super) fn needs_ack(&self) -> bool {
+        matches!(
+            self,
+            Self::Offer(_) | Self::Close | Self::Advertise { .. } | Self::Push { .. }
+        )
+    }
+
+    fn get_kind(&self) -> u8 {
+        match self {
+            Self::Offer(_) => 1,
+            Self::Answer(_) => 2,
+            Self::Close => 3,
+            Self::Advertise {
+                is_ahead: false, ..
+            } => 4,
+            Self::Advertise { is_ahead: true, .. } => 5,
+            Self::Push { .. } => 6,
+            Self::Pull {
+                basis: PullBasis::Cursor { .. },
+                ..
+            } => 7,
+            Self::Pull {
+                basis: PullBasis::Summary(_),
+                ..
+            } => 8,
+            Self::Retry => 9,
+            Self::Batch(_) => 10,
+            Self::Done { .. } => 11,
+            Self::Decline => 12,
+            Self::Claim(_) => 13,
+            Self::Release => 14,
+            Self::ServiceDigest(_) => 15,
+        }
+    }
+
+    fn encode_body(&self, output: &mut Vec<u8>) {
+        match self {
+            Self::Close | Self::Retry | Self::Decline | Self::Release => {}
+            Self::Offer(offer) => offer.encode(output),
+            Self::Answer(answer) => answer.encode(output),
+            Self::Advertise { state, .. } => state.encode(output),
+            Self::Push { state, batch } => {
+                state.encode(output);
+                write_bytes(output, batch);
+            }
+            Self::Pull { digest_hint, basis } => {
+                output.push(*digest_hint);
+                match basis {
+                    PullBasis::Cursor { weight_difference } => {
+                        write_varint(output, u64::from(*weight_difference))
+                    }
+                    PullBasis::Summary(summary) => summary.encode(output),
+                }
+            }
+            Self::Batch(batch) => write_bytes(output, batch),
+            Self::Done {
+                is_requester_ahead,
+                digest,
+                batch,
+            } => {
+                let flags = u64::from(digest.is_some()) << 1 | u64::from(*is_requester_ahead);
+                write_varint(output, (batch.len() as u64) << 2 | flags);
+                if let Some(digest) = digest {
+                    write_digest(output, *digest);
+                }
+                output.extend_from_slice(batch);
+            }
+            Self::Claim(claim) => {
+                output.extend(claim.rank.to_le_bytes());
+                output.push(claim.hop_limit);
+            }
+            Self::ServiceDigest(digest) => write_digest(output, *digest),
+        }
+    }
+
+    fn decode_body(kind: u64, reader: &mut Reader<'a>) -> Result<Self, DecodeError> {
+        Ok(match kind {
+            1 => Self::Offer(Offer::decode(reader)?),
+            2 => Self::Answer(Answer::decode(reader)?),
+            3 => Self::Close,
+            4 | 5 => Self::Advertise {
+                state: TopicState::decode(reader)?,
+                is_ahead: kind == 5,
+            },
+            6 => Self::Push {
+                state: TopicState::decode(reader)?,
+                batch: read_batch(reader)?,
+            },
+            7 => Self::Pull {
+                digest_hint: reader.read_u8()?,
+                basis: PullBasis::Cursor {
+                    weight_difference: convert_u32("weight difference", reader.read_varint()?)?,
+                },
+            },
+            8 => Self::Pull {
+                digest_hint: reader.read_u8()?,
+                basis: PullBasis::Summary(Summary::decode(reader)?),
+            },
+            9 => Self::Retry,
+            10 => Self::Batch(read_batch(reader)?),
+            11 => {
+                let header = reader.read_count("final batch header", MAX_MESSAGE_BYTES << 2)?;
+                Self::Done {
+                    is_requester_ahead: header & 1 != 0,
+                    digest: (header & 2 != 0).then(|| read_digest(reader)).transpose()?,
+                    batch: reader.read_slice(header >> 2)?,
+                }
+            }
+            12 => Self::Decline,
+            13 => Self::Claim(Claim {
+                rank: u32::from_le_bytes(reader.read_array()?),
+                hop_limit: reader.read_u8()?,
+            }),
+            14 => Self::Release,
+            15 => Self::ServiceDigest(read_digest(reader)?),
+            _ => return Err(DecodeError::Invalid("frame kind")),
+        })
+    }
+}
+
+impl TopicState {
+    fn encode(&self, output: &mut Vec<u8>) {
+        write_digest(output, self.digest);
+        write_varint(output, u64::from(self.weight));
+    }
+
+    fn decode(reader: &mut Reader<'_>) -> Result<Self, DecodeError> {
+        Ok(Self {
+            digest: read_digest(reader)?,
+            weight: convert_u32("weight", reader.read_varint()?)?,
+        })
+    }
+}
+
+/// Panics if `topic` is private: such an id must never be sent.
+pub(super) fn write_public_topic(output: &mut Vec<u8>, topic: &Topic) {
+    let (kind, user_id) = match topic {
+        Topic::User(user_id) => (0, user_id),
+        Topic::Inbox(user_id) => (1, user_id),
+        _ => unreachable!("private topics are named only by tags"),
+    };
+    output.push(kind);
+    output.extend(user_id.0);
+}
+
+/// The format cannot express a private topic, so a peer can never name one.
+pub(super) fn read_public_topic(reader: &mut Reader<'_>) -> Result<Topic, DecodeError> {
+    match (reader.read_u8()?, UserId(reader.read_array()?)) {
+        (0, user_id) => Ok(Topic::User(user_id)),
+        (1, user_id) => Ok(Topic::Inbox(user_id)),
+        _ => Err(DecodeError::Invalid("public topic kind")),
+    }
+}
+
+fn write_digest(output: &mut Vec<u8>, digest: Digest) {
+    write_integer(output, digest, DIGEST_BYTES);
+}
+
+fn read_digest(reader: &mut Reader<'_>) -> Result<Digest, DecodeError> {
+    read_integer(reader, DIGEST_BYTES)
+}
+
+fn read_batch<'a>(reader: &mut Reader<'a>) -> Result<&'a [u8], DecodeError> {
+    reader.read_bytes("batch length", MAX_MESSAGE_BYTES)
+}
+
+fn convert_u32(field: &'static str, value: u64) -> Result<u32, DecodeError> {
+    u32::try_from(value).map_err(|_| DecodeError::Invalid(field))
+}

@@ -1,0 +1,422 @@
+//! Keeps a link's slot table equal to the intersection of both ends' topics and services.
+//!
+//! Private topics and services are found by private set intersection. The offerer sends a tag per
+//! key, mixed with random tags; the other end answers the tags that it can compute with a second
+//! tag that proves possession. Tags depend on the table's salt, so they are useless on other links.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use rand::Rng;
+use shardfeed_core::codec::encode_value;
+use shardfeed_core::{GroupId, Hash, Selection, Subscription, Topic};
+
+use super::frame::{Target, TopicFrame};
+use super::node::{NodeState, ServiceId};
+use super::service::SharedService;
+use super::state::{Session, SessionKind};
+use super::table::{Answer, Offer, Slot, SlotId, Tag};
+use super::{ReplicatorEvent, Result, SessionError, SessionId};
+
+/// The number of private tags on a link is a multiple of this.
+const TAG_PADDING_MULTIPLE: usize = 32;
+/// Every private topic is ordered at or after this one.
+const FIRST_PRIVATE_TOPIC: Topic = Topic::Group(GroupId([0; 32]));
+
+/// What a slot stands for in this node.
+#[derive(Clone)]
+enum Binding {
+    Topic(Arc<Subscription>),
+    Service(ServiceId),
+}
+
+/// A local topic or service that a tagged slot can name.
+struct Candidate {
+    binding: Binding,
+    /// The proof that an answer must carry; `None` for a public topic.
+    proof: Option<Tag>,
+}
+
+type Candidates = BTreeMap<Tag, Candidate>;
+
+impl Candidate {
+    fn get_selection(&self) -> &Selection {
+        match &self.binding {
+            Binding::Topic(subscription) => &subscription.selection,
+            Binding::Service(_) => &Selection::Complete,
+        }
+    }
+
+    fn narrow_binding(&self, remote: &Selection) -> Binding {
+        match &self.binding {
+            Binding::Topic(local) if local.selection != *remote => {
+                Binding::Topic(Arc::new(Subscription {
+                    topic: local.topic,
+                    selection: local.selection.intersect(remote),
+                }))
+            }
+            binding => binding.clone(),
+        }
+    }
+}
+
+fn truncate_hash(hash: &Hash) -> Tag {
+    std::array::from_fn(|index| hash.0[index])
+}
+
+impl Session {
+    /// Whether this end appends slots. It does not depend on who dialled, so a table can resume.
+    pub(super) fn is_offerer(&self, node: &NodeState) -> bool {
+        match (self.kind, &self.peer) {
+            (SessionKind::Uplink, _) => true,
+            (SessionKind::Lan | SessionKind::Mesh, Some(peer))
+                if peer.key == node.config.local_key =>
+            {
+                peer.role == crate::Role::Initiator
+            }
+            (SessionKind::Lan | SessionKind::Mesh, Some(peer)) => node.config.local_key < peer.key,
+            _ => false,
+        }
+    }
+
+    pub(super) fn handle_table_frame(
+        &mut self,
+        node: &mut NodeState,
+        target: Target,
+        frame: TopicFrame<'_>,
+    ) -> Result {
+        let (SessionId::Link(_), Target::Slot(id)) = (self.id, target) else {
+            return Err(SessionError::ProtocolViolation(
+                "table frame without a slot of a link",
+            ));
+        };
+        match (frame, self.is_offerer(node)) {
+            (TopicFrame::Offer(offer), false) => {
+                let offer = match offer {
+                    Offer::Named(_) if self.kind != SessionKind::Downlink => {
+                        return Err(SessionError::ProtocolViolation(
+                            "named offer that is not from a device to a relay",
+                        ));
+                    }
+                    Offer::Named(subscription) => {
+                        Offer::Named(node.index.intern_subscription(subscription))
+                    }
+                    tagged => tagged,
+                };
+                if self.table.append_offer(offer)? != id {
+                    return Err(SessionError::ProtocolViolation(
+                        "offer with an unexpected slot id",
+                    ));
+                }
+            }
+            (TopicFrame::Answer(answer), true) => self.table.insert_answer(id, answer)?,
+            (TopicFrame::Close, _) => self.remove_slot(node, id),
+            _ => {
+                return Err(SessionError::ProtocolViolation(
+                    "table frame from the wrong end",
+                ));
+            }
+        }
+        self.is_table_stale = true;
+        self.saved.is_table_modified = true;
+        Ok(())
+    }
+
+    /// Binds, answers, offers and closes slots after a change at either end.
+    pub(super) fn refresh_table(&mut self, node: &mut NodeState) -> Result {
+        if !self.is_table_stale || self.opening.is_awaiting_hello() {
+            return Ok(());
+        }
+        let candidates = self.list_candidates(node);
+        let is_offerer = self.is_offerer(node);
+        if is_offerer {
+            self.update_offers(node, &candidates)?;
+        } else {
+            self.answer_offers(&candidates)?;
+        }
+        // The end that completes a slot advertises first.
+        for slot in self.bind_slots(node, &candidates)? {
+            if is_offerer == matches!(slot.offer, Offer::Named(_)) {
+                self.advertise_slot(node, slot.id);
+            }
+        }
+        self.table.shrink_to_fit();
+        self.is_table_stale = false;
+        Ok(())
+    }
+
+    /// Binds the slots of a resumed table without advertising them.
+    pub(super) fn bind_saved_slots(&mut self, node: &mut NodeState) -> Result {
+        self.bind_slots(node, &self.list_candidates(node)).map(drop)
+    }
+
+    fn advertise_slot(&mut self, node: &NodeState, id: SlotId) {
+        match self.resolve_target(Target::Slot(id)) {
+            Some(shared) => self
+                .advertisements
+                .queue_topic(shared.subscription.topic, false),
+            None => self.send_service_digest(node, id),
+        }
+    }
+
+    fn list_candidates(&self, node: &NodeState) -> Candidates {
+        let salt = &self.table.salt.0;
+        let private_topics = node
+            .topics
+            .range(FIRST_PRIVATE_TOPIC..)
+            .filter_map(|(_, local)| {
+                Some((
+                    local.key.as_ref()?,
+                    Binding::Topic(local.subscription.clone()),
+                ))
+            });
+        let services = node
+            .services
+            .iter()
+            .map(|(id, service)| (&service.key, Binding::Service(*id)));
+        let mut candidates = Candidates::new();
+        for (key, binding) in private_topics.chain(services) {
+            let label = match binding {
+                Binding::Topic(_) => "session topic offer",
+                Binding::Service(_) => "session service offer",
+            };
+            let proof = Some(truncate_hash(&key.compute_mac("session answer", salt)));
+            candidates.insert(
+                truncate_hash(&key.compute_mac(label, salt)),
+                Candidate { binding, proof },
+            );
+        }
+        if self.kind == SessionKind::Lan {
+            for (topic, local) in node.topics.range(..FIRST_PRIVATE_TOPIC) {
+                let tag =
+                    truncate_hash(&Hash(blake3::keyed_hash(salt, &encode_value(topic)).into()));
+                candidates.insert(
+                    tag,
+                    Candidate {
+                        binding: Binding::Topic(local.subscription.clone()),
+                        proof: None,
+                    },
+                );
+            }
+        }
+        candidates
+    }
+
+    fn update_offers(&mut self, node: &mut NodeState, candidates: &Candidates) -> Result {
+        let mut missing: BTreeSet<_> = candidates
+            .iter()
+            .map(|(tag, candidate)| Offer::new_tagged(*tag, candidate.get_selection()))
+            .collect();
+        if self.kind == SessionKind::Uplink {
+            missing.extend(
+                node.topics
+                    .range(..FIRST_PRIVATE_TOPIC)
+                    .map(|(_, local)| Offer::Named(local.subscription.clone())),
+            );
+        }
+        let private_count = candidates
+            .values()
+            .filter(|candidate| candidate.proof.is_some())
+            .count();
+        let mut padding_count =
+            private_count.next_multiple_of(TAG_PADDING_MULTIPLE) - private_count;
+
+        let obsolete: Vec<_> = self
+            .table
+            .list_slots()
+            .iter()
+            .filter(|slot| !missing.remove(&slot.offer))
+            .cloned()
+            .collect();
+        for slot in obsolete {
+            let can_pad = matches!(
+                slot.offer,
+                Offer::Tagged {
+                    selection: None,
+                    ..
+                }
+            ) && self.table.get_answer(slot.id).is_none();
+            if can_pad && padding_count > 0 {
+                padding_count -= 1;
+            } else {
+                self.close_slot(node, slot.id);
+            }
+        }
+        for _ in 0..padding_count {
+            let mut tag = Tag::default();
+            node.rng.fill_bytes(&mut tag);
+            missing.insert(Offer::Tagged {
+                tag,
+                selection: None,
+            });
+        }
+        // The set is ordered by tag, so a slot's id does not reveal whether it is padding.
+        for offer in missing {
+            let id = self.table.append_offer(offer.clone())?;
+            self.send_table_frame(id, TopicFrame::Offer(offer));
+        }
+        Ok(())
+    }
+
+    fn answer_offers(&mut self, candidates: &Candidates) -> Result {
+        let recognized = self
+            .table
+            .list_slots()
+            .iter()
+            .filter_map(|slot| match &slot.offer {
+                Offer::Tagged { tag, .. } => Some((slot.id, *tag, candidates.get(tag)?)),
+                Offer::Named(_) => None,
+            });
+        let (answered, unanswered): (Vec<_>, Vec<_>) =
+            recognized.partition(|(id, ..)| self.table.get_answer(*id).is_some());
+        let mut used_tags: BTreeSet<_> = answered.into_iter().map(|(_, tag, _)| tag).collect();
+        for (id, _, candidate) in unanswered
+            .into_iter()
+            .filter(|(_, tag, _)| used_tags.insert(*tag))
+        {
+            let answer = Answer {
+                proof: candidate.proof,
+                selection: candidate.get_selection().clone(),
+            };
+            self.table.insert_answer(id, answer.clone())?;
+            self.send_table_frame(id, TopicFrame::Answer(answer));
+        }
+        Ok(())
+    }
+
+    /// Binds every named or answered slot that is unbound, and returns those. Closes the ones that
+    /// no longer match a local topic or service.
+    fn bind_slots(&mut self, node: &mut NodeState, candidates: &Candidates) -> Result<Vec<Slot>> {
+        let is_complete = |slot: &Slot| {
+            matches!(slot.offer, Offer::Named(_)) || self.table.get_answer(slot.id).is_some()
+        };
+        let unbound: Vec<_> = self
+            .table
+            .list_slots()
+            .iter()
+            .filter(|slot| !slot.is_bound && is_complete(slot))
+            .cloned()
+            .collect();
+        let mut bound = Vec::new();
+        for slot in unbound {
+            match self.find_binding(node, candidates, &slot)? {
+                Some(binding) => {
+                    self.bind_slot(node, &slot, binding)?;
+                    bound.push(slot);
+                }
+                None => self.close_slot(node, slot.id),
+            }
+        }
+        Ok(bound)
+    }
+
+    fn find_binding(
+        &self,
+        node: &NodeState,
+        candidates: &Candidates,
+        slot: &Slot,
+    ) -> Result<Option<Binding>> {
+        let tag = match &slot.offer {
+            Offer::Tagged { tag, .. } => tag,
+            Offer::Named(subscription) => {
+                let is_subscribed = || {
+                    node.topics
+                        .get(&subscription.topic)
+                        .is_some_and(|local| local.subscription == *subscription)
+                };
+                let is_current = self.kind == SessionKind::Downlink || is_subscribed();
+                return Ok(is_current.then(|| Binding::Topic(subscription.clone())));
+            }
+        };
+        let (Some(candidate), Some(answer)) = (candidates.get(tag), self.table.get_answer(slot.id))
+        else {
+            return Ok(None);
+        };
+        // One wrong guess ends the session, so the comparison need not take constant time.
+        if answer.proof != candidate.proof {
+            return Err(SessionError::ProtocolViolation(
+                "answer without proof of the key",
+            ));
+        }
+        let (local, remote) = match self.is_offerer(node) {
+            true => (slot.offer.get_selection(), &answer.selection),
+            false => (&answer.selection, slot.offer.get_selection()),
+        };
+        Ok((local == candidate.get_selection()).then(|| candidate.narrow_binding(remote)))
+    }
+
+    fn bind_slot(&mut self, node: &mut NodeState, slot: &Slot, binding: Binding) -> Result {
+        let SessionId::Link(link) = self.id else {
+            return Ok(());
+        };
+        match binding {
+            Binding::Service(service) => {
+                self.services.insert(slot.id, SharedService::new(service));
+            }
+            Binding::Topic(subscription) => {
+                if !node.index.insert_slot(&subscription, link, slot.id) {
+                    return Err(SessionError::ProtocolViolation("two slots for one topic"));
+                }
+                if self.kind == SessionKind::Downlink
+                    && node.index.list_slots(&subscription.topic).len() == 1
+                {
+                    node.newly_followed_topics.push(subscription.topic);
+                }
+                if node.is_covered_by(&subscription) {
+                    node.events.push_back(ReplicatorEvent::Shared {
+                        link,
+                        topic: subscription.topic,
+                        is_shared: true,
+                    });
+                }
+                if matches!(slot.offer, Offer::Tagged { .. }) {
+                    self.tagged_topics.insert(slot.id, subscription);
+                }
+            }
+        }
+        self.table.mark_bound(slot.id);
+        Ok(())
+    }
+
+    /// Removes a slot at both ends. The offerer offers it again if it still subscribes.
+    pub(super) fn close_slot(&mut self, node: &mut NodeState, id: SlotId) {
+        self.remove_slot(node, id);
+        self.send_table_frame(id, TopicFrame::Close);
+    }
+
+    fn remove_slot(&mut self, node: &mut NodeState, id: SlotId) {
+        if let (Some(topic), SessionId::Link(link)) = (self.unregister_slot(node, id), self.id) {
+            self.remove_pull(node, topic);
+            self.pulls.clear_declined(&topic);
+            self.opening.exclude_topic(&topic, true);
+            self.responses.remove_topic(&topic);
+            self.advertisements.remove_topic(&topic);
+            if node.topics.contains_key(&topic) {
+                node.events.push_back(ReplicatorEvent::Shared {
+                    link,
+                    topic,
+                    is_shared: false,
+                });
+            }
+        }
+        self.tagged_topics.remove(&id);
+        self.services.remove(&id);
+        self.table.remove_slot(id);
+    }
+
+    /// Removes the node's references to a slot and returns its topic.
+    pub(super) fn unregister_slot(&self, node: &mut NodeState, id: SlotId) -> Option<Topic> {
+        let SessionId::Link(link) = self.id else {
+            return None;
+        };
+        let topic = self.resolve_target(Target::Slot(id))?.subscription.topic;
+        node.index.remove_slot(&topic, link);
+        node.fetches.release_claim(topic, self.id);
+        Some(topic)
+    }
+
+    fn send_table_frame(&mut self, id: SlotId, frame: TopicFrame<'_>) {
+        self.outbox.queue_topic_frame(Target::Slot(id), frame);
+        self.saved.is_table_modified = true;
+    }
+}

@@ -1,0 +1,298 @@
+//! The start of a link session, and the saved state that makes it cheap.
+//!
+//! Both ends send `Hello` with the digest of their saved table. If the digests match, the table
+//! resumes and each end advertises only the topics that changed since its cursor. Cursors are
+//! hints: `Audit` then compares all other topics, which exposes a rolled-back or wiped peer.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use shardfeed_core::codec::{Reader, encode_value, write_varint};
+use shardfeed_core::replica::PeerStateKind;
+use shardfeed_core::replica::Replica;
+use shardfeed_core::{Instant, Topic};
+
+use super::frame::{Digest, Frame, MAX_AUDIT_BUCKETS, Target};
+use super::node::NodeState;
+use super::state::{Session, SessionKind, SharedTopic};
+use super::table::SlotTable;
+use super::{Result, SessionError};
+
+const SAVED_STATE_VERSION: u8 = 1;
+/// A stale cursor costs only extra advertisements, so it is saved rarely.
+const CURSOR_SAVE_INTERVAL: Duration = Duration::from_secs(600);
+const TOPICS_PER_AUDIT_BUCKET: usize = 16;
+
+pub(super) enum Opening {
+    AwaitingHello { table_digest: Digest },
+    Auditing(Box<Audit>),
+    AwaitingCircuitMessage,
+    Complete,
+}
+
+/// This end's state when it received `Hello`. Later changes are advertised in the ordinary way.
+pub(super) struct Audit {
+    /// The topics that neither end advertised before its `Opened`.
+    digests: BTreeMap<Topic, Digest>,
+    service_digest: Digest,
+    position: u64,
+    is_opened_sent: bool,
+    is_opened_received: bool,
+    is_audit_sent: bool,
+    is_audit_received: bool,
+}
+
+#[derive(Default)]
+pub(super) struct SavedState {
+    pub(super) is_table_modified: bool,
+    cursor: Option<u64>,
+    /// `None` until the session has been synced once.
+    saved_at: Option<Instant>,
+}
+
+impl Opening {
+    pub(super) fn is_awaiting_hello(&self) -> bool {
+        matches!(self, Self::AwaitingHello { .. })
+    }
+
+    /// Excludes `topic` from the audit if its advertisement or closing precedes the sender's `Opened`.
+    pub(super) fn exclude_topic(&mut self, topic: &Topic, is_received: bool) {
+        if let Self::Auditing(audit) = self {
+            let is_opened = if is_received {
+                audit.is_opened_received
+            } else {
+                audit.is_opened_sent
+            };
+            if !is_opened {
+                audit.digests.remove(topic);
+            }
+        }
+    }
+}
+
+impl Session {
+    /// Loads the saved table and queues `Hello`.
+    pub(super) fn send_hello(&mut self, replica: &mut dyn Replica) -> Result {
+        let Some(peer) = &self.peer else {
+            return Ok(());
+        };
+        let record = replica.load_peer_state(&peer.key, PeerStateKind::Session)?;
+        let table_digest = record
+            .and_then(|record| self.load_record(replica, &record))
+            .unwrap_or(0);
+        self.opening = Opening::AwaitingHello { table_digest };
+        self.outbox.queue_frame(&Frame::Hello { table_digest });
+        Ok(())
+    }
+
+    /// Returns the table's digest, or `None` if the record is unusable.
+    fn load_record(&mut self, replica: &dyn Replica, record: &[u8]) -> Option<Digest> {
+        let mut reader = Reader::new(record.strip_prefix(&[SAVED_STATE_VERSION, self.kind as u8])?);
+        let incarnation = reader.read_varint().ok()?;
+        let cursor = reader.read_varint().ok()?.checked_sub(1);
+        let encoded_table = reader.read_remaining();
+        self.table = SlotTable::decode(encoded_table).ok()?;
+        let current = replica.get_cursor();
+        self.cursor = cursor
+            .filter(|position| incarnation == current.incarnation && *position <= current.position);
+        self.saved.cursor = self.cursor;
+        Some(self.compute_digest(encoded_table))
+    }
+
+    /// Saves the table and the cursor if either has changed.
+    pub(super) fn save_state(&mut self, node: &NodeState, replica: &mut dyn Replica) {
+        self.update_cursor(node);
+        let is_modified = self.saved.is_table_modified || self.saved.cursor != self.cursor;
+        let Some(peer) = self.peer.as_ref().filter(|_| is_modified) else {
+            return;
+        };
+        let mut record = vec![SAVED_STATE_VERSION, self.kind as u8];
+        write_varint(&mut record, replica.get_cursor().incarnation);
+        write_varint(&mut record, self.cursor.map_or(0, |position| position + 1));
+        self.table.encode(&mut record);
+        if let Err(error) = replica.save_peer_state(&peer.key, PeerStateKind::Session, &record) {
+            // The state is a hint, and a node with a full disk can still serve its peers.
+            tracing::warn!(%error, "cannot save the session state");
+        }
+        self.saved.is_table_modified = false;
+        self.saved.cursor = self.cursor;
+    }
+
+    pub(super) fn save_after_first_sync(&mut self, node: &NodeState, replica: &mut dyn Replica) {
+        if self.saved.saved_at.is_none() && self.is_synced() {
+            self.saved.saved_at = Some(node.now);
+            self.save_state(node, replica);
+        }
+    }
+
+    pub(super) fn save_if_due(&mut self, node: &NodeState, replica: &mut dyn Replica) {
+        if self
+            .saved
+            .saved_at
+            .is_some_and(|saved_at| node.now - saved_at >= CURSOR_SAVE_INTERVAL)
+        {
+            self.saved.saved_at = Some(node.now);
+        } else if !self.saved.is_table_modified {
+            return;
+        }
+        self.save_state(node, replica);
+    }
+
+    pub(super) fn handle_hello(
+        &mut self,
+        node: &mut NodeState,
+        replica: &mut dyn Replica,
+        remote_digest: Digest,
+    ) -> Result {
+        let Opening::AwaitingHello { table_digest } = self.opening else {
+            return Err(SessionError::ProtocolViolation("unexpected Hello"));
+        };
+        if table_digest == 0 || table_digest != remote_digest {
+            self.table = SlotTable::new(self.salt);
+            self.cursor = None;
+            self.saved.is_table_modified = true;
+        }
+        self.bind_saved_slots(node)?;
+        let mut digests = BTreeMap::new();
+        for SharedTopic { subscription, .. } in self.list_shared_topics(replica)? {
+            digests.insert(
+                subscription.topic,
+                self.read_state(replica, &subscription)?.digest,
+            );
+            if let Some(cursor) = self.cursor
+                && replica.get_topic_position(&subscription.topic)? > cursor
+            {
+                self.advertisements.queue_topic(subscription.topic, false);
+            }
+        }
+        self.opening = Opening::Auditing(Box::new(Audit {
+            digests,
+            service_digest: self.combine_service_digests(node),
+            position: replica.get_cursor().position,
+            is_opened_sent: false,
+            is_opened_received: false,
+            is_audit_sent: false,
+            is_audit_received: false,
+        }));
+        self.is_table_stale = true;
+        Ok(())
+    }
+
+    fn list_shared_topics(&self, replica: &mut dyn Replica) -> Result<Vec<SharedTopic>> {
+        let mut targets: Vec<_> = self
+            .table
+            .list_slots()
+            .iter()
+            .map(|slot| Target::Slot(slot.id))
+            .collect();
+        if self.kind == SessionKind::Mesh {
+            let topics = replica
+                .list_changed_topics(0)?
+                .into_iter()
+                .map(|(topic, _)| topic);
+            targets.extend(topics.filter(Topic::is_public).map(Target::Topic));
+        }
+        Ok(targets
+            .into_iter()
+            .filter_map(|target| self.resolve_target(target))
+            .collect())
+    }
+
+    pub(super) fn handle_opened(&mut self) -> Result {
+        match &mut self.opening {
+            Opening::Auditing(audit) if !audit.is_opened_received => {
+                audit.is_opened_received = true
+            }
+            _ => return Err(SessionError::ProtocolViolation("unexpected Opened")),
+        }
+        Ok(())
+    }
+
+    /// Queues `Opened` and `Audit` when they are due. No advertisement may be waiting.
+    pub(super) fn advance_opening(&mut self) {
+        let Some(mut audit) = self.take_audit() else {
+            return;
+        };
+        if !std::mem::replace(&mut audit.is_opened_sent, true) {
+            self.outbox.queue_frame(&Frame::Opened);
+        }
+        if audit.is_opened_received && !std::mem::replace(&mut audit.is_audit_sent, true) {
+            // Relays without a cursor expect differences, and buckets confine the advertisements.
+            let bucket_count = match (self.kind, self.cursor) {
+                (SessionKind::Mesh, None) => {
+                    (audit.digests.len() / TOPICS_PER_AUDIT_BUCKET).clamp(1, MAX_AUDIT_BUCKETS)
+                }
+                _ => 1,
+            };
+            let buckets = self.compute_buckets(&audit, bucket_count);
+            self.outbox.queue_frame(&Frame::Audit {
+                service_digest: audit.service_digest,
+                buckets,
+            });
+        }
+        self.restore_audit(audit);
+    }
+
+    pub(super) fn handle_audit(
+        &mut self,
+        node: &mut NodeState,
+        service_digest: Digest,
+        remote_buckets: &[Digest],
+    ) -> Result {
+        let is_expected = |audit: &Audit| {
+            audit.is_opened_sent && audit.is_opened_received && !audit.is_audit_received
+        };
+        let Some(mut audit) = self.take_audit().filter(|audit| is_expected(audit)) else {
+            return Err(SessionError::ProtocolViolation("unexpected Audit"));
+        };
+        audit.is_audit_received = true;
+        let local_buckets = self.compute_buckets(&audit, remote_buckets.len());
+        for topic in audit.digests.keys() {
+            let bucket = self.compute_bucket_index(topic, remote_buckets.len());
+            if local_buckets[bucket] != remote_buckets[bucket] {
+                self.advertisements.queue_topic(*topic, false);
+            } else if let Some(shared) = self.find_topic(node, topic) {
+                node.report_synced(self.id, &shared.subscription, audit.position);
+            }
+        }
+        if service_digest != audit.service_digest && self.is_offerer(node) {
+            for slot in self.services.keys().copied().collect::<Vec<_>>() {
+                self.send_service_digest(node, slot);
+            }
+        }
+        self.restore_audit(audit);
+        Ok(())
+    }
+
+    fn compute_buckets(&self, audit: &Audit, bucket_count: usize) -> Vec<Digest> {
+        let mut buckets = vec![0; bucket_count];
+        for (topic, digest) in &audit.digests {
+            buckets[self.compute_bucket_index(topic, bucket_count)] ^= digest;
+        }
+        buckets
+    }
+
+    fn compute_bucket_index(&self, topic: &Topic, bucket_count: usize) -> usize {
+        match bucket_count {
+            1 => 0,
+            _ => (self.compute_digest(&encode_value(topic)) % bucket_count as u64) as usize,
+        }
+    }
+
+    fn take_audit(&mut self) -> Option<Box<Audit>> {
+        match std::mem::replace(&mut self.opening, Opening::Complete) {
+            Opening::Auditing(audit) => Some(audit),
+            other => {
+                self.opening = other;
+                None
+            }
+        }
+    }
+
+    /// Puts back the result of `take_audit` unless the audit is over.
+    fn restore_audit(&mut self, audit: Box<Audit>) {
+        if !(audit.is_audit_sent && audit.is_audit_received) {
+            self.opening = Opening::Auditing(audit);
+        }
+    }
+}

@@ -1,0 +1,356 @@
+//! Decides whether and when to pull a topic that the peer advertised.
+
+mod transfer;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use rand::Rng;
+use shardfeed_core::replica::Replica;
+use shardfeed_core::{Selection, Topic};
+
+use self::transfer::ActivePull;
+use super::Result;
+use super::fetch::Admission;
+use super::frame::{Digest, TopicFrame, TopicState};
+use super::limits::{MAX_PENDING_TOPICS, check_limit};
+use super::node::{NodeState, Timer};
+use super::state::{Session, SessionKind, SharedTopic};
+
+/// How long a claim travels over the LAN before its pull starts.
+const CLAIM_DELAY: Duration = Duration::from_millis(40);
+/// Concurrent claimed pulls from a relay. Few are claimed at once, so neighbours take the rest.
+const MAX_CLAIMED_PULLS: usize = 8;
+/// Ends a circuit whose topic keeps changing.
+const MAX_CIRCUIT_PULLS: usize = 6;
+const LOW_PRIORITY_BIT: u32 = 1 << 31;
+
+enum Phase {
+    /// Waits for its turn in this session.
+    Queued,
+    /// Waits for another session or a LAN neighbour.
+    Blocked,
+    /// Holds the lock and waits for [`Timer::Claim`].
+    Claiming,
+    Active(Box<ActivePull>),
+}
+
+/// A topic in which the peer may hold something that this node lacks.
+struct PendingPull {
+    /// The peer's latest advertisement.
+    remote: TopicState,
+    /// Whether the peer is known to hold something new, whatever the weights say.
+    is_remote_ahead: bool,
+    /// Lower values are pulled first.
+    order: u32,
+    /// Whether the peer has released its claim, which takes effect once its data is here.
+    is_claim_released: bool,
+    phase: Phase,
+}
+
+#[derive(Default)]
+pub(super) struct Pulls {
+    pending: BTreeMap<Topic, PendingPull>,
+    queue: BTreeSet<(u32, Topic)>,
+    /// Pulls that are claiming or active.
+    started_count: usize,
+    total_count: usize,
+    /// The local and remote digests at which pulling was found not to help.
+    declined: BTreeMap<Topic, (Digest, Digest)>,
+    /// The digests at which a short pull ended. Another pull at the same digests is exact.
+    attempts: BTreeMap<Topic, (Digest, Digest)>,
+}
+
+impl Pulls {
+    pub(super) fn is_empty(&self) -> bool {
+        self.pending.is_empty()
+    }
+
+    pub(super) fn has_started_pulls(&self) -> bool {
+        self.started_count > 0
+    }
+
+    pub(super) fn contains_topic(&self, topic: &Topic) -> bool {
+        self.pending.contains_key(topic)
+    }
+
+    pub(super) fn list_topics(&self) -> Vec<Topic> {
+        self.pending.keys().copied().collect()
+    }
+
+    pub(super) fn clear_declined(&mut self, topic: &Topic) {
+        self.declined.remove(topic);
+        self.attempts.remove(topic);
+    }
+
+    pub(super) fn clear_attempts(&mut self) {
+        self.attempts.clear();
+    }
+
+    /// Queues the topic's pull again if it is blocked.
+    pub(super) fn wake_topic(&mut self, topic: Topic) {
+        if matches!(self.get_phase(&topic), Some(Phase::Blocked)) {
+            self.set_phase(topic, Phase::Queued);
+        }
+    }
+
+    /// Moves the topic's queued pull ahead of those of low priority.
+    pub(super) fn prioritize_topic(&mut self, topic: Topic) {
+        if let Some(pull) = self.pending.get_mut(&topic)
+            && self.queue.remove(&(pull.order, topic))
+        {
+            pull.order &= !LOW_PRIORITY_BIT;
+            self.queue.insert((pull.order, topic));
+        }
+    }
+
+    fn get_phase(&self, topic: &Topic) -> Option<&Phase> {
+        self.pending.get(topic).map(|pull| &pull.phase)
+    }
+
+    /// Keeps `queue` and `started_count` consistent with the phases.
+    fn set_phase(&mut self, topic: Topic, phase: Phase) {
+        let Some(pull) = self.pending.get_mut(&topic) else {
+            return;
+        };
+        match std::mem::replace(&mut pull.phase, phase) {
+            Phase::Queued => _ = self.queue.remove(&(pull.order, topic)),
+            Phase::Blocked => {}
+            Phase::Claiming | Phase::Active(_) => self.started_count -= 1,
+        }
+        match pull.phase {
+            Phase::Queued => _ = self.queue.insert((pull.order, topic)),
+            Phase::Blocked => {}
+            Phase::Claiming | Phase::Active(_) => self.started_count += 1,
+        }
+    }
+}
+
+impl Session {
+    pub(super) fn handle_advertisement(
+        &mut self,
+        node: &mut NodeState,
+        replica: &mut dyn Replica,
+        shared: &SharedTopic,
+        remote: TopicState,
+        is_remote_ahead: bool,
+    ) -> Result {
+        let topic = shared.subscription.topic;
+        self.opening.exclude_topic(&topic, true);
+        // This advertisement may answer a local one, whose ack then proves nothing.
+        self.advertisements.cancel_receipt(&topic);
+        if let Some(pull) = self.pulls.pending.get_mut(&topic) {
+            pull.remote = remote;
+            pull.is_remote_ahead |= is_remote_ahead;
+            if matches!(pull.phase, Phase::Active(_)) {
+                return Ok(());
+            }
+        } else {
+            let topic_count = self.pulls.pending.len()
+                + self.pulls.declined.len()
+                + self.pulls.attempts.len()
+                + 1;
+            check_limit("advertised topics", topic_count, MAX_PENDING_TOPICS)?;
+            let order = self.choose_order(node, shared, remote);
+            let pull = PendingPull {
+                remote,
+                is_remote_ahead,
+                order,
+                is_claim_released: false,
+                phase: Phase::Blocked,
+            };
+            self.pulls.pending.insert(topic, pull);
+            self.pulls.set_phase(topic, Phase::Queued);
+        }
+        self.check_pull(node, replica, shared).map(drop)
+    }
+
+    /// A relay first pulls what its devices follow, and a device its own topics and its groups.
+    /// The rest is in an order that differs per session, so peers rarely contend for a topic.
+    fn choose_order(&self, node: &NodeState, shared: &SharedTopic, remote: TopicState) -> u32 {
+        let is_urgent = match self.kind {
+            SessionKind::Mesh => !node.index.list_slots(&shared.subscription.topic).is_empty(),
+            _ => shared.subscription.selection == Selection::Complete,
+        };
+        let order = remote.digest as u32;
+        if is_urgent {
+            order & !LOW_PRIORITY_BIT
+        } else {
+            order | LOW_PRIORITY_BIT
+        }
+    }
+
+    /// Accounts for a change from another origin. Returns whether a pull was pending.
+    pub(super) fn review_pull(
+        &mut self,
+        node: &mut NodeState,
+        replica: &mut dyn Replica,
+        shared: &SharedTopic,
+    ) -> Result<bool> {
+        match self
+            .pulls
+            .pending
+            .get_mut(&shared.subscription.topic)
+            .map(|pull| &mut pull.phase)
+        {
+            None => return Ok(false),
+            Some(Phase::Active(active)) => active.is_local_changed = true,
+            Some(_) => _ = self.check_pull(node, replica, shared)?,
+        }
+        Ok(true)
+    }
+
+    /// Returns the local state if the pending pull is still needed; otherwise resolves it.
+    fn check_pull(
+        &mut self,
+        node: &mut NodeState,
+        replica: &mut dyn Replica,
+        shared: &SharedTopic,
+    ) -> Result<Option<TopicState>> {
+        let topic = shared.subscription.topic;
+        let Some(pull) = self.pulls.pending.get(&topic) else {
+            return Ok(None);
+        };
+        let (local, remote) = (self.read_state(replica, &shared.subscription)?, pull.remote);
+        if local.digest == remote.digest {
+            self.complete_pull(node, replica, shared);
+        } else if self.pulls.declined.get(&topic) == Some(&(local.digest, remote.digest)) {
+            self.decline_pull(node, shared);
+        } else if local.weight > remote.weight && !pull.is_remote_ahead {
+            // The peer pulls first. Its summary then shows whether it also holds something new.
+            self.advertisements.queue_topic(topic, false);
+            self.remove_pull(node, topic);
+        } else {
+            return Ok(Some(local));
+        }
+        Ok(None)
+    }
+
+    /// Starts queued pulls as far as the concurrency limit allows.
+    pub(super) fn start_pulls(
+        &mut self,
+        node: &mut NodeState,
+        replica: &mut dyn Replica,
+    ) -> Result {
+        while self.outbox.has_capacity()
+            && let Some(&(_, topic)) = self.pulls.queue.first()
+        {
+            let needs_claim = self.is_remote(node) && node.has_lan_subscriber(&topic);
+            let limit = if needs_claim {
+                MAX_CLAIMED_PULLS
+            } else {
+                self.get_pull_limit()
+            };
+            if self.pulls.started_count >= limit {
+                break;
+            }
+            match self.find_topic(node, &topic) {
+                Some(shared) => self.admit_pull(node, replica, &shared, needs_claim)?,
+                None => self.remove_pull(node, topic),
+            }
+        }
+        Ok(())
+    }
+
+    /// Whether this is a device's session whose data may cross a relay.
+    fn is_remote(&self, node: &NodeState) -> bool {
+        !node.config.is_relay && self.kind != SessionKind::Lan
+    }
+
+    fn admit_pull(
+        &mut self,
+        node: &mut NodeState,
+        replica: &mut dyn Replica,
+        shared: &SharedTopic,
+        needs_claim: bool,
+    ) -> Result {
+        let topic = shared.subscription.topic;
+        let Some(local) = self.check_pull(node, replica, shared)? else {
+            return Ok(());
+        };
+        let is_circuit = self.kind == SessionKind::Circuit;
+        if is_circuit && self.pulls.total_count >= MAX_CIRCUIT_PULLS {
+            self.decline_pull(node, shared);
+            return Ok(());
+        }
+        match node
+            .fetches
+            .acquire_lock(node.now, topic, self.id, self.is_remote(node))
+        {
+            // An idle circuit would occupy one of the relay's repair slots.
+            Admission::Claimed if is_circuit => self.decline_pull(node, shared),
+            Admission::Claimed | Admission::Locked => self.pulls.set_phase(topic, Phase::Blocked),
+            Admission::Granted => {
+                if !self.pulls.has_started_pulls() {
+                    self.progressed_at = node.now;
+                }
+                if needs_claim
+                    && node
+                        .fetches
+                        .start_claim(topic, self.id, node.rng.next_u32())
+                {
+                    self.pulls.set_phase(topic, Phase::Claiming);
+                    node.set_timer(CLAIM_DELAY, self.id, Timer::Claim(topic));
+                } else {
+                    self.send_first_pull(node, replica, shared, local)?;
+                }
+            }
+        }
+        Ok(())
+    }
+
+    pub(super) fn handle_claim_timer(
+        &mut self,
+        node: &mut NodeState,
+        replica: &mut dyn Replica,
+        topic: Topic,
+    ) -> Result {
+        if matches!(self.pulls.get_phase(&topic), Some(Phase::Claiming))
+            && let Some(shared) = self.find_topic(node, &topic)
+            && let Some(local) = self.check_pull(node, replica, &shared)?
+        {
+            if node.fetches.confirm_claim(topic) {
+                return self.send_first_pull(node, replica, &shared, local);
+            }
+            self.requeue_pull(node, topic);
+        }
+        Ok(())
+    }
+
+    pub(super) fn handle_release(&mut self, node: &mut NodeState, topic: Topic) {
+        match self.pulls.pending.get_mut(&topic) {
+            Some(pull) => pull.is_claim_released = true,
+            None => node.fetches.release_claim(topic, self.id),
+        }
+    }
+
+    fn requeue_pull(&mut self, node: &mut NodeState, topic: Topic) {
+        self.pulls.set_phase(topic, Phase::Queued);
+        node.fetches.release_lock(topic, self.id);
+    }
+
+    /// Ends a pull because the local digest equals the peer's latest.
+    fn complete_pull(&mut self, node: &mut NodeState, replica: &dyn Replica, shared: &SharedTopic) {
+        let topic = shared.subscription.topic;
+        self.remove_pull(node, topic);
+        self.pulls.clear_declined(&topic);
+        self.advertisements.remove_topic(&topic);
+        node.report_synced(self.id, &shared.subscription, replica.get_cursor().position);
+    }
+
+    fn decline_pull(&mut self, node: &mut NodeState, shared: &SharedTopic) {
+        self.remove_pull(node, shared.subscription.topic);
+        self.outbox
+            .queue_topic_frame(shared.target, TopicFrame::Decline);
+    }
+
+    pub(super) fn remove_pull(&mut self, node: &mut NodeState, topic: Topic) {
+        self.pulls.set_phase(topic, Phase::Blocked);
+        if let Some(pull) = self.pulls.pending.remove(&topic) {
+            node.fetches.release_lock(topic, self.id);
+            if pull.is_claim_released {
+                node.fetches.release_claim(topic, self.id);
+            }
+        }
+    }
+}

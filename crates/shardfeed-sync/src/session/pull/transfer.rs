@@ -1,0 +1,281 @@
+//! Runs one pull: cursor, then short summary, then exact summary, until the digests match.
+
+use shardfeed_core::replica::{ImportOutcome, Replica};
+
+use super::{PendingPull, Phase, Pulls};
+use crate::reconcile::{Precision, Requester};
+use crate::session::frame::{Digest, PullBasis, TopicFrame, TopicState};
+use crate::session::node::NodeState;
+use crate::session::state::{Session, SessionKind, SharedTopic};
+use crate::session::{Result, SessionError};
+
+pub(super) struct ActivePull {
+    precision: Precision,
+    /// `None` while the pull rests on the cursor.
+    requester: Option<Requester>,
+    /// The advertised digest that the pull answers.
+    expected_digest: Digest,
+    missing_entry_count: usize,
+    has_unlinked_records: bool,
+    has_refused_records: bool,
+    /// Whether another origin changed the topic during the pull.
+    pub(super) is_local_changed: bool,
+}
+
+impl Pulls {
+    fn get_active(&mut self, shared: &SharedTopic) -> Result<&mut ActivePull> {
+        match self.pending.get_mut(&shared.subscription.topic) {
+            Some(PendingPull {
+                phase: Phase::Active(active),
+                ..
+            }) => Ok(active),
+            _ => Err(SessionError::ProtocolViolation("response without a pull")),
+        }
+    }
+}
+
+impl Session {
+    pub(super) fn send_first_pull(
+        &mut self,
+        node: &mut NodeState,
+        replica: &mut dyn Replica,
+        shared: &SharedTopic,
+        local: TopicState,
+    ) -> Result {
+        let topic = shared.subscription.topic;
+        let remote = self.pulls.pending[&topic].remote;
+        let weight_difference = remote.weight.saturating_sub(local.weight);
+        self.activate_pull(shared, Precision::Short, weight_difference as usize);
+        self.pulls.total_count += 1;
+        node.counters.pull_count += 1;
+        if self.pulls.attempts.remove(&topic) == Some((local.digest, remote.digest)) {
+            return self.send_exact_pull(node, replica, shared);
+        }
+        if let Some(cursor) = self.cursor
+            && weight_difference > 0
+            && replica.get_topic_position(&topic)? <= cursor
+        {
+            let basis = PullBasis::Cursor { weight_difference };
+            self.outbox.queue_topic_frame(
+                shared.target,
+                TopicFrame::Pull {
+                    digest_hint: remote.digest as u8,
+                    basis,
+                },
+            );
+            return Ok(());
+        }
+        self.send_summary(replica, shared)
+    }
+
+    fn send_exact_pull(
+        &mut self,
+        node: &mut NodeState,
+        replica: &mut dyn Replica,
+        shared: &SharedTopic,
+    ) -> Result {
+        node.counters.exact_pull_count += 1;
+        self.activate_pull(shared, Precision::Exact, 0);
+        self.send_summary(replica, shared)
+    }
+
+    fn activate_pull(
+        &mut self,
+        shared: &SharedTopic,
+        precision: Precision,
+        missing_entry_count: usize,
+    ) {
+        let topic = shared.subscription.topic;
+        let Some(pull) = self.pulls.pending.get_mut(&topic) else {
+            return;
+        };
+        pull.is_remote_ahead = false;
+        let active = ActivePull {
+            precision,
+            requester: None,
+            expected_digest: pull.remote.digest,
+            missing_entry_count,
+            has_unlinked_records: false,
+            has_refused_records: false,
+            is_local_changed: false,
+        };
+        self.pulls.set_phase(topic, Phase::Active(Box::new(active)));
+    }
+
+    pub(in crate::session) fn handle_retry(
+        &mut self,
+        node: &mut NodeState,
+        replica: &mut dyn Replica,
+        shared: &SharedTopic,
+    ) -> Result {
+        node.counters.summary_retry_count += 1;
+        self.progressed_at = node.now;
+        self.send_summary(replica, shared)
+    }
+
+    fn send_summary(&mut self, replica: &mut dyn Replica, shared: &SharedTopic) -> Result {
+        let active = self.pulls.get_active(shared)?;
+        let requester = match &mut active.requester {
+            Some(requester) => requester,
+            absent => {
+                let heads = replica.list_heads(&shared.subscription)?;
+                absent.insert(Requester::new(
+                    &heads,
+                    &self.salt,
+                    active.precision,
+                    active.missing_entry_count,
+                ))
+            }
+        };
+        let summary = requester
+            .create_summary()
+            .ok_or(SessionError::ProtocolViolation(
+                "Retry after a complete list of heads",
+            ))?;
+        let frame = TopicFrame::Pull {
+            digest_hint: active.expected_digest as u8,
+            basis: PullBasis::Summary(summary),
+        };
+        self.outbox.queue_topic_frame(shared.target, frame);
+        Ok(())
+    }
+
+    pub(in crate::session) fn handle_batch(
+        &mut self,
+        node: &mut NodeState,
+        replica: &mut dyn Replica,
+        shared: &SharedTopic,
+        batch: &[u8],
+    ) -> Result {
+        self.pulls.get_active(shared)?;
+        self.progressed_at = node.now;
+        let outcome = self.import_batch(node, replica, shared, batch)?;
+        let active = self.pulls.get_active(shared)?;
+        active.has_unlinked_records |= outcome.unlinked_count > 0;
+        active.has_refused_records |= outcome.refused_count > 0;
+        if outcome.stored_count > 0 {
+            // Only the new share of the batch counts, so repeating old records is not progress.
+            let record_count = outcome.stored_count
+                + outcome.duplicate_count
+                + outcome.unlinked_count
+                + outcome.refused_count;
+            let stored_bytes =
+                batch.len() as u64 * outcome.stored_count as u64 / record_count as u64;
+            node.fetches
+                .record_progress(&shared.subscription.topic, self.id, stored_bytes);
+        }
+        Ok(())
+    }
+
+    pub(in crate::session) fn handle_push(
+        &mut self,
+        node: &mut NodeState,
+        replica: &mut dyn Replica,
+        shared: &SharedTopic,
+        remote: TopicState,
+        batch: &[u8],
+    ) -> Result {
+        let topic = shared.subscription.topic;
+        // Most copies of a flooded entry arrive after the first; they need no decoding.
+        if self.read_state(replica, &shared.subscription)? != remote {
+            let outcome = self.import_batch(node, replica, shared, batch)?;
+            if outcome.stored_count > 0 {
+                node.pushed_topics.insert(topic);
+            }
+            if outcome.refused_count > 0 && !self.pulls.contains_topic(&topic) {
+                let local = self.read_state(replica, &shared.subscription)?;
+                self.pulls
+                    .declined
+                    .insert(topic, (local.digest, remote.digest));
+            }
+        }
+        self.handle_advertisement(node, replica, shared, remote, false)
+    }
+
+    fn import_batch(
+        &self,
+        node: &mut NodeState,
+        replica: &mut dyn Replica,
+        shared: &SharedTopic,
+        batch: &[u8],
+    ) -> Result<ImportOutcome> {
+        if batch.is_empty() {
+            return Ok(ImportOutcome::default());
+        }
+        let outcome = replica.import_batch(&shared.subscription, batch, self.id.into())?;
+        let counters = &mut node.counters;
+        match self.kind {
+            SessionKind::Lan | SessionKind::Downlink => {
+                counters.lan_batch_bytes += batch.len() as u64
+            }
+            _ => counters.remote_batch_bytes += batch.len() as u64,
+        }
+        counters.stored_record_count += outcome.stored_count as u64;
+        counters.duplicate_record_count += outcome.duplicate_count as u64;
+        Ok(outcome)
+    }
+
+    pub(in crate::session) fn handle_done(
+        &mut self,
+        node: &mut NodeState,
+        replica: &mut dyn Replica,
+        shared: &SharedTopic,
+        is_local_ahead: bool,
+        digest: Option<Digest>,
+    ) -> Result {
+        let topic = shared.subscription.topic;
+        let local_digest = self.read_state(replica, &shared.subscription)?.digest;
+        let &mut ActivePull {
+            precision,
+            expected_digest,
+            has_unlinked_records,
+            has_refused_records,
+            is_local_changed,
+            ..
+        } = self.pulls.get_active(shared)?;
+        let latest_digest = self.pulls.pending[&topic].remote.digest;
+        let is_remote_changed = latest_digest != expected_digest;
+        let served_digest = digest.unwrap_or(expected_digest);
+        let remote_digest = if is_remote_changed {
+            latest_digest
+        } else {
+            served_digest
+        };
+        if local_digest == remote_digest {
+            self.complete_pull(node, replica, shared);
+            return Ok(());
+        }
+
+        let is_explained = local_digest == served_digest
+            || is_local_ahead
+            || is_local_changed
+            || is_remote_changed
+            || has_refused_records;
+        if precision == Precision::Short && (has_unlinked_records || !is_explained) {
+            return self.send_exact_pull(node, replica, shared);
+        }
+        // After an exact pull, a difference can only be data that the peer lacks, such as the
+        // proof of a fork that this pull revealed.
+        let is_ahead = is_local_ahead || precision == Precision::Exact;
+        if is_ahead || is_local_changed {
+            self.advertisements.queue_topic(topic, is_ahead);
+        }
+        if is_remote_changed {
+            self.requeue_pull(node, topic);
+            return Ok(());
+        }
+        let is_final = precision == Precision::Exact || has_refused_records;
+        let history = if is_final {
+            &mut self.pulls.declined
+        } else {
+            &mut self.pulls.attempts
+        };
+        history.insert(topic, (local_digest, remote_digest));
+        if has_unlinked_records || has_refused_records {
+            self.decline_pull(node, shared);
+        } else {
+            self.remove_pull(node, topic);
+        }
+        Ok(())
+    }
+}

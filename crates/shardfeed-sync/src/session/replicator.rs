@@ -1,0 +1,432 @@
+//! The owner of all sessions of a node.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use shardfeed_core::replica::{Replica, TopicChange};
+use shardfeed_core::{Hash, Instant, Secret, SeededRng, Subscription, Topic};
+
+use super::advertise::CommittedChange;
+use super::fetch::FetchAction;
+use super::limits::{MAX_UNPINNED_RELAY_SESSIONS, check_limit};
+use super::node::{LocalService, LocalTopic, NodeState, ServiceId, Timer};
+use super::state::{Session, SessionKind};
+use super::{ReplicatorConfig, ReplicatorEvent, SessionError, SessionId, SyncCounters};
+use crate::{CircuitId, LinkId, PeerInfo, Priority, Role};
+
+/// All sync sessions of one node.
+///
+/// One step of the caller is: any number of calls that change state (`handle_message`,
+/// `handle_timeout`, `subscribe` and so on); a commit of the replica;
+/// [`handle_commit`](Self::handle_commit); [`poll_transmit`](Self::poll_transmit) for each session
+/// that [`poll_ready`](Self::poll_ready) returns; and [`poll_event`](Self::poll_event) until it
+/// returns `None`. Messages describe stored data, so none may be polled before the commit.
+///
+/// The transport must deliver messages of one [`Priority`] reliably and in order.
+pub struct Replicator {
+    node: NodeState,
+    sessions: BTreeMap<SessionId, Box<Session>>,
+    /// The links to other relays, if this node is a relay.
+    mesh_links: BTreeSet<LinkId>,
+    circuits: BTreeSet<(Topic, CircuitId)>,
+    ready: BTreeSet<SessionId>,
+}
+
+impl Replicator {
+    /// Creates a replicator with no subscriptions and no sessions.
+    pub fn new(config: ReplicatorConfig, rng: SeededRng) -> Self {
+        Self {
+            node: NodeState::new(config, rng),
+            sessions: BTreeMap::new(),
+            mesh_links: BTreeSet::new(),
+            circuits: BTreeSet::new(),
+            ready: BTreeSet::new(),
+        }
+    }
+
+    /// Replicates `subscription`, replacing an earlier one of the same topic. A private topic is
+    /// shared only with neighbours that prove possession of `key`; transfers under a replaced key
+    /// stop at once.
+    pub fn subscribe(&mut self, now: Instant, subscription: Subscription, key: Option<Secret>) {
+        let topic = subscription.topic;
+        let local = LocalTopic {
+            subscription: Arc::new(subscription),
+            key,
+        };
+        if self.node.topics.get(&topic) == Some(&local) {
+            return;
+        }
+        self.unsubscribe(now, &topic);
+        self.node.topics.insert(topic, local);
+        for link in self.list_links(&topic) {
+            let shared = self.sessions[&SessionId::Link(link)].find_topic(&self.node, &topic);
+            let is_shared =
+                shared.is_some_and(|shared| self.node.is_covered_by(&shared.subscription));
+            self.node.events.push_back(ReplicatorEvent::Shared {
+                link,
+                topic,
+                is_shared,
+            });
+        }
+    }
+
+    /// Stops replicating `topic` on links. The caller closes the topic's circuits.
+    pub fn unsubscribe(&mut self, now: Instant, topic: &Topic) {
+        self.node.now = now;
+        if !self.node.is_implicit_topic(topic) {
+            self.update_links(|session, node, link| {
+                session.is_table_stale = true;
+                if let Some(slot) = node.index.find_slot(topic, link) {
+                    session.close_slot(node, slot);
+                }
+            });
+        }
+        self.node.topics.remove(topic);
+    }
+
+    /// Sets the digest that is compared with each neighbour that also holds `key`.
+    pub fn set_service(&mut self, now: Instant, key: Secret, digest: Hash) {
+        self.node.now = now;
+        let id = compute_service_id(&key);
+        match self.node.services.insert(id, LocalService { key, digest }) {
+            Some(previous) if previous.digest == digest => {}
+            Some(_) => {
+                self.update_links(|session, node, _| session.handle_local_service_change(node, id))
+            }
+            None => self.update_links(|session, _, _| session.is_table_stale = true),
+        }
+    }
+
+    /// Stops comparing the service with this `key`.
+    pub fn remove_service(&mut self, now: Instant, key: &Secret) {
+        self.node.now = now;
+        let id = compute_service_id(key);
+        self.node.services.remove(&id);
+        self.update_links(|session, node, _| {
+            session.is_table_stale = true;
+            if let Some(slot) = session.find_service_slot(&id) {
+                session.close_slot(node, slot);
+            }
+        });
+    }
+
+    /// Starts the session with a neighbour, resuming from the state saved for `peer.key`.
+    pub fn open_link_session(
+        &mut self,
+        now: Instant,
+        replica: &mut dyn Replica,
+        link: LinkId,
+        peer: &PeerInfo,
+    ) {
+        self.node.now = now;
+        if self.sessions.is_empty() {
+            self.node.committed_position = replica.get_cursor().position;
+        }
+        let session = Session::new_link(&mut self.node, link, peer);
+        let (id, kind) = (session.id, session.kind);
+        self.sessions.insert(id, Box::new(session));
+        if kind == SessionKind::Lan {
+            self.node.lan_links.insert(link);
+        }
+        let admission = if kind == SessionKind::Mesh {
+            self.add_mesh_link(link)
+        } else {
+            Ok(())
+        };
+        self.run_or_report(id, |session, _| {
+            admission.and_then(|()| session.send_hello(replica))
+        });
+    }
+
+    fn add_mesh_link(&mut self, link: LinkId) -> Result<(), SessionError> {
+        self.mesh_links.insert(link);
+        let peers = self
+            .mesh_links
+            .iter()
+            .filter_map(|link| self.sessions[&SessionId::Link(*link)].peer.as_ref());
+        check_limit(
+            "sessions with unpinned relays",
+            peers.filter(|peer| !peer.is_pinned).count(),
+            MAX_UNPINNED_RELAY_SESSIONS,
+        )?;
+        let topics = self.node.topics.keys().filter(|topic| topic.is_public());
+        self.node
+            .events
+            .extend(topics.map(|&topic| ReplicatorEvent::Shared {
+                link,
+                topic,
+                is_shared: true,
+            }));
+        Ok(())
+    }
+
+    /// Starts the session on a circuit. The caller has checked that the other end may receive
+    /// `subscription`. `handshake_hash` must be equal at both ends.
+    pub fn open_circuit_session(
+        &mut self,
+        now: Instant,
+        circuit: CircuitId,
+        subscription: Subscription,
+        role: Role,
+        handshake_hash: Hash,
+    ) {
+        self.node.now = now;
+        self.circuits.insert((subscription.topic, circuit));
+        let session =
+            Session::new_circuit(&mut self.node, circuit, subscription, role, handshake_hash);
+        self.ready.insert(session.id);
+        self.sessions.insert(session.id, Box::new(session));
+    }
+
+    /// Saves the session's peer state and removes it. An unknown session is ignored.
+    pub fn close_session(&mut self, now: Instant, replica: &mut dyn Replica, session: SessionId) {
+        self.node.now = now;
+        if let Some(state) = self.sessions.get_mut(&session) {
+            state.save_state(&self.node, replica);
+        }
+        self.remove_session(session);
+    }
+
+    /// Handles one received message. A message for an unknown session is ignored.
+    ///
+    /// # Errors
+    ///
+    /// The peer misbehaved or storage failed. The session has been removed; close its transport.
+    pub fn handle_message(
+        &mut self,
+        now: Instant,
+        replica: &mut dyn Replica,
+        session: SessionId,
+        message: &[u8],
+    ) -> Result<(), SessionError> {
+        self.node.now = now;
+        self.ready.insert(session);
+        self.run_session(session, |session, node| {
+            session.handle_message(node, replica, message)
+        })
+        .map(drop)
+    }
+
+    /// Pushes or advertises what a commit made durable.
+    pub fn handle_commit(
+        &mut self,
+        now: Instant,
+        replica: &mut dyn Replica,
+        changes: &[TopicChange],
+    ) {
+        self.node.now = now;
+        let pushed_topics = std::mem::take(&mut self.node.pushed_topics);
+        for change in changes {
+            let topic = change.topic;
+            let mut committed = CommittedChange::new(change, pushed_topics.contains(&topic));
+            let circuits = self
+                .circuits
+                .range((topic, CircuitId(0))..=(topic, CircuitId(u64::MAX)));
+            let links = self.list_links(&topic).into_iter().map(SessionId::Link);
+            let ids: Vec<_> = links
+                .chain(circuits.map(|(_, circuit)| SessionId::Circuit(*circuit)))
+                .collect();
+            for id in ids {
+                self.ready.insert(id);
+                self.run_or_report(id, |session, node| {
+                    session.handle_change(node, replica, &mut committed)
+                });
+            }
+        }
+        self.node.committed_position = replica.get_cursor().position;
+    }
+
+    /// Runs the timers that are due at `now`.
+    pub fn handle_timeout(&mut self, now: Instant, replica: &mut dyn Replica) {
+        self.node.now = now;
+        self.node.fetches.handle_timeout(now);
+        self.apply_fetch_actions();
+        while self
+            .node
+            .timers
+            .first()
+            .is_some_and(|(deadline, ..)| *deadline <= now)
+            && let Some((_, id, timer)) = self.node.timers.pop_first()
+        {
+            let has_output = self.run_or_report(id, |session, node| {
+                session.handle_timer(node, replica, timer)?;
+                Ok(timer != Timer::Maintenance || session.outbox.get_queued_bytes() > 0)
+            });
+            if has_output == Some(true) {
+                self.ready.insert(id);
+            }
+        }
+    }
+
+    /// Returns when [`handle_timeout`](Self::handle_timeout) is next due.
+    pub fn poll_timeout(&self) -> Option<Instant> {
+        let timer = self.node.timers.first().map(|(deadline, ..)| *deadline);
+        timer
+            .into_iter()
+            .chain(self.node.fetches.poll_timeout())
+            .min()
+    }
+
+    /// Returns, once, each session that may have new output.
+    pub fn poll_ready(&mut self) -> Option<SessionId> {
+        std::iter::from_fn(|| self.ready.pop_first()).find(|id| self.sessions.contains_key(id))
+    }
+
+    /// Returns the session's next message. Call it until it returns `None`. Backlog is read from
+    /// the replica only if `bulk_allowed`, so call it again when the transport has drained.
+    pub fn poll_transmit(
+        &mut self,
+        now: Instant,
+        replica: &mut dyn Replica,
+        session: SessionId,
+        bulk_allowed: bool,
+    ) -> Option<(Priority, Vec<u8>)> {
+        self.node.now = now;
+        let message = self.run_or_report(session, |session, node| {
+            session.poll_transmit(node, replica, bulk_allowed)
+        })?;
+        if let SessionId::Circuit(circuit) = session
+            && message.is_none()
+            && self.is_synced(session)
+        {
+            self.remove_session(session);
+            self.node
+                .events
+                .push_back(ReplicatorEvent::CircuitFinished(circuit));
+        }
+        message
+    }
+
+    /// Returns the next event.
+    pub fn poll_event(&mut self) -> Option<ReplicatorEvent> {
+        self.node.events.pop_front()
+    }
+
+    /// Whether the session exists and neither end has anything left to pull from the other.
+    pub fn is_synced(&self, session: SessionId) -> bool {
+        self.sessions
+            .get(&session)
+            .is_some_and(|session| session.is_synced())
+    }
+
+    /// Returns the totals of all sessions so far.
+    pub fn get_counters(&self) -> SyncCounters {
+        self.node.counters
+    }
+
+    /// Lists the links whose session shares `topic`.
+    fn list_links(&self, topic: &Topic) -> Vec<LinkId> {
+        let links = self
+            .node
+            .index
+            .list_slots(topic)
+            .iter()
+            .map(|(link, _)| link);
+        links
+            .chain(self.mesh_links.iter().filter(|_| topic.is_public()))
+            .copied()
+            .collect()
+    }
+
+    fn update_links(&mut self, mut update: impl FnMut(&mut Session, &mut NodeState, LinkId)) {
+        for (id, session) in &mut self.sessions {
+            let SessionId::Link(link) = *id else { break };
+            update(session, &mut self.node, link);
+            self.ready.insert(*id);
+        }
+        self.apply_fetch_actions();
+    }
+
+    /// Runs `operation` on the session if it exists, and removes the session if that fails.
+    fn run_session<T>(
+        &mut self,
+        id: SessionId,
+        operation: impl FnOnce(&mut Session, &mut NodeState) -> Result<T, SessionError>,
+    ) -> Result<Option<T>, SessionError> {
+        let Some(session) = self.sessions.get_mut(&id) else {
+            return Ok(None);
+        };
+        let result = session
+            .refresh_table(&mut self.node)
+            .and_then(|()| operation(session, &mut self.node));
+        if result.is_err() {
+            self.remove_session(id);
+        }
+        self.apply_fetch_actions();
+        result.map(Some)
+    }
+
+    fn run_or_report<T>(
+        &mut self,
+        id: SessionId,
+        operation: impl FnOnce(&mut Session, &mut NodeState) -> Result<T, SessionError>,
+    ) -> Option<T> {
+        self.run_session(id, operation).unwrap_or_else(|error| {
+            self.node
+                .events
+                .push_back(ReplicatorEvent::SessionFailed { session: id, error });
+            None
+        })
+    }
+
+    fn remove_session(&mut self, id: SessionId) {
+        let Some(mut session) = self.sessions.remove(&id) else {
+            return;
+        };
+        session.detach_from_node(&mut self.node);
+        match id {
+            SessionId::Link(link) => {
+                self.mesh_links.remove(&link);
+                self.node.lan_links.remove(&link);
+            }
+            SessionId::Circuit(circuit) => {
+                for subscription in session.tagged_topics.values() {
+                    self.circuits.remove(&(subscription.topic, circuit));
+                }
+            }
+        }
+        self.apply_fetch_actions();
+    }
+
+    fn apply_fetch_actions(&mut self) {
+        while let Some((topic, action)) = self.node.fetches.poll_action() {
+            match action {
+                FetchAction::Defer(is_deferred) => self
+                    .node
+                    .events
+                    .push_back(ReplicatorEvent::Deferred { topic, is_deferred }),
+                FetchAction::Wake(id) => {
+                    self.update_session(id, |session| session.pulls.wake_topic(topic))
+                }
+                FetchAction::Flood { claim, source } => {
+                    for link in self.list_links(&topic) {
+                        let id = SessionId::Link(link);
+                        if id != source && self.node.lan_links.contains(&link) {
+                            self.update_session(id, |session| {
+                                session.advertisements.queue_claim(topic, claim)
+                            });
+                        }
+                    }
+                }
+            }
+        }
+        for topic in std::mem::take(&mut self.node.newly_followed_topics) {
+            for link in &self.mesh_links {
+                if let Some(session) = self.sessions.get_mut(&SessionId::Link(*link)) {
+                    session.pulls.prioritize_topic(topic);
+                }
+            }
+        }
+    }
+
+    fn update_session(&mut self, id: SessionId, update: impl FnOnce(&mut Session)) {
+        if let Some(session) = self.sessions.get_mut(&id) {
+            update(session);
+            self.ready.insert(id);
+        }
+    }
+}
+
+fn compute_service_id(key: &Secret) -> ServiceId {
+    key.compute_mac("session service id", &[])
+}

@@ -1,0 +1,232 @@
+//! Answers the peer's pulls. Batches are encoded only when the transport can take them.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+use shardfeed_core::Topic;
+use shardfeed_core::replica::{Export, HeadChange, LogRequest, Replica};
+
+use super::frame::{Digest, Frame, PullBasis, Target, TopicFrame};
+use super::limits::{
+    MAX_BUFFERED_SYMBOLS, MAX_CONCURRENT_PULLS, MAX_CONCURRENT_RELAY_PULLS, check_limit,
+};
+use super::state::{Session, SessionKind, SharedTopic};
+use super::{Result, SessionError};
+use crate::MAX_MESSAGE_BYTES;
+use crate::reconcile::{Precision, Responder, Summary};
+
+/// On a slow path, small messages let the receiver store and show entries early.
+const SLOW_PATH_MESSAGE_BYTES: usize = 16 * 1024;
+/// On a fast link, large batches make signature verification and commits cheaper.
+const FAST_LINK_MESSAGE_BYTES: usize = 96 * 1024;
+const FAST_LINK_ROUND_TRIP_TIME: Duration = Duration::from_millis(25);
+/// A batch is not started in less space than this, because each one repeats a signature.
+const MIN_BATCH_BYTES: usize = 4 * 1024;
+
+/// The response to one pull.
+struct Transfer {
+    target: Target,
+    export: Export,
+    is_requester_ahead: bool,
+    digest: Option<Digest>,
+}
+
+impl Transfer {
+    fn create_done_frame<'a>(&self, batch: &'a [u8]) -> Frame<'a> {
+        Frame::Topic(
+            self.target,
+            TopicFrame::Done {
+                is_requester_ahead: self.is_requester_ahead,
+                digest: self.digest,
+                batch,
+            },
+        )
+    }
+}
+
+#[derive(Default)]
+pub(super) struct Responses {
+    /// The pulls that wait for a longer summary.
+    undecoded: BTreeMap<Topic, Responder>,
+    /// Served round-robin, so a long backlog does not delay other topics' recent entries.
+    transfers: VecDeque<Transfer>,
+    /// An encoded frame that did not fit the previous message.
+    overflow: Vec<u8>,
+}
+
+impl Responses {
+    pub(super) fn is_empty(&self) -> bool {
+        self.undecoded.is_empty() && self.transfers.is_empty() && self.overflow.is_empty()
+    }
+
+    pub(super) fn remove_topic(&mut self, topic: &Topic) {
+        self.undecoded.remove(topic);
+        self.transfers
+            .retain(|transfer| transfer.export.subscription.topic != *topic);
+    }
+}
+
+/// Returns the requests that bring a receiver from before `changes` to after them.
+pub(super) fn convert_changes(changes: &[HeadChange]) -> Vec<LogRequest> {
+    changes
+        .iter()
+        .map(|change| LogRequest {
+            log_id: change.head.log_id,
+            remote_sequence: change.previous_sequence,
+        })
+        .collect()
+}
+
+fn compute_weight_increase(changes: &[HeadChange]) -> u32 {
+    let increases = changes.iter().map(|change| {
+        change
+            .head
+            .sequence
+            .wrapping_sub(change.previous_sequence.unwrap_or(u64::MAX)) as u32
+    });
+    increases.fold(0, u32::wrapping_add)
+}
+
+impl Session {
+    pub(super) fn get_pull_limit(&self) -> usize {
+        match self.kind {
+            SessionKind::Mesh => MAX_CONCURRENT_RELAY_PULLS,
+            _ => MAX_CONCURRENT_PULLS,
+        }
+    }
+
+    pub(super) fn handle_pull(
+        &mut self,
+        replica: &mut dyn Replica,
+        shared: &SharedTopic,
+        digest_hint: u8,
+        basis: PullBasis,
+    ) -> Result {
+        let topic = shared.subscription.topic;
+        if self
+            .responses
+            .transfers
+            .iter()
+            .any(|transfer| transfer.export.subscription.topic == topic)
+        {
+            return Err(SessionError::ProtocolViolation(
+                "second pull of a topic before the first ended",
+            ));
+        }
+        let responder = self.responses.undecoded.remove(&topic).unwrap_or_default();
+        let pull_count = self.responses.transfers.len() + self.responses.undecoded.len() + 1;
+        check_limit("concurrent pulls", pull_count, self.get_pull_limit())?;
+
+        let is_exact = matches!(&basis, PullBasis::Summary(summary) if summary.get_precision() == Precision::Exact);
+        let plan = match basis {
+            PullBasis::Cursor { weight_difference } => self
+                .plan_from_cursor(replica, shared, weight_difference)?
+                .map(|requests| (requests, false)),
+            PullBasis::Summary(summary) => {
+                self.plan_from_summary(replica, shared, responder, summary)?
+            }
+        };
+        let Some((requests, is_requester_ahead)) = plan else {
+            self.outbox
+                .queue_topic_frame(shared.target, TopicFrame::Retry);
+            return Ok(());
+        };
+        let digest = self.read_state(replica, &shared.subscription)?.digest;
+        let transfer = Transfer {
+            target: shared.target,
+            export: replica.start_export(&shared.subscription, requests, is_exact)?,
+            is_requester_ahead,
+            digest: (is_exact || digest as u8 != digest_hint).then_some(digest),
+        };
+        if transfer.export.pending.is_empty() {
+            self.outbox.queue_frame(&transfer.create_done_frame(&[]));
+        } else {
+            self.responses.transfers.push_back(transfer);
+        }
+        Ok(())
+    }
+
+    /// Returns the changes since the cursor if their weight is exactly what the requester lacks.
+    fn plan_from_cursor(
+        &self,
+        replica: &mut dyn Replica,
+        shared: &SharedTopic,
+        weight_difference: u32,
+    ) -> Result<Option<Vec<LogRequest>>> {
+        let Some(cursor) = self.cursor else {
+            return Ok(None);
+        };
+        let changes = replica.list_changed_heads(&shared.subscription, cursor)?;
+        Ok((compute_weight_increase(&changes) == weight_difference)
+            .then(|| convert_changes(&changes)))
+    }
+
+    /// Returns what to send and whether the requester is ahead, or `None` if more symbols are needed.
+    fn plan_from_summary(
+        &mut self,
+        replica: &mut dyn Replica,
+        shared: &SharedTopic,
+        mut responder: Responder,
+        summary: Summary,
+    ) -> Result<Option<(Vec<LogRequest>, bool)>> {
+        let topic = shared.subscription.topic;
+        let heads = replica.list_heads(&shared.subscription)?;
+        let Some(difference) = responder.handle_summary(summary, &heads, &self.salt) else {
+            self.responses.undecoded.insert(topic, responder);
+            let symbol_count = self
+                .responses
+                .undecoded
+                .values()
+                .map(Responder::get_symbol_count)
+                .sum();
+            check_limit(
+                "buffered reconciliation symbols",
+                symbol_count,
+                MAX_BUFFERED_SYMBOLS,
+            )?;
+            return Ok(None);
+        };
+        let requests = difference
+            .list_requests(|log_id, sequence| replica.get_head_hash(&topic, log_id, sequence))?;
+        Ok(Some((requests, difference.is_requester_ahead())))
+    }
+
+    /// Encodes the next batches of the open transfers as one message.
+    pub(super) fn create_response_message(
+        &mut self,
+        replica: &mut dyn Replica,
+    ) -> Result<Option<Vec<u8>>> {
+        let is_fast = self
+            .peer
+            .as_ref()
+            .is_some_and(|peer| peer.round_trip_time <= FAST_LINK_ROUND_TRIP_TIME);
+        let target_bytes = if is_fast {
+            FAST_LINK_MESSAGE_BYTES
+        } else {
+            SLOW_PATH_MESSAGE_BYTES
+        };
+        let mut message = std::mem::take(&mut self.responses.overflow);
+        let mut last_frame_offset = 0;
+        while message.len() + MIN_BATCH_BYTES <= target_bytes
+            && let Some(mut transfer) = self.responses.transfers.pop_front()
+        {
+            last_frame_offset = message.len();
+            match replica.export_batch(&mut transfer.export, target_bytes - message.len())? {
+                Some(batch) if !transfer.export.pending.is_empty() => {
+                    Frame::Topic(transfer.target, TopicFrame::Batch(&batch)).encode(&mut message);
+                    self.responses.transfers.push_back(transfer);
+                }
+                batch => transfer
+                    .create_done_frame(&batch.unwrap_or_default())
+                    .encode(&mut message),
+            }
+        }
+        if message.len() > MAX_MESSAGE_BYTES && last_frame_offset > 0 {
+            self.responses.overflow = message.split_off(last_frame_offset);
+        }
+        if self.responses.transfers.is_empty() {
+            self.responses.transfers.shrink_to_fit();
+        }
+        Ok((!message.is_empty()).then_some(message))
+    }
+}

@@ -1,0 +1,374 @@
+//! One session: its state, the dispatch of received frames and the order of transmission.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use shardfeed_core::codec::Reader;
+use shardfeed_core::replica::{Replica, get_fingerprint_weight};
+use shardfeed_core::{Hash, Instant, Subscription, Topic};
+
+use super::advertise::Advertisements;
+use super::frame::{DIGEST_BYTES, Digest, Frame, Target, TopicFrame, TopicState};
+use super::limits::{MAX_OUTBOX_BYTES, check_limit};
+use super::node::{NodeState, Timer};
+use super::opening::{Opening, SavedState};
+use super::outbox::Outbox;
+use super::pull::Pulls;
+use super::serve::Responses;
+use super::service::SharedService;
+use super::table::{Offer, SlotId, SlotTable};
+use super::{Result, SessionError, SessionId};
+use crate::reconcile::compute_salted_hash;
+use crate::{CircuitId, LinkId, PeerInfo, Priority, Role};
+
+const MAINTENANCE_INTERVAL: Duration = Duration::from_secs(5);
+/// A link's pulls can queue behind other traffic, and its stall blocks no other session.
+const LINK_STALL_TIMEOUT: Duration = Duration::from_secs(120);
+const CIRCUIT_STALL_TIMEOUT: Duration = Duration::from_secs(60);
+
+/// The relation between the two ends of a session.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub(super) enum SessionKind {
+    /// Neither end is a relay.
+    Lan,
+    /// Only the peer is a relay.
+    Uplink,
+    /// Only this node is a relay.
+    Downlink,
+    /// Both ends are relays, and share every public topic.
+    Mesh,
+    Circuit,
+}
+
+/// A topic as one session sees it.
+#[derive(Clone)]
+pub(super) struct SharedTopic {
+    pub(super) target: Target,
+    /// The part that both ends select.
+    pub(super) subscription: Arc<Subscription>,
+}
+
+pub(super) struct Session {
+    pub(super) id: SessionId,
+    pub(super) kind: SessionKind,
+    /// `None` on a circuit.
+    pub(super) peer: Option<PeerInfo>,
+    /// Salts every truncated hash.
+    pub(super) salt: Hash,
+    pub(super) table: SlotTable,
+    /// Whether the table must be compared with the local topics and services.
+    pub(super) is_table_stale: bool,
+    /// The topics of answered slots.
+    pub(super) tagged_topics: BTreeMap<SlotId, Arc<Subscription>>,
+    pub(super) services: BTreeMap<SlotId, SharedService>,
+    pub(super) opening: Opening,
+    /// The local arrival position at which the session was last synced.
+    pub(super) cursor: Option<u64>,
+    pub(super) saved: SavedState,
+    pub(super) advertisements: Advertisements,
+    pub(super) pulls: Pulls,
+    pub(super) responses: Responses,
+    pub(super) outbox: Outbox,
+    /// When a transfer last started or advanced.
+    pub(super) progressed_at: Instant,
+}
+
+impl Session {
+    pub(super) fn new_link(node: &mut NodeState, link: LinkId, peer: &PeerInfo) -> Self {
+        let kind = match (node.config.is_relay, peer.is_relay) {
+            (false, false) => SessionKind::Lan,
+            (false, true) => SessionKind::Uplink,
+            (true, false) => SessionKind::Downlink,
+            (true, true) => SessionKind::Mesh,
+        };
+        Self {
+            peer: Some(peer.clone()),
+            ..Self::new(node, SessionId::Link(link), kind, peer.handshake_hash)
+        }
+    }
+
+    /// The initiator advertises first; that message travels with the circuit's handshake.
+    pub(super) fn new_circuit(
+        node: &mut NodeState,
+        circuit: CircuitId,
+        subscription: Subscription,
+        role: Role,
+        salt: Hash,
+    ) -> Self {
+        let mut session = Self::new(
+            node,
+            SessionId::Circuit(circuit),
+            SessionKind::Circuit,
+            salt,
+        );
+        session.opening = Opening::AwaitingCircuitMessage;
+        if role == Role::Initiator {
+            session
+                .advertisements
+                .queue_topic(subscription.topic, false);
+        }
+        session.tagged_topics.insert(0, Arc::new(subscription));
+        session
+    }
+
+    fn new(node: &mut NodeState, id: SessionId, kind: SessionKind, salt: Hash) -> Self {
+        node.set_timer(MAINTENANCE_INTERVAL, id, Timer::Maintenance);
+        Self {
+            id,
+            kind,
+            peer: None,
+            salt,
+            table: SlotTable::new(salt),
+            is_table_stale: false,
+            tagged_topics: BTreeMap::new(),
+            services: BTreeMap::new(),
+            opening: Opening::AwaitingHello { table_digest: 0 },
+            cursor: None,
+            saved: SavedState::default(),
+            advertisements: Advertisements::default(),
+            pulls: Pulls::default(),
+            responses: Responses::default(),
+            outbox: Outbox::default(),
+            progressed_at: node.now,
+        }
+    }
+
+    /// Whether neither end has anything left to pull from the other.
+    pub(super) fn is_synced(&self) -> bool {
+        matches!(self.opening, Opening::Complete)
+            && !self.is_table_stale
+            && self.pulls.is_empty()
+            && self.responses.is_empty()
+            && self
+                .advertisements
+                .are_acknowledged(self.outbox.get_ackable_count())
+    }
+
+    pub(super) fn update_cursor(&mut self, node: &NodeState) {
+        if self.kind != SessionKind::Circuit && self.is_synced() {
+            self.cursor = Some(node.committed_position);
+            self.pulls.clear_attempts();
+        }
+    }
+
+    /// Returns the topic that a received frame names, or `None` if its slot is closed or unbound.
+    pub(super) fn resolve_target(&self, target: Target) -> Option<SharedTopic> {
+        let subscription = match target {
+            Target::Topic(topic) => {
+                (self.kind == SessionKind::Mesh).then(|| Arc::new(topic.into()))?
+            }
+            Target::Slot(id) => match self
+                .table
+                .get_slot(id)
+                .map(|slot| (&slot.offer, slot.is_bound))
+            {
+                Some((Offer::Named(subscription), true)) => subscription.clone(),
+                _ => self.tagged_topics.get(&id)?.clone(),
+            },
+        };
+        Some(SharedTopic {
+            target,
+            subscription,
+        })
+    }
+
+    pub(super) fn find_topic(&self, node: &NodeState, topic: &Topic) -> Option<SharedTopic> {
+        self.resolve_target(match self.id {
+            SessionId::Link(_) if self.kind == SessionKind::Mesh && topic.is_public() => {
+                Target::Topic(*topic)
+            }
+            SessionId::Link(link) => Target::Slot(node.index.find_slot(topic, link)?),
+            SessionId::Circuit(_) => Target::Slot(0),
+        })
+    }
+
+    pub(super) fn compute_digest(&self, input: &[u8]) -> Digest {
+        compute_salted_hash(&self.salt, input, DIGEST_BYTES)
+    }
+
+    pub(super) fn read_state(
+        &self,
+        replica: &mut dyn Replica,
+        subscription: &Subscription,
+    ) -> Result<TopicState> {
+        Ok(self.convert_fingerprint(&replica.get_fingerprint(subscription)?))
+    }
+
+    pub(super) fn convert_fingerprint(&self, fingerprint: &Hash) -> TopicState {
+        let is_empty = *fingerprint == Hash::default();
+        TopicState {
+            digest: if is_empty {
+                0
+            } else {
+                self.compute_digest(&fingerprint.0)
+            },
+            weight: get_fingerprint_weight(fingerprint),
+        }
+    }
+
+    pub(super) fn handle_message(
+        &mut self,
+        node: &mut NodeState,
+        replica: &mut dyn Replica,
+        message: &[u8],
+    ) -> Result {
+        if matches!(self.opening, Opening::AwaitingCircuitMessage) {
+            self.opening = Opening::Complete;
+        }
+        let mut reader = Reader::new(message);
+        while !reader.is_empty() {
+            match Frame::decode(&mut reader)? {
+                Frame::Hello { table_digest } => self.handle_hello(node, replica, table_digest)?,
+                _ if self.opening.is_awaiting_hello() => {
+                    return Err(SessionError::ProtocolViolation(
+                        "the first frame is not Hello",
+                    ));
+                }
+                Frame::Opened => self.handle_opened()?,
+                Frame::Audit {
+                    service_digest,
+                    buckets,
+                } => self.handle_audit(node, service_digest, &buckets)?,
+                Frame::Ack { count } => self.handle_ack(node, count)?,
+                Frame::Topic(target, frame) => {
+                    self.handle_topic_frame(node, replica, target, frame)?
+                }
+            }
+            check_limit(
+                "unread reply bytes",
+                self.outbox.get_queued_bytes(),
+                MAX_OUTBOX_BYTES,
+            )?;
+        }
+        Ok(())
+    }
+
+    fn handle_topic_frame(
+        &mut self,
+        node: &mut NodeState,
+        replica: &mut dyn Replica,
+        target: Target,
+        frame: TopicFrame<'_>,
+    ) -> Result {
+        self.advertisements.received_count += u64::from(frame.needs_ack());
+        match frame {
+            TopicFrame::Offer(_) | TopicFrame::Answer(_) | TopicFrame::Close => {
+                return self.handle_table_frame(node, target, frame);
+            }
+            // The slot may have been answered earlier in this message.
+            _ => self.refresh_table(node)?,
+        }
+        match (frame, self.resolve_target(target)) {
+            (TopicFrame::ServiceDigest(digest), _) => {
+                self.handle_service_digest(node, target, digest)
+            }
+            (TopicFrame::Advertise { state, is_ahead }, Some(shared)) => {
+                self.handle_advertisement(node, replica, &shared, state, is_ahead)?
+            }
+            (TopicFrame::Push { state, batch }, Some(shared)) => {
+                self.handle_push(node, replica, &shared, state, batch)?
+            }
+            (TopicFrame::Pull { digest_hint, basis }, Some(shared)) => {
+                self.handle_pull(replica, &shared, digest_hint, basis)?
+            }
+            (TopicFrame::Retry, Some(shared)) => self.handle_retry(node, replica, &shared)?,
+            (TopicFrame::Batch(batch), Some(shared)) => {
+                self.handle_batch(node, replica, &shared, batch)?
+            }
+            (
+                TopicFrame::Done {
+                    is_requester_ahead,
+                    digest,
+                    batch,
+                },
+                Some(shared),
+            ) => {
+                self.handle_batch(node, replica, &shared, batch)?;
+                self.handle_done(node, replica, &shared, is_requester_ahead, digest)?;
+            }
+            (TopicFrame::Decline, Some(shared)) => self
+                .advertisements
+                .cancel_receipt(&shared.subscription.topic),
+            (TopicFrame::Claim(claim), Some(shared))
+                if self.kind == SessionKind::Lan && node.is_covered_by(&shared.subscription) =>
+            {
+                node.fetches
+                    .handle_claim(node.now, shared.subscription.topic, self.id, claim);
+            }
+            (TopicFrame::Release, Some(shared)) if self.kind == SessionKind::Lan => {
+                self.handle_release(node, shared.subscription.topic)
+            }
+            // The frame crossed the closing of its slot, or is a claim that does not apply.
+            _ => {}
+        }
+        Ok(())
+    }
+
+    /// All frames except pull responses share one priority, because their order matters.
+    pub(super) fn poll_transmit(
+        &mut self,
+        node: &mut NodeState,
+        replica: &mut dyn Replica,
+        bulk_allowed: bool,
+    ) -> Result<Option<(Priority, Vec<u8>)>> {
+        self.start_pulls(node, replica)?;
+        if self.flush_advertisements(node, replica)? {
+            self.advance_opening();
+        }
+        if let Some(message) = self.outbox.pop_message() {
+            return Ok(Some((Priority::Interactive, message)));
+        }
+        if bulk_allowed && let Some(message) = self.create_response_message(replica)? {
+            if self.kind == SessionKind::Circuit {
+                self.progressed_at = node.now;
+            }
+            return Ok(Some((Priority::CatchUp, message)));
+        }
+        self.update_cursor(node);
+        self.save_after_first_sync(node, replica);
+        Ok(None)
+    }
+
+    pub(super) fn handle_timer(
+        &mut self,
+        node: &mut NodeState,
+        replica: &mut dyn Replica,
+        timer: Timer,
+    ) -> Result {
+        match timer {
+            Timer::Claim(topic) => self.handle_claim_timer(node, replica, topic)?,
+            Timer::Advertise => self.release_delayed_advertisements(node),
+            Timer::Maintenance => {
+                node.set_timer(MAINTENANCE_INTERVAL, self.id, Timer::Maintenance);
+                self.check_progress(node.now)?;
+                self.retry_services(node);
+                self.save_if_due(node, replica);
+            }
+        }
+        Ok(())
+    }
+
+    fn check_progress(&self, now: Instant) -> Result {
+        let timeout = match self.kind {
+            SessionKind::Circuit => CIRCUIT_STALL_TIMEOUT,
+            _ if self.pulls.has_started_pulls() => LINK_STALL_TIMEOUT,
+            _ => return Ok(()),
+        };
+        if now - self.progressed_at >= timeout {
+            return Err(SessionError::Stalled(timeout));
+        }
+        Ok(())
+    }
+
+    /// Removes every trace of the session from `node`.
+    pub(super) fn detach_from_node(&mut self, node: &mut NodeState) {
+        for topic in self.pulls.list_topics() {
+            self.remove_pull(node, topic);
+        }
+        for slot in self.table.list_slots() {
+            self.unregister_slot(node, slot.id);
+        }
+        node.fetches.remove_session(self.id);
+    }
+}
