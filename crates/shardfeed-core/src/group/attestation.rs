@@ -6,7 +6,7 @@ use super::{Author, Membership, Role};
 use crate::codec::encode_value;
 use crate::crypto::compute_hash;
 use crate::tree::{AuthorityProof, TreeError};
-use crate::{GroupId, Hash};
+use crate::{GroupId, Hash, UserId};
 
 /// A statement about one membership.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
@@ -41,6 +41,11 @@ pub struct Attestation {
 }
 
 impl Attestation {
+    /// Returns the user that the proof names, without verifying it.
+    pub fn get_signer_user_id(&self) -> UserId {
+        self.proof.certificate.root_entry.user_id
+    }
+
     /// Verifies the signature and returns the signer. The roster decides whether the signer had
     /// the right to make the claim.
     pub fn verify_signer(&self, group_id: &GroupId) -> Result<Author, TreeError> {

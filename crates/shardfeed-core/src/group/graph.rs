@@ -204,6 +204,11 @@ impl OperationGraph {
         self.operations.get(id)
     }
 
+    /// Iterates in the order of ids.
+    pub fn iter(&self) -> impl Iterator<Item = &VerifiedOperation> {
+        self.operations.values()
+    }
+
     /// Orders the operations by the length of their longest chain of predecessors, then by id.
     pub(super) fn sort_causally(&self) -> Vec<&VerifiedOperation> {
         let mut successors: BTreeMap<Hash, Vec<Hash>> = BTreeMap::new();

@@ -7,6 +7,7 @@
 
 mod attestation;
 mod descriptor;
+mod envelope;
 mod graph;
 mod invitation;
 mod keys;
@@ -19,6 +20,7 @@ mod tests;
 
 pub use attestation::{Attestation, Claim};
 pub use descriptor::{GroupDescriptor, GroupKind, MAX_GROUP_NAME_BYTES};
+pub use envelope::{Envelope, MAX_ENVELOPE_RECIPIENTS};
 pub use graph::{Change, OperationGraph, OperationSource, VerifiedOperation};
 pub use invitation::{Invitation, InviteCodeError};
 pub use keys::{EpochId, EpochKey, EpochKeys, SEALED_OVERHEAD_BYTES};

@@ -167,57 +167,75 @@ pub(super) fn resolve_operations(
     graph: &OperationGraph,
     operations: &[&VerifiedOperation],
 ) -> Replay {
-    let mut undecided = find_cut_operations(graph, operations);
-    let mut void = BTreeSet::new();
+    let cuts = find_cut_operations(graph, operations);
+    let mut accepted: BTreeSet<usize> = BTreeSet::new();
+    let mut rejected: BTreeSet<usize> = BTreeSet::new();
     loop {
+        let mut void = rejected.clone();
+        void.extend(accepted.iter().flat_map(|removal| &cuts[removal]));
         let replay = Replay::run(descriptor, operations, |index| void.contains(&index));
-        undecided.retain(|removal, _| replay.is_valid[*removal]);
-        if undecided.is_empty() {
-            return replay;
+
+        // Through the succession of admins, a later decision can take authority from an earlier one.
+        if let Some(removal) = accepted
+            .extract_if(.., |removal| !replay.is_valid[*removal])
+            .next()
+        {
+            rejected.insert(removal);
+            continue;
         }
-        let conflicts: IndexSets = undecided
+        let undecided = cuts
             .iter()
+            .filter(|(removal, _)| replay.is_valid[**removal] && !accepted.contains(removal));
+        let conflicts: IndexSets = undecided
+            .clone()
             .map(|(removal, cut)| {
                 let trial = Replay::run(descriptor, operations, |index| {
                     void.contains(&index) || cut.contains(&index)
                 });
-                let victims = undecided.keys().filter(|other| !trial.is_valid[**other]);
-                (*removal, victims.copied().collect())
+                let others = undecided.clone().map(|(other, _)| *other);
+                (
+                    *removal,
+                    others.filter(|other| !trial.is_valid[*other]).collect(),
+                )
             })
             .collect();
-        let find_opponents = |removal: usize| {
-            conflicts
-                .iter()
-                .filter(move |(_, victims)| victims.contains(&removal))
-                .map(|(opponent, _)| *opponent)
-        };
-
-        // A removal that cuts off the source of its own authority has none.
-        let void_count = void.len();
-        void.extend(
-            conflicts
-                .keys()
-                .filter(|removal| conflicts[removal].contains(removal)),
-        );
-        if void.len() > void_count {
-            continue;
+        if conflicts.is_empty() {
+            return replay;
         }
-        let mut winners: Vec<usize> = conflicts
-            .keys()
-            .copied()
-            .filter(|removal| find_opponents(*removal).next().is_none())
-            .collect();
-        if winners.is_empty() {
-            winners.extend(
-                find_source_cycles(&conflicts)
-                    .min_by_key(|removal| get_removal_precedence(&replay, operations[*removal])),
-            );
-        }
-        for winner in winners {
-            void.extend(find_opponents(winner));
-            void.extend(undecided.remove(&winner).unwrap_or_default());
-        }
+        let (winners, losers) = decide_conflicts(&conflicts, |removal| {
+            get_removal_precedence(&replay, operations[*removal])
+        });
+        accepted.extend(winners);
+        rejected.extend(losers);
     }
+}
+
+/// Returns the removals to accept and to reject next, at least one in all. `conflicts` maps each
+/// undecided removal to those that it would void.
+fn decide_conflicts<Key: Ord>(
+    conflicts: &IndexSets,
+    get_precedence: impl Fn(&usize) -> Key,
+) -> (Vec<usize>, Vec<usize>) {
+    let select_removals = |predicate: &dyn Fn(&usize) -> bool| -> Vec<usize> {
+        conflicts.keys().copied().filter(predicate).collect()
+    };
+    // A removal that cuts off the source of its own authority has none.
+    let self_voiding = select_removals(&|removal| conflicts[removal].contains(removal));
+    if !self_voiding.is_empty() {
+        return (Vec::new(), self_voiding);
+    }
+    let unopposed =
+        select_removals(&|removal| conflicts.values().all(|victims| !victims.contains(removal)));
+    if !unopposed.is_empty() {
+        return (unopposed, Vec::new());
+    }
+    let winner = find_source_cycles(conflicts)
+        .min_by_key(get_precedence)
+        .expect("a finite graph in which every node has an incoming edge has a source cycle");
+    (
+        vec![winner],
+        select_removals(&|removal| conflicts[removal].contains(&winner)),
+    )
 }
 
 /// Maps each removal to the operations beyond its cut-offs. Most removals have none and are omitted.

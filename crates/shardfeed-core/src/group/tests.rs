@@ -375,6 +375,26 @@ fn merge_views<'a>(views: impl Iterator<Item = &'a View>) -> View {
     merged
 }
 
+#[test]
+fn removal_by_a_retroactive_successor_applies_its_cut_offs() {
+    let steps = [
+        (2, 0, 1),
+        (0, 0, 2),
+        (2, 2, 2),
+        (2, 1, 3),
+        (5, 1, 0),
+        (5, 1, 2),
+        (5, 3, 1),
+        (2, 3, 2),
+        (0, 1, 0),
+        (2, 0, 0),
+    ];
+    let mut view = merge_views(run_steps(&steps).iter());
+    assert_eq!(view.list_users(Role::Member), [3]);
+    let epoch_id = view.start_epoch(2);
+    assert!(!view.compute_roster().get_safe_epochs().contains(&epoch_id));
+}
+
 fn generate_steps() -> impl Strategy<Value = Vec<(u8, u8, u8)>> {
     prop::collection::vec((0..8_u8, 0..USER_COUNT, 0..USER_COUNT), 0..40)
 }
