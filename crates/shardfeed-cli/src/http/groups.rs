@@ -3,7 +3,13 @@
 use axum::extract::State;
 use serde::{Deserialize, Serialize};
 use shardfeed_core::{GroupId, UserId};
-use shardfeed_node::{Node, app::{feed::PageRequest, groups::{GroupView, MemberView, NewGroup}}};
+use shardfeed_node::{
+    Node,
+    app::{
+        feed::PageRequest,
+        groups::{GroupView, MemberView, NewGroup},
+    },
+};
 use utoipa::ToSchema;
 use utoipa_axum::routes;
 
@@ -67,34 +73,50 @@ struct MemberList {
 /// Create a group with this user as its admin.
 #[utoipa::path(post, path = "/v1/groups", tag = "groups",
     request_body = NewGroup, responses((status = OK, body = GroupIdResponse)))]
-async fn create_group(State(node): State<Node>, Json(request): Json<NewGroup>) -> ApiResult<GroupIdResponse> {
-Ok(Json(GroupIdResponse { group_id: node.create_group(request).await? }))
+async fn create_group(
+    State(node): State<Node>,
+    Json(request): Json<NewGroup>,
+) -> ApiResult<GroupIdResponse> {
+    Ok(Json(GroupIdResponse {
+        group_id: node.create_group(request).await?,
+    }))
 }
 
 /// Start a direct conversation, or return the existing one.
 #[utoipa::path(post, path = "/v1/groups/direct", tag = "groups",
     request_body = UserRequest, responses((status = OK, body = GroupIdResponse)))]
-async fn create_direct_group(State(node): State<Node>, Json(request): Json<UserRequest>) -> ApiResult<GroupIdResponse> {
-Ok(Json(GroupIdResponse { group_id: node.create_direct_group(request.user_id).await? }))
+async fn create_direct_group(
+    State(node): State<Node>,
+    Json(request): Json<UserRequest>,
+) -> ApiResult<GroupIdResponse> {
+    Ok(Json(GroupIdResponse {
+        group_id: node.create_direct_group(request.user_id).await?,
+    }))
 }
 
 /// List groups and invitations.
 #[utoipa::path(get, path = "/v1/groups", tag = "groups",
     params(PageRequest),
     responses((status = OK, body = GroupList)))]
-async fn list_groups(State(node): State<Node>, Query(page): Query<PageRequest>) -> ApiResult<GroupList> {
-let mut groups = node.list_groups().await?;
-groups.sort_by_key(|group| group.group_id);
-let next = page.retain_page(&mut groups, |group| group.group_id)?;
-Ok(Json(GroupList { groups, next }))
+async fn list_groups(
+    State(node): State<Node>,
+    Query(page): Query<PageRequest>,
+) -> ApiResult<GroupList> {
+    let mut groups = node.list_groups().await?;
+    groups.sort_by_key(|group| group.group_id);
+    let next = page.retain_page(&mut groups, |group| group.group_id)?;
+    Ok(Json(GroupList { groups, next }))
 }
 
 /// Get one group.
 #[utoipa::path(get, path = "/v1/groups/{group_id}", tag = "groups",
     params(("group_id" = String, Path)),
     responses((status = OK, body = GroupView)))]
-async fn get_group(State(node): State<Node>, Path(group_id): Path<GroupId>) -> ApiResult<GroupView> {
-Ok(Json(node.get_group(group_id).await?))
+async fn get_group(
+    State(node): State<Node>,
+    Path(group_id): Path<GroupId>,
+) -> ApiResult<GroupView> {
+    Ok(Json(node.get_group(group_id).await?))
 }
 
 /// Accept an invitation.
@@ -102,22 +124,32 @@ Ok(Json(node.get_group(group_id).await?))
 /// The state is `joining` until any member is reached.
 #[utoipa::path(post, path = "/v1/groups/join", tag = "groups",
     request_body = JoinRequest, responses((status = OK, body = GroupIdResponse)))]
-async fn join_group(State(node): State<Node>, Json(request): Json<JoinRequest>) -> ApiResult<GroupIdResponse> {
-let group_id = match (request.group_id, request.invite_code) {
-(Some(group_id), None) => node.join_group(group_id).await.map(|()| group_id)?,
-(None, Some(invite_code)) => node.join_group_by_code(invite_code).await?,
-_ => return Err(ApiError::invalid_argument("expected exactly one of group_id and invite_code")),
-};
-Ok(Json(GroupIdResponse { group_id }))
+async fn join_group(
+    State(node): State<Node>,
+    Json(request): Json<JoinRequest>,
+) -> ApiResult<GroupIdResponse> {
+    let group_id = match (request.group_id, request.invite_code) {
+        (Some(group_id), None) => node.join_group(group_id).await.map(|()| group_id)?,
+        (None, Some(invite_code)) => node.join_group_by_code(invite_code).await?,
+        _ => {
+            return Err(ApiError::invalid_argument(
+                "expected exactly one of group_id and invite_code",
+            ));
+        }
+    };
+    Ok(Json(GroupIdResponse { group_id }))
 }
 
 /// Decline an invitation.
 #[utoipa::path(post, path = "/v1/groups/{group_id}/decline", tag = "groups",
     params(("group_id" = String, Path)),
     responses((status = OK, body = Empty)))]
-async fn decline_invitation(State(node): State<Node>, Path(group_id): Path<GroupId>) -> ApiResult<Empty> {
-node.decline_invitation(group_id).await?;
-Ok(Json(Empty {}))
+async fn decline_invitation(
+    State(node): State<Node>,
+    Path(group_id): Path<GroupId>,
+) -> ApiResult<Empty> {
+    node.decline_invitation(group_id).await?;
+    Ok(Json(Empty {}))
 }
 
 /// Leave a group.
@@ -125,19 +157,23 @@ Ok(Json(Empty {}))
     params(("group_id" = String, Path)),
     responses((status = OK, body = Empty)))]
 async fn leave_group(State(node): State<Node>, Path(group_id): Path<GroupId>) -> ApiResult<Empty> {
-node.leave_group(group_id).await?;
-Ok(Json(Empty {}))
+    node.leave_group(group_id).await?;
+    Ok(Json(Empty {}))
 }
 
 /// List the members of a group.
 #[utoipa::path(get, path = "/v1/groups/{group_id}/members", tag = "groups",
     params(("group_id" = String, Path), PageRequest),
     responses((status = OK, body = MemberList)))]
-async fn list_members(State(node): State<Node>, Path(group_id): Path<GroupId>, Query(page): Query<PageRequest>) -> ApiResult<MemberList> {
-let mut members = node.list_members(group_id).await?;
-members.sort_by_key(|member| member.user_id);
-let next = page.retain_page(&mut members, |member| member.user_id)?;
-Ok(Json(MemberList { members, next }))
+async fn list_members(
+    State(node): State<Node>,
+    Path(group_id): Path<GroupId>,
+    Query(page): Query<PageRequest>,
+) -> ApiResult<MemberList> {
+    let mut members = node.list_members(group_id).await?;
+    members.sort_by_key(|member| member.user_id);
+    let next = page.retain_page(&mut members, |member| member.user_id)?;
+    Ok(Json(MemberList { members, next }))
 }
 
 /// Invite a user.
@@ -146,8 +182,14 @@ Ok(Json(MemberList { members, next }))
 #[utoipa::path(post, path = "/v1/groups/{group_id}/members", tag = "groups",
     params(("group_id" = String, Path)),
     request_body = UserRequest, responses((status = OK, body = InviteResponse)))]
-async fn invite_member(State(node): State<Node>, Path(group_id): Path<GroupId>, Json(request): Json<UserRequest>) -> ApiResult<InviteResponse> {
-Ok(Json(InviteResponse { invite_code: node.invite_member(group_id, request.user_id).await? }))
+async fn invite_member(
+    State(node): State<Node>,
+    Path(group_id): Path<GroupId>,
+    Json(request): Json<UserRequest>,
+) -> ApiResult<InviteResponse> {
+    Ok(Json(InviteResponse {
+        invite_code: node.invite_member(group_id, request.user_id).await?,
+    }))
 }
 
 /// Invite a relay as a mirror, which stores messages and cannot read them.
@@ -156,24 +198,36 @@ Ok(Json(InviteResponse { invite_code: node.invite_member(group_id, request.user_
 #[utoipa::path(post, path = "/v1/groups/{group_id}/mirrors", tag = "groups",
     params(("group_id" = String, Path)),
     request_body = UserRequest, responses((status = OK, body = InviteResponse)))]
-async fn add_mirror(State(node): State<Node>, Path(group_id): Path<GroupId>, Json(request): Json<UserRequest>) -> ApiResult<InviteResponse> {
-Ok(Json(InviteResponse { invite_code: node.add_mirror(group_id, request.user_id).await? }))
+async fn add_mirror(
+    State(node): State<Node>,
+    Path(group_id): Path<GroupId>,
+    Json(request): Json<UserRequest>,
+) -> ApiResult<InviteResponse> {
+    Ok(Json(InviteResponse {
+        invite_code: node.add_mirror(group_id, request.user_id).await?,
+    }))
 }
 
 /// Exclude a member or mirror and start a new epoch.
 #[utoipa::path(delete, path = "/v1/groups/{group_id}/members/{user_id}", tag = "groups",
     params(("group_id" = String, Path), ("user_id" = String, Path)),
     responses((status = OK, body = Empty)))]
-async fn exclude_member(State(node): State<Node>, Path((group_id, user_id)): Path<(GroupId, UserId)>) -> ApiResult<Empty> {
-node.exclude_member(group_id, user_id).await?;
-Ok(Json(Empty {}))
+async fn exclude_member(
+    State(node): State<Node>,
+    Path((group_id, user_id)): Path<(GroupId, UserId)>,
+) -> ApiResult<Empty> {
+    node.exclude_member(group_id, user_id).await?;
+    Ok(Json(Empty {}))
 }
 
 /// Make a member an admin.
 #[utoipa::path(put, path = "/v1/groups/{group_id}/admins/{user_id}", tag = "groups",
     params(("group_id" = String, Path), ("user_id" = String, Path)),
     responses((status = OK, body = Empty)))]
-async fn appoint_admin(State(node): State<Node>, Path((group_id, user_id)): Path<(GroupId, UserId)>) -> ApiResult<Empty> {
-node.appoint_admin(group_id, user_id).await?;
-Ok(Json(Empty {}))
+async fn appoint_admin(
+    State(node): State<Node>,
+    Path((group_id, user_id)): Path<(GroupId, UserId)>,
+) -> ApiResult<Empty> {
+    node.appoint_admin(group_id, user_id).await?;
+    Ok(Json(Empty {}))
 }

@@ -8,6 +8,7 @@ mod error;
 mod events;
 mod extract;
 mod follows;
+mod groups;
 mod metrics;
 mod peers;
 mod qr_codes;
@@ -75,6 +76,7 @@ fn create_api() -> ApiRouter {
         .merge(entries::create_router())
         .merge(events::create_router())
         .merge(follows::create_router())
+        .merge(groups::create_router())
         .merge(metrics::create_router())
         .merge(peers::create_router())
         .merge(status::create_router())

@@ -2,7 +2,10 @@
 
 use shardfeed_core::{GroupId, UserId};
 
-use crate::{Node, Result, app::groups::{GroupView, MemberView, NewGroup}};
+use crate::{
+    Node, Result,
+    app::groups::{GroupView, MemberView, NewGroup},
+};
 
 impl Node {
     /// Creates a group with this user as its admin.
@@ -16,7 +19,7 @@ impl Node {
     }
 
     /// Lists groups and invitations.
-    pub async fn list_groups(&self, ) -> Result<Vec<GroupView>> {
+    pub async fn list_groups(&self) -> Result<Vec<GroupView>> {
         self.call(|app| app.list_groups()).await
     }
 
@@ -32,12 +35,14 @@ impl Node {
 
     /// Sends an invitation to a user's inbox and returns the equivalent invite code.
     pub async fn invite_member(&self, group_id: GroupId, user_id: UserId) -> Result<String> {
-        self.call(move |app| app.invite_member(group_id, user_id)).await
+        self.call(move |app| app.invite_member(group_id, user_id))
+            .await
     }
 
     /// Invites a relay's user as a mirror and returns the invite code.
     pub async fn add_mirror(&self, group_id: GroupId, user_id: UserId) -> Result<String> {
-        self.call(move |app| app.add_mirror(group_id, user_id)).await
+        self.call(move |app| app.add_mirror(group_id, user_id))
+            .await
     }
 
     /// Accepts a received invitation. The join completes once a member is reached.
@@ -47,7 +52,8 @@ impl Node {
 
     /// Accepts an invitation by its code.
     pub async fn join_group_by_code(&self, invite_code: String) -> Result<GroupId> {
-        self.call(move |app| app.join_group_by_code(&invite_code)).await
+        self.call(move |app| app.join_group_by_code(&invite_code))
+            .await
     }
 
     /// Declines a received invitation.
@@ -62,11 +68,13 @@ impl Node {
 
     /// Removes a member or mirror and starts a new epoch.
     pub async fn exclude_member(&self, group_id: GroupId, user_id: UserId) -> Result<()> {
-        self.call(move |app| app.exclude_member(group_id, user_id)).await
+        self.call(move |app| app.exclude_member(group_id, user_id))
+            .await
     }
 
     /// Makes a member an admin.
     pub async fn appoint_admin(&self, group_id: GroupId, user_id: UserId) -> Result<()> {
-        self.call(move |app| app.appoint_admin(group_id, user_id)).await
+        self.call(move |app| app.appoint_admin(group_id, user_id))
+            .await
     }
 }

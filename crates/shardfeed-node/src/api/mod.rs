@@ -5,6 +5,7 @@
 //! transaction.
 
 mod feed;
+mod groups;
 
 use serde::Serialize;
 use shardfeed_core::{DeviceId, UserId};

@@ -154,7 +154,7 @@ impl App {
         self.purge_unselected(topic, None)
     }
 
-    pub(super) fn purge_unselected(
+    pub(crate) fn purge_unselected(
         &mut self,
         topic: Topic,
         selection: Option<&Selection>,

@@ -1,34 +1,94 @@
 //! Private groups.
+//!
+//! A group has two channels. The control channel has a permanent key and carries membership logs
+//! and epoch keys to devices that prove who they are. The data channel is an ordinary subscription
+//! under the current epoch's sync key. After any change, `App::review_group` derives the state,
+//! both channels and the visible part of every log from the roster, in the same transaction.
+
+mod commands;
+mod content;
+mod control;
+mod control_message;
+mod invitations;
+mod joining;
+mod ledger;
+mod pending;
+mod record;
+mod review;
+mod revocations;
+mod secret_requests;
+mod shared_state;
+mod views;
+mod visibility;
+
+use std::collections::BTreeMap;
 
 use shardfeed_core::replica::TopicChange;
-use shardfeed_core::{GroupId, Topic};
+use shardfeed_core::{GroupId, Instant, Topic, UserId};
 use shardfeed_sync::CircuitId;
 
-use super::{App, CircuitInput};
+pub use self::commands::NewGroup;
+pub use self::record::GroupState;
+pub use self::views::{GroupView, MemberRole, MemberView};
+use super::{Action, App};
 use crate::Result;
 
+/// The groups of this device, in memory.
 #[derive(Default)]
-pub(crate) struct Groups {}
+pub(crate) struct Groups {
+    by_id: BTreeMap<GroupId, record::Group>,
+    own_devices_group_id: Option<GroupId>,
+    control_sessions: BTreeMap<CircuitId, control::ControlSession>,
+    /// The invitations that this device issued and that their invitees have not answered.
+    offers: BTreeMap<(UserId, GroupId), invitations::Offer>,
+    /// When to start an epoch in a group that has no usable one.
+    rekey_deadlines: BTreeMap<GroupId, Instant>,
+}
 
 impl App {
+    /// Loads the group records and opens their channels. Rosters are loaded on first use.
     pub(super) fn start_groups(&mut self) -> Result<()> {
-        Ok(())
+        let group_ids = self.load_group_records()?;
+        self.start_own_devices_group()?;
+        for group_id in group_ids {
+            self.update_group_channels(group_id)?;
+        }
+        if self.groups.own_devices_group_id.is_some() {
+            self.push_action(Action::Subscribe {
+                subscription: Topic::Inbox(self.get_user_id()).into(),
+                key: None,
+            });
+        }
+        self.start_offers()
     }
-    pub(super) fn handle_groups_timeout(&mut self) -> Result<()> {
-        Ok(())
+
+    /// Reacts to `changes` before they are committed. One topic's failure does not skip the others.
+    pub(super) fn review_groups_changes(&mut self, changes: &[TopicChange]) -> Result<()> {
+        let mut result = Ok(());
+        for change in changes {
+            result = result.and(match change.topic {
+                Topic::Group(group_id) => self.review_group_heads(group_id, &change.heads),
+                Topic::Inbox(user_id) => self.review_inbox_heads(user_id, &change.heads),
+                Topic::User(user_id) => self.review_user_root(user_id, &change.heads),
+                Topic::PrivateShards(_) => Ok(()),
+            });
+        }
+        result
     }
-    pub(super) fn review_groups_changes(&mut self, _changes: &[TopicChange]) -> Result<()> {
-        Ok(())
-    }
-    pub(super) fn handle_groups_topic_synced(&mut self, _topic: Topic) -> Result<()> {
-        Ok(())
-    }
-    pub(super) fn handle_control_circuit(
-        &mut self,
-        _circuit: CircuitId,
-        _group_id: GroupId,
-        _input: CircuitInput,
-    ) -> Result<()> {
-        Ok(())
+
+    pub(super) fn handle_groups_topic_synced(&mut self, topic: Topic) -> Result<()> {
+        match topic {
+            Topic::Group(group_id)
+                if self
+                    .groups
+                    .by_id
+                    .get(&group_id)
+                    .is_some_and(|group| !group.record.has_synced) =>
+            {
+                self.update_record(group_id, |record| record.has_synced = true)?;
+                self.append_deferred_cut_offs(group_id)
+            }
+            _ => Ok(()),
+        }
     }
 }

@@ -1,0 +1,315 @@
+//! Creating groups and changing their rosters.
+
+use serde::{Deserialize, Serialize};
+use shardfeed_core::crypto::VerifyingKey;
+use shardfeed_core::group::{
+    Claim, EpochKey, GroupDescriptor, GroupKind, MAX_GROUP_NAME_BYTES, Membership, OperationBody,
+    Role, Standing,
+};
+use shardfeed_core::{GroupId, Topic, UserId};
+
+use super::GroupState;
+use super::record::GroupRecord;
+use crate::app::App;
+use crate::{Error, Result};
+
+/// The roster size at which this device refuses to invite.
+const MAX_GROUP_MEMBERS: usize = 10_000;
+
+/// The parameters of [`App::create_group`].
+#[derive(Debug, Clone, Default, Serialize, Deserialize, utoipa::ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct NewGroup {
+    /// The name that members and invitees see.
+    pub name: String,
+    /// Whether every member may invite. Otherwise only admins may.
+    #[serde(default)]
+    pub members_can_invite: bool,
+}
+
+impl App {
+    /// Creates a group with this user as its admin.
+    pub fn create_group(&mut self, group: NewGroup) -> Result<GroupId> {
+        let name = group.name.trim();
+        if name.is_empty() {
+            return Err(Error::InvalidArgument(
+                "name of a group must not be empty".into(),
+            ));
+        }
+        if name.len() > MAX_GROUP_NAME_BYTES {
+            return Err(Error::LimitExceeded(format!(
+                "name has {} bytes, above the limit of {MAX_GROUP_NAME_BYTES}",
+                name.len()
+            )));
+        }
+        let kind = if group.members_can_invite {
+            GroupKind::MembersInvite
+        } else {
+            GroupKind::AdminsInvite
+        };
+        self.create_group_of_kind(kind, name)
+    }
+
+    /// Returns the direct conversation with `user_id`. It accepts that user's invitation to one,
+    /// or else creates one and invites the user.
+    pub fn create_direct_group(&mut self, user_id: UserId) -> Result<GroupId> {
+        self.validate_invitee(user_id)?;
+        let existing = self.list_groups()?.into_iter().find(|group| {
+            group.direct_user_id == Some(user_id)
+                && group.role.is_some_and(|role| role != Role::Mirror.into())
+        });
+        if let Some(group) = existing {
+            self.join_group(group.group_id)?;
+            if matches!(
+                self.load_ledger(group.group_id)?
+                    .roster
+                    .get_user_standing(&user_id),
+                Standing::Removed(_)
+            ) {
+                self.invite_member(group.group_id, user_id)?;
+            }
+            return Ok(group.group_id);
+        }
+        let group_id = self.create_group_of_kind(GroupKind::Direct(user_id), "")?;
+        self.invite_member(group_id, user_id)?;
+        Ok(group_id)
+    }
+
+    fn create_group_of_kind(&mut self, kind: GroupKind, name: &str) -> Result<GroupId> {
+        let user_id = self.get_user_id();
+        let descriptor = GroupDescriptor::generate(user_id, kind, name.to_owned(), &mut self.rng);
+        let group_id = self.insert_record(GroupRecord {
+            has_synced: true,
+            ..GroupRecord::new(descriptor, GroupState::Member, user_id.into())
+        })?;
+        self.start_epoch(group_id)?;
+        self.share_group(group_id)?;
+        Ok(group_id)
+    }
+
+    /// Makes this device a member of a group whose logs were inserted into the store directly, with
+    /// `key` as its epoch key. It appends nothing.
+    pub fn provision_group(
+        &mut self,
+        descriptor: GroupDescriptor,
+        key: EpochKey,
+    ) -> Result<GroupId> {
+        let mut record =
+            GroupRecord::new(descriptor, GroupState::Member, self.get_user_id().into());
+        record.keys.insert(key);
+        record.has_synced = true;
+        let group_id = self.insert_record(record)?;
+        self.review_group(group_id)?;
+        Ok(group_id)
+    }
+
+    /// Adds `user_id` to the roster and returns an invite code. The invitation is also sent to the
+    /// user's inbox. Repeating the call returns a code for the same membership.
+    pub fn invite_member(&mut self, group_id: GroupId, user_id: UserId) -> Result<String> {
+        self.add_member(group_id, user_id, Role::Member)
+    }
+
+    /// Invites the always-on node of `user_id` as a mirror. Its operator accepts by joining.
+    pub fn add_mirror(&mut self, group_id: GroupId, user_id: UserId) -> Result<String> {
+        self.add_member(group_id, user_id, Role::Mirror)
+    }
+
+    fn add_member(&mut self, group_id: GroupId, user_id: UserId, role: Role) -> Result<String> {
+        self.get_listed_record(group_id)?
+            .require_role(Role::Member)?;
+        self.validate_invitee(user_id)?;
+        let ledger = self.load_ledger(group_id)?;
+        let existing = match ledger.roster.get_user_standing(&user_id) {
+            Standing::Active(membership, held_role) if held_role.min(Role::Member) == role => {
+                Some(membership)
+            }
+            Standing::Active(..) => {
+                return Err(Error::Conflict(format!(
+                    "user_id {user_id} is already on the roster in another role"
+                )));
+            }
+            _ => None,
+        };
+        let membership = existing.unwrap_or_else(|| ledger.roster.get_next_membership(&user_id));
+        let record = self.get_record(group_id)?;
+        if !record
+            .descriptor
+            .allows_addition(record.role, &membership, role)
+        {
+            return Err(Error::Forbidden(match record.descriptor.kind {
+                GroupKind::Direct(_) if role == Role::Member => {
+                    format!("user_id {user_id} cannot be added to a direct conversation")
+                }
+                _ => format!("only an admin of group {group_id} may add user_id {user_id}"),
+            }));
+        }
+        if existing.is_none() {
+            if record.member_count >= MAX_GROUP_MEMBERS {
+                return Err(Error::LimitExceeded(format!(
+                    "group {group_id} has reached the limit of {MAX_GROUP_MEMBERS} members"
+                )));
+            }
+            self.append_operation(
+                group_id,
+                OperationBody::Add {
+                    memberships: vec![membership],
+                    role,
+                },
+            )?;
+            self.review_group(group_id)?;
+        }
+        Ok(self
+            .offer_invitation(group_id, membership, role)?
+            .encode_code())
+    }
+
+    fn validate_invitee(&self, user_id: UserId) -> Result<()> {
+        if user_id == self.get_user_id() {
+            return Err(Error::InvalidArgument(format!(
+                "user_id {user_id} is this device's own user"
+            )));
+        }
+        VerifyingKey::from(user_id)
+            .validate()
+            .map_err(|error| Error::InvalidArgument(format!("invalid user_id {user_id}: {error}")))
+    }
+
+    /// Makes the member `user_id` an admin, junior to all present admins.
+    pub fn appoint_admin(&mut self, group_id: GroupId, user_id: UserId) -> Result<()> {
+        self.get_listed_record(group_id)?
+            .require_role(Role::Admin)?;
+        match self
+            .load_ledger(group_id)?
+            .roster
+            .get_user_standing(&user_id)
+        {
+            Standing::Active(_, Role::Admin) => Ok(()),
+            Standing::Active(_, Role::Mirror) => Err(Error::InvalidArgument(format!(
+                "user_id {user_id} is a mirror and cannot be an admin"
+            ))),
+            Standing::Active(membership, Role::Member) => {
+                self.append_claim(group_id, Claim::Appointed(membership), Vec::new())?;
+                self.review_group(group_id)
+            }
+            _ => Err(create_non_member_error(group_id, user_id)),
+        }
+    }
+
+    /// Removes `user_id` from the roster and starts an epoch that the user never gets. Of the
+    /// user's entries, only those that this device holds stay visible.
+    pub fn exclude_member(&mut self, group_id: GroupId, user_id: UserId) -> Result<()> {
+        if user_id == self.get_user_id() {
+            return self.leave_group(group_id);
+        }
+        self.get_listed_record(group_id)?
+            .require_role(Role::Admin)?;
+        let ledger = self.load_ledger(group_id)?;
+        match ledger.roster.get_user_standing(&user_id) {
+            Standing::Unknown => return Err(create_non_member_error(group_id, user_id)),
+            Standing::Active(..) => {}
+            _ => return Ok(()),
+        }
+        for membership in ledger.roster.iter_active_memberships(&user_id) {
+            self.append_removal(group_id, membership)?;
+        }
+        self.start_epoch(group_id)
+    }
+
+    /// Declines an invitation, which removes this user from the group's roster.
+    pub fn decline_invitation(&mut self, group_id: GroupId) -> Result<()> {
+        if self.get_listed_record(group_id)?.state == GroupState::Member {
+            return Err(Error::Conflict(format!(
+                "the invitation to group {group_id} was accepted; leave the group instead"
+            )));
+        }
+        self.leave_group(group_id)
+    }
+
+    /// Leaves the group on all of this user's devices and deletes its messages from them.
+    pub fn leave_group(&mut self, group_id: GroupId) -> Result<()> {
+        let record = self.get_listed_record(group_id)?;
+        let (state, current) = (record.state, record.membership);
+        if !matches!(state, GroupState::Left | GroupState::Excluded) {
+            self.appoint_successor(group_id)?;
+            let ledger = self.load_ledger(group_id)?;
+            let older = ledger
+                .roster
+                .iter_active_memberships(&current.user_id)
+                .filter(|membership| *membership != current);
+            for membership in older.chain([current]) {
+                self.update_record(group_id, |record| record.membership = membership)?;
+                self.append_removal(group_id, membership)?;
+            }
+            self.update_record(group_id, |record| {
+                record.is_departure_pending = state != GroupState::Member || record.member_count > 1
+            })?;
+        }
+        self.update_record(group_id, |record| record.state = GroupState::Left)?;
+        self.share_group(group_id)?;
+        self.review_group(group_id)
+    }
+
+    /// If this user is the only admin, appoints the most senior member that has joined. The
+    /// roster's own rule cannot tell such a member from an invitee that never answered.
+    fn appoint_successor(&mut self, group_id: GroupId) -> Result<()> {
+        let ledger = self.load_ledger(group_id)?;
+        let list_role = |expected: Role| -> Vec<Membership> {
+            let members = ledger
+                .roster
+                .iter_members()
+                .filter(|(_, role)| *role == expected);
+            members.map(|(membership, _)| membership).collect()
+        };
+        if list_role(Role::Admin) != [self.get_record(group_id)?.membership] {
+            return Ok(());
+        }
+        let mut candidates = list_role(Role::Member);
+        candidates.sort_by_key(|candidate| ledger.roster.get_precedence(candidate));
+        for candidate in candidates {
+            if !self
+                .store
+                .list_author_logs(&Topic::Group(group_id), &candidate.user_id)?
+                .is_empty()
+            {
+                return self.append_claim(group_id, Claim::Appointed(candidate), Vec::new());
+            }
+        }
+        Ok(())
+    }
+
+    fn append_removal(&mut self, group_id: GroupId, membership: Membership) -> Result<()> {
+        let cut_offs = self.list_cut_offs(group_id, membership.user_id, |author| {
+            author.membership == membership
+        })?;
+        self.append_claim(group_id, Claim::Removed(membership), cut_offs)
+    }
+}
+
+impl GroupRecord {
+    /// Fails unless this user is a member with at least `role`.
+    pub(super) fn require_role(&self, role: Role) -> Result<()> {
+        let describe =
+            |reason: &str| format!("{reason} group {}", self.descriptor.compute_group_id());
+        match self.state {
+            GroupState::Member if self.role >= role => Ok(()),
+            GroupState::Member if self.role == Role::Mirror => {
+                Err(Error::Forbidden(describe("this node is only a mirror of")))
+            }
+            GroupState::Member => Err(Error::Forbidden(describe("this user is not an admin of"))),
+            GroupState::Invited => Err(Error::Conflict(describe(
+                "this user has not accepted the invitation to",
+            ))),
+            GroupState::Joining => Err(Error::Conflict(describe(
+                "this device has not yet reached a member of",
+            ))),
+            GroupState::Left => Err(Error::Forbidden(describe("this user left"))),
+            GroupState::Excluded => Err(Error::Forbidden(describe("this user was excluded from"))),
+        }
+    }
+}
+
+fn create_non_member_error(group_id: GroupId, user_id: UserId) -> Error {
+    Error::NotFound(format!(
+        "user_id {user_id} is not a member of group {group_id}"
+    ))
+}

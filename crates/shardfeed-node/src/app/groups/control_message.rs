@@ -1,0 +1,83 @@
+//! The messages of a control session.
+
+use serde::{Deserialize, Serialize};
+use shardfeed_core::codec::{DecodeError, decode_value, encode_value};
+use shardfeed_core::crypto::compute_hash;
+use shardfeed_core::group::{Attestation, EpochKey, RemovalNotice};
+use shardfeed_core::tree::AuthorityProof;
+use shardfeed_core::{GroupId, Hash};
+
+const CONTROL_VERSION: u8 = 1;
+
+/// A truncated hash of an id, salted per session, so that it is useless to a non-member.
+pub(super) type BlindedId = [u8; 8];
+
+/// Each side sends `Hello`, optionally `Undecided`, any number of `Batch`, and one `Verdict`.
+#[derive(Serialize, Deserialize)]
+pub(super) enum ControlMessage {
+    Hello(Box<Hello>),
+    /// The peer is not on the sender's roster; its operations may change that.
+    Undecided,
+    /// Entries of membership logs.
+    Batch(Vec<u8>),
+    Verdict(Verdict),
+}
+
+/// Who the sender is and what it holds.
+#[derive(Serialize, Deserialize)]
+pub(super) struct Hello {
+    /// Signs [`compute_challenge`].
+    pub(super) proof: AuthorityProof,
+    pub(super) admission: u32,
+    pub(super) invitation: Option<Box<Attestation>>,
+    pub(super) heads: Vec<BlindedHead>,
+    /// The epochs with a held key, and whether that key decrypts.
+    pub(super) epochs: Vec<(BlindedId, bool)>,
+}
+
+/// The head of a membership log.
+#[derive(Serialize, Deserialize)]
+pub(super) struct BlindedHead {
+    pub(super) log_id: BlindedId,
+    pub(super) sequence: u64,
+    pub(super) hash: BlindedId,
+}
+
+/// The sender's last message.
+#[derive(Serialize, Deserialize)]
+pub(super) enum Verdict {
+    /// The peer is on the roster. These are the keys that it lacks.
+    Accepted(Vec<EpochKey>),
+    Removed(Box<RemovalNotice>),
+    Refused,
+}
+
+impl ControlMessage {
+    pub(super) fn encode(&self) -> Vec<u8> {
+        encode_value(&(CONTROL_VERSION, self))
+    }
+
+    pub(super) fn decode(bytes: &[u8]) -> Result<Self, DecodeError> {
+        match bytes {
+            [CONTROL_VERSION, encoded @ ..] => decode_value(encoded),
+            _ => Err(DecodeError::Invalid("control protocol version")),
+        }
+    }
+}
+
+/// Computes the hash by which one side binds its identity to this circuit.
+pub(super) fn compute_challenge(
+    group_id: GroupId,
+    handshake_hash: &Hash,
+    is_initiator: bool,
+) -> Hash {
+    compute_hash(
+        "shardfeed v1 control identity",
+        &[&group_id.0, &handshake_hash.0, &[is_initiator.into()]],
+    )
+}
+
+pub(super) fn blind_id(handshake_hash: &Hash, id: &[u8; 32]) -> BlindedId {
+    let hash = compute_hash("shardfeed v1 control blinding", &[&handshake_hash.0, id]);
+    std::array::from_fn(|index| hash.0[index])
+}

@@ -1,0 +1,244 @@
+//! The inviter's side of an invitation: offering it to the invitee's inbox.
+
+use serde::{Deserialize, Serialize};
+use shardfeed_core::group::{
+    Change, Claim, Envelope, Invitation, MAX_ENVELOPE_RECIPIENTS, Membership, Role, Standing,
+};
+use shardfeed_core::{DeviceId, GroupId, LogId, Topic, UserId};
+
+use super::pending::MAX_ENVELOPE_BYTES;
+
+use super::ledger::Ledger;
+#[allow(unused_imports)]
+use super::pending::Pending;
+use crate::Result;
+use crate::app::{Action, App};
+
+const OFFER_NAMESPACE: &str = "group offers/v1";
+const REINSTATEMENT_NAMESPACE: &str = "group reinstatements/v1";
+/// The most epoch secrets in one envelope. The invitee requests older ones.
+const MAX_ENVELOPE_KEYS: usize = 16;
+
+/// How often one offer is inserted again after a full inbox evicted it. The bound ends the
+/// competition between more inviters than an inbox holds.
+const MAX_OFFER_REPEATS: u32 = 8;
+
+/// An invitation whose invitee has not been seen in the group.
+#[derive(Clone, Serialize, Deserialize)]
+pub(super) struct Offer {
+    membership: Membership,
+    invitation: Invitation,
+    /// The invitee's devices for which an envelope was sealed.
+    sealed_devices: Vec<DeviceId>,
+    envelopes: Vec<(LogId, Vec<u8>)>,
+    repeat_count: u32,
+}
+
+impl App {
+    pub(super) fn start_offers(&mut self) -> Result<()> {
+        for (_, offer) in self.store.list_values::<Offer>(OFFER_NAMESPACE, &[])? {
+            let user_id = offer.membership.user_id;
+            self.groups.offers.insert(
+                (user_id, offer.invitation.descriptor.compute_group_id()),
+                offer,
+            );
+            self.update_invitee_subscriptions(user_id);
+        }
+        Ok(())
+    }
+
+    /// Signs an invitation and keeps it in the invitee's inbox until the invitee appears in the group.
+    pub(super) fn offer_invitation(
+        &mut self,
+        group_id: GroupId,
+        membership: Membership,
+        role: Role,
+    ) -> Result<Invitation> {
+        let attestation = self.sign_claim(group_id, Claim::Invited(membership, role))?;
+        let invitation = Invitation {
+            descriptor: self.get_record(group_id)?.descriptor.clone(),
+            attestation,
+        };
+        self.save_offer(
+            group_id,
+            Offer {
+                membership,
+                invitation: invitation.clone(),
+                sealed_devices: Vec::new(),
+                envelopes: Vec::new(),
+                repeat_count: 0,
+            },
+        )?;
+        self.update_invitee_subscriptions(membership.user_id);
+        self.seal_offers(membership.user_id)?;
+        Ok(invitation)
+    }
+
+    fn save_offer(&mut self, group_id: GroupId, offer: Offer) -> Result<()> {
+        let user_id = offer.membership.user_id;
+        self.store.put_value(
+            OFFER_NAMESPACE,
+            [user_id.0, group_id.0].as_flattened(),
+            &offer,
+        )?;
+        self.groups.offers.insert((user_id, group_id), offer);
+        Ok(())
+    }
+
+    pub(super) fn withdraw_offer(&mut self, user_id: UserId, group_id: GroupId) -> Result<()> {
+        if self.groups.offers.remove(&(user_id, group_id)).is_some() {
+            self.store
+                .delete_value(OFFER_NAMESPACE, [user_id.0, group_id.0].as_flattened())?;
+            self.update_invitee_subscriptions(user_id);
+        }
+        Ok(())
+    }
+
+    /// Withdraws the offer to `membership`, one of whose logs has changed.
+    pub(super) fn acknowledge_offer(
+        &mut self,
+        group_id: GroupId,
+        membership: Membership,
+    ) -> Result<()> {
+        match self.groups.offers.get(&(membership.user_id, group_id)) {
+            Some(offer) if offer.membership == membership => {
+                self.withdraw_offer(membership.user_id, group_id)
+            }
+            _ => Ok(()),
+        }
+    }
+
+    fn list_offers(&self, user_id: UserId) -> Vec<(GroupId, Offer)> {
+        let range = (user_id, GroupId([0; 32]))..=(user_id, GroupId([u8::MAX; 32]));
+        self.groups
+            .offers
+            .range(range)
+            .map(|((_, group_id), offer)| (*group_id, offer.clone()))
+            .collect()
+    }
+
+    fn update_invitee_subscriptions(&mut self, user_id: UserId) {
+        let has_offer = !self.list_offers(user_id).is_empty();
+        self.set_root_interest(user_id, has_offer);
+        let topic = Topic::Inbox(user_id);
+        self.push_action(if has_offer {
+            Action::Subscribe {
+                subscription: topic.into(),
+                key: None,
+            }
+        } else {
+            Action::Unsubscribe(topic)
+        });
+    }
+
+    /// Seals each offer for `user_id` to those of the user's known live devices that lack it.
+    pub(super) fn seal_offers(&mut self, user_id: UserId) -> Result<()> {
+        for (group_id, mut offer) in self.list_offers(user_id) {
+            let mut devices = self.store.list_recipient_devices(&user_id)?;
+            devices.retain(|device| !offer.sealed_devices.contains(&device.device_id));
+            devices.truncate(MAX_ENVELOPE_RECIPIENTS - offer.sealed_devices.len());
+            if devices.is_empty() {
+                continue;
+            }
+            self.review_changed_roster(group_id)?;
+            if !self.groups.offers.contains_key(&(user_id, group_id)) {
+                continue;
+            }
+            // Only with a mirror can the invitee join without meeting a holder of the secrets.
+            let record = self.get_record(group_id)?;
+            let key_count = if record.mirror_count > 0
+                && offer.invitation.attestation.claim
+                    == Claim::Invited(offer.membership, Role::Member)
+            {
+                MAX_ENVELOPE_KEYS
+            } else {
+                0
+            };
+            let keys = record
+                .get_current_key()
+                .into_iter()
+                .chain(record.keys.iter().map(|(_, key)| key));
+            let envelope = Envelope {
+                invitation: offer.invitation.clone(),
+                keys: keys.take(key_count).cloned().collect(),
+            };
+            let sealed = envelope.seal(
+                &user_id,
+                devices.iter().map(|device| device.encryption_key),
+                &mut self.rng,
+            );
+            if sealed.len() <= MAX_ENVELOPE_BYTES {
+                offer
+                    .envelopes
+                    .push((self.store.insert_envelope(&user_id, &sealed)?, sealed));
+            } else {
+                tracing::warn!(%user_id, "the invitation is too large for an inbox");
+            }
+            offer
+                .sealed_devices
+                .extend(devices.iter().map(|device| device.device_id));
+            self.save_offer(group_id, offer)?;
+        }
+        Ok(())
+    }
+
+    pub(super) fn repeat_evicted_offers(&mut self, user_id: UserId) -> Result<()> {
+        for (group_id, mut offer) in self.list_offers(user_id) {
+            let previous_count = offer.repeat_count;
+            for (envelope_id, sealed) in &offer.envelopes {
+                if offer.repeat_count < MAX_OFFER_REPEATS
+                    && self.store.get_envelope(&user_id, envelope_id)?.is_none()
+                {
+                    self.store.insert_envelope(&user_id, sealed)?;
+                    offer.repeat_count += 1;
+                }
+            }
+            if offer.repeat_count > previous_count {
+                self.save_offer(group_id, offer)?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Withdraws the offers to removed invitees, and all offers once this user is removed.
+    pub(super) fn review_offers(&mut self, group_id: GroupId, ledger: &Ledger) -> Result<()> {
+        let is_active = self.get_record(group_id)?.is_active();
+        let offers = self
+            .groups
+            .offers
+            .iter()
+            .filter(|((_, offer_group_id), offer)| {
+                *offer_group_id == group_id
+                    && (!is_active || ledger.roster.is_removed(&offer.membership))
+            });
+        let user_ids: Vec<_> = offers.map(|((user_id, _), _)| *user_id).collect();
+        user_ids
+            .into_iter()
+            .try_for_each(|user_id| self.withdraw_offer(user_id, group_id))
+    }
+
+    /// Invites again the members whose exclusion proved void. They may have accepted its notice and
+    /// closed the control channel, so only their inbox reaches them.
+    pub(super) fn reinstate_members(&mut self, group_id: GroupId, ledger: &Ledger) -> Result<()> {
+        if self.get_record(group_id)?.role != Role::Admin {
+            return Ok(());
+        }
+        for operation in ledger.graph.iter() {
+            if let Change::Remove { membership, .. } = operation.change
+                && membership.user_id != self.get_user_id()
+                && let Standing::Active(active, role) =
+                    ledger.roster.get_user_standing(&membership.user_id)
+                && active == membership
+                && self
+                    .store
+                    .get_value::<()>(REINSTATEMENT_NAMESPACE, &operation.source.id.0)?
+                    .is_none()
+            {
+                self.store
+                    .put_value(REINSTATEMENT_NAMESPACE, &operation.source.id.0, &())?;
+                self.offer_invitation(group_id, membership, role.min(Role::Member))?;
+            }
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,127 @@
+//! The invitee's side of an invitation.
+
+use shardfeed_core::group::{Envelope, Invitation};
+use shardfeed_core::replica::HeadChange;
+use shardfeed_core::{GroupId, UserId};
+
+use super::GroupState;
+#[allow(unused_imports)]
+use super::pending::Pending;
+use super::shared_state::SharedGroup;
+use crate::app::{Action, App, Service};
+use crate::{Error, Result};
+
+/// Envelopes for further groups are ignored while this many invitations are unanswered.
+const MAX_UNANSWERED_INVITATIONS: usize = 1000;
+
+impl App {
+    /// Accepts an invitation that arrived in the inbox. The state becomes `member` once this device
+    /// reaches any member or mirror.
+    pub fn join_group(&mut self, group_id: GroupId) -> Result<()> {
+        match self.get_listed_record(group_id)?.state {
+            GroupState::Member => return Ok(()),
+            GroupState::Left | GroupState::Excluded => {
+                return Err(Error::Forbidden(format!(
+                    "this user's membership of group {group_id} has ended; joining needs a new invitation"
+                )));
+            }
+            GroupState::Invited | GroupState::Joining => {}
+        }
+        self.update_record(group_id, |record| record.state = GroupState::Joining)?;
+        self.share_group(group_id)?;
+        self.review_group(group_id)?;
+        self.push_action(Action::PrioritizeService(Service::GroupControl(group_id)));
+        Ok(())
+    }
+
+    /// Accepts the invitation in `invite_code`, which must have been issued to this user.
+    pub fn join_group_by_code(&mut self, invite_code: &str) -> Result<GroupId> {
+        let invitation = Invitation::parse_code(invite_code)
+            .map_err(|error| Error::InvalidArgument(error.to_string()))?;
+        let group_id = invitation.descriptor.compute_group_id();
+        self.advance_membership(self.verify_invitation(invitation)?)?;
+        self.join_group(group_id)?;
+        Ok(group_id)
+    }
+
+    fn verify_invitation(&self, invitation: Invitation) -> Result<SharedGroup> {
+        let (membership, role) = invitation
+            .verify_invitee()
+            .ok_or_else(|| Error::InvalidArgument("invite_code has an invalid signature".into()))?;
+        if membership.user_id != self.get_user_id() {
+            return Err(Error::Forbidden(format!(
+                "invite_code was issued to user {}, not to this user",
+                membership.user_id
+            )));
+        }
+        Ok(SharedGroup {
+            descriptor: invitation.descriptor,
+            membership,
+            state: GroupState::Invited,
+            role,
+            invitation: Some(Box::new(invitation.attestation)),
+        })
+    }
+
+    /// Opens the envelopes that arrived for this user. Those for other devices do not open.
+    pub(super) fn review_inbox_heads(
+        &mut self,
+        user_id: UserId,
+        heads: &[HeadChange],
+    ) -> Result<()> {
+        if user_id != self.get_user_id() {
+            return self.repeat_evicted_offers(user_id);
+        }
+        let decryption_key = self.get_device_keys().derive_decryption_key();
+        for change in heads {
+            let sealed = self.store.get_envelope(&user_id, &change.head.log_id)?;
+            if let Some(envelope) =
+                sealed.and_then(|sealed| Envelope::open(&user_id, &decryption_key, &sealed))
+            {
+                self.receive_envelope(envelope)?;
+            }
+        }
+        Ok(())
+    }
+
+    fn receive_envelope(&mut self, Envelope { invitation, keys }: Envelope) -> Result<()> {
+        let group_id = invitation.descriptor.compute_group_id();
+        let unanswered_count = self
+            .groups
+            .by_id
+            .values()
+            .filter(|group| group.record.state == GroupState::Invited)
+            .count();
+        if self
+            .store
+            .is_blocked(&invitation.attestation.get_signer_user_id())?
+            || unanswered_count >= MAX_UNANSWERED_INVITATIONS
+                && !self.groups.by_id.contains_key(&group_id)
+        {
+            return Ok(());
+        }
+        let Ok(group) = self.verify_invitation(invitation) else {
+            return Ok(());
+        };
+        let membership = group.membership;
+        if self.advance_membership(group)? {
+            // The inviter may not have known all of this user's devices.
+            self.share_group(group_id)?;
+        }
+        self.update_record(group_id, |record| {
+            // The exclusion may have proved void. If it stands, a member repeats its notice.
+            if record.state == GroupState::Excluded && record.membership == membership {
+                record.state = GroupState::Joining;
+            }
+            for key in keys {
+                let is_confirmed = record.keys.get(&key.compute_epoch_id()).is_some();
+                if is_confirmed {
+                    record.keys.insert(key)
+                } else {
+                    record.unconfirmed_keys.insert(key)
+                };
+            }
+        })?;
+        self.review_group(group_id)
+    }
+}

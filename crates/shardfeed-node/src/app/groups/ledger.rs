@@ -1,0 +1,211 @@
+//! Reading and appending to a group's membership logs.
+
+use std::sync::Arc;
+
+use shardfeed_core::group::{
+    Attestation, Author, Change, Claim, CutOff, Membership, Operation, OperationBody,
+    OperationGraph, OperationSource, Roster, VerifiedOperation,
+};
+use shardfeed_core::log::{EntryKind, PayloadHeader};
+use shardfeed_core::replica::Replica;
+use shardfeed_core::tree::LeafSpec;
+use shardfeed_core::{GroupId, Hash, Selection, Subscription, Topic, UserId};
+use shardfeed_store::{LogKind, LogRow};
+
+#[allow(unused_imports)]
+use super::pending::Pending;
+use crate::Result;
+use crate::app::App;
+
+/// The most logs that one removal preserves, so that a member cannot make its own removal too
+/// large for an entry.
+const MAX_CUT_OFFS: usize = 1024;
+
+/// The operations of a group, and the roster computed from them.
+pub(super) struct Ledger {
+    /// The fingerprint of the membership logs that `graph` was read from.
+    pub(super) fingerprint: Hash,
+    pub(super) graph: OperationGraph,
+    pub(super) roster: Roster,
+}
+
+impl Ledger {
+    /// Whether `membership` ended by its own user's choice.
+    pub(super) fn has_left(&self, membership: Membership) -> bool {
+        self.roster.iter_valid_operations(&self.graph).any(|operation| {
+            operation.source.author.membership == membership && matches!(operation.change, Change::Remove { membership: removed, .. } if removed == membership)
+        })
+    }
+}
+
+pub(super) fn get_membership_subscription(group_id: GroupId) -> Subscription {
+    Subscription {
+        topic: Topic::Group(group_id),
+        selection: Selection::Membership,
+    }
+}
+
+impl App {
+    /// Returns the ledger of the membership logs as they are stored now.
+    pub(super) fn load_ledger(&mut self, group_id: GroupId) -> Result<Arc<Ledger>> {
+        let fingerprint = self
+            .store
+            .get_fingerprint(&get_membership_subscription(group_id))?;
+        let cached = self
+            .groups
+            .by_id
+            .get(&group_id)
+            .and_then(|group| group.ledger.as_ref());
+        if let Some(ledger) = cached.filter(|ledger| ledger.fingerprint == fingerprint) {
+            return Ok(ledger.clone());
+        }
+        let mut graph = OperationGraph::default();
+        for log in self
+            .store
+            .list_logs_of_kind(&Topic::Group(group_id), LogKind::Membership)?
+        {
+            self.read_operations(
+                group_id,
+                &log,
+                cached.map(|ledger| &ledger.graph),
+                &mut graph,
+            )?;
+        }
+        let roster = Roster::compute(&self.get_record(group_id)?.descriptor, &graph);
+        let ledger = Arc::new(Ledger {
+            fingerprint,
+            graph,
+            roster,
+        });
+        self.groups
+            .by_id
+            .entry(group_id)
+            .and_modify(|group| group.ledger = Some(ledger.clone()));
+        Ok(ledger)
+    }
+
+    /// Adds the operations on every branch of `log` to `graph`. Those in `verified` are not verified again.
+    fn read_operations(
+        &self,
+        group_id: GroupId,
+        log: &LogRow,
+        verified: Option<&OperationGraph>,
+        graph: &mut OperationGraph,
+    ) -> Result<()> {
+        let author = self.get_log_author(log)?;
+        let mut entries = self.store.read_entries(log.key, 1..=log.head.sequence)?;
+        if log.fork_sequence.is_some() {
+            for branch in self.store.list_branches(log)? {
+                entries.extend(self.store.read_entries(branch.key, 1..=u64::MAX)?);
+            }
+        }
+        for entry in entries {
+            let source = OperationSource {
+                id: entry.hash,
+                author,
+                log_id: log.head.log_id,
+                sequence: entry.sequence,
+                is_on_branch: entry.sequence > log.head.sequence,
+            };
+            if let Some(operation) = verified.and_then(|verified| verified.get(&entry.hash)) {
+                graph.insert(VerifiedOperation {
+                    source,
+                    ..operation.clone()
+                });
+                continue;
+            }
+            let body =
+                PayloadHeader::split_payload(&entry.payload).map_or(&[][..], |(_, body)| body);
+            match VerifiedOperation::verify(&group_id, source, body) {
+                Ok(operation) => graph.insert(operation),
+                Err(error) => tracing::debug!(?source, %error, "ignoring a membership entry"),
+            }
+        }
+        Ok(())
+    }
+
+    pub(super) fn get_log_author(&self, log: &LogRow) -> Result<Author> {
+        let leaf = self.store.describe_leaf(log)?;
+        Ok(Author {
+            membership: Membership {
+                user_id: log.author,
+                admission: leaf.instance,
+            },
+            device_id: leaf.shard.device_id,
+        })
+    }
+
+    /// Appends an operation that follows every held one. The caller reviews the group afterwards.
+    pub(super) fn append_operation(
+        &mut self,
+        group_id: GroupId,
+        body: OperationBody,
+    ) -> Result<()> {
+        let predecessors = self.load_ledger(group_id)?.roster.get_frontier().to_vec();
+        let record = self.get_record(group_id)?;
+        let spec = LeafSpec::for_membership(group_id, &record.descriptor.derive_announcement_key())
+            .with_instance(record.membership.admission);
+        self.append_entries(
+            &spec,
+            EntryKind::Content,
+            &[Operation { predecessors, body }.encode()],
+        )
+        .map(drop)
+    }
+
+    pub(super) fn append_claim(
+        &mut self,
+        group_id: GroupId,
+        claim: Claim,
+        cut_offs: Vec<CutOff>,
+    ) -> Result<()> {
+        let attestation = Box::new(self.sign_claim(group_id, claim)?);
+        self.append_operation(
+            group_id,
+            OperationBody::Attest {
+                attestation,
+                cut_offs,
+            },
+        )
+    }
+
+    pub(super) fn sign_claim(&mut self, group_id: GroupId, claim: Claim) -> Result<Attestation> {
+        let signer_admission = self.get_record(group_id)?.membership.admission;
+        let proof = self.prove_authority(&claim.compute_challenge(&group_id, signer_admission))?;
+        Ok(Attestation {
+            claim,
+            signer_admission,
+            proof,
+        })
+    }
+
+    /// Lists the heads of the logs of `user_id` whose author `is_removed`, membership logs first.
+    pub(super) fn list_cut_offs(
+        &self,
+        group_id: GroupId,
+        user_id: UserId,
+        is_removed: impl Fn(&Author) -> bool,
+    ) -> Result<Vec<CutOff>> {
+        let mut logs = self
+            .store
+            .list_author_logs(&Topic::Group(group_id), &user_id)?;
+        logs.retain(|log| is_leaf(log) && log.head.sequence > 0);
+        logs.sort_by_key(|log| log.kind);
+        let mut cut_offs = Vec::new();
+        for log in logs {
+            if cut_offs.len() < MAX_CUT_OFFS && is_removed(&self.get_log_author(&log)?) {
+                cut_offs.push(CutOff {
+                    log_id: log.head.log_id,
+                    sequence: log.head.sequence,
+                    hash: log.head.hash,
+                });
+            }
+        }
+        Ok(cut_offs)
+    }
+}
+
+/// Whether the row is a membership log or a message log, and not a fork marker.
+pub(super) fn is_leaf(log: &LogRow) -> bool {
+    matches!(log.kind, LogKind::Membership | LogKind::Group)
+}

@@ -1,0 +1,260 @@
+//! Derives a group's state, epoch and channels from its roster.
+
+use std::time::Duration;
+
+use rand::RngExt;
+use shardfeed_core::codec::encode_value;
+use shardfeed_core::crypto::compute_hash;
+use shardfeed_core::group::{EpochKey, GroupKind, OperationBody, Role, Standing};
+use shardfeed_core::replica::{HeadChange, Replica};
+use shardfeed_core::{GroupId, Hash, Selection, Topic};
+use shardfeed_store::LogKind;
+
+use super::GroupState;
+use super::ledger::{Ledger, get_membership_subscription};
+use super::record::GroupRecord;
+use crate::Result;
+use crate::app::{Action, App, Service, Timer};
+
+/// Members that find no safe epoch wait a random time of up to this much per member, so that few
+/// of them start one.
+const REKEY_JITTER_PER_MEMBER: Duration = Duration::from_millis(100);
+const REKEY_JITTER_MAX: Duration = Duration::from_secs(3);
+/// How long a member waits for the key of another member's safe epoch before it starts its own.
+const EPOCH_KEY_TIMEOUT: Duration = Duration::from_secs(20);
+
+impl App {
+    /// Handles heads of the group's topic that advanced.
+    pub(super) fn review_group_heads(
+        &mut self,
+        group_id: GroupId,
+        heads: &[HeadChange],
+    ) -> Result<()> {
+        if !self.groups.by_id.contains_key(&group_id) {
+            return Ok(());
+        }
+        let mut needs_review = false;
+        for change in heads {
+            match self
+                .store
+                .get_log(&Topic::Group(group_id), &change.head.log_id)?
+            {
+                Some(mut log) if log.kind == LogKind::Group => {
+                    self.update_log_visibility(
+                        group_id,
+                        &mut log,
+                        change.previous_sequence.unwrap_or(0),
+                    )?;
+                    let author = self.get_log_author(&log)?;
+                    self.acknowledge_offer(group_id, author.membership)?;
+                    if change.previous_sequence.is_none() {
+                        self.check_revocations(group_id, log.author, &[author.device_id])?;
+                    }
+                }
+                _ => needs_review = true,
+            }
+        }
+        if needs_review {
+            self.review_changed_roster(group_id)?;
+        }
+        Ok(())
+    }
+
+    /// Reviews the group if its membership logs changed since the last review.
+    pub(super) fn review_changed_roster(&mut self, group_id: GroupId) -> Result<()> {
+        let reviewed = self.get_record(group_id)?.membership_fingerprint;
+        if reviewed
+            != self
+                .store
+                .get_fingerprint(&get_membership_subscription(group_id))?
+        {
+            self.review_group(group_id)?;
+        }
+        Ok(())
+    }
+
+    /// Brings everything that depends on the group's roster and keys up to date.
+    pub(super) fn review_group(&mut self, group_id: GroupId) -> Result<()> {
+        let ledger = self.load_ledger(group_id)?;
+        let standing = ledger
+            .roster
+            .get_device_standing(&self.get_user_id(), &self.get_device_id());
+
+        let state = self.update_record(group_id, |record| {
+            record.apply_standing(&ledger, standing);
+            record.summarize_roster(&ledger);
+            record.state
+        })?;
+        self.update_group_channels(group_id)?;
+        self.review_offers(group_id, &ledger)?;
+        if state == GroupState::Left {
+            return self.purge_unselected(Topic::Group(group_id), Some(&Selection::Membership));
+        }
+        self.update_group_visibility(group_id)?;
+        if state != GroupState::Member {
+            return Ok(());
+        }
+        self.reinstate_members(group_id, &ledger)?;
+        self.exchange_secrets(group_id, &ledger)
+    }
+
+    /// Opens, updates or closes the control channel and the data subscription.
+    pub(super) fn update_group_channels(&mut self, group_id: GroupId) -> Result<()> {
+        let record = self.get_record(group_id)?;
+        let service = Service::GroupControl(group_id);
+        let needs_control = record.is_active() || record.is_departure_pending;
+        let mut actions = vec![if needs_control && self.is_device_linked() {
+            Action::SetService {
+                service,
+                key: record.descriptor.derive_control_key(),
+                digest: record.compute_control_digest(),
+            }
+        } else {
+            Action::RemoveService(service)
+        }];
+        let sync_key = record.get_current_key().map(EpochKey::derive_sync_key);
+        let private_shards = self
+            .is_own_devices_group(group_id)
+            .then_some(Topic::PrivateShards(record.membership.user_id));
+        for topic in [Topic::Group(group_id)].into_iter().chain(private_shards) {
+            actions.push(match sync_key.clone() {
+                None => Action::Unsubscribe(topic),
+                key => Action::Subscribe {
+                    subscription: topic.into(),
+                    key,
+                },
+            });
+        }
+        let needs_epoch = sync_key.is_none() && record.require_role(Role::Member).is_ok();
+        actions
+            .into_iter()
+            .for_each(|action| self.push_action(action));
+        if needs_epoch && self.is_device_linked() {
+            return self.schedule_rekey(group_id);
+        }
+        self.groups.rekey_deadlines.remove(&group_id);
+        Ok(())
+    }
+
+    fn schedule_rekey(&mut self, group_id: GroupId) -> Result<()> {
+        let has_safe_epoch = !self
+            .load_ledger(group_id)?
+            .roster
+            .get_safe_epochs()
+            .is_empty();
+        let jitter_limit = REKEY_JITTER_PER_MEMBER * self.get_record(group_id)?.member_count as u32;
+        let jitter = jitter_limit
+            .min(REKEY_JITTER_MAX)
+            .mul_f64(self.rng.random());
+        let delay = if has_safe_epoch {
+            EPOCH_KEY_TIMEOUT + jitter
+        } else {
+            jitter
+        };
+        self.groups
+            .rekey_deadlines
+            .entry(group_id)
+            .or_insert(self.now + delay);
+        self.set_rekey_timer();
+        Ok(())
+    }
+
+    fn set_rekey_timer(&mut self) {
+        if let Some(&deadline) = self.groups.rekey_deadlines.values().min() {
+            self.set_timer(Timer::Groups, deadline - self.now);
+        }
+    }
+
+    pub(in crate::app) fn handle_groups_timeout(&mut self) -> Result<()> {
+        let now = self.now;
+        let expired: Vec<_> = self
+            .groups
+            .rekey_deadlines
+            .extract_if(.., |_, deadline| *deadline <= now)
+            .collect();
+        self.set_rekey_timer();
+        let results: Vec<_> = expired
+            .into_iter()
+            .map(|(group_id, _)| self.start_epoch(group_id))
+            .collect();
+        results.into_iter().collect()
+    }
+
+    /// Starts an epoch that follows every removal on this device's roster.
+    pub(super) fn start_epoch(&mut self, group_id: GroupId) -> Result<()> {
+        self.copy_revocations(group_id)?;
+        let key = EpochKey::generate(&mut self.rng);
+        let removal_digest = self.load_ledger(group_id)?.roster.get_removal_digest();
+        self.append_operation(
+            group_id,
+            OperationBody::StartEpoch {
+                epoch_id: key.compute_epoch_id(),
+                removal_digest,
+            },
+        )?;
+        self.update_record(group_id, |record| record.keys.insert(key))?;
+        self.review_group(group_id)
+    }
+}
+
+impl GroupRecord {
+    fn apply_standing(&mut self, ledger: &Ledger, standing: Standing) {
+        match standing {
+            // Until a member accepts it, a joining device holds no roster or an outdated one.
+            _ if self.state != GroupState::Member => {}
+            Standing::Active(membership, role) => {
+                (self.membership, self.role) = (membership, role);
+            }
+            Standing::Removed(membership) => {
+                self.membership = membership;
+                self.state = if ledger.has_left(membership) {
+                    GroupState::Left
+                } else {
+                    GroupState::Excluded
+                };
+            }
+            Standing::Revoked => self.state = GroupState::Excluded,
+            _ => {}
+        }
+    }
+
+    fn summarize_roster(&mut self, ledger: &Ledger) {
+        let roster = &ledger.roster;
+        self.membership_fingerprint = ledger.fingerprint;
+        self.uncopied_revocations.retain(|(user_id, device_id)| {
+            roster.get_device_standing(user_id, device_id) != Standing::Revoked
+        });
+        if !self.keys.is_empty() {
+            self.member_count = roster.iter_members().count();
+            self.mirror_count = roster
+                .iter_members()
+                .filter(|(_, role)| *role == Role::Mirror)
+                .count();
+        }
+        let is_initial_epoch_safe = self.descriptor.kind == GroupKind::OwnDevices
+            && roster.get_removal_digest() == Hash::default();
+        let initial_epoch = is_initial_epoch_safe
+            .then(|| super::shared_state::derive_initial_key(&self.descriptor).compute_epoch_id());
+        let mut safe_epochs = roster
+            .get_safe_epochs()
+            .iter()
+            .copied()
+            .chain(initial_epoch);
+        self.current_epoch = safe_epochs
+            .find(|epoch_id| self.keys.get(epoch_id).is_some())
+            .filter(|_| self.state == GroupState::Member && self.uncopied_revocations.is_empty());
+    }
+
+    /// Devices with equal digests have nothing to exchange on the control channel.
+    fn compute_control_digest(&self) -> Hash {
+        let epoch_ids: Vec<_> = self.keys.iter().map(|(epoch_id, _)| epoch_id).collect();
+        compute_hash(
+            "shardfeed v1 control digest",
+            &[&encode_value(&(
+                self.membership_fingerprint,
+                self.state,
+                epoch_ids,
+            ))],
+        )
+    }
+}

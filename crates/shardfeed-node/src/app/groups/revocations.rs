@@ -1,0 +1,232 @@
+//! Copies device revocations from root metafeeds into groups.
+//!
+//! The revoking device copies a revocation into each of its groups at once. Any other member that
+//! learns of it from the root stops using the current epoch, and copies it only if the revoking
+//! device's operation does not arrive in time.
+
+use shardfeed_core::group::{Author, Change, OperationBody, Role, Standing};
+use shardfeed_core::replica::HeadChange;
+use shardfeed_core::tree::{DeviceCertificate, DeviceRecord, DeviceStatus};
+use shardfeed_core::{DeviceId, GroupId, Topic, UserId};
+
+use shardfeed_store::LogKind;
+
+use super::GroupState;
+use super::ledger::is_leaf;
+#[allow(unused_imports)]
+use super::pending::Pending;
+use crate::Result;
+use crate::app::App;
+
+/// The devices that were revoked on this device, which therefore names their cut-offs.
+const REVOKED_NAMESPACE: &str = "group revocations/v1";
+
+impl App {
+    /// Called after this device retired or revoked `device_id` in its user's root.
+    pub(crate) fn handle_device_revoked(&mut self, device_id: DeviceId) -> Result<()> {
+        let user_id = self.get_user_id();
+        let certificate = self.store.certify_device(&user_id, device_id)?;
+        if let Some(DeviceRecord {
+            status: DeviceStatus::Revoked(_),
+            ..
+        }) = certificate
+            .as_ref()
+            .and_then(|certificate| certificate.record())
+        {
+            self.store.put_value(REVOKED_NAMESPACE, &device_id.0, &())?;
+        }
+        for group_id in self.list_active_group_ids() {
+            self.update_record(group_id, |record| {
+                record.uncopied_revocations.insert((user_id, device_id))
+            })?;
+            if self
+                .get_record(group_id)?
+                .require_role(Role::Member)
+                .is_ok()
+            {
+                self.start_epoch(group_id)?;
+            }
+        }
+        Ok(())
+    }
+
+    fn list_active_group_ids(&self) -> Vec<GroupId> {
+        let groups = self
+            .groups
+            .by_id
+            .iter()
+            .filter(|(_, group)| group.record.is_active());
+        groups.map(|(group_id, _)| *group_id).collect()
+    }
+
+    /// Reacts to a change of the root metafeed of `user_id` among `heads`.
+    pub(super) fn review_user_root(&mut self, user_id: UserId, heads: &[HeadChange]) -> Result<()> {
+        let is_own_user = user_id == self.get_user_id();
+        let has_other_groups = self
+            .groups
+            .by_id
+            .keys()
+            .any(|group_id| !self.is_own_devices_group(*group_id));
+        if !(is_own_user || has_other_groups) || !self.has_root_change(user_id, heads)? {
+            return Ok(());
+        }
+        self.seal_offers(user_id)?;
+        for group_id in self.list_active_group_ids() {
+            // A device announces a log when it joins a group, but it is in its own user's from the start.
+            let device_ids: Vec<_> = if self.is_own_devices_group(group_id) && is_own_user {
+                let root = self.store.load_root_state(&user_id)?;
+                let removed = root
+                    .list_devices()
+                    .filter(|device| !device.status.is_live());
+                removed.map(|device| device.device_id).collect()
+            } else {
+                self.list_joined_devices(group_id, user_id)?
+            };
+            self.check_revocations(group_id, user_id, &device_ids)?;
+            if is_own_user {
+                // This device may have been linked or revoked.
+                self.update_group_channels(group_id)?;
+            }
+        }
+        Ok(())
+    }
+
+    /// A root's head and its fork markers are marker rows.
+    fn has_root_change(&self, user_id: UserId, heads: &[HeadChange]) -> Result<bool> {
+        for change in heads {
+            if self
+                .store
+                .get_log(&Topic::User(user_id), &change.head.log_id)?
+                .is_some_and(|log| log.kind == LogKind::Marker)
+            {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+
+    fn list_joined_devices(&self, group_id: GroupId, user_id: UserId) -> Result<Vec<DeviceId>> {
+        let logs = self
+            .store
+            .list_author_logs(&Topic::Group(group_id), &user_id)?;
+        logs.iter()
+            .filter(|log| is_leaf(log))
+            .map(|log| Ok(self.get_log_author(log)?.device_id))
+            .collect()
+    }
+
+    /// Suspends the current epoch if the root, but not the roster, shows one of `device_ids` as removed.
+    pub(super) fn check_revocations(
+        &mut self,
+        group_id: GroupId,
+        user_id: UserId,
+        device_ids: &[DeviceId],
+    ) -> Result<()> {
+        let ledger = self.load_ledger(group_id)?;
+        let mut uncopied = Vec::new();
+        for device_id in device_ids {
+            if matches!(
+                ledger.roster.get_device_standing(&user_id, device_id),
+                Standing::Active(..)
+            ) && !self
+                .get_record(group_id)?
+                .uncopied_revocations
+                .contains(&(user_id, *device_id))
+                && self.is_device_removed(&user_id, device_id)?
+            {
+                uncopied.push((user_id, *device_id));
+            }
+        }
+        if uncopied.is_empty() {
+            return Ok(());
+        }
+        self.update_record(group_id, |record| {
+            record.uncopied_revocations.extend(uncopied)
+        })?;
+        self.review_group(group_id)
+    }
+
+    pub(super) fn is_device_removed(
+        &mut self,
+        user_id: &UserId,
+        device_id: &DeviceId,
+    ) -> Result<bool> {
+        Ok(self
+            .store
+            .certify_device(user_id, *device_id)?
+            .is_some_and(|certificate| certificate.is_removed()))
+    }
+
+    /// Appends an operation for each revocation that the roster lacks.
+    pub(super) fn copy_revocations(&mut self, group_id: GroupId) -> Result<()> {
+        let uncopied = self.update_record(group_id, |record| {
+            std::mem::take(&mut record.uncopied_revocations)
+        })?;
+        uncopied.into_iter().try_for_each(|(user_id, device_id)| {
+            self.append_revocation(group_id, user_id, device_id)
+        })
+    }
+
+    /// Names the cut-offs that were deferred until this device had synced the group. A device that
+    /// was just recovered would otherwise cut the logs of the lost one at zero.
+    pub(super) fn append_deferred_cut_offs(&mut self, group_id: GroupId) -> Result<()> {
+        let user_id = self.get_user_id();
+        for revoked_id in self.list_joined_devices(group_id, user_id)? {
+            let ledger = self.load_ledger(group_id)?;
+            let has_cut_offs = ledger.roster.iter_valid_operations(&ledger.graph).any(|operation| {
+                matches!(operation.change, Change::RevokeDevice { device_id, cut_offs: Some(_), .. } if device_id == revoked_id)
+            });
+            if !has_cut_offs && self.may_name_cut_offs(group_id, user_id, revoked_id)? {
+                self.append_revocation(group_id, user_id, revoked_id)?;
+                self.start_epoch(group_id)?;
+            }
+        }
+        Ok(())
+    }
+
+    fn may_name_cut_offs(
+        &self,
+        group_id: GroupId,
+        user_id: UserId,
+        device_id: DeviceId,
+    ) -> Result<bool> {
+        let record = self.get_record(group_id)?;
+        Ok(record.has_synced
+            && record.state == GroupState::Member
+            && user_id == self.get_user_id()
+            && self
+                .store
+                .get_value::<()>(REVOKED_NAMESPACE, &device_id.0)?
+                .is_some())
+    }
+
+    fn append_revocation(
+        &mut self,
+        group_id: GroupId,
+        user_id: UserId,
+        device_id: DeviceId,
+    ) -> Result<()> {
+        let Some(certificate) = self.store.certify_device(&user_id, device_id)? else {
+            return Ok(());
+        };
+        let list_cut_offs = || {
+            self.list_cut_offs(group_id, user_id, |author: &Author| {
+                author.device_id == device_id
+            })
+        };
+        let cut_offs = self
+            .may_name_cut_offs(group_id, user_id, device_id)?
+            .then(list_cut_offs)
+            .transpose()?;
+        self.append_operation(
+            group_id,
+            OperationBody::RevokeDevice {
+                proof: Box::new(DeviceCertificate {
+                    root_entry: certificate.root_entry().clone().into_inner(),
+                    proof: certificate.proof().clone(),
+                }),
+                cut_offs,
+            },
+        )
+    }
+}

@@ -1,0 +1,147 @@
+//! Passes epoch secrets between members that meet only through a mirror.
+//!
+//! A mirror supplies sync keys. A member that lacks the matching secrets records a request in its
+//! membership log, and the next member to see it answers with the secrets sealed to the requester.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use shardfeed_core::GroupId;
+use shardfeed_core::codec::{decode_value, encode_value};
+use shardfeed_core::crypto::EncryptionKey;
+use shardfeed_core::group::{Change, EpochId, EpochKey, OperationBody, Role, Standing};
+
+use super::ledger::Ledger;
+use crate::Result;
+use crate::app::App;
+
+/// The most epochs that one request or grant names.
+const MAX_EPOCHS_PER_REQUEST: usize = 256;
+
+/// Epochs by the key that their secrets are sealed to.
+type EpochsByKey = BTreeMap<EncryptionKey, BTreeSet<EpochId>>;
+
+impl App {
+    /// Opens the grants for this device, answers open requests and requests what is still missing.
+    pub(super) fn exchange_secrets(&mut self, group_id: GroupId, ledger: &Ledger) -> Result<()> {
+        if self.get_record(group_id)?.role == Role::Mirror {
+            return Ok(());
+        }
+        let keys = self.get_record(group_id)?.keys.iter();
+        let mut missing: BTreeSet<EpochId> = keys
+            .filter(|(_, key)| !key.can_read())
+            .map(|(epoch_id, _)| *epoch_id)
+            .collect();
+        if !missing.is_empty() {
+            let decryption_key = self.get_device_keys().derive_decryption_key();
+            let own_key = decryption_key.encryption_key();
+            let mut granted_keys = Vec::new();
+            for operation in ledger.roster.iter_valid_operations(&ledger.graph) {
+                match &operation.change {
+                    Change::GrantSecrets {
+                        encryption_key,
+                        sealed_secrets,
+                        ..
+                    } if *encryption_key == own_key => {
+                        let plaintext = decryption_key
+                            .open(&group_id.0, sealed_secrets)
+                            .unwrap_or_default();
+                        granted_keys
+                            .extend(decode_value::<Vec<EpochKey>>(&plaintext).unwrap_or_default());
+                    }
+                    Change::RequestSecrets {
+                        epoch_ids,
+                        encryption_key,
+                    } if *encryption_key == own_key
+                        && !ledger
+                            .roster
+                            .is_removed(&operation.source.author.membership) =>
+                    {
+                        missing.retain(|epoch_id| !epoch_ids.contains(epoch_id));
+                    }
+                    _ => {}
+                }
+            }
+            if self.insert_epoch_keys(group_id, granted_keys)? {
+                return self.review_group(group_id);
+            }
+            if !missing.is_empty() {
+                let epoch_ids = missing.into_iter().take(MAX_EPOCHS_PER_REQUEST).collect();
+                self.append_operation(
+                    group_id,
+                    OperationBody::RequestSecrets {
+                        epoch_ids,
+                        encryption_key: own_key,
+                    },
+                )?;
+            }
+        }
+        self.list_open_requests(group_id, ledger)?
+            .into_iter()
+            .try_for_each(|(encryption_key, epoch_ids)| {
+                self.grant_secrets(group_id, encryption_key, &epoch_ids)
+            })
+    }
+
+    /// Lists what devices on the roster requested and no member granted.
+    fn list_open_requests(&mut self, group_id: GroupId, ledger: &Ledger) -> Result<EpochsByKey> {
+        let mut requests = EpochsByKey::new();
+        for operation in ledger.roster.iter_valid_operations(&ledger.graph) {
+            match &operation.change {
+                Change::RequestSecrets {
+                    epoch_ids,
+                    encryption_key,
+                } => {
+                    let author = &operation.source.author;
+                    if matches!(self.get_peer_standing(group_id, author)?, Standing::Active(membership, _) if membership == author.membership)
+                    {
+                        requests
+                            .entry(*encryption_key)
+                            .or_default()
+                            .extend(epoch_ids);
+                    }
+                }
+                Change::GrantSecrets {
+                    encryption_key,
+                    epoch_ids,
+                    ..
+                } => {
+                    requests
+                        .entry(*encryption_key)
+                        .or_default()
+                        .retain(|epoch_id| !epoch_ids.contains(epoch_id));
+                }
+                _ => {}
+            }
+        }
+        Ok(requests)
+    }
+
+    fn grant_secrets(
+        &mut self,
+        group_id: GroupId,
+        encryption_key: EncryptionKey,
+        requested: &BTreeSet<EpochId>,
+    ) -> Result<()> {
+        let held = self
+            .get_record(group_id)?
+            .keys
+            .iter()
+            .filter(|(epoch_id, key)| key.can_read() && requested.contains(epoch_id));
+        let (epoch_ids, keys): (Vec<EpochId>, Vec<&EpochKey>) =
+            held.take(MAX_EPOCHS_PER_REQUEST).unzip();
+        let plaintext = encode_value(&keys);
+        if !epoch_ids.is_empty()
+            && let Ok(sealed_secrets) = encryption_key.seal(&group_id.0, &plaintext, &mut self.rng)
+        {
+            self.append_operation(
+                group_id,
+                OperationBody::GrantSecrets {
+                    encryption_key,
+                    epoch_ids,
+                    sealed_secrets,
+                },
+            )?;
+        }
+        Ok(())
+    }
+}

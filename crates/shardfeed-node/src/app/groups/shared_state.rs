@@ -1,0 +1,241 @@
+//! The group of a user's own devices, which carries follows, blocks and group memberships.
+//!
+//! Each setting is a register. The greatest version wins, then the greatest encoding, so devices
+//! converge without a clock.
+
+use serde::{Deserialize, Serialize};
+use shardfeed_core::codec::{decode_value, encode_value};
+use shardfeed_core::group::{Attestation, EpochKey, GroupDescriptor, Membership, Role};
+use shardfeed_core::{GroupId, Selection, UserId};
+
+use super::GroupState;
+use super::record::GroupRecord;
+use crate::Result;
+use crate::app::App;
+
+const REGISTER_NAMESPACE: &str = "shared state/v1";
+const SHARED_STATE_VERSION: u8 = 1;
+
+#[derive(Serialize, Deserialize)]
+enum Setting {
+    Follow(UserId, Option<Selection>),
+    Block(UserId, bool),
+    Group(Box<SharedGroup>),
+}
+
+/// What another device of the user needs to join or leave a group. It holds no epoch key.
+#[derive(Serialize, Deserialize)]
+pub(super) struct SharedGroup {
+    pub(super) descriptor: GroupDescriptor,
+    pub(super) membership: Membership,
+    /// `Invited`, `Joining` or `Left`.
+    pub(super) state: GroupState,
+    pub(super) role: Role,
+    pub(super) invitation: Option<Box<Attestation>>,
+}
+
+#[derive(Serialize, Deserialize)]
+struct Register {
+    version: u64,
+    setting: Setting,
+}
+
+impl Setting {
+    fn compute_key(&self) -> Vec<u8> {
+        encode_value(&match self {
+            Self::Follow(user_id, _) => (0_u8, user_id.0),
+            Self::Block(user_id, _) => (1, user_id.0),
+            Self::Group(group) => (2, group.descriptor.compute_group_id().0),
+        })
+    }
+}
+
+/// Orders the stages of a user's memberships in one group.
+fn compute_progress(membership: Membership, state: GroupState) -> u64 {
+    let stage = match state {
+        GroupState::Invited => 0,
+        GroupState::Joining | GroupState::Member => 1,
+        GroupState::Excluded => 2,
+        GroupState::Left => 3,
+    };
+    u64::from(membership.admission) * 4 + stage
+}
+
+/// Derives the key that a user's devices share until the first revocation.
+pub(super) fn derive_initial_key(descriptor: &GroupDescriptor) -> EpochKey {
+    EpochKey::Secret(
+        descriptor
+            .control_secret
+            .derive_secret("own devices initial epoch", &[]),
+    )
+}
+
+impl App {
+    /// Does nothing until this device holds its user's account secret.
+    pub(super) fn start_own_devices_group(&mut self) -> Result<()> {
+        let Some(account_secret) = self.get_account_secret() else {
+            return Ok(());
+        };
+        let user_id = self.get_user_id();
+        let descriptor = GroupDescriptor::for_own_devices(user_id, &account_secret);
+        let group_id = *self
+            .groups
+            .own_devices_group_id
+            .insert(descriptor.compute_group_id());
+        if self.groups.by_id.contains_key(&group_id) {
+            return Ok(());
+        }
+        let mut record = GroupRecord::new(descriptor, GroupState::Member, user_id.into());
+        record.keys.insert(derive_initial_key(&record.descriptor));
+        self.insert_record(record)?;
+        self.review_group(group_id)
+    }
+
+    pub(crate) fn get_own_devices_group_id(&self) -> Option<GroupId> {
+        self.groups.own_devices_group_id
+    }
+
+    pub(super) fn is_own_devices_group(&self, group_id: GroupId) -> bool {
+        self.groups.own_devices_group_id == Some(group_id)
+    }
+
+    /// Tells this user's other devices about a follow, or about an unfollow if `selection` is `None`.
+    pub(crate) fn share_follow(
+        &mut self,
+        user_id: UserId,
+        selection: Option<Selection>,
+    ) -> Result<()> {
+        self.share_setting(Setting::Follow(user_id, selection))
+    }
+
+    pub(crate) fn share_block(&mut self, user_id: UserId, is_blocked: bool) -> Result<()> {
+        self.share_setting(Setting::Block(user_id, is_blocked))
+    }
+
+    /// Tells this user's other devices about the user's current relation to the group.
+    pub(super) fn share_group(&mut self, group_id: GroupId) -> Result<()> {
+        let GroupRecord {
+            descriptor,
+            membership,
+            state,
+            role,
+            invitation,
+            ..
+        } = self.get_record(group_id)?.clone();
+        let state = if state == GroupState::Member {
+            GroupState::Joining
+        } else {
+            state
+        };
+        let group = SharedGroup {
+            descriptor,
+            membership,
+            state,
+            role,
+            invitation,
+        };
+        self.publish_register(Register {
+            version: compute_progress(membership, state),
+            setting: Setting::Group(Box::new(group)),
+        })
+    }
+
+    fn share_setting(&mut self, setting: Setting) -> Result<()> {
+        let previous = self
+            .store
+            .get_value::<Register>(REGISTER_NAMESPACE, &setting.compute_key())?;
+        let version = previous.map_or(0, |register| register.version.saturating_add(1));
+        self.publish_register(Register { version, setting })
+    }
+
+    fn publish_register(&mut self, register: Register) -> Result<()> {
+        if self.merge_register(&register)?
+            && let Some(group_id) = self.groups.own_devices_group_id
+        {
+            let (spec, body) = self.seal_group_content(group_id, &encode_registers(&[register]))?;
+            self.append_entries(&spec, shardfeed_core::log::EntryKind::Content, &[body])?;
+        }
+        Ok(())
+    }
+
+    /// Stores `register` if it wins over the stored one, and returns whether it did.
+    fn merge_register(&mut self, register: &Register) -> Result<bool> {
+        let key = register.setting.compute_key();
+        let get_order = |register: &Register| (register.version, encode_value(&register.setting));
+        let stored = self.store.get_value::<Register>(REGISTER_NAMESPACE, &key)?;
+        let is_newer = stored.is_none_or(|stored| get_order(register) > get_order(&stored));
+        if is_newer {
+            self.store.put_value(REGISTER_NAMESPACE, &key, register)?;
+        }
+        Ok(is_newer)
+    }
+
+    /// Encodes every setting, for the keyring. Invitations are left out: they are most of the size.
+    #[allow(dead_code)]
+    pub(crate) fn export_shared_state(&self) -> Result<Vec<u8>> {
+        let mut registers = Vec::new();
+        for (_, mut register) in self
+            .store
+            .list_values::<Register>(REGISTER_NAMESPACE, &[])?
+        {
+            if let Setting::Group(group) = &mut register.setting {
+                group.invitation = None;
+            }
+            registers.push(register);
+        }
+        Ok(encode_registers(&registers))
+    }
+
+    /// Merges settings from another device or from the keyring. An unknown format is skipped.
+    pub(crate) fn import_shared_state(&mut self, bytes: &[u8]) -> Result<()> {
+        let Ok((SHARED_STATE_VERSION, registers)) = decode_value::<(u8, Vec<Register>)>(bytes)
+        else {
+            tracing::warn!("skipping another device's settings in an unknown format");
+            return Ok(());
+        };
+        for register in registers {
+            if self.merge_register(&register)? {
+                match register.setting {
+                    Setting::Follow(user_id, selection) => self.apply_follow(user_id, selection)?,
+                    Setting::Block(user_id, is_blocked) => self.apply_block(user_id, is_blocked)?,
+                    Setting::Group(group) => _ = self.advance_membership(*group)?,
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// Moves this device to the stage of `group` unless it is past it. Returns whether it moved.
+    pub(super) fn advance_membership(&mut self, group: SharedGroup) -> Result<bool> {
+        let SharedGroup {
+            descriptor,
+            membership,
+            state,
+            role,
+            invitation,
+        } = group;
+        let group_id = descriptor.compute_group_id();
+        match self.get_record(group_id) {
+            Ok(record)
+                if compute_progress(record.membership, record.state)
+                    >= compute_progress(membership, state) =>
+            {
+                return Ok(false);
+            }
+            Ok(_) => {}
+            Err(_) => _ = self.insert_record(GroupRecord::new(descriptor, state, membership))?,
+        }
+        self.update_record(group_id, |record| {
+            (record.state, record.membership, record.role) = (state, membership, role);
+            record.invitation = invitation;
+            record.is_departure_pending = false;
+            record.has_synced = false;
+        })?;
+        self.review_group(group_id)?;
+        Ok(true)
+    }
+}
+
+fn encode_registers(registers: &[Register]) -> Vec<u8> {
+    encode_value(&(SHARED_STATE_VERSION, registers))
+}

@@ -1,0 +1,137 @@
+//! Queries about groups and their members.
+
+use serde::{Deserialize, Serialize};
+use shardfeed_core::group::{GroupKind, Role};
+use shardfeed_core::{GroupId, UserId};
+use utoipa::ToSchema;
+
+use super::GroupState;
+use super::record::{GroupRecord, create_not_found_error};
+use crate::Result;
+use crate::app::App;
+
+/// What a member may do.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum MemberRole {
+    /// Reads, writes, invites, excludes and appoints admins.
+    Admin,
+    /// Reads and writes.
+    Member,
+    /// Stores and serves messages that it cannot read.
+    Mirror,
+}
+
+impl From<Role> for MemberRole {
+    fn from(role: Role) -> Self {
+        match role {
+            Role::Admin => Self::Admin,
+            Role::Member => Self::Member,
+            Role::Mirror => Self::Mirror,
+        }
+    }
+}
+
+/// A group as this device knows it.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct GroupView {
+    /// The group.
+    #[schema(value_type = String)]
+    pub group_id: GroupId,
+    /// The name; empty for a direct conversation.
+    pub name: String,
+    /// This user's relation to the group.
+    pub state: GroupState,
+    /// The users on the roster, including invitees and mirrors; 0 before the roster arrives.
+    pub member_count: usize,
+    /// How many of the members are mirrors.
+    pub mirror_count: usize,
+    /// This user's role, or the role offered by an invitation. Null after leaving or exclusion.
+    pub role: Option<MemberRole>,
+    /// Whether this user may invite new members.
+    pub can_invite: bool,
+    /// The other user of a direct conversation.
+    #[schema(value_type = Option<String>)]
+    pub direct_user_id: Option<UserId>,
+    /// Who invited this user.
+    #[schema(value_type = Option<String>)]
+    pub inviter: Option<UserId>,
+    /// The epoch that this device syncs under. Null while it waits for a key.
+    #[schema(value_type = Option<String>)]
+    pub epoch_id: Option<shardfeed_core::Hash>,
+}
+
+/// One user on a roster.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct MemberView {
+    /// The member.
+    #[schema(value_type = String)]
+    pub user_id: UserId,
+    /// The member's role.
+    pub role: MemberRole,
+}
+
+impl App {
+    /// Lists groups and invitations, ordered by `group_id`.
+    pub fn list_groups(&self) -> Result<Vec<GroupView>> {
+        let group_ids = self
+            .groups
+            .by_id
+            .keys()
+            .filter(|group_id| !self.is_own_devices_group(**group_id));
+        group_ids
+            .map(|group_id| self.get_group(*group_id))
+            .collect()
+    }
+
+    /// Returns one group or invitation.
+    pub fn get_group(&self, group_id: GroupId) -> Result<GroupView> {
+        let record = self.get_listed_record(group_id)?;
+        let descriptor = &record.descriptor;
+        let direct_user_id = match descriptor.kind {
+            GroupKind::Direct(partner) if descriptor.founder == record.membership.user_id => {
+                Some(partner)
+            }
+            GroupKind::Direct(_) => Some(descriptor.founder),
+            _ => None,
+        };
+        let has_role = record.is_active() || record.state == GroupState::Invited;
+        Ok(GroupView {
+            group_id,
+            name: descriptor.name.clone(),
+            state: record.state,
+            member_count: record.member_count,
+            mirror_count: record.mirror_count,
+            role: has_role.then(|| record.role.into()),
+            can_invite: record.state == GroupState::Member
+                && descriptor.allows_addition(record.role, &UserId::default().into(), Role::Member),
+            direct_user_id,
+            inviter: record
+                .invitation
+                .as_ref()
+                .map(|invitation| invitation.get_signer_user_id()),
+            epoch_id: record.current_epoch,
+        })
+    }
+
+    /// Lists the roster, ordered by `user_id`. A former member sees it as of its last sync.
+    pub fn list_members(&mut self, group_id: GroupId) -> Result<Vec<MemberView>> {
+        self.get_listed_record(group_id)?;
+        let ledger = self.load_ledger(group_id)?;
+        let members = ledger.roster.iter_members();
+        Ok(members
+            .map(|(membership, role)| MemberView {
+                user_id: membership.user_id,
+                role: role.into(),
+            })
+            .collect())
+    }
+
+    /// Like `get_record`, but the group of own devices is not found.
+    pub(super) fn get_listed_record(&self, group_id: GroupId) -> Result<&GroupRecord> {
+        if self.is_own_devices_group(group_id) {
+            return Err(create_not_found_error(group_id));
+        }
+        self.get_record(group_id)
+    }
+}

@@ -1,0 +1,88 @@
+//! Decides how much of each message log is shown.
+
+use std::ops::ControlFlow;
+
+use shardfeed_core::group::Visibility;
+use shardfeed_core::log::{EntryKind, PayloadHeader};
+use shardfeed_core::{GroupId, Topic};
+use shardfeed_store::{LogKind, LogRow};
+
+use crate::app::{Action, App};
+use crate::{Event, Result};
+
+impl App {
+    /// Updates every message log of the group after its roster or keys changed.
+    pub(super) fn update_group_visibility(&mut self, group_id: GroupId) -> Result<()> {
+        let mut has_changed = false;
+        for mut log in self
+            .store
+            .list_logs_of_kind(&Topic::Group(group_id), LogKind::Group)?
+        {
+            let previous_length = log.get_visible_length();
+            self.update_log_visibility(group_id, &mut log, previous_length)?;
+            has_changed |= log.get_visible_length() != previous_length;
+        }
+        if has_changed && !self.is_own_devices_group(group_id) {
+            self.push_action(Action::Emit(Event::Entries {
+                author: None,
+                group_id: Some(group_id),
+            }));
+        }
+        Ok(())
+    }
+
+    /// Limits `log` to the prefix that has authority and that this device can decrypt, so that no
+    /// list has a gap. Visible entries up to `reviewed_sequence` are not decrypted again.
+    pub(super) fn update_log_visibility(
+        &mut self,
+        group_id: GroupId,
+        log: &mut LogRow,
+        reviewed_sequence: u64,
+    ) -> Result<()> {
+        let author = self.get_log_author(log)?;
+        let mut limit = match self
+            .load_ledger(group_id)?
+            .roster
+            .get_visibility(&author, &log.head.log_id)
+        {
+            Visibility::Visible => None,
+            Visibility::Until(cut_off)
+                if self
+                    .store
+                    .get_entry(log.key, cut_off.sequence)?
+                    .is_none_or(|entry| entry.hash == cut_off.hash) =>
+            {
+                Some(cut_off.sequence)
+            }
+            Visibility::Until(_) | Visibility::Hidden => Some(0),
+        };
+        let first_sequence = reviewed_sequence.min(log.get_visible_length()) + 1;
+        let sequences = first_sequence..=limit.unwrap_or(u64::MAX).min(log.head.sequence);
+        let mut shared_changes = Vec::new();
+        if !sequences.is_empty() {
+            let keys = &self.get_record(group_id)?.keys;
+            self.store.visit_entries(log.key, sequences, |entry| {
+                if !entry.is_erased
+                    && let Ok((
+                        PayloadHeader {
+                            kind: EntryKind::Content,
+                            ..
+                        },
+                        body,
+                    )) = PayloadHeader::split_payload(&entry.payload)
+                {
+                    let Some(content) = keys.open_content(&log.author, body) else {
+                        limit = Some(entry.sequence - 1);
+                        return ControlFlow::Break(());
+                    };
+                    shared_changes.extend(self.is_own_devices_group(group_id).then_some(content));
+                }
+                ControlFlow::Continue(())
+            })?;
+        }
+        self.store.set_visible_limit(log, limit)?;
+        shared_changes
+            .iter()
+            .try_for_each(|change| self.import_shared_state(change))
+    }
+}
