@@ -1,1 +1,156 @@
-//! The encoding of replicated records.
+//! Batches: the form in which entries, certificates and proofs travel.
+//!
+//! A batch is a sequence of tagged records with no header. It omits what the receiver can compute:
+//! entry hashes, most of a log id, and fields that repeat those of an earlier record.
+//! [`BatchWriter`] encodes a batch and [`decode_batch`] parses one. Neither verifies anything.
+
+mod decode;
+mod encode;
+#[cfg(test)]
+mod tests;
+
+pub use decode::decode_batch;
+pub use encode::BatchWriter;
+
+use crate::{DeviceId, Hash, UserId};
+use crate::crypto::Signature;
+use crate::log::{Run, RunEntry};
+use crate::tree::{AncestryProof, DeviceCertificate, DeviceProof, ForkProof, RootEntry, ShardDescriptor, ShardEntry};
+
+/// The largest batch. It leaves room for framing in one message.
+pub const MAX_BATCH_BYTES: usize = 240 * 1024;
+/// The largest sealed envelope.
+pub const MAX_ENVELOPE_BYTES: usize = 8 * 1024;
+/// The largest [`Envelope::priority`].
+pub const MAX_ENVELOPE_PRIORITY: u64 = 1 << 48;
+/// The largest number of hashes in [`RootHistory::Complete`].
+pub const MAX_HISTORY_HASHES: usize = 32;
+/// The lengths that a log id prefix can have.
+const PREFIX_LENGTHS: [usize; 4] = [2, 3, 4, 8];
+/// A compact run of one entry carries its sequence modulo this value.
+const SEQUENCE_MODULUS: u64 = 16;
+
+/// The first byte of each record. A later format version takes unused values.
+mod tag {
+    pub(super) const ROOT_ENTRY: u8 = 1;
+    pub(super) const CERTIFICATE: u8 = 2;
+    pub(super) const DEVICE_PROOF: u8 = 3;
+    pub(super) const COMPLETE_HISTORY: u8 = 4;
+    pub(super) const ANCESTOR: u8 = 5;
+    pub(super) const SHARD_ENTRY: u8 = 6;
+    pub(super) const SHARD_ENTRY_SAME_DEVICE: u8 = 7;
+    pub(super) const SHARD_ENTRY_SAME_SHARD: u8 = 8;
+    pub(super) const FORK_PROOF: u8 = 9;
+    pub(super) const TOMBSTONE: u8 = 10;
+    pub(super) const ENVELOPE: u8 = 11;
+    pub(super) const EXPLICIT_RUN: u8 = 12;
+    /// Bits 0 and 1 select the prefix length.
+    pub(super) const COMPACT_RUN: u8 = 0x40;
+    pub(super) const COMPACT_RUN_LAST: u8 = 0x43;
+    /// Bits 0 and 1 select the prefix length; bits 2 to 5 hold the sequence's remainder.
+    pub(super) const COMPACT_ENTRY: u8 = 0x80;
+    pub(super) const COMPACT_ENTRY_LAST: u8 = 0xbf;
+}
+
+/// One decoded, unverified record.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub enum BatchRecord {
+    /// An entry of a root that is replicated whole.
+    RootEntry(Box<RootEntry>),
+    /// A root entry and the proof of one device.
+    Certificate(Box<DeviceCertificate>),
+    /// The proof of another device, against the root entry of the last certificate.
+    DeviceProof(DeviceProof),
+    /// Predecessors of the root entry of the last certificate.
+    RootHistory(RootHistory),
+    /// The announcement of a leaf log.
+    ShardEntry(ShardEntry),
+    /// The proof that a log has forked.
+    ForkProof(ForkProof),
+    /// A run that starts with a tombstone. It permits the target to travel as a digest.
+    Tombstone(Run),
+    /// An element of an inbox.
+    Envelope(Envelope),
+    /// A run that can be verified with the log's key alone.
+    ExplicitRun(Run),
+    /// A run that the receiver completes from its copy of the log.
+    CompactRun(CompactRun),
+}
+
+/// Lets the holder of an earlier root entry check that a later one is on the same chain.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub enum RootHistory {
+    /// The hashes of all earlier entries.
+    Complete(Vec<Hash>),
+    /// The hash of one earlier entry.
+    Ancestor {
+        /// The sequence of that entry.
+        sequence: u64,
+        /// Its hash.
+        hash: Hash,
+        /// Its path in the later entry's history.
+        path: AncestryProof,
+    },
+}
+
+/// A sealed message in a user's inbox.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct Envelope {
+    /// A full inbox keeps the envelopes with the greatest values.
+    pub priority: u64,
+    /// The ciphertext.
+    pub sealed: Vec<u8>,
+}
+
+/// A run without its full log id and previous hash.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct CompactRun {
+    /// The start of the log id. It is unique in the sender's copy of the topic.
+    pub log_prefix: Vec<u8>,
+    /// The sequence of `entries[0]`.
+    pub first_sequence: SequenceHint,
+    /// At least one entry.
+    pub entries: Vec<RunEntry>,
+    /// The signature over the hash of the last entry.
+    pub signature: Signature,
+}
+
+/// A sequence, or its low bits.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum SequenceHint {
+    /// The sequence.
+    Exact(u64),
+    /// The sequence modulo 16.
+    Remainder(u8),
+}
+
+impl SequenceHint {
+    /// Returns the greatest matching sequence from 1 to `head_sequence + 1`.
+    pub fn resolve_sequence(self, head_sequence: u64) -> Option<u64> {
+        let next_sequence = head_sequence.checked_add(1)?;
+        let sequence = match self {
+            Self::Exact(sequence) => sequence,
+            Self::Remainder(remainder) => next_sequence
+                .checked_sub(next_sequence.wrapping_sub(remainder.into()) % SEQUENCE_MODULUS)?,
+        };
+        (1..=next_sequence).contains(&sequence).then_some(sequence)
+    }
+}
+
+/// The fields that a later record of the same batch may omit.
+#[derive(Debug, Default)]
+struct Context {
+    device: Option<(UserId, DeviceId)>,
+    shard: Option<ShardDescriptor>,
+}
+
+impl Context {
+    fn set_shard(&mut self, shard: ShardDescriptor) {
+        self.device = Some((shard.user_id, shard.device_id));
+        self.shard = Some(shard);
+    }
+
+    fn set_certificate(&mut self, certificate: &DeviceCertificate) {
+        self.device = Some((certificate.root_entry.user_id, certificate.proof.device_id()));
+    }
+}

@@ -1,0 +1,124 @@
+//! Parsing untrusted batches.
+
+use super::encode::write_run;
+use super::{
+    BatchRecord, CompactRun, Context, Envelope, MAX_BATCH_BYTES, MAX_ENVELOPE_BYTES, MAX_ENVELOPE_PRIORITY,
+    MAX_HISTORY_HASHES, PREFIX_LENGTHS, RootHistory, SEQUENCE_MODULUS, SequenceHint, tag,
+};
+use crate::codec::{DecodeError, Reader};
+use crate::crypto::Signature;
+use crate::log::{MAX_PAYLOAD_BYTES, MAX_RUN_ENTRIES, PayloadDigest, Run, RunEntry};
+use crate::tree::{DeviceCertificate, Record, ShardDescriptor, ShardEntry};
+use crate::{Hash, LogId};
+
+/// Parses `batch`. It checks sizes and counts, but no signature.
+pub fn decode_batch(batch: &[u8]) -> Result<Vec<BatchRecord>, DecodeError> {
+    if batch.len() > MAX_BATCH_BYTES {
+        return Err(DecodeError::LimitExceeded { field: "batch length", actual: batch.len() as u64, limit: MAX_BATCH_BYTES });
+    }
+    let mut reader = Reader::new(batch);
+    let mut context = Context::default();
+    let mut records = Vec::new();
+    while !reader.is_empty() {
+        records.push(read_record(&mut reader, &mut context)?);
+    }
+    Ok(records)
+}
+
+fn read_record(reader: &mut Reader<'_>, context: &mut Context) -> Result<BatchRecord, DecodeError> {
+    let tag = reader.read_u8()?;
+    Ok(match tag {
+        tag::ROOT_ENTRY => BatchRecord::RootEntry(Box::new(Record::decode(reader)?)),
+        tag::CERTIFICATE => {
+            let certificate = DeviceCertificate::decode(reader)?;
+            context.set_certificate(&certificate);
+            BatchRecord::Certificate(Box::new(certificate))
+        }
+        tag::DEVICE_PROOF => BatchRecord::DeviceProof(Record::decode(reader)?),
+        tag::COMPLETE_HISTORY => {
+            let hash_count = reader.read_count("history length", MAX_HISTORY_HASHES)?;
+            let hashes = (0..hash_count).map(|_| Hash::decode(reader));
+            BatchRecord::RootHistory(RootHistory::Complete(hashes.collect::<Result<_, _>>()?))
+        }
+        tag::ANCESTOR => BatchRecord::RootHistory(RootHistory::Ancestor {
+            sequence: reader.read_varint()?,
+            hash: Record::decode(reader)?,
+            path: Record::decode(reader)?,
+        }),
+        tag::SHARD_ENTRY | tag::SHARD_ENTRY_SAME_DEVICE | tag::SHARD_ENTRY_SAME_SHARD => {
+            let shard = read_shard(reader, tag, context)?;
+            context.set_shard(shard);
+            BatchRecord::ShardEntry(ShardEntry::decode_body(reader, shard)?)
+        }
+        tag::FORK_PROOF => BatchRecord::ForkProof(Record::decode(reader)?),
+        tag::TOMBSTONE => BatchRecord::Tombstone(Record::decode(reader)?),
+        tag::ENVELOPE => BatchRecord::Envelope(read_envelope(reader)?),
+        tag::EXPLICIT_RUN => BatchRecord::ExplicitRun(Record::decode(reader)?),
+        tag::COMPACT_RUN..=tag::COMPACT_RUN_LAST | tag::COMPACT_ENTRY..=tag::COMPACT_ENTRY_LAST => {
+            BatchRecord::CompactRun(read_compact_run(reader, tag)?)
+        }
+        _ => return Err(DecodeError::Invalid("record tag")),
+    })
+}
+
+fn read_shard(reader: &mut Reader<'_>, tag: u8, context: &Context) -> Result<ShardDescriptor, DecodeError> {
+    match (tag, context.device, context.shard) {
+        (tag::SHARD_ENTRY, ..) => ShardDescriptor::decode(reader),
+        (tag::SHARD_ENTRY_SAME_DEVICE, Some((user_id, device_id)), _) => Ok(ShardDescriptor {
+            user_id,
+            device_id,
+            generation: u64::from_le_bytes(reader.read_array()?),
+            index: reader.read_u8()?.try_into()?,
+        }),
+        (tag::SHARD_ENTRY_SAME_SHARD, _, Some(shard)) => Ok(shard),
+        _ => Err(DecodeError::Invalid("reference to an earlier record")),
+    }
+}
+
+fn read_envelope(reader: &mut Reader<'_>) -> Result<Envelope, DecodeError> {
+    match reader.read_varint()? {
+        priority @ ..=MAX_ENVELOPE_PRIORITY => Ok(Envelope {
+            priority,
+            sealed: reader.read_bytes("envelope length", MAX_ENVELOPE_BYTES)?.to_vec(),
+        }),
+        _ => Err(DecodeError::Invalid("envelope priority")),
+    }
+}
+
+fn read_compact_run(reader: &mut Reader<'_>, tag: u8) -> Result<CompactRun, DecodeError> {
+    let log_prefix = reader.read_slice(PREFIX_LENGTHS[usize::from(tag & 3)])?.to_vec();
+    let (first_sequence, entries) = if tag >= tag::COMPACT_ENTRY {
+        (SequenceHint::Remainder((tag >> 2) % SEQUENCE_MODULUS as u8), vec![read_entry(reader)?])
+    } else {
+        (SequenceHint::Exact(reader.read_varint()?), read_entries(reader)?)
+    };
+    Ok(CompactRun { log_prefix, first_sequence, entries, signature: Signature(reader.read_array()?) })
+}
+
+fn read_entries(reader: &mut Reader<'_>) -> Result<Vec<RunEntry>, DecodeError> {
+    match reader.read_count("run entry count", MAX_RUN_ENTRIES)? {
+        0 => Err(DecodeError::Invalid("run entry count")),
+        entry_count => (0..entry_count).map(|_| read_entry(reader)).collect(),
+    }
+}
+
+fn read_entry(reader: &mut Reader<'_>) -> Result<RunEntry, DecodeError> {
+    match reader.read_bytes("payload length", MAX_PAYLOAD_BYTES)? {
+        [] => PayloadDigest::decode(reader).map(RunEntry::Deleted),
+        payload => Ok(RunEntry::Payload(payload.to_vec())),
+    }
+}
+
+/// The explicit form.
+impl Record for Run {
+    fn encode(&self, output: &mut Vec<u8>) {
+        write_run(output, self);
+    }
+
+    fn decode(reader: &mut Reader<'_>) -> Result<Self, DecodeError> {
+        let log_id = LogId(reader.read_array()?);
+        let first_sequence = reader.read_varint()?;
+        let previous_hash = if first_sequence > 1 { Hash::decode(reader)? } else { Hash::default() };
+        Ok(Self { log_id, first_sequence, previous_hash, entries: read_entries(reader)?, signature: Signature(reader.read_array()?) })
+    }
+}

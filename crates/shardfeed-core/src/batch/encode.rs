@@ -1,0 +1,151 @@
+//! Encoding batches.
+
+use super::{Context, Envelope, PREFIX_LENGTHS, RootHistory, SEQUENCE_MODULUS, tag};
+use crate::codec::{write_bytes, write_varint};
+use crate::log::{Run, RunEntry};
+use crate::tree::{DeviceCertificate, ForkProof, Record, RootEntry, ShardEntry};
+
+/// Builds one batch. The caller keeps it within [`MAX_BATCH_BYTES`](super::MAX_BATCH_BYTES).
+#[derive(Debug, Default)]
+pub struct BatchWriter {
+    output: Vec<u8>,
+    context: Context,
+    /// The root entry of the last certificate.
+    root_entry: Option<RootEntry>,
+}
+
+impl BatchWriter {
+    /// Returns the number of bytes written.
+    pub fn len(&self) -> usize {
+        self.output.len()
+    }
+
+    /// Whether no record has been written.
+    pub fn is_empty(&self) -> bool {
+        self.output.is_empty()
+    }
+
+    /// Returns the batch.
+    pub fn into_bytes(self) -> Vec<u8> {
+        self.output
+    }
+
+    /// Appends an entry of a root that is replicated whole.
+    pub fn write_root_entry(&mut self, entry: &RootEntry) {
+        self.write_record(tag::ROOT_ENTRY, entry);
+    }
+
+    /// Appends `certificate`, without its root entry if the last certificate has the same one.
+    pub fn write_certificate(&mut self, certificate: DeviceCertificate) {
+        if self.root_entry.as_ref() == Some(&certificate.root_entry) {
+            return self.write_record(tag::DEVICE_PROOF, &certificate.proof);
+        }
+        self.write_record(tag::CERTIFICATE, &certificate);
+        self.context.set_certificate(&certificate);
+        self.root_entry = Some(certificate.root_entry);
+    }
+
+    /// Appends predecessors of the root entry of the last certificate.
+    pub fn write_root_history(&mut self, history: &RootHistory) {
+        match history {
+            RootHistory::Complete(hashes) => {
+                self.output.push(tag::COMPLETE_HISTORY);
+                write_varint(&mut self.output, hashes.len() as u64);
+                self.output.extend(hashes.iter().flat_map(|hash| hash.0));
+            }
+            RootHistory::Ancestor { sequence, hash, path } => {
+                self.output.push(tag::ANCESTOR);
+                write_varint(&mut self.output, *sequence);
+                hash.encode(&mut self.output);
+                path.encode(&mut self.output);
+            }
+        }
+    }
+
+    /// Appends the announcement of a leaf log.
+    pub fn write_shard_entry(&mut self, entry: &ShardEntry) {
+        let shard = entry.shard;
+        if self.context.shard == Some(shard) {
+            self.output.push(tag::SHARD_ENTRY_SAME_SHARD);
+        } else if self.context.device == Some((shard.user_id, shard.device_id)) {
+            self.output.push(tag::SHARD_ENTRY_SAME_DEVICE);
+            self.output.extend(shard.generation.to_le_bytes());
+            self.output.push(shard.index.into());
+        } else {
+            self.write_record(tag::SHARD_ENTRY, &shard);
+        }
+        entry.encode_body(&mut self.output);
+        self.context.set_shard(shard);
+    }
+
+    /// Appends the proof of a fork.
+    pub fn write_fork_proof(&mut self, proof: &ForkProof) {
+        self.write_record(tag::FORK_PROOF, proof);
+    }
+
+    /// Appends a run that starts with a tombstone, as the proof of a deletion.
+    pub fn write_tombstone(&mut self, run: &Run) {
+        self.write_record(tag::TOMBSTONE, run);
+    }
+
+    /// Appends an element of an inbox.
+    pub fn write_envelope(&mut self, envelope: &Envelope) {
+        self.output.push(tag::ENVELOPE);
+        write_varint(&mut self.output, envelope.priority);
+        write_bytes(&mut self.output, &envelope.sealed);
+    }
+
+    /// Appends `run` with its log id and previous hash.
+    pub fn write_explicit_run(&mut self, run: &Run) {
+        self.write_record(tag::EXPLICIT_RUN, run);
+    }
+
+    /// Appends `run` without its previous hash and with at least `prefix_length` bytes of its log
+    /// id. It takes the explicit form if the format has no prefix of that length.
+    pub fn write_compact_run(&mut self, run: &Run, prefix_length: usize) {
+        let Some(length_code) = PREFIX_LENGTHS.iter().position(|length| *length >= prefix_length) else {
+            return self.write_explicit_run(run);
+        };
+        let prefix = &run.log_id.0[..PREFIX_LENGTHS[length_code]];
+        if run.entries.len() == 1 {
+            let remainder = (run.first_sequence % SEQUENCE_MODULUS) as u8;
+            self.output.push(tag::COMPACT_ENTRY | remainder << 2 | length_code as u8);
+            self.output.extend(prefix);
+        } else {
+            self.output.push(tag::COMPACT_RUN | length_code as u8);
+            self.output.extend(prefix);
+            write_varint(&mut self.output, run.first_sequence);
+            write_varint(&mut self.output, run.entries.len() as u64);
+        }
+        write_signed_entries(&mut self.output, run);
+    }
+
+    fn write_record(&mut self, tag: u8, record: &impl Record) {
+        self.output.push(tag);
+        record.encode(&mut self.output);
+    }
+}
+
+pub(super) fn write_run(output: &mut Vec<u8>, run: &Run) {
+    output.extend(run.log_id.0);
+    write_varint(output, run.first_sequence);
+    if run.first_sequence > 1 {
+        run.previous_hash.encode(output);
+    }
+    write_varint(output, run.entries.len() as u64);
+    write_signed_entries(output, run);
+}
+
+/// A payload always has a header, so the length 0 is free to mark a deleted entry.
+fn write_signed_entries(output: &mut Vec<u8>, run: &Run) {
+    for entry in &run.entries {
+        match entry {
+            RunEntry::Payload(payload) => write_bytes(output, payload),
+            RunEntry::Deleted(digest) => {
+                output.push(0);
+                digest.encode(output);
+            }
+        }
+    }
+    output.extend(run.signature.0);
+}
