@@ -3,7 +3,9 @@
 use std::{io, path::PathBuf, sync::Arc};
 
 use rusqlite::ErrorCode;
-use shardfeed_core::{codec::DecodeError, replica::ReplicaError};
+use shardfeed_core::{
+    batch::MAX_ENVELOPE_BYTES, codec::DecodeError, replica::ReplicaError, tree::TreeError,
+};
 
 /// A storage operation failed.
 #[derive(Debug, Clone, thiserror::Error)]
@@ -29,6 +31,9 @@ pub enum StoreError {
     /// The store was copied in the middle of a transaction.
     #[error("cannot copy a store that has uncommitted writes")]
     UncommittedWrites,
+    /// An envelope exceeds the size limit.
+    #[error("envelope has {0} bytes, above the limit of {MAX_ENVELOPE_BYTES}")]
+    EnvelopeTooLarge(usize),
     /// A file operation failed.
     #[error("cannot access {path}: {source}")]
     Io {
@@ -75,6 +80,13 @@ impl From<rusqlite::Error> for StoreError {
 impl From<DecodeError> for StoreError {
     fn from(error: DecodeError) -> Self {
         Self::Damaged(format!("a stored value does not decode: {error}"))
+    }
+}
+
+/// For records read from the store, which were verified before they were written.
+impl From<TreeError> for StoreError {
+    fn from(error: TreeError) -> Self {
+        Self::Damaged(format!("a stored record is invalid: {error}"))
     }
 }
 

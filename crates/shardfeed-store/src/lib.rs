@@ -17,10 +17,10 @@ mod logs;
 mod maintenance;
 mod open;
 mod peer_state;
-mod pending;
 mod policy;
 mod query;
 mod records;
+mod replica;
 mod topics;
 mod transaction;
 
@@ -35,6 +35,7 @@ pub use query::{
     ContentEntry, EntryCursor, EntryFilter, EntryPage, EntryRange, LogFilter, Order, Page,
 };
 pub use records::{KeyValue, RecordOwner};
+pub use replica::{ImportError, Insertion, MAX_BRANCHES, MAX_INBOX_ENVELOPES};
 pub use transaction::Savepoint;
 
 /// One node's database.
@@ -58,6 +59,7 @@ pub struct Store {
     topics: topics::TopicCache,
     pending_usage: authors::PendingUsage,
     peer_states: peer_state::PendingPeerStates,
+    root_states: replica::RootStateCache,
 }
 
 impl std::fmt::Debug for Store {

@@ -168,6 +168,7 @@ impl Store {
                 "UPDATE logs SET visible_limit = ? WHERE key = ?",
                 (visible_limit, log.key.0),
             )?;
+            self.resume_tombstones(log)?;
         }
         Ok(())
     }

@@ -210,6 +210,7 @@ impl Store {
             topics: Default::default(),
             pending_usage: Default::default(),
             peer_states: Default::default(),
+            root_states: Default::default(),
         };
         store.reload_state()?;
         Ok(store)

@@ -2,8 +2,9 @@
 
 use super::encode::write_run;
 use super::{
-    BatchRecord, CompactRun, Context, Envelope, MAX_BATCH_BYTES, MAX_ENVELOPE_BYTES, MAX_ENVELOPE_PRIORITY,
-    MAX_HISTORY_HASHES, PREFIX_LENGTHS, RootHistory, SEQUENCE_MODULUS, SequenceHint, tag,
+    BatchRecord, CompactRun, Context, Envelope, MAX_BATCH_BYTES, MAX_ENVELOPE_BYTES,
+    MAX_ENVELOPE_PRIORITY, MAX_HISTORY_HASHES, PREFIX_LENGTHS, RootHistory, SEQUENCE_MODULUS,
+    SequenceHint, tag,
 };
 use crate::codec::{DecodeError, Reader};
 use crate::crypto::Signature;
@@ -14,7 +15,11 @@ use crate::{Hash, LogId};
 /// Parses `batch`. It checks sizes and counts, but no signature.
 pub fn decode_batch(batch: &[u8]) -> Result<Vec<BatchRecord>, DecodeError> {
     if batch.len() > MAX_BATCH_BYTES {
-        return Err(DecodeError::LimitExceeded { field: "batch length", actual: batch.len() as u64, limit: MAX_BATCH_BYTES });
+        return Err(DecodeError::LimitExceeded {
+            field: "batch length",
+            actual: batch.len() as u64,
+            limit: MAX_BATCH_BYTES,
+        });
     }
     let mut reader = Reader::new(batch);
     let mut context = Context::default();
@@ -61,7 +66,11 @@ fn read_record(reader: &mut Reader<'_>, context: &mut Context) -> Result<BatchRe
     })
 }
 
-fn read_shard(reader: &mut Reader<'_>, tag: u8, context: &Context) -> Result<ShardDescriptor, DecodeError> {
+fn read_shard(
+    reader: &mut Reader<'_>,
+    tag: u8,
+    context: &Context,
+) -> Result<ShardDescriptor, DecodeError> {
     match (tag, context.device, context.shard) {
         (tag::SHARD_ENTRY, ..) => ShardDescriptor::decode(reader),
         (tag::SHARD_ENTRY_SAME_DEVICE, Some((user_id, device_id)), _) => Ok(ShardDescriptor {
@@ -79,20 +88,35 @@ fn read_envelope(reader: &mut Reader<'_>) -> Result<Envelope, DecodeError> {
     match reader.read_varint()? {
         priority @ ..=MAX_ENVELOPE_PRIORITY => Ok(Envelope {
             priority,
-            sealed: reader.read_bytes("envelope length", MAX_ENVELOPE_BYTES)?.to_vec(),
+            sealed: reader
+                .read_bytes("envelope length", MAX_ENVELOPE_BYTES)?
+                .to_vec(),
         }),
         _ => Err(DecodeError::Invalid("envelope priority")),
     }
 }
 
 fn read_compact_run(reader: &mut Reader<'_>, tag: u8) -> Result<CompactRun, DecodeError> {
-    let log_prefix = reader.read_slice(PREFIX_LENGTHS[usize::from(tag & 3)])?.to_vec();
+    let log_prefix = reader
+        .read_slice(PREFIX_LENGTHS[usize::from(tag & 3)])?
+        .to_vec();
     let (first_sequence, entries) = if tag >= tag::COMPACT_ENTRY {
-        (SequenceHint::Remainder((tag >> 2) % SEQUENCE_MODULUS as u8), vec![read_entry(reader)?])
+        (
+            SequenceHint::Remainder((tag >> 2) % SEQUENCE_MODULUS as u8),
+            vec![read_entry(reader)?],
+        )
     } else {
-        (SequenceHint::Exact(reader.read_varint()?), read_entries(reader)?)
+        (
+            SequenceHint::Exact(reader.read_varint()?),
+            read_entries(reader)?,
+        )
     };
-    Ok(CompactRun { log_prefix, first_sequence, entries, signature: Signature(reader.read_array()?) })
+    Ok(CompactRun {
+        log_prefix,
+        first_sequence,
+        entries,
+        signature: Signature(reader.read_array()?),
+    })
 }
 
 fn read_entries(reader: &mut Reader<'_>) -> Result<Vec<RunEntry>, DecodeError> {
@@ -118,7 +142,17 @@ impl Record for Run {
     fn decode(reader: &mut Reader<'_>) -> Result<Self, DecodeError> {
         let log_id = LogId(reader.read_array()?);
         let first_sequence = reader.read_varint()?;
-        let previous_hash = if first_sequence > 1 { Hash::decode(reader)? } else { Hash::default() };
-        Ok(Self { log_id, first_sequence, previous_hash, entries: read_entries(reader)?, signature: Signature(reader.read_array()?) })
+        let previous_hash = if first_sequence > 1 {
+            Hash::decode(reader)?
+        } else {
+            Hash::default()
+        };
+        Ok(Self {
+            log_id,
+            first_sequence,
+            previous_hash,
+            entries: read_entries(reader)?,
+            signature: Signature(reader.read_array()?),
+        })
     }
 }

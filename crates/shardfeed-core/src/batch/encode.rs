@@ -53,7 +53,11 @@ impl BatchWriter {
                 write_varint(&mut self.output, hashes.len() as u64);
                 self.output.extend(hashes.iter().flat_map(|hash| hash.0));
             }
-            RootHistory::Ancestor { sequence, hash, path } => {
+            RootHistory::Ancestor {
+                sequence,
+                hash,
+                path,
+            } => {
                 self.output.push(tag::ANCESTOR);
                 write_varint(&mut self.output, *sequence);
                 hash.encode(&mut self.output);
@@ -103,13 +107,17 @@ impl BatchWriter {
     /// Appends `run` without its previous hash and with at least `prefix_length` bytes of its log
     /// id. It takes the explicit form if the format has no prefix of that length.
     pub fn write_compact_run(&mut self, run: &Run, prefix_length: usize) {
-        let Some(length_code) = PREFIX_LENGTHS.iter().position(|length| *length >= prefix_length) else {
+        let Some(length_code) = PREFIX_LENGTHS
+            .iter()
+            .position(|length| *length >= prefix_length)
+        else {
             return self.write_explicit_run(run);
         };
         let prefix = &run.log_id.0[..PREFIX_LENGTHS[length_code]];
         if run.entries.len() == 1 {
             let remainder = (run.first_sequence % SEQUENCE_MODULUS) as u8;
-            self.output.push(tag::COMPACT_ENTRY | remainder << 2 | length_code as u8);
+            self.output
+                .push(tag::COMPACT_ENTRY | remainder << 2 | length_code as u8);
             self.output.extend(prefix);
         } else {
             self.output.push(tag::COMPACT_RUN | length_code as u8);

@@ -12,10 +12,13 @@ mod tests;
 pub use decode::decode_batch;
 pub use encode::BatchWriter;
 
-use crate::{DeviceId, Hash, UserId};
 use crate::crypto::Signature;
 use crate::log::{Run, RunEntry};
-use crate::tree::{AncestryProof, DeviceCertificate, DeviceProof, ForkProof, RootEntry, ShardDescriptor, ShardEntry};
+use crate::tree::{
+    AncestryProof, DeviceCertificate, DeviceProof, ForkProof, RootEntry, ShardDescriptor,
+    ShardEntry,
+};
+use crate::{DeviceId, Hash, UserId};
 
 /// The largest batch. It leaves room for framing in one message.
 pub const MAX_BATCH_BYTES: usize = 240 * 1024;
@@ -151,6 +154,9 @@ impl Context {
     }
 
     fn set_certificate(&mut self, certificate: &DeviceCertificate) {
-        self.device = Some((certificate.root_entry.user_id, certificate.proof.device_id()));
+        self.device = Some((
+            certificate.root_entry.user_id,
+            certificate.proof.device_id(),
+        ));
     }
 }

@@ -2,6 +2,7 @@
 
 use serde::Serialize;
 use shardfeed_core::log::{EntryKind, LogWriter, PayloadHeader};
+use shardfeed_core::replica::Origin;
 use shardfeed_core::tree::{LeafDescriptor, LeafKind, LeafSpec};
 use shardfeed_core::{Hash, LogId};
 
@@ -44,7 +45,9 @@ impl App {
                     .map(|body| header.build_payload(body.as_ref())),
             )
             .map_err(|error| Error::LimitExceeded(error.to_string()))?;
-        self.store.insert_local_runs(&leaf, &runs)?;
+        for run in &runs {
+            self.store.insert_run(&leaf.topic(), run, Origin::Local)?;
+        }
         self.record_local_write(leaf.topic(), previous_position)?;
         let entries = runs
             .iter()
@@ -72,7 +75,7 @@ impl App {
             let (announcement, ..) = tree_writer
                 .announce_log(spec)
                 .map_err(|error| Error::LimitExceeded(error.to_string()))?;
-            self.store.insert_local_announcement(&leaf, &announcement)?;
+            self.store.insert_own_log(&announcement, &leaf)?;
         }
         Ok((leaf, writer))
     }

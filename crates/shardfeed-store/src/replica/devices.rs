@@ -1,0 +1,366 @@
+//! Device certificates, and the cut-offs that follow from them.
+//!
+//! The store tracks the devices whose logs it holds, with the strongest certificate of each. A
+//! status that limits what is shown also has a marker head, so a peer that lacks a revocation has
+//! a different fingerprint whatever its root head is.
+
+use shardfeed_core::crypto::compute_hash;
+use shardfeed_core::replica::{Head, Origin};
+use shardfeed_core::tree::{
+    DeviceCertificate, DeviceRecord, DeviceStatus, Record, RootEntry, RootState, Verified,
+    VerifiedCertificate,
+};
+use shardfeed_core::{DeviceId, Hash, Topic, UserId};
+
+use super::Insertion;
+use super::markers::{Marker, MarkerOwner, compute_status_id};
+use crate::{LogKind, LogRow, RecordOwner, Store, StoreError};
+
+const CERTIFICATE_PREFIX: &[u8] = b"d";
+/// The number of live devices whose certificates accompany a root head.
+const MAX_RECIPIENTS: usize = 8;
+/// Proofs grow with the device table, so a root with more than [`LONG_ROOT_ENTRIES`] sends fewer.
+const MAX_LONG_ROOT_RECIPIENTS: usize = 4;
+const LONG_ROOT_ENTRIES: u64 = 64;
+
+pub(super) fn build_certificate_name(device_id: &DeviceId) -> Vec<u8> {
+    [CERTIFICATE_PREFIX, &device_id.0].concat()
+}
+
+pub(super) fn to_plain_certificate(certificate: &VerifiedCertificate) -> DeviceCertificate {
+    DeviceCertificate {
+        root_entry: RootEntry::clone(certificate.root_entry()),
+        proof: certificate.proof().clone(),
+    }
+}
+
+/// Skips the signature checks of a certificate that comes from the store.
+fn trust_certificate(certificate: DeviceCertificate) -> Result<VerifiedCertificate, StoreError> {
+    Ok(VerifiedCertificate::new(
+        Verified::from_trusted(certificate.root_entry),
+        certificate.proof,
+    )?)
+}
+
+/// Computes the head of a device's status marker. A later delegation outranks an earlier one; under
+/// one delegation a revocation outranks a link, and the one that preserves fewer entries wins.
+fn compute_status_head(certificate: &VerifiedCertificate) -> Head {
+    let authority = certificate.authority();
+    let (severity, hash) = match certificate.record().map(|record| &record.status) {
+        Some(status @ DeviceStatus::Revoked(cutoffs)) => {
+            let preserved_count = cutoffs
+                .iter()
+                .map(|cutoff| cutoff.sequence)
+                .fold(0, u64::saturating_add);
+            let severity = u64::from(u32::MAX).saturating_sub(preserved_count).max(2);
+            (
+                severity,
+                compute_hash("shardfeed v1 device status", &[&status.to_bytes()]),
+            )
+        }
+        _ => (1, Hash::default()),
+    };
+    Head {
+        log_id: compute_status_id(&authority.user_id, &authority.device_id),
+        sequence: u64::from(authority.delegation_number) << 32 | severity,
+        hash,
+    }
+}
+
+/// Orders the certificates of one device. A removal on any branch outranks a later link.
+fn compute_strength(certificate: &VerifiedCertificate) -> impl Ord + use<> {
+    let entry = certificate.root_entry();
+    (
+        compute_status_head(certificate),
+        certificate.is_removed(),
+        entry.rank(),
+        entry.hash(),
+    )
+}
+
+impl Store {
+    /// Adds a certificate to the topic of its user, without the rest of the root. A proof of
+    /// absence is refused: anyone can derive one for any device id.
+    pub fn insert_device_certificate(
+        &mut self,
+        certificate: &VerifiedCertificate,
+        origin: Origin,
+    ) -> Result<Insertion, StoreError> {
+        if certificate.record().is_none() {
+            return Ok(Insertion::Refused);
+        }
+        let is_new_head = self.advance_root_head(to_plain_certificate(certificate), origin)?;
+        let is_stronger = self.merge_certificate(certificate, origin)?;
+        if is_stronger {
+            // The whole root may hold a later status of a device that was not tracked until now.
+            let authority = certificate.authority();
+            let state = self.load_root_state(&authority.user_id)?;
+            self.track_device(&state, authority.device_id, origin)?;
+        }
+        Ok(Insertion::from_changed(is_new_head || is_stronger))
+    }
+
+    /// Returns the strongest known certificate of a linked device: the one under the latest
+    /// delegation, and under that delegation a removal on any branch of the root.
+    pub fn certify_device(
+        &mut self,
+        user_id: &UserId,
+        device_id: DeviceId,
+    ) -> Result<Option<VerifiedCertificate>, StoreError> {
+        let from_chain = prove_link(&self.load_root_state(user_id)?, device_id)?;
+        let tracked = self.read_tracked_certificate(user_id, &device_id)?;
+        Ok(tracked
+            .into_iter()
+            .chain(from_chain)
+            .max_by_key(compute_strength))
+    }
+
+    /// Lists the certificates of the devices whose logs are stored, and of those that a losing
+    /// branch of the root changed.
+    pub fn list_device_certificates(
+        &self,
+        user_id: &UserId,
+    ) -> Result<Vec<VerifiedCertificate>, StoreError> {
+        self.list_records(
+            RecordOwner::Topic(Topic::User(*user_id)),
+            CERTIFICATE_PREFIX,
+        )?
+        .iter()
+        .map(|(_, bytes)| trust_certificate(Record::from_bytes(bytes)?))
+        .collect()
+    }
+
+    /// Lists up to eight devices that are live as of the root head, for sealing an invitation.
+    pub fn list_recipient_devices(
+        &mut self,
+        user_id: &UserId,
+    ) -> Result<Vec<DeviceRecord>, StoreError> {
+        let certificates = self.certify_recipients(user_id)?;
+        Ok(certificates
+            .iter()
+            .filter_map(|certificate| certificate.record().cloned())
+            .collect())
+    }
+
+    /// Prefers the primary device, then devices that have written logs.
+    pub(super) fn certify_recipients(
+        &mut self,
+        user_id: &UserId,
+    ) -> Result<Vec<VerifiedCertificate>, StoreError> {
+        let Some(head) = self.get_root_head(user_id)? else {
+            return Ok(Vec::new());
+        };
+        let limit = if head.sequence > LONG_ROOT_ENTRIES {
+            MAX_LONG_ROOT_RECIPIENTS
+        } else {
+            MAX_RECIPIENTS
+        };
+        let (tracked, state) = (
+            self.list_device_certificates(user_id)?,
+            self.load_root_state(user_id)?,
+        );
+        let records = tracked
+            .iter()
+            .filter_map(VerifiedCertificate::record)
+            .chain(state.list_devices());
+        let live_ids = records
+            .filter(|record| record.status.is_live())
+            .map(|record| record.device_id);
+        let mut recipients: Vec<VerifiedCertificate> = Vec::new();
+        for device_id in std::iter::once(head.delegation.primary).chain(live_ids) {
+            if recipients.len() == limit {
+                break;
+            }
+            if recipients
+                .iter()
+                .all(|recipient| recipient.proof().device_id() != device_id)
+            {
+                let certificate = self.certify_device(user_id, device_id)?;
+                recipients.extend(certificate.filter(|certificate| {
+                    certificate.root_entry().hash() == head.hash() && !certificate.is_removed()
+                }));
+            }
+        }
+        Ok(recipients)
+    }
+
+    pub(super) fn read_tracked_certificate(
+        &self,
+        user_id: &UserId,
+        device_id: &DeviceId,
+    ) -> Result<Option<VerifiedCertificate>, StoreError> {
+        self.get_record(
+            RecordOwner::Topic(Topic::User(*user_id)),
+            &build_certificate_name(device_id),
+        )?
+        .map(|bytes| trust_certificate(Record::from_bytes(&bytes)?))
+        .transpose()
+    }
+
+    /// Whether a change of the device's status affects stored logs.
+    pub(super) fn is_device_tracked(
+        &self,
+        user_id: &UserId,
+        device_id: &DeviceId,
+    ) -> Result<bool, StoreError> {
+        Ok(self.read_tracked_certificate(user_id, device_id)?.is_some()
+            || !self.list_withheld_logs(user_id, device_id)?.is_empty())
+    }
+
+    /// Merges the certificate that `state` gives the device, unless its delegation is superseded.
+    pub(super) fn track_device(
+        &mut self,
+        state: &RootState,
+        device_id: DeviceId,
+        origin: Origin,
+    ) -> Result<(), StoreError> {
+        if let Some(certificate) = prove_link(state, device_id)?
+            && !self.is_superseded(&certificate)?
+        {
+            self.merge_certificate(&certificate, origin)?;
+        }
+        Ok(())
+    }
+
+    /// Returns the status that applies to the public logs of a device, and starts to track it.
+    /// Returns `None` if no stored record links the device to the user.
+    pub(super) fn resolve_device_status(
+        &mut self,
+        user_id: &UserId,
+        device_id: DeviceId,
+        origin: Origin,
+    ) -> Result<Option<DeviceStatus>, StoreError> {
+        let mut certificate = self.read_tracked_certificate(user_id, &device_id)?;
+        if certificate.is_none() {
+            certificate = prove_link(&self.load_root_state(user_id)?, device_id)?;
+            if let Some(certificate) = &certificate {
+                self.merge_certificate(certificate, origin)?;
+            }
+        }
+        certificate
+            .map(|certificate| self.compute_effective_status(&certificate))
+            .transpose()
+    }
+
+    /// Proves every tracked device again, after a change of the delegation or of the best chain.
+    pub(super) fn refresh_all_devices(
+        &mut self,
+        user_id: &UserId,
+        origin: Origin,
+    ) -> Result<(), StoreError> {
+        for tracked in self.list_device_certificates(user_id)? {
+            let strongest = self
+                .certify_device(user_id, tracked.proof().device_id())?
+                .unwrap_or(tracked);
+            if !self.merge_certificate(&strongest, origin)? {
+                self.publish_status(&strongest, origin)?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Stores `certificate` if it is stronger than the tracked one. Returns whether it is.
+    fn merge_certificate(
+        &mut self,
+        certificate: &VerifiedCertificate,
+        origin: Origin,
+    ) -> Result<bool, StoreError> {
+        let authority = certificate.authority();
+        let (user_id, device_id) = (authority.user_id, authority.device_id);
+        let tracked = self.read_tracked_certificate(&user_id, &device_id)?;
+        if tracked
+            .as_ref()
+            .is_some_and(|tracked| compute_strength(tracked) >= compute_strength(certificate))
+        {
+            return Ok(false);
+        }
+        let bytes = to_plain_certificate(certificate).to_bytes();
+        self.put_record(
+            RecordOwner::Topic(Topic::User(user_id)),
+            &build_certificate_name(&device_id),
+            &bytes,
+        )?;
+        if tracked.is_none() {
+            self.release_withheld_logs(certificate)?;
+        }
+        self.publish_status(certificate, origin)?;
+        Ok(true)
+    }
+
+    /// Updates the status marker of a device, if it needs one, and the limits of its public logs.
+    fn publish_status(
+        &mut self,
+        certificate: &VerifiedCertificate,
+        origin: Origin,
+    ) -> Result<(), StoreError> {
+        let authority = certificate.authority();
+        let status = self.compute_effective_status(certificate)?;
+        if !matches!(status, DeviceStatus::Revoked(_)) && authority.delegation_number == 0 {
+            return Ok(());
+        }
+        let (owner, marker) = (
+            MarkerOwner::for_user(authority.user_id),
+            Marker::DeviceStatus(authority.device_id),
+        );
+        self.advance_marker(owner, compute_status_head(certificate), &marker, origin)?;
+        for mut log in self.list_logs_of_kind(&Topic::User(authority.user_id), LogKind::Public)? {
+            if self.describe_leaf(&log)?.shard.device_id == authority.device_id {
+                self.apply_cutoff(&mut log, &status)?;
+            }
+        }
+        Ok(())
+    }
+
+    fn is_superseded(&self, certificate: &VerifiedCertificate) -> Result<bool, StoreError> {
+        let authority = certificate.authority();
+        Ok(authority.delegation_number < self.get_delegation_number(&authority.user_id)?)
+    }
+
+    /// A stolen primary can link devices under its superseded delegation, so such a certificate
+    /// shows nothing until one under the current delegation replaces it.
+    fn compute_effective_status(
+        &self,
+        certificate: &VerifiedCertificate,
+    ) -> Result<DeviceStatus, StoreError> {
+        Ok(match certificate.record() {
+            Some(record) if !self.is_superseded(certificate)? => record.status.clone(),
+            _ => DeviceStatus::Revoked(Vec::new()),
+        })
+    }
+
+    /// Sets the visible limit of the public `log`, whose device has `status`.
+    pub(super) fn apply_cutoff(
+        &mut self,
+        log: &mut LogRow,
+        status: &DeviceStatus,
+    ) -> Result<(), StoreError> {
+        let Some(cutoff) = status.find_cutoff(&log.head.log_id) else {
+            return self.set_visible_limit(log, status.get_visible_limit(&log.head.log_id));
+        };
+        let mut hashes = Vec::new();
+        for chain in self.list_branches(log)?.iter().chain([&*log]) {
+            hashes.extend(self.find_entry_hash(chain, cutoff.sequence)?);
+        }
+        let limit = if hashes.iter().any(|hash| cutoff.matches_hash(hash)) {
+            cutoff.sequence
+        } else if hashes.is_empty() {
+            // Until the named entry arrives, a new entry may have been signed after the revocation.
+            log.get_visible_length()
+        } else {
+            0
+        };
+        self.set_visible_limit(log, Some(limit))
+    }
+}
+
+/// Returns the certificate of `device_id` against the head of `state`, if it was ever linked.
+fn prove_link(
+    state: &RootState,
+    device_id: DeviceId,
+) -> Result<Option<VerifiedCertificate>, StoreError> {
+    let certificate = state.certify_device(device_id);
+    certificate
+        .filter(|certificate| certificate.proof.record().is_some())
+        .map(trust_certificate)
+        .transpose()
+}

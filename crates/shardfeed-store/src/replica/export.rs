@@ -1,0 +1,293 @@
+//! Turning the pending requests of an export into batches.
+
+use std::ops::ControlFlow;
+
+use shardfeed_core::batch::{BatchWriter, MAX_BATCH_BYTES};
+use shardfeed_core::log::SIGNATURE_INTERVAL_BYTES;
+use shardfeed_core::replica::{Export, LogRequest};
+use shardfeed_core::tree::{
+    DeviceCertificate, ForkProof, MetafeedEntry, Record, RootEntry, ShardEntry, Verified,
+};
+use shardfeed_core::{DeviceId, Hash, LogId, Topic, UserId};
+
+use super::devices::to_plain_certificate;
+use super::export_plan::compute_certificate_key;
+use super::markers::Marker;
+use super::root_head::split_rank;
+use super::shards::decode_shard_entry;
+use crate::{EntryRow, LogKind, LogRow, Store, StoreError};
+
+/// How far one step got with a request.
+pub(super) enum Progress {
+    Complete,
+    /// The receiver will have this sequence, and more entries follow.
+    Partial(u64),
+    /// Like `Partial`, but the next record needs a new batch.
+    BatchFull(u64),
+}
+
+/// The state of one call of [`export_batch`].
+pub(super) struct Exporter<'a> {
+    pub(super) store: &'a mut Store,
+    pub(super) export: &'a mut Export,
+    pub(super) writer: BatchWriter,
+    target_bytes: usize,
+    /// The log of the last run in this batch.
+    pub(super) last_run_log: Option<LogId>,
+    /// What the current step added to [`Export::known_certificates`].
+    new_keys: Vec<Hash>,
+}
+
+pub(super) fn export_batch(
+    store: &mut Store,
+    export: &mut Export,
+    target_bytes: usize,
+) -> Result<Option<Vec<u8>>, StoreError> {
+    let target_bytes = target_bytes.clamp(1, SIGNATURE_INTERVAL_BYTES);
+    let mut exporter = Exporter {
+        store,
+        export,
+        writer: BatchWriter::default(),
+        target_bytes,
+        last_run_log: None,
+        new_keys: Vec::new(),
+    };
+    while exporter.get_remaining_bytes() > 0
+        && let Some(request) = exporter.export.pending.front().copied()
+    {
+        let initial_length = exporter.writer.len();
+        exporter.new_keys.clear();
+        let progress = exporter.export_request(request)?;
+        if initial_length > 0 && exporter.writer.len() > MAX_BATCH_BYTES {
+            return Ok(Some(exporter.undo_step(initial_length)));
+        }
+        match progress {
+            Progress::Complete => drop(exporter.export.pending.pop_front()),
+            Progress::Partial(sequence) => {
+                exporter.export.pending[0].remote_sequence = Some(sequence)
+            }
+            Progress::BatchFull(sequence) => {
+                exporter.export.pending[0].remote_sequence = Some(sequence);
+                break;
+            }
+        }
+    }
+    Ok(Some(exporter.writer.into_bytes()).filter(|batch| !batch.is_empty()))
+}
+
+impl Exporter<'_> {
+    pub(super) fn get_remaining_bytes(&self) -> usize {
+        self.target_bytes.saturating_sub(self.writer.len())
+    }
+
+    /// Records that the receiver gets the record with `key`. Returns `false` if it already has it.
+    pub(super) fn mark_known(&mut self, key: Hash) -> bool {
+        let is_new = self.export.known_certificates.insert(key);
+        self.new_keys.extend(is_new.then_some(key));
+        is_new
+    }
+
+    /// Returns the batch without the current step, which the next batch repeats.
+    fn undo_step(self, initial_length: usize) -> Vec<u8> {
+        for key in &self.new_keys {
+            self.export.known_certificates.remove(key);
+        }
+        let mut batch = self.writer.into_bytes();
+        batch.truncate(initial_length);
+        batch
+    }
+
+    pub(super) fn find_log(&self, log_id: &LogId) -> Result<Option<LogRow>, StoreError> {
+        self.store.get_log(&self.export.subscription.topic, log_id)
+    }
+
+    fn export_request(&mut self, request: LogRequest) -> Result<Progress, StoreError> {
+        let Some(log) = self.find_log(&request.log_id)? else {
+            return Ok(Progress::Complete);
+        };
+        let remote_sequence = request.remote_sequence.unwrap_or(0);
+        match log.kind {
+            LogKind::Root | LogKind::Shard => self.export_metafeed(&log, remote_sequence),
+            LogKind::Public | LogKind::Group | LogKind::Membership => {
+                if request.remote_sequence.is_none() {
+                    self.export_announcement(&log)?;
+                }
+                self.export_run(&log, None, remote_sequence)
+            }
+            LogKind::Marker => self.export_marker(&log, request.remote_sequence),
+            LogKind::Envelope => {
+                self.writer.write_envelope(&self.store.read_envelope(&log)?);
+                Ok(Progress::Complete)
+            }
+        }
+    }
+
+    fn export_marker(
+        &mut self,
+        row: &LogRow,
+        remote_sequence: Option<u64>,
+    ) -> Result<Progress, StoreError> {
+        match self.store.read_marker(row)? {
+            Marker::RootHead(certificate) => {
+                self.export_root_head(*certificate, remote_sequence)?
+            }
+            Marker::DeviceStatus(device_id) => {
+                if let Some(certificate) = self
+                    .store
+                    .read_tracked_certificate(&row.author, &device_id)?
+                {
+                    self.write_certificate(to_plain_certificate(&certificate));
+                }
+            }
+            Marker::Fork(proof) => self.export_fork_proof(&proof)?,
+            Marker::Branch(log_id) => {
+                if let Some(log) = self.find_log(&log_id)? {
+                    return self.export_run(
+                        &log,
+                        Some(row),
+                        remote_sequence.unwrap_or(log.head.sequence),
+                    );
+                }
+            }
+        }
+        Ok(Progress::Complete)
+    }
+
+    /// Writes the head with the devices that can open an invitation, and with the history that
+    /// links it to the receiver's head of `remote_rank`.
+    fn export_root_head(
+        &mut self,
+        stored: DeviceCertificate,
+        remote_rank: Option<u64>,
+    ) -> Result<(), StoreError> {
+        let head = Verified::from_trusted(stored.root_entry.clone());
+        let recipients = self.store.certify_recipients(&head.user_id)?;
+        if recipients.is_empty() {
+            self.writer.write_certificate(stored);
+        }
+        for certificate in &recipients {
+            self.write_certificate(to_plain_certificate(certificate));
+        }
+        let remote_sequence = remote_rank.map(|rank| split_rank(rank).1);
+        if let Some(history) = self.store.build_root_history(&head, remote_sequence)? {
+            self.writer.write_root_history(&history);
+        }
+        Ok(())
+    }
+
+    fn export_fork_proof(&mut self, proof: &ForkProof) -> Result<(), StoreError> {
+        match proof {
+            ForkProof::Leaf(log_id, ..) => {
+                if let Some(log) = self.find_log(log_id)? {
+                    self.export_announcement(&log)?;
+                }
+            }
+            ForkProof::Shard(_, witnesses) => {
+                let shard = witnesses[0].entry.shard;
+                self.export_certificate(&shard.user_id, &shard.device_id)?;
+            }
+            ForkProof::Root(..) => {}
+        }
+        self.writer.write_fork_proof(proof);
+        Ok(())
+    }
+
+    fn export_metafeed(
+        &mut self,
+        log: &LogRow,
+        remote_sequence: u64,
+    ) -> Result<Progress, StoreError> {
+        let rows = self.read_metafeed_rows(log, remote_sequence)?;
+        let shard = (log.kind == LogKind::Shard)
+            .then(|| self.store.describe_shard(log))
+            .transpose()?;
+        if let Some(shard) = shard.filter(|_| remote_sequence == 0) {
+            self.export_certificate(&shard.user_id, &shard.device_id)?;
+        }
+        for row in &rows {
+            match shard {
+                Some(shard) => self.write_shard_entry(&decode_shard_entry(shard, row)?, row),
+                None => self
+                    .writer
+                    .write_root_entry(&RootEntry::from_bytes(&row.payload)?),
+            }
+        }
+        Ok(match rows.last() {
+            Some(last) if last.sequence < log.head.sequence => Progress::Partial(last.sequence),
+            _ => Progress::Complete,
+        })
+    }
+
+    fn write_shard_entry(&mut self, entry: &ShardEntry, row: &EntryRow) {
+        self.mark_known(row.hash);
+        self.writer.write_shard_entry(entry);
+    }
+
+    fn read_metafeed_rows(
+        &self,
+        log: &LogRow,
+        remote_sequence: u64,
+    ) -> Result<Vec<EntryRow>, StoreError> {
+        let (mut rows, mut remaining_bytes) = (Vec::new(), self.get_remaining_bytes());
+        self.store.visit_entries(
+            log.key,
+            remote_sequence.saturating_add(1)..=log.head.sequence,
+            |row| {
+                remaining_bytes = remaining_bytes.saturating_sub(row.payload.len() + 1);
+                rows.push(row);
+                if remaining_bytes == 0 {
+                    ControlFlow::Break(())
+                } else {
+                    ControlFlow::Continue(())
+                }
+            },
+        )?;
+        Ok(rows)
+    }
+
+    /// Writes the announcement of the leaf `log` and its device's certificate, each at most once
+    /// per export.
+    pub(super) fn export_announcement(&mut self, log: &LogRow) -> Result<(), StoreError> {
+        let entry = self.store.read_announcement(log)?;
+        if self.mark_known(entry.compute_hash()) {
+            self.export_certificate(&entry.shard.user_id, &entry.shard.device_id)?;
+            self.writer.write_shard_entry(&entry);
+        }
+        Ok(())
+    }
+
+    fn export_certificate(
+        &mut self,
+        user_id: &UserId,
+        device_id: &DeviceId,
+    ) -> Result<(), StoreError> {
+        if self
+            .export
+            .known_certificates
+            .contains(&compute_certificate_key(user_id, device_id))
+        {
+            return Ok(());
+        }
+        let certificate = match self.export.subscription.topic {
+            Topic::Group(_) => self.store.read_member_certificate(user_id, device_id)?,
+            _ => self
+                .store
+                .read_tracked_certificate(user_id, device_id)?
+                .as_ref()
+                .map(to_plain_certificate),
+        };
+        if let Some(certificate) = certificate {
+            self.write_certificate(certificate);
+        }
+        Ok(())
+    }
+
+    fn write_certificate(&mut self, certificate: DeviceCertificate) {
+        let key = compute_certificate_key(
+            &certificate.root_entry.user_id,
+            &certificate.proof.device_id(),
+        );
+        self.mark_known(key);
+        self.writer.write_certificate(certificate);
+    }
+}

@@ -1,0 +1,119 @@
+//! Planning an export: the order of its logs and the certificates that the receiver already holds.
+
+use std::cmp::Reverse;
+use std::collections::BTreeSet;
+
+use shardfeed_core::crypto::compute_hash;
+use shardfeed_core::replica::{Export, LogRequest};
+use shardfeed_core::{DeviceId, Hash, LogId, Subscription, Topic, UserId};
+
+use super::leaves::is_leaf;
+use super::markers::Marker;
+use crate::{LogKind, LogRow, ScopeFilter, Store, StoreError};
+
+/// The order of an export. A limit on what is shown precedes the entries that it hides.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Stage {
+    RootHead,
+    DeviceStatus,
+    Fork,
+    Shard,
+    Membership,
+    Content,
+    Branch,
+    WholeRoot,
+}
+
+/// Identifies a device's certificate in [`Export::known_certificates`].
+pub(super) fn compute_certificate_key(user_id: &UserId, device_id: &DeviceId) -> Hash {
+    compute_hash(
+        "shardfeed v1 exported certificate",
+        &[&user_id.0, &device_id.0],
+    )
+}
+
+impl Store {
+    pub(super) fn plan_export(
+        &self,
+        subscription: &Subscription,
+        mut requests: Vec<LogRequest>,
+        explicit: bool,
+    ) -> Result<Export, StoreError> {
+        requests.sort_unstable_by_key(|request| (request.log_id, request.remote_sequence));
+        requests.dedup_by_key(|request| request.log_id);
+        let filter = ScopeFilter::new(subscription);
+        let mut planned = Vec::with_capacity(requests.len());
+        let (mut unknown_logs, mut announcing_authors) = (BTreeSet::new(), BTreeSet::new());
+        for mut request in requests {
+            let log = self.get_log(&subscription.topic, &request.log_id)?;
+            let Some(log) = log.filter(|log| filter.covers_scope(&log.scope)) else {
+                continue;
+            };
+            let stage = self.find_stage(&log)?;
+            if stage == Stage::Branch {
+                // The id names the tip, so a receiver that lacks the tip lacks this head entirely.
+                request.remote_sequence = None;
+            }
+            if request.remote_sequence.is_none() {
+                unknown_logs.insert(request.log_id);
+                announcing_authors.insert(log.author);
+            }
+            planned.push(((stage, Reverse(log.activity_ms), log.key), request));
+        }
+        planned.sort_unstable_by_key(|(order, _)| *order);
+        let mut known_certificates = BTreeSet::new();
+        for author in announcing_authors.iter().filter(|_| !explicit) {
+            for device_id in
+                self.list_known_devices(&subscription.topic, author, &filter, &unknown_logs)?
+            {
+                known_certificates.insert(compute_certificate_key(author, &device_id));
+            }
+        }
+        Ok(Export {
+            subscription: subscription.clone(),
+            pending: planned.into_iter().map(|(_, request)| request).collect(),
+            explicit,
+            known_certificates,
+        })
+    }
+
+    fn find_stage(&self, log: &LogRow) -> Result<Stage, StoreError> {
+        Ok(match log.kind {
+            LogKind::Root => Stage::WholeRoot,
+            LogKind::Shard => Stage::Shard,
+            LogKind::Membership => Stage::Membership,
+            LogKind::Public | LogKind::Group | LogKind::Envelope => Stage::Content,
+            LogKind::Marker => match self.read_marker(log)? {
+                Marker::RootHead(_) => Stage::RootHead,
+                Marker::DeviceStatus(_) => Stage::DeviceStatus,
+                Marker::Fork(_) => Stage::Fork,
+                Marker::Branch(_) => Stage::Branch,
+            },
+        })
+    }
+
+    /// Lists the devices of `author` that wrote a shard or a group log which the receiver holds.
+    fn list_known_devices(
+        &self,
+        topic: &Topic,
+        author: &UserId,
+        filter: &ScopeFilter<'_>,
+        unknown_logs: &BTreeSet<LogId>,
+    ) -> Result<Vec<DeviceId>, StoreError> {
+        let logs = match topic {
+            Topic::Group(_) => self.list_author_logs(topic, author)?,
+            _ => self.list_logs_of_kind(topic, LogKind::Shard)?,
+        };
+        let mut device_ids = Vec::new();
+        for log in logs.iter().filter(|log| {
+            filter.covers_scope(&log.scope) && !unknown_logs.contains(&log.head.log_id)
+        }) {
+            if log.kind == LogKind::Shard {
+                device_ids.push(self.describe_shard(log)?.device_id);
+            } else if is_leaf(log) {
+                device_ids.push(self.read_announcement(log)?.shard.device_id);
+            }
+        }
+        Ok(device_ids)
+    }
+}

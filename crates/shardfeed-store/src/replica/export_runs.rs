@@ -1,0 +1,112 @@
+//! Exporting the entries of leaf logs.
+
+use shardfeed_core::crypto::compute_hash;
+use shardfeed_core::log::Run;
+
+use super::export::{Exporter, Progress};
+use crate::{LogRow, Store, StoreError};
+
+impl Exporter<'_> {
+    /// Writes the run of `log`, or of its `branch`, that follows `remote_sequence`.
+    pub(super) fn export_run(
+        &mut self,
+        log: &LogRow,
+        branch: Option<&LogRow>,
+        remote_sequence: u64,
+    ) -> Result<Progress, StoreError> {
+        let head_sequence = branch.unwrap_or(log).head.sequence;
+        if remote_sequence >= head_sequence {
+            return Ok(Progress::Complete);
+        }
+        // A branch keeps all of its signatures, because another branch may share only its start.
+        let target_bytes = if branch.is_some() {
+            0
+        } else {
+            self.get_remaining_bytes()
+        };
+        let Some(run) = self
+            .store
+            .read_run(log, branch, remote_sequence + 1, target_bytes)?
+        else {
+            return Ok(Progress::Complete);
+        };
+        if !self.export_deletion_proofs(log, &run)? {
+            return Ok(Progress::BatchFull(remote_sequence));
+        }
+        // The receiver completes compact runs from the state that it had before the batch.
+        let follows_run_in_batch = self.last_run_log.replace(run.log_id) == Some(run.log_id);
+        if self.export.explicit || follows_run_in_batch || log.fork_sequence.is_some() {
+            self.writer.write_explicit_run(&run);
+        } else {
+            self.writer
+                .write_compact_run(&run, self.store.find_unique_prefix_length(log)?);
+        }
+        Ok(match remote_sequence + run.entries.len() as u64 {
+            last_sequence if last_sequence < head_sequence => Progress::Partial(last_sequence),
+            _ => Progress::Complete,
+        })
+    }
+
+    /// Writes the proofs for the deleted entries of `run`. Returns `false` if the batch filled up
+    /// before the last one.
+    fn export_deletion_proofs(&mut self, log: &LogRow, run: &Run) -> Result<bool, StoreError> {
+        for (sequence, _) in (run.first_sequence..)
+            .zip(&run.entries)
+            .filter(|(_, entry)| entry.payload().is_none())
+        {
+            let key = compute_hash(
+                "shardfeed v1 exported deletion",
+                &[&run.log_id.0, &sequence.to_le_bytes()],
+            );
+            if self.export.known_certificates.contains(&key) {
+                continue;
+            }
+            if self.get_remaining_bytes() == 0 {
+                return Ok(false);
+            }
+            self.mark_known(key);
+            if let Some(proof) = self.store.read_deletion_proof(log, sequence)? {
+                if let Some(other_log) = self
+                    .find_log(&proof.log_id)?
+                    .filter(|other| other.key != log.key)
+                {
+                    self.export_announcement(&other_log)?;
+                }
+                self.writer.write_tombstone(&proof);
+            }
+        }
+        Ok(true)
+    }
+}
+
+impl Store {
+    /// Returns the number of leading bytes that distinguish the id of `log` from its two
+    /// neighbours in the topic's index.
+    fn find_unique_prefix_length(&self, log: &LogRow) -> Result<usize, StoreError> {
+        let log_id = &log.head.log_id.0;
+        let neighbours = self.database.query_row(
+            "SELECT
+                 (SELECT substr(log_id, 1, 6) FROM logs WHERE key >> 32 = ?1 >> 32
+                  AND substr(log_id, 1, 6) < ?2 ORDER BY substr(log_id, 1, 6) DESC LIMIT 1),
+                 (SELECT substr(log_id, 1, 6) FROM logs WHERE key >> 32 = ?1 >> 32
+                  AND substr(log_id, 1, 6) >= ?2 AND key != ?1 ORDER BY substr(log_id, 1, 6) LIMIT 1)",
+            (log.key.0, &log_id[..6]),
+            |row| Ok([row.get::<_, Option<[u8; 6]>>(0)?, row.get(1)?]),
+        )?;
+        let count_shared_bytes = |prefix: [u8; 6]| {
+            prefix
+                .iter()
+                .zip(log_id)
+                .take_while(|(left, right)| left == right)
+                .count()
+        };
+        Ok(neighbours
+            .into_iter()
+            .flatten()
+            .flatten()
+            .map(count_shared_bytes)
+            .max()
+            .unwrap_or(0)
+            + 1)
+    }
+}

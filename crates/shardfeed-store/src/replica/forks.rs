@@ -1,0 +1,82 @@
+//! Recording a proven fork.
+
+use shardfeed_core::UserId;
+use shardfeed_core::log::MAX_SEQUENCE;
+use shardfeed_core::replica::{Head, Origin};
+use shardfeed_core::tree::ForkProof;
+
+use super::markers::{Marker, MarkerOwner, compute_fork_id};
+use super::{Insertion, build_empty_head};
+use crate::{LogKind, LogRow, Scope, Store, StoreError};
+
+impl Store {
+    /// Flags `log` with the verified `proof` unless an earlier fork is known. A shard or a leaf log
+    /// is cut back to the common prefix; a root keeps following its best head.
+    pub(super) fn record_fork(
+        &mut self,
+        log: &mut LogRow,
+        proof: &ForkProof,
+        origin: Origin,
+    ) -> Result<Insertion, StoreError> {
+        let sequence = proof.sequence();
+        if log.fork_sequence.is_some_and(|known| known <= sequence) {
+            return Ok(Insertion::Duplicate);
+        }
+        if log.kind != LogKind::Root && log.head.sequence >= sequence {
+            self.truncate_log(log, sequence, origin)?;
+        }
+        self.set_fork_sequence(log, Some(sequence))?;
+        let scope = if log.kind == LogKind::Root {
+            Scope::Always
+        } else {
+            log.scope.clone()
+        };
+        // An earlier fork supersedes a later one, so it gets the greater marker sequence.
+        let head = Head {
+            sequence: MAX_SEQUENCE + 1 - sequence,
+            ..build_empty_head(compute_fork_id(&log.head.log_id))
+        };
+        self.advance_marker(
+            MarkerOwner::for_log(log, scope),
+            head,
+            &Marker::Fork(proof.clone()),
+            origin,
+        )?;
+        tracing::warn!(log_id = %log.head.log_id, author = %log.author, sequence, "log has forked");
+        Ok(Insertion::Stored)
+    }
+
+    /// Flags the root of `user_id`. A follower gets an empty root row to carry the flag.
+    pub(super) fn record_root_fork(
+        &mut self,
+        user_id: &UserId,
+        proof: &ForkProof,
+        origin: Origin,
+    ) -> Result<Insertion, StoreError> {
+        let mut root = self
+            .get_root_row(user_id)?
+            .map_or_else(|| self.create_root_row(user_id, origin), Ok)?;
+        self.record_fork(&mut root, proof, origin)
+    }
+
+    /// Removes the entries from `sequence` on. Those of a leaf log move to its branches; those of a
+    /// shard remain as the certificates of the logs that they announced.
+    fn truncate_log(
+        &mut self,
+        log: &mut LogRow,
+        sequence: u64,
+        origin: Origin,
+    ) -> Result<(), StoreError> {
+        if log.kind != LogKind::Shard {
+            self.copy_suffix_to_branches(log, sequence, origin)?;
+        }
+        let last_entry = self.get_entry(log.key, sequence - 1)?;
+        let hash = last_entry.map_or(build_empty_head(log.head.log_id).hash, |entry| entry.hash);
+        self.delete_entries(log, sequence..=u64::MAX)?;
+        self.set_head(log, sequence - 1, hash, origin)?;
+        if log.kind == LogKind::Shard {
+            self.rebuild_shard_history(log)?;
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,118 @@
+//! Inboxes: bounded sets of sealed envelopes.
+//!
+//! An envelope is a head whose id is the hash of its bytes and whose sequence is its priority. A
+//! full inbox keeps the greatest (priority, id) pairs, so all holders evict the same envelopes.
+
+use shardfeed_core::batch::{Envelope, MAX_ENVELOPE_BYTES, MAX_ENVELOPE_PRIORITY};
+use shardfeed_core::crypto::compute_hash;
+use shardfeed_core::replica::{Head, Origin};
+use shardfeed_core::{LogId, Topic, UserId};
+
+use super::{Insertion, build_empty_head};
+use crate::{LogKind, LogRow, NewLog, Scope, Store, StoreError};
+
+/// The number of envelopes that an inbox keeps.
+pub const MAX_INBOX_ENVELOPES: usize = 256;
+
+/// The priority follows the clock in steps of an hour, so it reveals little about the sender.
+const PRIORITY_STEP_MS: u64 = 3_600_000;
+const PRIORITIES_PER_STEP: u64 = 1 << 16;
+
+fn compute_envelope_id(recipient: &UserId, sealed: &[u8]) -> LogId {
+    LogId(compute_hash("shardfeed v1 envelope id", &[&recipient.0, sealed]).0)
+}
+
+impl Store {
+    /// Adds `sealed` to the inbox of `recipient`, above every stored envelope, and returns its id.
+    /// It changes nothing if the inbox holds it, so a sender repeats the call after an eviction.
+    pub fn insert_envelope(
+        &mut self,
+        recipient: &UserId,
+        sealed: &[u8],
+    ) -> Result<LogId, StoreError> {
+        if sealed.len() > MAX_ENVELOPE_BYTES {
+            return Err(StoreError::EnvelopeTooLarge(sealed.len()));
+        }
+        let envelope_id = compute_envelope_id(recipient, sealed);
+        let rows = self.list_topic_logs(&Topic::Inbox(*recipient))?;
+        if rows.iter().all(|row| row.head.log_id != envelope_id) {
+            // The clock only helps to outrank envelopes that this store has not received yet.
+            let clock_priority = self.wall_clock_ms / PRIORITY_STEP_MS * PRIORITIES_PER_STEP;
+            let stored_priority = rows
+                .iter()
+                .map(|row| row.head.sequence)
+                .fold(clock_priority, u64::max);
+            let envelope = Envelope {
+                priority: MAX_ENVELOPE_PRIORITY.min(stored_priority + 1),
+                sealed: sealed.to_vec(),
+            };
+            self.merge_envelope(recipient, &envelope, Origin::Local)?;
+        }
+        Ok(envelope_id)
+    }
+
+    /// Lists the ids and bytes of the envelopes of `recipient`, in order of arrival.
+    pub fn list_envelopes(&self, recipient: &UserId) -> Result<Vec<(LogId, Vec<u8>)>, StoreError> {
+        self.list_topic_logs(&Topic::Inbox(*recipient))?
+            .iter()
+            .map(|row| Ok((row.head.log_id, self.get_certificate(row.key)?)))
+            .collect()
+    }
+
+    /// Returns the bytes of the envelope with `envelope_id`.
+    pub fn get_envelope(
+        &self,
+        recipient: &UserId,
+        envelope_id: &LogId,
+    ) -> Result<Option<Vec<u8>>, StoreError> {
+        self.get_log(&Topic::Inbox(*recipient), envelope_id)?
+            .map(|row| self.get_certificate(row.key))
+            .transpose()
+    }
+
+    pub(super) fn read_envelope(&self, row: &LogRow) -> Result<Envelope, StoreError> {
+        Ok(Envelope {
+            priority: row.head.sequence,
+            sealed: self.get_certificate(row.key)?,
+        })
+    }
+
+    pub(super) fn merge_envelope(
+        &mut self,
+        recipient: &UserId,
+        envelope: &Envelope,
+        origin: Origin,
+    ) -> Result<Insertion, StoreError> {
+        let topic = Topic::Inbox(*recipient);
+        let head = Head {
+            sequence: envelope.priority,
+            ..build_empty_head(compute_envelope_id(recipient, &envelope.sealed))
+        };
+        if let Some(mut row) = self.get_log(&topic, &head.log_id)? {
+            if row.head.sequence >= head.sequence {
+                return Ok(Insertion::Duplicate);
+            }
+            self.set_head(&mut row, head.sequence, head.hash, origin)?;
+            return Ok(Insertion::Stored);
+        }
+        let rows = self.list_topic_logs(&topic)?;
+        let compute_rank = |head: &Head| (head.sequence, head.log_id);
+        if rows.len() >= MAX_INBOX_ENVELOPES
+            && let Some(lowest) = rows.iter().min_by_key(|row| compute_rank(&row.head))
+        {
+            if compute_rank(&lowest.head) > compute_rank(&head) {
+                return Ok(Insertion::Duplicate);
+            }
+            self.delete_log(lowest)?;
+        }
+        let new_log = NewLog {
+            topic,
+            head,
+            kind: LogKind::Envelope,
+            scope: Scope::Always,
+            author: *recipient,
+            certificate: &envelope.sealed,
+        };
+        self.insert_log(new_log, origin).map(|_| Insertion::Stored)
+    }
+}

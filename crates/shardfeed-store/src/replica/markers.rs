@@ -1,0 +1,117 @@
+//! Heads with derived ids. They put state that is not a log into the fingerprint.
+
+use serde::{Deserialize, Serialize};
+use shardfeed_core::codec::{decode_value, encode_value};
+use shardfeed_core::crypto::compute_hash;
+use shardfeed_core::replica::{Head, Origin};
+use shardfeed_core::tree::{DeviceCertificate, ForkProof};
+use shardfeed_core::{DeviceId, Hash, LogId, Topic, UserId};
+
+use crate::{LogKind, LogRow, NewLog, Scope, Store, StoreError};
+
+/// What a [`LogKind::Marker`] row stands for. It is stored as the row's certificate.
+#[derive(Debug, Serialize, Deserialize)]
+pub(super) enum Marker {
+    /// The root entry of greatest rank, inside the certificate that brought it.
+    RootHead(Box<DeviceCertificate>),
+    /// The status of a device that was revoked, or whose user has replaced the primary device.
+    DeviceStatus(DeviceId),
+    /// The earliest known fork of a log.
+    Fork(ForkProof),
+    /// A branch of the forked log with this id. The row holds the branch's entries.
+    Branch(LogId),
+}
+
+/// The topic, scope and author of a marker row.
+pub(super) struct MarkerOwner {
+    topic: Topic,
+    scope: Scope,
+    author: UserId,
+}
+
+impl MarkerOwner {
+    /// For a marker that every subscriber of `user_id` holds.
+    pub(super) fn for_user(user_id: UserId) -> Self {
+        Self {
+            topic: Topic::User(user_id),
+            scope: Scope::Always,
+            author: user_id,
+        }
+    }
+
+    /// For a marker in the topic of `log`.
+    pub(super) fn for_log(log: &LogRow, scope: Scope) -> Self {
+        Self {
+            topic: log.topic,
+            scope,
+            author: log.author,
+        }
+    }
+}
+
+pub(super) fn compute_root_head_id(user_id: &UserId) -> LogId {
+    LogId(compute_hash("shardfeed v1 root head id", &[&user_id.0]).0)
+}
+
+pub(super) fn compute_status_id(user_id: &UserId, device_id: &DeviceId) -> LogId {
+    LogId(compute_hash("shardfeed v1 device status id", &[&user_id.0, &device_id.0]).0)
+}
+
+pub(super) fn compute_fork_id(log_id: &LogId) -> LogId {
+    LogId(compute_hash("shardfeed v1 fork id", &[&log_id.0]).0)
+}
+
+pub(super) fn compute_branch_id(log_id: &LogId, tip_hash: &Hash) -> LogId {
+    LogId(compute_hash("shardfeed v1 branch id", &[&log_id.0, &tip_hash.0]).0)
+}
+
+impl Store {
+    pub(super) fn read_marker(&self, row: &LogRow) -> Result<Marker, StoreError> {
+        Ok(decode_value(&self.get_certificate(row.key)?)?)
+    }
+
+    pub(super) fn insert_marker(
+        &mut self,
+        owner: MarkerOwner,
+        head: Head,
+        marker: &Marker,
+        origin: Origin,
+    ) -> Result<LogRow, StoreError> {
+        let MarkerOwner {
+            topic,
+            scope,
+            author,
+        } = owner;
+        let certificate = &encode_value(marker);
+        self.insert_log(
+            NewLog {
+                topic,
+                head,
+                kind: LogKind::Marker,
+                scope,
+                author,
+                certificate,
+            },
+            origin,
+        )
+    }
+
+    /// Stores `marker` unless the stored head is at least `head`. Returns whether it did.
+    pub(super) fn advance_marker(
+        &mut self,
+        owner: MarkerOwner,
+        head: Head,
+        marker: &Marker,
+        origin: Origin,
+    ) -> Result<bool, StoreError> {
+        match self.get_log(&owner.topic, &head.log_id)? {
+            Some(row) if row.head >= head => return Ok(false),
+            Some(mut row) => {
+                self.set_certificate(&row, &encode_value(marker))?;
+                self.set_head(&mut row, head.sequence, head.hash, origin)?;
+            }
+            None => drop(self.insert_marker(owner, head, marker, origin)?),
+        }
+        Ok(true)
+    }
+}

@@ -1,0 +1,174 @@
+//! Replication: the one path by which verified records enter the store, and batch export.
+//!
+//! Every piece of replicated state is a head, and every insertion is a merge whose result does not
+//! depend on the order of arrival. Two stores that exchange their differing heads therefore reach
+//! equal fingerprints. docs/protocol/batches.md lists the kinds of head and their merge rules.
+
+mod branches;
+mod devices;
+mod export;
+mod export_plan;
+mod export_runs;
+mod forks;
+mod import;
+mod import_runs;
+mod inbox;
+mod leaves;
+mod markers;
+mod removal;
+mod root_chain;
+mod root_head;
+mod runs;
+mod shards;
+mod tombstones;
+mod verify;
+mod withheld;
+
+pub use branches::MAX_BRANCHES;
+pub use import::ImportError;
+pub use inbox::MAX_INBOX_ENVELOPES;
+pub(crate) use root_chain::RootStateCache;
+
+use shardfeed_core::replica::{
+    Cursor, Export, Head, HeadChange, ImportOutcome, LogRequest, Origin, PeerStateKind, Replica,
+    ReplicaError,
+};
+use shardfeed_core::{Hash, LogId, PeerKey, Subscription, Topic};
+
+use crate::{LogRow, Store, StoreError};
+
+/// What became of one verified record.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Insertion {
+    /// It added to the stored state.
+    Stored,
+    /// The stored state already covers it.
+    Duplicate,
+    /// It depends on a record that is not stored.
+    Unlinked,
+    /// It is outside the selection or a limit, or it breaks the rules of its metafeed.
+    Refused,
+}
+
+impl Insertion {
+    fn from_changed(is_changed: bool) -> Self {
+        if is_changed {
+            Self::Stored
+        } else {
+            Self::Duplicate
+        }
+    }
+}
+
+/// Returns the head of a log without entries.
+fn build_empty_head(log_id: LogId) -> Head {
+    Head {
+        log_id,
+        sequence: 0,
+        hash: Hash(log_id.0),
+    }
+}
+
+impl Store {
+    /// Returns the hash of the stored entry of `log` at `sequence`; all zeros for sequence 0.
+    fn find_entry_hash(&self, log: &LogRow, sequence: u64) -> Result<Option<Hash>, StoreError> {
+        Ok(match sequence {
+            0 => Some(Hash::default()),
+            _ if sequence == log.head.sequence => Some(log.head.hash),
+            _ => self.get_entry(log.key, sequence)?.map(|entry| entry.hash),
+        })
+    }
+}
+
+impl Replica for Store {
+    fn get_cursor(&self) -> Cursor {
+        self.read_cursor()
+    }
+
+    fn get_fingerprint(&mut self, subscription: &Subscription) -> Result<Hash, ReplicaError> {
+        Ok(self.read_fingerprint(subscription)?)
+    }
+
+    fn list_heads(&mut self, subscription: &Subscription) -> Result<Vec<Head>, ReplicaError> {
+        Ok(self.read_heads(subscription)?)
+    }
+
+    fn list_changed_topics(&mut self, position: u64) -> Result<Vec<(Topic, u64)>, ReplicaError> {
+        Ok(self.read_changed_topics(position)?)
+    }
+
+    fn get_topic_position(&mut self, topic: &Topic) -> Result<u64, ReplicaError> {
+        Ok(self.read_topic_position(topic)?)
+    }
+
+    fn list_changed_heads(
+        &mut self,
+        subscription: &Subscription,
+        position: u64,
+    ) -> Result<Vec<HeadChange>, ReplicaError> {
+        Ok(self.read_changed_heads(subscription, position)?)
+    }
+
+    fn get_head_hash(
+        &mut self,
+        topic: &Topic,
+        log_id: &LogId,
+        sequence: u64,
+    ) -> Result<Option<Hash>, ReplicaError> {
+        let Some(log) = self.get_log(topic, log_id)? else {
+            return Ok(None);
+        };
+        Ok(match sequence {
+            _ if sequence == log.head.sequence => Some(log.head.hash),
+            0 => Some(build_empty_head(*log_id).hash),
+            rank if *log_id == markers::compute_root_head_id(&log.author) => {
+                self.find_root_hash(&log.author, rank)?
+            }
+            _ => self.find_entry_hash(&log, sequence)?,
+        })
+    }
+
+    fn start_export(
+        &mut self,
+        subscription: &Subscription,
+        requests: Vec<LogRequest>,
+        explicit: bool,
+    ) -> Result<Export, ReplicaError> {
+        Ok(self.plan_export(subscription, requests, explicit)?)
+    }
+
+    fn export_batch(
+        &mut self,
+        export: &mut Export,
+        target_bytes: usize,
+    ) -> Result<Option<Vec<u8>>, ReplicaError> {
+        Ok(export::export_batch(self, export, target_bytes)?)
+    }
+
+    fn import_batch(
+        &mut self,
+        subscription: &Subscription,
+        batch: &[u8],
+        origin: Origin,
+    ) -> Result<ImportOutcome, ReplicaError> {
+        import::import_batch(self, subscription, batch, origin)
+    }
+
+    fn load_peer_state(
+        &mut self,
+        peer: &PeerKey,
+        kind: PeerStateKind,
+    ) -> Result<Option<Vec<u8>>, ReplicaError> {
+        Ok(self.get_peer_state(peer, kind)?)
+    }
+
+    fn save_peer_state(
+        &mut self,
+        peer: &PeerKey,
+        kind: PeerStateKind,
+        state: &[u8],
+    ) -> Result<(), ReplicaError> {
+        self.put_peer_state(peer, kind, state);
+        Ok(())
+    }
+}

@@ -1,0 +1,256 @@
+//! Attaching verified runs to leaf logs, and reading them back.
+
+use std::borrow::Cow;
+use std::ops::ControlFlow;
+
+use shardfeed_core::Topic;
+use shardfeed_core::crypto::Signature;
+use shardfeed_core::log::{
+    MAX_RUN_BYTES, MAX_RUN_ENTRIES, PayloadDigest, Run, RunEntry, VerifiedRun,
+};
+use shardfeed_core::replica::Origin;
+use shardfeed_core::tree::{ForkProof, LeafWitness, Record};
+
+use super::Insertion;
+use super::leaves::is_leaf;
+use super::tombstones::parse_tombstone;
+use crate::{EntryRow, LogKind, LogRow, Store, StoreError};
+
+/// An entry row that borrows its payload from a run.
+pub(super) type RunRow<'a> = EntryRow<Cow<'a, [u8]>>;
+
+fn build_rows(run: &VerifiedRun) -> Vec<RunRow<'_>> {
+    let last_sequence = run.head().sequence;
+    (run.first_sequence..)
+        .zip(run.entries.iter().zip(run.hashes()))
+        .map(|(sequence, (entry, hash))| EntryRow {
+            sequence,
+            hash: *hash,
+            signature: (sequence == last_sequence).then_some(run.signature.0),
+            payload: match entry {
+                RunEntry::Payload(payload) => Cow::Borrowed(payload.as_slice()),
+                RunEntry::Deleted(digest) => Cow::Owned(digest.to_bytes()),
+            },
+            is_erased: entry.payload().is_none(),
+        })
+        .collect()
+}
+
+fn into_run_entry(row: EntryRow) -> Result<RunEntry, StoreError> {
+    Ok(if row.is_erased {
+        RunEntry::Deleted(PayloadDigest::from_bytes(&row.payload)?)
+    } else {
+        RunEntry::Payload(row.payload)
+    })
+}
+
+impl Store {
+    /// Adds `run` to its log in `topic`, applies its tombstones and records a fork that it proves.
+    pub fn insert_run(
+        &mut self,
+        topic: &Topic,
+        run: &VerifiedRun,
+        origin: Origin,
+    ) -> Result<Insertion, StoreError> {
+        match self.get_log(topic, &run.log_id)?.filter(is_leaf) {
+            Some(mut log) => self.attach_run(&mut log, run, origin),
+            None => Ok(Insertion::Unlinked),
+        }
+    }
+
+    pub(super) fn attach_run(
+        &mut self,
+        log: &mut LogRow,
+        run: &VerifiedRun,
+        origin: Origin,
+    ) -> Result<Insertion, StoreError> {
+        if !self.are_deletions_proven(log, run)? {
+            return Ok(Insertion::Unlinked);
+        }
+        let rows = build_rows(run);
+        let insertion = if log
+            .fork_sequence
+            .is_some_and(|sequence| run.first_sequence > sequence)
+        {
+            self.insert_branch_entries(log, run.previous_hash, &rows, origin)?
+        } else if self.find_entry_hash(log, run.first_sequence - 1)? == Some(run.previous_hash) {
+            self.merge_rows(log, run, &rows, origin)?
+        } else {
+            Insertion::Unlinked
+        };
+        if insertion == Insertion::Stored
+            && log.kind == LogKind::Public
+            && log.visible_limit.is_some()
+        {
+            let device_id = self.describe_leaf(log)?.shard.device_id;
+            if let Some(status) = self.resolve_device_status(&log.author, device_id, origin)? {
+                self.apply_cutoff(log, &status)?;
+            }
+        }
+        Ok(insertion)
+    }
+
+    /// Merges the `rows` of a `run` whose predecessor is in the common prefix of `log`.
+    fn merge_rows(
+        &mut self,
+        log: &mut LogRow,
+        run: &VerifiedRun,
+        rows: &[RunRow<'_>],
+        origin: Origin,
+    ) -> Result<Insertion, StoreError> {
+        let new_rows = &rows[self.count_stored_rows(log, rows)?..];
+        let Some(first_new) = new_rows.first() else {
+            return Ok(Insertion::Duplicate);
+        };
+        if first_new.sequence <= log.head.sequence {
+            let Some(proof) = self.build_fork_proof(log, run, first_new.sequence)? else {
+                return Ok(Insertion::Refused);
+            };
+            self.record_fork(log, &proof, origin)?;
+        }
+        let fork_sequence = log.fork_sequence.unwrap_or(u64::MAX);
+        let (prefix_rows, branch_rows) =
+            new_rows.split_at(new_rows.partition_point(|row| row.sequence < fork_sequence));
+        self.append_entries(log, prefix_rows, origin)?;
+        let insertion = match branch_rows {
+            [] => Insertion::Stored,
+            _ => self.insert_branch_entries(log, log.head.hash, branch_rows, origin)?,
+        };
+        self.process_tombstones(log, run, prefix_rows)?;
+        Ok(insertion)
+    }
+
+    /// Counts the leading `rows` that `log` holds.
+    pub(super) fn count_stored_rows(
+        &self,
+        log: &LogRow,
+        rows: &[RunRow<'_>],
+    ) -> Result<usize, StoreError> {
+        let mut stored_count = 0;
+        if let Some(first) = rows
+            .first()
+            .filter(|first| first.sequence <= log.head.sequence)
+        {
+            self.visit_entries(log.key, first.sequence..=u64::MAX, |stored| {
+                if rows
+                    .get(stored_count)
+                    .is_none_or(|row| row.hash != stored.hash)
+                {
+                    return ControlFlow::Break(());
+                }
+                stored_count += 1;
+                ControlFlow::Continue(())
+            })?;
+        }
+        Ok(stored_count)
+    }
+
+    fn build_fork_proof(
+        &self,
+        log: &LogRow,
+        run: &VerifiedRun,
+        sequence: u64,
+    ) -> Result<Option<ForkProof>, StoreError> {
+        let stored_witness = self
+            .read_run(log, None, sequence, 0)?
+            .map(|stored| LeafWitness {
+                previous_hash: stored.previous_hash,
+                digests: stored
+                    .entries
+                    .iter()
+                    .map(RunEntry::compute_digest)
+                    .collect(),
+                signature: stored.signature,
+            });
+        let witnesses = stored_witness.zip(LeafWitness::from_run(run, sequence));
+        Ok(witnesses
+            .map(|witnesses| ForkProof::Leaf(run.log_id, sequence, Box::new(witnesses.into()))))
+    }
+
+    /// Reads a run of `log`, or of its `branch`, from `first_sequence`. It joins stored runs under
+    /// their last signature while the payloads fit `target_bytes`.
+    pub(super) fn read_run(
+        &self,
+        log: &LogRow,
+        branch: Option<&LogRow>,
+        first_sequence: u64,
+        target_bytes: usize,
+    ) -> Result<Option<Run>, StoreError> {
+        let predecessor_log = branch
+            .filter(|_| Some(first_sequence) > log.fork_sequence)
+            .unwrap_or(log);
+        let Some(previous_hash) = self.find_entry_hash(predecessor_log, first_sequence - 1)? else {
+            return Ok(None);
+        };
+        let mut rows =
+            self.read_signed_rows(branch.unwrap_or(log), first_sequence, target_bytes)?;
+        if rows.last().is_some_and(|row| row.signature.is_none()) {
+            // The common prefix of a forked log ends inside a run, and any branch completes it.
+            let mut continuations = Vec::new();
+            for branch in self.list_branches(log)? {
+                continuations.push(self.read_signed_rows(&branch, log.head.sequence + 1, 0)?);
+            }
+            rows.extend(
+                continuations
+                    .into_iter()
+                    .min_by_key(Vec::len)
+                    .unwrap_or_default(),
+            );
+        }
+        let payload_bytes: usize = rows
+            .iter()
+            .filter(|row| !row.is_erased)
+            .map(|row| row.payload.len())
+            .sum();
+        let is_within_limits = rows.len() <= MAX_RUN_ENTRIES && payload_bytes <= MAX_RUN_BYTES;
+        let Some(signature) = rows
+            .last()
+            .and_then(|row| row.signature)
+            .filter(|_| is_within_limits)
+        else {
+            return Ok(None);
+        };
+        Ok(Some(Run {
+            log_id: log.head.log_id,
+            first_sequence,
+            previous_hash,
+            entries: rows
+                .into_iter()
+                .map(into_run_entry)
+                .collect::<Result<_, _>>()?,
+            signature: Signature(signature),
+        }))
+    }
+
+    /// Reads up to the last signature within `target_bytes`, but at least up to the first one.
+    /// A tombstone keeps its own signature, so that its proof stays short.
+    fn read_signed_rows(
+        &self,
+        log: &LogRow,
+        first_sequence: u64,
+        target_bytes: usize,
+    ) -> Result<Vec<EntryRow>, StoreError> {
+        let (mut rows, mut signed_count, mut payload_bytes) = (Vec::new(), 0, 0);
+        self.visit_entries(log.key, first_sequence..=log.head.sequence, |row| {
+            payload_bytes += row.payload.len();
+            if signed_count > 0 && (payload_bytes > target_bytes || rows.len() >= MAX_RUN_ENTRIES) {
+                return ControlFlow::Break(());
+            }
+            let is_signed = row.signature.is_some();
+            let ends_run = is_signed && parse_tombstone(&row).is_some();
+            rows.push(row);
+            if is_signed {
+                signed_count = rows.len();
+            }
+            if ends_run {
+                ControlFlow::Break(())
+            } else {
+                ControlFlow::Continue(())
+            }
+        })?;
+        if signed_count > 0 {
+            rows.truncate(signed_count);
+        }
+        Ok(rows)
+    }
+}

@@ -1,0 +1,200 @@
+//! Deletion: erasing the payloads that tombstones name, and keeping the proofs.
+//!
+//! A tombstone acts only on a log of the same author and the same purpose or group, so every
+//! holder of the target can verify it. Its proof is stored under a name that covers those fields.
+//! It erases the target once both are stored and the tombstone is within its log's visible limit.
+
+use shardfeed_core::LogId;
+use shardfeed_core::crypto::compute_hash;
+use shardfeed_core::log::{
+    EntryKind, PayloadDigest, PayloadHeader, Run, RunEntry, Tombstone, VerifiedRun,
+};
+use shardfeed_core::tree::{LeafWitness, Record};
+
+use super::Insertion;
+use super::runs::RunRow;
+use crate::{EntryRow, LogKind, LogRow, RecordOwner, Store, StoreError};
+
+/// A topic's record of a tombstone's proof.
+const PROOF_PREFIX: u8 = b't';
+/// A topic's record of a tombstone whose target has not arrived.
+const PENDING_PREFIX: u8 = b'p';
+/// A log's record of a tombstone beyond its visible limit.
+const SUSPENDED_PREFIX: &[u8] = b"suspended";
+
+pub(super) fn parse_tombstone(row: &EntryRow<impl AsRef<[u8]>>) -> Option<Tombstone> {
+    parse_payload(row.payload.as_ref()).filter(|_| !row.is_erased)
+}
+
+fn parse_payload(payload: &[u8]) -> Option<Tombstone> {
+    let (header, body) = PayloadHeader::split_payload(payload).ok()?;
+    (header.kind == EntryKind::Tombstone).then(|| Tombstone::from_bytes(body).ok())?
+}
+
+/// Returns the tombstone that `proof` starts with.
+pub(super) fn parse_proof(proof: &Run) -> Option<Tombstone> {
+    parse_payload(proof.entries.first()?.payload()?)
+}
+
+/// `log` is the log of the tombstone or of its target. Both give the same result exactly if the
+/// tombstone may act on the target.
+fn build_name_prefix(prefix: u8, log: &LogRow, target_id: &LogId) -> Vec<u8> {
+    let purpose = log.scope.as_purpose().unwrap_or_default();
+    let hash = compute_hash(
+        "shardfeed v1 tombstone",
+        &[
+            &log.author.0,
+            &target_id.0,
+            &[log.kind as u8],
+            purpose.as_bytes(),
+        ],
+    );
+    [&[prefix][..], &hash.0].concat()
+}
+
+fn build_name(prefix: u8, log: &LogRow, tombstone: &Tombstone) -> Vec<u8> {
+    let mut name = build_name_prefix(prefix, log, &tombstone.log_id);
+    name.extend(tombstone.sequence.to_be_bytes());
+    name
+}
+
+/// Cuts `run` down to the tombstone in `row` and the digests up to the signature.
+fn extract_proof(run: &VerifiedRun, row: &RunRow<'_>) -> Option<Run> {
+    let witness = LeafWitness::from_run(run, row.sequence)?;
+    let mut entries: Vec<_> = witness.digests.into_iter().map(RunEntry::Deleted).collect();
+    entries[0] = RunEntry::Payload(row.payload.to_vec());
+    Some(Run {
+        log_id: run.log_id,
+        first_sequence: row.sequence,
+        previous_hash: witness.previous_hash,
+        entries,
+        signature: run.signature,
+    })
+}
+
+impl Store {
+    /// Returns the proof that the entry of `log` at `sequence` was deleted by its author.
+    pub(super) fn read_deletion_proof(
+        &self,
+        log: &LogRow,
+        sequence: u64,
+    ) -> Result<Option<Run>, StoreError> {
+        let name = build_name(
+            PROOF_PREFIX,
+            log,
+            &Tombstone {
+                log_id: log.head.log_id,
+                sequence,
+            },
+        );
+        let record = self.get_record(RecordOwner::Topic(log.topic), &name)?;
+        Ok(record.map(|bytes| Run::from_bytes(&bytes)).transpose()?)
+    }
+
+    /// Whether each entry of `run` that lacks its payload has a stored proof.
+    pub(super) fn are_deletions_proven(&self, log: &LogRow, run: &Run) -> Result<bool, StoreError> {
+        for (sequence, entry) in (run.first_sequence..).zip(&run.entries) {
+            if entry.payload().is_none() && self.read_deletion_proof(log, sequence)?.is_none() {
+                return Ok(false);
+            }
+        }
+        Ok(true)
+    }
+
+    /// Handles the `rows` of `run` that were just appended to `log`, as tombstones and as targets.
+    pub(super) fn process_tombstones(
+        &mut self,
+        log: &LogRow,
+        run: &VerifiedRun,
+        rows: &[RunRow<'_>],
+    ) -> Result<(), StoreError> {
+        let tombstone_rows = rows.iter().filter(|row| parse_tombstone(row).is_some());
+        for proof in tombstone_rows.filter_map(|row| extract_proof(run, row)) {
+            self.insert_deletion_proof(log, &proof)?;
+        }
+        let owner = RecordOwner::Topic(log.topic);
+        for (name, bytes) in self.list_records(
+            owner,
+            &build_name_prefix(PENDING_PREFIX, log, &log.head.log_id),
+        )? {
+            let sequence = Tombstone::from_bytes(&bytes)?.sequence;
+            if sequence > log.head.sequence {
+                break;
+            }
+            self.erase_content(log, sequence)?;
+            self.delete_record(owner, &name)?;
+        }
+        Ok(())
+    }
+
+    /// Stores and applies a verified `proof` that starts with a tombstone of `log`.
+    pub(super) fn insert_deletion_proof(
+        &mut self,
+        log: &LogRow,
+        proof: &Run,
+    ) -> Result<Insertion, StoreError> {
+        let Some(tombstone) = parse_proof(proof).filter(|_| log.kind != LogKind::Membership) else {
+            return Ok(Insertion::Refused);
+        };
+        let (owner, name) = (
+            RecordOwner::Topic(log.topic),
+            build_name(PROOF_PREFIX, log, &tombstone),
+        );
+        let is_new = self.get_record(owner, &name)?.is_none();
+        if is_new {
+            self.put_record(owner, &name, &proof.to_bytes())?;
+        }
+        if log
+            .visible_limit
+            .is_some_and(|limit| proof.first_sequence > limit)
+        {
+            let name = [SUSPENDED_PREFIX, &proof.first_sequence.to_be_bytes()].concat();
+            self.put_record(RecordOwner::Log(log.key), &name, &tombstone.to_bytes())?;
+        } else {
+            self.apply_tombstone(log, &tombstone)?;
+        }
+        Ok(Insertion::from_changed(is_new))
+    }
+
+    /// Applies the tombstones of `log` that a new visible limit covers.
+    pub(crate) fn resume_tombstones(&mut self, log: &LogRow) -> Result<(), StoreError> {
+        let owner = RecordOwner::Log(log.key);
+        let last_name = [
+            SUSPENDED_PREFIX,
+            &log.visible_limit.unwrap_or(u64::MAX).to_be_bytes(),
+        ]
+        .concat();
+        for (name, bytes) in self.list_records(owner, SUSPENDED_PREFIX)? {
+            if name <= last_name {
+                self.apply_tombstone(log, &Tombstone::from_bytes(&bytes)?)?;
+                self.delete_record(owner, &name)?;
+            }
+        }
+        Ok(())
+    }
+
+    fn apply_tombstone(&mut self, log: &LogRow, tombstone: &Tombstone) -> Result<(), StoreError> {
+        let name = build_name(PENDING_PREFIX, log, tombstone);
+        match self.get_log(&log.topic, &tombstone.log_id)? {
+            Some(target) if build_name(PENDING_PREFIX, &target, tombstone) != name => Ok(()),
+            Some(target) if target.head.sequence >= tombstone.sequence => {
+                self.erase_content(&target, tombstone.sequence)
+            }
+            _ => self.put_record(RecordOwner::Topic(log.topic), &name, &tombstone.to_bytes()),
+        }
+    }
+
+    /// Replaces the payload at `sequence` with its digest, unless it is itself a tombstone.
+    fn erase_content(&mut self, log: &LogRow, sequence: u64) -> Result<(), StoreError> {
+        if let Some(entry) = self.get_entry(log.key, sequence)?
+            && parse_tombstone(&entry).is_none()
+        {
+            self.erase_payload(
+                log,
+                sequence,
+                &PayloadDigest::from_payload(&entry.payload).to_bytes(),
+            )?;
+        }
+        Ok(())
+    }
+}
