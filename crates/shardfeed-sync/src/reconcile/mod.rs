@@ -10,6 +10,8 @@ mod key;
 mod requester;
 mod responder;
 mod summary;
+#[cfg(test)]
+mod tests;
 
 pub use key::Precision;
 pub(crate) use key::{compute_salted_hash, read_integer, write_integer};

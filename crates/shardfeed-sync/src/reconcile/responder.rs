@@ -10,12 +10,22 @@ use super::key::{HeadKey, Precision};
 use super::summary::{Summary, SummaryBody};
 
 /// Collects the summaries of one [`Requester`](super::Requester).
-#[derive(Debug, Default)]
+#[derive(Debug)]
 pub struct Responder {
+    root_id: Option<LogId>,
     symbols: Vec<Symbol>,
 }
 
 impl Responder {
+    /// `root_id` names the topic's root metafeed. After a fork its shorter chain can supersede a
+    /// longer one, so at [`Precision::Exact`] it is sent whenever it differs.
+    pub fn new(root_id: Option<LogId>) -> Self {
+        Self {
+            root_id,
+            symbols: Vec::new(),
+        }
+    }
+
     /// Returns the number of symbols held, which the caller must bound.
     pub fn get_symbol_count(&self) -> usize {
         self.symbols.len()
@@ -56,7 +66,8 @@ impl Responder {
             let remote = remote_only.remove(&key.id);
             difference.is_requester_ahead |=
                 remote.is_some_and(|remote| remote.sequence >= head.sequence);
-            if remote.is_none_or(|remote| remote.sequence <= head.sequence) {
+            let may_supersede = precision == Precision::Exact && self.root_id == Some(head.log_id);
+            if may_supersede || remote.is_none_or(|remote| remote.sequence <= head.sequence) {
                 difference.missing.push((
                     head.log_id,
                     remote.filter(|remote| remote.sequence < head.sequence),

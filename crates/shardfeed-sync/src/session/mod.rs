@@ -26,6 +26,8 @@ mod serve;
 mod service;
 mod state;
 mod table;
+#[cfg(test)]
+mod tests;
 mod types;
 
 pub use replicator::Replicator;

@@ -125,6 +125,7 @@ impl Replicator {
         let session = Session::new_link(&mut self.node, link, peer);
         let (id, kind) = (session.id, session.kind);
         self.sessions.insert(id, Box::new(session));
+        self.ready.insert(id);
         if kind == SessionKind::Lan {
             self.node.lan_links.insert(link);
         }

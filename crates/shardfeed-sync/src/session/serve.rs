@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use shardfeed_core::Topic;
 use shardfeed_core::replica::{Export, HeadChange, LogRequest, Replica};
+use shardfeed_core::tree::compute_root_id;
 
 use super::frame::{Digest, Frame, PullBasis, Target, TopicFrame};
 use super::limits::{
@@ -77,6 +78,13 @@ pub(super) fn convert_changes(changes: &[HeadChange]) -> Vec<LogRequest> {
         .collect()
 }
 
+fn create_responder(topic: &Topic) -> Responder {
+    Responder::new(match topic {
+        Topic::User(user_id) => Some(compute_root_id(user_id)),
+        _ => None,
+    })
+}
+
 fn compute_weight_increase(changes: &[HeadChange]) -> u32 {
     let increases = changes.iter().map(|change| {
         change
@@ -113,7 +121,11 @@ impl Session {
                 "second pull of a topic before the first ended",
             ));
         }
-        let responder = self.responses.undecoded.remove(&topic).unwrap_or_default();
+        let responder = self
+            .responses
+            .undecoded
+            .remove(&topic)
+            .unwrap_or_else(|| create_responder(&topic));
         let pull_count = self.responses.transfers.len() + self.responses.undecoded.len() + 1;
         check_limit("concurrent pulls", pull_count, self.get_pull_limit())?;
 
