@@ -2,6 +2,7 @@
 
 use std::cell::RefCell;
 use std::ops::ControlFlow;
+use std::path::PathBuf;
 
 use rusqlite::{Connection, Params, Row};
 
@@ -15,14 +16,17 @@ pub(crate) struct Database {
     /// The first failed statement since the last rollback. SQLite may roll back a
     /// transaction by itself after a failure, so every later write and the commit must fail too.
     failure: RefCell<Option<StoreError>>,
+    /// The directory to create when damage is detected, so that the next open rebuilds the store.
+    damage_marker: Option<PathBuf>,
 }
 
 impl Database {
-    pub(crate) fn new(connection: Connection) -> Self {
+    pub(crate) fn new(connection: Connection, damage_marker: Option<PathBuf>) -> Self {
         connection.set_prepared_statement_cache_capacity(96);
         Self {
             connection,
             failure: RefCell::new(None),
+            damage_marker,
         }
     }
 
@@ -35,6 +39,10 @@ impl Database {
     }
 
     pub(crate) fn record_failure(&self, error: &StoreError) {
+        if let (StoreError::Damaged(_), Some(path)) = (error, &self.damage_marker) {
+            // If this fails, the next read of the damaged row tries again.
+            std::fs::create_dir(path).ok();
+        }
         self.failure
             .borrow_mut()
             .get_or_insert_with(|| error.clone());

@@ -7,46 +7,51 @@
 #![forbid(unsafe_code)]
 
 mod authors;
+mod backup;
 mod database;
+mod directory;
 mod entries;
 mod error;
 mod fingerprint;
 mod heads;
 mod log_row;
 mod logs;
-mod maintenance;
 mod open;
 mod peer_state;
 mod policy;
 mod query;
 mod records;
 mod replica;
+mod recovery;
 mod topics;
 mod transaction;
 
 pub use authors::AuthorUsage;
+pub use backup::Snapshot;
+pub use directory::DATABASE_FILE_NAME;
 pub use entries::EntryRow;
 pub use error::StoreError;
 pub use heads::ScopeFilter;
 pub use log_row::{LogKey, LogKind, LogRow, NewLog, Scope};
-pub use open::DATABASE_FILE_NAME;
 pub use policy::{Refusal, StoragePolicy, UserList};
 pub use query::{
     ContentEntry, EntryCursor, EntryFilter, EntryPage, EntryRange, LogFilter, Order, Page,
 };
 pub use records::{KeyValue, RecordOwner};
 pub use replica::{ImportError, Insertion, MAX_BRANCHES, MAX_INBOX_ENVELOPES};
+pub use recovery::{IDENTITY_NAMESPACE, VOLATILE_NAMESPACE_PREFIX};
 pub use transaction::Savepoint;
 
 /// One node's database.
 pub struct Store {
     database: database::Database,
     /// `None` for a store in memory. Declared after `database`, so the lock is released last.
-    directory: Option<open::LockedDirectory>,
+    directory: Option<std::sync::Arc<directory::LockedDirectory>>,
+    key_copy: recovery::KeyCopyState,
     incarnation: u64,
     wall_clock_ms: u64,
     is_disk_full: bool,
-    /// Whether the WAL holds deleted bytes.
+    /// Whether the WAL holds deleted bytes, or a snapshot has suspended checkpoints.
     needs_checkpoint: bool,
     new_forks: Vec<shardfeed_core::LogId>,
     policy: StoragePolicy,

@@ -1,19 +1,16 @@
 //! Opening, locking and configuring a store.
 
-use std::fs::{self, File, TryLockError};
-use std::io;
-use std::path::{Path, PathBuf};
-use std::time::UNIX_EPOCH;
+use std::path::Path;
+use std::sync::Arc;
 
 use rand::Rng;
 use rusqlite::{Connection, backup::Backup};
 use shardfeed_core::SeededRng;
 
-use crate::{Store, StoreError, database::Database};
+use crate::directory::{LockedDirectory, open_private_file, read_file_identity, sync_directory};
+use crate::recovery::{DAMAGED_DIRECTORY_NAME, KeyCopyState};
+use crate::{DATABASE_FILE_NAME, Store, StoreError, database::Database};
 
-/// The name of the database file in the data directory.
-pub const DATABASE_FILE_NAME: &str = "store.sqlite";
-const LOCK_FILE_NAME: &str = "store.lock";
 const SCHEMA_VERSION: u32 = 1;
 /// The default page size of SQLite.
 const PAGE_BYTES: u64 = 4096;
@@ -32,35 +29,13 @@ const PRAGMAS: &str = "
     PRAGMA temp_store = MEMORY;
 ";
 
-/// A data directory that no other store can open.
-pub(crate) struct LockedDirectory {
-    pub(crate) path: PathBuf,
-    _lock: File,
-}
-
-impl LockedDirectory {
-    pub(crate) fn acquire(path: &Path) -> Result<Self, StoreError> {
-        fs::create_dir_all(path).map_err(StoreError::from_io(path))?;
-        let lock = open_private_file(&path.join(LOCK_FILE_NAME))?;
-        match lock.try_lock() {
-            Ok(()) => Ok(Self {
-                path: path.into(),
-                _lock: lock,
-            }),
-            Err(TryLockError::WouldBlock) => Err(StoreError::Locked(path.into())),
-            Err(TryLockError::Error(error)) => Err(StoreError::from_io(path)(error)),
-        }
-    }
-}
-
 impl Store {
     /// Opens or creates the store in `directory` and locks it. `rng` supplies a new incarnation if
     /// the database is new, or is a copy of the file that was last opened.
+    ///
+    /// A damaged database is moved to the subdirectory `damaged-N` and rebuilt.
     pub fn open(directory: &Path, rng: &mut SeededRng) -> Result<Self, StoreError> {
-        let locked_directory = LockedDirectory::acquire(directory)?;
-        let mut store = Self::open_database_file(directory, rng)?;
-        store.directory = Some(locked_directory);
-        Ok(store)
+        Self::open_or_rebuild(Arc::new(LockedDirectory::acquire(directory)?), rng)
     }
 
     pub(crate) fn open_database_file(
@@ -76,12 +51,20 @@ impl Store {
             // Best effort: the parent may be unreadable, and then `directory` existed before.
             sync_directory(&directory.join("..")).ok();
         }
-        Self::initialize(Connection::open(&path)?, &file_identity, rng.next_u64())
+        let database = Database::new(
+            Connection::open(&path)?,
+            Some(directory.join(DAMAGED_DIRECTORY_NAME)),
+        );
+        Self::initialize(database, &file_identity, rng.next_u64())
     }
 
     /// Creates an empty store in memory, for tests and simulation.
     pub fn open_in_memory(rng: &mut SeededRng) -> Result<Self, StoreError> {
-        Self::initialize(Connection::open_in_memory()?, &[], rng.next_u64())
+        Self::initialize(
+            Database::new(Connection::open_in_memory()?, None),
+            &[],
+            rng.next_u64(),
+        )
     }
 
     /// Copies a store that has no uncommitted writes into memory. The copy has the same
@@ -89,7 +72,7 @@ impl Store {
     pub fn copy_to_memory(&self) -> Result<Self, StoreError> {
         let mut connection = Connection::open_in_memory()?;
         self.copy_database(&mut connection)?;
-        Self::initialize(connection, &[], self.incarnation)
+        Self::initialize(Database::new(connection, None), &[], self.incarnation)
     }
 
     pub(crate) fn copy_database(&self, destination: &mut Connection) -> Result<(), StoreError> {
@@ -157,12 +140,11 @@ impl Store {
     }
 
     fn initialize(
-        connection: Connection,
+        database: Database,
         file_identity: &[u8],
         new_incarnation: u64,
     ) -> Result<Self, StoreError> {
-        connection.execute_batch(PRAGMAS)?;
-        let database = Database::new(connection);
+        database.connection.execute_batch(PRAGMAS)?;
         let identity = (new_incarnation.cast_signed(), file_identity);
         match database
             .query_value("PRAGMA user_version", [])?
@@ -194,12 +176,19 @@ impl Store {
             identity,
         )?;
         database.commit()?;
-        let mut store = Self {
+        let mut store = Self::from_database(database);
+        store.reload_state()?;
+        Ok(store)
+    }
+
+    pub(crate) fn from_database(database: Database) -> Self {
+        Self {
             database,
             directory: None,
             incarnation: 0,
             wall_clock_ms: 0,
             is_disk_full: false,
+            key_copy: KeyCopyState::Stale,
             needs_checkpoint: false,
             new_forks: Vec::new(),
             policy: Default::default(),
@@ -211,40 +200,6 @@ impl Store {
             pending_usage: Default::default(),
             peer_states: Default::default(),
             root_states: Default::default(),
-        };
-        store.reload_state()?;
-        Ok(store)
+        }
     }
-}
-
-/// Opens or creates a file that only its owner can read. SQLite gives the WAL the same mode.
-pub(crate) fn open_private_file(path: &Path) -> Result<File, StoreError> {
-    let mut options = File::options();
-    options.create(true).truncate(false).write(true);
-    #[cfg(unix)]
-    std::os::unix::fs::OpenOptionsExt::mode(&mut options, 0o600);
-    options.open(path).map_err(StoreError::from_io(path))
-}
-
-pub(crate) fn sync_directory(path: &Path) -> Result<(), StoreError> {
-    if cfg!(unix) {
-        File::open(path)
-            .and_then(|directory| directory.sync_all())
-            .map_err(StoreError::from_io(path))?;
-    }
-    Ok(())
-}
-
-/// Returns the file's creation time and inode number, which a copy does not preserve.
-fn read_file_identity(file: File) -> io::Result<Vec<u8>> {
-    let metadata = file.metadata()?;
-    let creation_time = metadata
-        .created()
-        .ok()
-        .and_then(|time| time.duration_since(UNIX_EPOCH).ok());
-    let mut identity = Vec::new();
-    identity.extend(creation_time.unwrap_or_default().as_nanos().to_le_bytes());
-    #[cfg(unix)]
-    identity.extend(std::os::unix::fs::MetadataExt::ino(&metadata).to_le_bytes());
-    Ok(identity)
 }

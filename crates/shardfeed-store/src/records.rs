@@ -46,8 +46,17 @@ impl Store {
         key: &[u8],
         value: &T,
     ) -> Result<(), StoreError> {
-        let value = encode_value(value);
-        let parameters = (namespace, key, &value, compute_checksum(&[key, &value]));
+        self.put_encoded_value(namespace, key, &encode_value(value))
+    }
+
+    pub(crate) fn put_encoded_value(
+        &mut self,
+        namespace: &str,
+        key: &[u8],
+        value: &[u8],
+    ) -> Result<(), StoreError> {
+        self.invalidate_key_copy(namespace);
+        let parameters = (namespace, key, value, compute_checksum(&[key, value]));
         self.database
             .execute("REPLACE INTO key_values VALUES (?, ?, ?, ?)", parameters)
             .map(drop)
@@ -55,6 +64,7 @@ impl Store {
 
     /// Deletes the value at `key` in `namespace` and returns whether it existed.
     pub fn delete_value(&mut self, namespace: &str, key: &[u8]) -> Result<bool, StoreError> {
+        self.invalidate_key_copy(namespace);
         let sql = "DELETE FROM key_values WHERE namespace = ? AND name = ?";
         Ok(self.database.execute(sql, (namespace, key))? > 0)
     }

@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 use shardfeed_core::Topic;
 use shardfeed_core::replica::{HeadChange, Origin, TopicChange};
 
+use crate::recovery::KeyCopyState;
 use crate::{Store, StoreError};
 
 /// The part of the `metadata` row that is kept in memory and written once per commit.
@@ -47,7 +48,10 @@ impl Store {
             self.rollback()?;
             return Err(error);
         }
-        self.run_checkpoint();
+        self.run_pending_checkpoint();
+        if self.key_copy == KeyCopyState::IdentityStale {
+            self.save_key_copy();
+        }
         self.reviewed_change_count = 0;
         Ok(merge_changes(&std::mem::take(&mut self.changes)))
     }

@@ -90,13 +90,9 @@ impl App {
         Ok(Some(terms))
     }
 
-    /// A relay has no reader, so it builds the indexes only when it is queried.
     pub(super) fn schedule_indexing(&mut self) {
-        if self.config.is_relay {
-            return;
-        }
         let pending_since = *self.feed.indexing_pending_since.get_or_insert(self.now);
-        if self.store.get_timeline_backlog() > TIMELINE_BACKLOG_MAX {
+        if !self.config.is_relay && self.store.get_timeline_backlog() > TIMELINE_BACKLOG_MAX {
             self.set_timer(Timer::Feed, Duration::ZERO);
         } else if self.now - pending_since < POSTPONEMENT_MAX {
             self.set_timer(Timer::Feed, IDLE_DELAY);
@@ -106,7 +102,9 @@ impl App {
     /// Runs one slice of indexing.
     pub(crate) fn handle_feed_timeout(&mut self) -> Result<()> {
         self.feed.indexing_pending_since = None;
-        if self.store.is_disk_full() {
+        self.store.save_key_copy();
+        // A relay has no reader, so it builds the indexes only when it is queried.
+        if self.config.is_relay || self.store.is_disk_full() {
             return Ok(());
         }
         let excess_count = self

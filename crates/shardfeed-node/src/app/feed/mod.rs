@@ -86,8 +86,8 @@ impl App {
                 _ => continue,
             };
             self.push_action(Action::Emit(Event::Entries { author, group_id }));
-            self.schedule_indexing();
         }
+        self.schedule_indexing();
         for log_id in self.store.take_new_forks() {
             self.push_action(Action::Emit(Event::Fork { log_id }));
         }

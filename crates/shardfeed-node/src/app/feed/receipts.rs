@@ -12,7 +12,7 @@ use crate::app::Action;
 use crate::app::feed::pending::Pending as _;
 use crate::{App, Event, Result};
 
-const NAMESPACE: &str = "unconfirmed";
+const NAMESPACE: &str = "volatile/unconfirmed";
 
 /// For each topic, the arrival positions of the local writes that no peer has confirmed.
 pub(super) type UnconfirmedWrites = BTreeMap<Topic, RangeInclusive<u64>>;

@@ -11,7 +11,7 @@ use crate::{App, Event, Result};
 /// Unread messages of one group are counted up to this number.
 pub const MAX_UNREAD_COUNT: u64 = 999;
 /// Maps a group to the arrival position up to which it was read.
-const NAMESPACE: &str = "read_position";
+const NAMESPACE: &str = "volatile/read_position";
 
 /// A group's unread messages.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, utoipa::ToSchema)]

@@ -1,0 +1,106 @@
+//! Online backup.
+//!
+//! In WAL mode only a checkpoint writes to the database file. A snapshot suspends checkpoints, so
+//! another thread can copy that file while the store keeps committing.
+
+use std::fs::File;
+use std::io;
+use std::path::Path;
+use std::sync::Arc;
+
+use rusqlite::config::DbConfig;
+
+use crate::directory::{LockedDirectory, replace_file};
+use crate::{DATABASE_FILE_NAME, Store, StoreError};
+
+/// The WAL length at which a commit runs a checkpoint: the default of SQLite.
+const CHECKPOINT_PAGE_COUNT: u32 = 1_000;
+
+/// The committed state of a store at one instant. The WAL grows until it is dropped.
+#[derive(Debug)]
+pub struct Snapshot {
+    directory: Arc<LockedDirectory>,
+}
+
+impl Snapshot {
+    /// Durably copies the snapshot into `output_directory`, which then works as a data directory,
+    /// and returns its size in bytes. An existing store is never overwritten.
+    pub fn write_backup(self, output_directory: &Path) -> Result<u64, StoreError> {
+        let output_path = output_directory.join(DATABASE_FILE_NAME);
+        if output_path.exists() {
+            return Err(StoreError::from_io(output_path)(
+                io::ErrorKind::AlreadyExists.into(),
+            ));
+        }
+        let _lock = LockedDirectory::acquire(output_directory)?;
+        replace_file(output_directory, DATABASE_FILE_NAME, |output| {
+            io::copy(
+                &mut File::open(self.directory.path.join(DATABASE_FILE_NAME))?,
+                output,
+            )
+        })
+    }
+}
+
+impl Store {
+    /// Takes a snapshot. While an earlier snapshot exists or the store has uncommitted writes, it
+    /// returns `None` and the caller should try again.
+    pub fn create_snapshot(&mut self) -> Result<Option<Snapshot>, StoreError> {
+        if self.has_snapshot() || self.has_uncommitted_writes() {
+            return Ok(None);
+        }
+        let directory = self
+            .directory
+            .clone()
+            .ok_or_else(|| StoreError::from_io(":memory:")(io::ErrorKind::Unsupported.into()))?;
+        self.truncate_wal()?;
+        self.suspend_checkpoints(true)?;
+        Ok(Some(Snapshot { directory }))
+    }
+
+    /// Shrinks the database file by its free pages, at the next commit.
+    pub fn release_free_pages(&mut self) -> Result<(), StoreError> {
+        self.needs_checkpoint = true;
+        self.database
+            .query_rows("PRAGMA incremental_vacuum", [], |_| Ok(()))
+            .map(drop)
+    }
+
+    /// Runs the checkpoint that a deletion or a dropped snapshot left pending. The commit before
+    /// it is durable even if this fails.
+    pub(crate) fn run_pending_checkpoint(&mut self) {
+        if self.needs_checkpoint
+            && !self.has_snapshot()
+            && let Err(error) = self
+                .suspend_checkpoints(false)
+                .and_then(|()| self.truncate_wal())
+        {
+            tracing::warn!(%error, "cannot checkpoint the WAL");
+        }
+    }
+
+    fn has_snapshot(&self) -> bool {
+        self.directory
+            .as_ref()
+            .is_some_and(|directory| Arc::strong_count(directory) > 1)
+    }
+
+    fn truncate_wal(&self) -> Result<(), StoreError> {
+        Ok(self
+            .database
+            .connection
+            .execute_batch("PRAGMA wal_checkpoint(TRUNCATE)")?)
+    }
+
+    fn suspend_checkpoints(&mut self, is_suspended: bool) -> Result<(), StoreError> {
+        self.needs_checkpoint = is_suspended;
+        let connection = &self.database.connection;
+        connection.set_db_config(DbConfig::SQLITE_DBCONFIG_NO_CKPT_ON_CLOSE, is_suspended)?;
+        let page_count = if is_suspended {
+            0
+        } else {
+            CHECKPOINT_PAGE_COUNT
+        };
+        Ok(connection.pragma_update(None::<&str>, "wal_autocheckpoint", page_count)?)
+    }
+}

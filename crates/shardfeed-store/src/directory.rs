@@ -1,0 +1,114 @@
+//! The data directory: its lock and durable file operations.
+
+use std::fs::{self, DirBuilder, File, TryLockError};
+use std::io;
+use std::path::{Path, PathBuf};
+use std::time::UNIX_EPOCH;
+
+use crate::StoreError;
+
+/// The name of the database file in the data directory.
+pub const DATABASE_FILE_NAME: &str = "store.sqlite";
+pub(crate) const WAL_FILE_NAME: &str = "store.sqlite-wal";
+const LOCK_FILE_NAME: &str = "store.lock";
+
+/// A data directory that no other store can open.
+#[derive(Debug)]
+pub(crate) struct LockedDirectory {
+    pub(crate) path: PathBuf,
+    lock: File,
+}
+
+impl LockedDirectory {
+    pub(crate) fn acquire(path: &Path) -> Result<Self, StoreError> {
+        if !path.is_dir() {
+            let mut builder = DirBuilder::new();
+            #[cfg(unix)]
+            std::os::unix::fs::DirBuilderExt::mode(&mut builder, 0o700);
+            builder
+                .recursive(true)
+                .create(path)
+                .map_err(StoreError::from_io(path))?;
+            sync_directory(&path.join(".."))?;
+        }
+        let lock = open_private_file(&path.join(LOCK_FILE_NAME))?;
+        match lock.try_lock() {
+            Ok(()) => Ok(Self {
+                path: path.into(),
+                lock,
+            }),
+            Err(TryLockError::WouldBlock) => Err(StoreError::Locked(path.into())),
+            Err(TryLockError::Error(error)) => Err(StoreError::from_io(path)(error)),
+        }
+    }
+}
+
+/// Closing the file is not enough while a forked child process still shares the descriptor.
+impl Drop for LockedDirectory {
+    fn drop(&mut self) {
+        self.lock.unlock().ok();
+    }
+}
+
+/// Opens or creates a file that only its owner can read. SQLite gives the WAL the same mode.
+pub(crate) fn open_private_file(path: &Path) -> Result<File, StoreError> {
+    let mut options = File::options();
+    options.create(true).truncate(false).write(true);
+    #[cfg(unix)]
+    std::os::unix::fs::OpenOptionsExt::mode(&mut options, 0o600);
+    options.open(path).map_err(StoreError::from_io(path))
+}
+
+/// Atomically and durably replaces `file_name` by what `write_content` writes.
+pub(crate) fn replace_file<T>(
+    directory: &Path,
+    file_name: &str,
+    write_content: impl FnOnce(&mut File) -> io::Result<T>,
+) -> Result<T, StoreError> {
+    let (path, temporary_path) = (
+        directory.join(file_name),
+        directory.join(format!("{file_name}.partial")),
+    );
+    let mut file = open_private_file(&temporary_path)?;
+    let result = file.set_len(0).and_then(|()| {
+        let output = write_content(&mut file)?;
+        file.sync_all()?;
+        fs::rename(&temporary_path, &path).map(|()| output)
+    });
+    remove_file(&temporary_path)?;
+    sync_directory(directory)?;
+    result.map_err(StoreError::from_io(path))
+}
+
+/// Removes `path` if it exists.
+pub(crate) fn remove_file(path: &Path) -> Result<(), StoreError> {
+    match fs::remove_file(path) {
+        Err(error) if error.kind() != io::ErrorKind::NotFound => {
+            Err(StoreError::from_io(path)(error))
+        }
+        _ => Ok(()),
+    }
+}
+
+/// Returns the file's creation time and inode number, which a copy does not preserve.
+pub(crate) fn read_file_identity(file: File) -> io::Result<Vec<u8>> {
+    let metadata = file.metadata()?;
+    let creation_time = metadata
+        .created()
+        .ok()
+        .and_then(|time| time.duration_since(UNIX_EPOCH).ok());
+    let mut identity = Vec::new();
+    identity.extend(creation_time.unwrap_or_default().as_nanos().to_le_bytes());
+    #[cfg(unix)]
+    identity.extend(std::os::unix::fs::MetadataExt::ino(&metadata).to_le_bytes());
+    Ok(identity)
+}
+
+pub(crate) fn sync_directory(path: &Path) -> Result<(), StoreError> {
+    if cfg!(unix) {
+        File::open(path)
+            .and_then(|directory| directory.sync_all())
+            .map_err(StoreError::from_io(path))?;
+    }
+    Ok(())
+}

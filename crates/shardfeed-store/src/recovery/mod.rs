@@ -1,0 +1,138 @@
+//! Recovery from a damaged database.
+//!
+//! The read that detects damage creates the directory `damaged`. While it exists, opening the store
+//! moves the database into it and builds a new one from what still verifies. The last step renames
+//! it to `damaged-N`, so a rebuild that is interrupted starts again.
+
+mod integrity;
+mod key_copy;
+mod salvage;
+
+use std::fs;
+use std::path::Path;
+use std::sync::Arc;
+
+use rusqlite::{Connection, config::DbConfig};
+use shardfeed_core::SeededRng;
+
+pub(crate) use self::key_copy::KeyCopyState;
+pub use self::key_copy::{IDENTITY_NAMESPACE, VOLATILE_NAMESPACE_PREFIX};
+use crate::database::Database;
+use crate::directory::{LockedDirectory, WAL_FILE_NAME, remove_file, sync_directory};
+use crate::{DATABASE_FILE_NAME, Store, StoreError};
+
+pub(crate) const DAMAGED_DIRECTORY_NAME: &str = "damaged";
+/// A store up to this size is checked in full when it is opened.
+const CHECKED_ON_OPEN_BYTES_MAX: u64 = 8 << 20;
+
+impl Store {
+    /// Closes and reopens the database, which rebuilds it if a read returned
+    /// [`StoreError::Damaged`]. It discards uncommitted writes and settings such as the policy.
+    /// If it fails, so does every later write. It does nothing to a store in memory.
+    pub fn reopen(&mut self, rng: &mut SeededRng) -> Result<(), StoreError> {
+        if let Some(directory) = self.directory.clone() {
+            self.database = Database::new(Connection::open_in_memory()?, None);
+            *self = Self::open_or_rebuild(directory, rng)?;
+        }
+        Ok(())
+    }
+
+    pub(crate) fn open_or_rebuild(
+        directory: Arc<LockedDirectory>,
+        rng: &mut SeededRng,
+    ) -> Result<Self, StoreError> {
+        let mut store = match Self::open_intact(&directory.path, rng) {
+            Err(StoreError::Damaged(reason)) => {
+                tracing::error!(reason, "the store is damaged; rebuilding it");
+                Self::rebuild(&directory.path, rng)?
+            }
+            result => result?,
+        };
+        store.directory = Some(directory);
+        Ok(store)
+    }
+
+    fn open_intact(directory: &Path, rng: &mut SeededRng) -> Result<Self, StoreError> {
+        if directory.join(DAMAGED_DIRECTORY_NAME).exists() {
+            return Err(StoreError::Damaged(
+                "an earlier read failed its check".into(),
+            ));
+        }
+        let file_bytes =
+            fs::metadata(directory.join(DATABASE_FILE_NAME)).map_or(0, |metadata| metadata.len());
+        if file_bytes == 0 && directory.join(key_copy::FILE_NAME).exists() {
+            return Err(StoreError::Damaged(format!(
+                "{DATABASE_FILE_NAME} is missing or empty"
+            )));
+        }
+        let store = Self::open_database_file(directory, rng)?;
+        if store.get_used_bytes()? <= CHECKED_ON_OPEN_BYTES_MAX {
+            store.check_integrity()?;
+        }
+        Ok(store)
+    }
+
+    fn rebuild(directory: &Path, rng: &mut SeededRng) -> Result<Self, StoreError> {
+        let damaged_directory = directory.join(DAMAGED_DIRECTORY_NAME);
+        move_database(directory, &damaged_directory)?;
+        let mut damaged = Self::open_damaged(&damaged_directory.join(DATABASE_FILE_NAME))?;
+        let values = damaged.salvage_values(directory)?;
+        let mut store = Self::open_database_file(directory, rng)?;
+        for ((namespace, key), value) in values {
+            store.put_encoded_value(&namespace, &key, &value)?;
+        }
+        store.salvage_data(&mut damaged)?;
+        store.commit()?;
+        drop(damaged);
+
+        let mut numbered_paths = (1..=u32::MAX)
+            .map(|number| directory.join(format!("{DAMAGED_DIRECTORY_NAME}-{number}")));
+        let final_path = numbered_paths
+            .find(|path| !path.exists())
+            .unwrap_or_default();
+        fs::rename(&damaged_directory, &final_path).map_err(StoreError::from_io(&final_path))?;
+        sync_directory(directory)?;
+        tracing::warn!(
+            damaged_store = %final_path.display(),
+            salvaged_entry_count = store.count_entries(),
+            "rebuilt the store; the rest will be fetched from peers"
+        );
+        Ok(store)
+    }
+
+    /// Opens `path` so that nothing modifies it. Any read may fail.
+    fn open_damaged(path: &Path) -> Result<Self, StoreError> {
+        // SQLite would delete the WAL of an empty database file.
+        let is_empty = fs::metadata(path).map_or(true, |metadata| metadata.len() == 0);
+        let connection = if is_empty {
+            Connection::open_in_memory()?
+        } else {
+            Connection::open(path)?
+        };
+        connection.set_db_config(DbConfig::SQLITE_DBCONFIG_NO_CKPT_ON_CLOSE, true)?;
+        // writable_schema makes SQLite accept a truncated file and unreadable schema rows.
+        connection.set_db_config(DbConfig::SQLITE_DBCONFIG_WRITABLE_SCHEMA, true)?;
+        connection
+            .execute_batch("PRAGMA locking_mode = EXCLUSIVE; PRAGMA query_only = ON")
+            .ok();
+        Ok(Self::from_database(Database::new(connection, None)))
+    }
+}
+
+/// Moves the database into `damaged_directory`. If it is already there, the files in `directory`
+/// are those of an interrupted rebuild and are removed.
+fn move_database(directory: &Path, damaged_directory: &Path) -> Result<(), StoreError> {
+    fs::create_dir_all(damaged_directory).map_err(StoreError::from_io(damaged_directory))?;
+    let is_moved = damaged_directory.join(DATABASE_FILE_NAME).exists();
+    for file_name in [WAL_FILE_NAME, DATABASE_FILE_NAME] {
+        let path = directory.join(file_name);
+        if is_moved {
+            remove_file(&path)?;
+        } else if path.exists() {
+            fs::rename(&path, damaged_directory.join(file_name))
+                .map_err(StoreError::from_io(path))?;
+        }
+    }
+    sync_directory(damaged_directory)?;
+    sync_directory(directory)
+}
