@@ -2,8 +2,8 @@
 
 use std::collections::{BTreeMap, HashMap, hash_map::Entry};
 
-use shardfeed_core::Topic;
 use shardfeed_core::codec::{decode_value, encode_value};
+use shardfeed_core::{GroupId, Topic};
 
 use crate::database::INTEGER_MAX;
 use crate::fingerprint::FingerprintCache;
@@ -36,6 +36,15 @@ impl Store {
             "SELECT topic, position FROM topics WHERE position > ? ORDER BY position",
             [position.min(INTEGER_MAX)],
             |row| Ok((decode_topic(row, 0)?, row.get(1)?)),
+        )
+    }
+
+    /// Lists the groups that have a topic row, ordered by id.
+    pub fn list_stored_groups(&self) -> Result<Vec<GroupId>, StoreError> {
+        self.database.query_rows(
+            "SELECT substr(topic, -32) FROM topics WHERE topic BETWEEN ? AND ? ORDER BY topic",
+            [0, u8::MAX].map(|byte| encode_value(&Topic::Group(GroupId([byte; 32])))),
+            |row| Ok(GroupId(row.get(0)?)),
         )
     }
 

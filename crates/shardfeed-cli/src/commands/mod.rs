@@ -8,6 +8,8 @@ mod groups;
 mod node;
 mod output;
 mod relay;
+mod storage;
+mod timeline;
 
 use std::{io, path::PathBuf, process::ExitCode};
 
@@ -45,12 +47,16 @@ enum Command {
     #[command(flatten)]
     Entries(entries::Command),
     #[command(flatten)]
+    Timeline(timeline::Command),
+    #[command(flatten)]
     Follows(follows::Command),
     /// Create, join and manage private groups
     #[command(subcommand)]
     Group(groups::Command),
     #[command(flatten)]
     Node(node::Command),
+    #[command(flatten)]
+    Storage(storage::Command),
     /// Set up and operate a relay
     #[command(subcommand)]
     Relay(relay::Command),
@@ -96,9 +102,11 @@ fn run_command(arguments: Arguments) -> Result<()> {
         Command::Demo(arguments) => demo::run_demo(&arguments),
         Command::Run(arguments) => daemon::run_node(&context.get_data_directory()?, *arguments),
         Command::Entries(command) => entries::run_command(&context, command),
+        Command::Timeline(command) => timeline::run_command(&context, command),
         Command::Follows(command) => follows::run_command(&context, command),
         Command::Group(command) => groups::run_command(&context, command),
         Command::Node(command) => node::run_command(&context, command),
+        Command::Storage(command) => storage::run_command(&context, command),
         Command::Relay(command) => relay::run_command(&context, command),
         Command::Doctor => doctor::run_command(&context),
     }

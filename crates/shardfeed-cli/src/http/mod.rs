@@ -14,6 +14,8 @@ mod peers;
 mod qr_codes;
 mod status;
 mod web_app;
+mod storage;
+mod timeline;
 
 use std::sync::Arc;
 
@@ -80,6 +82,8 @@ fn create_api() -> ApiRouter {
         .merge(metrics::create_router())
         .merge(peers::create_router())
         .merge(status::create_router())
+        .merge(storage::create_router())
+        .merge(timeline::create_router())
 }
 
 /// Returns the router of the whole server. Every API call must carry `token`.

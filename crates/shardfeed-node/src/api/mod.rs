@@ -6,6 +6,8 @@
 
 mod feed;
 mod groups;
+mod storage;
+mod timeline;
 
 use serde::Serialize;
 use shardfeed_core::{DeviceId, UserId};

@@ -227,6 +227,9 @@ impl Engine {
     fn reset_after_rollback(&mut self, error: &StoreError) {
         tracing::error!(%error, "commit failed; closing all links");
         self.traffic.failed_commit_count += 1;
+        if matches!(error, StoreError::Damaged(_)) {
+            log_failure("rebuild the store", self.app.rebuild_store());
+        }
         (self.replicator, self.router) = create_protocols(&mut self.app);
         self.channels = Channels::default();
         for link in self.connections.list_links() {

@@ -31,8 +31,14 @@ impl Store {
     /// If it fails, so does every later write. It does nothing to a store in memory.
     pub fn reopen(&mut self, rng: &mut SeededRng) -> Result<(), StoreError> {
         if let Some(directory) = self.directory.clone() {
+            let cache_size: i64 = self
+                .database
+                .query_value("PRAGMA cache_size", [])
+                .unwrap_or_default()
+                .unwrap_or(2048);
             self.database = Database::new(Connection::open_in_memory()?, None);
             *self = Self::open_or_rebuild(directory, rng)?;
+            self.set_cache_size(cache_size.unsigned_abs() * 1024)?;
         }
         Ok(())
     }

@@ -33,9 +33,9 @@ pub use self::paging::{DEFAULT_PAGE_LIMIT, EntryOrder, MAX_PAGE_LIMIT, PageReque
 pub use self::profile::Profile;
 pub use self::publish::{Audience, MAX_BATCH_ENTRY_COUNT, NewEntry};
 pub use self::search::{MAX_SEARCH_CHARACTERS, SearchQuery};
-pub use self::storage::{ListedUser, ListedUsers, StorageLimits, StorageStatus};
+pub use self::storage::{AdmissionList, BlockList, ListedUser, StorageLimits, StorageStatus};
 pub use self::timeline::{MAX_REACTION_COUNT, Timeline, TimelineEntry, TimelineQuery};
-pub use self::unread::{MAX_UNREAD_COUNT, UnreadCount};
+pub use self::unread::{MAX_UNREAD_COUNT, UnreadCount, UnreadList};
 use super::Action;
 #[allow(unused_imports)]
 use crate::app::feed::pending::Pending as _;

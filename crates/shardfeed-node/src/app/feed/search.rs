@@ -4,9 +4,8 @@ use std::collections::BTreeSet;
 
 use serde::Deserialize;
 
-use super::paging::encode_cursor;
 use super::terms::{extract_text, list_query_terms, normalize_text};
-use super::{Entry, EntryList, EntryQuery, PageRequest};
+use super::{Entry, EntryQuery, PageRequest, Timeline};
 use crate::{App, Error, Result};
 
 /// The longest search text, in characters.
@@ -34,20 +33,7 @@ impl App {
         text: &str,
         query: &EntryQuery,
         page: &PageRequest,
-    ) -> Result<EntryList> {
-        let matches = self.find_text(text, query, page)?;
-        Ok(EntryList {
-            entries: matches.items.into_iter().map(|(_, entry)| entry).collect(),
-            next: matches.next.map(encode_cursor),
-        })
-    }
-
-    pub(super) fn find_text(
-        &mut self,
-        text: &str,
-        query: &EntryQuery,
-        page: &PageRequest,
-    ) -> Result<super::scan::DecodedPage> {
+    ) -> Result<Timeline> {
         let words = parse_words(text)?;
         let range = page.to_range(query.order)?;
         let terms: BTreeSet<_> = words
@@ -59,11 +45,12 @@ impl App {
         self.update_search_index()?;
         self.reindex_sealed_entries()?;
         let filter = self.create_entry_filter(query);
-        self.scan_entries(
+        let matches = self.scan_entries(
             range,
             |store, range| store.find_entries_by_terms(&terms, &filter, range),
             |entry| contains_words(entry, &words),
-        )
+        )?;
+        self.annotate_page(matches)
     }
 }
 

@@ -61,11 +61,20 @@ pub struct ListedUser {
     pub user_id: UserId,
 }
 
-/// A page of the block list or the admission list.
+/// A page of the block list.
 #[derive(Debug, Clone, Serialize, utoipa::ToSchema)]
-pub struct ListedUsers {
+pub struct BlockList {
     /// The users, ordered by id.
-    pub users: Vec<ListedUser>,
+    pub blocks: Vec<ListedUser>,
+    /// The `after` value of the next page, or null on the last.
+    pub next: Option<String>,
+}
+
+/// A page of the admission list.
+#[derive(Debug, Clone, Serialize, utoipa::ToSchema)]
+pub struct AdmissionList {
+    /// The users, ordered by id.
+    pub admissions: Vec<ListedUser>,
     /// The `after` value of the next page, or null on the last.
     pub next: Option<String>,
 }
@@ -91,8 +100,9 @@ impl App {
     }
 
     /// Lists the blocked users.
-    pub fn list_blocks(&self, page: &PageRequest) -> Result<ListedUsers> {
-        self.list_users(UserList::Blocked, page)
+    pub fn list_blocks(&self, page: &PageRequest) -> Result<BlockList> {
+        let (blocks, next) = self.list_users(UserList::Blocked, page)?;
+        Ok(BlockList { blocks, next })
     }
 
     /// Adds `user_id` to this node's admission list or removes it. Stored data is kept.
@@ -103,8 +113,9 @@ impl App {
     }
 
     /// Lists the admitted users.
-    pub fn list_admitted_users(&self, page: &PageRequest) -> Result<ListedUsers> {
-        self.list_users(UserList::Admitted, page)
+    pub fn list_admitted_users(&self, page: &PageRequest) -> Result<AdmissionList> {
+        let (admissions, next) = self.list_users(UserList::Admitted, page)?;
+        Ok(AdmissionList { admissions, next })
     }
 
     /// Returns the size of the store and its limits.
@@ -163,6 +174,12 @@ impl App {
         Ok(self.store.release_free_pages()?)
     }
 
+    /// Replaces a damaged store by a new one with everything that still verifies.
+    pub(crate) fn rebuild_store(&mut self) -> Result<()> {
+        self.store.reopen(&mut self.rng)?;
+        self.reload_state()
+    }
+
     pub(super) fn load_storage_policy(&mut self) -> Result<()> {
         let default = if self.config.is_relay {
             StoragePolicy::RELAY
@@ -177,7 +194,11 @@ impl App {
         Ok(())
     }
 
-    fn list_users(&self, list: UserList, page: &PageRequest) -> Result<ListedUsers> {
+    fn list_users(
+        &self,
+        list: UserList,
+        page: &PageRequest,
+    ) -> Result<(Vec<ListedUser>, Option<String>)> {
         let mut users = Vec::from_iter(
             self.store
                 .list_users(list)?
@@ -185,6 +206,6 @@ impl App {
                 .map(|user_id| ListedUser { user_id }),
         );
         let next = page.retain_page(&mut users, |user| user.user_id)?;
-        Ok(ListedUsers { users, next })
+        Ok((users, next))
     }
 }

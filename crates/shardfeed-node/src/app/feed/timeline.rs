@@ -83,17 +83,6 @@ impl App {
         self.annotate_page(page)
     }
 
-    /// Like [`App::search_entries`], but returns timeline entries.
-    pub fn search_timeline(
-        &mut self,
-        text: &str,
-        query: &EntryQuery,
-        page: &PageRequest,
-    ) -> Result<Timeline> {
-        let matches = self.find_text(text, query, page)?;
-        self.annotate_page(matches)
-    }
-
     /// Returns the entry with `entry_id`. Like a search, it uses the search index.
     pub fn get_entry(&mut self, entry_id: Hash) -> Result<TimelineEntry> {
         let item = self.find_entry(entry_id)?;
@@ -161,7 +150,7 @@ impl App {
         Ok(page)
     }
 
-    fn annotate_page(&mut self, page: DecodedPage) -> Result<Timeline> {
+    pub(super) fn annotate_page(&mut self, page: DecodedPage) -> Result<Timeline> {
         let mut names = BTreeMap::new();
         let mut entries = Vec::with_capacity(page.items.len());
         for (item, entry) in page.items {

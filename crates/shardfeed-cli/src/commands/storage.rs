@@ -1,0 +1,139 @@
+//! Subcommands for blocks, the admission list, storage limits and backups.
+
+use std::path::{self, PathBuf};
+
+use anyhow::Result;
+use bytesize::ByteSize;
+use clap::{Args, Subcommand};
+use serde_json::{Value, json};
+use shardfeed_core::UserId;
+
+use super::context::{Context, PageArguments};
+use super::output::format_fields;
+
+#[derive(Subcommand)]
+pub(super) enum Command {
+    /// Delete and refuse a user's public logs, and hide their group messages
+    Block {
+        /// The user to block
+        user_id: UserId,
+    },
+    /// Remove a block
+    Unblock {
+        /// The blocked user
+        user_id: UserId,
+    },
+    /// List blocked users
+    Blocks(PageArguments),
+    /// Copy the store, with this device's keys, while the node runs
+    Backup {
+        /// The directory to create; it works as a data directory
+        output_directory: PathBuf,
+    },
+    /// Show and limit what this node stores
+    #[command(subcommand)]
+    Storage(StorageCommand),
+}
+
+#[derive(Subcommand)]
+pub(super) enum StorageCommand {
+    /// Show the size of the store and its limits
+    Status,
+    /// Change the limits on data from peers
+    Limit(LimitArguments),
+    /// Check the whole store, and rebuild it if it is damaged
+    Check,
+    /// Add users to the admission list
+    Admit {
+        /// The users to admit
+        #[arg(required = true)]
+        user_ids: Vec<UserId>,
+    },
+    /// Remove a user from the admission list
+    RemoveAdmission {
+        /// The admitted user
+        user_id: UserId,
+    },
+    /// List admitted users
+    Admissions(PageArguments),
+}
+
+#[derive(Args)]
+pub(super) struct LimitArguments {
+    /// The size of the store at which new public data is refused, such as 20GiB
+    #[arg(long, value_name = "SIZE")]
+    store_bytes_max: Option<ByteSize>,
+    /// The most data stored for one author, such as 200MiB
+    #[arg(long, value_name = "SIZE")]
+    author_bytes_max: Option<ByteSize>,
+    /// The most logs stored for one author
+    #[arg(long, value_name = "COUNT")]
+    author_log_count_max: Option<u64>,
+    /// Whether to store only the public data of admitted users
+    #[arg(long, value_name = "BOOL", num_args = 0..=1, default_missing_value = "true")]
+    admitted_only: Option<bool>,
+}
+
+impl LimitArguments {
+    fn to_request(&self) -> Value {
+        json!({
+            "store_bytes_max": self.store_bytes_max.map(|size| size.as_u64()),
+            "author_bytes_max": self.author_bytes_max.map(|size| size.as_u64()),
+            "author_log_count_max": self.author_log_count_max,
+            "admitted_only": self.admitted_only,
+        })
+    }
+}
+
+pub(super) fn run_command(context: &Context, command: Command) -> Result<()> {
+    let client = context.create_client()?;
+    let (response, text) = match command {
+        Command::Block { user_id } => (
+            client.put(&format!("/v1/blocks/{user_id}"), &json!({}))?,
+            format!("Blocked {user_id}"),
+        ),
+        Command::Unblock { user_id } => (
+            client.delete(&format!("/v1/blocks/{user_id}"))?,
+            format!("Unblocked {user_id}"),
+        ),
+        Command::Blocks(page) => {
+            return context.print_table("/v1/blocks", page, "blocks", &["user_id"]);
+        }
+        Command::Backup { output_directory } => {
+            let output_directory = path::absolute(output_directory)?;
+            let request = json!({"output_directory": serde_json::to_value(&output_directory)?});
+            (
+                client.post("/v1/backups", &request)?,
+                format!("Backup written to {}", output_directory.display()),
+            )
+        }
+        Command::Storage(command) => return run_storage_command(context, command),
+    };
+    context.print_response(&response, &text)
+}
+
+fn run_storage_command(context: &Context, command: StorageCommand) -> Result<()> {
+    let client = context.create_client()?;
+    let (response, text) = match command {
+        StorageCommand::Status => (client.get("/v1/storage")?, None),
+        StorageCommand::Limit(arguments) => {
+            (client.put("/v1/storage", &arguments.to_request())?, None)
+        }
+        StorageCommand::Check => (
+            client.post("/v1/storage/check", &json!({}))?,
+            Some("The store is intact"),
+        ),
+        StorageCommand::Admit { user_ids } => (
+            client.post("/v1/admissions", &json!({"user_ids": user_ids}))?,
+            Some("Admitted"),
+        ),
+        StorageCommand::RemoveAdmission { user_id } => (
+            client.delete(&format!("/v1/admissions/{user_id}"))?,
+            Some("Admission removed"),
+        ),
+        StorageCommand::Admissions(page) => {
+            return context.print_table("/v1/admissions", page, "admissions", &["user_id"]);
+        }
+    };
+    context.print_response(&response, text.unwrap_or(&format_fields(&response)))
+}

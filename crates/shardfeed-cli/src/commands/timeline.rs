@@ -1,0 +1,99 @@
+//! Subcommands for timelines, search, single entries, profiles and unread counts.
+
+use anyhow::Result;
+use clap::Subcommand;
+use shardfeed_core::{GroupId, Hash, UserId};
+
+use super::context::{Context, PageArguments};
+use super::entries::FilterArguments;
+use super::output::{format_entries, format_fields};
+use crate::append_query;
+
+#[derive(Subcommand)]
+pub(super) enum Command {
+    /// List posts or group messages, newest first
+    Timeline {
+        #[command(flatten)]
+        filter: FilterArguments,
+        /// Only the replies to this entry
+        #[arg(long, value_name = "ENTRY_ID")]
+        reply_to: Option<Hash>,
+        #[command(flatten)]
+        page: PageArguments,
+    },
+    /// List the entries that contain all of the given words
+    Search {
+        /// The words, in any letter case
+        #[arg(required = true)]
+        words: Vec<String>,
+        #[command(flatten)]
+        filter: FilterArguments,
+        #[command(flatten)]
+        page: PageArguments,
+    },
+    /// Show one entry
+    Entry {
+        /// The entry to show
+        entry_id: Hash,
+    },
+    /// Delete one of your entries on every peer
+    Delete {
+        /// The entry to delete
+        entry_id: Hash,
+    },
+    /// Show a user's profile
+    Profile {
+        /// The user
+        user_id: UserId,
+    },
+    /// List the groups that have unread messages
+    Unread(PageArguments),
+    /// Mark a group's messages as read
+    MarkRead {
+        /// The group
+        group_id: GroupId,
+    },
+}
+
+pub(super) fn run_command(context: &Context, command: Command) -> Result<()> {
+    let client = context.create_client()?;
+    let print_object = |path: String| {
+        let response = client.get(&path)?;
+        context.print_response(&response, &format_fields(&response))
+    };
+    match command {
+        Command::Timeline {
+            filter,
+            reply_to,
+            page,
+        } => {
+            let parameters = [("reply_to", reply_to.map(|entry_id| entry_id.to_string()))];
+            let path = append_query(&filter.append_query("/v1/timeline"), parameters);
+            context.print_list(&path, page, "entries", format_entries)
+        }
+        Command::Search {
+            words,
+            filter,
+            page,
+        } => {
+            let path = append_query(
+                &filter.append_query("/v1/search"),
+                [("q", Some(words.join(" ")))],
+            );
+            context.print_list(&path, page, "entries", format_entries)
+        }
+        Command::Entry { entry_id } => print_object(format!("/v1/entries/{entry_id}")),
+        Command::Delete { entry_id } => context.print_response(
+            &client.delete(&format!("/v1/entries/{entry_id}"))?,
+            &format!("Deleted {entry_id}"),
+        ),
+        Command::Profile { user_id } => print_object(format!("/v1/profiles/{user_id}")),
+        Command::Unread(page) => {
+            context.print_table("/v1/unread", page, "groups", &["group_id", "unread_count"])
+        }
+        Command::MarkRead { group_id } => context.print_response(
+            &client.delete(&format!("/v1/unread/{group_id}"))?,
+            "Marked as read",
+        ),
+    }
+}

@@ -1,0 +1,86 @@
+//! Blocks, storage limits and backups.
+
+use std::io;
+use std::path::PathBuf;
+use std::time::Duration;
+
+use shardfeed_core::UserId;
+use shardfeed_store::StoreError;
+
+use crate::app::feed::{AdmissionList, BlockList, PageRequest, StorageLimits, StorageStatus};
+use crate::{Error, Node, Result};
+
+/// The pause before another attempt to take a snapshot.
+const SNAPSHOT_RETRY_INTERVAL: Duration = Duration::from_millis(50);
+
+impl Node {
+    /// Unfollows a user, refuses their public logs and hides their group messages.
+    pub async fn block_user(&self, user_id: UserId) -> Result<()> {
+        self.call(move |app| app.block_user(user_id)).await
+    }
+
+    /// Removes a block.
+    pub async fn unblock_user(&self, user_id: UserId) -> Result<()> {
+        self.call(move |app| app.unblock_user(user_id)).await
+    }
+
+    /// Lists the blocked users.
+    pub async fn list_blocks(&self, page: PageRequest) -> Result<BlockList> {
+        self.call(move |app| app.list_blocks(&page)).await
+    }
+
+    /// Adds users to this node's admission list or removes them.
+    pub async fn set_admitted(&self, user_ids: Vec<UserId>, is_admitted: bool) -> Result<()> {
+        self.call(move |app| {
+            user_ids
+                .into_iter()
+                .try_for_each(|user_id| app.set_admitted(user_id, is_admitted))
+        })
+        .await
+    }
+
+    /// Lists the admitted users.
+    pub async fn list_admitted_users(&self, page: PageRequest) -> Result<AdmissionList> {
+        self.call(move |app| app.list_admitted_users(&page)).await
+    }
+
+    /// Returns the size of the store and its limits.
+    pub async fn get_storage_status(&self) -> Result<StorageStatus> {
+        self.call(|app| app.get_storage_status()).await
+    }
+
+    /// Changes the limits that are set in `limits`.
+    pub async fn set_storage_limits(&self, limits: StorageLimits) -> Result<StorageStatus> {
+        self.call(move |app| app.set_storage_limits(limits)).await
+    }
+
+    /// Checks the whole store, during which the node does nothing else. If it finds damage, it
+    /// fails and the node rebuilds the store.
+    pub async fn check_store(&self) -> Result<()> {
+        self.call(|app| Ok(app.store.check_integrity()?)).await
+    }
+
+    /// Copies the store into `output_directory` while the node keeps running, and returns the
+    /// size in bytes. The copy holds this device's keys and works as a data directory.
+    pub async fn create_backup(&self, output_directory: PathBuf) -> Result<u64> {
+        let snapshot = loop {
+            match self.call(|app| Ok(app.store.create_snapshot()?)).await? {
+                Some(snapshot) => break snapshot,
+                None => tokio::time::sleep(SNAPSHOT_RETRY_INTERVAL).await,
+            }
+        };
+        match tokio::task::spawn_blocking(move || snapshot.write_backup(&output_directory)).await {
+            Ok(Err(StoreError::Io { path, source })) => Err(match source.kind() {
+                io::ErrorKind::AlreadyExists => {
+                    Error::Conflict(format!("{} already exists", path.display()))
+                }
+                _ => Error::InvalidArgument(format!(
+                    "cannot write the backup to {}: {source}",
+                    path.display()
+                )),
+            }),
+            Ok(result) => Ok(result?),
+            Err(_) => Err(Error::Stopped),
+        }
+    }
+}
