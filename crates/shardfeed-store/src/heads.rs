@@ -45,7 +45,7 @@ impl<'a> ScopeFilter<'a> {
 
     fn covers_columns(&self, code: i64, purpose: Option<&str>) -> bool {
         match (code, self.selection) {
-            (Scope::UNLISTED, _) => false,
+            (Scope::UNLISTED | Scope::WITHHELD, _) => false,
             (Scope::ALWAYS, _) | (_, Selection::Complete) => true,
             (Scope::COMPLETE, _) | (_, Selection::Membership) => false,
             (_, Selection::AllPurposes) => true,

@@ -56,6 +56,8 @@ impl LogKind {
 pub enum Scope {
     /// None. The row only holds certificates: it is in no fingerprint, change list or log list.
     Unlisted,
+    /// None, but the log is shown locally under this purpose: its device is not linked yet.
+    Withheld(String),
     /// Only `Selection::Complete`.
     Complete,
     /// Every selection: a root head, or a membership log.
@@ -67,6 +69,7 @@ pub enum Scope {
 }
 
 impl Scope {
+    pub(crate) const WITHHELD: i64 = -2;
     pub(crate) const UNLISTED: i64 = -1;
     pub(crate) const ALWAYS: i64 = 0;
     pub(crate) const COMPLETE: i64 = 1;
@@ -76,6 +79,7 @@ impl Scope {
     pub(crate) fn to_code(&self) -> i64 {
         match self {
             Self::Unlisted => Self::UNLISTED,
+            Self::Withheld(_) => Self::WITHHELD,
             Self::Always => Self::ALWAYS,
             Self::Complete => Self::COMPLETE,
             Self::Purpose(_) => Self::PURPOSE,
@@ -86,6 +90,7 @@ impl Scope {
     fn from_columns(code: i64, purpose: Option<String>) -> Result<Self, StoreError> {
         match (code, purpose) {
             (Self::UNLISTED, _) => Ok(Self::Unlisted),
+            (Self::WITHHELD, Some(purpose)) => Ok(Self::Withheld(purpose)),
             (Self::ALWAYS, _) => Ok(Self::Always),
             (Self::COMPLETE, _) => Ok(Self::Complete),
             (Self::PURPOSE, Some(purpose)) => Ok(Self::Purpose(purpose)),
@@ -95,10 +100,10 @@ impl Scope {
         }
     }
 
-    /// Returns the purpose of a [`Scope::Purpose`].
+    /// Returns the purpose of a public log.
     pub fn as_purpose(&self) -> Option<&str> {
         match self {
-            Self::Purpose(purpose) => Some(purpose),
+            Self::Purpose(purpose) | Self::Withheld(purpose) => Some(purpose),
             _ => None,
         }
     }
@@ -184,7 +189,7 @@ impl LogRow {
     pub(crate) fn has_application_entries(&self) -> bool {
         matches!(
             (self.kind, &self.scope),
-            (LogKind::Group, _) | (LogKind::Public, Scope::Purpose(_))
+            (LogKind::Group, _) | (LogKind::Public, Scope::Purpose(_) | Scope::Withheld(_))
         )
     }
 }

@@ -111,7 +111,7 @@ impl Store {
         previous_sequence: Option<u64>,
         origin: Origin,
     ) -> Result<(), StoreError> {
-        if log.scope == Scope::Unlisted {
+        if matches!(log.scope, Scope::Unlisted | Scope::Withheld(_)) {
             return Ok(());
         }
         let state = self.update_topic(&log.topic, 0)?;

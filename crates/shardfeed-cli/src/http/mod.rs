@@ -13,9 +13,9 @@ mod metrics;
 mod peers;
 mod qr_codes;
 mod status;
-mod web_app;
 mod storage;
 mod timeline;
+mod web_app;
 
 use std::sync::Arc;
 
