@@ -21,8 +21,8 @@ mod peer_state;
 mod policy;
 mod query;
 mod records;
-mod replica;
 mod recovery;
+mod replica;
 mod topics;
 mod transaction;
 
@@ -38,8 +38,8 @@ pub use query::{
     ContentEntry, EntryCursor, EntryFilter, EntryPage, EntryRange, LogFilter, Order, Page,
 };
 pub use records::{KeyValue, RecordOwner};
-pub use replica::{ImportError, Insertion, MAX_BRANCHES, MAX_INBOX_ENVELOPES};
 pub use recovery::{IDENTITY_NAMESPACE, VOLATILE_NAMESPACE_PREFIX};
+pub use replica::{ImportError, Insertion, MAX_BRANCHES, MAX_INBOX_ENVELOPES};
 pub use transaction::Savepoint;
 
 /// One node's database.
