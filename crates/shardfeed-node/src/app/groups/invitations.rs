@@ -1,16 +1,13 @@
 //! The inviter's side of an invitation: offering it to the invitee's inbox.
 
 use serde::{Deserialize, Serialize};
+use shardfeed_core::batch::MAX_ENVELOPE_BYTES;
 use shardfeed_core::group::{
     Change, Claim, Envelope, Invitation, MAX_ENVELOPE_RECIPIENTS, Membership, Role, Standing,
 };
 use shardfeed_core::{DeviceId, GroupId, LogId, Topic, UserId};
 
-use super::pending::MAX_ENVELOPE_BYTES;
-
 use super::ledger::Ledger;
-#[allow(unused_imports)]
-use super::pending::Pending;
 use crate::Result;
 use crate::app::{Action, App};
 

@@ -5,8 +5,6 @@ use shardfeed_core::replica::HeadChange;
 use shardfeed_core::{GroupId, UserId};
 
 use super::GroupState;
-#[allow(unused_imports)]
-use super::pending::Pending;
 use super::shared_state::SharedGroup;
 use crate::app::{Action, App, Service};
 use crate::{Error, Result};

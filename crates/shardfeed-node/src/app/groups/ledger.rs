@@ -12,8 +12,6 @@ use shardfeed_core::tree::LeafSpec;
 use shardfeed_core::{GroupId, Hash, Selection, Subscription, Topic, UserId};
 use shardfeed_store::{LogKind, LogRow};
 
-#[allow(unused_imports)]
-use super::pending::Pending;
 use crate::Result;
 use crate::app::App;
 

@@ -12,7 +12,6 @@ mod control_message;
 mod invitations;
 mod joining;
 mod ledger;
-mod pending;
 mod record;
 mod review;
 mod revocations;

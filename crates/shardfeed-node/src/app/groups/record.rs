@@ -10,8 +10,6 @@ use shardfeed_core::group::{
 use shardfeed_core::{DeviceId, GroupId, Hash, UserId};
 
 use super::ledger::Ledger;
-#[allow(unused_imports)]
-use super::pending::Pending;
 use crate::app::{Action, App};
 use crate::{Error, Event, Result};
 

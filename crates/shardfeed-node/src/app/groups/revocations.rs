@@ -13,8 +13,6 @@ use shardfeed_store::LogKind;
 
 use super::GroupState;
 use super::ledger::is_leaf;
-#[allow(unused_imports)]
-use super::pending::Pending;
 use crate::Result;
 use crate::app::App;
 

@@ -1,0 +1,45 @@
+# Group membership and keys
+
+## Problem
+
+Members change a roster on both sides of a partition, with no clock and no server. All must reach one roster and a key that no removed party
+holds. Scuttlebutt's exclusion specification sends each new key to every remaining member through the log and opens a new feed per member and epoch,
+so one exclusion in a group of 500 costs every phone about 500 wrapped keys and 500 announcements.
+
+Except where a commit or a figure is named, the options below were rejected by argument and never built.
+
+## Which operations count
+
+| Option | Outcome |
+|---|---|
+| Replay in one total order; a removed author loses authority from that position | An excluded admin names old predecessors and sorts before its own exclusion. |
+| Apply removals by seniority and reject any that voids an accepted one | A senior admin escapes exclusion by concurrently removing any third member. Now a test. |
+| Accept unopposed removals first; use seniority only inside a cycle | Chosen. It costs one replay per removal that cuts a held operation, and most cut none. |
+
+Property tests found two errors in the chosen design.
+
+- A user with two live admissions got the role of the later one, which could leave a group with no visible admin. The stronger one now applies.
+- Commit `3019e07` dropped a removal from consideration if it was invalid in the first replay. Succession can make its author an admin in a later
+  round, and the removal then counted without its cut-offs, so the removed member could start a safe epoch. It took 5,614 cases to appear, far
+  beyond the 256 that CI runs, and is now a fixed test. `PROPTEST_CASES=30000 cargo test -p shardfeed-core group` passes.
+
+Seniority has a price: an admin excluded by a junior one can claim afterwards to have excluded the junior concurrently. Forbidding juniors to exclude
+seniors would close that, but would leave no way to remove a founder who has lost the recovery phrase.
+
+## Which epoch is safe
+
+The first idea was to ask whether every removal is a causal ancestor of the epoch. That needs reachability, and it is blind to a removal that later
+becomes void. An epoch now states the hash of the removals that its author considered valid; safety is one comparison.
+
+The starting design wrapped each epoch's predecessors in its entry. A control session hands over every missing key anyway, at 33 bytes each, and must
+also hand over void epochs under which honest members wrote. The wrapping was dropped.
+
+## Who proves its identity first
+
+The starting design had the side that is behind go first. Either side can claim to be ahead, so the order protects nobody and costs a round trip
+on each join. Both now send their proof at once.
+
+## Joining when the inviter never syncs
+
+A code of only the control secret is short, but useless until the inviter's operation reaches another member. The code carries a signed invitation with the
+inviter's certificate instead. The same attestation type lets a removed device verify its notice without receiving a log.
