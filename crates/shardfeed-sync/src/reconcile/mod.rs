@@ -12,6 +12,7 @@ mod responder;
 mod summary;
 #[cfg(test)]
 mod tests;
+mod vector;
 
 pub use key::Precision;
 pub(crate) use key::{compute_salted_hash, read_integer, write_integer};

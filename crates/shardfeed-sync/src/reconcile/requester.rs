@@ -7,6 +7,7 @@ use super::MAX_SYMBOLS;
 use super::iblt::encode_symbols;
 use super::key::{HeadKey, Precision};
 use super::summary::{MAX_LIST_BYTES, MAX_SUMMARY_SYMBOLS, Summary, SummaryBody};
+use super::vector::encode_vector;
 
 /// A changed log is two differing keys, and a key needs about 1.5 symbols.
 const SYMBOLS_PER_CHANGE: usize = 3;
@@ -16,6 +17,10 @@ const MIN_SYMBOLS: usize = 6;
 const MAX_FIRST_SYMBOLS: usize = 160;
 /// A symbol is about twice as long as a listed key.
 const KEYS_PER_SYMBOL: usize = 2;
+/// The usual length of a symbol of short precision.
+const SYMBOL_BYTES: usize = 8;
+/// For fewer keys a list is short too, and it cannot fail.
+const MIN_VECTOR_KEYS: usize = 5;
 
 /// Produces ever longer descriptions of one snapshot of a topic's heads.
 #[derive(Debug)]
@@ -24,6 +29,7 @@ pub struct Requester {
     keys: Vec<HeadKey>,
     expected_symbol_count: usize,
     sent_symbol_count: usize,
+    may_send_vector: bool,
     is_exhausted: bool,
 }
 
@@ -44,6 +50,7 @@ impl Requester {
         keys.dedup();
         Self {
             precision,
+            may_send_vector: precision == Precision::Short && keys.len() >= MIN_VECTOR_KEYS,
             keys,
             expected_symbol_count: missing_entry_count.min(MAX_SYMBOLS) * SYMBOLS_PER_CHANGE
                 + MIN_SYMBOLS,
@@ -56,6 +63,12 @@ impl Requester {
     pub fn create_summary(&mut self) -> Option<Summary> {
         if self.is_exhausted {
             return None;
+        }
+        if std::mem::take(&mut self.may_send_vector) {
+            let vector = encode_vector(&self.keys);
+            if vector.len() <= MAX_LIST_BYTES.min(self.expected_symbol_count * SYMBOL_BYTES) {
+                return Some(self.wrap_body(SummaryBody::Vector(vector)));
+            }
         }
         let (start, end) = (self.sent_symbol_count, self.choose_symbol_count());
         if end > MAX_SYMBOLS {

@@ -8,6 +8,7 @@ use shardfeed_core::{Hash, LogId};
 use super::iblt::{Symbol, decode_difference};
 use super::key::{HeadKey, Precision};
 use super::summary::{Summary, SummaryBody};
+use super::vector::decode_vector;
 
 /// Collects the summaries of one [`Requester`](super::Requester).
 #[derive(Debug)]
@@ -86,6 +87,12 @@ impl Responder {
         match summary.body {
             SummaryBody::List(remote_keys) => {
                 return Some(compute_symmetric_difference(remote_keys, local_keys));
+            }
+            SummaryBody::Vector(vector) => {
+                return Some(compute_symmetric_difference(
+                    decode_vector(&vector, local_keys)?,
+                    local_keys,
+                ));
             }
             SummaryBody::FirstSymbols(symbols) => self.symbols = symbols,
             SummaryBody::NextSymbols(symbols) => self.symbols.extend(symbols),

@@ -1,13 +1,13 @@
 //! The wire form of a requester's heads.
 
-use shardfeed_core::codec::{DecodeError, Reader, write_varint};
+use shardfeed_core::codec::{DecodeError, Reader, write_bytes, write_varint};
 
 use super::iblt::Symbol;
 use super::key::{HeadKey, Precision};
 
 /// The most symbols in one summary; at 32 bytes each they fit a message.
 pub(super) const MAX_SUMMARY_SYMBOLS: usize = 6_000;
-/// The largest encoded list of keys.
+/// The largest encoded list or vector.
 pub(super) const MAX_LIST_BYTES: usize = 192_000;
 
 /// A description of the requester's heads, or the next part of one.
@@ -25,6 +25,8 @@ pub(super) enum SummaryBody {
     FirstSymbols(Vec<Symbol>),
     /// The symbols that follow those of the previous summary.
     NextSymbols(Vec<Symbol>),
+    /// An encoded dense version vector.
+    Vector(Vec<u8>),
 }
 
 impl Summary {
@@ -39,9 +41,11 @@ impl Summary {
             SummaryBody::List(_) => 0,
             SummaryBody::FirstSymbols(_) => 1,
             SummaryBody::NextSymbols(_) => 2,
+            SummaryBody::Vector(_) => 3,
         };
         output.push(form << 1 | u8::from(self.precision == Precision::Exact));
         match &self.body {
+            SummaryBody::Vector(vector) => write_bytes(output, vector),
             SummaryBody::List(keys) => {
                 write_varint(output, keys.len() as u64);
                 keys.iter()
@@ -78,6 +82,9 @@ impl Summary {
             }
             1 => SummaryBody::FirstSymbols(read_symbols(reader)?),
             2 => SummaryBody::NextSymbols(read_symbols(reader)?),
+            3 if precision == Precision::Short => {
+                SummaryBody::Vector(reader.read_bytes("vector length", MAX_LIST_BYTES)?.to_vec())
+            }
             _ => return Err(DecodeError::Invalid("summary form")),
         };
         Ok(Self { precision, body })

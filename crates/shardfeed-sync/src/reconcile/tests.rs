@@ -52,7 +52,7 @@ fn collect_requests(difference: &Difference) -> BTreeMap<LogId, Option<u64>> {
 #[test]
 fn the_cost_follows_the_difference() {
     let requester: Vec<_> = (0..20_000).map(|index| create_head(index, 1)).collect();
-    for (changed_count, byte_limit) in [(0, 60), (10, 550), (100, 4_000), (1_000, 37_000)] {
+    for (changed_count, byte_limit) in [(0, 60), (10, 550), (100, 4_000), (1_000, 15_000)] {
         let responder: Vec<_> = (0..20_000)
             .map(|index| create_head(index, 1 + u64::from(index < changed_count)))
             .collect();
@@ -62,6 +62,22 @@ fn the_cost_follows_the_difference() {
         assert_eq!(collect_requests(&difference).len(), changed_count);
         assert!(byte_count <= byte_limit);
     }
+}
+
+#[test]
+fn a_group_of_short_logs_costs_a_few_bits_per_log() {
+    let requester: Vec<_> = (0..450)
+        .map(|index| create_head(index, u64::from(index % 6 == 0)))
+        .collect();
+    let mut responder = requester.clone();
+    responder[..28]
+        .iter_mut()
+        .for_each(|head| head.sequence += 1);
+    responder.push(create_head(450, 1));
+    let (difference, byte_count) = reconcile_heads(&requester, &responder, Precision::Short, 30);
+    println!("28 of 450 logs changed and one is new: {byte_count} bytes");
+    assert_eq!(collect_requests(&difference).len(), 29);
+    assert!(byte_count <= 200);
 }
 
 #[test]
