@@ -4,9 +4,10 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use shardfeed_core::replica::{LogRequest, Origin, Replica, ReplicaError, TopicChange};
 use shardfeed_core::{Hash, Secret, Subscription, Topic};
-use shardfeed_sync::CircuitId;
 use shardfeed_sync::router::{ChannelId, ChannelSpec, CloseReason, MAX_MULTICAST_BYTES};
+use shardfeed_sync::{CircuitId, LinkId};
 
+use super::tunnels::Tunnels;
 use super::{Engine, Output, log_failure};
 use crate::app::{Action, Service};
 
@@ -38,9 +39,14 @@ pub(super) struct Channels {
     pub(super) circuits: BTreeMap<CircuitId, ChannelId>,
     /// Service circuits that are owed a `CircuitInput::Writable`.
     pub(super) awaiting_writable: BTreeSet<CircuitId>,
+    pub(super) tunnels: Tunnels,
 }
 
 impl Channels {
+    pub(super) fn is_circuit_open(&self, circuit: CircuitId) -> bool {
+        self.circuits.contains_key(&circuit) || self.tunnels.contains_circuit(circuit)
+    }
+
     pub(super) fn get_content(&self, channel: ChannelId) -> Option<&Content> {
         self.by_id.get(&channel).map(|channel| &channel.content)
     }
@@ -137,11 +143,19 @@ impl Engine {
                     continue;
                 };
                 changed_channels.insert(*channel, subscription);
-                if change.origin == Origin::Local
-                    && !self.connections.by_link.is_empty()
+                // Only its author multicasts a private entry. Each subscriber passes on a public one.
+                let (is_multicast, source) = match change.origin {
+                    Origin::Local => (true, None),
+                    Origin::Link(link) | Origin::Multicast(link) => {
+                        (change.topic.is_public(), Some(LinkId(link)))
+                    }
+                    Origin::Circuit(_) => (false, None),
+                };
+                if is_multicast
+                    && self.router.has_multicast_receivers(*channel, source)
                     && let Some(batch) = export_change(store, subscription, change)?
                 {
-                    self.router.multicast(now, *channel, &batch);
+                    self.router.multicast(now, *channel, source, &batch);
                 }
             }
         }

@@ -56,9 +56,13 @@ impl Connections {
         Some(&self.by_link.get(&link)?.established.as_ref()?.0)
     }
 
-    fn insert_connection(&mut self, address: String, role: Role) -> LinkId {
+    pub(super) fn allocate_link(&mut self) -> LinkId {
         self.last_link += 1;
-        let link = LinkId(self.last_link);
+        LinkId(self.last_link)
+    }
+
+    fn insert_connection(&mut self, address: String, role: Role) -> LinkId {
+        let link = self.allocate_link();
         self.by_link.insert(
             link,
             Connection {

@@ -46,7 +46,7 @@ impl Engine {
     }
 
     pub(super) fn close_circuit(&mut self, circuit: CircuitId, reason: CloseReason) {
-        if self.channels.circuits.contains_key(&circuit) {
+        if self.channels.is_circuit_open(circuit) {
             self.router.close_circuit(self.app.now, circuit, reason);
             self.remove_circuit(circuit, reason);
         }
@@ -139,18 +139,20 @@ impl Engine {
                     ),
                 }
             }
+            RouterEvent::TunnelOpened { circuit, peer } => self.open_tunnel_session(circuit, &peer),
             RouterEvent::CircuitMessage { circuit, bytes } => {
                 tracing::trace!(target: "shardfeed_wire", circuit = circuit.0, bytes = %data_encoding::HEXLOWER.encode_display(&bytes), "circuit message received");
                 self.traffic.circuit_bytes_received += bytes.len() as u64;
                 if self.channels.get_circuit_service(circuit).is_some() {
                     self.deliver_circuit_input(circuit, CircuitInput::Message(bytes));
-                } else if self.channels.circuits.contains_key(&circuit) {
-                    self.handle_session_message(SessionId::Circuit(circuit), &bytes);
+                } else if self.channels.is_circuit_open(circuit) {
+                    self.handle_session_message(self.channels.tunnels.get_session(circuit), &bytes);
                 }
             }
-            RouterEvent::CircuitWritable { circuit } => {
-                drop(self.ready_sessions.insert(SessionId::Circuit(circuit)))
-            }
+            RouterEvent::CircuitWritable { circuit } => drop(
+                self.ready_sessions
+                    .insert(self.channels.tunnels.get_session(circuit)),
+            ),
             RouterEvent::CircuitClosed { circuit, reason } => self.remove_circuit(circuit, reason),
             RouterEvent::Multicast {
                 link,
@@ -177,7 +179,7 @@ impl Engine {
     }
 
     fn handle_session_failure(&mut self, session: SessionId, error: &SessionError) {
-        match session {
+        match self.channels.tunnels.get_transport(session) {
             SessionId::Link(link) if error.is_storage_failure() => self.close_link(link, error),
             SessionId::Link(link) => self.reject_link(link, error),
             SessionId::Circuit(circuit) => {
@@ -212,8 +214,9 @@ impl Engine {
             None => self.replicator.close_session(
                 self.app.now,
                 &mut self.app.store,
-                SessionId::Circuit(circuit),
+                self.channels.tunnels.get_session(circuit),
             ),
         }
+        self.channels.tunnels.remove_tunnel(circuit);
     }
 }

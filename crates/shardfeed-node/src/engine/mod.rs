@@ -10,6 +10,7 @@ mod dispatch;
 mod peers;
 mod status;
 mod transmit;
+mod tunnels;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;

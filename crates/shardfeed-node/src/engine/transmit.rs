@@ -22,7 +22,7 @@ impl Engine {
                 .or_else(|| self.ready_sessions.pop_first())
             {
                 self.ready_sessions.remove(&session);
-                match session {
+                match self.channels.tunnels.get_transport(session) {
                     SessionId::Link(link) => {
                         self.queue_urgent_messages(link, Protocol::Session);
                         self.refresh_sync_state(link);

@@ -1,24 +1,147 @@
 //! Forwarding: the spanning tree, channels, circuits and multicast.
-#![allow(unused_variables)]
+//!
+//! Nodes form a spanning tree. Each one declares to its parent the channels that have subscribers
+//! in its subtree, with a digest of what they hold. A node that sees two different digests for a
+//! channel splices a circuit between a subscriber behind each, and the two sync end to end. New
+//! entries also travel as multicast frames, which only saves time: the digests repair any loss.
 
+mod channel;
+mod circuit;
+mod endpoint;
+mod interest;
+mod keys;
+mod limits;
+mod local_end;
+mod meter;
+mod multicast;
+mod neighbour;
+mod outbox;
+mod plan;
+mod possession;
+mod probe;
+mod public;
+mod repair;
+mod resume;
+mod splice;
+mod tree;
+mod tunnel;
 mod types;
+mod uplink;
+mod wire;
 
-use shardfeed_core::{Hash, Instant, SeededRng};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+
+use shardfeed_core::{Instant, SeededRng, Subscription};
 
 use crate::{CircuitId, LinkId, PeerInfo, Priority};
-pub use types::{ChannelId, ChannelSpec, CloseReason, RouterConfig, RouterError, RouterEvent};
-
-/// The largest multicast message. Larger updates spread through repairs.
-pub const MAX_MULTICAST_BYTES: usize = 32 * 1024;
+use channel::Channel;
+use circuit::Circuit;
+use keys::ChannelName;
+pub use limits::MAX_MULTICAST_BYTES;
+use meter::ForwardingMeter;
+use multicast::Direction;
+use neighbour::Neighbour;
+use outbox::Outbox;
+use probe::Probes;
+use repair::Scheduler;
+use resume::{SaveSchedule, SavedTables};
+use tree::Tree;
+use tunnel::Tunnel;
+pub use types::{
+    ChannelId, ChannelSpec, CloseReason, RouterConfig, RouterError, RouterEvent, RouterStatus,
+};
+use uplink::Uplink;
+use wire::Frame;
 
 /// Connects subscribers through nodes that do not hold their topic.
-pub struct Router {}
+///
+/// After any batch of calls, the owner drains [`Self::poll_event`] and [`Self::poll_peer_state`],
+/// calls [`Self::poll_transmit`] for each link that [`Self::poll_ready`] returns, and arms a timer
+/// for [`Self::poll_timeout`].
+pub struct Router {
+    config: RouterConfig,
+    rng: SeededRng,
+    /// The time of the latest input.
+    now: Instant,
+    neighbours: BTreeMap<LinkId, Neighbour>,
+    /// The links that have had a shared channel.
+    sharing_links: BTreeSet<LinkId>,
+    tree: Tree,
+    uplink: Option<Uplink>,
+    /// When the uplink moves to the tree parent, while the two differ.
+    pending_attachment: Option<Instant>,
+    channels: BTreeMap<ChannelId, Box<Channel>>,
+    channel_ids: BTreeMap<ChannelName, ChannelId>,
+    next_channel_id: u64,
+    local_channel_count: usize,
+    /// The public channels that the owner has been asked to subscribe to on behalf of others.
+    served: BTreeSet<Subscription>,
+    scheduler: Scheduler,
+    circuits: BTreeMap<CircuitId, Circuit>,
+    next_circuit_id: u64,
+    /// Circuits whose local end may have something to send.
+    unflushed_circuits: BTreeSet<CircuitId>,
+    sweep_at: Option<Instant>,
+    tunnel: Tunnel,
+    probes: Probes,
+    meter: ForwardingMeter,
+    saves: SaveSchedule,
+    outbox: Outbox,
+    events: VecDeque<RouterEvent>,
+    counters: RouterStatus,
+}
 
 impl Router {
     /// Creates a router without links.
     pub fn new(config: RouterConfig, rng: SeededRng) -> Self {
-        Self {}
+        Self {
+            config,
+            rng,
+            now: Instant::ZERO,
+            neighbours: BTreeMap::new(),
+            sharing_links: BTreeSet::new(),
+            tree: Tree::new(&config),
+            uplink: None,
+            pending_attachment: None,
+            channels: BTreeMap::new(),
+            channel_ids: BTreeMap::new(),
+            next_channel_id: 0,
+            local_channel_count: 0,
+            served: BTreeSet::new(),
+            scheduler: Scheduler::default(),
+            circuits: BTreeMap::new(),
+            next_circuit_id: 0,
+            unflushed_circuits: BTreeSet::new(),
+            sweep_at: None,
+            tunnel: Tunnel::Unneeded,
+            probes: Probes::default(),
+            meter: ForwardingMeter::default(),
+            saves: SaveSchedule::default(),
+            outbox: Outbox::default(),
+            events: VecDeque::new(),
+            counters: RouterStatus::default(),
+        }
     }
+
+    /// Limits the bytes forwarded on behalf of other nodes. `Some(0)` disables forwarding.
+    pub fn set_forwarding_limit(&mut self, bytes_per_hour: Option<u64>) {
+        self.meter.set_limit(bytes_per_hour);
+    }
+
+    /// Returns gauges and counters for diagnostics.
+    pub fn get_status(&self) -> RouterStatus {
+        RouterStatus {
+            parent: self.get_uplink_link(),
+            tree_depth: self.tree.get_depth(),
+            channel_count: self.channels.len(),
+            circuit_count: self.circuits.len(),
+            waiting_channel_count: self.scheduler.count_waiting_channels(),
+            queued_bytes: self.outbox.get_bulk_bytes(),
+            forwarded_bytes: self.meter.forwarded_bytes,
+            ..self.counters
+        }
+    }
+
     /// Adds a link. `saved_state` is the last state returned for this peer.
     pub fn handle_link_up(
         &mut self,
@@ -27,61 +150,100 @@ impl Router {
         peer: &PeerInfo,
         saved_state: Option<&[u8]>,
     ) {
+        self.now = now;
+        let neighbour = Neighbour::new(peer, SavedTables::decode(saved_state));
+        self.outbox
+            .add_link(link, self.config.is_relay && peer.is_relay);
+        self.saves.add_link(now, link);
+        self.tree.add_edge(now, link, neighbour.kind);
+        self.neighbours.insert(link, neighbour);
     }
+
     /// Removes a link and returns the state to save for its peer.
     pub fn handle_link_down(&mut self, now: Instant, link: LinkId) -> Option<Vec<u8>> {
-        None
+        self.now = now;
+        let circuits: Vec<CircuitId> = self
+            .neighbours
+            .get(&link)?
+            .circuits
+            .values()
+            .copied()
+            .collect();
+        let state = self.encode_peer_state(link);
+        self.outbox.remove_link(link);
+        if self.get_uplink_link() == Some(link) {
+            self.attach_uplink(None);
+            self.pending_attachment = Some(now);
+        }
+        self.remove_all_aliases(link);
+        for circuit in circuits {
+            self.reset_circuit(circuit, None);
+        }
+        self.scheduler.release_link(link);
+        self.tree.remove_edge(now, link);
+        self.saves.remove_link(link);
+        self.sharing_links.remove(&link);
+        self.neighbours.remove(&link);
+        state
     }
-    /// Returns a live link's changed state, which the owner saves so that it survives a crash.
-    pub fn poll_peer_state(&mut self) -> Option<(LinkId, Vec<u8>)> {
-        None
-    }
-    /// Handles a router message from a neighbour.
+
+    /// Handles a router message from a neighbour. After an error the link must be closed.
     pub fn handle_message(
         &mut self,
         now: Instant,
         link: LinkId,
-        bytes: &[u8],
+        mut bytes: &[u8],
     ) -> Result<(), RouterError> {
+        self.now = now;
+        while !bytes.is_empty() && self.neighbours.contains_key(&link) {
+            let (frame, remaining) = Frame::decode(bytes)?;
+            self.handle_frame(link, frame)?;
+            bytes = remaining;
+        }
         Ok(())
     }
-    /// Subscribes to a channel. Calls are counted: an equal `spec` returns the same id, which
-    /// stays valid until as many `unsubscribe` calls.
-    pub fn subscribe(&mut self, now: Instant, spec: ChannelSpec) -> ChannelId {
-        ChannelId(0)
-    }
-    /// Reverses one `subscribe` call.
-    pub fn unsubscribe(&mut self, now: Instant, channel: ChannelId) {}
-    /// Sets the fingerprint of the local copy. Call it after `subscribe` and after every change.
-    pub fn set_fingerprint(&mut self, now: Instant, channel: ChannelId, fingerprint: Hash) {}
-    /// Postpones repairs of this node while a direct session fetches the channel's topic.
-    pub fn set_deferred(&mut self, now: Instant, channel: ChannelId, is_deferred: bool) {}
-    /// Records whether the direct session on `link` covers the channel.
-    pub fn set_shared(&mut self, now: Instant, link: LinkId, channel: ChannelId, is_shared: bool) {}
-    /// Makes this node's repairs of the channel immediate and interactive.
-    pub fn set_urgent(&mut self, now: Instant, channel: ChannelId, is_urgent: bool) {}
-    /// Sends `bytes` to the other subscribers, best effort. Call it before `set_fingerprint`.
-    pub fn multicast(&mut self, now: Instant, channel: ChannelId, bytes: &[u8]) {}
-    /// Opens a circuit to the neighbour on `link`, which also subscribes to the channel.
-    pub fn open_direct_circuit(&mut self, now: Instant, link: LinkId, channel: ChannelId) {}
-    /// Queues a message of at most `MAX_MESSAGE_BYTES`, also if the circuit is not writable.
-    pub fn send_circuit(&mut self, now: Instant, circuit: CircuitId, bytes: &[u8]) {}
-    /// Whether the circuit has room for bulk data.
-    pub fn is_circuit_writable(&self, circuit: CircuitId) -> bool {
-        false
-    }
-    /// Closes a circuit. No further event names it.
-    pub fn close_circuit(&mut self, now: Instant, circuit: CircuitId, reason: CloseReason) {}
+
     /// Runs the timers that are due.
-    pub fn handle_timeout(&mut self, now: Instant) {}
-    /// Returns when `handle_timeout` is next needed. It may be in the past.
-    pub fn poll_timeout(&self) -> Option<Instant> {
-        None
+    pub fn handle_timeout(&mut self, now: Instant) {
+        self.now = now;
+        self.update_tree();
+        if self.is_due(self.tunnel.poll_timeout()) {
+            self.open_tunnel();
+        }
+        if self.is_due(self.sweep_at) {
+            self.sweep_circuits();
+        }
+        self.run_probes();
+        self.run_scheduler();
+        self.flush_uplink();
+        self.saves.handle_timeout(now);
     }
+
+    /// Returns when [`Self::handle_timeout`] is next needed. It may be in the past.
+    pub fn poll_timeout(&self) -> Option<Instant> {
+        let deadlines = [
+            self.tree.poll_timeout(),
+            self.pending_attachment,
+            self.tunnel.poll_timeout(),
+            self.sweep_at,
+            self.probes.poll_timeout(),
+            self.scheduler.poll_timeout(),
+            self.uplink.as_ref().and_then(Uplink::poll_timeout),
+            self.saves.poll_timeout(),
+        ];
+        deadlines.into_iter().flatten().min()
+    }
+
     /// Returns a link that has gained something to transmit.
     pub fn poll_ready(&mut self) -> Option<LinkId> {
-        None
+        for (link, frame) in self.tree.output.drain(..) {
+            self.outbox.send_control(link, &frame);
+        }
+        self.flush_local_ends();
+        self.flush_uplink();
+        self.outbox.poll_ready()
     }
+
     /// Returns the next message for `link`. Catch-up traffic is held back unless `bulk_allowed`;
     /// poll again when the link drains.
     pub fn poll_transmit(
@@ -89,10 +251,83 @@ impl Router {
         link: LinkId,
         bulk_allowed: bool,
     ) -> Option<(Priority, Vec<u8>)> {
-        None
+        self.outbox.poll_message(link, bulk_allowed)
     }
+
     /// Returns the next event.
     pub fn poll_event(&mut self) -> Option<RouterEvent> {
-        None
+        self.events.pop_front()
+    }
+
+    fn handle_frame(&mut self, link: LinkId, frame: Frame<'_>) -> Result<(), RouterError> {
+        match frame {
+            Frame::Route {
+                route,
+                accepts_vouching,
+            } => {
+                self.get_neighbour_mut(link).accepts_vouching = accepts_vouching;
+                self.tree.handle_offer(self.now, link, Some(route));
+            }
+            Frame::Retract => self.tree.handle_offer(self.now, link, None),
+            Frame::SequenceRequest { root, sequence } => self
+                .tree
+                .handle_sequence_request(self.now, link, root, sequence),
+            Frame::Resume {
+                aliases_hash,
+                reports_hash,
+            } => self.handle_resume(link, aliases_hash, reports_hash)?,
+            Frame::Resumed(resumption) => self.handle_resumed(link, resumption),
+            Frame::DeclarePrivate { channels, proof } => {
+                self.handle_private_declaration(link, channels, proof)?
+            }
+            Frame::DeclarePublic {
+                alias,
+                subscription,
+            } => self.handle_public_declaration(link, alias, subscription)?,
+            Frame::Report { alias, report } => self.handle_report(link, alias, report),
+            Frame::Withdraw(alias) => {
+                self.remove_alias(link, alias);
+                self.schedule_save(link);
+            }
+            Frame::Probe(seed) => self.handle_probe(link, &seed),
+            Frame::Detach => self.remove_all_aliases(link),
+            Frame::ProofRequest {
+                binding,
+                hop_count,
+                aliases,
+            } => self.handle_proof_request(link, binding, hop_count, &aliases),
+            Frame::Proof {
+                binding,
+                tags,
+                proof,
+            } => self.handle_proof(link, binding, tags, proof),
+            Frame::Solicit { alias, selection } => self.handle_solicit(link, alias, selection),
+            Frame::MulticastUp(multicast) => {
+                self.handle_multicast(link, Direction::TowardRoot, multicast)
+            }
+            Frame::MulticastDown(multicast) => {
+                self.handle_multicast(link, Direction::FromRoot, multicast)
+            }
+            Frame::Open { number, request } => self.handle_open(link, number, request)?,
+            Frame::Circuit { number, signal } => self.handle_signal(link, number, signal),
+        }
+        Ok(())
+    }
+
+    fn update_tree(&mut self) {
+        if self.is_due(self.tree.poll_timeout()) {
+            self.tree.handle_timeout(self.now);
+        }
+        self.follow_tree_parent();
+    }
+
+    fn is_due(&self, deadline: Option<Instant>) -> bool {
+        deadline.is_some_and(|deadline| deadline <= self.now)
+    }
+
+    fn get_neighbour_mut(&mut self, link: LinkId) -> &mut Neighbour {
+        self.neighbours
+            .get_mut(&link)
+            .expect("ports, legs and the uplink name only live links")
     }
 }

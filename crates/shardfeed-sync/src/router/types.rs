@@ -3,7 +3,7 @@
 use shardfeed_core::codec::DecodeError;
 use shardfeed_core::{Hash, PeerKey, Secret, Subscription};
 
-use crate::{CircuitId, LinkId, Role};
+use crate::{CircuitId, LinkId, PeerInfo, Role};
 
 /// What a router knows about its own node.
 #[derive(Debug, Clone, Copy)]
@@ -23,7 +23,7 @@ pub enum ChannelSpec {
     Private(Secret),
 }
 
-/// A local subscription to a channel. A router never reuses an id.
+/// A local subscription to a channel. An id never names two different channels.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct ChannelId(pub u64);
 
@@ -49,6 +49,13 @@ pub enum RouterEvent {
         role: Role,
         /// Unique to the circuit and equal at both ends.
         handshake_hash: Hash,
+    },
+    /// A circuit to another relay is ready. It carries a link session, as if the two were neighbours.
+    TunnelOpened {
+        /// The new circuit.
+        circuit: CircuitId,
+        /// The other relay. Its key is stable but not authenticated.
+        peer: PeerInfo,
     },
     /// A whole message arrived. Messages of one circuit arrive in order.
     CircuitMessage {
@@ -95,4 +102,39 @@ pub enum RouterError {
     /// The message is not a sequence of frames.
     #[error("malformed router message: {0}")]
     Malformed(#[from] DecodeError),
+    /// A private channel was declared without a valid proof of possession for this link.
+    #[error("missing or invalid proof of possession for a declared channel")]
+    InvalidProof,
+    /// A declared public channel names a private topic or exceeds the size limit.
+    #[error("declared subscription is not public or exceeds the size limit")]
+    InvalidSubscription,
+    /// A channel was declared under an alias that is in use.
+    #[error("channel alias {0} is already in use")]
+    DuplicateAlias(u32),
+    /// A circuit was opened under a number that is in use or belongs to this node.
+    #[error("circuit number {0} is in use or has the wrong parity")]
+    InvalidCircuitNumber(u64),
+}
+
+/// A snapshot of a router, for status pages and metrics.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
+pub struct RouterStatus {
+    /// The link toward the root; `None` at the root.
+    pub parent: Option<LinkId>,
+    /// The number of links between this node and the root.
+    pub tree_depth: u8,
+    /// The channels with subscribers on this node or in its subtree.
+    pub channel_count: usize,
+    /// The circuits that end at or pass through this node.
+    pub circuit_count: usize,
+    /// The channels whose repairs wait for capacity.
+    pub waiting_channel_count: usize,
+    /// The circuit bytes that wait for a link.
+    pub queued_bytes: usize,
+    /// The bytes forwarded on behalf of other nodes so far.
+    pub forwarded_bytes: u64,
+    /// The repairs that have ended so far.
+    pub repair_count: u64,
+    /// How many of those were reset or stalled.
+    pub failed_repair_count: u64,
 }

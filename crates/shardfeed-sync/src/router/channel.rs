@@ -1,0 +1,358 @@
+//! One channel at one node: its ports, their digests, and which of them are known to be behind.
+//!
+//! Digests are opaque, but replicas only grow. When a port moves from one digest to another, every
+//! port that still has the old one is therefore behind.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use shardfeed_core::{Instant, Selection};
+
+use super::keys::{ChannelKey, ChannelName};
+use super::wire::{Alias, Digest, Report};
+use crate::LinkId;
+
+/// How long digests may differ after a multicast frame before a repair starts.
+const MULTICAST_GRACE: Duration = Duration::from_secs(4);
+/// The same without multicast. It covers direct sessions and the batching of reports.
+const DEFAULT_GRACE: Duration = Duration::from_millis(1200);
+/// The longest that a mismatch is tolerated for any reason other than lack of capacity.
+pub(super) const MAX_POSTPONEMENT: Duration = Duration::from_secs(12);
+/// How long after the last new subscriber a forwarder expects more, and with them new data.
+const ARRIVAL_SETTLE_TIME: Duration = Duration::from_secs(2);
+/// The pause between a repair and the next one of the same port.
+const REPAIR_INTERVAL: Duration = Duration::from_millis(250);
+/// The longest backoff while the failure count is low or the channel's digests keep changing.
+const MAX_ACTIVE_BACKOFF: Duration = Duration::from_secs(8);
+/// After this many failures in a row the mismatch is taken to be permanent, as with a local block.
+const PERSISTENT_FAILURE_COUNT: u8 = 10;
+const PERSISTENT_FAILURE_BACKOFF: Duration = Duration::from_secs(40);
+
+/// Where subscribers are: on this node, or behind a child link.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum PortId {
+    Local,
+    Link(LinkId),
+}
+
+impl PortId {
+    pub(super) fn as_link(self) -> Option<LinkId> {
+        match self {
+            Self::Local => None,
+            Self::Link(link) => Some(link),
+        }
+    }
+}
+
+/// What a port is expected to do in a repair.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub(super) enum RepairRole {
+    /// It only gives.
+    Source,
+    /// It only receives.
+    Target,
+    /// It gives and receives, and ends ahead of the ports that had its digest.
+    Merger,
+}
+
+pub(super) struct Port {
+    pub(super) id: PortId,
+    pub(super) alias: Alias,
+    pub(super) report: Report,
+    /// Whether another port is known to hold more.
+    pub(super) is_behind: bool,
+    pub(super) is_merging: bool,
+    pub(super) repair_count: u16,
+    /// Consecutive repairs that failed or changed nothing.
+    pub(super) failure_count: u8,
+    /// When the port's current mismatch began.
+    pub(super) mismatch_since: Instant,
+    /// The earliest time for a repair of this port.
+    pub(super) due_at: Instant,
+}
+
+/// This node's own subscription.
+pub(super) struct LocalSubscription {
+    pub(super) key: ChannelKey,
+    pub(super) reference_count: usize,
+}
+
+pub(super) struct Channel {
+    pub(super) name: ChannelName,
+    pub(super) local: Option<Box<LocalSubscription>>,
+    /// Ordered by id.
+    pub(super) ports: Vec<Port>,
+    /// The number of aliases that children hold for this channel.
+    pub(super) alias_count: u32,
+    /// The most advanced digest known. It is reported to the parent and spread to the other ports.
+    pub(super) reference: Digest,
+    pub(super) created_at: Instant,
+    /// Until when repairs of ports that are merely behind wait for more data to appear.
+    pub(super) settled_at: Instant,
+    /// Until when a multicast frame may be in flight.
+    multicast_until: Instant,
+    /// The expected size of the next repair; 0 if unknown.
+    pub(super) repair_bytes: u32,
+    pub(super) evaluation_at: Option<Instant>,
+    /// The selections solicited from each child, or by the parent (`None`).
+    pub(super) solicitations: BTreeSet<(Option<LinkId>, Selection)>,
+}
+
+impl Channel {
+    pub(super) fn new(now: Instant, name: ChannelName) -> Self {
+        Self {
+            name,
+            local: None,
+            ports: Vec::new(),
+            alias_count: 0,
+            reference: Digest::default(),
+            created_at: now,
+            settled_at: now,
+            multicast_until: now,
+            repair_bytes: 0,
+            evaluation_at: None,
+            solicitations: BTreeSet::new(),
+        }
+    }
+
+    pub(super) fn get_key(&self) -> Option<&ChannelKey> {
+        self.local.as_ref().map(|local| &local.key)
+    }
+
+    fn find_port(&self, id: PortId) -> Result<usize, usize> {
+        self.ports.binary_search_by_key(&id, |port| port.id)
+    }
+
+    pub(super) fn get_port(&self, id: PortId) -> Option<&Port> {
+        self.find_port(id).ok().map(|index| &self.ports[index])
+    }
+
+    fn get_port_mut(&mut self, id: PortId) -> Option<&mut Port> {
+        self.find_port(id).ok().map(|index| &mut self.ports[index])
+    }
+
+    /// Iterates over the child links that have subscribers, with their aliases.
+    pub(super) fn iter_links(&self) -> impl Iterator<Item = (LinkId, Alias)> {
+        self.ports
+            .iter()
+            .filter_map(|port| Some((port.id.as_link()?, port.alias)))
+    }
+
+    pub(super) fn has_mismatch(&self) -> bool {
+        self.ports
+            .iter()
+            .any(|port| port.report.digest != self.reference)
+    }
+
+    /// Returns what to tell the parent, or `None` without subscribers.
+    pub(super) fn summarize_ports(&self) -> Option<Report> {
+        let first = self.ports.first()?;
+        if first.id == PortId::Local {
+            return Some(first.report);
+        }
+        let subscriber_count: u64 = self.ports.iter().map(|port| 1 << port.report.weight).sum();
+        Some(Report {
+            digest: self.reference,
+            weight: subscriber_count.ilog2().min(31) as u8,
+            is_deferred: self.ports.iter().all(|port| port.report.is_deferred),
+            is_urgent: self.ports.iter().any(|port| port.report.is_urgent),
+        })
+    }
+
+    /// Selects the port that a circuit from the parent leads to.
+    pub(super) fn select_representative(&self) -> Option<&Port> {
+        self.ports.iter().min_by_key(|port| {
+            (
+                port.id != PortId::Local,
+                port.report.digest != self.reference,
+                port.failure_count,
+                port.report.is_deferred,
+                port.repair_count,
+            )
+        })
+    }
+
+    pub(super) fn record_multicast(&mut self, now: Instant) {
+        self.multicast_until = now + MULTICAST_GRACE;
+    }
+
+    pub(super) fn set_report(&mut self, now: Instant, id: PortId, alias: Alias, report: Report) {
+        match self.find_port(id) {
+            Ok(index) => {
+                if self.ports[index].report.digest != report.digest {
+                    self.change_digest(now, index, report.digest);
+                }
+                let port = &mut self.ports[index];
+                if report.is_urgent && !port.report.is_urgent && port.failure_count == 0 {
+                    port.due_at = now;
+                }
+                (port.alias, port.report) = (alias, report);
+            }
+            Err(index) => {
+                let port = Port {
+                    id,
+                    alias,
+                    report,
+                    is_behind: self.is_digest_behind(report.digest).unwrap_or(false),
+                    is_merging: false,
+                    repair_count: 0,
+                    failure_count: 0,
+                    mismatch_since: now,
+                    due_at: if report.is_urgent {
+                        now
+                    } else {
+                        now + DEFAULT_GRACE
+                    },
+                };
+                // Most channels have one or two ports for their whole life.
+                if self.ports.len() < 2 {
+                    self.ports.reserve_exact(1);
+                }
+                self.ports.insert(index, port);
+                self.settled_at = now + ARRIVAL_SETTLE_TIME;
+            }
+        }
+        self.update_reference();
+    }
+
+    pub(super) fn remove_port(&mut self, id: PortId) {
+        if let Ok(index) = self.find_port(id) {
+            self.ports.remove(index);
+            self.update_reference();
+        }
+    }
+
+    /// Marks a port as taking part in a repair and returns its digest.
+    pub(super) fn begin_repair(&mut self, id: PortId, role: RepairRole) -> Digest {
+        let Some(port) = self.get_port_mut(id) else {
+            return Digest::default();
+        };
+        port.repair_count = port.repair_count.saturating_add(1);
+        port.is_merging |= role == RepairRole::Merger;
+        port.report.digest
+    }
+
+    /// Reverses [`Self::begin_repair`].
+    pub(super) fn end_repair(
+        &mut self,
+        now: Instant,
+        id: PortId,
+        role: RepairRole,
+        outcome: RepairOutcome,
+    ) {
+        let Some(port) = self.get_port_mut(id) else {
+            return;
+        };
+        port.repair_count = port.repair_count.saturating_sub(1);
+        port.is_merging &= role != RepairRole::Merger;
+        match outcome {
+            RepairOutcome::Progressed => port.failure_count = 0,
+            RepairOutcome::Abandoned => {}
+            RepairOutcome::Unchanged if role == RepairRole::Source || port.report.is_deferred => {}
+            RepairOutcome::Unchanged | RepairOutcome::Failed => {
+                port.failure_count = port.failure_count.saturating_add(1)
+            }
+        }
+        port.due_at = now
+            + match port.failure_count {
+                count @ ..PERSISTENT_FAILURE_COUNT => {
+                    (REPAIR_INTERVAL * (1 << count)).min(MAX_ACTIVE_BACKOFF)
+                }
+                _ => PERSISTENT_FAILURE_BACKOFF,
+            };
+        if role == RepairRole::Merger && outcome == RepairOutcome::Progressed {
+            self.reference = port.report.digest;
+        }
+        self.update_reference();
+    }
+
+    /// Whether the ports that have `digest` are behind; `None` if no port has it.
+    fn is_digest_behind(&self, digest: Digest) -> Option<bool> {
+        self.ports
+            .iter()
+            .filter(|port| port.report.digest == digest)
+            .map(|port| port.is_behind)
+            .min()
+    }
+
+    fn change_digest(&mut self, now: Instant, index: usize, digest: Digest) {
+        let is_multicast_recent = now < self.multicast_until;
+        let grace = if is_multicast_recent {
+            MULTICAST_GRACE
+        } else {
+            DEFAULT_GRACE
+        };
+        let known_state = self.is_digest_behind(digest);
+        let port = &mut self.ports[index];
+        let previous_digest = std::mem::replace(&mut port.report.digest, digest);
+        let was_behind = port.is_behind;
+        if was_behind {
+            // A change that neither a repair nor a multicast frame explains may be new data.
+            port.is_behind = known_state.unwrap_or(port.repair_count > 0 || is_multicast_recent);
+        } else if previous_digest == self.reference {
+            self.reference = digest;
+            port.mismatch_since = now;
+        }
+        if port.repair_count == 0 && !port.report.is_urgent {
+            port.due_at = port
+                .due_at
+                .max((now + grace).min(port.mismatch_since + MAX_POSTPONEMENT));
+        }
+        for port in &mut self.ports {
+            port.due_at = port.due_at.min(now + MAX_ACTIVE_BACKOFF);
+            if was_behind {
+                continue;
+            }
+            if port.report.digest == digest {
+                port.is_behind = false;
+            } else if port.report.digest == previous_digest && !port.is_behind && !port.is_merging {
+                port.is_behind = true;
+                port.mismatch_since = now;
+                if is_multicast_recent || !port.report.is_urgent {
+                    port.due_at = port.due_at.max(now + grace);
+                }
+            }
+        }
+    }
+
+    fn update_reference(&mut self) {
+        if self
+            .ports
+            .iter()
+            .all(|port| port.is_behind || port.failure_count > 0)
+        {
+            // The ports that claimed to be ahead are gone or do not deliver.
+            self.ports
+                .iter_mut()
+                .for_each(|port| port.is_behind = false);
+        }
+        let best = self.ports.iter().min_by_key(|port| {
+            let Report {
+                digest,
+                is_urgent,
+                is_deferred,
+                ..
+            } = port.report;
+            (
+                port.id != PortId::Local,
+                port.is_behind,
+                port.failure_count > 0,
+                is_urgent,
+                is_deferred,
+                digest != self.reference,
+            )
+        });
+        self.reference = best.map_or(self.reference, |port| port.report.digest);
+    }
+}
+
+/// How a repair ended for one of its ports.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub(super) enum RepairOutcome {
+    /// The port's digest changed or equals its partner's.
+    Progressed,
+    Unchanged,
+    /// The partner left the channel.
+    Abandoned,
+    Failed,
+}

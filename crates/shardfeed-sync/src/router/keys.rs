@@ -1,0 +1,162 @@
+//! What a subscriber derives from a channel's key: tag, digests, proofs and multicast sealing.
+
+use curve25519_dalek::constants::RISTRETTO_BASEPOINT_POINT;
+use curve25519_dalek::ristretto::{CompressedRistretto, RistrettoPoint};
+use curve25519_dalek::scalar::Scalar;
+use curve25519_dalek::traits::VartimeMultiscalarMul;
+use serde::{Deserialize, Serialize};
+use shardfeed_core::codec::{Reader, encode_value, write_bytes};
+use shardfeed_core::crypto::{compute_hash, open_deterministic, seal_deterministic};
+use shardfeed_core::{Hash, Secret, SeededRng, Subscription};
+
+use super::ChannelSpec;
+use super::limits::MAX_MULTICAST_BYTES;
+use super::wire::{Digest, truncate_hash};
+
+const MIN_PADDING_STEP: usize = 64;
+
+/// The name of a private channel: the Ristretto255 public key of a scalar derived from its key.
+pub(super) type Tag = [u8; 32];
+
+/// A channel as forwarders know it.
+#[derive(Debug, Clone, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(super) enum ChannelName {
+    Private(Tag),
+    Public(Box<Subscription>),
+}
+
+impl ChannelName {
+    pub(super) fn as_subscription(&self) -> Option<&Subscription> {
+        match self {
+            Self::Private(_) => None,
+            Self::Public(subscription) => Some(subscription),
+        }
+    }
+}
+
+/// The key shared by a channel's subscribers. Anyone can compute that of a public channel.
+#[derive(Clone)]
+pub(super) struct ChannelKey(Secret);
+
+impl ChannelKey {
+    pub(super) fn from_spec(spec: ChannelSpec) -> (ChannelName, Self) {
+        match spec {
+            ChannelSpec::Public(subscription) => {
+                let key = Self::from_public_name(&encode_value(&subscription));
+                (ChannelName::Public(Box::new(subscription)), key)
+            }
+            ChannelSpec::Private(secret) => {
+                let tag = RistrettoPoint::mul_base(&derive_scalar(&secret))
+                    .compress()
+                    .0;
+                (ChannelName::Private(tag), Self(secret))
+            }
+        }
+    }
+
+    pub(super) fn from_public_name(name: &[u8]) -> Self {
+        Self(Secret::from_bytes(
+            compute_hash("public channel key", &[name]).0,
+        ))
+    }
+
+    pub(super) fn compute_digest(&self, fingerprint: &Hash) -> Digest {
+        truncate_hash(self.0.compute_mac("channel digest", &fingerprint.0))
+    }
+
+    /// Computes the token that opens a direct circuit on the link named by `binding`.
+    pub(super) fn compute_direct_token(&self, binding: &Hash) -> [u8; 16] {
+        truncate_hash(self.0.compute_mac("channel direct token", &binding.0))
+    }
+
+    pub(super) fn derive_circuit_key(&self) -> Secret {
+        self.0.derive_secret("channel circuit key", &[])
+    }
+
+    /// Pads `message` by at most 64 bytes or an eighth of its length, and seals it.
+    pub(super) fn seal_multicast(&self, message: &[u8]) -> Vec<u8> {
+        let mut padded = Vec::new();
+        write_bytes(&mut padded, message);
+        let step = (padded.len().next_power_of_two() / 16).max(MIN_PADDING_STEP);
+        padded.resize(padded.len().next_multiple_of(step), 0);
+        seal_deterministic(&self.derive_multicast_key(), &[], &padded)
+    }
+
+    pub(super) fn open_multicast(&self, sealed: &[u8]) -> Option<Vec<u8>> {
+        let padded = open_deterministic(&self.derive_multicast_key(), &[], sealed).ok()?;
+        Reader::new(&padded)
+            .read_bytes("multicast length", MAX_MULTICAST_BYTES)
+            .ok()
+            .map(Vec::from)
+    }
+
+    fn derive_multicast_key(&self) -> Secret {
+        self.0.derive_secret("channel multicast key", &[])
+    }
+}
+
+/// One Schnorr proof that the prover knows the scalars of several tags.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) struct Possession {
+    commitment: [u8; 32],
+    response: [u8; 32],
+}
+
+impl Possession {
+    /// Proves possession of the keys of `channels` for the link named by `binding`.
+    pub(super) fn prove(
+        binding: &Hash,
+        channels: &[(Tag, ChannelKey)],
+        rng: &mut SeededRng,
+    ) -> Self {
+        let tags: Vec<Tag> = channels.iter().map(|(tag, _)| *tag).collect();
+        // Hashing the statement into the nonce keeps the keys safe if the generator's state repeats.
+        let statement = compute_hash("possession statement", &[&binding.0, tags.as_flattened()]);
+        let nonce =
+            derive_scalar(&Secret::generate(rng).derive_secret("possession nonce", &statement.0));
+        let commitment = RistrettoPoint::mul_base(&nonce).compress().0;
+        let challenges = compute_challenges(binding, &commitment, &tags);
+        let weighted_keys = channels
+            .iter()
+            .zip(challenges)
+            .map(|((_, key), challenge)| challenge * derive_scalar(&key.0));
+        Self {
+            commitment,
+            response: (nonce - weighted_keys.sum::<Scalar>()).to_bytes(),
+        }
+    }
+
+    pub(super) fn is_valid(&self, binding: &Hash, tags: &[Tag]) -> bool {
+        let mut scalars = compute_challenges(binding, &self.commitment, tags);
+        scalars.push(Scalar::from_bytes_mod_order(self.response));
+        let points = tags
+            .iter()
+            .map(|tag| CompressedRistretto(*tag).decompress())
+            .chain([Some(RISTRETTO_BASEPOINT_POINT)]);
+        RistrettoPoint::optional_multiscalar_mul(scalars, points)
+            .is_some_and(|point| point.compress().0 == self.commitment)
+    }
+}
+
+/// Returns an independent 128-bit challenge for each tag.
+fn compute_challenges(binding: &Hash, commitment: &[u8; 32], tags: &[Tag]) -> Vec<Scalar> {
+    let seed = compute_hash(
+        "possession challenge",
+        &[&binding.0, commitment, tags.as_flattened()],
+    );
+    let mut stream = blake3::Hasher::new_keyed(&seed.0).finalize_xof();
+    let read_challenge = |_| {
+        let mut bytes = [0; 16];
+        stream.fill(&mut bytes);
+        Scalar::from(u128::from_le_bytes(bytes))
+    };
+    tags.iter().map(read_challenge).collect()
+}
+
+fn derive_scalar(secret: &Secret) -> Scalar {
+    let mut bytes = [0; 64];
+    for (index, half) in (0..).zip(bytes.chunks_mut(32)) {
+        half.copy_from_slice(secret.derive_secret("channel scalar", &[index]).as_bytes());
+    }
+    Scalar::from_bytes_mod_order_wide(&bytes)
+}

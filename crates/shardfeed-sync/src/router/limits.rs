@@ -1,0 +1,36 @@
+//! Limits on what neighbours can make a router hold or send.
+
+/// The largest multicast message. Larger updates spread through repairs.
+pub const MAX_MULTICAST_BYTES: usize = 32 * 1024;
+
+/// The greatest depth of the spanning tree.
+pub(super) const MAX_TREE_DEPTH: u8 = 64;
+/// The most links that a multicast frame, a proof or a circuit may cross.
+pub(super) const MAX_HOP_COUNT: u8 = 2 * MAX_TREE_DEPTH;
+
+/// The most channels that one neighbour may declare. Further declarations are ignored.
+pub(super) const MAX_CHANNELS_PER_LINK: usize = 32 * 1024;
+/// The same limit for a relay whose key is pinned.
+pub(super) const MAX_CHANNELS_PER_TRUSTED_LINK: usize = 1 << 20;
+/// With this many channels in total, only relays whose keys are pinned may add new ones.
+pub(super) const MAX_CHANNEL_COUNT: usize = 400_000;
+/// A public subscription counts as one more channel for each multiple of this encoded size.
+pub(super) const SUBSCRIPTION_BYTES_PER_CHANNEL: usize = 64;
+/// The largest encoded public subscription that is forwarded.
+pub(super) const MAX_SUBSCRIPTION_BYTES: usize = 16 * 1024;
+/// The most channels that one frame may declare or prove.
+pub(super) const MAX_CHANNELS_PER_FRAME: usize = 256;
+/// The most distinct selections of one public topic that a phone matches against each other.
+pub(super) const MAX_SELECTIONS_PER_TOPIC: usize = 32;
+
+/// The most circuits that a neighbour may hold open on one link. Further ones are reset.
+pub(super) const MAX_CIRCUITS_PER_LINK: usize = 256;
+/// The same limit for the parent, which opens circuits on behalf of the rest of the tree.
+pub(super) const MAX_CIRCUITS_PER_UPLINK: usize = 8192;
+/// The circuit bytes queued over all links. A circuit that exceeds it is reset.
+pub(super) const MAX_QUEUED_BYTES: usize = 96 << 20;
+
+/// The multicast rate accepted from a child that is not a pinned relay. The excess is dropped.
+pub(super) const MULTICAST_BYTES_PER_SECOND: u64 = 32 * 1024;
+/// The burst that goes with [`MULTICAST_BYTES_PER_SECOND`].
+pub(super) const MULTICAST_BURST_BYTES: u64 = 512 * 1024;

@@ -1,0 +1,71 @@
+//! What a router keeps for each link.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use shardfeed_core::crypto::compute_hash;
+use shardfeed_core::{Hash, Instant};
+
+use super::ChannelId;
+use super::limits::{MULTICAST_BURST_BYTES, MULTICAST_BYTES_PER_SECOND};
+use super::resume::SavedTables;
+use super::tree::EdgeKind;
+use super::wire::{Alias, CircuitNumber};
+use crate::{CircuitId, PeerInfo, Role, TokenBucket};
+
+pub(super) struct Neighbour {
+    pub(super) kind: EdgeKind,
+    /// Names this link in proofs of possession.
+    pub(super) binding: Hash,
+    /// Whether the neighbour accepts this node's declarations without proof.
+    pub(super) accepts_vouching: bool,
+    /// The channels that the neighbour declared as a child.
+    pub(super) aliases: BTreeMap<Alias, ChannelId>,
+    /// How much of the per-link channel limit `aliases` uses.
+    pub(super) channel_charge: usize,
+    pub(super) has_exceeded_channel_limit: bool,
+    /// The number of tags for which a proof was requested and not yet received.
+    pub(super) expected_proof_count: usize,
+    /// The local subscriptions that the direct session on this link covers.
+    pub(super) shared_channels: BTreeSet<ChannelId>,
+    pub(super) circuits: BTreeMap<CircuitNumber, CircuitId>,
+    /// The running repairs that involve subscribers behind this child.
+    pub(super) repair_count: usize,
+    pub(super) next_circuit_number: CircuitNumber,
+    pub(super) multicast_tokens: TokenBucket,
+    pub(super) probe_allowed_at: Instant,
+    pub(super) saved: SavedTables,
+}
+
+impl Neighbour {
+    pub(super) fn new(peer: &PeerInfo, saved: SavedTables) -> Self {
+        Self {
+            kind: match (peer.is_relay, peer.is_pinned) {
+                (true, true) => EdgeKind::PinnedRelay,
+                (true, false) => EdgeKind::Relay,
+                (false, _) => EdgeKind::Phone,
+            },
+            binding: compute_hash("link binding", &[&peer.handshake_hash.0]),
+            accepts_vouching: false,
+            aliases: BTreeMap::new(),
+            channel_charge: 0,
+            has_exceeded_channel_limit: false,
+            expected_proof_count: 0,
+            shared_channels: BTreeSet::new(),
+            circuits: BTreeMap::new(),
+            repair_count: 0,
+            probe_allowed_at: Instant::ZERO,
+            next_circuit_number: CircuitNumber::from(peer.role == Role::Responder),
+            multicast_tokens: TokenBucket::new(MULTICAST_BYTES_PER_SECOND, MULTICAST_BURST_BYTES),
+            saved,
+        }
+    }
+
+    pub(super) fn is_relay(&self) -> bool {
+        self.kind <= EdgeKind::Relay
+    }
+
+    /// Whether the neighbour may vouch for its subtree.
+    pub(super) fn is_trusted(&self) -> bool {
+        self.kind == EdgeKind::PinnedRelay
+    }
+}

@@ -1,0 +1,187 @@
+//! The frames waiting for each link, by priority.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+
+use shardfeed_core::Instant;
+use shardfeed_core::codec::encode_value;
+
+use super::wire::{CircuitNumber, Frame};
+use crate::{LinkId, Priority, TokenBucket};
+
+/// Frames are added to a message until it has this size.
+const TARGET_MESSAGE_BYTES: usize = 8 * 1024;
+const INTERACTIVE_BYTES_PER_SECOND: u64 = 32 * 1024;
+const BACKHAUL_INTERACTIVE_BYTES_PER_SECOND: u64 = 256 * 1024;
+const INTERACTIVE_BURST_BYTES: u64 = 1 << 20;
+
+#[derive(Default)]
+struct Stream {
+    frames: VecDeque<Vec<u8>>,
+    byte_count: usize,
+}
+
+struct LinkQueues {
+    control: VecDeque<Vec<u8>>,
+    interactive: VecDeque<Vec<u8>>,
+    interactive_tokens: TokenBucket,
+    streams: BTreeMap<CircuitNumber, Stream>,
+    /// The streams in round-robin order.
+    turns: VecDeque<CircuitNumber>,
+}
+
+impl LinkQueues {
+    fn pop_bulk_frame(&mut self) -> Option<Vec<u8>> {
+        let number = self.turns.pop_front()?;
+        let stream = self.streams.get_mut(&number)?;
+        let frame = stream.frames.pop_front()?;
+        stream.byte_count -= frame.len();
+        if stream.frames.is_empty() {
+            self.streams.remove(&number);
+        } else {
+            self.turns.push_back(number);
+        }
+        Some(frame)
+    }
+}
+
+#[derive(Default)]
+pub(super) struct Outbox {
+    links: BTreeMap<LinkId, LinkQueues>,
+    ready_links: BTreeSet<LinkId>,
+    bulk_bytes: usize,
+}
+
+impl Outbox {
+    pub(super) fn add_link(&mut self, link: LinkId, is_backhaul: bool) {
+        let rate = if is_backhaul {
+            BACKHAUL_INTERACTIVE_BYTES_PER_SECOND
+        } else {
+            INTERACTIVE_BYTES_PER_SECOND
+        };
+        let queues = LinkQueues {
+            control: VecDeque::new(),
+            interactive: VecDeque::new(),
+            interactive_tokens: TokenBucket::new(rate, INTERACTIVE_BURST_BYTES),
+            streams: BTreeMap::new(),
+            turns: VecDeque::new(),
+        };
+        self.links.insert(link, queues);
+    }
+
+    pub(super) fn remove_link(&mut self, link: LinkId) {
+        self.ready_links.remove(&link);
+        if let Some(queues) = self.links.remove(&link) {
+            self.bulk_bytes -= queues
+                .streams
+                .values()
+                .map(|stream| stream.byte_count)
+                .sum::<usize>();
+        }
+    }
+
+    /// Returns the catch-up bytes queued over all links.
+    pub(super) fn get_bulk_bytes(&self) -> usize {
+        self.bulk_bytes
+    }
+
+    pub(super) fn send_control(&mut self, link: LinkId, frame: &Frame<'_>) {
+        if let Some(queues) = self.links.get_mut(&link) {
+            append_frame(&mut queues.control, &encode_value(frame));
+            self.ready_links.insert(link);
+        }
+    }
+
+    /// Queues an encoded frame, unless the link's interactive rate is exhausted.
+    pub(super) fn try_send_interactive(
+        &mut self,
+        now: Instant,
+        link: LinkId,
+        frame: &[u8],
+    ) -> bool {
+        let Some(queues) = self
+            .links
+            .get_mut(&link)
+            .filter(|queues| queues.interactive_tokens.has_tokens(now))
+        else {
+            return false;
+        };
+        queues
+            .interactive_tokens
+            .consume_tokens(now, frame.len() as u64);
+        append_frame(&mut queues.interactive, frame);
+        self.ready_links.insert(link);
+        true
+    }
+
+    /// Queues an encoded frame of a circuit and returns the bytes now queued for that circuit.
+    pub(super) fn send_bulk(
+        &mut self,
+        link: LinkId,
+        number: CircuitNumber,
+        frame: Vec<u8>,
+    ) -> usize {
+        let Some(queues) = self.links.get_mut(&link) else {
+            return 0;
+        };
+        let stream = queues.streams.entry(number).or_insert_with(|| {
+            queues.turns.push_back(number);
+            Stream::default()
+        });
+        stream.byte_count += frame.len();
+        self.bulk_bytes += frame.len();
+        stream.frames.push_back(frame);
+        self.ready_links.insert(link);
+        stream.byte_count
+    }
+
+    pub(super) fn has_stream(&self, link: LinkId, number: CircuitNumber) -> bool {
+        self.links
+            .get(&link)
+            .is_some_and(|queues| queues.streams.contains_key(&number))
+    }
+
+    pub(super) fn discard_stream(&mut self, link: LinkId, number: CircuitNumber) {
+        if let Some(queues) = self.links.get_mut(&link)
+            && let Some(stream) = queues.streams.remove(&number)
+        {
+            queues.turns.retain(|turn| *turn != number);
+            self.bulk_bytes -= stream.byte_count;
+        }
+    }
+
+    pub(super) fn poll_ready(&mut self) -> Option<LinkId> {
+        self.ready_links.pop_first()
+    }
+
+    pub(super) fn poll_message(
+        &mut self,
+        link: LinkId,
+        bulk_allowed: bool,
+    ) -> Option<(Priority, Vec<u8>)> {
+        let queues = self.links.get_mut(&link)?;
+        if let Some(message) = queues.control.pop_front() {
+            return Some((Priority::Control, message));
+        }
+        if let Some(message) = queues.interactive.pop_front() {
+            return Some((Priority::Interactive, message));
+        }
+        if !bulk_allowed {
+            return None;
+        }
+        let mut message = queues.pop_bulk_frame()?;
+        while message.len() < TARGET_MESSAGE_BYTES
+            && let Some(frame) = queues.pop_bulk_frame()
+        {
+            message.extend(frame);
+        }
+        self.bulk_bytes -= message.len();
+        Some((Priority::CatchUp, message))
+    }
+}
+
+fn append_frame(messages: &mut VecDeque<Vec<u8>>, frame: &[u8]) {
+    match messages.back_mut() {
+        Some(message) if message.len() < TARGET_MESSAGE_BYTES => message.extend_from_slice(frame),
+        _ => messages.push_back(frame.to_vec()),
+    }
+}

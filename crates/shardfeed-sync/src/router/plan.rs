@@ -1,0 +1,352 @@
+//! Decides which ports of a channel to pair next.
+//!
+//! Repairs run in two stages. *Gathering* merges the digests that are not known to be behind,
+//! pairwise and in parallel, until one is left. *Spreading* then repairs every other port from a
+//! port that has this digest, and each repaired port becomes a source. With `n` subscribers of
+//! which `k` bring new data, that takes about `n + k log k` circuits and `log n + log k` rounds.
+
+use std::cmp::Reverse;
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use rand::seq::IteratorRandom;
+use shardfeed_core::{Instant, SeededRng};
+
+use super::channel::{Channel, MAX_POSTPONEMENT, Port, PortId, RepairRole};
+use super::wire::Digest;
+use crate::LinkId;
+
+/// How long a deferred port may differ before it is repaired with spare capacity.
+const DEFERRAL_TIMEOUT: Duration = Duration::from_secs(20);
+/// How long it may differ before it competes with the other ports.
+const MAX_DEFERRAL: Duration = Duration::from_secs(300);
+const DEFERRAL_RECHECK_INTERVAL: Duration = Duration::from_secs(4);
+/// In a channel of this age, the reference digest is assumed to be ahead of new subscribers.
+const ESTABLISHED_AGE: Duration = Duration::from_secs(60);
+/// How many repairs of one channel a phone serves at once.
+const MAX_REPAIRS_PER_SOURCE: u16 = 3;
+
+/// The state of the node that a plan depends on.
+pub(super) trait Capacity {
+    /// Whether `link` can take another repair after the `planned_count` of this plan.
+    fn has_link_capacity(&self, link: LinkId, planned_count: u16, is_urgent: bool) -> bool;
+    /// Returns the number of circuits on `link`.
+    fn count_circuits(&self, link: LinkId) -> usize;
+    fn is_backhaul(&self, link: LinkId) -> bool;
+    /// Whether the direct session on `link` covers the channel.
+    fn is_shared(&self, link: LinkId) -> bool;
+    /// Whether so few repairs are running that deferred ports may be served.
+    fn is_idle(&self) -> bool;
+}
+
+/// A repair to start. The first port sends the first handshake message.
+#[derive(Debug, PartialEq, Eq)]
+pub(super) struct Pairing {
+    pub(super) ports: [(PortId, RepairRole); 2],
+    pub(super) is_urgent: bool,
+}
+
+#[derive(Debug, Default)]
+pub(super) struct Plan {
+    pub(super) pairings: Vec<Pairing>,
+    /// When more repairs become due.
+    pub(super) next_evaluation: Option<Instant>,
+    /// The links whose lack of capacity prevents a repair.
+    pub(super) blocking_links: Vec<LinkId>,
+    /// Whether a repair is due but exceeds the node's budget.
+    pub(super) needs_budget: bool,
+}
+
+/// Plans the repairs of `channel` that can start at `now`: all urgent ones and `budget` others.
+pub(super) fn plan_repairs(
+    channel: &Channel,
+    now: Instant,
+    budget: usize,
+    capacity: &dyn Capacity,
+    rng: &mut SeededRng,
+) -> Plan {
+    let mut planner = Planner {
+        channel,
+        now,
+        budget,
+        capacity,
+        planned_counts: vec![0; channel.ports.len()],
+        plan: Plan::default(),
+    };
+    // A subscriber syncs with each child itself, so it has nothing to gather.
+    let is_gathering = channel.local.is_none() && planner.plan_merges();
+    planner.plan_spreading(is_gathering, rng);
+    planner.plan
+}
+
+struct Planner<'a> {
+    channel: &'a Channel,
+    now: Instant,
+    budget: usize,
+    capacity: &'a dyn Capacity,
+    /// The repairs that this plan adds to each port.
+    planned_counts: Vec<u16>,
+    plan: Plan,
+}
+
+impl Planner<'_> {
+    /// Pairs the digests that may hold new data. Returns whether gathering is incomplete.
+    fn plan_merges(&mut self) -> bool {
+        let channel = self.channel;
+        let mut classes: BTreeMap<Digest, Vec<usize>> = BTreeMap::new();
+        for (index, port) in channel
+            .ports
+            .iter()
+            .enumerate()
+            .filter(|(_, port)| is_mergeable(port))
+        {
+            classes.entry(port.report.digest).or_default().push(index);
+        }
+        if classes.len() < 2 {
+            return channel.ports.iter().any(|port| port.is_merging);
+        }
+        let mut anchors = Vec::new();
+        let mut challengers = Vec::new();
+        for (digest, members) in classes {
+            if digest == channel.reference {
+                anchors =
+                    self.select_mergers(members, self.now - channel.created_at >= ESTABLISHED_AGE);
+            } else {
+                let members = members
+                    .into_iter()
+                    .filter(|index| {
+                        self.has_passed(channel.ports[*index].due_at)
+                            || channel.ports[*index].is_merging
+                    })
+                    .collect();
+                challengers.extend(self.select_mergers(members, false));
+            }
+        }
+        let is_urgent = channel
+            .ports
+            .iter()
+            .any(|port| port.report.is_urgent && port.failure_count == 0);
+        while let Some(challenger) = challengers.pop()
+            && let Some(partner) = anchors.pop().or_else(|| challengers.pop())
+        {
+            self.add_pairing(
+                [
+                    (partner, RepairRole::Merger),
+                    (challenger, RepairRole::Merger),
+                ],
+                is_urgent,
+            );
+        }
+        true
+    }
+
+    /// Selects the members of one digest class that may start a merge, the best one last.
+    fn select_mergers(&mut self, mut members: Vec<usize>, allows_several: bool) -> Vec<usize> {
+        let ports = &self.channel.ports;
+        if !allows_several && members.iter().any(|index| ports[*index].is_merging) {
+            return Vec::new();
+        }
+        members.retain(|index| !ports[*index].is_merging);
+        members.sort_by_cached_key(|index| self.rank_source(*index));
+        let limit = if allows_several { members.len() } else { 1 };
+        let mut mergers: Vec<usize> = members
+            .into_iter()
+            .filter(|index| self.check_link_capacity(*index, false))
+            .take(limit)
+            .collect();
+        mergers.reverse();
+        mergers
+    }
+
+    fn plan_spreading(&mut self, is_gathering: bool, rng: &mut SeededRng) {
+        let channel = self.channel;
+        let (mut sources, mut targets): (Vec<usize>, Vec<usize>) = (0..channel.ports.len())
+            .partition(|index| channel.ports[*index].report.digest == channel.reference);
+        targets.retain(|index| self.is_target_due(*index, is_gathering));
+        if targets.is_empty() {
+            return;
+        }
+        targets.sort_by_key(|index| {
+            Reverse((
+                channel.ports[*index].report.is_urgent,
+                channel.ports[*index].report.weight,
+            ))
+        });
+        sources.sort_by_cached_key(|index| self.rank_source(*index));
+        // Waiting for a nearby source is cheaper than a second crossing of a backhaul link.
+        let best_tier = sources.first().map(|index| self.rank_source(*index).0);
+        sources.retain(|index| Some(self.rank_source(*index).0) == best_tier);
+
+        for target in targets {
+            let port = &channel.ports[target];
+            let is_urgent = port.report.is_urgent
+                || self
+                    .get_local_port()
+                    .is_some_and(|local| local.report.is_urgent);
+            if !self.check_link_capacity(target, is_urgent) {
+                continue;
+            }
+            let source = if channel.local.is_some() {
+                Some(0)
+            } else if port.failure_count > 0 {
+                self.select_random_source(target, is_urgent, rng)
+            } else {
+                self.take_source(&mut sources, is_urgent)
+            };
+            if let Some(source) = source
+                && !self.add_pairing(
+                    [(source, RepairRole::Source), (target, RepairRole::Target)],
+                    is_urgent,
+                )
+            {
+                return;
+            }
+        }
+    }
+
+    fn get_local_port(&self) -> Option<&Port> {
+        self.channel.get_port(PortId::Local)
+    }
+
+    fn is_target_due(&mut self, index: usize, is_gathering: bool) -> bool {
+        let port = &self.channel.ports[index];
+        let local_port = self.get_local_port();
+        let is_handled_elsewhere = match local_port {
+            Some(_) => port
+                .id
+                .as_link()
+                .is_some_and(|link| self.capacity.is_shared(link)),
+            None => is_mergeable(port),
+        };
+        if is_handled_elsewhere || port.repair_count > 0 {
+            return false;
+        }
+        let postponement_limit = port.mismatch_since + MAX_POSTPONEMENT;
+        let earliest = match local_port {
+            _ if port.report.is_urgent => port.due_at,
+            _ if port.report.is_deferred => port.mismatch_since + DEFERRAL_TIMEOUT,
+            // One child at a time brings the local copy up to date.
+            Some(local) if local.is_behind && local.repair_count > 0 && !port.is_behind => {
+                postponement_limit
+            }
+            Some(_) => port.due_at,
+            None if is_gathering => postponement_limit,
+            None => self.channel.settled_at.min(postponement_limit),
+        };
+        if !self.has_passed(earliest.max(port.due_at)) {
+            return false;
+        }
+        let must_yield = port.report.is_deferred
+            && !port.report.is_urgent
+            && !self.capacity.is_idle()
+            && self.now - port.mismatch_since < MAX_DEFERRAL;
+        !must_yield || self.has_passed(self.now + DEFERRAL_RECHECK_INTERVAL)
+    }
+
+    /// Takes the next usable source in rotation.
+    fn take_source(&mut self, sources: &mut Vec<usize>, is_urgent: bool) -> Option<usize> {
+        while let Some(&source) = sources.first() {
+            if self.can_serve(source, is_urgent) {
+                sources.rotate_left(1);
+                return Some(source);
+            }
+            sources.remove(0);
+        }
+        None
+    }
+
+    /// Replaces a partner that did not help, whatever the digests suggest.
+    fn select_random_source(
+        &mut self,
+        target: usize,
+        is_urgent: bool,
+        rng: &mut SeededRng,
+    ) -> Option<usize> {
+        let ports = &self.channel.ports;
+        let differing = || {
+            (0..ports.len())
+                .filter(|index| ports[*index].report.digest != ports[target].report.digest)
+        };
+        // Every other attempt avoids the ports that are failing themselves.
+        let healthy = differing()
+            .filter(|index| {
+                ports[*index].failure_count == 0 && ports[target].failure_count % 2 == 1
+            })
+            .choose(rng);
+        healthy
+            .or_else(|| differing().choose(rng))
+            .filter(|source| self.can_serve(*source, is_urgent))
+    }
+
+    fn can_serve(&mut self, source: usize, is_urgent: bool) -> bool {
+        let port = &self.channel.ports[source];
+        let is_backhaul = port
+            .id
+            .as_link()
+            .is_some_and(|link| self.capacity.is_backhaul(link));
+        let limit = if is_backhaul {
+            1
+        } else {
+            MAX_REPAIRS_PER_SOURCE
+        } + u16::from(is_urgent);
+        port.repair_count + self.planned_counts[source] < limit
+            && self.check_link_capacity(source, is_urgent)
+    }
+
+    /// Returns a source's tier and its load within the tier; less is better.
+    fn rank_source(&self, index: usize) -> ((bool, bool), usize) {
+        let port = &self.channel.ports[index];
+        let link = port.id.as_link();
+        (
+            (
+                port.failure_count > 0,
+                link.is_some_and(|link| self.capacity.is_backhaul(link)),
+            ),
+            link.map_or(0, |link| self.capacity.count_circuits(link)),
+        )
+    }
+
+    /// Whether `deadline` has passed. If not, the channel is evaluated again then.
+    fn has_passed(&mut self, deadline: Instant) -> bool {
+        if self.now < deadline {
+            self.plan.next_evaluation = self
+                .plan
+                .next_evaluation
+                .into_iter()
+                .chain([deadline])
+                .min();
+        }
+        self.now >= deadline
+    }
+
+    /// Whether the port's link can take a repair. If not, the channel waits for that link.
+    fn check_link_capacity(&mut self, index: usize, is_urgent: bool) -> bool {
+        let blocking_link = self.channel.ports[index].id.as_link().filter(|link| {
+            !self
+                .capacity
+                .has_link_capacity(*link, self.planned_counts[index], is_urgent)
+        });
+        self.plan.blocking_links.extend(blocking_link);
+        blocking_link.is_none()
+    }
+
+    /// Adds a pairing, or returns false if the budget is exhausted.
+    fn add_pairing(&mut self, ends: [(usize, RepairRole); 2], is_urgent: bool) -> bool {
+        if self.budget == 0 && !is_urgent {
+            self.plan.needs_budget = true;
+            return false;
+        }
+        self.budget = self.budget.saturating_sub(1);
+        let ports = ends.map(|(index, role)| {
+            self.planned_counts[index] += 1;
+            (self.channel.ports[index].id, role)
+        });
+        self.plan.pairings.push(Pairing { ports, is_urgent });
+        true
+    }
+}
+
+/// Whether a port takes part in gathering. All others are repaired by spreading.
+fn is_mergeable(port: &Port) -> bool {
+    !port.is_behind && port.failure_count == 0 && !port.report.is_deferred && !port.report.is_urgent
+}

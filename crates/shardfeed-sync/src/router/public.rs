@@ -1,0 +1,162 @@
+//! Connects subscribers that chose different parts of one public topic.
+//!
+//! Each selection of a topic is its own channel, since each has its own fingerprint. Where two
+//! selections meet, their subscribers are solicited to also subscribe to the intersection. A relay
+//! holds every topic whole and simply joins each channel that its children declare.
+
+use std::collections::BTreeSet;
+
+use shardfeed_core::{Selection, Subscription, Topic};
+
+use super::channel::PortId;
+use super::interest::is_forwardable;
+use super::keys::ChannelName;
+use super::limits::MAX_SELECTIONS_PER_TOPIC;
+use super::wire::{Alias, Frame};
+use super::{ChannelId, Router, RouterEvent};
+use crate::LinkId;
+
+impl Router {
+    pub(super) fn handle_solicit(&mut self, link: LinkId, alias: Alias, selection: Selection) {
+        let Some(channel) = self
+            .resolve_uplink_alias(link, alias)
+            .and_then(|id| self.channels.get_mut(&id))
+        else {
+            return;
+        };
+        let Some(&Subscription { topic, .. }) = channel.name.as_subscription() else {
+            return;
+        };
+        let subscription = Subscription { topic, selection };
+        let solicited_count = channel
+            .solicitations
+            .iter()
+            .take_while(|(child, _)| child.is_none())
+            .count();
+        if solicited_count < MAX_SELECTIONS_PER_TOPIC
+            && is_forwardable(&subscription)
+            && channel
+                .solicitations
+                .insert((None, subscription.selection.clone()))
+        {
+            self.match_public_channels(&subscription);
+        }
+    }
+
+    /// Updates solicitations and served channels after the subscribers of `changed` changed.
+    pub(super) fn match_public_channels(&mut self, changed: &Subscription) {
+        if self.config.is_relay {
+            let id = self
+                .channel_ids
+                .get(&ChannelName::Public(Box::new(changed.clone())));
+            let has_children = id.is_some_and(|id| self.channels[id].iter_links().next().is_some());
+            return self.set_served(changed.clone(), has_children);
+        }
+        let topic = changed.topic;
+        let channels = self.list_topic_channels(topic);
+        let mut served = BTreeSet::new();
+        for (id, selection) in &channels {
+            let channel = &self.channels[id];
+            let solicited = channel
+                .solicitations
+                .iter()
+                .filter(|(child, _)| child.is_none())
+                .map(|(_, selection)| selection);
+            let others = channels
+                .iter()
+                .map(|(_, selection)| selection)
+                .chain(solicited);
+            let intersections: BTreeSet<Selection> = others
+                .map(|other| selection.intersect(other))
+                .filter(|intersection| intersection != selection)
+                .collect();
+            let served_count = usize::from(self.served.contains(&Subscription {
+                topic,
+                selection: selection.clone(),
+            }));
+            match &channel.local {
+                Some(local) if local.reference_count > served_count => served.extend(intersections),
+                Some(_) => {}
+                None => self.solicit_children(*id, &intersections),
+            }
+        }
+        let previous = self
+            .served
+            .range(Subscription::from(topic)..)
+            .take_while(|subscription| subscription.topic == topic);
+        let selections: BTreeSet<Selection> = previous
+            .map(|subscription| &subscription.selection)
+            .chain(&served)
+            .cloned()
+            .collect();
+        for selection in selections {
+            let is_served = served.contains(&selection);
+            self.set_served(Subscription { topic, selection }, is_served);
+        }
+    }
+
+    /// Lists the topic's channels, except those that exist only because this node serves them.
+    fn list_topic_channels(&self, topic: Topic) -> Vec<(ChannelId, Selection)> {
+        // `Selection::Complete` sorts first.
+        let channels = self
+            .channel_ids
+            .range(ChannelName::Public(Box::new(topic.into()))..);
+        channels
+            .map_while(|(name, id)| {
+                Some((
+                    *id,
+                    name.as_subscription()
+                        .filter(|subscription| subscription.topic == topic)?,
+                ))
+            })
+            .filter(|(id, subscription)| {
+                let channel = &self.channels[id];
+                let reference_count = channel
+                    .local
+                    .as_ref()
+                    .map_or(0, |local| local.reference_count);
+                channel.ports.iter().any(|port| port.id != PortId::Local)
+                    || reference_count > usize::from(self.served.contains(subscription))
+            })
+            .map(|(id, subscription)| (id, subscription.selection.clone()))
+            .take(MAX_SELECTIONS_PER_TOPIC)
+            .collect()
+    }
+
+    fn solicit_children(&mut self, id: ChannelId, selections: &BTreeSet<Selection>) {
+        let Some(channel) = self.channels.get_mut(&id) else {
+            return;
+        };
+        for (link, alias) in channel.iter_links().collect::<Vec<_>>() {
+            for selection in selections {
+                if channel.solicitations.len() < channel.ports.len() * MAX_SELECTIONS_PER_TOPIC
+                    && channel
+                        .solicitations
+                        .insert((Some(link), selection.clone()))
+                {
+                    self.outbox.send_control(
+                        link,
+                        &Frame::Solicit {
+                            alias,
+                            selection: selection.clone(),
+                        },
+                    );
+                }
+            }
+        }
+    }
+
+    fn set_served(&mut self, subscription: Subscription, is_active: bool) {
+        let has_changed = if is_active {
+            self.served.insert(subscription.clone())
+        } else {
+            self.served.remove(&subscription)
+        };
+        if has_changed {
+            self.events.push_back(RouterEvent::PublicInterest {
+                subscription,
+                is_active,
+            });
+        }
+    }
+}

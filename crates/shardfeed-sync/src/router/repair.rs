@@ -1,0 +1,357 @@
+//! Admission of repairs: when channels are evaluated, and how many circuits run at once.
+
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use shardfeed_core::Instant;
+
+use super::channel::{Channel, PortId, RepairOutcome, RepairRole};
+use super::limits::MAX_QUEUED_BYTES;
+use super::neighbour::Neighbour;
+use super::plan::{Capacity, plan_repairs};
+use super::wire::Digest;
+use super::{ChannelId, Router};
+use crate::LinkId;
+
+/// Reports that arrive within this time share one evaluation.
+pub(super) const EVALUATION_DELAY: Duration = Duration::from_millis(100);
+/// The expected bytes of all running repairs may reach this much per link of the node.
+const BUDGET_BYTES_PER_LINK: usize = 8 * 1024;
+const MIN_BUDGET_BYTES: usize = 4 << 20;
+/// The bounds of what one repair counts against the budget.
+const MIN_CHARGE_BYTES: usize = 4 * 1024;
+const MAX_CHARGE_BYTES: usize = 32 * 1024;
+/// A link runs this many repairs at once, and one more for every `CHANNELS_PER_REPAIR` channels.
+const MIN_REPAIRS_PER_LINK: usize = 4;
+const CHANNELS_PER_REPAIR: usize = 16;
+const MAX_REPAIRS_PER_LINK: usize = 512;
+/// Urgent repairs may exceed twice a link's limit by this many.
+const URGENT_REPAIRS_PER_LINK: usize = 16;
+/// With fewer circuits than this, the node has capacity to spare.
+const IDLE_CIRCUIT_COUNT: usize = 16;
+
+/// Orders waiting channels: the one with the most work left comes first.
+type QueueEntry = (Reverse<u64>, ChannelId);
+
+#[derive(Default)]
+pub(super) struct Scheduler {
+    evaluations: BTreeSet<(Instant, ChannelId)>,
+    awaiting_budget: WaitQueue,
+    awaiting_link: BTreeMap<LinkId, WaitQueue>,
+    /// Links on which a circuit ended while channels were waiting for them.
+    released_links: BTreeSet<LinkId>,
+    is_budget_released: bool,
+    charged_bytes: usize,
+}
+
+#[derive(Default)]
+struct WaitQueue {
+    entries: BTreeSet<QueueEntry>,
+    members: BTreeSet<ChannelId>,
+}
+
+impl WaitQueue {
+    fn push(&mut self, entry: QueueEntry) {
+        if self.members.insert(entry.1) {
+            self.entries.insert(entry);
+        }
+    }
+
+    fn pop(&mut self) -> Option<ChannelId> {
+        let (_, id) = self.entries.pop_first()?;
+        self.members.take(&id)
+    }
+}
+
+impl Scheduler {
+    pub(super) fn poll_timeout(&self) -> Option<Instant> {
+        if self.is_budget_released || !self.released_links.is_empty() {
+            return Some(Instant::ZERO);
+        }
+        self.evaluations.first().map(|(deadline, _)| *deadline)
+    }
+
+    pub(super) fn count_waiting_channels(&self) -> usize {
+        self.awaiting_budget.entries.len()
+    }
+
+    /// Wakes the channels that wait for `link`.
+    pub(super) fn release_link(&mut self, link: LinkId) {
+        if self.awaiting_link.contains_key(&link) {
+            self.released_links.insert(link);
+        }
+    }
+
+    /// Evaluates `channel` at `deadline` at the latest.
+    pub(super) fn schedule_evaluation(
+        &mut self,
+        id: ChannelId,
+        channel: &mut Channel,
+        deadline: Instant,
+    ) {
+        if channel
+            .evaluation_at
+            .is_none_or(|scheduled| deadline < scheduled)
+        {
+            self.cancel_evaluation(id, channel);
+            channel.evaluation_at = Some(deadline);
+            self.evaluations.insert((deadline, id));
+        }
+    }
+
+    pub(super) fn cancel_evaluation(&mut self, id: ChannelId, channel: &mut Channel) {
+        if let Some(scheduled) = channel.evaluation_at.take() {
+            self.evaluations.remove(&(scheduled, id));
+        }
+    }
+}
+
+/// The ports and the budget that a circuit holds.
+pub(super) struct Repair {
+    channel: ChannelId,
+    /// The ports with their digests at the start. A circuit from the parent has one.
+    ports: Vec<(PortId, RepairRole, Digest)>,
+    charged_bytes: usize,
+}
+
+struct NodeCapacity<'a> {
+    neighbours: &'a BTreeMap<LinkId, Neighbour>,
+    channel: ChannelId,
+    is_idle: bool,
+}
+
+impl Capacity for NodeCapacity<'_> {
+    fn has_link_capacity(&self, link: LinkId, planned_count: u16, is_urgent: bool) -> bool {
+        self.neighbours
+            .get(&link)
+            .is_some_and(|neighbour| has_capacity(neighbour, planned_count.into(), is_urgent))
+    }
+
+    fn is_shared(&self, link: LinkId) -> bool {
+        self.neighbours
+            .get(&link)
+            .is_some_and(|neighbour| neighbour.shared_channels.contains(&self.channel))
+    }
+
+    fn count_circuits(&self, link: LinkId) -> usize {
+        self.neighbours
+            .get(&link)
+            .map_or(0, |neighbour| neighbour.circuits.len())
+    }
+
+    fn is_backhaul(&self, link: LinkId) -> bool {
+        self.neighbours.get(&link).is_some_and(Neighbour::is_relay)
+    }
+
+    fn is_idle(&self) -> bool {
+        self.is_idle
+    }
+}
+
+impl Router {
+    pub(super) fn run_scheduler(&mut self) {
+        while let Some(&(deadline, id)) = self.scheduler.evaluations.first()
+            && deadline <= self.now
+        {
+            self.scheduler.evaluations.pop_first();
+            self.evaluate_channel(id, false);
+        }
+        while let Some(link) = self.scheduler.released_links.pop_first() {
+            self.wake_link_waiters(link);
+        }
+        self.scheduler.is_budget_released = false;
+        while self.get_free_budget_bytes() > 0
+            && let Some(id) = self.scheduler.awaiting_budget.pop()
+        {
+            self.evaluate_channel(id, true);
+        }
+    }
+
+    fn wake_link_waiters(&mut self, link: LinkId) {
+        let Some(mut waiters) = self.scheduler.awaiting_link.remove(&link) else {
+            return;
+        };
+        // Each channel that moves on to wait for the budget is expected to use the link later.
+        let mut promised_count = 0;
+        while self.neighbours.get(&link).is_none_or(|neighbour| {
+            neighbour.repair_count == 0 || has_capacity(neighbour, promised_count, false)
+        }) {
+            let Some(id) = waiters.pop() else { return };
+            promised_count += usize::from(self.evaluate_channel(id, false));
+        }
+        let added = self
+            .scheduler
+            .awaiting_link
+            .remove(&link)
+            .unwrap_or_default();
+        added
+            .entries
+            .into_iter()
+            .for_each(|entry| waiters.push(entry));
+        self.scheduler.awaiting_link.insert(link, waiters);
+    }
+
+    fn get_free_budget_bytes(&self) -> usize {
+        if self.scheduler.charged_bytes > 0 && self.outbox.get_bulk_bytes() > MAX_QUEUED_BYTES / 2 {
+            return 0;
+        }
+        (self.neighbours.len() * BUDGET_BYTES_PER_LINK)
+            .max(MIN_BUDGET_BYTES)
+            .saturating_sub(self.scheduler.charged_bytes)
+    }
+
+    /// Starts the channel's due repairs and returns whether it now waits for the budget. While other
+    /// channels wait, it gets budget only if `has_turn`.
+    fn evaluate_channel(&mut self, id: ChannelId, has_turn: bool) -> bool {
+        let is_queue_empty = self.scheduler.awaiting_budget.entries.is_empty();
+        let free_bytes = if has_turn || is_queue_empty {
+            self.get_free_budget_bytes()
+        } else {
+            0
+        };
+        let Some(channel) = self.channels.get_mut(&id) else {
+            return false;
+        };
+        self.scheduler.cancel_evaluation(id, channel);
+        if !channel.has_mismatch() {
+            channel.repair_bytes = 0;
+            channel
+                .ports
+                .iter_mut()
+                .for_each(|port| port.failure_count = 0);
+            return false;
+        }
+        if channel.local.is_none()
+            && let Some(deadline) = self.meter.get_blocked_until(self.now)
+        {
+            self.scheduler.schedule_evaluation(id, channel, deadline);
+            return false;
+        }
+        let capacity = NodeCapacity {
+            neighbours: &self.neighbours,
+            channel: id,
+            is_idle: is_queue_empty && self.circuits.len() < IDLE_CIRCUIT_COUNT,
+        };
+        let plan = plan_repairs(
+            channel,
+            self.now,
+            free_bytes.div_ceil(compute_charge(channel)),
+            &capacity,
+            &mut self.rng,
+        );
+        if let Some(deadline) = plan.next_evaluation {
+            self.scheduler.schedule_evaluation(id, channel, deadline);
+        }
+        let entry = (Reverse(estimate_remaining_work(channel)), id);
+        for link in plan.blocking_links {
+            self.scheduler
+                .awaiting_link
+                .entry(link)
+                .or_default()
+                .push(entry);
+        }
+        if plan.needs_budget {
+            self.scheduler.awaiting_budget.push(entry);
+        }
+        for pairing in plan.pairings {
+            self.splice_circuit(id, &pairing);
+        }
+        plan.needs_budget
+    }
+
+    /// Reserves `ports` and a share of the budget for a new circuit.
+    pub(super) fn begin_repair(
+        &mut self,
+        id: ChannelId,
+        ports: &[(PortId, RepairRole)],
+    ) -> Option<Repair> {
+        let channel = self.channels.get_mut(&id)?;
+        let charged_bytes = compute_charge(channel);
+        self.scheduler.charged_bytes += charged_bytes;
+        for link in ports.iter().filter_map(|(port, _)| port.as_link()) {
+            self.neighbours
+                .entry(link)
+                .and_modify(|neighbour| neighbour.repair_count += 1);
+        }
+        let ports = ports
+            .iter()
+            .map(|&(port, role)| (port, role, channel.begin_repair(port, role)))
+            .collect();
+        Some(Repair {
+            channel: id,
+            ports,
+            charged_bytes,
+        })
+    }
+
+    /// Releases what a circuit reserved, after it carried `byte_count` bytes.
+    pub(super) fn end_repair(&mut self, repair: Repair, byte_count: usize, is_finished: bool) {
+        self.scheduler.charged_bytes -= repair.charged_bytes;
+        self.scheduler.is_budget_released |= self.scheduler.count_waiting_channels() > 0;
+        for link in repair.ports.iter().filter_map(|(port, ..)| port.as_link()) {
+            self.get_neighbour_mut(link).repair_count -= 1;
+            self.scheduler.release_link(link);
+        }
+        self.counters.repair_count += 1;
+        self.counters.failed_repair_count += u64::from(!is_finished);
+        let Some(channel) = self.channels.get_mut(&repair.channel) else {
+            return;
+        };
+        let digests: Vec<_> = repair
+            .ports
+            .iter()
+            .map(|(port, ..)| channel.get_port(*port).map(|port| port.report.digest))
+            .collect();
+        let is_matched = digests.first() == digests.last();
+        let is_abandoned = digests.contains(&None);
+        tracing::debug!(channel = repair.channel.0, ports = ?repair.ports, byte_count, is_finished, is_matched, "repair ended");
+        for ((port, role, initial_digest), digest) in repair.ports.into_iter().zip(digests) {
+            let outcome = match is_finished {
+                _ if is_abandoned => RepairOutcome::Abandoned,
+                false => RepairOutcome::Failed,
+                true if is_matched || digest != Some(initial_digest) => RepairOutcome::Progressed,
+                true => RepairOutcome::Unchanged,
+            };
+            channel.end_repair(self.now, port, role, outcome);
+        }
+        channel.repair_bytes = u32::try_from(byte_count)
+            .unwrap_or(u32::MAX)
+            .max(channel.repair_bytes / 4 * 3);
+        self.scheduler
+            .schedule_evaluation(repair.channel, channel, self.now);
+        self.queue_report(repair.channel);
+    }
+}
+
+fn has_capacity(neighbour: &Neighbour, planned_count: usize, is_urgent: bool) -> bool {
+    let limit = (MIN_REPAIRS_PER_LINK + neighbour.aliases.len() / CHANNELS_PER_REPAIR)
+        .min(MAX_REPAIRS_PER_LINK);
+    neighbour.repair_count + planned_count
+        < if is_urgent {
+            2 * limit + URGENT_REPAIRS_PER_LINK
+        } else {
+            limit
+        }
+}
+
+fn compute_charge(channel: &Channel) -> usize {
+    (channel.repair_bytes as usize).clamp(MIN_CHARGE_BYTES, MAX_CHARGE_BYTES)
+}
+
+/// Estimates the length of the chain of repairs that the channel still needs. Channels of unknown
+/// size come first, because their first repair reveals it.
+fn estimate_remaining_work(channel: &Channel) -> u64 {
+    let waiting_count: u64 = channel
+        .ports
+        .iter()
+        .filter(|port| !port.report.is_deferred)
+        .map(|port| 1 << port.report.weight)
+        .sum();
+    let repair_bytes = if channel.repair_bytes == 0 {
+        u32::MAX
+    } else {
+        channel.repair_bytes
+    };
+    u64::from(repair_bytes) * u64::from((waiting_count + 1).ilog2())
+}

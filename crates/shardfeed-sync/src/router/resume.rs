@@ -1,0 +1,232 @@
+//! Saved interest tables, with which a known child resumes its declarations by two hashes.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+use shardfeed_core::Instant;
+use shardfeed_core::codec::{decode_value, encode_value};
+use shardfeed_core::crypto::compute_hash;
+
+use super::channel::PortId;
+use super::keys::ChannelName;
+use super::wire::{Alias, Digest, Frame, Report, Resumption, truncate_hash};
+use super::{Router, RouterError};
+use crate::LinkId;
+
+const STATE_VERSION: u8 = 1;
+/// Larger tables, as between relays, change too often to be worth saving.
+const MAX_SAVED_CHANNELS: usize = 4096;
+/// A change is saved after half the link's age, within these bounds.
+const MIN_SAVE_DELAY: Duration = Duration::from_secs(1);
+const MAX_SAVE_DELAY: Duration = Duration::from_secs(600);
+
+type Table = Vec<(Alias, ChannelName, Option<Report>)>;
+
+/// The tables of an earlier link to the same peer, until they are used or superseded.
+#[derive(Default, Serialize, Deserialize)]
+pub(super) struct SavedTables {
+    /// What the peer declared to this node.
+    child_table: Table,
+    /// What this node declared to the peer.
+    uplink_table: Table,
+}
+
+impl SavedTables {
+    /// Decodes saved state. It is only a hint, so invalid state counts as none.
+    pub(super) fn decode(state: Option<&[u8]>) -> Self {
+        state
+            .and_then(|state| decode_value(state.strip_prefix(&[STATE_VERSION])?).ok())
+            .unwrap_or_default()
+    }
+
+    pub(super) fn discard_child_table(&mut self) {
+        self.child_table = Table::new();
+    }
+}
+
+/// Decides when the tables of live links are saved.
+#[derive(Default)]
+pub(super) struct SaveSchedule {
+    /// When each link came up, and whether a save is scheduled.
+    links: BTreeMap<LinkId, (Instant, bool)>,
+    deadlines: BTreeSet<(Instant, LinkId)>,
+    due_links: VecDeque<LinkId>,
+}
+
+impl SaveSchedule {
+    pub(super) fn add_link(&mut self, now: Instant, link: LinkId) {
+        self.links.insert(link, (now, false));
+    }
+
+    pub(super) fn remove_link(&mut self, link: LinkId) {
+        self.links.remove(&link);
+    }
+
+    pub(super) fn poll_timeout(&self) -> Option<Instant> {
+        self.deadlines.first().map(|(deadline, _)| *deadline)
+    }
+
+    pub(super) fn handle_timeout(&mut self, now: Instant) {
+        for (_, link) in self
+            .deadlines
+            .extract_if(..=(now, LinkId(u64::MAX)), |_| true)
+        {
+            if let Some((_, is_scheduled)) = self.links.get_mut(&link) {
+                *is_scheduled = false;
+                self.due_links.push_back(link);
+            }
+        }
+    }
+}
+
+impl Router {
+    /// Returns a live link's changed state, which the owner saves so that it survives a crash.
+    pub fn poll_peer_state(&mut self) -> Option<(LinkId, Vec<u8>)> {
+        loop {
+            let link = self.saves.due_links.pop_front()?;
+            if let Some(state) = self.encode_peer_state(link) {
+                return Some((link, state));
+            }
+        }
+    }
+
+    pub(super) fn schedule_save(&mut self, link: LinkId) {
+        if let Some((up_since, is_scheduled)) = self.saves.links.get_mut(&link)
+            && !std::mem::replace(is_scheduled, true)
+        {
+            let delay = ((self.now - *up_since) / 2).clamp(MIN_SAVE_DELAY, MAX_SAVE_DELAY);
+            self.saves.deadlines.insert((self.now + delay, link));
+        }
+    }
+
+    /// Encodes the link's tables, or returns `None` if the saved state should stay as it is.
+    pub(super) fn encode_peer_state(&self, link: LinkId) -> Option<Vec<u8>> {
+        let build_table = |aliases: &BTreeMap<Alias, _>| -> Table {
+            if aliases.len() > MAX_SAVED_CHANNELS {
+                return Table::new();
+            }
+            let channels = aliases
+                .iter()
+                .filter_map(|(alias, id)| Some((*alias, self.channels.get(id)?)));
+            channels
+                .map(|(alias, channel)| {
+                    (
+                        alias,
+                        channel.name.clone(),
+                        channel.get_port(PortId::Link(link)).map(|port| port.report),
+                    )
+                })
+                .collect()
+        };
+        let uplink = self
+            .uplink
+            .as_ref()
+            .filter(|uplink| uplink.link == link && uplink.resumption.is_none());
+        let tables = SavedTables {
+            child_table: build_table(&self.neighbours.get(&link)?.aliases),
+            uplink_table: uplink
+                .map(|uplink| build_table(&uplink.channels_by_alias))
+                .unwrap_or_default(),
+        };
+        (!tables.child_table.is_empty() || !tables.uplink_table.is_empty())
+            .then(|| encode_value(&(STATE_VERSION, tables)))
+    }
+
+    /// Asks a new parent to restore the saved table, if there is one.
+    pub(super) fn request_resumption(&mut self) {
+        let Some(link) = self.get_uplink_link() else {
+            return;
+        };
+        let mut table = std::mem::take(&mut self.get_neighbour_mut(link).saved.uplink_table);
+        for (_, name, report) in &mut table {
+            *report = self
+                .channel_ids
+                .get(name)
+                .and_then(|id| self.get_upward_report(*id));
+        }
+        let Some(uplink) = self.uplink.as_mut().filter(|_| !table.is_empty()) else {
+            return;
+        };
+        let mut unused_aliases = Vec::new();
+        for (alias, name, report) in &table {
+            uplink.next_alias = alias.wrapping_add(1);
+            match report {
+                Some(_) => uplink.insert_declaration(self.channel_ids[name], *alias, *report),
+                None => unused_aliases.push(*alias),
+            }
+        }
+        uplink.resumption = Some(unused_aliases);
+        let (aliases_hash, reports_hash) = hash_table(&table);
+        self.outbox.send_control(
+            link,
+            &Frame::Resume {
+                aliases_hash,
+                reports_hash,
+            },
+        );
+    }
+
+    pub(super) fn handle_resume(
+        &mut self,
+        link: LinkId,
+        aliases_hash: Digest,
+        reports_hash: Digest,
+    ) -> Result<(), RouterError> {
+        let table = std::mem::take(&mut self.get_neighbour_mut(link).saved.child_table);
+        let resumption = match hash_table(&table) {
+            (saved_hash, _) if saved_hash != aliases_hash => Resumption::Nothing,
+            (_, saved_hash) if saved_hash != reports_hash => Resumption::Aliases,
+            _ => Resumption::AliasesAndReports,
+        };
+        self.outbox.send_control(link, &Frame::Resumed(resumption));
+        for (alias, name, report) in table
+            .into_iter()
+            .filter(|_| resumption != Resumption::Nothing)
+        {
+            self.add_alias(link, alias, name)?;
+            if let (Resumption::AliasesAndReports, Some(report)) = (resumption, report) {
+                self.handle_report(link, alias, report);
+            }
+        }
+        Ok(())
+    }
+
+    pub(super) fn handle_resumed(&mut self, link: LinkId, resumption: Resumption) {
+        let Some(uplink) = self.uplink.as_mut().filter(|uplink| uplink.link == link) else {
+            return;
+        };
+        let Some(unused_aliases) = uplink.resumption.take() else {
+            return;
+        };
+        match resumption {
+            Resumption::Nothing => {
+                uplink.declarations.clear();
+                uplink.channels_by_alias.clear();
+                uplink.next_alias = 0;
+                return;
+            }
+            Resumption::Aliases => uplink
+                .declarations
+                .values_mut()
+                .for_each(|declaration| declaration.sent_report = None),
+            Resumption::AliasesAndReports => {}
+        }
+        for alias in unused_aliases {
+            self.outbox.send_control(link, &Frame::Withdraw(alias));
+        }
+    }
+}
+
+/// Returns the hash of the table's aliases and names, and the hash of its reports.
+fn hash_table(table: &Table) -> (Digest, Digest) {
+    let (names, reports): (Vec<_>, Vec<_>) = table
+        .iter()
+        .map(|(alias, name, report)| ((alias, name), *report))
+        .unzip();
+    let hash_column = |encoded: Vec<u8>| truncate_hash(compute_hash("interest table", &[&encoded]));
+    (
+        hash_column(encode_value(&names)),
+        hash_column(encode_value(&reports)),
+    )
+}

@@ -1,0 +1,392 @@
+//! The spanning tree: a distance-vector protocol toward the node with the lowest [`RootId`].
+//!
+//! Loops are excluded by Babel's feasibility condition: a node adopts a new parent only if the
+//! parent's route is newer or cheaper than any that the node has itself offered. Links are
+//! reliable, so nothing is sent periodically, and a new sequence number travels only to the nodes
+//! that asked for it.
+
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+use shardfeed_core::Instant;
+use shardfeed_core::crypto::compute_hash;
+
+use super::RouterConfig;
+use super::limits::MAX_TREE_DEPTH;
+use super::wire::{Frame, truncate_hash};
+use crate::LinkId;
+
+/// How long a route over a bridge must be the best before it is used. Relays agree on a new root
+/// well within this time, so their phones keep their parents.
+const BRIDGE_DELAY: Duration = Duration::from_millis(1500);
+const SEQUENCE_REQUEST_INTERVAL: Duration = Duration::from_secs(1);
+/// How long the feasibility distance of an abandoned root is remembered.
+const DISTANCE_LIFETIME: Duration = Duration::from_secs(8);
+const MAX_DISTANCE_COUNT: usize = 256;
+/// Keeps a lying neighbour from exhausting the root's sequence numbers.
+const MAX_SEQUENCE_STEP: u64 = 1 << 24;
+
+/// A candidate root. The first bit is 0 for a relay, so relays sort first.
+pub(super) type RootId = [u8; 8];
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) struct Route {
+    pub(super) root: RootId,
+    pub(super) sequence: u64,
+    pub(super) cost: u64,
+    pub(super) depth: u8,
+}
+
+/// Orders the routes to one root: newer is less, then cheaper is less.
+type Distance = (Reverse<u64>, u64);
+
+impl Route {
+    fn get_distance(&self) -> Distance {
+        (Reverse(self.sequence), self.cost)
+    }
+
+    fn is_same_path(&self, other: &Self) -> bool {
+        (self.root, self.cost, self.depth) == (other.root, other.cost, other.depth)
+    }
+}
+
+/// The kinds of neighbour, with the cost of transit through each.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum EdgeKind {
+    PinnedRelay = 2,
+    Relay = 3,
+    /// A phone that replicates most of this node's topics, such as the same user's other device.
+    SimilarPhone = 192,
+    Phone = 256,
+}
+
+struct Edge {
+    kind: EdgeKind,
+    sent_route: Option<Route>,
+}
+
+#[derive(Clone, Copy)]
+struct Candidate {
+    link: LinkId,
+    /// The route that this node would have.
+    route: Route,
+    is_bridge: bool,
+    is_feasible: bool,
+}
+
+pub(super) struct Tree {
+    is_relay: bool,
+    own_route: Route,
+    bridge_cost: u64,
+    route: Route,
+    parent: Option<Candidate>,
+    edges: BTreeMap<LinkId, Edge>,
+    relay_edges: BTreeSet<(EdgeKind, LinkId)>,
+    offers: BTreeMap<LinkId, Route>,
+    /// The least distance ever offered for each recent root, and when that root was last used.
+    distances: BTreeMap<RootId, (Distance, Instant)>,
+    /// The neighbours that wait for a sequence number of the current root.
+    requesters: BTreeMap<LinkId, u64>,
+    last_forwarded_request: Option<(LinkId, u64, Instant)>,
+    last_own_request: Option<(LinkId, u64, Instant)>,
+    bridge_deadline: Option<Instant>,
+    /// Neighbours that failed a probe, and until when their offers are ignored.
+    avoided: BTreeMap<LinkId, Instant>,
+    deadline: Option<Instant>,
+    pub(super) output: Vec<(LinkId, Frame<'static>)>,
+}
+
+impl Tree {
+    pub(super) fn new(config: &RouterConfig) -> Self {
+        let mut root: RootId = truncate_hash(compute_hash("tree root id", &[&config.local_key.0]));
+        root[0] = root[0] & 0x7f | u8::from(!config.is_relay) << 7;
+        // Bridge costs differ between nodes by more than any path inside an island of relays and
+        // their phones, so the whole island leaves through one bridge and stays one subtree.
+        let rank = 1 + u64::from_be_bytes(root) % (1 << 16);
+        let own_route = Route {
+            root,
+            sequence: 0,
+            cost: 0,
+            depth: 0,
+        };
+        Self {
+            is_relay: config.is_relay,
+            own_route,
+            bridge_cost: rank << if config.is_relay { 14 } else { 32 },
+            route: own_route,
+            parent: None,
+            edges: BTreeMap::new(),
+            relay_edges: BTreeSet::new(),
+            offers: BTreeMap::new(),
+            distances: BTreeMap::new(),
+            requesters: BTreeMap::new(),
+            last_forwarded_request: None,
+            last_own_request: None,
+            bridge_deadline: None,
+            avoided: BTreeMap::new(),
+            deadline: None,
+            output: Vec::new(),
+        }
+    }
+
+    pub(super) fn get_parent(&self) -> Option<LinkId> {
+        self.parent.map(|parent| parent.link)
+    }
+
+    pub(super) fn get_depth(&self) -> u8 {
+        self.route.depth
+    }
+
+    /// Lists the neighbours that reach the same root and are neither parent nor child.
+    pub(super) fn list_cross_links(&self) -> Vec<LinkId> {
+        let offers = self.offers.iter().filter(|(link, offer)| {
+            offer.root == self.route.root && Some(**link) != self.get_parent()
+        });
+        offers.map(|(link, _)| *link).collect()
+    }
+
+    pub(super) fn poll_timeout(&self) -> Option<Instant> {
+        self.deadline
+    }
+
+    pub(super) fn add_edge(&mut self, now: Instant, link: LinkId, kind: EdgeKind) {
+        self.edges.insert(
+            link,
+            Edge {
+                kind,
+                sent_route: None,
+            },
+        );
+        if kind <= EdgeKind::Relay {
+            self.relay_edges.insert((kind, link));
+            self.deadline = Some(now);
+        }
+        self.advertise_route(link);
+    }
+
+    /// Reclassifies the link to a phone.
+    pub(super) fn set_similar(&mut self, now: Instant, link: LinkId, is_similar: bool) {
+        let kind = if is_similar {
+            EdgeKind::SimilarPhone
+        } else {
+            EdgeKind::Phone
+        };
+        if let Some(edge) = self
+            .edges
+            .get_mut(&link)
+            .filter(|edge| edge.kind > EdgeKind::Relay && edge.kind != kind)
+        {
+            edge.kind = kind;
+            self.deadline = Some(now);
+        }
+    }
+
+    pub(super) fn remove_edge(&mut self, now: Instant, link: LinkId) {
+        let Some(edge) = self.edges.remove(&link) else {
+            return;
+        };
+        self.requesters.remove(&link);
+        self.avoided.remove(&link);
+        if self.relay_edges.remove(&(edge.kind, link)) | self.offers.remove(&link).is_some() {
+            self.deadline = Some(now);
+        }
+    }
+
+    /// Prefers any other route to the same root over the one through `link`, until `expiry`.
+    pub(super) fn avoid_edge(&mut self, now: Instant, link: LinkId, expiry: Instant) {
+        self.avoided.insert(link, expiry);
+        self.deadline = Some(now);
+    }
+
+    pub(super) fn handle_offer(&mut self, now: Instant, link: LinkId, offer: Option<Route>) {
+        match offer.filter(|offer| offer.root < self.own_route.root && offer.depth < MAX_TREE_DEPTH)
+        {
+            Some(offer) => self.offers.insert(link, offer),
+            None => self.offers.remove(&link),
+        };
+        self.deadline = Some(now);
+    }
+
+    pub(super) fn handle_sequence_request(
+        &mut self,
+        now: Instant,
+        link: LinkId,
+        root: RootId,
+        sequence: u64,
+    ) {
+        if root != self.route.root {
+            return;
+        }
+        self.requesters.insert(link, sequence);
+        self.deadline = Some(now);
+        if sequence <= self.route.sequence {
+            return;
+        }
+        match self.get_parent() {
+            None => {
+                self.own_route.sequence = self
+                    .own_route
+                    .sequence
+                    .max(sequence.min(self.route.sequence.saturating_add(MAX_SEQUENCE_STEP)))
+            }
+            Some(parent) => {
+                if register_request(&mut self.last_forwarded_request, now, parent, sequence) {
+                    self.output
+                        .push((parent, Frame::SequenceRequest { root, sequence }));
+                }
+            }
+        }
+    }
+
+    /// Selects the parent and tells the neighbours what changed.
+    pub(super) fn handle_timeout(&mut self, now: Instant) {
+        self.deadline = None;
+        self.record_distance(now);
+        self.distances
+            .retain(|_, (_, used_at)| now - *used_at < DISTANCE_LIFETIME);
+        self.avoided.retain(|_, expiry| now < *expiry);
+        let (previous_route, previous_parent) = (self.route, self.get_parent());
+        self.parent = self.select_parent(now);
+        self.route = self.parent.map_or(self.own_route, |parent| parent.route);
+        self.record_distance(now);
+
+        let route = self.route;
+        let answered = self.requesters.extract_if(.., |_, sequence| {
+            *sequence <= route.sequence || route.root != previous_route.root
+        });
+        let mut recipients: Vec<LinkId> = answered.map(|(link, _)| link).collect();
+        if !route.is_same_path(&previous_route) || previous_parent != self.get_parent() {
+            recipients = self.edges.keys().copied().collect();
+        }
+        for link in recipients {
+            self.advertise_route(link);
+        }
+    }
+
+    fn select_parent(&mut self, now: Instant) -> Option<Candidate> {
+        let mut candidates: Vec<Candidate> = self
+            .offers
+            .iter()
+            .map(|(link, offer)| self.evaluate_offer(*link, offer))
+            .collect();
+        candidates.sort_by_key(|candidate| {
+            (
+                candidate.route.root,
+                candidate.route.cost,
+                Some(candidate.link) != self.get_parent(),
+            )
+        });
+
+        let needs_new_bridge = candidates.first().is_some_and(|best| best.is_bridge)
+            && !self.parent.is_some_and(|parent| parent.is_bridge);
+        self.bridge_deadline =
+            needs_new_bridge.then(|| self.bridge_deadline.unwrap_or(now + BRIDGE_DELAY));
+        self.deadline = self.bridge_deadline.filter(|deadline| now < *deadline);
+        let allows_bridge = self.parent.is_some_and(|parent| parent.is_bridge)
+            || (needs_new_bridge && self.deadline.is_none());
+        candidates.retain(|candidate| allows_bridge || !candidate.is_bridge);
+
+        if let Some(best) = candidates.first().filter(|best| !best.is_feasible) {
+            self.request_sequence(now, best);
+        }
+        candidates
+            .into_iter()
+            .find(|candidate| candidate.is_feasible)
+    }
+
+    fn evaluate_offer(&self, link: LinkId, offer: &Route) -> Candidate {
+        let kind = self.edges[&link].kind;
+        // A bridge is a worse kind of parent than this node could have.
+        let best_kind = if self.is_relay {
+            Some(EdgeKind::Relay)
+        } else {
+            self.relay_edges.first().map(|(kind, _)| *kind)
+        };
+        let is_bridge = best_kind.is_some_and(|best_kind| kind > best_kind);
+        let edge_cost = kind as u64
+            + u64::from(is_bridge) * self.bridge_cost
+            + (u64::from(self.avoided.contains_key(&link)) << 52);
+        let is_current = Some(link) == self.get_parent() && offer.root == self.route.root;
+        Candidate {
+            link,
+            route: Route {
+                cost: offer.cost.saturating_add(edge_cost),
+                depth: offer.depth + 1,
+                ..*offer
+            },
+            is_bridge,
+            // Keeping the parent adds no edge to the tree, so it cannot close a loop.
+            is_feasible: is_current
+                || self
+                    .distances
+                    .get(&offer.root)
+                    .is_none_or(|(distance, _)| offer.get_distance() < *distance),
+        }
+    }
+
+    fn request_sequence(&mut self, now: Instant, candidate: &Candidate) {
+        let root = candidate.route.root;
+        let ((Reverse(sequence), _), _) = self.distances[&root];
+        let sequence = sequence.saturating_add(1);
+        if register_request(&mut self.last_own_request, now, candidate.link, sequence) {
+            self.output
+                .push((candidate.link, Frame::SequenceRequest { root, sequence }));
+        }
+        self.deadline = self
+            .deadline
+            .into_iter()
+            .chain([now + SEQUENCE_REQUEST_INTERVAL])
+            .min();
+    }
+
+    fn record_distance(&mut self, now: Instant) {
+        if self.distances.len() >= MAX_DISTANCE_COUNT
+            && !self.distances.contains_key(&self.route.root)
+        {
+            self.distances.pop_last();
+        }
+        let distance = self.route.get_distance();
+        let entry = self
+            .distances
+            .entry(self.route.root)
+            .or_insert((distance, now));
+        *entry = (entry.0.min(distance), now);
+    }
+
+    fn advertise_route(&mut self, link: LinkId) {
+        let is_parent = Some(link) == self.get_parent();
+        let Some(edge) = self.edges.get_mut(&link) else {
+            return;
+        };
+        let is_outranked = edge.kind <= EdgeKind::Relay && self.route.root[0] >= 0x80;
+        let route = (!is_parent && !is_outranked).then_some(self.route);
+        if std::mem::replace(&mut edge.sent_route, route) != route {
+            let accepts_vouching = edge.kind == EdgeKind::PinnedRelay;
+            self.output.push((
+                link,
+                route.map_or(Frame::Retract, |route| Frame::Route {
+                    route,
+                    accepts_vouching,
+                }),
+            ));
+        }
+    }
+}
+
+/// Records a sequence request in `last_request` and returns whether it must be sent.
+fn register_request(
+    last_request: &mut Option<(LinkId, u64, Instant)>,
+    now: Instant,
+    link: LinkId,
+    sequence: u64,
+) -> bool {
+    let is_redundant = last_request.is_some_and(|(last_link, last_sequence, sent_at)| {
+        last_link == link && last_sequence >= sequence && now - sent_at < SEQUENCE_REQUEST_INTERVAL
+    });
+    if !is_redundant {
+        *last_request = Some((link, sequence, now));
+    }
+    !is_redundant
+}

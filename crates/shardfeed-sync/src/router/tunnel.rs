@@ -1,0 +1,120 @@
+//! Tunnels: circuits that carry a whole link session between relays that only phones connect.
+//!
+//! A relay replicates every public topic, so it cannot name the channels that it needs. A relay
+//! whose parent is a phone therefore keeps one circuit open to the next relay toward the root.
+
+use std::time::Duration;
+
+use shardfeed_core::crypto::compute_hash;
+use shardfeed_core::{Hash, Instant, PeerKey};
+
+use super::Router;
+use super::circuit::Side;
+use super::local_end::Purpose;
+use super::wire::{Destination, OpenRequest};
+use crate::{CircuitId, LinkId, PeerInfo, Role};
+
+const RETRY_INTERVAL: Duration = Duration::from_secs(2);
+const ASSUMED_ROUND_TRIP_TIME: Duration = Duration::from_millis(500);
+/// The most tunnels that one child may hold open.
+const MAX_TUNNELS_PER_LINK: usize = 8;
+
+/// The state of this relay's own tunnel toward the root.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Tunnel {
+    Unneeded,
+    OpensAt(Instant),
+    Open(CircuitId),
+}
+
+impl Tunnel {
+    pub(super) fn poll_timeout(self) -> Option<Instant> {
+        match self {
+            Self::OpensAt(deadline) => Some(deadline),
+            Self::Unneeded | Self::Open(_) => None,
+        }
+    }
+}
+
+/// Describes the far end of a tunnel. Its `claimed_key` is not authenticated, so it is hashed into
+/// a name that no real peer has.
+pub(super) fn describe_tunnel_peer(
+    claimed_key: &[u8],
+    role: Role,
+    handshake_hash: Hash,
+) -> PeerInfo {
+    PeerInfo {
+        key: PeerKey(compute_hash("tunnel peer", &[claimed_key]).0),
+        role,
+        handshake_hash,
+        is_relay: true,
+        is_pinned: false,
+        round_trip_time: ASSUMED_ROUND_TRIP_TIME,
+    }
+}
+
+impl Router {
+    /// Resets the tunnels that ran over the previous uplink, and plans this node's own.
+    pub(super) fn reroute_tunnels(&mut self) {
+        let outgoing = self
+            .circuits
+            .iter()
+            .filter(|(_, circuit)| circuit.is_tunnel && matches!(circuit.sides[1], Side::Link(_)));
+        for id in outgoing.map(|(id, _)| *id).collect::<Vec<_>>() {
+            self.reset_circuit(id, None);
+        }
+        let is_needed = self.config.is_relay
+            && self
+                .get_uplink_link()
+                .is_some_and(|link| !self.neighbours[&link].is_relay());
+        self.tunnel = if is_needed {
+            Tunnel::OpensAt(self.now)
+        } else {
+            Tunnel::Unneeded
+        };
+    }
+
+    pub(super) fn open_tunnel(&mut self) {
+        self.tunnel = Tunnel::Unneeded;
+        if let Some(link) = self.get_uplink_link()
+            && let Some(local_side) = self.create_local_side(Purpose::Tunnel, true)
+        {
+            let link_side = self.create_link_side(link, create_request(0));
+            self.tunnel = Tunnel::Open(self.insert_circuit([local_side, link_side], None, true));
+        }
+    }
+
+    /// Returns the next side of a tunnel that arrives on `link`.
+    pub(super) fn extend_tunnel(&mut self, link: LinkId, request: OpenRequest) -> Option<Side> {
+        let tunnel_count = self.neighbours[&link]
+            .circuits
+            .values()
+            .filter(|id| self.circuits[id].is_tunnel)
+            .count();
+        if tunnel_count >= MAX_TUNNELS_PER_LINK {
+            return None;
+        }
+        if self.config.is_relay {
+            return self.create_local_side(Purpose::Tunnel, false);
+        }
+        let uplink = self
+            .get_uplink_link()
+            .filter(|uplink| *uplink != link && self.meter.get_blocked_until(self.now).is_none())?;
+        Some(self.create_link_side(uplink, create_request(request.hop_count + 1)))
+    }
+
+    pub(super) fn handle_tunnel_removed(&mut self, id: CircuitId) {
+        if self.tunnel == Tunnel::Open(id) {
+            self.tunnel = Tunnel::OpensAt(self.now + RETRY_INTERVAL);
+        }
+    }
+}
+
+fn create_request(hop_count: u8) -> OpenRequest {
+    OpenRequest {
+        destination: Destination::NearestRelay,
+        hop_count,
+        starts_handshake: false,
+        is_urgent: false,
+    }
+}
