@@ -2,7 +2,7 @@
 //!
 //! A leaf's certificate column holds its key, its instance and the shard entry that announced it.
 
-use shardfeed_core::codec::{Reader, decode_value, write_varint};
+use shardfeed_core::codec::{Reader, write_varint};
 use shardfeed_core::crypto::VerifyingKey;
 use shardfeed_core::replica::Origin;
 use shardfeed_core::tree::{
@@ -15,7 +15,8 @@ use super::devices::{build_certificate_name, to_plain_certificate};
 use super::{Insertion, build_empty_head};
 use crate::{LogKind, LogRow, NewLog, RecordOwner, Scope, Store, StoreError};
 
-const ANNOUNCEMENT_KEY_RECORD: &[u8] = b"announcement key";
+/// In the key-value table, so that the keys survive the rebuild of a damaged store.
+pub(super) const ANNOUNCEMENT_KEY_NAMESPACE: &str = "announcement_keys";
 
 pub(super) fn is_leaf(log: &LogRow) -> bool {
     matches!(
@@ -43,19 +44,14 @@ impl Store {
         if self.get_announcement_key(group_id)?.as_ref() == Some(announcement_key) {
             return Ok(());
         }
-        let owner = RecordOwner::Topic(Topic::Group(group_id));
-        self.put_record(owner, ANNOUNCEMENT_KEY_RECORD, announcement_key.as_bytes())
+        self.put_value(ANNOUNCEMENT_KEY_NAMESPACE, &group_id.0, announcement_key)
     }
 
     pub(super) fn get_announcement_key(
         &self,
         group_id: GroupId,
     ) -> Result<Option<Secret>, StoreError> {
-        let record = self.get_record(
-            RecordOwner::Topic(Topic::Group(group_id)),
-            ANNOUNCEMENT_KEY_RECORD,
-        )?;
-        Ok(record.map(|bytes| decode_value(&bytes)).transpose()?)
+        self.get_value(ANNOUNCEMENT_KEY_NAMESPACE, &group_id.0)
     }
 
     /// Creates the group log `leaf`, which `entry` announces, without the rest of its shard.

@@ -2,6 +2,7 @@
 
 use shardfeed_core::{Selection, Subscription, Topic};
 
+use super::leaves::ANNOUNCEMENT_KEY_NAMESPACE;
 use crate::{RecordOwner, ScopeFilter, Store, StoreError};
 
 impl Store {
@@ -31,6 +32,9 @@ impl Store {
             }
         }
         if selection.is_none() {
+            if let Topic::Group(group_id) = topic {
+                self.delete_value(ANNOUNCEMENT_KEY_NAMESPACE, &group_id.0)?;
+            }
             for (name, _) in self.list_records(RecordOwner::Topic(*topic), &[])? {
                 self.delete_record(RecordOwner::Topic(*topic), &name)?;
             }
