@@ -1,4 +1,10 @@
 //! Tools that measure and check Shardfeed: scenario runs on real sockets and disks, and their reports.
 
+mod corpus;
 pub mod plan;
+mod progress_bar;
+pub mod report;
+pub mod run;
 pub mod scenario;
+pub mod shaper;
+pub mod worker;

@@ -1,3 +1,44 @@
 //! The `shardfeed-lab` binary.
 
-fn main() {}
+use std::io::IsTerminal;
+use std::process::ExitCode;
+
+use clap::Parser;
+use shardfeed_lab::{report, run, worker};
+use tracing_subscriber::EnvFilter;
+
+/// Measures and checks Shardfeed networks.
+#[derive(Debug, Parser)]
+#[command(version)]
+enum Command {
+    /// Run a scenario on real sockets and disks, and check every entry.
+    Run(run::RunArguments),
+    /// Join the records of a run on several hosts into one report and one check.
+    Merge(report::MergeArguments),
+    /// Run some of a scenario's nodes for the run command.
+    #[command(hide = true)]
+    Worker,
+}
+
+fn run_command(command: Command) -> anyhow::Result<()> {
+    match command {
+        Command::Run(arguments) => run::run_scenario(&arguments),
+        Command::Merge(arguments) => report::merge_records(&arguments),
+        Command::Worker => worker::run_worker(),
+    }
+}
+
+fn main() -> ExitCode {
+    tracing_subscriber::fmt()
+        .with_env_filter(EnvFilter::from_default_env())
+        .with_ansi(std::io::stderr().is_terminal())
+        .with_writer(std::io::stderr)
+        .init();
+    match run_command(Command::parse()) {
+        Ok(()) => ExitCode::SUCCESS,
+        Err(error) => {
+            eprintln!("error: {error:#}");
+            ExitCode::FAILURE
+        }
+    }
+}

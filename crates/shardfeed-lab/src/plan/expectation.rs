@@ -3,8 +3,8 @@
 use std::collections::BTreeSet;
 
 use super::{
-    DELIVERY_DEADLINE_S, Delivery, EntryIndex, GroupIndex, MemberIndex, NodeIndex, Plan,
-    PlannedEntry, Role, Target,
+    DELIVERY_DEADLINE_S, Delivery, EntryIndex, GroupIndex, MemberIndex, MembershipChange,
+    NodeIndex, Plan, PlannedEntry, Role, Target,
 };
 
 /// Whether a subscriber has to show an entry at the end of a run.
@@ -48,18 +48,22 @@ impl Plan {
         }
     }
 
-    /// Lists, sorted, the entries of every topic to which `node` subscribes at any time.
-    pub fn list_subscribed_entries(&self, node: NodeIndex) -> Vec<EntryIndex> {
+    /// Lists the groups of which `node` is a member at any time.
+    pub fn list_subscribed_groups(&self, node: NodeIndex) -> Vec<GroupIndex> {
         let member = self.topology.get_node(node).member;
         let invitations = self
             .operations
             .invitations
             .iter()
             .filter(|invitation| invitation.member == member);
-        let groups = self
-            .list_initial_groups(node)
-            .into_iter()
-            .chain(invitations.map(|invitation| invitation.group));
+        let mut groups = self.list_initial_groups(node);
+        groups.extend(invitations.map(|invitation| invitation.group));
+        groups
+    }
+
+    /// Lists, sorted, the entries of every topic to which `node` subscribes at any time.
+    pub fn list_subscribed_entries(&self, node: NodeIndex) -> Vec<EntryIndex> {
+        let groups = self.list_subscribed_groups(node).into_iter();
         let public = self
             .list_subscribed_members(node)
             .into_iter()
@@ -147,11 +151,7 @@ impl Plan {
 
     /// Returns whether the subscriber `node` has to show `entry` at the end of the run.
     pub fn get_requirement(&self, node: NodeIndex, entry: &PlannedEntry) -> Requirement {
-        let find_exclusion = |member| match entry.target {
-            Target::Group(group) => self.operations.find_exclusion(group, member),
-            Target::Public(_) => None,
-        };
-        if let Some(exclusion) = find_exclusion(self.topology.get_node(node).member) {
+        if let Some(exclusion) = self.find_exclusion(self.topology.get_node(node).member, entry) {
             let is_known = |source| {
                 self.is_delivery_due(exclusion.admin, source, exclusion.at_s, entry.time_s)
             };
@@ -174,7 +174,8 @@ impl Plan {
             .source
             .is_some_and(|source| self.has_final_path(source, node))
             && self.can_restore_subscriptions(node);
-        let may_be_cut_off = find_exclusion(entry.author)
+        let may_be_cut_off = self
+            .find_exclusion(entry.author, entry)
             .is_some_and(|exclusion| !self.is_held_initially(exclusion.admin, entry));
         if entry.delivery == Delivery::ForkBranch || !(is_kept || is_reachable) {
             Requirement::Optional
@@ -185,19 +186,42 @@ impl Plan {
         }
     }
 
-    /// Returns the time at which `node` starts its last catch-up: its rejoin, its first start, or its
-    /// restart after a wipe or restore.
-    pub fn find_last_catch_up_start(&self, node: NodeIndex) -> Option<f64> {
-        let faults = self.faults.get_node(node);
-        let restart_s = faults
-            .find_last_disk_loss_s()
-            .map(|at_s| faults.find_running_time(at_s));
-        let starts = [
-            faults.rejoin.map(|rejoin| rejoin.at_s),
-            self.topology.get_node(node).added_at_s,
-            restart_s,
-        ];
-        starts.into_iter().flatten().reduce(f64::max)
+    /// Lists the authors whose forks `node` must flag by the end of the run.
+    pub fn list_expected_forks(&self, node: NodeIndex) -> BTreeSet<MemberIndex> {
+        let is_available = |&holder: &NodeIndex| {
+            self.has_final_path(holder, node) && self.faults.get_node(holder).disk_losses.is_empty()
+        };
+        let forks = self
+            .operations
+            .forks
+            .iter()
+            .filter(|fork| fork.holders.iter().all(is_available));
+        let authors: BTreeSet<MemberIndex> = forks.map(|fork| fork.author).collect();
+        if authors.is_empty() || !self.can_restore_subscriptions(node) {
+            return BTreeSet::new();
+        }
+        &authors & &self.list_subscribed_members(node)
+    }
+
+    /// Whether a fork or an exclusion may hide `entry` on `node` after it was shown.
+    pub fn may_become_hidden(&self, node: NodeIndex, entry: &PlannedEntry) -> bool {
+        let members = [entry.author, self.topology.get_node(node).member];
+        entry.delivery == Delivery::ForkBranch
+            || members
+                .into_iter()
+                .any(|member| self.find_exclusion(member, entry).is_some())
+    }
+
+    /// Returns the exclusion of `member` from the group of `entry`.
+    fn find_exclusion(
+        &self,
+        member: MemberIndex,
+        entry: &PlannedEntry,
+    ) -> Option<&MembershipChange> {
+        match entry.target {
+            Target::Group(group) => self.operations.find_exclusion(group, member),
+            Target::Public(_) => None,
+        }
     }
 
     /// Whether the rejoining `node` has a path to `other` once all links of its event have returned.

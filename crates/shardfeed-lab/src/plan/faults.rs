@@ -64,14 +64,6 @@ impl NodeFaults {
     pub fn list_interruptions(&self) -> [&Intervals; 3] {
         [&self.offline, &self.paused, &self.stopped]
     }
-
-    /// Returns the time of the last wipe or restore.
-    pub fn find_last_disk_loss_s(&self) -> Option<f64> {
-        self.disk_losses
-            .iter()
-            .map(|loss| loss.at_s)
-            .reduce(f64::max)
-    }
 }
 
 /// The faults of a whole run. All of them end by `run.duration_s`.

@@ -132,6 +132,22 @@ impl Plan {
             .collect()
     }
 
+    /// Describes `entry` for messages.
+    pub fn describe_entry(&self, entry: EntryIndex) -> String {
+        let PlannedEntry {
+            time_s,
+            author,
+            target,
+            delivery,
+            source,
+            ..
+        } = self.traffic.get_entry(entry);
+        let source = source.map_or_else(String::new, |node| format!(" on node {node}"));
+        format!(
+            "entry {entry} ({target:?}, by member {author} at {time_s:.1} s, {delivery:?}{source})"
+        )
+    }
+
     /// Describes `node` for messages.
     pub fn describe_node(&self, node: NodeIndex) -> String {
         let PlannedNode {

@@ -17,7 +17,7 @@ const STAND_INS_PER_GROUP: usize = 2;
 const PAIRING_ROUNDS_PER_LINK: u32 = 8;
 
 /// What a node is.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Role {
     /// A device of a running member.
@@ -31,7 +31,7 @@ pub enum Role {
 }
 
 /// The class of a link, which selects its profile.
-#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum LinkClass {
     /// Between a relay and another kind of node.
     Access,
@@ -52,10 +52,17 @@ pub struct PlannedNode {
     pub device: u32,
     /// Its side in a partition.
     pub valley: u32,
-    /// The time of the event that adds the node, which then starts without data.
+    /// The time of the event that adds the node.
     pub added_at_s: Option<f64>,
     /// The nodes to which it has a link.
     pub neighbors: Vec<NodeIndex>,
+}
+
+impl PlannedNode {
+    /// Whether a `new_device` event adds the node, which then starts without data.
+    pub fn is_new_device(&self) -> bool {
+        self.role == Role::Device && self.added_at_s.is_some()
+    }
 }
 
 /// All nodes, ordered by member: devices, stand-ins, corrupt peers, relays.

@@ -1,0 +1,294 @@
+//! Turns a plan into signed records and loads them into the stores that hold them at time 0.
+
+mod author;
+mod tree;
+mod writer;
+
+use std::collections::BTreeSet;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use anyhow::Context;
+use rand::SeedableRng;
+use rayon::prelude::*;
+use shardfeed_core::{Instant, SeededRng};
+use shardfeed_node::App;
+use shardfeed_node::app::identity::IdentitySource;
+use shardfeed_node::engine::{Clock, Engine, EngineConfig};
+use shardfeed_store::Store;
+
+pub(crate) use self::author::{Author, START_WALL_CLOCK_MS};
+use self::tree::{Position, SignedTree};
+pub(crate) use self::writer::Injections;
+use crate::plan::{GroupIndex, MemberIndex, NodeIndex, Plan, Role, Target};
+use crate::progress_bar::ProgressBar;
+
+/// A bulk load commits after this many members' logs, which bounds its memory.
+const MEMBERS_PER_COMMIT: usize = 4096;
+
+/// A part of the data that nodes hold at time 0.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Layer {
+    /// What was written before the longest outage. Loading it creates the stores.
+    History,
+    /// What each node received after that and before its own outage.
+    Backlog,
+}
+
+/// The signed records that the nodes of one host need.
+#[derive(Debug)]
+pub(crate) struct Corpus {
+    author: Author,
+    nodes: Vec<NodeIndex>,
+    /// By member; empty for a member of whom these nodes hold nothing.
+    trees: Vec<SignedTree>,
+}
+
+impl Corpus {
+    /// Signs everything that `nodes` hold at time 0.
+    pub(crate) fn sign_records(plan: Arc<Plan>, mut nodes: Vec<NodeIndex>) -> anyhow::Result<Self> {
+        nodes.retain(|&node| !plan.topology.get_node(node).is_new_device());
+        let owners: BTreeSet<MemberIndex> = nodes
+            .iter()
+            .map(|&node| plan.topology.get_node(node).member)
+            .collect();
+        let has_relay = nodes.iter().any(|node| plan.topology.relays.contains(node));
+        let templates = || group_equal_stores(&plan, &nodes).map(|nodes| nodes[0]);
+        let followed: BTreeSet<MemberIndex> = templates()
+            .flat_map(|node| plan.list_subscribed_members(node))
+            .chain(owners.clone())
+            .collect();
+        let groups: BTreeSet<GroupIndex> = templates()
+            .flat_map(|node| plan.list_initial_groups(node))
+            .collect();
+        let member_count = followed
+            .last()
+            .map_or(0, |last| last + 1)
+            .max(plan.population.count_members());
+
+        let author = Author::new(plan.clone());
+        let bar = ProgressBar::start("signing trees", member_count as usize);
+        let trees = (0..member_count).into_par_iter().map(|member| {
+            let is_selected = |target| match target {
+                Target::Public(_) => followed.contains(&member),
+                Target::Group(group) => groups.contains(&group),
+            };
+            let is_needed = followed.contains(&member)
+                || plan
+                    .population
+                    .list_initial_targets(member)
+                    .any(is_selected);
+            let mut tree = if is_needed {
+                author.sign_tree(member, is_selected)?
+            } else {
+                SignedTree::default()
+            };
+            if !has_relay && !owners.contains(&member) {
+                tree.root = Vec::new();
+            }
+            bar.add_step();
+            Ok(tree)
+        });
+        Ok(Self {
+            trees: trees.collect::<anyhow::Result<_>>()?,
+            author,
+            nodes,
+        })
+    }
+
+    /// Loads `layer` into the stores under `data_directory`.
+    pub(crate) fn load_stores(&self, data_directory: &Path, layer: Layer) -> anyhow::Result<()> {
+        let bar = ProgressBar::start(
+            if layer == Layer::History {
+                "loading history"
+            } else {
+                "loading backlog"
+            },
+            self.nodes.len(),
+        );
+        let load_node = |&node: &NodeIndex| {
+            let directory = get_node_directory(data_directory, node);
+            let result = match layer {
+                Layer::History => self.provision_node(node, &directory),
+                Layer::Backlog => self.load_backlog(node, &directory),
+            };
+            bar.add_step();
+            result.with_context(|| format!("cannot load {}", self.author.plan.describe_node(node)))
+        };
+        // Relays and stand-ins come last and take longest, so they start first.
+        group_equal_stores(&self.author.plan, &self.nodes)
+            .rev()
+            .par_bridge()
+            .try_for_each(|nodes| {
+                if layer == Layer::History {
+                    let template = get_node_directory(data_directory, nodes[0]);
+                    self.load_history(nodes[0], &template)
+                        .with_context(|| format!("cannot load {}", template.display()))?;
+                    nodes[1..].par_iter().try_for_each(|&node| {
+                        copy_directory(&template, &get_node_directory(data_directory, node))
+                    })?;
+                }
+                nodes.par_iter().try_for_each(load_node)
+            })
+    }
+
+    /// Returns the position of the first entry that is written at `time_s` or later.
+    fn find_position(&self, time_s: f64) -> Position {
+        Some(
+            self.author
+                .plan
+                .traffic
+                .entries
+                .partition_point(|entry| entry.time_s < time_s) as u32,
+        )
+    }
+
+    /// Lists the topics of `node` as pairs of an author's tree and a target in the topic.
+    fn list_topics(&self, node: NodeIndex) -> impl Iterator<Item = (&SignedTree, Target)> {
+        let plan = &self.author.plan;
+        let public = plan
+            .list_subscribed_members(node)
+            .into_iter()
+            .map(|member| (member, Target::Public(0)));
+        let private = plan
+            .list_initial_groups(node)
+            .into_iter()
+            .flat_map(|group| {
+                plan.population
+                    .get_group_members(group)
+                    .iter()
+                    .map(move |&member| (member, Target::Group(group)))
+            });
+        public
+            .chain(private)
+            .map(|(member, target)| (&self.trees[member as usize], target))
+    }
+
+    /// Creates a store with the history of `node` and no identity, so that it can be copied.
+    fn load_history(&self, node: NodeIndex, directory: &Path) -> anyhow::Result<()> {
+        let (plan, mut store) = (&self.author.plan, open_store(directory)?);
+        let planned = plan.topology.get_node(node);
+        if planned.role != Role::Relay {
+            self.trees[planned.member as usize].insert_root(&mut store)?;
+            self.trees[planned.member as usize].insert_private_shards(&mut store)?;
+        }
+        for keys in plan
+            .list_initial_groups(node)
+            .into_iter()
+            .map(|group| self.author.get_group(group))
+        {
+            store.register_group(keys.id, &keys.announcement_key)?;
+        }
+        let positions = None..self.find_position(plan.history_end_s);
+        for (count, (tree, target)) in (1..).zip(self.list_topics(node)) {
+            if planned.role == Role::Relay {
+                tree.insert_root(&mut store)?;
+            }
+            tree.insert_topic(&mut store, target, &positions)?;
+            if count % MEMBERS_PER_COMMIT == 0 {
+                store.commit()?;
+            }
+        }
+        Ok(store.commit().map(drop)?)
+    }
+
+    /// Gives the store of `node` its identity, follows and groups.
+    fn provision_node(&self, node: NodeIndex, directory: &Path) -> anyhow::Result<()> {
+        let plan = &self.author.plan;
+        let planned = plan.topology.get_node(node);
+        self.modify_app(node, directory, |app| {
+            if planned.role == Role::Relay {
+                return self.trees[planned.member as usize].insert_root(app.get_store());
+            }
+            let follows = plan
+                .list_subscribed_members(node)
+                .into_iter()
+                .filter(|&member| member != planned.member);
+            app.provision_follows(follows.map(|member| self.author.get_user_id(member)))?;
+            for keys in plan
+                .list_initial_groups(node)
+                .into_iter()
+                .map(|group| self.author.get_group(group))
+            {
+                app.provision_group(keys.descriptor.clone(), keys.epoch_key.clone())?;
+            }
+            Ok(())
+        })
+    }
+
+    fn load_backlog(&self, node: NodeIndex, directory: &Path) -> anyhow::Result<()> {
+        let plan = &self.author.plan;
+        let positions = self.find_position(plan.history_end_s)
+            ..self.find_position(plan.faults.get_node(node).synced_until_s);
+        if positions.is_empty() {
+            return Ok(());
+        }
+        self.modify_app(node, directory, |app| {
+            self.list_topics(node).try_for_each(|(tree, target)| {
+                tree.insert_topic(app.get_store(), target, &positions)
+            })
+        })
+    }
+
+    /// Runs `operation` as one step of the node, without links.
+    fn modify_app(
+        &self,
+        node: NodeIndex,
+        directory: &Path,
+        operation: impl FnOnce(&mut App) -> anyhow::Result<()>,
+    ) -> anyhow::Result<()> {
+        let mut config = EngineConfig::default();
+        config.app.is_relay = self.author.plan.topology.relays.contains(&node);
+        config.app.identity = IdentitySource::Provisioned(self.author.derive_identity(node).into());
+        let clock = Clock {
+            now: Instant::ZERO,
+            wall_clock_ms: START_WALL_CLOCK_MS,
+        };
+        let mut engine = Engine::open(
+            config,
+            open_store(directory)?,
+            SeededRng::from_rng(&mut rand::rng()),
+            clock,
+        )?;
+        engine.call(|app| Ok(operation(app)))??;
+        Ok(engine.run_step()?)
+    }
+}
+
+/// Splits `nodes` into sets with the same history: a member's devices, or all relays.
+fn group_equal_stores<'a>(
+    plan: &Plan,
+    nodes: &'a [NodeIndex],
+) -> impl DoubleEndedIterator<Item = &'a [NodeIndex]> {
+    nodes.chunk_by(|&left, &right| {
+        let [left, right] = [left, right].map(|node| plan.topology.get_node(node));
+        left.member == right.member || (left.role, right.role) == (Role::Relay, Role::Relay)
+    })
+}
+
+fn open_store(directory: &Path) -> anyhow::Result<Store> {
+    let mut store = Store::open(directory, &mut SeededRng::from_rng(&mut rand::rng()))?;
+    store.enable_bulk_load()?;
+    Ok(store)
+}
+
+/// Returns the data directory of `node`.
+pub(crate) fn get_node_directory(data_directory: &Path, node: NodeIndex) -> PathBuf {
+    data_directory.join(format!("store-{node}"))
+}
+
+/// Copies the files and subdirectories of `source` into the new directory `destination`.
+pub(crate) fn copy_directory(source: &Path, destination: &Path) -> anyhow::Result<()> {
+    std::fs::create_dir(destination)?;
+    for file in source.read_dir()? {
+        let file = file?;
+        let copy = destination.join(file.file_name());
+        if file.file_type()?.is_dir() {
+            copy_directory(&file.path(), &copy)?;
+        } else {
+            std::fs::copy(file.path(), &copy)
+                .with_context(|| format!("cannot write {}", copy.display()))?;
+        }
+    }
+    Ok(())
+}

@@ -1,0 +1,71 @@
+//! The checks that need the records of all hosts.
+
+use super::{Check, Record, RejoinReport, Violations};
+use crate::plan::{DELIVERY_DEADLINE_S, Plan};
+
+/// Requires every node to be in exactly one record.
+pub(super) fn check_coverage(plan: &Plan, record: &Record, violations: &mut Violations) {
+    let mut record_counts = vec![0; plan.topology.nodes.len()];
+    for node in record
+        .processes
+        .iter()
+        .flat_map(|process| process.nodes.clone())
+    {
+        record_counts[node as usize] += 1;
+    }
+    for (node, count) in (0..).zip(record_counts).filter(|(_, count)| *count != 1) {
+        violations.add(
+            Check::Operation,
+            format!(
+                "{} is in {count} records, expected 1",
+                plan.describe_node(node)
+            ),
+        );
+    }
+}
+
+/// Requires connected subscribers to agree on entries that a disk loss or an exclusion put in doubt.
+pub(super) fn check_conditional_entries(plan: &Plan, record: &Record, violations: &mut Violations) {
+    for (&(entry, _), &node) in record
+        .conditional_missing
+        .iter()
+        .filter(|(key, _)| record.conditional_held.contains(key))
+    {
+        let message = format!(
+            "{} lacks {}, which a connected subscriber shows",
+            plan.describe_node(node),
+            plan.describe_entry(entry)
+        );
+        violations.add(Check::Delivery, message);
+    }
+}
+
+/// Reports late deliveries. While a rejoin's backlog occupies the links, the deadline counts from
+/// the end of that rejoin.
+pub(super) fn check_late_deliveries(
+    plan: &Plan,
+    record: &Record,
+    rejoins: &[RejoinReport],
+    violations: &mut Violations,
+) {
+    for late in &record.late_deliveries {
+        let backlog_ends = rejoins
+            .iter()
+            .filter(|rejoin| rejoin.at_s < late.path_start_s + DELIVERY_DEADLINE_S)
+            .map(|rejoin| rejoin.series.finished_count.len() as f64);
+        let deadline_s = backlog_ends.fold(late.path_start_s, f64::max) + DELIVERY_DEADLINE_S;
+        if late.arrival_s > deadline_s {
+            let (node, entry) = (
+                plan.describe_node(late.node),
+                plan.describe_entry(late.entry),
+            );
+            violations.add(
+                Check::Delivery,
+                format!(
+                    "{node} stored {entry} at {:.1} s, due at {deadline_s:.1} s",
+                    late.arrival_s
+                ),
+            );
+        }
+    }
+}

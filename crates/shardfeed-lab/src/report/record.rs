@@ -1,0 +1,312 @@
+//! The measurements and findings of a set of nodes. Entries are checked where they are stored, so a
+//! record holds only totals and what must be joined across hosts.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
+use std::path::Path;
+
+use anyhow::Context;
+use serde::{Deserialize, Serialize};
+use shardfeed_core::codec::{decode_value, encode_value};
+
+use super::Histogram;
+use crate::plan::{EntryIndex, LinkClass, NodeIndex, Role};
+
+const FILE_HEADER: &[u8] = b"shardfeed-lab record 1\n";
+/// Further violations of one check are counted but not listed.
+const MAX_LISTED_VIOLATIONS: usize = 20;
+
+/// What a violation breaks.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Check {
+    /// A stored entry was lost.
+    #[serde(rename = "P1")]
+    Durability,
+    /// A log was shown with a gap, out of order, with wrong content, or with a wrong fork flag.
+    #[serde(rename = "P2")]
+    Integrity,
+    /// A node holds data of a group that it must not read.
+    #[serde(rename = "P3")]
+    Privacy,
+    /// An entry was late or never arrived.
+    #[serde(rename = "P4")]
+    Delivery,
+    /// A catch-up or a join did not finish.
+    Unfinished,
+    /// A node refused a valid call or failed to start, or a host left no record.
+    Operation,
+}
+
+/// One failed check.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct Violation {
+    /// The check.
+    pub check: Check,
+    /// The node and entry concerned.
+    pub message: String,
+}
+
+impl std::fmt::Display for Violation {
+fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result { write!(formatter, "{:?}: {}", self.check, self.message) }
+}
+
+/// A count of violations with the first few of each check.
+#[derive(Debug, Clone, Default, Serialize, Deserialize)]
+pub struct Violations {
+    /// The listed violations.
+    pub listed: Vec<Violation>,
+    /// The number of violations that are not listed.
+    pub omitted_count: usize,
+}
+
+impl Violations {
+    /// Adds a violation of `check`.
+    pub fn add(&mut self, check: Check, message: String) {
+        if self
+            .listed
+            .iter()
+            .filter(|violation| violation.check == check)
+            .count()
+            < MAX_LISTED_VIOLATIONS
+        {
+            self.listed.push(Violation { check, message });
+        } else {
+            self.omitted_count += 1;
+        }
+    }
+}
+
+/// The download of one rejoining device.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct CatchUpRecord {
+    /// The device.
+    pub node: NodeIndex,
+    /// When it held every expected entry.
+    pub received_at_s: Option<f64>,
+    /// The number of entries that it lacked.
+    pub entry_count: u64,
+    /// Their content bytes.
+    pub useful_bytes: u64,
+}
+
+/// One completed join.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct JoinRecord {
+    /// From the invitation to its arrival at the invitee.
+    pub invitation_s: f64,
+    /// From the join call to the first readable message.
+    pub first_message_s: f64,
+    /// From the join call until the invitee lists a log of every member.
+    pub all_announcements_s: f64,
+}
+
+/// The refill of a new, wiped or restored node.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct RefillRecord {
+    /// The node.
+    pub node: NodeIndex,
+    /// From its start until it showed its newest entries.
+    pub recent_entries_s: f64,
+    /// From its start until it showed all earlier entries.
+    pub all_entries_s: f64,
+}
+
+/// A delivery that took longer than promise P4 allows on an uncongested path.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct LateDelivery {
+    /// The receiver.
+    pub node: NodeIndex,
+    /// The entry.
+    pub entry: EntryIndex,
+    /// The start of a lasting path from the entry's source.
+    pub path_start_s: f64,
+    /// When the entry was stored.
+    pub arrival_s: f64,
+}
+
+/// The resources that one process used until its nodes were audited.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct ProcessRecord {
+    /// The nodes of the process.
+    pub nodes: Range<NodeIndex>,
+    /// The resident set before any node started: the plan and the expected sets.
+    pub baseline_rss_bytes: u64,
+    /// The peak resident set.
+    pub peak_rss_bytes: u64,
+    /// User and system time since the nodes started.
+    pub cpu_s: f64,
+}
+
+/// The nodes whose received bytes are summed together.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Receiver {
+    /// The devices of the `rejoin` event with this index.
+    Rejoin(usize),
+    /// Other devices.
+    Device,
+    /// The relays of this valley.
+    Relay(u32),
+    /// Stand-ins and corrupt peers.
+    Other,
+}
+
+/// The measurements of a node, a process, a host or a whole run.
+#[derive(Debug, Clone, Default, Serialize, Deserialize)]
+pub struct Record {
+    /// Failed checks.
+    pub violations: Violations,
+    /// One element per process.
+    pub processes: Vec<ProcessRecord>,
+    /// One element per rejoining device.
+    pub catch_ups: Vec<CatchUpRecord>,
+    /// For each backlog entry of a rejoining device that has a reachable subscriber, the millisecond
+    /// at which the first subscriber stored it, or `u32::MAX`.
+    pub upload_times_ms: BTreeMap<EntryIndex, u32>,
+    /// Completed joins.
+    pub joins: Vec<JoinRecord>,
+    /// Completed refills.
+    pub refills: Vec<RefillRecord>,
+    /// Live latency between connected, caught-up devices.
+    pub live: Histogram,
+    /// The part of `live` whose source is in another valley.
+    pub live_across_valleys: Histogram,
+    /// Live latency of all other deliveries.
+    pub live_during_recovery: Histogram,
+    /// The time to fetch and verify an attached file.
+    pub blob_fetches: Histogram,
+    /// Per node, the late delivery that arrived last.
+    pub late_deliveries: Vec<LateDelivery>,
+    /// Conditional entries that a subscriber shows, each with the subscriber's final component.
+    pub conditional_held: BTreeSet<(EntryIndex, NodeIndex)>,
+    /// Conditional entries that a subscriber lacks, keyed likewise, with one such subscriber.
+    pub conditional_missing: BTreeMap<(EntryIndex, NodeIndex), NodeIndex>,
+    /// TCP payload bytes received in each second.
+    pub received_bytes: BTreeMap<(Receiver, LinkClass), Vec<u64>>,
+    /// Sums of the nodes' own traffic counters, by role.
+    pub counters: BTreeMap<Role, BTreeMap<String, u64>>,
+    /// Entries that the final audit compared with the generator.
+    pub checked_entry_count: u64,
+}
+
+impl Record {
+    /// Adds the measurements of other nodes.
+    pub fn merge(&mut self, other: Self) {
+        self.violations.omitted_count += other.violations.omitted_count;
+        for violation in other.violations.listed {
+            self.violations.add(violation.check, violation.message);
+        }
+        self.processes.extend(other.processes);
+        self.catch_ups.extend(other.catch_ups);
+        for (entry, time_ms) in other.upload_times_ms {
+            self.add_upload(entry, time_ms);
+        }
+        self.joins.extend(other.joins);
+        self.refills.extend(other.refills);
+        self.live.merge(&other.live);
+        self.live_across_valleys.merge(&other.live_across_valleys);
+        self.live_during_recovery.merge(&other.live_during_recovery);
+        self.blob_fetches.merge(&other.blob_fetches);
+        self.late_deliveries.extend(other.late_deliveries);
+        self.conditional_held.extend(other.conditional_held);
+        self.conditional_missing.extend(other.conditional_missing);
+        for (key, series) in other.received_bytes {
+            add_series(self.received_bytes.entry(key).or_default(), 0, &series);
+        }
+        for (role, counters) in other.counters {
+            counters
+                .into_iter()
+                .for_each(|(name, value)| self.add_counter(role, name, value));
+        }
+        self.checked_entry_count += other.checked_entry_count;
+    }
+
+    /// Adds `value` to the counter `name` of `role`.
+    pub fn add_counter(&mut self, role: Role, name: String, value: u64) {
+        *self
+            .counters
+            .entry(role)
+            .or_default()
+            .entry(name)
+            .or_default() += value;
+    }
+
+    /// Notes that a subscriber stored the backlog entry `entry` at `time_ms`.
+    pub fn add_upload(&mut self, entry: EntryIndex, time_ms: u32) {
+        let earliest_ms = self.upload_times_ms.entry(entry).or_insert(time_ms);
+        *earliest_ms = time_ms.min(*earliest_ms);
+    }
+
+    /// Counts `byte_count` bytes as received in `second`.
+    pub fn add_received_bytes(
+        &mut self,
+        key: (Receiver, LinkClass),
+        second: usize,
+        byte_count: u64,
+    ) {
+        add_series(
+            self.received_bytes.entry(key).or_default(),
+            second,
+            &[byte_count],
+        );
+    }
+
+    /// Sums, for each second, the series whose key satisfies `is_selected`.
+    pub(super) fn sum_received_bytes(
+        &self,
+        is_selected: impl Fn(Receiver, LinkClass) -> bool,
+    ) -> Vec<u64> {
+        let mut total = Vec::new();
+        for (_, series) in self
+            .received_bytes
+            .iter()
+            .filter(|((receiver, class), _)| is_selected(*receiver, *class))
+        {
+            add_series(&mut total, 0, series);
+        }
+        total
+    }
+}
+
+fn add_series(total: &mut Vec<u64>, offset: usize, series: &[u64]) {
+    total.resize(total.len().max(offset + series.len()), 0);
+    total[offset..]
+        .iter_mut()
+        .zip(series)
+        .for_each(|(sum, value)| *sum += value);
+}
+
+/// The file that each host writes.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct HostRecord {
+    /// The scenario, with overrides applied, as TOML.
+    pub scenario: String,
+    /// Time 0, which identifies the run.
+    pub start_unix_ms: u64,
+    /// The seconds from the start of the command to time 0.
+    pub set_up_s: f64,
+    /// When the nodes were audited.
+    pub stop_s: f64,
+    /// The measurements of the host's nodes.
+    pub record: Record,
+}
+
+impl HostRecord {
+    /// Writes the record to `path`.
+    pub fn write_file(&self, path: &Path) -> anyhow::Result<()> {
+        super::write_file(path, &[FILE_HEADER, &encode_value(self)].concat())
+    }
+
+    /// Reads the record at `path`.
+    pub fn read_file(path: &Path) -> anyhow::Result<Self> {
+        let read = || {
+            let bytes = std::fs::read(path)?;
+            anyhow::Ok(decode_value(
+                bytes
+                    .strip_prefix(FILE_HEADER)
+                    .context("not a record of format version 1")?,
+            )?)
+        };
+        read().with_context(|| format!("cannot read record {}", path.display()))
+    }
+}

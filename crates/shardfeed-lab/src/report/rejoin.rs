@@ -1,0 +1,237 @@
+//! Catch-up times and byte totals of one `rejoin` event.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use serde::Serialize;
+
+use super::histogram::{compute_percentile, round_seconds};
+use super::{CatchUpRecord, Check, Receiver, Record, Violations};
+use crate::plan::{LinkClass, NodeIndex, Plan};
+
+/// The outcome of one `rejoin` event. Byte totals cover time 0 to the last device's finish.
+#[derive(Debug, Clone, Serialize)]
+pub struct RejoinReport {
+    /// The event's time.
+    pub at_s: f64,
+    /// The devices of the event.
+    pub device_count: usize,
+    /// Devices without any link. They are not in the percentiles.
+    pub isolated_count: usize,
+    /// Devices that had not finished at `run.duration_s`. They are in the percentiles.
+    pub unfinished_count: usize,
+    /// The median catch-up time.
+    pub p50_s: f64,
+    /// The 99th percentile.
+    pub p99_s: f64,
+    /// The longest catch-up time.
+    pub max_s: f64,
+    /// The 99th percentile of the download alone.
+    pub download_p99_s: f64,
+    /// The 99th percentile of the upload alone.
+    pub upload_p99_s: f64,
+    /// The time that `useful_bytes` need through the relays with no overhead and no LAN.
+    pub relay_floor_s: f64,
+    /// The entries that the devices lacked.
+    pub entry_count: u64,
+    /// The content bytes of those entries.
+    pub useful_bytes: u64,
+    /// Bytes that the devices received on all links.
+    pub wire_bytes: u64,
+    /// Bytes that the devices received from relays.
+    pub relay_bytes: u64,
+    /// Bytes that the relays of the devices' valleys received on access links.
+    pub upstream_bytes: u64,
+    /// Bytes that those relays received from other relays.
+    pub backhaul_bytes: u64,
+    /// Per-second values from time 0 on.
+    pub series: RejoinSeries,
+}
+
+/// The course of one `rejoin` event; element `n` covers second `n` of the run.
+#[derive(Debug, Clone, Serialize)]
+pub struct RejoinSeries {
+    /// Devices that had finished by the end of the second.
+    pub finished_count: Vec<u64>,
+    /// Bytes received from relays.
+    pub relay_bytes: Vec<u64>,
+    /// Bytes received on LAN links.
+    pub lan_bytes: Vec<u64>,
+    /// Bytes that the valleys' relays received on access links.
+    pub upstream_bytes: Vec<u64>,
+    /// Bytes that the valleys' relays received from other relays.
+    pub backhaul_bytes: Vec<u64>,
+}
+
+/// The run times at which one device's clock started and its two transfers ended.
+struct DeviceTimes {
+    start_s: f64,
+    received_at_s: f64,
+    uploaded_at_s: f64,
+}
+
+impl DeviceTimes {
+    fn get_finish_s(&self) -> f64 {
+        self.received_at_s.max(self.uploaded_at_s)
+    }
+}
+
+/// Returns, for each device with a backlog, when peers had stored all of it; infinity if never.
+fn compute_upload_times(plan: &Plan, record: &Record) -> BTreeMap<NodeIndex, f64> {
+    let mut times = BTreeMap::new();
+    for (&entry, &time_ms) in &record.upload_times_ms {
+        let time_s = if time_ms == u32::MAX {
+            f64::INFINITY
+        } else {
+            f64::from(time_ms) / 1000.0
+        };
+        if let Some(source) = plan.traffic.get_entry(entry).source {
+            times
+                .entry(source)
+                .and_modify(|latest_s| *latest_s = time_s.max(*latest_s))
+                .or_insert(time_s);
+        }
+    }
+    times
+}
+
+pub(super) fn summarize_rejoin(
+    plan: &Plan,
+    event: usize,
+    record: &Record,
+    stop_s: f64,
+    violations: &mut Violations,
+) -> RejoinReport {
+    let upload_times = compute_upload_times(plan, record);
+    let (mut devices, mut times, mut unfinished_count) = (Vec::new(), Vec::new(), 0);
+    for device in &record.catch_ups {
+        let Some(rejoin) = plan
+            .faults
+            .get_node(device.node)
+            .rejoin
+            .filter(|rejoin| rejoin.event == event)
+        else {
+            continue;
+        };
+        devices.push(device);
+        if plan.topology.get_node(device.node).neighbors.is_empty() {
+            continue;
+        }
+        let received_at_s = device.received_at_s.unwrap_or(f64::INFINITY);
+        let uploaded_at_s = upload_times.get(&device.node).copied().unwrap_or(0.0);
+        if received_at_s.max(uploaded_at_s) > plan.scenario.run.duration_s {
+            unfinished_count += 1;
+            let name = plan.describe_node(device.node);
+            violations.add(Check::Unfinished, format!("{name} did not catch up by run.duration_s: download ended at {received_at_s:.1} s, upload at {uploaded_at_s:.1} s"));
+        }
+        let clamp_time = |time_s: f64| time_s.min(stop_s).max(rejoin.at_s);
+        times.push(DeviceTimes {
+            start_s: rejoin.at_s,
+            received_at_s: clamp_time(received_at_s),
+            uploaded_at_s: clamp_time(uploaded_at_s),
+        });
+    }
+    let series = collect_series(plan, event, record, &devices, &times);
+    let durations = || {
+        times
+            .iter()
+            .map(|device| device.get_finish_s() - device.start_s)
+    };
+    let relay_bytes = series.relay_bytes.iter().sum();
+    RejoinReport {
+        at_s: plan.scenario.events[event].at_s,
+        device_count: devices.len(),
+        isolated_count: devices.len() - times.len(),
+        unfinished_count,
+        p50_s: compute_percentile(durations(), 50),
+        p99_s: compute_percentile(durations(), 99),
+        max_s: compute_percentile(durations(), 100),
+        download_p99_s: compute_percentile(
+            times
+                .iter()
+                .map(|device| device.received_at_s - device.start_s),
+            99,
+        ),
+        upload_p99_s: compute_percentile(
+            times
+                .iter()
+                .map(|device| device.uploaded_at_s - device.start_s),
+            99,
+        ),
+        relay_floor_s: compute_relay_floor(plan, &devices),
+        entry_count: devices.iter().map(|device| device.entry_count).sum(),
+        useful_bytes: devices.iter().map(|device| device.useful_bytes).sum(),
+        wire_bytes: relay_bytes + series.lan_bytes.iter().sum::<u64>(),
+        relay_bytes,
+        upstream_bytes: series.upstream_bytes.iter().sum(),
+        backhaul_bytes: series.backhaul_bytes.iter().sum(),
+        series,
+    }
+}
+
+fn collect_series(
+    plan: &Plan,
+    event: usize,
+    record: &Record,
+    devices: &[&CatchUpRecord],
+    times: &[DeviceTimes],
+) -> RejoinSeries {
+    let valleys: BTreeSet<u32> = devices
+        .iter()
+        .map(|device| plan.topology.get_node(device.node).valley)
+        .collect();
+    let second_count = times
+        .iter()
+        .map(DeviceTimes::get_finish_s)
+        .fold(0.0, f64::max) as usize
+        + 1;
+    let sum_bytes = |is_relay: bool, link_class| {
+        let mut series = record.sum_received_bytes(|receiver, class| {
+            class == link_class
+                && match receiver {
+                    Receiver::Relay(valley) => is_relay && valleys.contains(&valley),
+                    _ => !is_relay && receiver == Receiver::Rejoin(event),
+                }
+        });
+        series.resize(second_count, 0);
+        series
+    };
+    let count_finished = |second| {
+        times
+            .iter()
+            .filter(|device| device.get_finish_s() as usize <= second)
+            .count() as u64
+    };
+    RejoinSeries {
+        finished_count: (0..second_count).map(count_finished).collect(),
+        relay_bytes: sum_bytes(false, LinkClass::Access),
+        lan_bytes: sum_bytes(false, LinkClass::Lan),
+        upstream_bytes: sum_bytes(true, LinkClass::Access),
+        backhaul_bytes: sum_bytes(true, LinkClass::Backhaul),
+    }
+}
+
+/// Returns the time that the busiest valley's useful bytes need through its relays' uplinks, or
+/// that the p99 device's need through its access link if that is longer.
+fn compute_relay_floor(plan: &Plan, devices: &[&CatchUpRecord]) -> f64 {
+    let links = &plan.scenario.links;
+    let relay_count = f64::from(plan.scenario.topology.relays_per_valley);
+    let compute_transfer_s = |bytes: f64, kbit_s: Option<f64>| {
+        kbit_s
+            .filter(|rate| *rate > 0.0)
+            .map_or(0.0, |rate| bytes / 125.0 / rate)
+    };
+    let mut valley_bytes = BTreeMap::<u32, u64>::new();
+    for device in devices {
+        *valley_bytes
+            .entry(plan.topology.get_node(device.node).valley)
+            .or_default() += device.useful_bytes;
+    }
+    let busiest_bytes = valley_bytes.into_values().max().unwrap_or(0) as f64;
+    let device_bytes =
+        compute_percentile(devices.iter().map(|device| device.useful_bytes as f64), 99);
+    let uplink_s = compute_transfer_s(
+        busiest_bytes,
+        links.relay_uplink_kbit_s.map(|rate| rate * relay_count),
+    );
+    round_seconds(uplink_s.max(compute_transfer_s(device_bytes, links.access.kbit_s)))
+}

@@ -1,0 +1,243 @@
+//! The process that runs a range of a scenario's nodes and checks what they store.
+
+mod audit;
+mod clock;
+mod join;
+mod lifecycle;
+mod network;
+mod runner;
+mod steps;
+mod tracker;
+
+use std::io::Write;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::Context;
+use nix::sys::resource::{Resource, UsageWho, getrlimit, getrusage, setrlimit};
+use nix::sys::time::TimeValLike;
+use parking_lot::Mutex;
+use shardfeed_core::codec::encode_value;
+use shardfeed_node::{App, Error, Node};
+use tokio::net::TcpSocket;
+use tokio::sync::watch;
+use tokio::task::JoinSet;
+use tracing::Instrument;
+
+use self::clock::RunClock;
+use self::network::Network;
+use self::runner::NodeRunner;
+use crate::corpus::{Author, Injections};
+use crate::plan::{NodeIndex, Plan};
+use crate::report::{Check, ProcessRecord, Record};
+use crate::run::process::{WorkerConfig, WorkerInput, WorkerStatus};
+use crate::run::timeline::{Progress, Stage};
+use crate::scenario::Scenario;
+
+const STATUS_INTERVAL: Duration = Duration::from_millis(200);
+const LISTEN_BACKLOG: u32 = 4096;
+/// Threads that move bytes. Nodes execute on the blocking pool.
+const MAX_IO_THREADS: usize = 4;
+/// Blocking threads beyond the number of cores, so that nodes run while others wait for fsync.
+const EXTRA_NODE_THREADS: usize = 8;
+
+/// What the nodes of one process share.
+struct Worker {
+    config: WorkerConfig,
+    plan: Arc<Plan>,
+    author: Author,
+    injections: Injections,
+    clock: RunClock,
+    network: Network,
+    record: Mutex<Record>,
+    slots: Vec<NodeSlot>,
+}
+
+/// The state of one node that other tasks read.
+#[derive(Default)]
+struct NodeSlot {
+    /// Set while the node runs and may use its links.
+    handle: watch::Sender<Option<Node>>,
+    progress: Mutex<Progress>,
+}
+
+impl Worker {
+    fn get_slot(&self, node: NodeIndex) -> &NodeSlot {
+        &self.slots[(node - self.config.nodes.start) as usize]
+    }
+
+    /// Waits until `node` runs and returns its handle.
+    async fn wait_for_node(&self, node: NodeIndex) -> Node {
+        let mut receiver = self.get_slot(node).handle.subscribe();
+        let handle = receiver
+            .wait_for(Option::is_some)
+            .await
+            .ok()
+            .and_then(|handle| handle.clone());
+        handle.expect("the worker owns the sender")
+    }
+
+    /// Calls `operation` on `node`, again after its restart if it stops meanwhile.
+    async fn call_node<T: Send + 'static>(
+        &self,
+        node: NodeIndex,
+        operation: impl FnOnce(&mut App) -> Result<T, Error> + Clone + Send + 'static,
+    ) -> Result<T, Error> {
+        loop {
+            match self.wait_for_node(node).await.call(operation.clone()).await {
+                Err(Error::Stopped) if self.get_slot(node).handle.borrow().is_none() => {}
+                result => return result,
+            }
+        }
+    }
+
+    fn add_violation(&self, check: Check, node: NodeIndex, message: impl std::fmt::Display) {
+        self.record.lock().violations.add(
+            check,
+            format!("{} {message}", self.plan.describe_node(node)),
+        );
+    }
+}
+
+/// Runs the nodes named on standard input until the stage stops. Only `shardfeed-lab run` starts it.
+pub fn run_worker() -> anyhow::Result<()> {
+    let line = std::io::stdin()
+        .lines()
+        .next()
+        .context("expected a configuration on standard input")??;
+    let config: WorkerConfig = serde_json::from_str(&line)?;
+    let (_, descriptor_limit) = getrlimit(Resource::RLIMIT_NOFILE)?;
+    if let Err(error) = setrlimit(Resource::RLIMIT_NOFILE, descriptor_limit, descriptor_limit) {
+        tracing::warn!(%error, "cannot raise the limit on open files");
+    }
+    let plan = Arc::new(Plan::generate(Scenario::parse(&config.scenario, &[])?)?);
+    let core_count = std::thread::available_parallelism().map_or(1, usize::from);
+    // A paused node occupies its thread.
+    let paused_count = config
+        .nodes
+        .clone()
+        .filter(|&node| plan.faults.get_node(node).paused.find_next(0.0).is_some())
+        .count();
+    let runtime = tokio::runtime::Builder::new_multi_thread()
+        .worker_threads(core_count.min(MAX_IO_THREADS))
+        .max_blocking_threads(
+            core_count.min(config.nodes.len()) + EXTRA_NODE_THREADS + paused_count,
+        )
+        .enable_all()
+        .build()?;
+    let author = Author::new(plan.clone());
+    let worker = Arc::new(Worker {
+        injections: match config.stage {
+            Stage::WarmUp => Injections::default(),
+            Stage::Measurement => author.sign_injections(&config.nodes)?,
+        },
+        author,
+        clock: RunClock::default(),
+        network: Network::new(&plan, &config),
+        record: Mutex::default(),
+        slots: config.nodes.clone().map(|_| NodeSlot::default()).collect(),
+        config,
+        plan,
+    });
+    let input_worker = worker.clone();
+    std::thread::spawn(move || read_inputs(&input_worker));
+    runtime.block_on(run_nodes(&worker))?;
+    runtime.shutdown_background();
+    crate::report::write_file(
+        &worker.config.get_record_path(),
+        &encode_value(&*worker.record.lock()),
+    )
+}
+
+/// Applies input lines, and ends the process when the input ends because its parent is gone.
+fn read_inputs(worker: &Worker) {
+    for input in std::io::stdin()
+        .lines()
+        .map_while(|line| serde_json::from_str(&line.ok()?).ok())
+    {
+        match input {
+            WorkerInput::Addresses(addresses) => worker.network.set_addresses(addresses),
+            WorkerInput::Timeline(timeline) => worker.clock.set_timeline(timeline),
+        }
+    }
+    std::process::exit(1);
+}
+
+async fn run_nodes(worker: &Arc<Worker>) -> anyhow::Result<()> {
+    let address = worker.config.listen_address;
+    let socket = if address.is_ipv4() {
+        TcpSocket::new_v4()?
+    } else {
+        TcpSocket::new_v6()?
+    };
+    socket.set_reuseaddr(true)?;
+    socket
+        .bind(address)
+        .with_context(|| format!("cannot listen on {address}"))?;
+    let port = socket.local_addr()?.port();
+    tokio::spawn(network::accept_connections(
+        worker.clone(),
+        socket.listen(LISTEN_BACKLOG)?,
+    ));
+
+    let runners: Vec<NodeRunner> = worker
+        .config
+        .nodes
+        .clone()
+        .zip(steps::list_steps(worker))
+        .map(|(node, steps)| NodeRunner::new(worker.clone(), node, steps))
+        .collect();
+    let (baseline_rss_bytes, baseline_cpu_s) = read_resource_usage()?;
+    let mut tasks = JoinSet::new();
+    for (node, runner) in worker.config.nodes.clone().zip(runners) {
+        tasks.spawn(
+            runner
+                .run()
+                .instrument(tracing::error_span!("node", index = node)),
+        );
+    }
+    while !worker.clock.is_stopped() {
+        let progress = worker.slots.iter().map(|slot| *slot.progress.lock()).sum();
+        writeln!(
+            std::io::stdout(),
+            "{}",
+            serde_json::to_string(&WorkerStatus { port, progress })?
+        )?;
+        tokio::time::sleep(STATUS_INTERVAL).await;
+    }
+    let (peak_rss_bytes, cpu_s) = read_resource_usage()?;
+    let nodes = worker.config.nodes.clone();
+    worker.record.lock().processes.push(ProcessRecord {
+        nodes,
+        baseline_rss_bytes,
+        peak_rss_bytes,
+        cpu_s: cpu_s - baseline_cpu_s,
+    });
+    let audits: JoinSet<()> = tasks
+        .join_all()
+        .await
+        .into_iter()
+        .map(NodeRunner::finish)
+        .collect();
+    audits.join_all().await;
+    Ok(())
+}
+
+/// Returns the process's peak resident set in bytes and its CPU time in seconds.
+fn read_resource_usage() -> anyhow::Result<(u64, f64)> {
+    let usage = getrusage(UsageWho::RUSAGE_SELF)?;
+    // On Linux, max_rss survives exec and so includes the parent's memory. On macOS it is in bytes.
+    let status = std::fs::read_to_string("/proc/self/status").unwrap_or_default();
+    let peak_kib = status.lines().find_map(|line| {
+        line.strip_prefix("VmHWM:")?
+            .split_whitespace()
+            .next()?
+            .parse::<u64>()
+            .ok()
+    });
+    let cpu_s = (usage.user_time() + usage.system_time()).num_milliseconds() as f64 / 1000.0;
+    Ok((
+        peak_kib.map_or(usage.max_rss() as u64, |kib| kib * 1024),
+        cpu_s,
+    ))
+}

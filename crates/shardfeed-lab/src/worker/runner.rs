@@ -1,0 +1,390 @@
+//! Drives one node through its steps and keeps its tracker current.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::Context;
+use parking_lot::Mutex;
+use shardfeed_node::Node;
+use shardfeed_node::app::identity::IdentitySource;
+use tokio::task::JoinSet;
+use tokio::time::Instant;
+
+use super::audit::{Auditor, Commits};
+use super::steps::{Action, Steps};
+use super::tracker::Tracker;
+use super::{Worker, join};
+use crate::plan::{
+    DELIVERY_DEADLINE_S, EntryIndex, MemberIndex, NodeIndex, Plan, Requirement, Role,
+};
+use crate::report::Check;
+use crate::run::timeline::{Progress, Stage};
+
+/// The interval at which committed entries are read back. Their times come from the commits.
+const POLL_INTERVAL: Duration = Duration::from_millis(500);
+/// The progress of a node for which nothing waits.
+const FINISHED: Progress = Progress {
+    ready_count: 1,
+    idle_count: 1,
+    settled_count: 1,
+    missing_entry_count: 0,
+};
+
+pub(super) struct NodeRunner {
+    pub(super) worker: Arc<Worker>,
+    pub(super) index: NodeIndex,
+    pub(super) node: Option<Node>,
+    /// `None` for a new device until it has a link code.
+    pub(super) identity: Option<IdentitySource>,
+    /// Whether the node's next start is on an empty or old disk.
+    pub(super) needs_refill: bool,
+    pub(super) commits: Arc<Mutex<Commits>>,
+    pub(super) tracker: Tracker,
+    /// The authors of the forks that the node must flag and has not yet.
+    pub(super) unflagged_forks: BTreeSet<MemberIndex>,
+    steps: Steps,
+    /// Joins and file fetches in progress.
+    tasks: JoinSet<()>,
+}
+
+impl NodeRunner {
+    pub(super) fn new(worker: Arc<Worker>, index: NodeIndex, steps: Steps) -> Self {
+        let is_new = worker.plan.topology.get_node(index).is_new_device();
+        Self {
+            index,
+            node: None,
+            identity: (!is_new)
+                .then(|| IdentitySource::Provisioned(worker.author.derive_identity(index).into())),
+            needs_refill: is_new || worker.config.is_resumed,
+            commits: Arc::default(),
+            tracker: Tracker::new(worker.plan.clone(), index),
+            unflagged_forks: worker.plan.list_expected_forks(index),
+            steps,
+            tasks: JoinSet::new(),
+            worker,
+        }
+    }
+
+    /// Runs the node until the stage stops or the node fails.
+    pub(super) async fn run(mut self) -> Self {
+        let result = match self.worker.config.stage {
+            Stage::WarmUp => self.run_warm_up().await,
+            Stage::Measurement => self.run_steps().await,
+        };
+        self.record_failure(result);
+        self.set_progress(FINISHED);
+        self
+    }
+
+    /// Audits the node, records the result and shuts the node down.
+    pub(super) async fn finish(mut self) {
+        std::mem::take(&mut self.tasks).join_all().await;
+        if self.is_checked() {
+            let result = self.audit_final_state().await;
+            self.record_failure(result);
+            self.tracker.finish(
+                self.worker.clock.get_traffic_end_s(),
+                &mut self.worker.record.lock(),
+            );
+        }
+        if let Some(node) = self.node {
+            node.shut_down().await;
+        }
+    }
+
+    fn record_failure(&self, result: anyhow::Result<()>) {
+        if let Err(error) = result {
+            tracing::error!("{error:#}");
+            self.worker.add_violation(
+                Check::Operation,
+                self.index,
+                format_args!("failed: {error:#}"),
+            );
+        }
+    }
+
+    pub(super) fn is_checked(&self) -> bool {
+        self.worker.config.stage == Stage::Measurement && self.get_role() != Role::CorruptPeer
+    }
+
+    pub(super) fn get_role(&self) -> Role {
+        self.worker.plan.topology.get_node(self.index).role
+    }
+
+    fn get_node(&self) -> anyhow::Result<&Node> {
+        self.node.as_ref().context("the node is not running")
+    }
+
+    fn set_progress(&self, progress: Progress) {
+        *self.worker.get_slot(self.index).progress.lock() = progress;
+    }
+
+    async fn run_warm_up(&mut self) -> anyhow::Result<()> {
+        let plan = self.worker.plan.clone();
+        let is_initial = |node: &&NodeIndex| plan.topology.get_node(**node).added_at_s.is_none();
+        if !is_initial(&&self.index) {
+            return Ok(());
+        }
+        let neighbor_count = plan
+            .topology
+            .get_node(self.index)
+            .neighbors
+            .iter()
+            .filter(is_initial)
+            .count();
+        self.prepare_for_start().await?;
+        while !self.worker.clock.is_stopped() {
+            tokio::time::sleep(POLL_INTERVAL).await;
+            let synced_count = self
+                .get_node()?
+                .list_peers()
+                .await?
+                .iter()
+                .filter(|peer| peer.synced)
+                .count();
+            self.set_progress(Progress {
+                idle_count: (synced_count >= neighbor_count).into(),
+                ..FINISHED
+            });
+        }
+        Ok(())
+    }
+
+    /// Opens the node unless an event adds it, writes its backlog and waits for time 0.
+    async fn prepare_for_start(&mut self) -> anyhow::Result<()> {
+        if self
+            .worker
+            .plan
+            .topology
+            .get_node(self.index)
+            .added_at_s
+            .is_none()
+        {
+            self.open_node().await?;
+        }
+        while let Some((_, action)) = self.steps.pop_front_if(|(at_s, _)| *at_s < 0.0) {
+            self.execute_action(action).await?;
+        }
+        self.set_progress(Progress {
+            ready_count: 1,
+            ..Progress::default()
+        });
+        self.worker.clock.wait_for_start().await;
+        if self.node.is_some() {
+            self.connect_node().await?;
+        }
+        Ok(())
+    }
+
+    async fn run_steps(&mut self) -> anyhow::Result<()> {
+        self.prepare_for_start().await?;
+        let worker = self.worker.clone();
+        let Plan {
+            topology,
+            operations,
+            ..
+        } = &*worker.plan;
+        for &invitation in operations
+            .invitations
+            .iter()
+            .filter(|invitation| topology.get_member_nodes(invitation.member).start == self.index)
+        {
+            self.tasks.spawn(join::accept_invitation(
+                worker.clone(),
+                self.index,
+                invitation,
+            ));
+        }
+        let mut poll_at =
+            Instant::now() + POLL_INTERVAL.mul_f64(f64::from(self.index % 100) / 100.0);
+        while !worker.clock.is_stopped() {
+            let Some((at_s, action)) = self
+                .steps
+                .pop_front_if(|(at_s, _)| worker.clock.to_instant(*at_s) <= poll_at)
+            else {
+                tokio::time::sleep_until(poll_at).await;
+                self.update_progress().await?;
+                poll_at = Instant::now() + POLL_INTERVAL;
+                continue;
+            };
+            tokio::time::sleep_until(worker.clock.to_instant(at_s)).await;
+            let result = self
+                .execute_action(action)
+                .await
+                .with_context(|| format!("{action:?} at {at_s:.1} s"));
+            self.record_failure(result);
+        }
+        Ok(())
+    }
+
+    async fn execute_action(&mut self, action: Action) -> anyhow::Result<()> {
+        let (worker, index) = (self.worker.clone(), self.index);
+        match action {
+            Action::BackUp(disk_loss) => self.back_up_directory(disk_loss).await?,
+            Action::Crash => self.crash_node().await?,
+            Action::LoseDisk(disk_loss) => self.replace_directory(disk_loss)?,
+            Action::Start => {
+                self.open_node().await?;
+                self.connect_node().await?;
+            }
+            Action::Pause { until_s } => {
+                let resume_at = worker.clock.to_instant(until_s);
+                self.get_node()?
+                    .call(move |_| {
+                        std::thread::sleep(resume_at - Instant::now());
+                        Ok(())
+                    })
+                    .await?;
+            }
+            Action::NotifyNetworkChange => self.get_node()?.notify_network_change().await?,
+            Action::ForgeEntries => {
+                self.get_node()?
+                    .call(move |app| Ok(worker.author.forge_entries(app.get_store(), index)))
+                    .await??
+            }
+            Action::Invite(change) | Action::Exclude(change) => {
+                let (group_id, user_id) = (
+                    worker.author.get_group(change.group).id,
+                    worker.author.get_user_id(change.member),
+                );
+                self.get_node()?
+                    .call(move |app| match action {
+                        Action::Invite(_) => app.invite_member(group_id, user_id).map(drop),
+                        _ => app.exclude_member(group_id, user_id),
+                    })
+                    .await?;
+            }
+            Action::Write(entry)
+                if worker.plan.traffic.get_entry(entry).time_s
+                    >= worker.clock.get_traffic_end_s() => {}
+            Action::Write(entry) => {
+                self.get_node()?
+                    .call(move |app| Ok(worker.author.write_entry(app, entry, &worker.injections)))
+                    .await??;
+            }
+        }
+        Ok(())
+    }
+
+    async fn call_auditor<T: Send + 'static>(
+        &self,
+        operation: impl FnOnce(&mut Auditor<'_>) -> shardfeed_node::Result<T> + Send + 'static,
+    ) -> anyhow::Result<T> {
+        let (worker, node) = (self.worker.clone(), self.index);
+        Ok(self
+            .get_node()?
+            .call(move |app| {
+                operation(&mut Auditor {
+                    worker: &worker,
+                    node,
+                    app,
+                })
+            })
+            .await?)
+    }
+
+    pub(super) async fn read_commits(&mut self) -> anyhow::Result<()> {
+        if self.commits.lock().is_empty() {
+            return Ok(());
+        }
+        let commits = self.commits.clone();
+        for (entry, arrival_s) in self
+            .call_auditor(move |auditor| auditor.read_commits(&mut commits.lock()))
+            .await?
+        {
+            self.tracker
+                .add_arrival(entry, arrival_s, &mut self.worker.record.lock());
+        }
+        Ok(())
+    }
+
+    async fn update_progress(&mut self) -> anyhow::Result<()> {
+        while self.tasks.try_join_next().transpose()?.is_some() {}
+        if self.node.is_some() {
+            self.read_commits().await?;
+            if !self.unflagged_forks.is_empty() {
+                self.unflagged_forks = &self.unflagged_forks
+                    - &self.call_auditor(|auditor| auditor.read_forks()).await?;
+            }
+        }
+        let Worker {
+            plan,
+            clock,
+            record,
+            ..
+        } = &*self.worker;
+        let (now_s, traffic_end_s) = (clock.read_time_s(), clock.get_traffic_end_s());
+        let is_caught_up = self.tracker.update_transfers(now_s, &mut record.lock());
+        let has_only_writes = self
+            .steps
+            .iter()
+            .all(|(_, action)| matches!(action, Action::Write(_)));
+        let is_idle = is_caught_up
+            && self.tasks.is_empty()
+            && has_only_writes
+            && self.unflagged_forks.is_empty();
+        let missing_entry_count = self
+            .tracker
+            .list_missing(now_s.min(traffic_end_s), Requirement::Required)
+            .count() as u64;
+        // Only the deadline tells a conditional entry that is in transit from one that is lost.
+        let awaits_conditional = self
+            .tracker
+            .list_missing(traffic_end_s, Requirement::Conditional)
+            .next()
+            .is_some()
+            && plan
+                .scenario
+                .events
+                .iter()
+                .any(|event| now_s < event.get_end_s() + DELIVERY_DEADLINE_S);
+        let is_settled =
+            is_idle && now_s >= traffic_end_s && missing_entry_count == 0 && !awaits_conditional;
+        self.set_progress(Progress {
+            ready_count: 1,
+            idle_count: is_idle.into(),
+            settled_count: is_settled.into(),
+            missing_entry_count,
+        });
+        Ok(())
+    }
+
+    pub(super) async fn audit_entries(&mut self) -> anyhow::Result<Vec<EntryIndex>> {
+        let shown = self
+            .call_auditor(|auditor| auditor.read_all_entries())
+            .await?;
+        self.tracker.replace_shown(
+            &shown,
+            self.needs_refill,
+            self.worker.clock.read_time_s(),
+            &mut self.worker.record.lock(),
+        );
+        Ok(shown)
+    }
+
+    async fn audit_final_state(&mut self) -> anyhow::Result<()> {
+        self.read_commits().await?;
+        self.record_counters().await?;
+        let (shown, forks) = (
+            self.audit_entries().await?,
+            self.worker.plan.list_expected_forks(self.index),
+        );
+        self.worker.record.lock().checked_entry_count += shown.len() as u64;
+        self.call_auditor(move |auditor| {
+            auditor
+                .check_forks(&forks, &shown)
+                .and(auditor.check_stored_topics())
+        })
+        .await
+    }
+
+    pub(super) async fn record_counters(&self) -> anyhow::Result<()> {
+        let counters = serde_json::to_value(self.get_node()?.get_traffic().await?)?;
+        let mut record = self.worker.record.lock();
+        for (name, value) in counters.as_object().into_iter().flatten() {
+            record.add_counter(self.get_role(), name.clone(), value.as_u64().unwrap_or(0));
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,114 @@
+//! The timed actions of each node.
+
+use std::collections::VecDeque;
+
+use super::Worker;
+use crate::plan::{Delivery, EntryIndex, MembershipChange, NodeIndex, Plan, Role};
+use crate::run::timeline::Stage;
+
+/// Something that the lab does to a node.
+#[derive(Debug, Clone, Copy)]
+pub(super) enum Action {
+    /// Copy the data directory for the disk loss with this index.
+    BackUp(usize),
+    Crash,
+    /// Apply the disk loss with this index.
+    LoseDisk(usize),
+    Start,
+    Pause {
+        until_s: f64,
+    },
+    NotifyNetworkChange,
+    ForgeEntries,
+    Invite(MembershipChange),
+    Exclude(MembershipChange),
+    Write(EntryIndex),
+}
+
+/// Actions with their times, in order.
+pub(super) type Steps = VecDeque<(f64, Action)>;
+
+/// Lists the steps of each node of `worker`. Steps with equal times are in the order of [`Action`].
+pub(super) fn list_steps(worker: &Worker) -> Vec<Steps> {
+    let (plan, nodes) = (&worker.plan, &worker.config.nodes);
+    if worker.config.stage == Stage::WarmUp {
+        return vec![Steps::new(); nodes.len()];
+    }
+    let mut steps: Vec<Steps> = nodes
+        .clone()
+        .map(|node| list_event_steps(plan, node))
+        .collect();
+    for (index, entry) in (0..)
+        .zip(&plan.traffic.entries)
+        .filter(|(_, entry)| entry.delivery != Delivery::Preloaded)
+    {
+        if let Some(source) = entry.source.filter(|source| nodes.contains(source)) {
+            steps[(source - nodes.start) as usize].push_back((entry.time_s, Action::Write(index)));
+        }
+    }
+    for node_steps in &mut steps {
+        node_steps
+            .make_contiguous()
+            .sort_by(|left, right| left.0.total_cmp(&right.0));
+    }
+    steps
+}
+
+fn list_event_steps(plan: &Plan, node: NodeIndex) -> Steps {
+    let (planned, faults) = (plan.topology.get_node(node), plan.faults.get_node(node));
+    let losses = || faults.disk_losses.iter().enumerate();
+    let is_admin = |change: &&MembershipChange| change.admin == node;
+    let mut steps = Steps::new();
+    steps.extend(
+        losses().filter_map(|(index, loss)| Some((loss.backup_at_s?, Action::BackUp(index)))),
+    );
+    steps.extend(
+        faults
+            .stopped
+            .iter()
+            .filter(|period| period.start >= 0.0)
+            .map(|period| (period.start, Action::Crash)),
+    );
+    steps.extend(losses().map(|(index, loss)| (loss.at_s, Action::LoseDisk(index))));
+    steps.extend(
+        faults
+            .stopped
+            .iter()
+            .map(|period| (period.end, Action::Start)),
+    );
+    steps.extend(faults.paused.iter().map(|period| {
+        (
+            faults.stopped.find_gap(period.start),
+            Action::Pause {
+                until_s: period.end,
+            },
+        )
+    }));
+    steps.extend(faults.offline.iter().map(|period| {
+        (
+            faults.find_running_time(period.end),
+            Action::NotifyNetworkChange,
+        )
+    }));
+    steps.extend(
+        planned
+            .added_at_s
+            .filter(|_| planned.role == Role::CorruptPeer)
+            .map(|at_s| (at_s, Action::ForgeEntries)),
+    );
+    steps.extend(
+        plan.operations
+            .invitations
+            .iter()
+            .filter(is_admin)
+            .map(|change| (change.at_s, Action::Invite(*change))),
+    );
+    steps.extend(
+        plan.operations
+            .exclusions
+            .iter()
+            .filter(is_admin)
+            .map(|change| (change.at_s, Action::Exclude(*change))),
+    );
+    steps
+}

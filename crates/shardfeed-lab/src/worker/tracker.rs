@@ -1,0 +1,362 @@
+//! Compares what one node shows with the generator's expected set, and times each arrival.
+
+use std::sync::Arc;
+
+use crate::plan::{
+    DELIVERY_DEADLINE_S, Delivery, EntryIndex, NodeIndex, Plan, PlannedEntry, Requirement, Role,
+    Target,
+};
+use crate::report::{CatchUpRecord, Check, LateDelivery, Record, RefillRecord};
+
+/// A delivery counts as live only on a path that was up this long before the write.
+const PATH_WARM_UP_S: f64 = 10.0;
+/// Links are still being dialled this long after time 0.
+const START_UP_S: f64 = 2.0;
+/// How many of a refilling node's newest entries count as recent: one screen of a timeline.
+const RECENT_ENTRY_COUNT: usize = 20;
+
+/// An entry of a topic to which the node subscribes.
+#[derive(Debug, Clone, Copy)]
+struct Expected {
+    entry: EntryIndex,
+    requirement: Requirement,
+    is_shown: bool,
+    is_in_catch_up: bool,
+    /// When the node last came to hold the entry; NaN if it never did.
+    arrival_s: f32,
+}
+
+/// The expected set of one node.
+#[derive(Debug)]
+pub(super) struct Tracker {
+    plan: Arc<Plan>,
+    node: NodeIndex,
+    /// Sorted by entry, and so by time.
+    expected: Vec<Expected>,
+    /// When the node finished catching up; `None` while its rejoin is incomplete.
+    caught_up_at_s: Option<f64>,
+    /// The start of a refill in progress.
+    refill_start_s: Option<f64>,
+    late_delivery: Option<LateDelivery>,
+}
+
+impl Tracker {
+    pub(super) fn new(plan: Arc<Plan>, node: NodeIndex) -> Self {
+        let rejoin = plan.faults.get_node(node).rejoin;
+        let expected = plan.list_subscribed_entries(node).into_iter().map(|index| {
+            let entry = plan.traffic.get_entry(index);
+            let (requirement, is_shown) = (
+                plan.get_requirement(node, entry),
+                plan.is_held_initially(node, entry),
+            );
+            let is_in_catch_up = !is_shown
+                && requirement == Requirement::Required
+                && rejoin.is_some_and(|rejoin| entry.time_s < rejoin.at_s)
+                && plan.find_subscription_time(node, entry).is_none()
+                && entry.source.is_some_and(|source| {
+                    source != node && plan.is_reachable_at_rejoin(node, source)
+                });
+            Expected {
+                entry: index,
+                requirement,
+                is_shown,
+                is_in_catch_up,
+                arrival_s: if is_shown { 0.0 } else { f32::NAN },
+            }
+        });
+        Self {
+            expected: expected.collect(),
+            plan,
+            node,
+            caught_up_at_s: rejoin.is_none().then_some(START_UP_S),
+            refill_start_s: None,
+            late_delivery: None,
+        }
+    }
+
+    fn add_violation(&self, record: &mut Record, check: Check, verb: &str, entry: EntryIndex) {
+        record.violations.add(
+            check,
+            format!(
+                "{} {verb} {}",
+                self.plan.describe_node(self.node),
+                self.plan.describe_entry(entry)
+            ),
+        );
+    }
+
+    /// Returns the expected entries that are written before `time_s`.
+    fn get_written(&self, time_s: f64) -> &[Expected] {
+        &self.expected[..self.expected.partition_point(|expected| {
+            self.plan.traffic.get_entry(expected.entry).time_s < time_s
+        })]
+    }
+
+    /// Notes that the node has shown `entry` since `arrival_s`.
+    pub(super) fn add_arrival(&mut self, entry: EntryIndex, arrival_s: f64, record: &mut Record) {
+        let planned = *self.plan.traffic.get_entry(entry);
+        let position = self
+            .expected
+            .binary_search_by_key(&entry, |expected| expected.entry);
+        let Some(position) = position
+            .ok()
+            .filter(|&position| self.expected[position].requirement != Requirement::Forbidden)
+        else {
+            let check = if matches!(planned.target, Target::Group(_)) {
+                Check::Privacy
+            } else {
+                Check::Integrity
+            };
+            return self.add_violation(record, check, "is no subscriber but shows", entry);
+        };
+        let expected = &mut self.expected[position];
+        if std::mem::replace(&mut expected.is_shown, true) {
+            return;
+        }
+        let is_first_delivery =
+            std::mem::replace(&mut expected.arrival_s, arrival_s as f32).is_nan();
+        if let Some(source) = planned
+            .source
+            .filter(|&source| is_first_delivery && source != self.node)
+        {
+            if expected.requirement == Requirement::Required {
+                self.check_deadline(entry, source, arrival_s);
+            }
+            if self.is_reachable_backlog(&planned) {
+                record.add_upload(entry, (arrival_s * 1000.0) as u32);
+            }
+            self.record_latency(&planned, source, arrival_s, record);
+        }
+    }
+
+    /// Whether `entry` is in the backlog of another, rejoining device that can reach this node.
+    fn is_reachable_backlog(&self, entry: &PlannedEntry) -> bool {
+        entry.delivery == Delivery::Published
+            && entry.source.is_some_and(|source| {
+                let rejoin = self.plan.faults.get_node(source).rejoin;
+                source != self.node
+                    && rejoin.is_some_and(|rejoin| entry.time_s < rejoin.at_s)
+                    && self.plan.is_reachable_at_rejoin(source, self.node)
+            })
+    }
+
+    fn check_deadline(&mut self, entry: EntryIndex, source: NodeIndex, arrival_s: f64) {
+        let planned = self.plan.traffic.get_entry(entry);
+        let available_s = planned.time_s.max(
+            self.plan
+                .find_subscription_time(self.node, planned)
+                .unwrap_or(0.0),
+        );
+        // The backlog of a refill may exceed what its link carries before the deadline.
+        if self.refill_start_s.is_none()
+            && arrival_s > available_s + DELIVERY_DEADLINE_S
+            && let Some(path_start_s) =
+                self.plan
+                    .reachability
+                    .find_lasting_path(source, self.node, available_s)
+            && arrival_s > path_start_s + DELIVERY_DEADLINE_S
+        {
+            self.late_delivery = Some(LateDelivery {
+                node: self.node,
+                entry,
+                path_start_s,
+                arrival_s,
+            });
+        }
+    }
+
+    fn record_latency(
+        &self,
+        entry: &PlannedEntry,
+        source: NodeIndex,
+        arrival_s: f64,
+        record: &mut Record,
+    ) {
+        let Plan {
+            topology,
+            reachability,
+            ..
+        } = &*self.plan;
+        let planned = topology.get_node(self.node);
+        if planned.role != Role::Device || entry.time_s < 0.0 {
+            return;
+        }
+        let path_start_s = entry.time_s - PATH_WARM_UP_S;
+        let is_steady = self.refill_start_s.is_none()
+            && self
+                .caught_up_at_s
+                .is_some_and(|time_s| time_s <= entry.time_s)
+            && self
+                .plan
+                .find_subscription_time(self.node, entry)
+                .is_none_or(|time_s| time_s <= path_start_s)
+            && reachability.is_connected(source, self.node, path_start_s, arrival_s);
+        let latency_s = arrival_s - entry.time_s;
+        if !is_steady {
+            return record.live_during_recovery.add_sample(latency_s);
+        }
+        record.live.add_sample(latency_s);
+        if topology.get_node(source).valley != planned.valley {
+            record.live_across_valleys.add_sample(latency_s);
+        }
+    }
+
+    /// Compares `shown`, the sorted list of all entries on the node, with what it showed before.
+    pub(super) fn replace_shown(
+        &mut self,
+        shown: &[EntryIndex],
+        has_lost_disk: bool,
+        now_s: f64,
+        record: &mut Record,
+    ) {
+        let mut lost = Vec::new();
+        for expected in self
+            .expected
+            .iter_mut()
+            .filter(|expected| shown.binary_search(&expected.entry).is_err())
+        {
+            if std::mem::take(&mut expected.is_shown)
+                && !has_lost_disk
+                && !self
+                    .plan
+                    .may_become_hidden(self.node, self.plan.traffic.get_entry(expected.entry))
+            {
+                lost.push(expected.entry);
+            }
+        }
+        if let Some(&entry) = lost.first() {
+            self.add_violation(
+                record,
+                Check::Durability,
+                &format!("no longer shows {} entries, such as", lost.len()),
+                entry,
+            );
+        }
+        shown
+            .iter()
+            .for_each(|&entry| self.add_arrival(entry, now_s, record));
+    }
+
+    /// Starts timing the refill of an empty or old disk.
+    pub(super) fn start_refill(&mut self, now_s: f64) {
+        self.refill_start_s = Some(now_s);
+    }
+
+    /// Completes the catch-up and the refill if their entries have arrived. Returns whether neither
+    /// is in progress.
+    pub(super) fn update_transfers(&mut self, now_s: f64, record: &mut Record) -> bool {
+        if let Some(rejoin) = self.plan.faults.get_node(self.node).rejoin
+            && rejoin.at_s <= now_s
+            && self.caught_up_at_s.is_none()
+        {
+            self.caught_up_at_s = find_last_arrival(
+                self.expected
+                    .iter()
+                    .filter(|expected| expected.is_in_catch_up),
+                rejoin.at_s,
+            );
+        }
+        if let Some(start_s) = self.refill_start_s {
+            let written = self.get_written(start_s);
+            let newest_first = || {
+                written
+                    .iter()
+                    .rev()
+                    .filter(|expected| expected.requirement == Requirement::Required)
+            };
+            if let Some(all_s) = find_last_arrival(newest_first(), start_s) {
+                let recent_s = find_last_arrival(newest_first().take(RECENT_ENTRY_COUNT), start_s)
+                    .unwrap_or(all_s);
+                record.refills.push(RefillRecord {
+                    node: self.node,
+                    recent_entries_s: recent_s - start_s,
+                    all_entries_s: all_s - start_s,
+                });
+                self.refill_start_s = None;
+            }
+        }
+        self.caught_up_at_s.is_some() && self.refill_start_s.is_none()
+    }
+
+    /// Lists the entries with `requirement` that are written before `time_s` and not shown.
+    pub(super) fn list_missing(
+        &self,
+        time_s: f64,
+        requirement: Requirement,
+    ) -> impl Iterator<Item = EntryIndex> {
+        let missing = self
+            .get_written(time_s)
+            .iter()
+            .filter(move |expected| !expected.is_shown && expected.requirement == requirement);
+        missing.map(|expected| expected.entry)
+    }
+
+    /// Records the final state. Entries from `traffic_end_s` on were not written.
+    pub(super) fn finish(&mut self, traffic_end_s: f64, record: &mut Record) {
+        self.update_transfers(f64::INFINITY, record);
+        let missing: Vec<EntryIndex> = self
+            .list_missing(traffic_end_s, Requirement::Required)
+            .collect();
+        if let Some(&entry) = missing.first() {
+            let check = if self.caught_up_at_s.is_some() {
+                Check::Delivery
+            } else {
+                Check::Unfinished
+            };
+            self.add_violation(
+                record,
+                check,
+                &format!("lacks {} entries, such as", missing.len()),
+                entry,
+            );
+        }
+        for entry in missing
+            .into_iter()
+            .filter(|&entry| self.is_reachable_backlog(self.plan.traffic.get_entry(entry)))
+        {
+            record.add_upload(entry, u32::MAX);
+        }
+        let component = self.plan.reachability.get_final_component(self.node);
+        for expected in self
+            .get_written(traffic_end_s)
+            .iter()
+            .filter(|expected| expected.requirement == Requirement::Conditional)
+        {
+            if expected.is_shown {
+                record.conditional_held.insert((expected.entry, component));
+            } else {
+                record
+                    .conditional_missing
+                    .insert((expected.entry, component), self.node);
+            }
+        }
+        record.late_deliveries.extend(self.late_delivery.take());
+        if self.plan.faults.get_node(self.node).rejoin.is_some() {
+            let entries = self
+                .expected
+                .iter()
+                .filter(|expected| expected.is_in_catch_up);
+            let sizes = entries.map(|expected| {
+                u64::from(self.plan.traffic.get_entry(expected.entry).content_bytes)
+            });
+            record.catch_ups.push(CatchUpRecord {
+                node: self.node,
+                received_at_s: self.caught_up_at_s,
+                entry_count: sizes.clone().count() as u64,
+                useful_bytes: sizes.sum(),
+            });
+        }
+    }
+}
+
+/// Returns the later of `start_s` and the last arrival, or `None` if one of `entries` is missing.
+fn find_last_arrival<'a>(
+    mut entries: impl Iterator<Item = &'a Expected>,
+    start_s: f64,
+) -> Option<f64> {
+    entries.try_fold(start_s, |last_s, expected| {
+        expected
+            .is_shown
+            .then(|| last_s.max(expected.arrival_s.into()))
+    })
+}

@@ -1,0 +1,3 @@
+//! Tests of the `shardfeed-lab` binary.
+
+mod scenarios;
