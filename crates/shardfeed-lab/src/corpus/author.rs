@@ -187,7 +187,13 @@ impl Author {
         for device in devices[1..].iter().cloned().chain(unused_devices) {
             root.push(state.append_entry(&devices[0], device.build_link_operation())?);
         }
-let certificates = devices.iter().map(|device| VerifiedCertificate::new(state.head()?.clone(), state.prove_device(device.device_id())?).ok());
+        let certificates = devices.iter().map(|device| {
+            VerifiedCertificate::new(
+                state.head()?.clone(),
+                state.prove_device(device.device_id())?,
+            )
+            .ok()
+        });
         Ok(SignedTree {
             root,
             certificates: certificates

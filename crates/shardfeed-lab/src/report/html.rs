@@ -10,7 +10,12 @@ table { border-collapse: collapse } th { text-align: left; font-weight: normal }
 th, td { border-bottom: 1px solid #ddd; padding: 0.15rem 0.8rem } svg { max-width: 100%; height: auto }
 figure { margin: 1.5rem 0 } figcaption span { margin-left: 1rem; white-space: nowrap }";
 const PLOT_SIZE: (u32, u32) = (860, 280);
-const COLORS: [RGBColor; 4] = [RGBColor(0, 114, 178), RGBColor(0, 158, 115), RGBColor(213, 94, 0), RGBColor(204, 121, 167)];
+const COLORS: [RGBColor; 4] = [
+    RGBColor(0, 114, 178),
+    RGBColor(0, 158, 115),
+    RGBColor(213, 94, 0),
+    RGBColor(204, 121, 167),
+];
 
 /// A name and one value per second.
 type Series = (&'static str, Vec<f64>);
@@ -69,11 +74,23 @@ fn list_totals(report: &Report) -> Vec<(&'static str, String)> {
         ("Relays", report.relay_count.to_string()),
         ("Set-up", format_seconds(report.set_up_s)),
         ("Run", format_seconds(report.run_s)),
-        ("Relay peak memory", format_megabytes(report.relay_peak_rss_bytes)),
-        ("Memory per device", format_megabytes(report.device_rss_bytes)),
+        (
+            "Relay peak memory",
+            format_megabytes(report.relay_peak_rss_bytes),
+        ),
+        (
+            "Memory per device",
+            format_megabytes(report.device_rss_bytes),
+        ),
         ("Joins", report.invites.count.to_string()),
-        ("Join to first message, p99", format_seconds(report.invites.first_message_p99_s)),
-        ("Join to all announcements, p99", format_seconds(report.invites.all_announcements_p99_s)),
+        (
+            "Join to first message, p99",
+            format_seconds(report.invites.first_message_p99_s),
+        ),
+        (
+            "Join to all announcements, p99",
+            format_seconds(report.invites.all_announcements_p99_s),
+        ),
     ]
 }
 
@@ -98,14 +115,16 @@ fn render_latencies(report: &Report) -> Markup {
 }
 
 fn render_rejoin(rejoin: &RejoinReport) -> anyhow::Result<Markup> {
-    let scale_values = |values: &[u64], factor: f64| values.iter().map(|&value| value as f64 * factor).collect();
+    let scale_values =
+        |values: &[u64], factor: f64| values.iter().map(|&value| value as f64 * factor).collect();
     let finished = [("finished", scale_values(&rejoin.series.finished_count, 1.0))];
     let rates = [
         ("relays to devices", &rejoin.series.relay_bytes),
         ("LAN", &rejoin.series.lan_bytes),
         ("devices to relays", &rejoin.series.upstream_bytes),
         ("backhaul", &rejoin.series.backhaul_bytes),
-    ].map(|(name, bytes)| (name, scale_values(bytes, 8e-6)));
+    ]
+    .map(|(name, bytes)| (name, scale_values(bytes, 8e-6)));
     let rows = [
         ("Devices", rejoin.device_count.to_string()),
         ("Unfinished", rejoin.unfinished_count.to_string()),
@@ -142,13 +161,33 @@ fn render_plot(unit: &str, series: &[Series]) -> anyhow::Result<Markup> {
 }
 
 fn draw_lines(svg: &mut String, series: &[Series]) -> anyhow::Result<()> {
-    let duration_s = series.iter().map(|(_, values)| values.len()).max().unwrap_or(1);
-    let maximum = series.iter().flat_map(|(_, values)| values).copied().fold(1.0, f64::max);
+    let duration_s = series
+        .iter()
+        .map(|(_, values)| values.len())
+        .max()
+        .unwrap_or(1);
+    let maximum = series
+        .iter()
+        .flat_map(|(_, values)| values)
+        .copied()
+        .fold(1.0, f64::max);
     let area = SVGBackend::with_string(svg, PLOT_SIZE).into_drawing_area();
-    let mut chart = ChartBuilder::on(&area).margin(12).x_label_area_size(40).y_label_area_size(50).build_cartesian_2d(0..duration_s, 0.0..maximum * 1.05)?;
-    chart.configure_mesh().max_light_lines(0).label_style(("sans-serif", 15)).x_desc("seconds").draw()?;
+    let mut chart = ChartBuilder::on(&area)
+        .margin(12)
+        .x_label_area_size(40)
+        .y_label_area_size(50)
+        .build_cartesian_2d(0..duration_s, 0.0..maximum * 1.05)?;
+    chart
+        .configure_mesh()
+        .max_light_lines(0)
+        .label_style(("sans-serif", 15))
+        .x_desc("seconds")
+        .draw()?;
     for ((_, values), color) in series.iter().zip(COLORS) {
-        chart.draw_series(LineSeries::new((1..).zip(values.iter().copied()), color.stroke_width(2)))?;
+        chart.draw_series(LineSeries::new(
+            (1..).zip(values.iter().copied()),
+            color.stroke_width(2),
+        ))?;
     }
     Ok(area.present()?)
 }

@@ -26,9 +26,9 @@ pub struct ReportOptions {
     /// Write the report to this JSON file.
     #[arg(long, value_name = "FILE")]
     pub report: Option<PathBuf>,
-/// Write the report, with plots, to this HTML file.
-#[arg(long, value_name = "FILE")]
-pub html: Option<PathBuf>,
+    /// Write the report, with plots, to this HTML file.
+    #[arg(long, value_name = "FILE")]
+    pub html: Option<PathBuf>,
     /// Do not fail on late deliveries, for runs with faults that the scenario does not list.
     #[arg(long)]
     pub allow_late_delivery: bool,
@@ -302,8 +302,10 @@ pub fn publish_report(
 ) -> anyhow::Result<()> {
     let report = Report::build(plan, run, options.allow_late_delivery);
     println!("{report}");
-    if let Some(path) = &options.html { write_file(path, html::render_page(&report)?.as_bytes())?; }
-if let Some(path) = &options.report {
+    if let Some(path) = &options.html {
+        write_file(path, html::render_page(&report)?.as_bytes())?;
+    }
+    if let Some(path) = &options.report {
         write_file(
             path,
             (serde_json::to_string_pretty(&report)? + "\n").as_bytes(),

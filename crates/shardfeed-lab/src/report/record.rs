@@ -48,7 +48,9 @@ pub struct Violation {
 }
 
 impl std::fmt::Display for Violation {
-fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result { write!(formatter, "{:?}: {}", self.check, self.message) }
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        write!(formatter, "{:?}: {}", self.check, self.message)
+    }
 }
 
 /// A count of violations with the first few of each check.
