@@ -1,6 +1,7 @@
 //! The command line. Every subcommand except `run`, `demo` and `relay setup` is a client of the HTTP API.
 
 mod context;
+mod devices;
 mod doctor;
 mod entries;
 mod follows;
@@ -50,6 +51,11 @@ enum Command {
     Timeline(timeline::Command),
     #[command(flatten)]
     Follows(follows::Command),
+    /// Link, name and remove the user's devices
+    #[command(subcommand)]
+    Device(devices::Command),
+    /// Print the recovery phrase, or confirm its backup
+    RecoveryPhrase(devices::PhraseArguments),
     /// Create, join and manage private groups
     #[command(subcommand)]
     Group(groups::Command),
@@ -104,6 +110,8 @@ fn run_command(arguments: Arguments) -> Result<()> {
         Command::Entries(command) => entries::run_command(&context, command),
         Command::Timeline(command) => timeline::run_command(&context, command),
         Command::Follows(command) => follows::run_command(&context, command),
+        Command::Device(command) => devices::run_command(&context, command),
+        Command::RecoveryPhrase(arguments) => devices::run_phrase_command(&context, &arguments),
         Command::Group(command) => groups::run_command(&context, command),
         Command::Node(command) => node::run_command(&context, command),
         Command::Storage(command) => storage::run_command(&context, command),

@@ -48,13 +48,13 @@ pub(crate) struct RunArguments {
 impl RunArguments {
     fn read_identity_source(&self) -> Result<IdentitySource> {
         if let Some(code) = &self.link_code {
-            todo!("{code}");
+            return Ok(IdentitySource::Link(code.parse()?));
         }
         let Some(path) = &self.recover_file else {
             return Ok(IdentitySource::NewUser);
         };
         let phrase = fs::read_to_string(path).with_context(|| format!("cannot read {path:?}"))?;
-        todo!("{}", phrase.len())
+        Ok(IdentitySource::Recover(phrase.parse()?))
     }
 }
 

@@ -3,6 +3,7 @@
 //! Each area of the API is a module with a `create_router` function, merged in [`create_api`].
 
 mod access;
+mod devices;
 mod entries;
 mod error;
 mod events;
@@ -75,6 +76,7 @@ struct BaseDocument;
 
 fn create_api() -> ApiRouter {
     OpenApiRouter::with_openapi(BaseDocument::openapi())
+        .merge(devices::create_router())
         .merge(entries::create_router())
         .merge(events::create_router())
         .merge(follows::create_router())

@@ -50,7 +50,7 @@ impl EncryptionKey {
 }
 
 /// An X25519 private key.
-#[derive(Debug, Clone)]
+#[derive(Debug, Clone, Serialize, Deserialize)]
 pub struct DecryptionKey(Secret);
 
 impl DecryptionKey {

@@ -15,7 +15,7 @@ use crate::codec::DecodeError;
 use crate::crypto::CryptoError;
 
 /// The largest payload, header included. The largest run then fits one 256 KiB message.
-pub const MAX_PAYLOAD_BYTES: usize = 160 * 1024;
+pub const MAX_PAYLOAD_BYTES: usize = 128 * 1024;
 /// A run ends with the entry that brings its payloads to this size, so that an interrupted
 /// transfer keeps its progress.
 pub const SIGNATURE_INTERVAL_BYTES: usize = 64 * 1024;

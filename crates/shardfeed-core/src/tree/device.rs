@@ -10,7 +10,7 @@ use crate::{DeviceId, Hash, LogId};
 
 /// The largest number of non-empty public logs that one revocation can preserve. The entry and
 /// the device proof then fit one 256 KiB message.
-pub const MAX_CUTOFFS: usize = 4096;
+pub const MAX_CUTOFFS: usize = 3000;
 
 /// The last entry of a revoked device's public log that keeps its authority.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]

@@ -33,7 +33,9 @@ pub use leaf::{
 };
 pub use mmr::{AncestryProof, Mmr};
 pub use record::{MAX_METAFEED_ENTRIES, MetafeedEntry, Record, Verified, verify_records};
-pub use root_entry::{Delegation, MAX_SETTLED_DEVICES, RootEntry, RootOperation, compute_root_id};
+pub use root_entry::{
+    Delegation, MAX_OPERATION_BYTES, MAX_SETTLED_DEVICES, RootEntry, RootOperation, compute_root_id,
+};
 pub use root_state::RootState;
 pub use shard::{Announcement, SEALED_ANNOUNCEMENT_BYTES, ShardDescriptor, ShardEntry, ShardIndex};
 pub use writer::TreeWriter;

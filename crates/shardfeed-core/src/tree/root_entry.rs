@@ -12,6 +12,9 @@ use crate::{DeviceId, Hash, LogId, UserId};
 /// The largest number of device records in one [`RootOperation::SettleFork`].
 pub const MAX_SETTLED_DEVICES: usize = 1024;
 
+/// The largest encoded [`RootOperation`].
+pub const MAX_OPERATION_BYTES: usize = 80 * 1024;
+
 /// Computes the log id of the root metafeed of `user_id`.
 pub fn compute_root_id(user_id: &UserId) -> LogId {
     LogId(compute_hash("shardfeed v1 root id", &[&user_id.0]).0)
@@ -69,7 +72,7 @@ pub enum RootOperation {
     ChangePrimary,
     /// Joins another branch of a forked root to the one that this entry extends.
     SettleFork {
-        /// The hash of the other branch's last entry.
+        /// The hash of the entry on the other branch whose table holds `records`.
         branch_hash: Hash,
         /// The other branch's records that change the table. For a device on both branches, the
         /// intersection of the statuses holds.
@@ -79,6 +82,11 @@ pub enum RootOperation {
 
 impl RootOperation {
     fn check_limits(&self) -> Result<(), DecodeError> {
+        check_limit(
+            "root operation size",
+            self.to_bytes().len() as u64,
+            MAX_OPERATION_BYTES,
+        )?;
         match self {
             Self::RevokeDevice(_, cutoffs) => {
                 check_limit("cut-off count", cutoffs.len() as u64, MAX_CUTOFFS)

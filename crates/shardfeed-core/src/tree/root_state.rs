@@ -105,9 +105,6 @@ impl RootState {
     }
 
     /// Supersedes the delegation in favour of `device`, and links it if it is new.
-    ///
-    /// The new number exceeds the current one whatever `wall_clock_ms` is. The clock only lets a
-    /// later recovery outrank an earlier one that it has not seen.
     pub fn replace_primary(
         &mut self,
         user: &UserKeys,
@@ -117,15 +114,44 @@ impl RootState {
         if user.user_id() != self.user_id {
             return Err(TreeError::WrongMetafeed);
         }
-        let clock_minutes =
-            (wall_clock_ms / 60_000).min((Delegation::MAX_NUMBER / 2).into()) as u32;
-        let next_number = self.delegation().map_or(1, |current| current.number + 1);
-        let delegation = user.sign_delegation(next_number.max(clock_minutes), device.device_id());
+        let number = compute_next_number(self.delegation(), wall_clock_ms);
+        let delegation = user.sign_delegation(number, device.device_id());
         let operation = match self.get_device(&device.device_id()) {
             Some(_) => RootOperation::ChangePrimary,
             None => device.build_link_operation(),
         };
         self.append_delegated(device, delegation, operation)
+    }
+
+    /// Replaces the primary when only `head` of the old chain is known: returns a new chain that
+    /// links `device` and then restates `records`. Returns no entries unless `records` is exactly
+    /// the table of `head`, so no link or revocation is lost.
+    pub fn rebuild_chain(
+        head: &VerifiedRootEntry,
+        records: impl IntoIterator<Item = DeviceRecord>,
+        user: &UserKeys,
+        device: &DeviceKeys,
+        wall_clock_ms: u64,
+    ) -> Result<Vec<VerifiedRootEntry>, TreeError> {
+        let mut table = DeviceTable::default();
+        records.into_iter().for_each(|record| table.insert(record));
+        if table.root_hash() != head.table_root {
+            return Ok(Vec::new());
+        }
+        let number = compute_next_number(Some(head.delegation), wall_clock_ms);
+        let delegation = user.sign_delegation(number, device.device_id());
+        let settlements = table
+            .iter()
+            .filter(|record| record.device_id != device.device_id())
+            .map(|record| RootOperation::SettleFork {
+                branch_hash: head.hash(),
+                records: vec![record.clone()],
+            });
+        let mut state = Self::new(user.user_id());
+        std::iter::once(device.build_link_operation())
+            .chain(settlements)
+            .map(|operation| state.append_delegated(device, delegation, operation))
+            .collect()
     }
 
     /// Returns the row that results from settling `record` of another branch, or `None` if the
@@ -233,4 +259,13 @@ impl RootState {
         }
         Ok(DeviceRecord { status, ..*current })
     }
+}
+
+/// The result exceeds the number of `current` whatever `wall_clock_ms` is. The clock only lets a
+/// later recovery outrank an earlier one that it has not seen.
+fn compute_next_number(current: Option<Delegation>, wall_clock_ms: u64) -> u32 {
+    let clock_minutes = (wall_clock_ms / 60_000).min((Delegation::MAX_NUMBER / 2).into()) as u32;
+    current
+        .map_or(1, |current| current.number + 1)
+        .max(clock_minutes)
 }

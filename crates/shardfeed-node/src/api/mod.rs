@@ -4,6 +4,7 @@
 //! method waits for a peer. [`Node::call`] reaches every other operation, and runs several in one
 //! transaction.
 
+mod devices;
 mod feed;
 mod groups;
 mod storage;
@@ -49,9 +50,9 @@ impl Node {
             engine.call(|app| {
                 let storage = app.get_storage_status()?;
                 Ok(Status {
-                    user_id: UserId::default(),
-                    device_id: DeviceId::default(),
-                    is_linked: true,
+                    user_id: app.get_user_id(),
+                    device_id: app.get_device_id(),
+                    is_linked: app.is_device_linked(),
                     is_relay: app.config.is_relay,
                     entry_count: app.count_entries()?,
                     log_count: app.store.count_logs(),

@@ -65,7 +65,19 @@ impl App {
     pub(crate) fn open_log(&mut self, spec: &LeafSpec) -> Result<(LeafDescriptor, LogWriter)> {
         let mut tree_writer = self.create_tree_writer();
         let (leaf, mut writer) = tree_writer.derive_log(spec);
-        if let Some(log) = self.store.get_log(&leaf.topic(), &leaf.log_id)? {
+        let log = self.store.get_log(&leaf.topic(), &leaf.log_id)?;
+        let shard = self
+            .store
+            .get_log(&leaf.shard.topic(), &leaf.shard.compute_log_id())?;
+        if log
+            .iter()
+            .chain(&shard)
+            .any(|row| row.fork_sequence.is_some())
+        {
+            self.start_generation()?;
+            return self.open_log(spec);
+        }
+        if let Some(log) = log {
             writer.resume_after(log.head.sequence, log.head.hash);
         } else {
             tree_writer.resume_shard(

@@ -112,6 +112,7 @@ impl App {
         audience: &Audience,
         contents: &[impl AsRef<[u8]>],
     ) -> Result<Vec<PublishedEntry>> {
+        self.require_active_device()?;
         let group_id = match audience {
             Audience::Public(purpose) => {
                 let spec = LeafSpec::for_purpose(&parse_purpose(purpose)?);

@@ -6,12 +6,12 @@
 use serde::{Deserialize, Serialize};
 use shardfeed_core::codec::{decode_value, encode_value};
 use shardfeed_core::group::{Attestation, EpochKey, GroupDescriptor, Membership, Role};
-use shardfeed_core::{GroupId, Selection, UserId};
+use shardfeed_core::{DeviceId, GroupId, Selection, UserId};
 
 use super::GroupState;
 use super::record::GroupRecord;
-use crate::Result;
-use crate::app::App;
+use crate::app::{Action, App};
+use crate::{Event, Result};
 
 const REGISTER_NAMESPACE: &str = "shared state/v1";
 const SHARED_STATE_VERSION: u8 = 1;
@@ -21,6 +21,7 @@ enum Setting {
     Follow(UserId, Option<Selection>),
     Block(UserId, bool),
     Group(Box<SharedGroup>),
+    DeviceName(DeviceId, Option<String>),
 }
 
 /// What another device of the user needs to join or leave a group. It holds no epoch key.
@@ -46,6 +47,7 @@ impl Setting {
             Self::Follow(user_id, _) => (0_u8, user_id.0),
             Self::Block(user_id, _) => (1, user_id.0),
             Self::Group(group) => (2, group.descriptor.compute_group_id().0),
+            Self::DeviceName(device_id, _) => (3, device_id.0),
         })
     }
 }
@@ -112,6 +114,25 @@ impl App {
         self.share_setting(Setting::Block(user_id, is_blocked))
     }
 
+    pub(crate) fn share_device_name(
+        &mut self,
+        device_id: DeviceId,
+        name: Option<String>,
+    ) -> Result<()> {
+        self.share_setting(Setting::DeviceName(device_id, name))
+    }
+
+    pub(crate) fn get_device_name(&self, device_id: DeviceId) -> Result<Option<String>> {
+        let key = Setting::DeviceName(device_id, None).compute_key();
+        Ok(match self.store.get_value(REGISTER_NAMESPACE, &key)? {
+            Some(Register {
+                setting: Setting::DeviceName(_, name),
+                ..
+            }) => name,
+            _ => None,
+        })
+    }
+
     /// Tells this user's other devices about the user's current relation to the group.
     pub(super) fn share_group(&mut self, group_id: GroupId) -> Result<()> {
         let GroupRecord {
@@ -149,13 +170,25 @@ impl App {
     }
 
     fn publish_register(&mut self, register: Register) -> Result<()> {
-        if self.merge_register(&register)?
-            && let Some(group_id) = self.groups.own_devices_group_id
-        {
-            let (spec, body) = self.seal_group_content(group_id, &encode_registers(&[register]))?;
-            self.append_entries(&spec, shardfeed_core::log::EntryKind::Content, &[body])?;
+        if self.merge_register(&register)? {
+            self.append_register(register)?;
         }
         Ok(())
+    }
+
+    /// Writes `register` to the own-devices group and to the keyring.
+    fn append_register(&mut self, register: Register) -> Result<()> {
+        let Some(group_id) = self.groups.own_devices_group_id else {
+            return Ok(());
+        };
+        let mut registers = [register];
+        let (spec, body) = self.seal_group_content(group_id, &encode_registers(&registers))?;
+        self.append_entries(&spec, shardfeed_core::log::EntryKind::Content, &[body])?;
+        // The size of an invitation would show a relay that the keyring entry concerns a group.
+        if let Setting::Group(group) = &mut registers[0].setting {
+            group.invitation = None;
+        }
+        self.append_keyring(&encode_registers(&registers))
     }
 
     /// Stores `register` if it wins over the stored one, and returns whether it did.
@@ -170,20 +203,12 @@ impl App {
         Ok(is_newer)
     }
 
-    /// Encodes every setting, for the keyring. Invitations are left out: they are most of the size.
-    #[allow(dead_code)]
-    pub(crate) fn export_shared_state(&self) -> Result<Vec<u8>> {
-        let mut registers = Vec::new();
-        for (_, mut register) in self
-            .store
-            .list_values::<Register>(REGISTER_NAMESPACE, &[])?
-        {
-            if let Setting::Group(group) = &mut register.setting {
-                group.invitation = None;
-            }
-            registers.push(register);
-        }
-        Ok(encode_registers(&registers))
+    /// Publishes the settings that the user changed on this device before it was paired.
+    pub(crate) fn publish_stored_settings(&mut self) -> Result<()> {
+        let registers = self.store.list_values(REGISTER_NAMESPACE, &[])?;
+        registers
+            .into_iter()
+            .try_for_each(|(_, register)| self.append_register(register))
     }
 
     /// Merges settings from another device or from the keyring. An unknown format is skipped.
@@ -199,6 +224,7 @@ impl App {
                     Setting::Follow(user_id, selection) => self.apply_follow(user_id, selection)?,
                     Setting::Block(user_id, is_blocked) => self.apply_block(user_id, is_blocked)?,
                     Setting::Group(group) => _ = self.advance_membership(*group)?,
+                    Setting::DeviceName(..) => self.push_action(Action::Emit(Event::Devices)),
                 }
             }
         }

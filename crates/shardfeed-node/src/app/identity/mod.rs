@@ -1,28 +1,48 @@
 //! The user's identity and devices.
+//!
+//! Only the primary device writes the user's root. Other devices join by pairing with it, and any
+//! device that is given the recovery phrase can replace it. Every device writes its own shards and
+//! logs, and abandons them for a new generation at the first sign that its store was rolled back.
 
+mod devices;
+mod generation;
+mod keyring;
 mod link_code;
+mod pairing;
+mod recovery;
+mod root;
 mod state;
 
+use std::collections::BTreeMap;
+use std::time::Duration;
+
 use shardfeed_core::replica::TopicChange;
-use shardfeed_core::tree::{
-    AuthorityProof, DeviceCertificate, DeviceKeys, RootState, TreeWriter, UserKeys,
-};
+use shardfeed_core::tree::{AuthorityProof, DeviceKeys, RootState};
 use shardfeed_core::{DeviceId, Hash, PeerKey, Secret, SeededRng, Topic, UserId};
 use shardfeed_store::Store;
 use shardfeed_sync::CircuitId;
 
+pub use self::devices::{DeviceState, DeviceView, MAX_DEVICE_NAME_CHARACTERS};
 pub use self::link_code::{LinkCode, LinkCodeError};
+pub use self::pairing::{LINK_CODE_LIFETIME, MAX_LINK_CODES};
 use self::state::IdentityRecord;
 pub use self::state::{IdentitySource, ProvisionedIdentity};
-use super::{Action, App, AppConfig, CircuitInput};
+use super::{Action, App, AppConfig, Timer};
 use crate::{Error, Result};
+
+/// Link codes and the keyring key expire by running time, which is counted in these steps. The
+/// wall clock cannot be trusted, and the monotonic clock does not survive a restart.
+const EXPIRY_INTERVAL: Duration = Duration::from_secs(60);
 
 pub(crate) struct Identity {
     record: IdentityRecord,
     device: DeviceKeys,
     peer_key: PeerKey,
-    /// The best known chain of the user's root.
+    /// The best whole chain of the user's root.
     root: RootState,
+    written_logs: generation::WrittenLogs,
+    /// The handshake hash of each pairing circuit that has not carried a message yet.
+    pairing_circuits: BTreeMap<CircuitId, Hash>,
 }
 
 impl Identity {
@@ -31,7 +51,9 @@ impl Identity {
         Ok(Self {
             device: DeviceKeys::from_secret(record.device_secret.clone()),
             peer_key: record.compute_peer_key(),
-            root: RootState::new(record.user_id),
+            root: store.load_root_state(&record.user_id)?,
+            written_logs: BTreeMap::new(),
+            pairing_circuits: BTreeMap::new(),
             record,
         })
     }
@@ -74,24 +96,6 @@ impl App {
             .map(|account| account.secret.clone())
     }
 
-    /// Creates a writer for the current generation. The generation changes after a restore or a
-    /// fork, so the writer must not outlive the operation.
-    pub(crate) fn create_tree_writer(&self) -> TreeWriter {
-        TreeWriter::new(
-            self.get_user_id(),
-            self.identity.device.clone(),
-            self.identity.record.generation,
-        )
-    }
-
-    /// Proves the status of one of the user's devices. Returns `None` while the root is unknown.
-    pub(crate) fn certify_own_device(
-        &self,
-        device_id: DeviceId,
-    ) -> Result<Option<DeviceCertificate>> {
-        Ok(self.identity.root.certify_device(device_id))
-    }
-
     /// Signs `challenge` as a live device of the user.
     pub(crate) fn prove_authority(&self, challenge: &Hash) -> Result<AuthorityProof> {
         let device_id = self.get_device_id();
@@ -109,32 +113,70 @@ impl App {
         ))
     }
 
-    pub(super) fn start_identity(&mut self) -> Result<()> {
-        if let Some(phrase) = &self.identity.record.unconfirmed_phrase {
-            (self.identity.root, _) =
-                RootState::create_user(&UserKeys::from_phrase(phrase), &self.identity.device);
+    /// Fails if this device was retired or revoked. A device that is not linked yet may write.
+    pub(crate) fn require_active_device(&self) -> Result<()> {
+        let device_id = self.get_device_id();
+        if self.identity.root.get_device(&device_id).is_some() && !self.is_device_linked() {
+            return Err(Error::Forbidden(format!(
+                "this device ({device_id}) was retired or revoked; link a new data directory to write again"
+            )));
         }
+        Ok(())
+    }
+
+    pub(super) fn start_identity(&mut self) -> Result<()> {
+        self.create_initial_root()?;
         self.push_action(Action::Subscribe {
             subscription: Topic::User(self.get_user_id()).into(),
             key: None,
         });
+        self.start_pairing();
+        self.schedule_expiry();
         Ok(())
     }
+
     pub(super) fn handle_identity_timeout(&mut self) -> Result<()> {
+        self.expire_link_codes(EXPIRY_INTERVAL);
+        self.expire_keyring_key(EXPIRY_INTERVAL);
+        self.save_identity()
+    }
+
+    pub(super) fn review_identity_changes(&mut self, changes: &[TopicChange]) -> Result<()> {
+        for change in changes {
+            self.detect_rollback(change)?;
+            if change.topic == Topic::User(self.get_user_id()) {
+                self.review_own_root(change)?;
+                self.review_keyring(change)?;
+            }
+        }
         Ok(())
     }
-    pub(super) fn review_identity_changes(&mut self, _changes: &[TopicChange]) -> Result<()> {
-        Ok(())
+
+    pub(super) fn handle_identity_topic_synced(&mut self, topic: Topic) -> Result<()> {
+        let record = &self.identity.record;
+        if topic != Topic::User(record.user_id)
+            || !(record.is_catching_up || record.takeover_phrase.is_some())
+        {
+            return Ok(());
+        }
+        self.identity.record.is_catching_up = false;
+        self.save_identity()?;
+        self.reload_root()?;
+        self.complete_recovery()?;
+        self.settle_root_fork()
     }
-    pub(super) fn handle_identity_topic_synced(&mut self, _topic: Topic) -> Result<()> {
-        Ok(())
+
+    fn save_identity(&mut self) -> Result<()> {
+        self.schedule_expiry();
+        self.identity.record.save(&mut self.store)
     }
-    pub(super) fn handle_pairing_circuit(
-        &mut self,
-        _circuit: CircuitId,
-        _code_id: Hash,
-        _input: CircuitInput,
-    ) -> Result<()> {
-        Ok(())
+
+    fn schedule_expiry(&mut self) {
+        let record = &self.identity.record;
+        let has_expiring_secrets =
+            !record.issued_codes.is_empty() || record.keyring_access.is_some();
+        if has_expiring_secrets && !self.timers.contains_key(&Timer::Identity) {
+            self.set_timer(Timer::Identity, EXPIRY_INTERVAL);
+        }
     }
 }

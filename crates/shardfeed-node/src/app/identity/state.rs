@@ -8,6 +8,8 @@ use shardfeed_core::{PeerKey, Secret, SeededRng, UserId};
 use shardfeed_store::Store;
 
 use super::LinkCode;
+use super::keyring::KeyringAccess;
+use super::pairing::IssuedCode;
 use crate::{Error, Result};
 
 const NAMESPACE: &str = "identity";
@@ -90,6 +92,8 @@ pub(super) struct IdentityRecord {
     pub(super) takeover_phrase: Option<RecoveryPhrase>,
     /// Set from the detection of a restore until the root has been compared with a peer's.
     pub(super) is_catching_up: bool,
+    pub(super) keyring_access: Option<KeyringAccess>,
+    pub(super) issued_codes: Vec<IssuedCode>,
 }
 
 impl IdentityRecord {
@@ -171,6 +175,8 @@ impl IdentityRecord {
             unconfirmed_phrase: None,
             takeover_phrase: None,
             is_catching_up: false,
+            keyring_access: None,
+            issued_codes: Vec::new(),
         };
         let build_user_record =
             |user: &UserKeys| build_record(user.user_id(), Credential::Account(user.into()));
@@ -186,10 +192,14 @@ impl IdentityRecord {
             IdentitySource::Link(code) => {
                 build_record(code.user_id, Credential::LinkCode(code.clone()))
             }
-            IdentitySource::Recover(phrase) => Self {
-                takeover_phrase: Some(phrase.clone()),
-                ..build_user_record(&UserKeys::from_phrase(phrase))
-            },
+            IdentitySource::Recover(phrase) => {
+                let user = &UserKeys::from_phrase(phrase);
+                Self {
+                    takeover_phrase: Some(phrase.clone()),
+                    keyring_access: Some(user.into()),
+                    ..build_user_record(user)
+                }
+            }
             IdentitySource::Provisioned(identity) => build_user_record(&identity.user),
         }
     }

@@ -1,0 +1,118 @@
+//! Subcommands for the user's devices and recovery phrase.
+
+use std::{fs, path::PathBuf};
+
+use anyhow::{Context as _, Result};
+use clap::{Args, Subcommand};
+use serde_json::json;
+use shardfeed_core::DeviceId;
+use ureq::http::Method;
+
+use super::context::{Context, PageArguments};
+
+#[derive(Subcommand)]
+pub(super) enum Command {
+    /// List the user's devices
+    List(PageArguments),
+    /// Print a single-use code for `shardfeed run --link`
+    LinkCode,
+    /// Link a device by its public keys
+    Add {
+        /// The device's name
+        name: String,
+        /// Its Ed25519 public key
+        #[arg(long, value_name = "HEX")]
+        signing_key: String,
+        /// Its X25519 public key
+        #[arg(long, value_name = "HEX")]
+        encryption_key: String,
+    },
+    /// Set the name of a device
+    Rename {
+        /// The device to rename
+        device_id: DeviceId,
+        /// The new name
+        name: String,
+    },
+    /// Take a trusted device out of use; its entries stay visible
+    Retire {
+        /// The device to retire
+        device_id: DeviceId,
+    },
+    /// Shut out a lost or stolen device; its later entries are not shown
+    Revoke {
+        /// The device to revoke
+        device_id: DeviceId,
+    },
+    /// Make this device the primary, which links and removes the others
+    ClaimPrimary {
+        /// A file with the recovery phrase
+        #[arg(long, value_name = "FILE")]
+        recover_file: PathBuf,
+    },
+}
+
+#[derive(Args)]
+pub(super) struct PhraseArguments {
+    /// Erase the phrase from this device; write it down first
+    #[arg(long)]
+    confirm: bool,
+}
+
+pub(super) fn run_command(context: &Context, command: Command) -> Result<()> {
+    let client = context.create_client()?;
+    match command {
+        Command::List(page) => context.print_table(
+            "/v1/devices",
+            page,
+            "devices",
+            &["device_id", "name", "state", "is_primary", "is_local"],
+        ),
+        Command::LinkCode => {
+            context.print_field(&client.post("/v1/devices/link-codes", &json!({}))?, "code")
+        }
+        Command::Add {
+            name,
+            signing_key,
+            encryption_key,
+        } => {
+            let body =
+                json!({"name": name, "signing_key": signing_key, "encryption_key": encryption_key});
+            context.print_field(&client.post("/v1/devices", &body)?, "device_id")
+        }
+        Command::Rename { device_id, name } => {
+            let response = client.send_json(
+                Method::PATCH,
+                &format!("/v1/devices/{device_id}"),
+                &json!({"name": name}),
+            )?;
+            context.print_response(&response, &format!("Renamed {device_id}"))
+        }
+        Command::Retire { device_id } => {
+            let response = client.post(&format!("/v1/devices/{device_id}/retire"), &json!({}))?;
+            context.print_response(&response, &format!("Retired {device_id}"))
+        }
+        Command::Revoke { device_id } => {
+            let response = client.delete(&format!("/v1/devices/{device_id}"))?;
+            context.print_response(&response, &format!("Revoked {device_id}"))
+        }
+        Command::ClaimPrimary { recover_file } => {
+            let phrase = fs::read_to_string(&recover_file)
+                .with_context(|| format!("cannot read {recover_file:?}"))?;
+            let response = client.post("/v1/devices/primary", &json!({"phrase": phrase}))?;
+            context.print_response(&response, "This device is the primary")
+        }
+    }
+}
+
+pub(super) fn run_phrase_command(context: &Context, arguments: &PhraseArguments) -> Result<()> {
+    let client = context.create_client()?;
+    if arguments.confirm {
+        context.print_response(
+            &client.delete("/v1/recovery-phrase")?,
+            "Erased the recovery phrase",
+        )
+    } else {
+        context.print_field(&client.get("/v1/recovery-phrase")?, "phrase")
+    }
+}

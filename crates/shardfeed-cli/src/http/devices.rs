@@ -1,0 +1,170 @@
+//! The user's devices and recovery phrase.
+
+use axum::extract::State;
+use serde::{Deserialize, Serialize};
+use shardfeed_core::{DeviceId, Hash, crypto::EncryptionKey, tree::PhraseError};
+use shardfeed_node::{
+    Error, Node,
+    app::{feed::PageRequest, identity::DeviceView},
+};
+use utoipa::ToSchema;
+use utoipa_axum::routes;
+
+use super::{ApiResult, ApiRouter, Empty, Json, Path, Query};
+
+pub(super) fn create_router() -> ApiRouter {
+    ApiRouter::new()
+        .routes(routes!(list_devices, link_device))
+        .routes(routes!(create_link_code))
+        .routes(routes!(claim_primary))
+        .routes(routes!(rename_device, revoke_device))
+        .routes(routes!(retire_device))
+        .routes(routes!(get_recovery_phrase, confirm_recovery_phrase))
+}
+
+#[derive(Serialize, ToSchema)]
+struct DeviceList {
+    devices: Vec<DeviceView>,
+    next: Option<String>,
+}
+
+#[derive(Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+struct NewDevice {
+    /// Shown only on the user's own devices.
+    #[serde(default)]
+    name: String,
+    /// The Ed25519 public key in hexadecimal. It becomes the device id.
+    signing_key: String,
+    /// The X25519 public key in hexadecimal.
+    encryption_key: String,
+}
+
+#[derive(Serialize, ToSchema)]
+struct LinkedDevice {
+    #[schema(value_type = String)]
+    device_id: DeviceId,
+}
+
+#[derive(Serialize, ToSchema)]
+struct LinkCodeBody {
+    /// The value for `shardfeed run --link`.
+    code: String,
+}
+
+#[derive(Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+struct DeviceName {
+    /// An empty name removes the current one.
+    name: String,
+}
+
+#[derive(Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+struct PhraseBody {
+    /// Twelve words, separated by spaces.
+    phrase: String,
+}
+
+fn parse_key(parameter: &str, text: &str) -> Result<[u8; 32], Error> {
+    text.parse().map(|Hash(bytes)| bytes).map_err(|_| {
+        Error::InvalidArgument(format!(
+            "{parameter} must be 64 hexadecimal digits, got \"{text:.80}\""
+        ))
+    })
+}
+
+/// List the user's devices, including retired and revoked ones.
+#[utoipa::path(get, path = "/v1/devices", tag = "devices", params(PageRequest), responses((status = OK, body = DeviceList)))]
+async fn list_devices(
+    State(node): State<Node>,
+    Query(page): Query<PageRequest>,
+) -> ApiResult<DeviceList> {
+    let mut devices = node.list_devices().await?;
+    let next = page.retain_page(&mut devices, |device| device.device_id)?;
+    Ok(Json(DeviceList { devices, next }))
+}
+
+/// Link a device by its public keys.
+#[utoipa::path(post, path = "/v1/devices", tag = "devices", request_body = NewDevice, responses((status = OK, body = LinkedDevice)))]
+async fn link_device(
+    State(node): State<Node>,
+    Json(device): Json<NewDevice>,
+) -> ApiResult<LinkedDevice> {
+    let device_id = DeviceId(parse_key("signing_key", &device.signing_key)?);
+    let encryption_key = EncryptionKey(parse_key("encryption_key", &device.encryption_key)?);
+    node.link_device(device.name, device_id, encryption_key)
+        .await?;
+    Ok(Json(LinkedDevice { device_id }))
+}
+
+/// Issue a code that links one new device.
+///
+/// It expires after this node has run for an hour. Whoever uses it first acts as the user.
+#[utoipa::path(post, path = "/v1/devices/link-codes", tag = "devices", responses((status = OK, body = LinkCodeBody)))]
+async fn create_link_code(State(node): State<Node>) -> ApiResult<LinkCodeBody> {
+    let code = node.create_link_code().await?.to_string();
+    Ok(Json(LinkCodeBody { code }))
+}
+
+/// Make this device the primary, the only one that links and removes devices.
+#[utoipa::path(post, path = "/v1/devices/primary", tag = "devices", request_body = PhraseBody, responses((status = OK, body = Empty)))]
+async fn claim_primary(State(node): State<Node>, Json(body): Json<PhraseBody>) -> ApiResult<Empty> {
+    let phrase = body
+        .phrase
+        .parse()
+        .map_err(|error: PhraseError| Error::InvalidArgument(error.to_string()))?;
+    node.claim_primary(phrase).await?;
+    Ok(Json(Empty {}))
+}
+
+/// Rename a device.
+#[utoipa::path(patch, path = "/v1/devices/{device_id}", tag = "devices", params(("device_id" = String, Path)), request_body = DeviceName, responses((status = OK, body = Empty)))]
+async fn rename_device(
+    State(node): State<Node>,
+    Path(device_id): Path<DeviceId>,
+    Json(body): Json<DeviceName>,
+) -> ApiResult<Empty> {
+    node.rename_device(device_id, body.name).await?;
+    Ok(Json(Empty {}))
+}
+
+/// Revoke a lost or stolen device.
+///
+/// It gets no later secret. Of its entries, only those that this device holds now stay visible.
+#[utoipa::path(delete, path = "/v1/devices/{device_id}", tag = "devices", params(("device_id" = String, Path)), responses((status = OK, body = Empty)))]
+async fn revoke_device(
+    State(node): State<Node>,
+    Path(device_id): Path<DeviceId>,
+) -> ApiResult<Empty> {
+    node.revoke_device(device_id).await?;
+    Ok(Json(Empty {}))
+}
+
+/// Retire a trusted device.
+///
+/// It gets no later secret. Its entries stay visible.
+#[utoipa::path(post, path = "/v1/devices/{device_id}/retire", tag = "devices", params(("device_id" = String, Path)), responses((status = OK, body = Empty)))]
+async fn retire_device(
+    State(node): State<Node>,
+    Path(device_id): Path<DeviceId>,
+) -> ApiResult<Empty> {
+    node.retire_device(device_id).await?;
+    Ok(Json(Empty {}))
+}
+
+/// Get the recovery phrase.
+///
+/// Only the user's first device has it, until the backup is confirmed.
+#[utoipa::path(get, path = "/v1/recovery-phrase", tag = "devices", responses((status = OK, body = PhraseBody)))]
+async fn get_recovery_phrase(State(node): State<Node>) -> ApiResult<PhraseBody> {
+    let phrase = node.get_recovery_phrase().await?.to_words();
+    Ok(Json(PhraseBody { phrase }))
+}
+
+/// Confirm that the recovery phrase is written down, and erase it from this device.
+#[utoipa::path(delete, path = "/v1/recovery-phrase", tag = "devices", responses((status = OK, body = Empty)))]
+async fn confirm_recovery_phrase(State(node): State<Node>) -> ApiResult<Empty> {
+    node.confirm_recovery_phrase().await?;
+    Ok(Json(Empty {}))
+}

@@ -1,0 +1,62 @@
+//! The user's devices and recovery phrase.
+
+use shardfeed_core::{DeviceId, crypto::EncryptionKey, tree::RecoveryPhrase};
+
+use crate::{
+    Node, Result,
+    app::identity::{DeviceView, LinkCode},
+};
+
+impl Node {
+    /// Lists every device that was ever linked, ordered by id.
+    pub async fn list_devices(&self) -> Result<Vec<DeviceView>> {
+        self.call(|app| app.list_devices()).await
+    }
+
+    /// Issues a single-use code for a new device. Only the primary device can.
+    pub async fn create_link_code(&self) -> Result<LinkCode> {
+        self.call(|app| app.create_link_code()).await
+    }
+
+    /// Links a device by its public keys. Only the primary device can.
+    pub async fn link_device(
+        &self,
+        name: String,
+        device_id: DeviceId,
+        encryption_key: EncryptionKey,
+    ) -> Result<()> {
+        self.call(move |app| app.link_device(&name, device_id, encryption_key))
+            .await
+    }
+
+    /// Sets the name of a device, or removes it if `name` is empty.
+    pub async fn rename_device(&self, device_id: DeviceId, name: String) -> Result<()> {
+        self.call(move |app| app.rename_device(device_id, &name))
+            .await
+    }
+
+    /// Takes a trusted device out of use. Its entries stay visible.
+    pub async fn retire_device(&self, device_id: DeviceId) -> Result<()> {
+        self.call(move |app| app.retire_device(device_id)).await
+    }
+
+    /// Shuts out a lost or stolen device. Its later entries are not shown.
+    pub async fn revoke_device(&self, device_id: DeviceId) -> Result<()> {
+        self.call(move |app| app.revoke_device(device_id)).await
+    }
+
+    /// Makes this device the primary.
+    pub async fn claim_primary(&self, phrase: RecoveryPhrase) -> Result<()> {
+        self.call(move |app| app.claim_primary(&phrase)).await
+    }
+
+    /// Returns the recovery phrase, until its backup is confirmed.
+    pub async fn get_recovery_phrase(&self) -> Result<RecoveryPhrase> {
+        self.call(|app| app.get_recovery_phrase()).await
+    }
+
+    /// Erases the recovery phrase from this device.
+    pub async fn confirm_recovery_phrase(&self) -> Result<()> {
+        self.call(|app| app.confirm_recovery_phrase()).await
+    }
+}

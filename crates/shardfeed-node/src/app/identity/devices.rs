@@ -1,0 +1,195 @@
+//! Listing, naming, linking and removing the user's devices.
+
+use serde::Serialize;
+use shardfeed_core::crypto::{EncryptionKey, VerifyingKey};
+use shardfeed_core::replica::Head;
+use shardfeed_core::tree::{
+    Cutoff, DeviceRecord, DeviceStatus, MAX_CUTOFFS, RootOperation, TreeError,
+};
+use shardfeed_core::{DeviceId, Topic};
+use shardfeed_store::LogKind;
+
+use super::root::convert_root_error;
+use crate::app::Action;
+use crate::{App, Error, Event, Result};
+
+/// The longest device name.
+pub const MAX_DEVICE_NAME_CHARACTERS: usize = 100;
+
+/// The devices that this device linked by public key. It gave them no secret.
+const PROVISIONED_NAMESPACE: &str = "provisioned devices/v1";
+
+/// What a device may do.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, utoipa::ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum DeviceState {
+    /// It writes for the user and receives secrets.
+    Live,
+    /// It receives no more secrets. Its entries stay visible, also those that arrive later.
+    Retired,
+    /// It receives no more secrets, and what it wrote after the revocation is not shown.
+    Revoked,
+}
+
+impl From<&DeviceStatus> for DeviceState {
+    fn from(status: &DeviceStatus) -> Self {
+        match status {
+            DeviceStatus::Live => Self::Live,
+            DeviceStatus::Retired => Self::Retired,
+            DeviceStatus::Revoked(_) => Self::Revoked,
+        }
+    }
+}
+
+/// One of the user's devices.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, utoipa::ToSchema)]
+pub struct DeviceView {
+    /// The device's public signing key.
+    #[schema(value_type = String)]
+    pub device_id: DeviceId,
+    /// The name, which only the user's own devices know.
+    pub name: Option<String>,
+    /// What the device may do.
+    pub state: DeviceState,
+    /// Whether it is the device that links and removes the others.
+    pub is_primary: bool,
+    /// Whether it is this device.
+    pub is_local: bool,
+}
+
+impl App {
+    /// Lists every device that was ever linked, ordered by id.
+    pub fn list_devices(&self) -> Result<Vec<DeviceView>> {
+        self.identity
+            .root
+            .list_devices()
+            .map(|record| self.describe_device(record))
+            .collect()
+    }
+
+    /// Links the device with the given public keys. It receives no secret from this call.
+    pub fn link_device(
+        &mut self,
+        name: &str,
+        device_id: DeviceId,
+        encryption_key: EncryptionKey,
+    ) -> Result<()> {
+        let name = normalize_name(name)?;
+        for (parameter, result) in [
+            ("signing_key", VerifyingKey::from(device_id).validate()),
+            ("encryption_key", encryption_key.validate()),
+        ] {
+            result
+                .map_err(|error| Error::InvalidArgument(format!("invalid {parameter}: {error}")))?;
+        }
+        self.append_root_entry(RootOperation::LinkDevice(device_id, encryption_key))?;
+        self.store
+            .put_value(PROVISIONED_NAMESPACE, &device_id.0, &())?;
+        self.rename_device(device_id, name)
+    }
+
+    /// Sets the name of a device on all of the user's devices. An empty `name` removes it.
+    pub fn rename_device(&mut self, device_id: DeviceId, name: &str) -> Result<()> {
+        let name = Some(normalize_name(name)?.to_owned()).filter(|name| !name.is_empty());
+        if self.get_device(device_id)?.name != name {
+            self.share_device_name(device_id, name)?;
+            self.push_action(Action::Emit(Event::Devices));
+        }
+        Ok(())
+    }
+
+    /// Takes a trusted device out of use; see [`DeviceState::Retired`].
+    pub fn retire_device(&mut self, device_id: DeviceId) -> Result<()> {
+        if self.get_device(device_id)?.state >= DeviceState::Retired {
+            return Ok(());
+        }
+        self.remove_device(device_id, RootOperation::RetireDevice(device_id))
+    }
+
+    /// Shuts out a lost or stolen device; see [`DeviceState::Revoked`]. Of its entries, those that
+    /// this device holds now stay visible.
+    pub fn revoke_device(&mut self, device_id: DeviceId) -> Result<()> {
+        if self.get_device(device_id)?.state == DeviceState::Revoked {
+            return Ok(());
+        }
+        let cutoffs = self.compute_public_cutoffs(device_id)?;
+        self.remove_device(device_id, RootOperation::RevokeDevice(device_id, cutoffs))
+    }
+
+    fn get_device(&self, device_id: DeviceId) -> Result<DeviceView> {
+        let record = self.identity.root.get_device(&device_id);
+        self.describe_device(
+            record.ok_or_else(|| convert_root_error(TreeError::UnknownDevice(device_id)))?,
+        )
+    }
+
+    fn describe_device(&self, record: &DeviceRecord) -> Result<DeviceView> {
+        let device_id = record.device_id;
+        Ok(DeviceView {
+            device_id,
+            name: self.get_device_name(device_id)?,
+            state: (&record.status).into(),
+            is_primary: self
+                .identity
+                .root
+                .delegation()
+                .is_some_and(|delegation| delegation.primary == device_id),
+            is_local: device_id == self.get_device_id(),
+        })
+    }
+
+    fn remove_device(&mut self, device_id: DeviceId, operation: RootOperation) -> Result<()> {
+        let may_hold_secrets = self.may_hold_secrets(device_id)?;
+        self.append_root_entry(operation)?;
+        if may_hold_secrets {
+            self.handle_device_revoked(device_id)?;
+        }
+        Ok(())
+    }
+
+    /// A device that was linked by public key gets secrets only by joining a group, for which it
+    /// announces a log. Removing one that has no log need not rekey every group.
+    fn may_hold_secrets(&self, device_id: DeviceId) -> Result<bool> {
+        if self
+            .store
+            .get_value::<()>(PROVISIONED_NAMESPACE, &device_id.0)?
+            .is_none()
+        {
+            return Ok(true);
+        }
+        let writers = self.store.list_device_certificates(&self.get_user_id())?;
+        Ok(writers
+            .iter()
+            .any(|certificate| certificate.proof().device_id() == device_id))
+    }
+
+    /// Names the heads of the device's public logs. Past the limit the oldest logs are preserved,
+    /// so a stolen device cannot obstruct its revocation by opening more.
+    fn compute_public_cutoffs(&self, device_id: DeviceId) -> Result<Vec<Cutoff>> {
+        let mut heads: Vec<Head> = Vec::new();
+        for log in self
+            .store
+            .list_logs_of_kind(&Topic::User(self.get_user_id()), LogKind::Public)?
+        {
+            if log.head.sequence > 0 && self.store.describe_leaf(&log)?.shard.device_id == device_id
+            {
+                heads.push(log.head);
+            }
+        }
+        if heads.len() > MAX_CUTOFFS {
+            tracing::warn!(%device_id, log_count = heads.len(), "the revocation hides all but the oldest {MAX_CUTOFFS} public logs");
+        }
+        Ok(Cutoff::from_heads(heads.into_iter().take(MAX_CUTOFFS)))
+    }
+}
+
+fn normalize_name(name: &str) -> Result<&str> {
+    let name = name.trim();
+    let character_count = name.chars().count();
+    if character_count > MAX_DEVICE_NAME_CHARACTERS {
+        return Err(Error::LimitExceeded(format!(
+            "name has {character_count} characters, above the limit of {MAX_DEVICE_NAME_CHARACTERS}"
+        )));
+    }
+    Ok(name)
+}

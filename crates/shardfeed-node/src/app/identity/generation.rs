@@ -1,0 +1,94 @@
+//! Noticing that another copy of this device has written its logs.
+//!
+//! Entries are durable here before they are sent, so no peer can advance a log of the current
+//! generation unless this store was rolled back or cloned.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use rand::Rng;
+use shardfeed_core::replica::{HeadChange, Origin, TopicChange};
+use shardfeed_core::tree::TreeWriter;
+use shardfeed_core::{LogId, Topic};
+use shardfeed_store::{LogKind, LogRow};
+
+use crate::{App, Result};
+
+/// Caches the shards and logs of the current generation in each topic.
+pub(super) type WrittenLogs = BTreeMap<Topic, BTreeSet<LogId>>;
+
+impl App {
+    /// Creates a writer for the current generation. It must not outlive the operation.
+    pub(crate) fn create_tree_writer(&self) -> TreeWriter {
+        TreeWriter::new(
+            self.get_user_id(),
+            self.identity.device.clone(),
+            self.identity.record.generation,
+        )
+    }
+
+    /// Abandons the current shards and logs. Later entries go to new ones.
+    pub(crate) fn start_generation(&mut self) -> Result<()> {
+        tracing::warn!(
+            "another copy of this device has written its logs; starting a new generation"
+        );
+        self.identity.record.generation = self.rng.next_u64();
+        self.identity.written_logs.clear();
+        self.save_identity()
+    }
+
+    pub(super) fn detect_rollback(&mut self, change: &TopicChange) -> Result<()> {
+        let topic = change.topic;
+        let may_hold_own_logs = match topic {
+            Topic::User(user_id) | Topic::PrivateShards(user_id) => user_id == self.get_user_id(),
+            Topic::Group(_) => true,
+            Topic::Inbox(_) => false,
+        };
+        if change.origin == Origin::Local {
+            if change
+                .heads
+                .iter()
+                .any(|head| head.previous_sequence.is_none())
+            {
+                self.identity.written_logs.remove(&topic);
+            }
+        } else if may_hold_own_logs {
+            for head in &change.heads {
+                if self.is_written_here(topic, head)? {
+                    return self.start_generation();
+                }
+            }
+        }
+        Ok(())
+    }
+
+    fn is_written_here(&mut self, topic: Topic, change: &HeadChange) -> Result<bool> {
+        let log_id = &change.head.log_id;
+        if change.previous_sequence.is_none() {
+            let log = self.store.get_log(&topic, log_id)?;
+            return log.map_or(Ok(false), |log| self.is_in_current_generation(&log));
+        }
+        if !self.identity.written_logs.contains_key(&topic) {
+            let mut log_ids = BTreeSet::new();
+            for log in self.store.list_author_logs(&topic, &self.get_user_id())? {
+                if self.is_in_current_generation(&log)? {
+                    log_ids.insert(log.head.log_id);
+                }
+            }
+            self.identity.written_logs.insert(topic, log_ids);
+        }
+        Ok(self.identity.written_logs[&topic].contains(log_id))
+    }
+
+    fn is_in_current_generation(&self, log: &LogRow) -> Result<bool> {
+        let shard = match log.kind {
+            _ if log.author != self.get_user_id() => return Ok(false),
+            LogKind::Shard => self.store.describe_shard(log)?,
+            LogKind::Public | LogKind::Group | LogKind::Membership => {
+                self.store.describe_leaf(log)?.shard
+            }
+            _ => return Ok(false),
+        };
+        Ok((shard.device_id, shard.generation)
+            == (self.get_device_id(), self.identity.record.generation))
+    }
+}

@@ -1,0 +1,154 @@
+//! Writing the user's root, and settling its forks.
+
+use shardfeed_core::replica::{Origin, TopicChange};
+use shardfeed_core::tree::{
+    DeviceRecord, RootOperation, RootState, TreeError, UserKeys, VerifiedRootEntry, compute_root_id,
+};
+use shardfeed_core::{Hash, Topic};
+
+use crate::app::{Action, App};
+use crate::{Error, Event, Result};
+
+/// Explains why a root operation of this device is invalid.
+pub(super) fn convert_root_error(error: TreeError) -> Error {
+    let message = error.to_string();
+    match error {
+        TreeError::UnknownDevice(_) => Error::NotFound(message),
+        TreeError::Decode(_) => Error::LimitExceeded(message),
+        TreeError::PrimaryNotLive(_) => Error::Conflict(format!(
+            "{message}; first make another device the primary with the recovery phrase"
+        )),
+        _ => Error::Conflict(message),
+    }
+}
+
+impl App {
+    /// Writes the first root entry of a new user.
+    pub(super) fn create_initial_root(&mut self) -> Result<()> {
+        let (Some(phrase), None) = (
+            &self.identity.record.unconfirmed_phrase,
+            self.identity.root.head(),
+        ) else {
+            return Ok(());
+        };
+        let (_, entry) =
+            RootState::create_user(&UserKeys::from_phrase(phrase), &self.identity.device);
+        self.insert_own_root_entry(&entry)
+    }
+
+    /// Fails unless the root delegates to this device.
+    pub(super) fn require_primary(&self) -> Result<()> {
+        match self.identity.root.delegation() {
+            Some(delegation) if delegation.primary == self.get_device_id() => Ok(()),
+            Some(delegation) if self.identity.record.takeover_phrase.is_none() => {
+                Err(Error::Forbidden(format!(
+                    "only the primary device ({}) links and removes devices; if it is lost, make this device the primary with the recovery phrase",
+                    delegation.primary
+                )))
+            }
+            _ => Err(Error::Conflict(
+                "this device is not linked yet; it has to sync with a peer first".to_owned(),
+            )),
+        }
+    }
+
+    /// Fails while the stored root may be an outdated copy, which a new entry would fork.
+    pub(super) fn require_current_root(&self) -> Result<()> {
+        if self.identity.record.is_catching_up {
+            return Err(Error::Conflict("the data directory was copied or restored; sync with a peer before changing devices".to_owned()));
+        }
+        Ok(())
+    }
+
+    pub(super) fn append_root_entry(&mut self, operation: RootOperation) -> Result<()> {
+        self.require_primary()?;
+        self.require_current_root()?;
+        let entry = self
+            .identity
+            .root
+            .clone()
+            .append_entry(&self.identity.device, operation);
+        self.insert_own_root_entry(&entry.map_err(convert_root_error)?)
+    }
+
+    pub(super) fn insert_own_root_entry(&mut self, entry: &VerifiedRootEntry) -> Result<()> {
+        self.store.insert_root_entry(entry, Origin::Local)?;
+        self.reload_root()
+    }
+
+    pub(super) fn reload_root(&mut self) -> Result<()> {
+        let root = self.store.load_root_state(&self.get_user_id())?;
+        if root.head() != self.identity.root.head() {
+            self.identity.root = root;
+            self.push_action(Action::Emit(Event::Devices));
+        }
+        Ok(())
+    }
+
+    pub(super) fn review_own_root(&mut self, change: &TopicChange) -> Result<()> {
+        if change.origin == Origin::Local
+            && !change
+                .heads
+                .iter()
+                .any(|change| change.head.log_id == compute_root_id(&self.get_user_id()))
+        {
+            return Ok(());
+        }
+        self.reload_root()?;
+        self.settle_root_fork()
+    }
+
+    /// Carries the links and removals of losing branches over to the best chain.
+    ///
+    /// The entries are a deterministic function of the branches, so two copies of one primary
+    /// write identical entries and do not fork the root again.
+    pub(super) fn settle_root_fork(&mut self) -> Result<()> {
+        if self
+            .require_primary()
+            .and(self.require_current_root())
+            .is_err()
+        {
+            return Ok(());
+        }
+        for (branch_hash, record) in self.list_branch_records()? {
+            // A primary that a competing primary revoked cannot sign its own removal.
+            if record.device_id != self.get_device_id()
+                && self.identity.root.merge_record(&record).is_some()
+            {
+                self.append_root_entry(RootOperation::SettleFork {
+                    branch_hash,
+                    records: vec![record],
+                })?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Lists the device records of a forked root under the current delegation, each with the hash
+    /// of the entry that proves it.
+    fn list_branch_records(&self) -> Result<Vec<(Hash, DeviceRecord)>> {
+        let user_id = self.get_user_id();
+        let root = self
+            .store
+            .get_log(&Topic::User(user_id), &compute_root_id(&user_id))?;
+        if root.is_none_or(|root| root.fork_sequence.is_none()) {
+            return Ok(Vec::new());
+        }
+        let current_number = self
+            .identity
+            .root
+            .delegation()
+            .map(|delegation| delegation.number);
+        let certificates = self.store.list_device_certificates(&user_id)?;
+        Ok(certificates
+            .iter()
+            .filter(|certificate| Some(certificate.authority().delegation_number) == current_number)
+            .filter_map(|certificate| {
+                Some((
+                    certificate.root_entry().hash(),
+                    certificate.record()?.clone(),
+                ))
+            })
+            .collect())
+    }
+}
