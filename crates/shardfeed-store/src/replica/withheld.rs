@@ -26,7 +26,10 @@ impl Store {
         if is_linked {
             return self.insert_log(new_log, origin);
         }
-        new_log.scope = Scope::Unlisted;
+        new_log.scope = match new_log.scope {
+            Scope::Purpose(purpose) => Scope::Withheld(purpose),
+            _ => Scope::Unlisted,
+        };
         let log = self.insert_log(new_log, origin)?;
         let mut keys = self.list_withheld_logs(&log.author, device_id)?;
         keys.push(log.key);

@@ -5,3 +5,4 @@ mod fixtures;
 mod heads;
 mod policy;
 mod queries;
+mod replica;

@@ -1,0 +1,92 @@
+//! Forks of leaf logs and shards.
+
+use shardfeed_core::tree::ShardIndex;
+use shardfeed_store::{LogKind, MAX_BRANCHES};
+
+use super::author::{Author, GROUP, create_member_store};
+use super::*;
+use crate::fixtures::create_store;
+
+fn read_branches(store: &Store, log: &LogRow) -> Vec<String> {
+    let branches = store.list_branches(log).unwrap();
+    let mut texts: Vec<_> = branches.iter().map(|branch| read_texts(store, branch, u64::MAX).concat()).collect();
+    texts.sort();
+    texts
+}
+
+#[test]
+fn fork_of_equal_length_reaches_a_new_subscriber_with_both_branches() {
+    let mut original = Author::create_user(1);
+    let log_id = original.write_public("posts", &["shared"]);
+    let mut copy = original.copy_device();
+    original.write_public("posts", &["a"]);
+    copy.write_public("posts", &["b"]);
+    let (subscription, mut follower) = (original.select_all_purposes(), create_store());
+    sync_stores(&mut original.store, &mut copy.store, &subscription);
+    pull_compact(&mut follower, &mut copy.store, &subscription);
+    for store in [&original.store, &copy.store, &follower] {
+        let log = get_log(store, subscription.topic, log_id);
+        assert_eq!(log.fork_sequence, Some(2));
+        assert_eq!(read_visible_texts(store, subscription.topic, log_id), ["shared"]);
+        assert_eq!(read_branches(store, &log), ["a", "b"]);
+    }
+}
+
+#[test]
+fn earlier_fork_supersedes_a_later_one_inside_a_run() {
+    let mut first = Author::create_user(1);
+    let (mut second, mut third) = (first.copy_device(), first.copy_device());
+    let log_id = first.write_messages(&["a", "b", "c"]);
+    second.write_messages(&["a", "b", "d", "e"]);
+    third.write_messages(&["a", "f"]);
+    let subscription = GROUP.into();
+    sync_stores(&mut first.store, &mut second.store, &subscription);
+    assert_eq!(get_log(&first.store, GROUP, log_id).fork_sequence, Some(3));
+    sync_stores(&mut first.store, &mut third.store, &subscription);
+    let mut newcomer = create_member_store();
+    pull_compact(&mut newcomer, &mut third.store, &subscription);
+    let log = get_log(&newcomer, GROUP, log_id);
+    assert_eq!((log.fork_sequence, log.head.sequence), (Some(2), 1));
+    assert_eq!(read_branches(&newcomer, &log), ["bc", "bde", "f"]);
+}
+
+#[test]
+fn stores_keep_the_same_longest_branches_whatever_the_order() {
+    let mut original = Author::create_user(1);
+    let log_id = original.write_public("posts", &["shared"]);
+    let subscription = original.select_all_purposes();
+    let mut copies: Vec<_> = (0..MAX_BRANCHES + 4).map(|_| original.copy_device()).collect();
+    for (index, copy) in copies.iter_mut().enumerate() {
+        for _ in 0..=index {
+            copy.write_public("posts", &[&index.to_string()]);
+        }
+    }
+    let mut stores = [create_store(), create_store()];
+    for store in &mut stores {
+        for copy in &mut copies {
+            pull_once(store, &mut copy.store, &subscription, true, 1);
+        }
+        copies.reverse();
+        let branches = store.list_branches(&get_log(store, subscription.topic, log_id)).unwrap();
+        assert!(branches.iter().map(|branch| branch.head.sequence).eq((6..=13).rev()));
+    }
+    assert_eq!(stores[0].list_heads(&subscription).unwrap(), stores[1].list_heads(&subscription).unwrap());
+}
+
+#[test]
+fn forked_shard_is_flagged_and_the_logs_of_both_branches_replicate() {
+    let mut original = Author::create_user(1);
+    let mut copy = original.copy_device();
+    let index = ShardIndex::for_purpose(&original.user_id, "posts");
+    let mut purposes = (0..).map(|number| format!("purpose {number}"));
+    let other_purpose = purposes.find(|purpose| ShardIndex::for_purpose(&original.user_id, purpose) == index).unwrap();
+    let log_ids = [original.write_public("posts", &["text"]), copy.write_public(&other_purpose, &["text"])];
+    let (subscription, mut follower) = (original.select_all_purposes(), create_store());
+    sync_stores(&mut original.store, &mut copy.store, &subscription);
+    pull_compact(&mut follower, &mut copy.store, &subscription);
+    let shards = follower.list_logs_of_kind(&subscription.topic, LogKind::Shard).unwrap();
+    assert_eq!((shards[0].fork_sequence, shards[0].head.sequence), (Some(1), 0));
+    for log_id in log_ids {
+        assert_eq!(read_visible_texts(&follower, subscription.topic, log_id), ["text"]);
+    }
+}

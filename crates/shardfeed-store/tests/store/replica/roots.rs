@@ -1,0 +1,149 @@
+//! Sparse and whole roots, revocation and root forks.
+
+use shardfeed_core::tree::compute_root_id;
+
+use super::author::{Author, create_device_keys};
+use super::*;
+use crate::fixtures::create_store;
+
+fn link_devices(author: &mut Author, seeds: std::ops::Range<u64>) {
+    seeds.for_each(|seed| author.append_root(create_device_keys(seed).build_link_operation()));
+}
+
+fn get_root_fork(store: &Store, author: &Author) -> Option<u64> {
+    store.get_log(&author.topic(), &compute_root_id(&author.user_id)).unwrap()?.fork_sequence
+}
+
+#[test]
+fn root_of_5000_entries_adds_less_than_4_kib_for_a_follower() {
+    let mut author = Author::create_user(1);
+    author.write_public("posts", &["text"]);
+    let subscription = author.select_all_purposes();
+    let fresh_bytes = pull_compact(&mut create_store(), &mut author.store, &subscription);
+    link_devices(&mut author, 2..5001);
+    let (mut relay, topic) = (create_store(), author.topic());
+    pull_compact(&mut relay, &mut author.store, &topic.into());
+    assert_eq!(relay.load_root_state(&author.user_id).unwrap().list_devices().count(), 5000);
+    let long_bytes = pull_compact(&mut create_store(), &mut relay, &subscription);
+    assert!(long_bytes < fresh_bytes + 4096, "{long_bytes} bytes against {fresh_bytes}");
+}
+
+#[test]
+fn root_head_carries_the_live_devices_for_invitations() {
+    let mut author = Author::create_user(1);
+    link_devices(&mut author, 2..4);
+    let subscription = author.select_purpose("posts");
+    let (mut first, mut second) = (create_store(), create_store());
+    for expected_count in [3, 2] {
+        pull_compact(&mut first, &mut author.store, &subscription);
+        pull_compact(&mut second, &mut first, &subscription);
+        assert_eq!(second.list_recipient_devices(&author.user_id).unwrap().len(), expected_count);
+        author.try_append_root(author.build_revocation(create_device_keys(2).device_id()));
+    }
+}
+
+#[test]
+fn revocation_hides_later_entries_even_behind_a_newer_head() {
+    let mut primary = Author::create_user(1);
+    let mut stolen = primary.link_device(2);
+    let log_id = stolen.write_public("posts", &["before"]);
+    let subscription = primary.select_all_purposes();
+    pull_compact(&mut primary.store, &mut stolen.store, &subscription);
+    primary.append_root(primary.build_revocation(stolen.device.device_id()));
+    link_devices(&mut primary, 3..4);
+    stolen.write_public("posts", &["after"]);
+    let later_id = stolen.write_public("likes", &["after"]);
+
+    let (mut informed, mut follower) = (create_store(), create_store());
+    pull_compact(&mut informed, &mut primary.store, &subscription);
+    pull_compact(&mut follower, &mut stolen.store, &subscription);
+    let head = primary.store.certify_device(&primary.user_id, primary.device.device_id()).unwrap().unwrap();
+    follower.insert_device_certificate(&head, Origin::Link(1)).unwrap();
+    assert_eq!(read_visible_texts(&follower, primary.topic(), log_id), ["before", "after"]);
+    sync_stores(&mut follower, &mut informed, &subscription);
+    for store in [&follower, &informed] {
+        assert_eq!(read_visible_texts(store, primary.topic(), log_id), ["before"]);
+        assert!(read_visible_texts(store, primary.topic(), later_id).is_empty());
+    }
+}
+
+#[test]
+fn revoked_device_cannot_rewrite_entries_before_its_cutoff() {
+    let mut primary = Author::create_user(1);
+    let mut linked = primary.link_device(2);
+    let mut stolen = linked.copy_device();
+    let log_id = linked.write_public("posts", &["a", "b"]);
+    let subscription = primary.select_all_purposes();
+    pull_compact(&mut primary.store, &mut linked.store, &subscription);
+    primary.append_root(primary.build_revocation(linked.device.device_id()));
+    let (other_purpose, mut follower) = (primary.select_purpose("other"), create_store());
+    pull_compact(&mut follower, &mut primary.store, &other_purpose);
+    for _ in 0..3 {
+        stolen.write_public("posts", &["forged"]);
+        pull_once(&mut follower, &mut stolen.store, &subscription, true, TARGET_BYTES);
+        assert!(read_visible_texts(&follower, primary.topic(), log_id).is_empty());
+    }
+}
+
+#[test]
+fn new_delegation_voids_the_longer_branch_of_a_stolen_primary() {
+    let mut stolen = Author::create_user(1);
+    let mut owner = stolen.link_device(2);
+    let owner_log = owner.write_public("posts", &["owner"]);
+    stolen.append_root(stolen.build_revocation(owner.device.device_id()));
+    link_devices(&mut stolen, 4..8);
+    let mut accomplice = stolen.link_device(3);
+    let accomplice_log = accomplice.write_public("posts", &["accomplice"]);
+    let (complete, sparse) = (Subscription::from(owner.topic()), owner.select_all_purposes());
+    let (mut relay, mut follower) = (create_store(), create_store());
+    pull_compact(&mut relay, &mut owner.store, &complete);
+    pull_compact(&mut relay, &mut accomplice.store, &complete);
+    pull_compact(&mut follower, &mut relay, &sparse);
+    assert!(read_visible_texts(&follower, owner.topic(), owner_log).is_empty());
+
+    assert!(owner.become_primary());
+    sync_stores(&mut relay, &mut owner.store, &complete);
+    sync_stores(&mut follower, &mut relay, &sparse);
+    assert_eq!(relay.load_root_state(&owner.user_id).unwrap().head().unwrap().sequence, 3);
+    for store in [&relay, &follower, &owner.store] {
+        assert_eq!(read_visible_texts(store, owner.topic(), owner_log), ["owner"]);
+        assert!(read_visible_texts(store, owner.topic(), accomplice_log).is_empty());
+        assert_eq!(get_root_fork(store, &owner), None);
+    }
+}
+
+#[test]
+fn revocation_on_the_losing_branch_of_a_forked_root_holds() {
+    let mut losing = Author::create_user(1);
+    let mut stolen = losing.link_device(2);
+    let mut winning = losing.copy_device();
+    losing.append_root(losing.build_revocation(stolen.device.device_id()));
+    link_devices(&mut winning, 3..6);
+    let log_id = stolen.write_public("posts", &["after"]);
+    let (complete, sparse) = (Subscription::from(losing.topic()), losing.select_all_purposes());
+    sync_stores(&mut losing.store, &mut winning.store, &complete);
+    let branch = losing.store.load_losing_branch(&losing.user_id).unwrap().unwrap();
+    assert_eq!(branch.head().unwrap().sequence, 3);
+
+    let mut follower = create_store();
+    pull_compact(&mut follower, &mut stolen.store, &sparse);
+    pull_compact(&mut follower, &mut winning.store, &sparse);
+    assert_eq!(get_root_fork(&follower, &winning), Some(3));
+    assert!(read_visible_texts(&follower, winning.topic(), log_id).is_empty());
+}
+
+#[test]
+fn follower_detects_a_root_fork_of_unequal_length() {
+    for (shared_count, is_forwarded) in [(2, true), (50, false)] {
+        let mut shorter = Author::create_user(1);
+        link_devices(&mut shorter, 2..shared_count + 1);
+        let mut longer = shorter.copy_device();
+        link_devices(&mut shorter, 100..101);
+        link_devices(&mut longer, 200..203);
+        let (subscription, mut follower, mut forwarder) = (shorter.select_all_purposes(), create_store(), create_store());
+        pull_compact(&mut follower, &mut shorter.store, &subscription);
+        pull_compact(&mut forwarder, &mut longer.store, &subscription);
+        pull_compact(&mut follower, if is_forwarded { &mut forwarder } else { &mut longer.store }, &subscription);
+        assert_eq!(get_root_fork(&follower, &shorter), Some(shared_count + 1));
+    }
+}
