@@ -121,9 +121,8 @@ impl Replica for Store {
         Ok(match sequence {
             _ if sequence == log.head.sequence => Some(log.head.hash),
             0 => Some(build_empty_head(*log_id).hash),
-            rank if *log_id == markers::compute_root_head_id(&log.author) => {
-                self.find_root_hash(&log.author, rank)?
-            }
+            // A root head has no entries, so this is `None`. The peer's request then keeps its rank,
+            // and the export proves to it which entry this chain has there.
             _ => self.find_entry_hash(&log, sequence)?,
         })
     }

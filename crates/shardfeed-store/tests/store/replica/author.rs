@@ -2,7 +2,10 @@
 
 use shardfeed_core::log::{EntryKind, PayloadHeader, Tombstone};
 use shardfeed_core::replica::Origin;
-use shardfeed_core::tree::{Cutoff, DeviceKeys, LeafSpec, Record, RootOperation, RootState, TreeWriter, UserKeys, VerifiedRootEntry};
+use shardfeed_core::tree::{
+    Cutoff, DeviceKeys, LeafSpec, Record, RootOperation, RootState, TreeWriter, UserKeys,
+    VerifiedRootEntry,
+};
 use shardfeed_core::{DeviceId, GroupId, LogId, Secret, Selection, Subscription, Topic, UserId};
 use shardfeed_store::{Insertion, LogKind, Store};
 
@@ -18,7 +21,9 @@ pub(super) fn get_announcement_key() -> Secret {
 
 pub(super) fn create_member_store() -> Store {
     let mut store = create_store();
-    store.register_group(GROUP_ID, &get_announcement_key()).unwrap();
+    store
+        .register_group(GROUP_ID, &get_announcement_key())
+        .unwrap();
     store
 }
 
@@ -36,9 +41,18 @@ pub(super) struct Author {
 
 impl Author {
     pub(super) fn create_user(user_seed: u64) -> Self {
-        let (user, device) = (UserKeys::generate(&mut create_rng(user_seed)), create_device_keys(user_seed));
+        let (user, device) = (
+            UserKeys::generate(&mut create_rng(user_seed)),
+            create_device_keys(user_seed),
+        );
         let (_, entry) = RootState::create_user(&user, &device);
-        let mut author = Self { store: create_member_store(), device, user_seed, user_id: user.user_id(), clock_ms: 1_700_000_000_000 };
+        let mut author = Self {
+            store: create_member_store(),
+            device,
+            user_seed,
+            user_id: user.user_id(),
+            clock_ms: 1_700_000_000_000,
+        };
         author.insert_root_entry(&entry);
         author
     }
@@ -46,13 +60,21 @@ impl Author {
     /// Returns the same device with a copy of its store, as after restoring a backup.
     pub(super) fn copy_device(&mut self) -> Self {
         self.store.commit().unwrap();
-        let store = self.store.copy_to_memory(&mut create_rng(0)).unwrap();
-        Self { store, device: self.device.clone(), ..*self }
+        let store = self.store.copy_to_memory().unwrap();
+        Self {
+            store,
+            device: self.device.clone(),
+            ..*self
+        }
     }
 
     /// Returns a device of the same user that has an empty store and is not linked.
     pub(super) fn create_device(&self, seed: u64) -> Self {
-        Self { store: create_member_store(), device: create_device_keys(seed), ..*self }
+        Self {
+            store: create_member_store(),
+            device: create_device_keys(seed),
+            ..*self
+        }
     }
 
     pub(super) fn link_device(&mut self, seed: u64) -> Self {
@@ -68,11 +90,17 @@ impl Author {
     }
 
     pub(super) fn select_all_purposes(&self) -> Subscription {
-        Subscription { topic: self.topic(), selection: Selection::AllPurposes }
+        Subscription {
+            topic: self.topic(),
+            selection: Selection::AllPurposes,
+        }
     }
 
     pub(super) fn select_purpose(&self, purpose: &str) -> Subscription {
-        Subscription { topic: self.topic(), selection: Selection::Purposes([purpose.to_owned()].into()) }
+        Subscription {
+            topic: self.topic(),
+            selection: Selection::Purposes([purpose.to_owned()].into()),
+        }
     }
 
     pub(super) fn append_root(&mut self, operation: RootOperation) {
@@ -82,25 +110,40 @@ impl Author {
     /// Returns `false` if the root does not allow `operation` by this device.
     pub(super) fn try_append_root(&mut self, operation: RootOperation) -> bool {
         let mut state = self.store.load_root_state(&self.user_id).unwrap();
-        state.append_entry(&self.device, operation).map(|entry| self.insert_root_entry(&entry)).is_ok()
+        state
+            .append_entry(&self.device, operation)
+            .map(|entry| self.insert_root_entry(&entry))
+            .is_ok()
     }
 
     /// Builds a revocation that preserves the entries in this store.
     pub(super) fn build_revocation(&self, device_id: DeviceId) -> RootOperation {
-        let mut logs = self.store.list_logs_of_kind(&self.topic(), LogKind::Public).unwrap();
+        let mut logs = self
+            .store
+            .list_logs_of_kind(&self.topic(), LogKind::Public)
+            .unwrap();
         logs.retain(|log| self.store.describe_leaf(log).unwrap().shard.device_id == device_id);
-        RootOperation::RevokeDevice(device_id, Cutoff::from_heads(logs.iter().map(|log| log.head)))
+        RootOperation::RevokeDevice(
+            device_id,
+            Cutoff::from_heads(logs.iter().map(|log| log.head)),
+        )
     }
 
     /// Returns `false` if this device was removed.
     pub(super) fn become_primary(&mut self) -> bool {
         let user = UserKeys::generate(&mut create_rng(self.user_seed));
         let mut state = self.store.load_root_state(&self.user_id).unwrap();
-        state.replace_primary(&user, &self.device, 0).map(|entry| self.insert_root_entry(&entry)).is_ok()
+        state
+            .replace_primary(&user, &self.device, 0)
+            .map(|entry| self.insert_root_entry(&entry))
+            .is_ok()
     }
 
     fn insert_root_entry(&mut self, entry: &VerifiedRootEntry) {
-        assert_eq!(self.store.insert_root_entry(entry, Origin::Local).unwrap(), Insertion::Stored);
+        assert_eq!(
+            self.store.insert_root_entry(entry, Origin::Local).unwrap(),
+            Insertion::Stored
+        );
     }
 
     /// Appends `texts` to the log of `purpose` under one signature.
@@ -109,26 +152,58 @@ impl Author {
     }
 
     pub(super) fn write_messages(&mut self, texts: &[&str]) -> LogId {
-        self.write_entries(&LeafSpec::for_group(GROUP_ID, &get_announcement_key()), EntryKind::Content, texts)
+        self.write_entries(
+            &LeafSpec::for_group(GROUP_ID, &get_announcement_key()),
+            EntryKind::Content,
+            texts,
+        )
     }
 
-    pub(super) fn write_tombstone(&mut self, spec: &LeafSpec, log_id: LogId, sequence: u64) -> LogId {
-        self.write_entries(spec, EntryKind::Tombstone, &[Tombstone { log_id, sequence }.to_bytes()])
+    pub(super) fn write_tombstone(
+        &mut self,
+        spec: &LeafSpec,
+        log_id: LogId,
+        sequence: u64,
+    ) -> LogId {
+        self.write_entries(
+            spec,
+            EntryKind::Tombstone,
+            &[Tombstone { log_id, sequence }.to_bytes()],
+        )
     }
 
-    pub(super) fn write_entries(&mut self, spec: &LeafSpec, kind: EntryKind, bodies: &[impl AsRef<[u8]>]) -> LogId {
+    pub(super) fn write_entries(
+        &mut self,
+        spec: &LeafSpec,
+        kind: EntryKind,
+        bodies: &[impl AsRef<[u8]>],
+    ) -> LogId {
         let mut tree = TreeWriter::new(self.user_id, self.device.clone(), 1);
         let (leaf, mut writer) = tree.derive_log(spec);
         if let Some(log) = self.store.get_log(&leaf.topic(), &leaf.log_id).unwrap() {
             writer.resume_after(log.head.sequence, log.head.hash);
         } else {
-            tree.resume_shard(leaf.shard.index, self.store.load_shard_history(&leaf.shard).unwrap());
-            self.store.insert_own_log(&tree.announce_log(spec).unwrap().0, &leaf).unwrap();
+            tree.resume_shard(
+                leaf.shard.index,
+                self.store.load_shard_history(&leaf.shard).unwrap(),
+            );
+            self.store
+                .insert_own_log(&tree.announce_log(spec).unwrap().0, &leaf)
+                .unwrap();
         }
         self.clock_ms += 1000;
         let header = PayloadHeader::new(kind, self.clock_ms, 0);
-        for run in writer.append_runs(bodies.iter().map(|body| header.build_payload(body.as_ref()))).unwrap() {
-            self.store.insert_run(&leaf.topic(), &run, Origin::Local).unwrap();
+        for run in writer
+            .append_runs(
+                bodies
+                    .iter()
+                    .map(|body| header.build_payload(body.as_ref())),
+            )
+            .unwrap()
+        {
+            self.store
+                .insert_run(&leaf.topic(), &run, Origin::Local)
+                .unwrap();
         }
         leaf.log_id
     }

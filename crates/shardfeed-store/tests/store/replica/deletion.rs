@@ -13,16 +13,32 @@ fn deleted_payload_leaves_holders_and_never_reaches_a_new_follower() {
     for is_other_device in [false, true] {
         let mut primary = Author::create_user(1);
         let log_id = primary.write_public("posts", &["a", "secret", "c"]);
-        let (subscription, mut holder, mut newcomer) = (primary.select_purpose("posts"), create_store(), create_store());
+        let (subscription, mut holder, mut newcomer) = (
+            primary.select_purpose("posts"),
+            create_store(),
+            create_store(),
+        );
         pull_compact(&mut holder, &mut primary.store, &subscription);
-        let mut deleter = if is_other_device { primary.link_device(2) } else { primary };
+        let mut deleter = if is_other_device {
+            primary.link_device(2)
+        } else {
+            primary
+        };
         deleter.write_tombstone(&LeafSpec::for_purpose("posts"), log_id, 2);
         pull_compact(&mut holder, &mut deleter.store, &subscription);
         let batches = export_batches(&mut newcomer, &mut holder, &subscription, false, 1);
-        assert!(!batches.concat().windows(6).any(|window| window == b"secret"));
+        assert!(
+            !batches
+                .concat()
+                .windows(6)
+                .any(|window| window == b"secret")
+        );
         import_batches(&mut newcomer, &subscription, &batches);
         for store in [&deleter.store, &holder, &newcomer] {
-            assert_eq!(read_visible_texts(store, subscription.topic, log_id), ["a", "c"]);
+            assert_eq!(
+                read_visible_texts(store, subscription.topic, log_id),
+                ["a", "c"]
+            );
         }
     }
 }
@@ -36,7 +52,10 @@ fn tombstone_that_arrives_first_erases_its_target_on_arrival() {
     let (subscription, mut follower) = (primary.select_all_purposes(), create_store());
     pull_compact(&mut follower, &mut deleter.store, &subscription);
     pull_compact(&mut follower, &mut primary.store, &subscription);
-    assert_eq!(read_visible_texts(&follower, subscription.topic, log_id), ["b"]);
+    assert_eq!(
+        read_visible_texts(&follower, subscription.topic, log_id),
+        ["b"]
+    );
 }
 
 #[test]
@@ -46,15 +65,27 @@ fn digest_without_a_tombstone_is_not_stored() {
     let (subscription, mut follower) = (author.select_all_purposes(), create_store());
     pull_compact(&mut follower, &mut author.store, &subscription);
     author.write_public("posts", &["b"]);
-    let batches = export_batches(&mut follower, &mut author.store, &subscription, true, TARGET_BYTES);
+    let batches = export_batches(
+        &mut follower,
+        &mut author.store,
+        &subscription,
+        true,
+        TARGET_BYTES,
+    );
     let Some(BatchRecord::ExplicitRun(mut run)) = decode_batch(&batches[0]).unwrap().pop() else {
         panic!("the batch must end with an explicit run");
     };
     run.entries[0] = RunEntry::Deleted(run.entries[0].compute_digest());
     let mut writer = BatchWriter::default();
     writer.write_explicit_run(&run);
-    assert_eq!(import_batches(&mut follower, &subscription, &[writer.into_bytes()]).unlinked_count, 1);
-    assert_eq!(get_log(&follower, subscription.topic, log_id).head.sequence, 1);
+    assert_eq!(
+        import_batches(&mut follower, &subscription, &[writer.into_bytes()]).unlinked_count,
+        1
+    );
+    assert_eq!(
+        get_log(&follower, subscription.topic, log_id).head.sequence,
+        1
+    );
 }
 
 #[test]
@@ -66,7 +97,10 @@ fn tombstone_of_a_revoked_device_is_void() {
     stolen.write_tombstone(&LeafSpec::for_purpose("posts"), log_id, 1);
     let subscription = primary.select_all_purposes();
     sync_stores(&mut primary.store, &mut stolen.store, &subscription);
-    assert_eq!(read_visible_texts(&primary.store, subscription.topic, log_id), ["kept"]);
+    assert_eq!(
+        read_visible_texts(&primary.store, subscription.topic, log_id),
+        ["kept"]
+    );
 }
 
 #[test]
@@ -78,9 +112,14 @@ fn group_tombstone_acts_once_visible_and_only_on_its_authors_entries() {
     let other_id = other.write_tombstone(&spec, log_id, 2);
     sync_stores(&mut author.store, &mut other.store, &GROUP.into());
     for store in [&mut author.store, &mut other.store] {
-        assert_eq!(read_texts(store, &get_log(store, GROUP, log_id), 2), ["a", "b"]);
+        assert_eq!(
+            read_texts(store, &get_log(store, GROUP, log_id), 2),
+            ["a", "b"]
+        );
         for visible_id in [log_id, other_id] {
-            store.set_visible_limit(&mut get_log(store, GROUP, visible_id), None).unwrap();
+            store
+                .set_visible_limit(&mut get_log(store, GROUP, visible_id), None)
+                .unwrap();
         }
         assert_eq!(read_visible_texts(store, GROUP, log_id), ["b"]);
     }

@@ -9,7 +9,10 @@ use crate::fixtures::create_store;
 
 fn read_branches(store: &Store, log: &LogRow) -> Vec<String> {
     let branches = store.list_branches(log).unwrap();
-    let mut texts: Vec<_> = branches.iter().map(|branch| read_texts(store, branch, u64::MAX).concat()).collect();
+    let mut texts: Vec<_> = branches
+        .iter()
+        .map(|branch| read_texts(store, branch, u64::MAX).concat())
+        .collect();
     texts.sort();
     texts
 }
@@ -27,7 +30,10 @@ fn fork_of_equal_length_reaches_a_new_subscriber_with_both_branches() {
     for store in [&original.store, &copy.store, &follower] {
         let log = get_log(store, subscription.topic, log_id);
         assert_eq!(log.fork_sequence, Some(2));
-        assert_eq!(read_visible_texts(store, subscription.topic, log_id), ["shared"]);
+        assert_eq!(
+            read_visible_texts(store, subscription.topic, log_id),
+            ["shared"]
+        );
         assert_eq!(read_branches(store, &log), ["a", "b"]);
     }
 }
@@ -55,7 +61,9 @@ fn stores_keep_the_same_longest_branches_whatever_the_order() {
     let mut original = Author::create_user(1);
     let log_id = original.write_public("posts", &["shared"]);
     let subscription = original.select_all_purposes();
-    let mut copies: Vec<_> = (0..MAX_BRANCHES + 4).map(|_| original.copy_device()).collect();
+    let mut copies: Vec<_> = (0..MAX_BRANCHES + 4)
+        .map(|_| original.copy_device())
+        .collect();
     for (index, copy) in copies.iter_mut().enumerate() {
         for _ in 0..=index {
             copy.write_public("posts", &[&index.to_string()]);
@@ -67,10 +75,20 @@ fn stores_keep_the_same_longest_branches_whatever_the_order() {
             pull_once(store, &mut copy.store, &subscription, true, 1);
         }
         copies.reverse();
-        let branches = store.list_branches(&get_log(store, subscription.topic, log_id)).unwrap();
-        assert!(branches.iter().map(|branch| branch.head.sequence).eq((6..=13).rev()));
+        let branches = store
+            .list_branches(&get_log(store, subscription.topic, log_id))
+            .unwrap();
+        assert!(
+            branches
+                .iter()
+                .map(|branch| branch.head.sequence)
+                .eq((6..=13).rev())
+        );
     }
-    assert_eq!(stores[0].list_heads(&subscription).unwrap(), stores[1].list_heads(&subscription).unwrap());
+    assert_eq!(
+        stores[0].list_heads(&subscription).unwrap(),
+        stores[1].list_heads(&subscription).unwrap()
+    );
 }
 
 #[test]
@@ -79,14 +97,27 @@ fn forked_shard_is_flagged_and_the_logs_of_both_branches_replicate() {
     let mut copy = original.copy_device();
     let index = ShardIndex::for_purpose(&original.user_id, "posts");
     let mut purposes = (0..).map(|number| format!("purpose {number}"));
-    let other_purpose = purposes.find(|purpose| ShardIndex::for_purpose(&original.user_id, purpose) == index).unwrap();
-    let log_ids = [original.write_public("posts", &["text"]), copy.write_public(&other_purpose, &["text"])];
+    let other_purpose = purposes
+        .find(|purpose| ShardIndex::for_purpose(&original.user_id, purpose) == index)
+        .unwrap();
+    let log_ids = [
+        original.write_public("posts", &["text"]),
+        copy.write_public(&other_purpose, &["text"]),
+    ];
     let (subscription, mut follower) = (original.select_all_purposes(), create_store());
     sync_stores(&mut original.store, &mut copy.store, &subscription);
     pull_compact(&mut follower, &mut copy.store, &subscription);
-    let shards = follower.list_logs_of_kind(&subscription.topic, LogKind::Shard).unwrap();
-    assert_eq!((shards[0].fork_sequence, shards[0].head.sequence), (Some(1), 0));
+    let shards = follower
+        .list_logs_of_kind(&subscription.topic, LogKind::Shard)
+        .unwrap();
+    assert_eq!(
+        (shards[0].fork_sequence, shards[0].head.sequence),
+        (Some(1), 0)
+    );
     for log_id in log_ids {
-        assert_eq!(read_visible_texts(&follower, subscription.topic, log_id), ["text"]);
+        assert_eq!(
+            read_visible_texts(&follower, subscription.topic, log_id),
+            ["text"]
+        );
     }
 }

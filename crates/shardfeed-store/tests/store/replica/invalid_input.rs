@@ -8,7 +8,11 @@ use super::author::{Author, GROUP, GROUP_ID, create_member_store};
 use super::*;
 use crate::fixtures::create_store;
 
-fn expect_import_error(store: &mut Store, subscription: &Subscription, batch: &[u8]) -> ImportError {
+fn expect_import_error(
+    store: &mut Store,
+    subscription: &Subscription,
+    batch: &[u8],
+) -> ImportError {
     match store.import_batch(subscription, batch, Origin::Link(1)) {
         Err(ReplicaError::InvalidBatch(source)) => *source.downcast().unwrap(),
         result => panic!("expected an invalid batch, got {result:?}"),
@@ -25,15 +29,30 @@ fn no_altered_or_truncated_batch_stores_a_head_that_the_author_lacks() {
     for subscription in [author.select_all_purposes(), GROUP.into()] {
         let expected_heads = author.store.list_heads(&subscription).unwrap();
         for explicit in [false, true] {
-            let batch = export_batches(&mut store, &mut author.store, &subscription, explicit, TARGET_BYTES).concat();
+            let batch = export_batches(
+                &mut store,
+                &mut author.store,
+                &subscription,
+                explicit,
+                TARGET_BYTES,
+            )
+            .concat();
             for index in 0..batch.len() {
                 let mut altered = batch.clone();
                 altered[index] ^= 1 << (index % 8);
                 for input in [&altered, &batch[..index]] {
                     let result = store.import_batch(&subscription, input, Origin::Link(1));
-                    assert!(!matches!(result, Err(ReplicaError::Storage(_))), "byte {index}: {result:?}");
+                    assert!(
+                        !matches!(result, Err(ReplicaError::Storage(_))),
+                        "byte {index}: {result:?}"
+                    );
                     let heads = store.list_heads(&subscription).unwrap();
-                    assert!(heads.iter().all(|head| head.sequence == 0 || expected_heads.contains(head)), "byte {index}");
+                    assert!(
+                        heads
+                            .iter()
+                            .all(|head| head.sequence == 0 || expected_heads.contains(head)),
+                        "byte {index}"
+                    );
                     assert_ne!(heads, expected_heads, "byte {index} is not authenticated");
                     store.rollback().unwrap();
                 }
@@ -47,10 +66,20 @@ fn forged_explicit_run_proves_misbehaviour() {
     let mut author = Author::create_user(1);
     author.write_public("posts", &["text"]);
     let (subscription, mut store) = (author.select_all_purposes(), create_store());
-    let mut batch = export_batches(&mut store, &mut author.store, &subscription, true, TARGET_BYTES).concat();
+    let mut batch = export_batches(
+        &mut store,
+        &mut author.store,
+        &subscription,
+        true,
+        TARGET_BYTES,
+    )
+    .concat();
     let last_payload_index = batch.len() - 65;
     batch[last_payload_index] ^= 1;
-    assert!(matches!(expect_import_error(&mut store, &subscription, &batch), ImportError::InvalidRun(_)));
+    assert!(matches!(
+        expect_import_error(&mut store, &subscription, &batch),
+        ImportError::InvalidRun(_)
+    ));
 }
 
 #[test]
@@ -59,10 +88,30 @@ fn records_of_another_topic_are_rejected() {
     author.write_public("posts", &["text"]);
     author.write_messages(&["message"]);
     let mut store = create_store();
-    let [public_batch, group_batch] = [author.topic(), GROUP].map(|topic| export_batches(&mut store, &mut author.store, &topic.into(), true, TARGET_BYTES).concat());
-    assert_eq!(expect_import_error(&mut store, &other.topic().into(), &public_batch), ImportError::WrongTopic("device certificate"));
-    assert_eq!(expect_import_error(&mut store, &author.topic().into(), &group_batch), ImportError::WrongTopic("shard entry"));
-    store.register_group(GROUP_ID, &Secret::from_bytes([9; 32])).unwrap();
-    assert!(matches!(expect_import_error(&mut store, &GROUP.into(), &group_batch), ImportError::InvalidRecord(_)));
+    let [public_batch, group_batch] = [author.topic(), GROUP].map(|topic| {
+        export_batches(
+            &mut store,
+            &mut author.store,
+            &topic.into(),
+            true,
+            TARGET_BYTES,
+        )
+        .concat()
+    });
+    assert_eq!(
+        expect_import_error(&mut store, &other.topic().into(), &public_batch),
+        ImportError::WrongTopic("device certificate")
+    );
+    assert_eq!(
+        expect_import_error(&mut store, &author.topic().into(), &group_batch),
+        ImportError::WrongTopic("shard entry")
+    );
+    store
+        .register_group(GROUP_ID, &Secret::from_bytes([9; 32]))
+        .unwrap();
+    assert!(matches!(
+        expect_import_error(&mut store, &GROUP.into(), &group_batch),
+        ImportError::InvalidRecord(_)
+    ));
     assert_eq!(store.list_heads(&GROUP.into()).unwrap(), []);
 }

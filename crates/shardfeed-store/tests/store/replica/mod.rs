@@ -9,15 +9,19 @@ mod invalid_input;
 mod roots;
 mod transfer;
 
+use shardfeed_core::log::{EntryKind, PayloadHeader};
 use shardfeed_core::replica::{ImportOutcome, LogRequest, Origin, Replica};
 use shardfeed_core::{LogId, Subscription, Topic};
-use shardfeed_core::log::{EntryKind, PayloadHeader};
 use shardfeed_store::{LogRow, Store};
 
 const TARGET_BYTES: usize = 64 * 1024;
 
 /// Lists the heads of `sender` that `receiver` lacks or contradicts, as a session does.
-fn list_requests(receiver: &mut Store, sender: &mut Store, subscription: &Subscription) -> Vec<LogRequest> {
+fn list_requests(
+    receiver: &mut Store,
+    sender: &mut Store,
+    subscription: &Subscription,
+) -> Vec<LogRequest> {
     let topic = &subscription.topic;
     let local_heads = receiver.list_heads(subscription).unwrap();
     let mut requests = Vec::new();
@@ -27,7 +31,11 @@ fn list_requests(receiver: &mut Store, sender: &mut Store, subscription: &Subscr
         if let Ok(index) = local_heads.binary_search_by_key(&log_id, |head| head.log_id) {
             let local = local_heads[index];
             let shared_sequence = local.sequence.min(remote.sequence);
-            let hashes = [&mut *receiver, &mut *sender].map(|store| store.get_head_hash(topic, &log_id, shared_sequence).unwrap());
+            let hashes = [&mut *receiver, &mut *sender].map(|store| {
+                store
+                    .get_head_hash(topic, &log_id, shared_sequence)
+                    .unwrap()
+            });
             if !matches!(hashes, [Some(left), Some(right)] if left != right) {
                 if local.sequence >= remote.sequence {
                     continue;
@@ -35,21 +43,38 @@ fn list_requests(receiver: &mut Store, sender: &mut Store, subscription: &Subscr
                 remote_sequence = Some(local.sequence);
             }
         }
-        requests.push(LogRequest { log_id, remote_sequence });
+        requests.push(LogRequest {
+            log_id,
+            remote_sequence,
+        });
     }
     requests
 }
 
-fn export_batches(receiver: &mut Store, sender: &mut Store, subscription: &Subscription, explicit: bool, target_bytes: usize) -> Vec<Vec<u8>> {
+fn export_batches(
+    receiver: &mut Store,
+    sender: &mut Store,
+    subscription: &Subscription,
+    explicit: bool,
+    target_bytes: usize,
+) -> Vec<Vec<u8>> {
     let requests = list_requests(receiver, sender, subscription);
-    let mut export = sender.start_export(subscription, requests, explicit).unwrap();
+    let mut export = sender
+        .start_export(subscription, requests, explicit)
+        .unwrap();
     std::iter::from_fn(|| sender.export_batch(&mut export, target_bytes).unwrap()).collect()
 }
 
-fn import_batches(receiver: &mut Store, subscription: &Subscription, batches: &[Vec<u8>]) -> ImportOutcome {
+fn import_batches(
+    receiver: &mut Store,
+    subscription: &Subscription,
+    batches: &[Vec<u8>],
+) -> ImportOutcome {
     let mut total = ImportOutcome::default();
     for batch in batches {
-        let outcome = receiver.import_batch(subscription, batch, Origin::Link(1)).unwrap();
+        let outcome = receiver
+            .import_batch(subscription, batch, Origin::Link(1))
+            .unwrap();
         total.stored_count += outcome.stored_count;
         total.duplicate_count += outcome.duplicate_count;
         total.unlinked_count += outcome.unlinked_count;
@@ -62,12 +87,21 @@ fn import_batches(receiver: &mut Store, subscription: &Subscription, batches: &[
 /// Transfers the difference in one compact export, which must suffice. Returns its size.
 fn pull_compact(receiver: &mut Store, sender: &mut Store, subscription: &Subscription) -> usize {
     let batches = export_batches(receiver, sender, subscription, false, TARGET_BYTES);
-    assert_eq!(import_batches(receiver, subscription, &batches).unlinked_count, 0);
+    assert_eq!(
+        import_batches(receiver, subscription, &batches).unlinked_count,
+        0
+    );
     assert_eq!(list_requests(receiver, sender, subscription), []);
     batches.iter().map(Vec::len).sum()
 }
 
-fn pull_once(receiver: &mut Store, sender: &mut Store, subscription: &Subscription, explicit: bool, target_bytes: usize) {
+fn pull_once(
+    receiver: &mut Store,
+    sender: &mut Store,
+    subscription: &Subscription,
+    explicit: bool,
+    target_bytes: usize,
+) {
     let batches = export_batches(receiver, sender, subscription, explicit, target_bytes);
     import_batches(receiver, subscription, &batches);
 }
@@ -78,12 +112,21 @@ fn sync_stores(left: &mut Store, right: &mut Store, subscription: &Subscription)
         pull_once(left, right, subscription, round > 0, TARGET_BYTES);
         pull_once(right, left, subscription, round > 0, TARGET_BYTES);
     }
-    assert_eq!(left.list_heads(subscription).unwrap(), right.list_heads(subscription).unwrap());
-    assert_eq!(left.get_fingerprint(subscription).unwrap(), right.get_fingerprint(subscription).unwrap());
+    assert_eq!(
+        left.list_heads(subscription).unwrap(),
+        right.list_heads(subscription).unwrap()
+    );
+    assert_eq!(
+        left.get_fingerprint(subscription).unwrap(),
+        right.get_fingerprint(subscription).unwrap()
+    );
 }
 
 fn get_log(store: &Store, topic: Topic, log_id: LogId) -> LogRow {
-    store.get_log(&topic, &log_id).unwrap().expect("the log is stored")
+    store
+        .get_log(&topic, &log_id)
+        .unwrap()
+        .expect("the log is stored")
 }
 
 /// Returns the text of the content entries of `log` up to `last_sequence`.

@@ -11,7 +11,10 @@ fn link_devices(author: &mut Author, seeds: std::ops::Range<u64>) {
 }
 
 fn get_root_fork(store: &Store, author: &Author) -> Option<u64> {
-    store.get_log(&author.topic(), &compute_root_id(&author.user_id)).unwrap()?.fork_sequence
+    store
+        .get_log(&author.topic(), &compute_root_id(&author.user_id))
+        .unwrap()?
+        .fork_sequence
 }
 
 #[test]
@@ -23,9 +26,19 @@ fn root_of_5000_entries_adds_less_than_4_kib_for_a_follower() {
     link_devices(&mut author, 2..5001);
     let (mut relay, topic) = (create_store(), author.topic());
     pull_compact(&mut relay, &mut author.store, &topic.into());
-    assert_eq!(relay.load_root_state(&author.user_id).unwrap().list_devices().count(), 5000);
+    assert_eq!(
+        relay
+            .load_root_state(&author.user_id)
+            .unwrap()
+            .list_devices()
+            .count(),
+        5000
+    );
     let long_bytes = pull_compact(&mut create_store(), &mut relay, &subscription);
-    assert!(long_bytes < fresh_bytes + 4096, "{long_bytes} bytes against {fresh_bytes}");
+    assert!(
+        long_bytes < fresh_bytes + 4096,
+        "{long_bytes} bytes against {fresh_bytes}"
+    );
 }
 
 #[test]
@@ -37,7 +50,13 @@ fn root_head_carries_the_live_devices_for_invitations() {
     for expected_count in [3, 2] {
         pull_compact(&mut first, &mut author.store, &subscription);
         pull_compact(&mut second, &mut first, &subscription);
-        assert_eq!(second.list_recipient_devices(&author.user_id).unwrap().len(), expected_count);
+        assert_eq!(
+            second
+                .list_recipient_devices(&author.user_id)
+                .unwrap()
+                .len(),
+            expected_count
+        );
         author.try_append_root(author.build_revocation(create_device_keys(2).device_id()));
     }
 }
@@ -57,12 +76,24 @@ fn revocation_hides_later_entries_even_behind_a_newer_head() {
     let (mut informed, mut follower) = (create_store(), create_store());
     pull_compact(&mut informed, &mut primary.store, &subscription);
     pull_compact(&mut follower, &mut stolen.store, &subscription);
-    let head = primary.store.certify_device(&primary.user_id, primary.device.device_id()).unwrap().unwrap();
-    follower.insert_device_certificate(&head, Origin::Link(1)).unwrap();
-    assert_eq!(read_visible_texts(&follower, primary.topic(), log_id), ["before", "after"]);
+    let head = primary
+        .store
+        .certify_device(&primary.user_id, primary.device.device_id())
+        .unwrap()
+        .unwrap();
+    follower
+        .insert_device_certificate(&head, Origin::Link(1))
+        .unwrap();
+    assert_eq!(
+        read_visible_texts(&follower, primary.topic(), log_id),
+        ["before", "after"]
+    );
     sync_stores(&mut follower, &mut informed, &subscription);
     for store in [&follower, &informed] {
-        assert_eq!(read_visible_texts(store, primary.topic(), log_id), ["before"]);
+        assert_eq!(
+            read_visible_texts(store, primary.topic(), log_id),
+            ["before"]
+        );
         assert!(read_visible_texts(store, primary.topic(), later_id).is_empty());
     }
 }
@@ -80,7 +111,13 @@ fn revoked_device_cannot_rewrite_entries_before_its_cutoff() {
     pull_compact(&mut follower, &mut primary.store, &other_purpose);
     for _ in 0..3 {
         stolen.write_public("posts", &["forged"]);
-        pull_once(&mut follower, &mut stolen.store, &subscription, true, TARGET_BYTES);
+        pull_once(
+            &mut follower,
+            &mut stolen.store,
+            &subscription,
+            true,
+            TARGET_BYTES,
+        );
         assert!(read_visible_texts(&follower, primary.topic(), log_id).is_empty());
     }
 }
@@ -94,7 +131,10 @@ fn new_delegation_voids_the_longer_branch_of_a_stolen_primary() {
     link_devices(&mut stolen, 4..8);
     let mut accomplice = stolen.link_device(3);
     let accomplice_log = accomplice.write_public("posts", &["accomplice"]);
-    let (complete, sparse) = (Subscription::from(owner.topic()), owner.select_all_purposes());
+    let (complete, sparse) = (
+        Subscription::from(owner.topic()),
+        owner.select_all_purposes(),
+    );
     let (mut relay, mut follower) = (create_store(), create_store());
     pull_compact(&mut relay, &mut owner.store, &complete);
     pull_compact(&mut relay, &mut accomplice.store, &complete);
@@ -104,9 +144,20 @@ fn new_delegation_voids_the_longer_branch_of_a_stolen_primary() {
     assert!(owner.become_primary());
     sync_stores(&mut relay, &mut owner.store, &complete);
     sync_stores(&mut follower, &mut relay, &sparse);
-    assert_eq!(relay.load_root_state(&owner.user_id).unwrap().head().unwrap().sequence, 3);
+    assert_eq!(
+        relay
+            .load_root_state(&owner.user_id)
+            .unwrap()
+            .head()
+            .unwrap()
+            .sequence,
+        3
+    );
     for store in [&relay, &follower, &owner.store] {
-        assert_eq!(read_visible_texts(store, owner.topic(), owner_log), ["owner"]);
+        assert_eq!(
+            read_visible_texts(store, owner.topic(), owner_log),
+            ["owner"]
+        );
         assert!(read_visible_texts(store, owner.topic(), accomplice_log).is_empty());
         assert_eq!(get_root_fork(store, &owner), None);
     }
@@ -120,9 +171,16 @@ fn revocation_on_the_losing_branch_of_a_forked_root_holds() {
     losing.append_root(losing.build_revocation(stolen.device.device_id()));
     link_devices(&mut winning, 3..6);
     let log_id = stolen.write_public("posts", &["after"]);
-    let (complete, sparse) = (Subscription::from(losing.topic()), losing.select_all_purposes());
+    let (complete, sparse) = (
+        Subscription::from(losing.topic()),
+        losing.select_all_purposes(),
+    );
     sync_stores(&mut losing.store, &mut winning.store, &complete);
-    let branch = losing.store.load_losing_branch(&losing.user_id).unwrap().unwrap();
+    let branch = losing
+        .store
+        .load_losing_branch(&losing.user_id)
+        .unwrap()
+        .unwrap();
     assert_eq!(branch.head().unwrap().sequence, 3);
 
     let mut follower = create_store();
@@ -140,10 +198,22 @@ fn follower_detects_a_root_fork_of_unequal_length() {
         let mut longer = shorter.copy_device();
         link_devices(&mut shorter, 100..101);
         link_devices(&mut longer, 200..203);
-        let (subscription, mut follower, mut forwarder) = (shorter.select_all_purposes(), create_store(), create_store());
+        let (subscription, mut follower, mut forwarder) = (
+            shorter.select_all_purposes(),
+            create_store(),
+            create_store(),
+        );
         pull_compact(&mut follower, &mut shorter.store, &subscription);
         pull_compact(&mut forwarder, &mut longer.store, &subscription);
-        pull_compact(&mut follower, if is_forwarded { &mut forwarder } else { &mut longer.store }, &subscription);
+        pull_compact(
+            &mut follower,
+            if is_forwarded {
+                &mut forwarder
+            } else {
+                &mut longer.store
+            },
+            &subscription,
+        );
         assert_eq!(get_root_fork(&follower, &shorter), Some(shared_count + 1));
     }
 }

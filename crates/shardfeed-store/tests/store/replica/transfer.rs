@@ -1,9 +1,9 @@
 //! Transfers between honest stores: content, size, order and selections.
 
+use shardfeed_core::Selection;
 use shardfeed_core::batch::MAX_BATCH_BYTES;
 use shardfeed_core::log::MAX_PAYLOAD_BYTES;
 use shardfeed_core::tree::{KEYRING_PURPOSE, LeafSpec};
-use shardfeed_core::Selection;
 use shardfeed_store::{LogKind, StoragePolicy};
 
 use super::author::{Author, GROUP, GROUP_ID, create_member_store, get_announcement_key};
@@ -18,8 +18,16 @@ fn follower_passes_logs_on_without_the_root() {
     let (mut first, mut second) = (create_store(), create_store());
     pull_compact(&mut first, &mut author.store, &subscription);
     pull_compact(&mut second, &mut first, &subscription);
-    assert_eq!(read_visible_texts(&second, author.topic(), log_id), ["a", "b"]);
-    assert_eq!(second.list_logs_of_kind(&author.topic(), LogKind::Root).unwrap(), []);
+    assert_eq!(
+        read_visible_texts(&second, author.topic(), log_id),
+        ["a", "b"]
+    );
+    assert_eq!(
+        second
+            .list_logs_of_kind(&author.topic(), LogKind::Root)
+            .unwrap(),
+        []
+    );
 }
 
 #[test]
@@ -32,18 +40,36 @@ fn new_entry_costs_its_signature_and_four_bytes() {
         author.write_public("posts", &["next"]);
         let wire_bytes = pull_compact(&mut follower, &mut author.store, &subscription);
         let log = get_log(&follower, author.topic(), log_id);
-        assert_eq!(wire_bytes, follower.get_entry(log.key, sequence).unwrap().unwrap().payload.len() + 68);
+        assert_eq!(
+            wire_bytes,
+            follower
+                .get_entry(log.key, sequence)
+                .unwrap()
+                .unwrap()
+                .payload
+                .len()
+                + 68
+        );
     }
 }
 
 #[test]
 fn separately_signed_entries_travel_under_one_signature() {
     let mut author = Author::create_user(1);
-    let log_id = (0..50).map(|_| author.write_public("posts", &["text"])).max().unwrap();
+    let log_id = (0..50)
+        .map(|_| author.write_public("posts", &["text"]))
+        .max()
+        .unwrap();
     let (subscription, mut follower) = (author.select_all_purposes(), create_store());
     pull_compact(&mut follower, &mut author.store, &subscription);
-    let entries = follower.read_entries(get_log(&follower, author.topic(), log_id).key, 1..=50).unwrap();
-    let signed: Vec<_> = entries.iter().filter(|entry| entry.signature.is_some()).map(|entry| entry.sequence).collect();
+    let entries = follower
+        .read_entries(get_log(&follower, author.topic(), log_id).key, 1..=50)
+        .unwrap();
+    let signed: Vec<_> = entries
+        .iter()
+        .filter(|entry| entry.signature.is_some())
+        .map(|entry| entry.sequence)
+        .collect();
     assert_eq!(signed, [50]);
 }
 
@@ -55,13 +81,24 @@ fn selection_limits_the_logs_and_can_be_widened_or_narrowed() {
         author.write_public(purpose, &[purpose]);
     }
     let (topic, mut follower) = (author.topic(), create_store());
-    let count_leaves = |store: &Store| store.list_logs_of_kind(&topic, LogKind::Public).unwrap().len();
+    let count_leaves = |store: &Store| {
+        store
+            .list_logs_of_kind(&topic, LogKind::Public)
+            .unwrap()
+            .len()
+    };
     let narrow = author.select_purpose(&purposes[0]);
-    for (subscription, expected_count) in [(narrow.clone(), 1), (author.select_all_purposes(), 40), (topic.into(), 41)] {
+    for (subscription, expected_count) in [
+        (narrow.clone(), 1),
+        (author.select_all_purposes(), 40),
+        (topic.into(), 41),
+    ] {
         pull_compact(&mut follower, &mut author.store, &subscription);
         assert_eq!(count_leaves(&follower), expected_count);
     }
-    follower.remove_unselected(&topic, Some(&narrow.selection)).unwrap();
+    follower
+        .remove_unselected(&topic, Some(&narrow.selection))
+        .unwrap();
     assert_eq!(count_leaves(&follower), 1);
     assert_eq!(pull_compact(&mut follower, &mut author.store, &narrow), 0);
     follower.remove_unselected(&topic, None).unwrap();
@@ -73,10 +110,26 @@ fn selection_limits_the_logs_and_can_be_widened_or_narrowed() {
 #[test]
 fn export_skips_requests_outside_the_subscription() {
     let mut author = Author::create_user(1);
-    let log_ids = [author.write_messages(&["private"]), author.write_public(KEYRING_PURPOSE, &["sealed"]), LogId([1; 32])];
-    let requests = log_ids.map(|log_id| LogRequest { log_id, remote_sequence: None });
-    let mut export = author.store.start_export(&author.select_all_purposes(), requests.into(), true).unwrap();
-    assert_eq!(author.store.export_batch(&mut export, TARGET_BYTES).unwrap(), None);
+    let log_ids = [
+        author.write_messages(&["private"]),
+        author.write_public(KEYRING_PURPOSE, &["sealed"]),
+        LogId([1; 32]),
+    ];
+    let requests = log_ids.map(|log_id| LogRequest {
+        log_id,
+        remote_sequence: None,
+    });
+    let mut export = author
+        .store
+        .start_export(&author.select_all_purposes(), requests.into(), true)
+        .unwrap();
+    assert_eq!(
+        author
+            .store
+            .export_batch(&mut export, TARGET_BYTES)
+            .unwrap(),
+        None
+    );
 }
 
 #[test]
@@ -86,7 +139,13 @@ fn interrupted_transfer_keeps_its_progress_and_starts_with_the_newest_log() {
     let old_id = author.write_public("old", &[text.as_str(); 200]);
     let new_id = author.write_public("new", &[text.as_str(); 200]);
     let (subscription, mut follower) = (author.select_all_purposes(), create_store());
-    let batches = export_batches(&mut follower, &mut author.store, &subscription, false, TARGET_BYTES);
+    let batches = export_batches(
+        &mut follower,
+        &mut author.store,
+        &subscription,
+        false,
+        TARGET_BYTES,
+    );
     import_batches(&mut follower, &subscription, &batches[..2]);
     assert!(get_log(&follower, author.topic(), new_id).head.sequence > 100);
     assert_eq!(get_log(&follower, author.topic(), old_id).head.sequence, 0);
@@ -100,7 +159,13 @@ fn largest_payloads_fit_a_batch() {
     author.write_public("large", &[&medium, &largest, &largest]);
     author.write_public("medium", &[&medium[..60_000]]);
     let (subscription, mut follower) = (author.select_all_purposes(), create_store());
-    let batches = export_batches(&mut follower, &mut author.store, &subscription, false, usize::MAX);
+    let batches = export_batches(
+        &mut follower,
+        &mut author.store,
+        &subscription,
+        false,
+        usize::MAX,
+    );
     assert!(batches.iter().all(|batch| batch.len() <= MAX_BATCH_BYTES));
     pull_compact(&mut follower, &mut author.store, &subscription);
 }
@@ -108,18 +173,31 @@ fn largest_payloads_fit_a_batch() {
 #[test]
 fn replayed_batch_is_a_duplicate_and_a_gap_is_unlinked() {
     let mut author = Author::create_user(1);
-    let (subscription, mut current, mut stale) = (author.select_all_purposes(), create_store(), create_store());
+    let (subscription, mut current, mut stale) =
+        (author.select_all_purposes(), create_store(), create_store());
     let mut transfers = Vec::new();
     for text in ["a", "b", "c"] {
         author.write_public("posts", &[text]);
-        transfers.push(export_batches(&mut current, &mut author.store, &subscription, false, TARGET_BYTES));
+        transfers.push(export_batches(
+            &mut current,
+            &mut author.store,
+            &subscription,
+            false,
+            TARGET_BYTES,
+        ));
         import_batches(&mut current, &subscription, transfers.last().unwrap());
     }
     let replayed = import_batches(&mut current, &subscription, &transfers.concat());
     assert_eq!((replayed.stored_count, replayed.unlinked_count), (0, 0));
     import_batches(&mut stale, &subscription, &transfers[0]);
-    let expected = ImportOutcome { unlinked_count: 1, ..ImportOutcome::default() };
-    assert_eq!(import_batches(&mut stale, &subscription, &transfers[2]), expected);
+    let expected = ImportOutcome {
+        unlinked_count: 1,
+        ..ImportOutcome::default()
+    };
+    assert_eq!(
+        import_batches(&mut stale, &subscription, &transfers[2]),
+        expected
+    );
 }
 
 #[test]
@@ -130,13 +208,19 @@ fn prefix_that_is_ambiguous_for_the_receiver_resolves() {
         .map(|index| format!("purpose {index}"))
         .find(|purpose| !prefixes.insert(author.write_public(purpose, &["first"]).0[..2].to_vec()))
         .unwrap();
-    let (all, narrow) = (author.select_all_purposes(), author.select_purpose(&purpose));
+    let (all, narrow) = (
+        author.select_all_purposes(),
+        author.select_purpose(&purpose),
+    );
     let (mut wide_store, mut narrow_store) = (create_store(), create_store());
     pull_compact(&mut wide_store, &mut author.store, &all);
     let log_id = author.write_public(&purpose, &["second"]);
     pull_compact(&mut narrow_store, &mut author.store, &narrow);
     pull_compact(&mut wide_store, &mut narrow_store, &narrow);
-    assert_eq!(read_visible_texts(&wide_store, author.topic(), log_id), ["first", "second"]);
+    assert_eq!(
+        read_visible_texts(&wide_store, author.topic(), log_id),
+        ["first", "second"]
+    );
 }
 
 #[test]
@@ -145,17 +229,43 @@ fn any_member_serves_all_group_logs_and_membership_selection_excludes_messages()
     let mut message_ids = Vec::new();
     for seed in 1..=3 {
         let mut author = Author::create_user(seed).link_device(seed + 10);
-        author.write_entries(&LeafSpec::for_membership(GROUP_ID, &get_announcement_key()), EntryKind::Content, &["operation"]);
+        author.write_entries(
+            &LeafSpec::for_membership(GROUP_ID, &get_announcement_key()),
+            EntryKind::Content,
+            &["operation"],
+        );
         message_ids.push(author.write_messages(&["message"]));
         pull_compact(&mut member, &mut author.store, &GROUP.into());
     }
-    pull_compact(&mut newcomer, &mut member, &Subscription { topic: GROUP, selection: Selection::Membership });
-    assert_eq!(newcomer.list_logs_of_kind(&GROUP, LogKind::Membership).unwrap().len(), 3);
-    assert_eq!(newcomer.list_logs_of_kind(&GROUP, LogKind::Group).unwrap(), []);
+    pull_compact(
+        &mut newcomer,
+        &mut member,
+        &Subscription {
+            topic: GROUP,
+            selection: Selection::Membership,
+        },
+    );
+    assert_eq!(
+        newcomer
+            .list_logs_of_kind(&GROUP, LogKind::Membership)
+            .unwrap()
+            .len(),
+        3
+    );
+    assert_eq!(
+        newcomer.list_logs_of_kind(&GROUP, LogKind::Group).unwrap(),
+        []
+    );
     let wire_bytes = pull_compact(&mut newcomer, &mut member, &GROUP.into());
-    assert!(wire_bytes < 3 * 330, "known device certificates were sent again: {wire_bytes} bytes");
+    assert!(
+        wire_bytes < 3 * 330,
+        "known device certificates were sent again: {wire_bytes} bytes"
+    );
     for log_id in message_ids {
-        assert_eq!(read_texts(&newcomer, &get_log(&newcomer, GROUP, log_id), 1), ["message"]);
+        assert_eq!(
+            read_texts(&newcomer, &get_log(&newcomer, GROUP, log_id), 1),
+            ["message"]
+        );
     }
 }
 
@@ -166,7 +276,12 @@ fn own_devices_replicate_private_shards() {
     primary.write_messages(&["message"]);
     let topic = Topic::PrivateShards(primary.user_id);
     pull_compact(&mut second.store, &mut primary.store, &topic.into());
-    assert_eq!(second.store.list_topic_logs(&topic).unwrap()[0].head.sequence, 1);
+    assert_eq!(
+        second.store.list_topic_logs(&topic).unwrap()[0]
+            .head
+            .sequence,
+        1
+    );
 }
 
 #[test]
@@ -182,7 +297,10 @@ fn logs_of_an_unlinked_device_are_withheld_until_it_is_linked() {
     assert!(recovered.become_primary());
     pull_compact(&mut primary.store, &mut recovered.store, &subscription);
     pull_compact(&mut primary.store, &mut recovered.store, &GROUP.into());
-    assert_eq!(read_visible_texts(&primary.store, primary.topic(), log_id), ["early"]);
+    assert_eq!(
+        read_visible_texts(&primary.store, primary.topic(), log_id),
+        ["early"]
+    );
     assert_eq!(get_log(&primary.store, GROUP, message_id).head.sequence, 1);
 }
 
@@ -191,9 +309,27 @@ fn data_over_the_quota_is_refused_and_not_unlinked() {
     let mut author = Author::create_user(1);
     author.write_public("posts", &["text"]);
     let (subscription, mut relay) = (author.topic().into(), create_store());
-    relay.set_policy(StoragePolicy { author_bytes_max: 0, ..StoragePolicy::RELAY }, None);
-    let batches = export_batches(&mut relay, &mut author.store, &subscription, false, TARGET_BYTES);
+    relay.set_policy(
+        StoragePolicy {
+            author_bytes_max: 0,
+            ..StoragePolicy::RELAY
+        },
+        None,
+    );
+    let batches = export_batches(
+        &mut relay,
+        &mut author.store,
+        &subscription,
+        false,
+        TARGET_BYTES,
+    );
     let outcome = import_batches(&mut relay, &subscription, &batches);
-    assert_eq!(outcome, ImportOutcome { refused_count: 4, ..ImportOutcome::default() });
+    assert_eq!(
+        outcome,
+        ImportOutcome {
+            refused_count: 4,
+            ..ImportOutcome::default()
+        }
+    );
     assert_eq!(relay.list_heads(&subscription).unwrap(), []);
 }
