@@ -30,6 +30,7 @@ pub use self::connections::{MAX_DEVICE_LINKS, MAX_PENDING_HANDSHAKES, MAX_RELAY_
 use self::peers::Peer;
 pub use self::peers::{MAX_PEERS, PeerAddress, PeerSource};
 pub use self::status::{PeerStatus, TrafficCounters};
+pub use self::transmit::MessageFilter;
 use crate::app::AppConfig;
 use crate::{App, Event, Result};
 
@@ -85,6 +86,7 @@ pub struct Engine {
     ready_sessions: BTreeSet<SessionId>,
     outputs: VecDeque<Output>,
     traffic: TrafficCounters,
+    message_filter: Option<MessageFilter>,
     /// Set while the state in memory is older or newer than the store.
     reload_at: Option<Instant>,
 }
@@ -105,6 +107,7 @@ impl Engine {
             ready_sessions: BTreeSet::new(),
             outputs: VecDeque::new(),
             traffic: TrafficCounters::default(),
+            message_filter: None,
             reload_at: None,
         };
         engine.load_saved_peers()?;

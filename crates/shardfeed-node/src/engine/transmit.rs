@@ -13,7 +13,15 @@ const TURN_BYTES: usize = 12 * 1024;
 const MAX_URGENT_QUEUE_BYTES: usize = 64 * 1024;
 const PROTOCOLS: [Protocol; 2] = [Protocol::Router, Protocol::Session];
 
+/// Replaces an outgoing link message with any number of messages.
+pub type MessageFilter = Box<dyn FnMut(Protocol, Vec<u8>) -> Vec<Vec<u8>> + Send>;
+
 impl Engine {
+    /// Makes this node a faulty peer, for testing how other nodes treat one.
+    pub fn set_message_filter(&mut self, filter: Option<MessageFilter>) {
+        self.message_filter = filter;
+    }
+
     pub(super) fn transmit_messages(&mut self) {
         loop {
             if let Some(session) = self
@@ -84,10 +92,14 @@ impl Engine {
             Protocol::File => None,
         }?;
         let length = message.len();
-        let result = self
-            .links
-            .get_link_mut(link)?
-            .send_message(priority, protocol, message);
+        let state = self.links.get_link_mut(link)?;
+        let mut send_message = |message| state.send_message(priority, protocol, message);
+        let result = match &mut self.message_filter {
+            None => send_message(message),
+            Some(filter) => filter(protocol, message)
+                .into_iter()
+                .try_for_each(send_message),
+        };
         result
             .map(|()| length)
             .map_err(|error| self.reject_link(link, &error))

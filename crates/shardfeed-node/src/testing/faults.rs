@@ -5,8 +5,8 @@ use shardfeed_core::SeededRng;
 use shardfeed_store::Store;
 
 use super::{Network, NodeIndex, PathConditions};
-use crate::Result;
 use crate::engine::{Engine, EngineConfig};
+use crate::{App, Result};
 
 impl Network {
     /// Creates an empty store, such as a wiped node has.
@@ -48,6 +48,17 @@ impl Network {
         self.streams.remove_node_streams(node);
         self.set_paused(node, false);
         engine.into_store().expect("a store in memory rolls back")
+    }
+
+    /// Runs `operation` on `node` and cuts the power before its commit.
+    pub fn crash_node_during<T>(
+        &mut self,
+        node: NodeIndex,
+        operation: impl FnOnce(&mut App) -> Result<T>,
+    ) -> Store {
+        drop(self.prepare_engine(node).call(operation));
+        self.drain_outputs(node);
+        self.crash_node(node)
     }
 
     /// Freezes or resumes `node`. Bytes sent to a frozen node wait for it.
