@@ -1,7 +1,10 @@
 //! Bounds on what a peer can make a session hold. Exceeding one ends the session with
 //! [`SessionError::LimitExceeded`].
 
+use shardfeed_core::Instant;
+
 use super::{Result, SessionError};
+use crate::token_bucket::TokenBucket;
 
 /// Slots in one link's table: subscriptions, group keys and padding.
 pub const MAX_SLOTS: usize = 32_768;
@@ -21,6 +24,47 @@ pub const MAX_PENDING_TOPICS: usize = 500_000;
 pub const MAX_OUTBOX_BYTES: usize = 16 * 1024 * 1024;
 /// Sessions of one relay with relays that are not among its configured peers.
 pub const MAX_UNPINNED_RELAY_SESSIONS: usize = 64;
+
+/// Heads per second that a peer can make this node read without any transfer resulting.
+pub const MAX_UNPRODUCTIVE_HEADS_PER_SECOND: usize = 100_000;
+/// The burst that goes with [`MAX_UNPRODUCTIVE_HEADS_PER_SECOND`]. It covers all rounds of one
+/// reconciliation of 100,000 logs.
+const UNPRODUCTIVE_HEAD_BURST: u64 = 4_000_000;
+/// The fixed cost of a request, in heads.
+const HEADS_PER_REQUEST: usize = 16;
+
+/// Bounds the processor time that a peer can use up. The unit is the time to read one head.
+pub(super) struct WorkBudget(TokenBucket);
+
+impl Default for WorkBudget {
+    fn default() -> Self {
+        Self(TokenBucket::new(
+            MAX_UNPRODUCTIVE_HEADS_PER_SECOND as u64,
+            UNPRODUCTIVE_HEAD_BURST,
+        ))
+    }
+}
+
+impl WorkBudget {
+    pub(super) fn is_exhausted(&self, now: Instant) -> bool {
+        !self.0.has_tokens(now)
+    }
+
+    pub(super) fn charge_request(&mut self, now: Instant, head_count: usize) {
+        self.0
+            .consume_tokens(now, (HEADS_PER_REQUEST + head_count) as u64);
+    }
+
+    pub(super) fn check_remaining(&self, now: Instant) -> Result {
+        if self.is_exhausted(now) {
+            return Err(SessionError::LimitExceeded {
+                resource: "heads per second read for unproductive requests",
+                limit: MAX_UNPRODUCTIVE_HEADS_PER_SECOND,
+            });
+        }
+        Ok(())
+    }
+}
 
 pub(super) fn check_limit(resource: &'static str, count: usize, limit: usize) -> Result {
     if count > limit {

@@ -20,6 +20,8 @@ use super::{ReplicatorEvent, Result, SessionError, SessionId};
 
 /// The number of private tags on a link is a multiple of this.
 const TAG_PADDING_MULTIPLE: usize = 32;
+/// Scanning this many slots takes about as long as reading one head.
+const SLOTS_PER_HEAD_READ: usize = 64;
 /// Every private topic is ordered at or after this one.
 const FIRST_PRIVATE_TOPIC: Topic = Topic::Group(GroupId([0; 32]));
 
@@ -90,6 +92,13 @@ impl Session {
                 "table frame without a slot of a link",
             ));
         };
+        // Consecutive offers and answers share one refresh of the table.
+        if !self.is_table_stale || frame == TopicFrame::Close {
+            self.request_budget.charge_request(
+                node.now,
+                self.table.list_slots().len() / SLOTS_PER_HEAD_READ,
+            );
+        }
         match (frame, self.is_offerer(node)) {
             (TopicFrame::Offer(offer), false) => {
                 let offer = match offer {

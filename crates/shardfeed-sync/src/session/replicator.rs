@@ -251,7 +251,9 @@ impl Replicator {
         {
             let has_output = self.run_or_report(id, |session, node| {
                 session.handle_timer(node, replica, timer)?;
-                Ok(timer != Timer::Maintenance || session.outbox.get_queued_bytes() > 0)
+                Ok(timer != Timer::Maintenance
+                    || session.outbox.get_queued_bytes() > 0
+                    || !session.pulls.is_empty())
             });
             if has_output == Some(true) {
                 self.ready.insert(id);

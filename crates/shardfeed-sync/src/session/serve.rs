@@ -3,9 +3,9 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
-use shardfeed_core::Topic;
-use shardfeed_core::replica::{Export, HeadChange, LogRequest, Replica};
+use shardfeed_core::replica::{Export, Head, HeadChange, LogRequest, Replica};
 use shardfeed_core::tree::compute_root_id;
+use shardfeed_core::{Instant, Topic};
 
 use super::frame::{Digest, Frame, PullBasis, Target, TopicFrame};
 use super::limits::{
@@ -23,6 +23,9 @@ const FAST_LINK_MESSAGE_BYTES: usize = 96 * 1024;
 const FAST_LINK_ROUND_TRIP_TIME: Duration = Duration::from_millis(25);
 /// A batch is not started in less space than this, because each one repeats a signature.
 const MIN_BATCH_BYTES: usize = 4 * 1024;
+
+/// What a rejected cursor pull is charged, in heads; the replica does not report its real cost.
+const CURSOR_PULL_COST: usize = 64;
 
 /// The response to one pull.
 struct Transfer {
@@ -105,6 +108,7 @@ impl Session {
 
     pub(super) fn handle_pull(
         &mut self,
+        now: Instant,
         replica: &mut dyn Replica,
         shared: &SharedTopic,
         digest_hint: u8,
@@ -130,14 +134,23 @@ impl Session {
         check_limit("concurrent pulls", pull_count, self.get_pull_limit())?;
 
         let is_exact = matches!(&basis, PullBasis::Summary(summary) if summary.get_precision() == Precision::Exact);
+        let mut head_count = CURSOR_PULL_COST;
         let plan = match basis {
             PullBasis::Cursor { weight_difference } => self
                 .plan_from_cursor(replica, shared, weight_difference)?
                 .map(|requests| (requests, false)),
             PullBasis::Summary(summary) => {
-                self.plan_from_summary(replica, shared, responder, summary)?
+                let heads = replica.list_heads(&shared.subscription)?;
+                head_count = heads.len();
+                self.plan_from_summary(replica, topic, &heads, responder, summary)?
             }
         };
+        if plan
+            .as_ref()
+            .is_none_or(|(requests, _)| requests.is_empty())
+        {
+            self.request_budget.charge_request(now, head_count);
+        }
         let Some((requests, is_requester_ahead)) = plan else {
             self.outbox
                 .queue_topic_frame(shared.target, TopicFrame::Retry);
@@ -177,13 +190,12 @@ impl Session {
     fn plan_from_summary(
         &mut self,
         replica: &mut dyn Replica,
-        shared: &SharedTopic,
+        topic: Topic,
+        heads: &[Head],
         mut responder: Responder,
         summary: Summary,
     ) -> Result<Option<(Vec<LogRequest>, bool)>> {
-        let topic = shared.subscription.topic;
-        let heads = replica.list_heads(&shared.subscription)?;
-        let Some(difference) = responder.handle_summary(summary, &heads, &self.salt) else {
+        let Some(difference) = responder.handle_summary(summary, heads, &self.salt) else {
             self.responses.undecoded.insert(topic, responder);
             let symbol_count = self
                 .responses

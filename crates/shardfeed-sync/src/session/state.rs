@@ -10,7 +10,7 @@ use shardfeed_core::{Hash, Instant, Subscription, Topic};
 
 use super::advertise::Advertisements;
 use super::frame::{DIGEST_BYTES, Digest, Frame, Target, TopicFrame, TopicState};
-use super::limits::{MAX_OUTBOX_BYTES, check_limit};
+use super::limits::{MAX_OUTBOX_BYTES, WorkBudget, check_limit};
 use super::node::{NodeState, Timer};
 use super::opening::{Opening, SavedState};
 use super::outbox::Outbox;
@@ -70,6 +70,8 @@ pub(super) struct Session {
     pub(super) pulls: Pulls,
     pub(super) responses: Responses,
     pub(super) outbox: Outbox,
+    /// Charged for the peer's table changes and for its pulls that transfer nothing.
+    pub(super) request_budget: WorkBudget,
     /// When a transfer last started or advanced.
     pub(super) progressed_at: Instant,
 }
@@ -130,6 +132,7 @@ impl Session {
             pulls: Pulls::default(),
             responses: Responses::default(),
             outbox: Outbox::default(),
+            request_budget: WorkBudget::default(),
             progressed_at: node.now,
         }
     }
@@ -240,6 +243,7 @@ impl Session {
                 self.outbox.get_queued_bytes(),
                 MAX_OUTBOX_BYTES,
             )?;
+            self.request_budget.check_remaining(node.now)?;
         }
         Ok(())
     }
@@ -270,7 +274,7 @@ impl Session {
                 self.handle_push(node, replica, &shared, state, batch)?
             }
             (TopicFrame::Pull { digest_hint, basis }, Some(shared)) => {
-                self.handle_pull(replica, &shared, digest_hint, basis)?
+                self.handle_pull(node.now, replica, &shared, digest_hint, basis)?
             }
             (TopicFrame::Retry, Some(shared)) => self.handle_retry(node, replica, &shared)?,
             (TopicFrame::Batch(batch), Some(shared)) => {

@@ -13,7 +13,7 @@ use self::transfer::ActivePull;
 use super::Result;
 use super::fetch::Admission;
 use super::frame::{Digest, TopicFrame, TopicState};
-use super::limits::{MAX_PENDING_TOPICS, check_limit};
+use super::limits::{MAX_PENDING_TOPICS, WorkBudget, check_limit};
 use super::node::{NodeState, Timer};
 use super::state::{Session, SessionKind, SharedTopic};
 
@@ -55,6 +55,8 @@ pub(super) struct Pulls {
     /// Pulls that are claiming or active.
     started_count: usize,
     total_count: usize,
+    /// Charged for pulls that stored nothing. While it is exhausted, no pull starts.
+    budget: WorkBudget,
     /// The local and remote digests at which pulling was found not to help.
     declined: BTreeMap<Topic, (Digest, Digest)>,
     /// The digests at which a short pull ended. Another pull at the same digests is exact.
@@ -233,6 +235,7 @@ impl Session {
         replica: &mut dyn Replica,
     ) -> Result {
         while self.outbox.has_capacity()
+            && !self.pulls.budget.is_exhausted(node.now)
             && let Some(&(_, topic)) = self.pulls.queue.first()
         {
             let needs_claim = self.is_remote(node) && node.has_lan_subscriber(&topic);

@@ -16,6 +16,8 @@ pub(super) struct ActivePull {
     /// The advertised digest that the pull answers.
     expected_digest: Digest,
     missing_entry_count: usize,
+    /// The heads read for the summary; 0 once the pull has stored a record.
+    unproductive_head_count: usize,
     has_unlinked_records: bool,
     has_refused_records: bool,
     /// Whether another origin changed the topic during the pull.
@@ -95,6 +97,7 @@ impl Session {
             requester: None,
             expected_digest: pull.remote.digest,
             missing_entry_count,
+            unproductive_head_count: 0,
             has_unlinked_records: false,
             has_refused_records: false,
             is_local_changed: false,
@@ -119,6 +122,7 @@ impl Session {
             Some(requester) => requester,
             absent => {
                 let heads = replica.list_heads(&shared.subscription)?;
+                active.unproductive_head_count = heads.len();
                 absent.insert(Requester::new(
                     &heads,
                     &self.salt,
@@ -154,6 +158,7 @@ impl Session {
         active.has_unlinked_records |= outcome.unlinked_count > 0;
         active.has_refused_records |= outcome.refused_count > 0;
         if outcome.stored_count > 0 {
+            active.unproductive_head_count = 0;
             // Only the new share of the batch counts, so repeating old records is not progress.
             let record_count = outcome.stored_count
                 + outcome.duplicate_count
@@ -228,11 +233,15 @@ impl Session {
         let &mut ActivePull {
             precision,
             expected_digest,
+            unproductive_head_count,
             has_unlinked_records,
             has_refused_records,
             is_local_changed,
             ..
         } = self.pulls.get_active(shared)?;
+        self.pulls
+            .budget
+            .charge_request(node.now, unproductive_head_count);
         let latest_digest = self.pulls.pending[&topic].remote.digest;
         let is_remote_changed = latest_digest != expected_digest;
         let served_digest = digest.unwrap_or(expected_digest);

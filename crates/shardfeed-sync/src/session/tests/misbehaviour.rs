@@ -12,6 +12,7 @@ use crate::reconcile::{Precision, Requester};
 use crate::session::frame::{Claim, Frame, PullBasis, Target, TopicFrame, TopicState};
 use crate::session::limits::{
     MAX_CONCURRENT_PULLS, MAX_SLOTS, MAX_TABLE_PURPOSES, MAX_UNPINNED_RELAY_SESSIONS,
+    MAX_UNPRODUCTIVE_HEADS_PER_SECOND,
 };
 use crate::session::table::{Answer, Offer};
 use crate::session::{ReplicatorEvent, SessionError, SessionId};
@@ -194,6 +195,16 @@ fn too_many_concurrent_pulls_are_refused() {
         network.deliver_message(RELAY, link, &pulls),
         MAX_CONCURRENT_PULLS,
     );
+}
+
+#[test]
+fn a_flood_of_pulls_that_transfer_nothing_is_refused() {
+    let (mut network, link) = connect_device_to_relay(&[]);
+    network.subscribe(DEVICE, create_user_topic(0).into());
+    network.run_seconds(1);
+    let pulls = encode_frames((0..30_000).map(|_| (0, create_pull_of_everything())));
+    let result = (0..10).try_for_each(|_| network.deliver_message(RELAY, link, &pulls));
+    assert_limit_exceeded(result, MAX_UNPRODUCTIVE_HEADS_PER_SECOND);
 }
 
 #[test]
