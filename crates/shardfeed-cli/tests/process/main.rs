@@ -6,3 +6,4 @@ mod api;
 mod commands;
 mod daemon;
 mod relay_operation;
+mod groups;

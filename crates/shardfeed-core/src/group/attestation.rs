@@ -6,7 +6,7 @@ use super::{Author, Membership, Role};
 use crate::codec::encode_value;
 use crate::crypto::compute_hash;
 use crate::tree::{AuthorityProof, TreeError};
-use crate::{GroupId, Hash, UserId};
+use crate::{GroupId, Hash};
 
 /// A statement about one membership.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
@@ -41,10 +41,8 @@ pub struct Attestation {
 }
 
 impl Attestation {
-    /// Returns the user that the proof names, without verifying it.
-    pub fn get_signer_user_id(&self) -> UserId {
-        self.proof.certificate.root_entry.user_id
-    }
+    /// Returns the signer's membership, without verifying it.
+pub fn get_signer(&self) -> Membership { Membership { user_id: self.proof.certificate.root_entry.user_id, admission: self.signer_admission } }
 
     /// Verifies the signature and returns the signer. The roster decides whether the signer had
     /// the right to make the claim.
@@ -55,10 +53,7 @@ impl Attestation {
                 .compute_challenge(group_id, self.signer_admission),
         )?;
         Ok(Author {
-            membership: Membership {
-                user_id: authority.user_id,
-                admission: self.signer_admission,
-            },
+            membership: self.get_signer(),
             device_id: authority.device_id,
         })
     }

@@ -6,8 +6,6 @@ use shardfeed_core::replica::Origin;
 use shardfeed_core::tree::{LeafDescriptor, LeafKind, LeafSpec};
 use shardfeed_core::{Hash, LogId};
 
-#[allow(unused_imports)]
-use crate::app::feed::pending::Pending as _;
 use crate::{App, Error, Result};
 
 /// An entry that this device wrote.

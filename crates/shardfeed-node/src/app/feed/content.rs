@@ -5,8 +5,6 @@ use shardfeed_core::Topic;
 use shardfeed_core::log::PayloadHeader;
 use shardfeed_store::{ContentEntry, StoreError};
 
-#[allow(unused_imports)]
-use crate::app::feed::pending::Pending as _;
 use crate::{App, Error, Result};
 
 /// The largest `content` of an entry, as JSON text.

@@ -8,8 +8,6 @@ use shardfeed_store::{ContentEntry, EntryFilter};
 use super::content::parse_content;
 use super::paging::encode_cursor;
 use super::{EntryOrder, PageRequest};
-#[allow(unused_imports)]
-use crate::app::feed::pending::Pending as _;
 use crate::{App, Result};
 
 /// Conditions on entries. An entry must satisfy all that are set.

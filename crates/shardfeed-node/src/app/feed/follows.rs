@@ -8,8 +8,6 @@ use shardfeed_core::{Selection, Subscription, Topic, UserId};
 use super::PageRequest;
 use super::publish::parse_purpose;
 use crate::app::Action;
-#[allow(unused_imports)]
-use crate::app::feed::pending::Pending as _;
 use crate::{App, Error, Event, Result};
 
 /// The most users that one user follows.

@@ -5,8 +5,6 @@ use std::time::Duration;
 use shardfeed_store::{ContentEntry, EntryFilter, EntryRange, Order};
 
 use super::terms::{Relation, SEALED_TERM, append_text_terms, extract_text, read_reference};
-#[allow(unused_imports)]
-use crate::app::feed::pending::Pending as _;
 use crate::app::{Action, Timer};
 use crate::{App, Event, Result};
 

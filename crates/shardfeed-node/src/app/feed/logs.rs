@@ -6,8 +6,6 @@ use shardfeed_store::{LogFilter, LogKind as RowKind, LogRow};
 
 use super::PageRequest;
 use super::paging::encode_cursor;
-#[allow(unused_imports)]
-use crate::app::feed::pending::Pending as _;
 use crate::{App, Result};
 
 /// Conditions on logs. A log must satisfy all that are set.

@@ -7,7 +7,6 @@ mod follows;
 mod indexer;
 mod logs;
 mod paging;
-mod pending;
 mod profile;
 mod publish;
 mod receipts;
@@ -37,8 +36,6 @@ pub use self::storage::{AdmissionList, BlockList, ListedUser, StorageLimits, Sto
 pub use self::timeline::{MAX_REACTION_COUNT, Timeline, TimelineEntry, TimelineQuery};
 pub use self::unread::{MAX_UNREAD_COUNT, UnreadCount, UnreadList};
 use super::Action;
-#[allow(unused_imports)]
-use crate::app::feed::pending::Pending as _;
 use crate::{App, Event, Result};
 
 /// The purpose of posts: `{text, reply_to?, attachments?}`.

@@ -10,8 +10,6 @@ use shardfeed_core::{GroupId, Hash};
 
 use super::PublishedEntry;
 use super::content::parse_content;
-#[allow(unused_imports)]
-use crate::app::feed::pending::Pending as _;
 use crate::{App, Error, Result};
 
 /// The most entries in one call of [`App::publish_entries`].

@@ -8,8 +8,6 @@ use shardfeed_core::codec::encode_value;
 use shardfeed_store::ContentEntry;
 
 use crate::app::Action;
-#[allow(unused_imports)]
-use crate::app::feed::pending::Pending as _;
 use crate::{App, Event, Result};
 
 const NAMESPACE: &str = "volatile/unconfirmed";

@@ -6,8 +6,6 @@ use shardfeed_store::{StoragePolicy, UserList};
 
 use super::PageRequest;
 use crate::app::Action;
-#[allow(unused_imports)]
-use crate::app::feed::pending::Pending as _;
 use crate::{App, Error, Event, Result};
 
 const NAMESPACE: &str = "storage";

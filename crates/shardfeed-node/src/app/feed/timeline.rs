@@ -10,8 +10,6 @@ use super::paging::encode_cursor;
 use super::scan::DecodedPage;
 use super::terms::{Relation, read_reference};
 use super::{Entry, EntryOrder, EntryQuery, LIKES_PURPOSE, POSTS_PURPOSE, PageRequest};
-#[allow(unused_imports)]
-use crate::app::feed::pending::Pending as _;
 use crate::{App, Error, Result};
 
 /// Replies and likes of one entry are counted up to this number.

@@ -5,8 +5,6 @@ use shardfeed_core::{GroupId, Topic};
 
 use super::PageRequest;
 use crate::app::Action;
-#[allow(unused_imports)]
-use crate::app::feed::pending::Pending as _;
 use crate::{App, Event, Result};
 
 /// Unread messages of one group are counted up to this number.

@@ -6,13 +6,13 @@
 use std::collections::{BTreeMap, VecDeque};
 
 use shardfeed_core::group::{
-    Attestation, Author, Claim, EpochKey, Membership, OperationBody, RemovalNotice, Role, Standing,
+    Author, EpochKey, Membership,  RemovalNotice, Role, Standing,
 };
 use shardfeed_core::replica::{LogRequest, Origin, Replica};
-use shardfeed_core::{GroupId, Hash, Topic};
+use shardfeed_core::{GroupId, Hash};
 use shardfeed_sync::CircuitId;
 
-use super::GroupState;
+
 use super::control_message::{
     BlindedHead, ControlMessage, Hello, Verdict, blind_id, compute_challenge,
 };
@@ -169,7 +169,7 @@ impl App {
                 session.has_peer_verdict = true;
                 session.has_refusal |= !matches!(verdict, Verdict::Accepted(_));
                 match verdict {
-                    Verdict::Accepted(keys) => self.apply_transfer(session, &peer, keys)?,
+                    Verdict::Accepted(keys) => { let batches = std::mem::take(&mut session.received_batches); let origin = Origin::Circuit(session.circuit.0); self.apply_transfer(session.group_id, &peer, origin, &batches, keys)?; }
                     Verdict::Removed(notice) => {
                         self.apply_removal_notice(session.group_id, &notice)?
                     }
@@ -181,7 +181,7 @@ impl App {
         }
     }
 
-    fn handle_hello(&mut self, session: &mut ControlSession, mut hello: Box<Hello>) -> Result<()> {
+    fn handle_hello(&mut self, session: &mut ControlSession, hello: Box<Hello>) -> Result<()> {
         let challenge = compute_challenge(
             session.group_id,
             &session.handshake_hash,
@@ -209,7 +209,7 @@ impl App {
                 certifier.device_id
             )));
         }
-        if let Some(invitation) = hello.invitation.take() {
+        if let Some(invitation) = hello.invitation.clone() {
             self.admit_invitee(session.group_id, &peer, invitation)?;
         }
         session.peer = Some(peer);
@@ -219,67 +219,6 @@ impl App {
             return Ok(());
         }
         self.send_verdict(session, &peer)
-    }
-
-    /// Records the peer's invitation if the inviter's own operation has not arrived.
-    fn admit_invitee(
-        &mut self,
-        group_id: GroupId,
-        peer: &Author,
-        attestation: Box<Attestation>,
-    ) -> Result<()> {
-        let ledger = self.load_ledger(group_id)?;
-        if let Claim::Invited(membership, role) = attestation.claim
-            && membership == peer.membership
-            && membership == ledger.roster.get_next_membership(&membership.user_id)
-            && self.get_record(group_id)?.state == GroupState::Member
-            && let inviter = attestation
-                .verify_signer(&group_id)
-                .map_err(create_protocol_error)?
-            && let Standing::Active(inviter_membership, inviter_role) =
-                self.get_peer_standing(group_id, &inviter)?
-            && inviter_membership == inviter.membership
-            && self.get_record(group_id)?.descriptor.allows_addition(
-                inviter_role,
-                &membership,
-                role,
-            )
-        {
-            self.append_operation(
-                group_id,
-                OperationBody::Attest {
-                    attestation,
-                    cut_offs: Vec::new(),
-                },
-            )?;
-            self.review_group(group_id)?;
-        }
-        Ok(())
-    }
-
-    /// Returns the standing of `peer` on the roster and, if this device holds it, in its user's root.
-    pub(super) fn get_peer_standing(
-        &mut self,
-        group_id: GroupId,
-        peer: &Author,
-    ) -> Result<Standing> {
-        if self.is_device_removed(&peer.membership.user_id, &peer.device_id)? {
-            return Ok(Standing::Revoked);
-        }
-        let ledger = self.load_ledger(group_id)?;
-        Ok(
-            match ledger
-                .roster
-                .get_device_standing(&peer.membership.user_id, &peer.device_id)
-            {
-                Standing::Removed(membership)
-                    if membership.admission < peer.membership.admission =>
-                {
-                    Standing::Unknown
-                }
-                standing => standing,
-            },
-        )
     }
 
     fn buffer_batch(&self, session: &mut ControlSession, batch: Vec<u8>) -> Result<()> {
@@ -307,13 +246,17 @@ impl App {
             return Ok(());
         };
         let ledger = self.load_ledger(session.group_id)?;
-        let verdict = match self.get_peer_standing(session.group_id, peer)? {
+        let standing = self.get_peer_standing(session.group_id, peer)?;
+tracing::debug!(user_id = ?self.get_user_id(), peer = ?peer.membership, ?standing, "answering a control session");
+let build_notice = |membership| RemovalNotice::build(&ledger.roster, &ledger.graph, membership);
+let verdict = match standing {
             Standing::Revoked => Verdict::Refused,
             Standing::Active(_, role) if !ledger.roster.is_removed(&peer.membership) => {
                 self.queue_membership_entries(session, &hello)?;
                 Verdict::Accepted(self.list_missing_keys(session, &hello, role)?)
             }
-            _ => RemovalNotice::build(&ledger.roster, &ledger.graph, peer.membership)
+            // An invitation ends with its inviter, unless the removal saw it.
+_ => build_notice(peer.membership).or_else(|| build_notice(hello.invitation?.get_signer()))
                 .map_or(Verdict::Refused, |notice| {
                     Verdict::Removed(Box::new(notice))
                 }),
@@ -389,107 +332,4 @@ impl App {
         Ok(keys.collect())
     }
 
-    /// Imports the peer's batches and `keys`. They are discarded unless the peer is on the roster
-    /// before or after the import.
-    fn apply_transfer(
-        &mut self,
-        session: &mut ControlSession,
-        peer: &Author,
-        keys: Vec<EpochKey>,
-    ) -> Result<()> {
-        let group_id = session.group_id;
-        let is_member = |app: &mut Self| {
-            app.get_peer_standing(group_id, peer)
-                .map(|standing| matches!(standing, Standing::Active(..)))
-        };
-        let batches = std::mem::take(&mut session.received_batches);
-        let is_joining = self.get_record(group_id)?.state == GroupState::Joining;
-        if batches.is_empty() && keys.is_empty() && !is_joining {
-            return Ok(());
-        }
-        let was_member = is_member(self)?;
-        let subscription = get_membership_subscription(group_id);
-        let savepoint = self.store.create_savepoint()?;
-        let imported = batches.iter().try_for_each(|batch| {
-            self.store
-                .import_batch(&subscription, batch, Origin::Circuit(session.circuit.0))
-                .map(drop)
-        });
-        let is_accepted = imported
-            .map_err(Error::from)
-            .and_then(|()| Ok(was_member || is_member(self)?));
-        if !matches!(is_accepted, Ok(true)) {
-            self.store.rollback_savepoint(savepoint)?;
-            session.has_refusal = true;
-            return is_accepted.map(drop);
-        }
-        self.store.release_savepoint(savepoint)?;
-        self.insert_epoch_keys(group_id, keys)?;
-        if is_joining {
-            self.complete_join(group_id)
-        } else {
-            self.review_group(group_id)
-        }
-    }
-
-    /// Makes this device a member if it now holds its own addition and a key.
-    fn complete_join(&mut self, group_id: GroupId) -> Result<()> {
-        let ledger = self.load_ledger(group_id)?;
-        self.update_record(group_id, |record| {
-            if ledger.roster.get_role(&record.membership).is_some() && !record.keys.is_empty() {
-                record.state = GroupState::Member;
-            }
-        })?;
-        self.review_group(group_id)?;
-        if self.get_record(group_id)?.state == GroupState::Member {
-            self.push_action(Action::PrioritizeTopic(Topic::Group(group_id)));
-            self.announce_message_log(group_id)?;
-        }
-        Ok(())
-    }
-
-    /// Stores those of `keys` that an operation commits to. Returns whether any was new.
-    pub(super) fn insert_epoch_keys(
-        &mut self,
-        group_id: GroupId,
-        keys: Vec<EpochKey>,
-    ) -> Result<bool> {
-        let ledger = self.load_ledger(group_id)?;
-        self.update_record(group_id, |record| {
-            let mut has_new_key = false;
-            for key in keys {
-                let epoch_id = key.compute_epoch_id();
-                if ledger.roster.is_known_epoch(&epoch_id) && record.is_active() {
-                    has_new_key |= record.keys.insert(key);
-                    has_new_key |= record
-                        .unconfirmed_keys
-                        .get(&epoch_id)
-                        .is_some_and(|key| record.keys.insert(key.clone()));
-                }
-            }
-            has_new_key
-        })
-    }
-
-    /// A notice of the user's own departure doubles as the receipt for it.
-    fn apply_removal_notice(&mut self, group_id: GroupId, notice: &RemovalNotice) -> Result<()> {
-        let ledger = self.load_ledger(group_id)?;
-        let membership = self.get_record(group_id)?.membership;
-        let Some(remover) =
-            notice.verify_remover(&group_id, &ledger.roster, &ledger.graph, membership)
-        else {
-            return Ok(());
-        };
-        self.update_record(group_id, |record| {
-            record.is_departure_pending = false;
-            if record.is_active() {
-                record.state = if remover == membership {
-                    GroupState::Left
-                } else {
-                    GroupState::Excluded
-                };
-            }
-        })?;
-        self.review_group(group_id)
-    }
 }

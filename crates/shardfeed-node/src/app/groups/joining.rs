@@ -37,12 +37,28 @@ impl App {
         let invitation = Invitation::parse_code(invite_code)
             .map_err(|error| Error::InvalidArgument(error.to_string()))?;
         let group_id = invitation.descriptor.compute_group_id();
-        self.advance_membership(self.verify_invitation(invitation)?)?;
+        let group = self.verify_invitation(invitation)?;
+if self.get_record(group_id).is_ok_and(|record| record.invitation != group.invitation) { self.reopen_membership(group_id, &group)?; }
+self.advance_membership(group)?;
         self.join_group(group_id)?;
         Ok(group_id)
     }
 
-    fn verify_invitation(&self, invitation: Invitation) -> Result<SharedGroup> {
+    /// Handles a new invitation to a membership that this device considers ended. An exclusion may
+/// have proved void, and a departure may have reached only a member that was itself removed.
+fn reopen_membership(&mut self, group_id: GroupId, group: &SharedGroup) -> Result<()> {
+let holds_departure = self.load_ledger(group_id)?.has_left(group.membership);
+self.update_record(group_id, |record| {
+if record.membership == group.membership && record.state != GroupState::Member {
+record.invitation = group.invitation.clone();
+match record.state {
+GroupState::Excluded => record.state = GroupState::Joining,
+GroupState::Left => record.is_departure_pending = holds_departure,
+_ => {}
+}}})
+}
+
+fn verify_invitation(&self, invitation: Invitation) -> Result<SharedGroup> {
         let (membership, role) = invitation
             .verify_invitee()
             .ok_or_else(|| Error::InvalidArgument("invite_code has an invalid signature".into()))?;
@@ -92,7 +108,7 @@ impl App {
             .count();
         if self
             .store
-            .is_blocked(&invitation.attestation.get_signer_user_id())?
+            .is_blocked(&invitation.attestation.get_signer().user_id)?
             || unanswered_count >= MAX_UNANSWERED_INVITATIONS
                 && !self.groups.by_id.contains_key(&group_id)
         {
@@ -101,16 +117,13 @@ impl App {
         let Ok(group) = self.verify_invitation(invitation) else {
             return Ok(());
         };
-        let membership = group.membership;
+        if self.groups.by_id.contains_key(&group_id) { self.reopen_membership(group_id, &group)?; }
         if self.advance_membership(group)? {
             // The inviter may not have known all of this user's devices.
             self.share_group(group_id)?;
         }
         self.update_record(group_id, |record| {
-            // The exclusion may have proved void. If it stands, a member repeats its notice.
-            if record.state == GroupState::Excluded && record.membership == membership {
-                record.state = GroupState::Joining;
-            }
+            
             for key in keys {
                 let is_confirmed = record.keys.get(&key.compute_epoch_id()).is_some();
                 if is_confirmed {

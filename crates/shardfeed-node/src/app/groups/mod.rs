@@ -5,6 +5,7 @@
 //! under the current epoch's sync key. After any change, `App::review_group` derives the state,
 //! both channels and the visible part of every log from the roster, in the same transaction.
 
+mod admission;
 mod commands;
 mod content;
 mod control;

@@ -213,8 +213,7 @@ impl GroupRecord {
                     GroupState::Excluded
                 };
             }
-            Standing::Revoked => self.state = GroupState::Excluded,
-            _ => {}
+            Standing::Revoked | Standing::Unknown => self.state = GroupState::Excluded,
         }
     }
 

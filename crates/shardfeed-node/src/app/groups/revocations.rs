@@ -72,11 +72,8 @@ impl App {
         for group_id in self.list_active_group_ids() {
             // A device announces a log when it joins a group, but it is in its own user's from the start.
             let device_ids: Vec<_> = if self.is_own_devices_group(group_id) && is_own_user {
-                let root = self.store.load_root_state(&user_id)?;
-                let removed = root
-                    .list_devices()
-                    .filter(|device| !device.status.is_live());
-                removed.map(|device| device.device_id).collect()
+                let writers = self.store.list_device_certificates(&user_id)?;
+writers.iter().map(|writer| writer.proof().device_id()).collect()
             } else {
                 self.list_joined_devices(group_id, user_id)?
             };

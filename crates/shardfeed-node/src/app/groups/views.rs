@@ -109,7 +109,7 @@ impl App {
             inviter: record
                 .invitation
                 .as_ref()
-                .map(|invitation| invitation.get_signer_user_id()),
+                .map(|invitation| invitation.get_signer().user_id),
             epoch_id: record.current_epoch,
         })
     }

@@ -1,0 +1,170 @@
+//! Decides who is admitted on the control channel, and applies what a peer sent there.
+
+use shardfeed_core::group::{Attestation, Author, Claim, EpochKey, OperationBody, RemovalNotice, Standing};
+use shardfeed_core::replica::{Origin, Replica};
+use shardfeed_core::{GroupId, Topic};
+
+use super::GroupState;
+use super::ledger::get_membership_subscription;
+use crate::Result;
+use crate::app::{Action, App};
+
+impl App {
+    /// Records the peer's invitation if the inviter's own operation has not arrived.
+pub(super) fn admit_invitee(
+        &mut self,
+        group_id: GroupId,
+        peer: &Author,
+        attestation: Box<Attestation>,
+    ) -> Result<()> {
+        let ledger = self.load_ledger(group_id)?;
+        if let Claim::Invited(membership, role) = attestation.claim
+            && membership == peer.membership
+            && membership == ledger.roster.get_next_membership(&membership.user_id)
+            && self.get_record(group_id)?.state == GroupState::Member
+            && let Ok(inviter) = attestation
+                .verify_signer(&group_id)
+                
+            && let Standing::Active(inviter_membership, inviter_role) =
+                self.get_peer_standing(group_id, &inviter)?
+            && inviter_membership == inviter.membership
+            && self.get_record(group_id)?.descriptor.allows_addition(
+                inviter_role,
+                &membership,
+                role,
+            )
+        {
+            self.append_operation(
+                group_id,
+                OperationBody::Attest {
+                    attestation,
+                    cut_offs: Vec::new(),
+                },
+            )?;
+            self.review_group(group_id)?;
+        }
+        Ok(())
+    }
+
+    /// Returns the standing of `peer` on the roster and, if this device holds it, in its user's root.
+    pub(super) fn get_peer_standing(
+        &mut self,
+        group_id: GroupId,
+        peer: &Author,
+    ) -> Result<Standing> {
+        if self.is_device_removed(&peer.membership.user_id, &peer.device_id)? {
+            return Ok(Standing::Revoked);
+        }
+        let ledger = self.load_ledger(group_id)?;
+        Ok(
+            match ledger
+                .roster
+                .get_device_standing(&peer.membership.user_id, &peer.device_id)
+            {
+                Standing::Removed(membership)
+                    if membership.admission < peer.membership.admission =>
+                {
+                    Standing::Unknown
+                }
+                standing => standing,
+            },
+        )
+    }
+
+
+    /// Imports the `batches` and `keys` that `peer` sent. From a peer that is on the roster neither
+    /// before nor afterwards, only batches that remove a member are kept, so that a holder of the
+    /// control key cannot fill the group with logs.
+    pub(super) fn apply_transfer(&mut self, group_id: GroupId, peer: &Author, origin: Origin, batches: &[Vec<u8>], keys: Vec<EpochKey>) -> Result<()> {
+        let read_roster = |app: &mut Self| -> Result<(bool, usize)> {
+            let is_member = matches!(app.get_peer_standing(group_id, peer)?, Standing::Active(..));
+            Ok((is_member, app.load_ledger(group_id)?.roster.iter_members().count()))
+        };
+        let (mut is_trusted, previous_member_count) = read_roster(self)?;
+        if !batches.is_empty() {
+            let subscription = get_membership_subscription(group_id);
+            let savepoint = self.store.create_savepoint()?;
+            let imported = batches.iter().try_for_each(|batch| self.store.import_batch(&subscription, batch, origin).map(drop));
+            match imported.map_err(Into::into).and_then(|()| read_roster(self)) {
+                Ok((is_member, member_count)) if is_trusted || is_member || member_count < previous_member_count => {
+                    is_trusted |= is_member;
+                    self.store.release_savepoint(savepoint)?;
+                }
+                result => {
+                    self.store.rollback_savepoint(savepoint)?;
+                    return result.map(drop);
+                }
+            }
+        }
+        let has_new_key = is_trusted && self.insert_epoch_keys(group_id, keys)?;
+        if is_trusted && self.get_record(group_id)?.state == GroupState::Joining {
+            self.complete_join(group_id)
+        } else if has_new_key {
+            self.review_group(group_id)
+        } else {
+            self.review_changed_roster(group_id)
+        }
+    }
+
+    /// Makes this device a member if it now holds its own addition and a key.
+    fn complete_join(&mut self, group_id: GroupId) -> Result<()> {
+        let ledger = self.load_ledger(group_id)?;
+        self.update_record(group_id, |record| {
+            if ledger.roster.get_role(&record.membership).is_some() && !record.keys.is_empty() {
+                record.state = GroupState::Member;
+            }
+        })?;
+        self.review_group(group_id)?;
+        if self.get_record(group_id)?.state == GroupState::Member {
+            self.push_action(Action::PrioritizeTopic(Topic::Group(group_id)));
+            self.announce_message_log(group_id)?;
+        }
+        Ok(())
+    }
+
+    /// Stores those of `keys` that an operation commits to. Returns whether any was new.
+    pub(super) fn insert_epoch_keys(
+        &mut self,
+        group_id: GroupId,
+        keys: Vec<EpochKey>,
+    ) -> Result<bool> {
+        let ledger = self.load_ledger(group_id)?;
+        self.update_record(group_id, |record| {
+            let mut has_new_key = false;
+            for key in keys {
+                let epoch_id = key.compute_epoch_id();
+                if ledger.roster.is_known_epoch(&epoch_id) && record.is_active() {
+                    has_new_key |= record.keys.insert(key);
+                    has_new_key |= record
+                        .unconfirmed_keys
+                        .get(&epoch_id)
+                        .is_some_and(|key| record.keys.insert(key.clone()));
+                }
+            }
+            has_new_key
+        })
+    }
+
+
+    /// Ends this user's membership if `notice` proves its removal, or that of an inviter whose
+    /// invitation no held operation shows to have survived. A notice of the user's own departure
+    /// doubles as the receipt for it.
+    pub(super) fn apply_removal_notice(&mut self, group_id: GroupId, notice: &RemovalNotice) -> Result<()> {
+        let ledger = self.load_ledger(group_id)?;
+        let record = self.get_record(group_id)?;
+        let membership = record.membership;
+        let verify_remover = |removed| notice.verify_remover(&group_id, &ledger.roster, &ledger.graph, removed);
+        let inviter = record.invitation.as_ref().map(|invitation| invitation.get_signer());
+        let inviter = inviter.filter(|inviter| !ledger.roster.is_removed(inviter) || ledger.roster.get_role(&membership).is_none());
+        let Some(remover) = verify_remover(membership).or_else(|| verify_remover(inviter?)) else {
+            return Ok(());
+        };
+        self.update_record(group_id, |record| {
+            record.is_departure_pending = false;
+            if record.is_active() {
+                record.state = if remover == membership { GroupState::Left } else { GroupState::Excluded };
+            }
+        })?;
+        self.review_group(group_id)
+    }
+}

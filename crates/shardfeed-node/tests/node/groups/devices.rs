@@ -1,0 +1,106 @@
+//! Groups across the devices of one user.
+
+use shardfeed_node::App;
+use shardfeed_node::app::groups::GroupState;
+use shardfeed_node::app::identity::IdentitySource;
+use shardfeed_node::testing::NodeIndex;
+
+use super::fixture::{DELIVERY_TIMEOUT, FOUNDER, Fixture, LEFT_RELAY, RIGHT_RELAY};
+
+fn link_device(fixture: &mut Fixture, primary: NodeIndex, relay: NodeIndex) -> NodeIndex {
+    let code = fixture.call(primary, |app, _| app.create_link_code());
+    let node = fixture.add_device(relay, IdentitySource::Link(code));
+    fixture.wait_for_state(node, GroupState::Member);
+    node
+}
+
+fn revoke_device(fixture: &mut Fixture, primary: NodeIndex, target: NodeIndex) {
+    let device_id = fixture.call(target, |app, _| Ok(app.get_device_id()));
+    fixture.call(primary, |app, _| app.revoke_device(device_id));
+}
+
+#[test]
+fn joining_and_leaving_apply_to_every_device() {
+    let mut fixture = Fixture::new(1);
+    let first = fixture.add_member(LEFT_RELAY);
+    let second = link_device(&mut fixture, first, RIGHT_RELAY);
+    fixture.send_message(second, "second device");
+    fixture.assert_agreement(&[FOUNDER, first, second]);
+    fixture.call(first, App::leave_group);
+    fixture.wait_for_state(second, GroupState::Left);
+    assert_eq!(fixture.count_ciphertexts(second), 0);
+    fixture.assert_agreement(&[FOUNDER]);
+    fixture.wait_for_texts(FOUNDER, &["second device"]);
+}
+
+#[test]
+fn revoked_device_gets_nothing_from_a_member_that_does_not_follow_its_user() {
+    let mut fixture = Fixture::new(2);
+    let member = fixture.add_member(RIGHT_RELAY);
+    let stolen = link_device(&mut fixture, FOUNDER, RIGHT_RELAY);
+    fixture.send_message(stolen, "before");
+    fixture.start_partition();
+    revoke_device(&mut fixture, FOUNDER, stolen);
+    fixture.send_message(stolen, "by the thief");
+    fixture.wait_for_texts(member, &["before", "by the thief"]);
+    fixture.end_partition();
+
+    fixture.assert_agreement(&[FOUNDER, member]);
+    fixture.send_message(member, "after");
+    fixture.network.run_for(DELIVERY_TIMEOUT);
+    fixture.wait_for_texts(member, &["before", "after"]);
+    fixture.wait_for_texts(FOUNDER, &["before", "after"]);
+    assert_eq!(fixture.count_ciphertexts(stolen), 2);
+}
+
+#[test]
+fn follower_rekeys_when_only_the_root_shows_the_revocation() {
+    let mut fixture = Fixture::new(3);
+    let follower = fixture.add_member(RIGHT_RELAY);
+    fixture.call_with_user(follower, |app, _, user_id| app.follow_user(user_id, None), FOUNDER);
+    let stolen = link_device(&mut fixture, FOUNDER, RIGHT_RELAY);
+    let first_epoch = fixture.assert_agreement(&[FOUNDER, follower, stolen]);
+    fixture.start_partition();
+    fixture.network.disconnect(stolen, RIGHT_RELAY);
+    revoke_device(&mut fixture, FOUNDER, stolen);
+    fixture.network.run_for(DELIVERY_TIMEOUT);
+    fixture.network.stop_node(FOUNDER);
+    fixture.end_partition();
+
+    fixture.network.run_for(DELIVERY_TIMEOUT);
+    fixture.send_message(follower, "after");
+    assert_ne!(fixture.get_view(follower).unwrap().epoch_id, Some(first_epoch));
+    fixture.network.connect(stolen, follower);
+    fixture.network.run_for(DELIVERY_TIMEOUT);
+    assert_eq!(fixture.count_ciphertexts(stolen), 0);
+}
+
+#[test]
+fn recovered_device_revokes_the_stolen_primary_before_it_reaches_a_member() {
+    let mut fixture = Fixture::new(4);
+    let member = fixture.add_member(RIGHT_RELAY);
+    fixture.send_message(FOUNDER, "before");
+    let phrase = fixture.call(FOUNDER, |app, _| app.get_recovery_phrase());
+    fixture.start_partition();
+    fixture.network.disconnect(FOUNDER, LEFT_RELAY);
+    fixture.send_message(FOUNDER, "by the thief");
+
+    let recovered = fixture.add_device(LEFT_RELAY, IdentitySource::Recover(phrase));
+    fixture.network.run_for(DELIVERY_TIMEOUT);
+    revoke_device(&mut fixture, recovered, FOUNDER);
+    fixture.end_partition();
+    fixture.assert_agreement(&[recovered, member]);
+    fixture.send_message(member, "after");
+
+    // The thief links a device that no revocation names.
+    let accomplice_code = fixture.call(FOUNDER, |app, _| app.create_link_code());
+    let accomplice = fixture.add_device(FOUNDER, IdentitySource::Link(accomplice_code));
+    fixture.wait_for_state(accomplice, GroupState::Member);
+    for node in [FOUNDER, accomplice] {
+        fixture.network.connect(node, member);
+        fixture.network.run_for(DELIVERY_TIMEOUT);
+        assert_eq!(fixture.count_ciphertexts(node), 2);
+    }
+    fixture.wait_for_texts(recovered, &["before", "after"]);
+    fixture.wait_for_texts(member, &["before", "after"]);
+}

@@ -1,0 +1,6 @@
+//! Private groups on a simulated network.
+
+mod devices;
+mod fixture;
+mod membership;
+mod mirrors;
