@@ -36,7 +36,9 @@ impl Group {
 
     fn appoint_admin(&self, admin: &TestNode, member: &TestNode) {
         admin.put(&self.get_user_path("admins", member), json!({}));
-        wait_until("the member is an admin", || self.get_view(member)["role"] == "admin");
+        wait_until("the member is an admin", || {
+            self.get_view(member)["role"] == "admin"
+        });
     }
 
     fn exclude_member(&self, admin: &TestNode, member: &TestNode) {
@@ -64,7 +66,10 @@ impl Group {
             !epoch_id.is_null()
                 && members.iter().all(|node| {
                     let roster = node.list_all(&self.get_path("/members"), "members");
-                    let user_ids: BTreeSet<_> = roster.iter().map(|member| get_string(member, "user_id")).collect();
+                    let user_ids: BTreeSet<_> = roster
+                        .iter()
+                        .map(|member| get_string(member, "user_id"))
+                        .collect();
                     user_ids == expected && self.get_view(node)["epoch_id"] == epoch_id
                 })
         });
@@ -112,7 +117,10 @@ fn member_admits_an_invitee_whose_inviter_never_came_online_again() {
     relay.restart();
 
     let (first_line, second_line) = invite_code.split_at(70);
-    join_by_code(&invitee, &format!(" {first_line}\r\n{}\n", second_line.to_uppercase()));
+    join_by_code(
+        &invitee,
+        &format!(" {first_line}\r\n{}\n", second_line.to_uppercase()),
+    );
     group.wait_for_texts(&invitee, &["history"]);
     invitee.send_message(&group.id, "joined");
     group.wait_for_texts(&member, &["history", "joined"]);
@@ -126,15 +134,48 @@ fn requests_without_authority_are_refused() {
     let [founder, member, stranger] = start_devices(&relay);
     let group = Group::create(&founder, &[&member]);
     let invite_code = founder.invite_user(&group.id, &member);
-    let join = |code: &str| stranger.client().post("/v1/groups/join", &json!({"invite_code": code}));
+    let join = |code: &str| {
+        stranger
+            .client()
+            .post("/v1/groups/join", &json!({"invite_code": code}))
+    };
     assert!(assert_refused(join(&invite_code), 403).contains("was issued to user"));
     assert!(assert_refused(join(&invite_code[..100]), 400).contains("truncated"));
-    assert_refused(stranger.client().post("/v1/groups/join", &json!({"group_id": group.id})), 404);
-    assert_refused(member.client().delete(&group.get_user_path("members", &founder)), 403);
-    assert_refused(member.client().put(&group.get_user_path("admins", &member), &json!({})), 403);
-    assert_refused(member.client().post(&group.get_path("/members"), &json!({"user_id": stranger.get_user_id()})), 403);
-    assert_refused(founder.client().delete(&group.get_user_path("members", &stranger)), 404);
-    assert_refused(founder.client().post("/v1/groups", &json!({"name": " "})), 400);
+    assert_refused(
+        stranger
+            .client()
+            .post("/v1/groups/join", &json!({"group_id": group.id})),
+        404,
+    );
+    assert_refused(
+        member
+            .client()
+            .delete(&group.get_user_path("members", &founder)),
+        403,
+    );
+    assert_refused(
+        member
+            .client()
+            .put(&group.get_user_path("admins", &member), &json!({})),
+        403,
+    );
+    assert_refused(
+        member.client().post(
+            &group.get_path("/members"),
+            &json!({"user_id": stranger.get_user_id()}),
+        ),
+        403,
+    );
+    assert_refused(
+        founder
+            .client()
+            .delete(&group.get_user_path("members", &stranger)),
+        404,
+    );
+    assert_refused(
+        founder.client().post("/v1/groups", &json!({"name": " "})),
+        400,
+    );
 }
 
 #[test]
@@ -152,7 +193,12 @@ fn excluded_member_reads_nothing_new_until_it_is_added_again() {
 
     member.wait_for_group_state(&group.id, "excluded");
     group.wait_for_texts(&member, &["before", "beyond the cut-off"]);
-    assert_refused(member.client().post("/v1/entries", &json!({"group_id": group.id, "content": {}})), 403);
+    assert_refused(
+        member
+            .client()
+            .post("/v1/entries", &json!({"group_id": group.id, "content": {}})),
+        403,
+    );
 
     founder.invite_user(&group.id, &member);
     group.accept_invitation(&member);
@@ -188,12 +234,18 @@ fn changes_on_both_sides_of_a_partition_converge() {
     let right_relay = TestNode::start(&["--relay", &format!("--peer={}", backhaul.address())]);
     let [left_admin, left_excluded, newcomer] = start_devices(&left_relay);
     let [right_admin, right_excluded] = start_devices(&right_relay);
-    let group = Group::create(&left_admin, &[&left_excluded, &right_admin, &right_excluded]);
+    let group = Group::create(
+        &left_admin,
+        &[&left_excluded, &right_admin, &right_excluded],
+    );
     group.appoint_admin(&left_admin, &right_admin);
 
     backhaul.set_state(LinkState::Disconnected);
     let mut partition_epochs = Vec::new();
-    for (admin, excluded, text) in [(&left_admin, &right_excluded, "left"), (&right_admin, &left_excluded, "right")] {
+    for (admin, excluded, text) in [
+        (&left_admin, &right_excluded, "left"),
+        (&right_admin, &left_excluded, "right"),
+    ] {
         group.exclude_member(admin, excluded);
         admin.send_message(&group.id, text);
         partition_epochs.push(group.get_view(admin)["epoch_id"].take());
@@ -237,12 +289,28 @@ fn member_that_missed_five_epochs_catches_up_from_another_member() {
 fn direct_messages_pass_through_a_mirror_that_cannot_read_them() {
     let mut relay = TestNode::start_relay(&[]);
     let [mut sender, mut recipient] = start_devices(&relay);
-    let conversation = sender.post("/v1/groups/direct", json!({"user_id": recipient.get_user_id()}));
-    let group = Group { id: get_string(&conversation, "group_id") };
+    let conversation = sender.post(
+        "/v1/groups/direct",
+        json!({"user_id": recipient.get_user_id()}),
+    );
+    let group = Group {
+        id: get_string(&conversation, "group_id"),
+    };
     group.accept_invitation(&recipient);
-    assert_eq!(recipient.post("/v1/groups/direct", json!({"user_id": sender.get_user_id()})), conversation);
+    assert_eq!(
+        recipient.post(
+            "/v1/groups/direct",
+            json!({"user_id": sender.get_user_id()})
+        ),
+        conversation
+    );
     let relay_user = json!({"user_id": relay.get_user_id()});
-    assert_refused(sender.client().post(&group.get_path("/members"), &relay_user), 403);
+    assert_refused(
+        sender
+            .client()
+            .post(&group.get_path("/members"), &relay_user),
+        403,
+    );
     recipient.kill();
 
     sender.post(&group.get_path("/mirrors"), relay_user);
@@ -260,7 +328,12 @@ fn direct_messages_pass_through_a_mirror_that_cannot_read_them() {
     group.wait_for_texts(&recipient, &[text]);
 
     group.wait_for_texts(&relay, &[]);
-    assert_refused(relay.client().post("/v1/entries", &json!({"group_id": group.id, "content": {}})), 403);
+    assert_refused(
+        relay
+            .client()
+            .post("/v1/entries", &json!({"group_id": group.id, "content": {}})),
+        403,
+    );
     relay.kill();
     for file in fs::read_dir(relay.data_directory()).unwrap() {
         let bytes = fs::read(file.unwrap().path()).unwrap_or_default();

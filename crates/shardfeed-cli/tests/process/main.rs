@@ -5,5 +5,5 @@ pub mod harness;
 mod api;
 mod commands;
 mod daemon;
-mod relay_operation;
 mod groups;
+mod relay_operation;

@@ -42,7 +42,12 @@ pub struct Attestation {
 
 impl Attestation {
     /// Returns the signer's membership, without verifying it.
-pub fn get_signer(&self) -> Membership { Membership { user_id: self.proof.certificate.root_entry.user_id, admission: self.signer_admission } }
+    pub fn get_signer(&self) -> Membership {
+        Membership {
+            user_id: self.proof.certificate.root_entry.user_id,
+            admission: self.signer_admission,
+        }
+    }
 
     /// Verifies the signature and returns the signer. The roster decides whether the signer had
     /// the right to make the claim.

@@ -1,6 +1,8 @@
 //! Decides who is admitted on the control channel, and applies what a peer sent there.
 
-use shardfeed_core::group::{Attestation, Author, Claim, EpochKey, OperationBody, RemovalNotice, Standing};
+use shardfeed_core::group::{
+    Attestation, Author, Claim, EpochKey, OperationBody, RemovalNotice, Standing,
+};
 use shardfeed_core::replica::{Origin, Replica};
 use shardfeed_core::{GroupId, Topic};
 
@@ -11,7 +13,7 @@ use crate::app::{Action, App};
 
 impl App {
     /// Records the peer's invitation if the inviter's own operation has not arrived.
-pub(super) fn admit_invitee(
+    pub(super) fn admit_invitee(
         &mut self,
         group_id: GroupId,
         peer: &Author,
@@ -22,9 +24,7 @@ pub(super) fn admit_invitee(
             && membership == peer.membership
             && membership == ledger.roster.get_next_membership(&membership.user_id)
             && self.get_record(group_id)?.state == GroupState::Member
-            && let Ok(inviter) = attestation
-                .verify_signer(&group_id)
-                
+            && let Ok(inviter) = attestation.verify_signer(&group_id)
             && let Standing::Active(inviter_membership, inviter_role) =
                 self.get_peer_standing(group_id, &inviter)?
             && inviter_membership == inviter.membership
@@ -71,22 +71,40 @@ pub(super) fn admit_invitee(
         )
     }
 
-
     /// Imports the `batches` and `keys` that `peer` sent. From a peer that is on the roster neither
     /// before nor afterwards, only batches that remove a member are kept, so that a holder of the
     /// control key cannot fill the group with logs.
-    pub(super) fn apply_transfer(&mut self, group_id: GroupId, peer: &Author, origin: Origin, batches: &[Vec<u8>], keys: Vec<EpochKey>) -> Result<()> {
+    pub(super) fn apply_transfer(
+        &mut self,
+        group_id: GroupId,
+        peer: &Author,
+        origin: Origin,
+        batches: &[Vec<u8>],
+        keys: Vec<EpochKey>,
+    ) -> Result<()> {
         let read_roster = |app: &mut Self| -> Result<(bool, usize)> {
             let is_member = matches!(app.get_peer_standing(group_id, peer)?, Standing::Active(..));
-            Ok((is_member, app.load_ledger(group_id)?.roster.iter_members().count()))
+            Ok((
+                is_member,
+                app.load_ledger(group_id)?.roster.iter_members().count(),
+            ))
         };
         let (mut is_trusted, previous_member_count) = read_roster(self)?;
         if !batches.is_empty() {
             let subscription = get_membership_subscription(group_id);
             let savepoint = self.store.create_savepoint()?;
-            let imported = batches.iter().try_for_each(|batch| self.store.import_batch(&subscription, batch, origin).map(drop));
-            match imported.map_err(Into::into).and_then(|()| read_roster(self)) {
-                Ok((is_member, member_count)) if is_trusted || is_member || member_count < previous_member_count => {
+            let imported = batches.iter().try_for_each(|batch| {
+                self.store
+                    .import_batch(&subscription, batch, origin)
+                    .map(drop)
+            });
+            match imported
+                .map_err(Into::into)
+                .and_then(|()| read_roster(self))
+            {
+                Ok((is_member, member_count))
+                    if is_trusted || is_member || member_count < previous_member_count =>
+                {
                     is_trusted |= is_member;
                     self.store.release_savepoint(savepoint)?;
                 }
@@ -145,24 +163,37 @@ pub(super) fn admit_invitee(
         })
     }
 
-
     /// Ends this user's membership if `notice` proves its removal, or that of an inviter whose
     /// invitation no held operation shows to have survived. A notice of the user's own departure
     /// doubles as the receipt for it.
-    pub(super) fn apply_removal_notice(&mut self, group_id: GroupId, notice: &RemovalNotice) -> Result<()> {
+    pub(super) fn apply_removal_notice(
+        &mut self,
+        group_id: GroupId,
+        notice: &RemovalNotice,
+    ) -> Result<()> {
         let ledger = self.load_ledger(group_id)?;
         let record = self.get_record(group_id)?;
         let membership = record.membership;
-        let verify_remover = |removed| notice.verify_remover(&group_id, &ledger.roster, &ledger.graph, removed);
-        let inviter = record.invitation.as_ref().map(|invitation| invitation.get_signer());
-        let inviter = inviter.filter(|inviter| !ledger.roster.is_removed(inviter) || ledger.roster.get_role(&membership).is_none());
+        let verify_remover =
+            |removed| notice.verify_remover(&group_id, &ledger.roster, &ledger.graph, removed);
+        let inviter = record
+            .invitation
+            .as_ref()
+            .map(|invitation| invitation.get_signer());
+        let inviter = inviter.filter(|inviter| {
+            !ledger.roster.is_removed(inviter) || ledger.roster.get_role(&membership).is_none()
+        });
         let Some(remover) = verify_remover(membership).or_else(|| verify_remover(inviter?)) else {
             return Ok(());
         };
         self.update_record(group_id, |record| {
             record.is_departure_pending = false;
             if record.is_active() {
-                record.state = if remover == membership { GroupState::Left } else { GroupState::Excluded };
+                record.state = if remover == membership {
+                    GroupState::Left
+                } else {
+                    GroupState::Excluded
+                };
             }
         })?;
         self.review_group(group_id)

@@ -5,13 +5,10 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
-use shardfeed_core::group::{
-    Author, EpochKey, Membership,  RemovalNotice, Role, Standing,
-};
+use shardfeed_core::group::{Author, EpochKey, Membership, RemovalNotice, Role, Roster, Standing};
 use shardfeed_core::replica::{LogRequest, Origin, Replica};
 use shardfeed_core::{GroupId, Hash};
 use shardfeed_sync::CircuitId;
-
 
 use super::control_message::{
     BlindedHead, ControlMessage, Hello, Verdict, blind_id, compute_challenge,
@@ -169,7 +166,11 @@ impl App {
                 session.has_peer_verdict = true;
                 session.has_refusal |= !matches!(verdict, Verdict::Accepted(_));
                 match verdict {
-                    Verdict::Accepted(keys) => { let batches = std::mem::take(&mut session.received_batches); let origin = Origin::Circuit(session.circuit.0); self.apply_transfer(session.group_id, &peer, origin, &batches, keys)?; }
+                    Verdict::Accepted(keys) => {
+                        let batches = std::mem::take(&mut session.received_batches);
+                        let origin = Origin::Circuit(session.circuit.0);
+                        self.apply_transfer(session.group_id, &peer, origin, &batches, keys)?;
+                    }
                     Verdict::Removed(notice) => {
                         self.apply_removal_notice(session.group_id, &notice)?
                     }
@@ -247,16 +248,18 @@ impl App {
         };
         let ledger = self.load_ledger(session.group_id)?;
         let standing = self.get_peer_standing(session.group_id, peer)?;
-tracing::debug!(user_id = ?self.get_user_id(), peer = ?peer.membership, ?standing, "answering a control session");
-let build_notice = |membership| RemovalNotice::build(&ledger.roster, &ledger.graph, membership);
-let verdict = match standing {
+        tracing::debug!(user_id = ?self.get_user_id(), peer = ?peer.membership, ?standing, "answering a control session");
+        let build_notice =
+            |membership| RemovalNotice::build(&ledger.roster, &ledger.graph, membership);
+        let verdict = match standing {
             Standing::Revoked => Verdict::Refused,
             Standing::Active(_, role) if !ledger.roster.is_removed(&peer.membership) => {
                 self.queue_membership_entries(session, &hello)?;
-                Verdict::Accepted(self.list_missing_keys(session, &hello, role)?)
+                Verdict::Accepted(self.list_missing_keys(session, &hello, &ledger.roster, role)?)
             }
             // An invitation ends with its inviter, unless the removal saw it.
-_ => build_notice(peer.membership).or_else(|| build_notice(hello.invitation?.get_signer()))
+            _ => build_notice(peer.membership)
+                .or_else(|| build_notice(hello.invitation?.get_signer()))
                 .map_or(Verdict::Refused, |notice| {
                     Verdict::Removed(Box::new(notice))
                 }),
@@ -312,6 +315,7 @@ _ => build_notice(peer.membership).or_else(|| build_notice(hello.invitation?.get
         &self,
         session: &ControlSession,
         hello: &Hello,
+        roster: &Roster,
         peer_role: Role,
     ) -> Result<Vec<EpochKey>> {
         let remote_epochs: BTreeMap<_, _> = hello.epochs.iter().copied().collect();
@@ -327,9 +331,10 @@ _ => build_notice(peer.membership).or_else(|| build_notice(hello.invitation?.get
                 };
                 let remote_can_read =
                     remote_epochs.get(&blind_id(&session.handshake_hash, &epoch_id.0));
-                (remote_can_read < Some(&key.can_read())).then_some(key)
+                // A rebuilt store can hold a key without the operations before its epoch.
+                (roster.is_known_epoch(epoch_id) && remote_can_read < Some(&key.can_read()))
+                    .then_some(key)
             });
         Ok(keys.collect())
     }
-
 }

@@ -38,27 +38,34 @@ impl App {
             .map_err(|error| Error::InvalidArgument(error.to_string()))?;
         let group_id = invitation.descriptor.compute_group_id();
         let group = self.verify_invitation(invitation)?;
-if self.get_record(group_id).is_ok_and(|record| record.invitation != group.invitation) { self.reopen_membership(group_id, &group)?; }
-self.advance_membership(group)?;
+        if self
+            .get_record(group_id)
+            .is_ok_and(|record| record.invitation != group.invitation)
+        {
+            self.reopen_membership(group_id, &group)?;
+        }
+        self.advance_membership(group)?;
         self.join_group(group_id)?;
         Ok(group_id)
     }
 
     /// Handles a new invitation to a membership that this device considers ended. An exclusion may
-/// have proved void, and a departure may have reached only a member that was itself removed.
-fn reopen_membership(&mut self, group_id: GroupId, group: &SharedGroup) -> Result<()> {
-let holds_departure = self.load_ledger(group_id)?.has_left(group.membership);
-self.update_record(group_id, |record| {
-if record.membership == group.membership && record.state != GroupState::Member {
-record.invitation = group.invitation.clone();
-match record.state {
-GroupState::Excluded => record.state = GroupState::Joining,
-GroupState::Left => record.is_departure_pending = holds_departure,
-_ => {}
-}}})
-}
+    /// have proved void, and a departure may have reached only a member that was itself removed.
+    fn reopen_membership(&mut self, group_id: GroupId, group: &SharedGroup) -> Result<()> {
+        let holds_departure = self.load_ledger(group_id)?.has_left(group.membership);
+        self.update_record(group_id, |record| {
+            if record.membership == group.membership && record.state != GroupState::Member {
+                record.invitation = group.invitation.clone();
+                match record.state {
+                    GroupState::Excluded => record.state = GroupState::Joining,
+                    GroupState::Left => record.is_departure_pending = holds_departure,
+                    _ => {}
+                }
+            }
+        })
+    }
 
-fn verify_invitation(&self, invitation: Invitation) -> Result<SharedGroup> {
+    fn verify_invitation(&self, invitation: Invitation) -> Result<SharedGroup> {
         let (membership, role) = invitation
             .verify_invitee()
             .ok_or_else(|| Error::InvalidArgument("invite_code has an invalid signature".into()))?;
@@ -117,13 +124,14 @@ fn verify_invitation(&self, invitation: Invitation) -> Result<SharedGroup> {
         let Ok(group) = self.verify_invitation(invitation) else {
             return Ok(());
         };
-        if self.groups.by_id.contains_key(&group_id) { self.reopen_membership(group_id, &group)?; }
+        if self.groups.by_id.contains_key(&group_id) {
+            self.reopen_membership(group_id, &group)?;
+        }
         if self.advance_membership(group)? {
             // The inviter may not have known all of this user's devices.
             self.share_group(group_id)?;
         }
         self.update_record(group_id, |record| {
-            
             for key in keys {
                 let is_confirmed = record.keys.get(&key.compute_epoch_id()).is_some();
                 if is_confirmed {

@@ -117,7 +117,12 @@ impl App {
             .is_own_devices_group(group_id)
             .then_some(Topic::PrivateShards(record.membership.user_id));
         for topic in [Topic::Group(group_id)].into_iter().chain(private_shards) {
-            actions.push(match sync_key.clone() {
+            // A key identifies a channel, so two topics cannot share one.
+            let key = sync_key.as_ref().map(|key| match topic {
+                Topic::PrivateShards(_) => key.derive_secret("private shards sync key", &[]),
+                _ => key.clone(),
+            });
+            actions.push(match key {
                 None => Action::Unsubscribe(topic),
                 key => Action::Subscribe {
                     subscription: topic.into(),
@@ -213,7 +218,9 @@ impl GroupRecord {
                     GroupState::Excluded
                 };
             }
-            Standing::Revoked | Standing::Unknown => self.state = GroupState::Excluded,
+            Standing::Revoked => self.state = GroupState::Excluded,
+            // The addition became void, or a damaged store lost it.
+            Standing::Unknown => self.state = GroupState::Joining,
         }
     }
 

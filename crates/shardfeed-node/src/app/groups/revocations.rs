@@ -73,7 +73,10 @@ impl App {
             // A device announces a log when it joins a group, but it is in its own user's from the start.
             let device_ids: Vec<_> = if self.is_own_devices_group(group_id) && is_own_user {
                 let writers = self.store.list_device_certificates(&user_id)?;
-writers.iter().map(|writer| writer.proof().device_id()).collect()
+                writers
+                    .iter()
+                    .map(|writer| writer.proof().device_id())
+                    .collect()
             } else {
                 self.list_joined_devices(group_id, user_id)?
             };

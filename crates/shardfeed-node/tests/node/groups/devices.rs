@@ -57,7 +57,11 @@ fn revoked_device_gets_nothing_from_a_member_that_does_not_follow_its_user() {
 fn follower_rekeys_when_only_the_root_shows_the_revocation() {
     let mut fixture = Fixture::new(3);
     let follower = fixture.add_member(RIGHT_RELAY);
-    fixture.call_with_user(follower, |app, _, user_id| app.follow_user(user_id, None), FOUNDER);
+    fixture.call_with_user(
+        follower,
+        |app, _, user_id| app.follow_user(user_id, None),
+        FOUNDER,
+    );
     let stolen = link_device(&mut fixture, FOUNDER, RIGHT_RELAY);
     let first_epoch = fixture.assert_agreement(&[FOUNDER, follower, stolen]);
     fixture.start_partition();
@@ -69,7 +73,10 @@ fn follower_rekeys_when_only_the_root_shows_the_revocation() {
 
     fixture.network.run_for(DELIVERY_TIMEOUT);
     fixture.send_message(follower, "after");
-    assert_ne!(fixture.get_view(follower).unwrap().epoch_id, Some(first_epoch));
+    assert_ne!(
+        fixture.get_view(follower).unwrap().epoch_id,
+        Some(first_epoch)
+    );
     fixture.network.connect(stolen, follower);
     fixture.network.run_for(DELIVERY_TIMEOUT);
     assert_eq!(fixture.count_ciphertexts(stolen), 0);

@@ -26,28 +26,57 @@ pub(super) struct Fixture {
 
 impl Fixture {
     pub(super) fn new(seed: u64) -> Self {
-        _ = tracing_subscriber::fmt().with_env_filter(tracing_subscriber::EnvFilter::from_default_env()).with_test_writer().without_time().try_init();
-let mut network = Network::new(seed);
-        assert_eq!([network.add_relay(), network.add_relay(), network.add_device()], [LEFT_RELAY, RIGHT_RELAY, FOUNDER]);
+        _ = tracing_subscriber::fmt()
+            .with_env_filter(tracing_subscriber::EnvFilter::from_default_env())
+            .with_test_writer()
+            .without_time()
+            .try_init();
+        let mut network = Network::new(seed);
+        assert_eq!(
+            [
+                network.add_relay(),
+                network.add_relay(),
+                network.add_device()
+            ],
+            [LEFT_RELAY, RIGHT_RELAY, FOUNDER]
+        );
         network.connect(LEFT_RELAY, RIGHT_RELAY);
         network.connect(FOUNDER, LEFT_RELAY);
-        let group = NewGroup { name: "Irrigation".into(), members_can_invite: true };
-        let group_id = network.call(FOUNDER, |app| app.create_group(group)).unwrap();
+        let group = NewGroup {
+            name: "Irrigation".into(),
+            members_can_invite: true,
+        };
+        let group_id = network
+            .call(FOUNDER, |app| app.create_group(group))
+            .unwrap();
         Self { network, group_id }
     }
 
-    pub(super) fn try_call<T>(&mut self, node: NodeIndex, operation: impl FnOnce(&mut App, GroupId) -> Result<T>) -> Result<T> {
+    pub(super) fn try_call<T>(
+        &mut self,
+        node: NodeIndex,
+        operation: impl FnOnce(&mut App, GroupId) -> Result<T>,
+    ) -> Result<T> {
         self.network.call(node, |app| operation(app, self.group_id))
     }
 
     #[track_caller]
-    pub(super) fn call<T>(&mut self, node: NodeIndex, operation: impl FnOnce(&mut App, GroupId) -> Result<T>) -> T {
+    pub(super) fn call<T>(
+        &mut self,
+        node: NodeIndex,
+        operation: impl FnOnce(&mut App, GroupId) -> Result<T>,
+    ) -> T {
         self.try_call(node, operation).unwrap()
     }
 
     /// Calls `operation` on `node` with the user of `target`.
     #[track_caller]
-    pub(super) fn call_with_user<T>(&mut self, node: NodeIndex, operation: fn(&mut App, GroupId, UserId) -> Result<T>, target: NodeIndex) -> T {
+    pub(super) fn call_with_user<T>(
+        &mut self,
+        node: NodeIndex,
+        operation: fn(&mut App, GroupId, UserId) -> Result<T>,
+        target: NodeIndex,
+    ) -> T {
         let user_id = self.get_user_id(target);
         self.call(node, |app, group_id| operation(app, group_id, user_id))
     }
@@ -61,7 +90,10 @@ let mut network = Network::new(seed);
     }
 
     pub(super) fn add_device(&mut self, relay: NodeIndex, identity: IdentitySource) -> NodeIndex {
-        let node = self.network.add_node(AppConfig { identity, ..AppConfig::default() });
+        let node = self.network.add_node(AppConfig {
+            identity,
+            ..AppConfig::default()
+        });
         self.network.connect(node, relay);
         node
     }
@@ -78,7 +110,9 @@ let mut network = Network::new(seed);
     pub(super) fn add_admin(&mut self, relay: NodeIndex) -> NodeIndex {
         let node = self.add_member(relay);
         self.call_with_user(FOUNDER, App::appoint_admin, node);
-        self.wait_for_value(Some(MemberRole::Admin), |fixture| fixture.get_view(node)?.role);
+        self.wait_for_value(Some(MemberRole::Admin), |fixture| {
+            fixture.get_view(node)?.role
+        });
         node
     }
 
@@ -101,27 +135,51 @@ let mut network = Network::new(seed);
 
     #[track_caller]
     pub(super) fn send_message(&mut self, node: NodeIndex, text: &str) {
-        self.call(node, |app, group_id| app.publish_entry(&NewEntry::new(Audience::Group(group_id), &json!({"text": text}))));
+        self.call(node, |app, group_id| {
+            app.publish_entry(&NewEntry::new(
+                Audience::Group(group_id),
+                &json!({"text": text}),
+            ))
+        });
     }
 
     pub(super) fn list_texts(&mut self, node: NodeIndex) -> BTreeSet<String> {
-        let query = EntryQuery { group_id: Some(self.group_id), ..EntryQuery::default() };
-        let page = self.call(node, |app, _| app.list_entries(&query, &PageRequest::default()));
-        page.entries.iter().map(|entry| entry.parse_content()["text"].as_str().unwrap().to_owned()).collect()
+        let query = EntryQuery {
+            group_id: Some(self.group_id),
+            ..EntryQuery::default()
+        };
+        let page = self.call(node, |app, _| {
+            app.list_entries(&query, &PageRequest::default())
+        });
+        page.entries
+            .iter()
+            .map(|entry| entry.parse_content()["text"].as_str().unwrap().to_owned())
+            .collect()
     }
 
     /// Counts the stored messages, whether or not `node` can decrypt or shows them.
     pub(super) fn count_ciphertexts(&mut self, node: NodeIndex) -> u64 {
-        let logs = self.call(node, |app, group_id| Ok(app.get_store().list_logs_of_kind(&Topic::Group(group_id), LogKind::Group)?));
+        let logs = self.call(node, |app, group_id| {
+            Ok(app
+                .get_store()
+                .list_logs_of_kind(&Topic::Group(group_id), LogKind::Group)?)
+        });
         logs.iter().map(|log| log.head.sequence).sum()
     }
 
     pub(super) fn list_user_ids(&mut self, node: NodeIndex) -> BTreeSet<UserId> {
-        self.call(node, App::list_members).iter().map(|member| member.user_id).collect()
+        self.call(node, App::list_members)
+            .iter()
+            .map(|member| member.user_id)
+            .collect()
     }
 
     #[track_caller]
-    pub(super) fn wait_for_value<T: PartialEq + std::fmt::Debug>(&mut self, expected: T, mut read_value: impl FnMut(&mut Self) -> T) {
+    pub(super) fn wait_for_value<T: PartialEq + std::fmt::Debug>(
+        &mut self,
+        expected: T,
+        mut read_value: impl FnMut(&mut Self) -> T,
+    ) {
         let deadline = self.network.get_elapsed_time() + DELIVERY_TIMEOUT;
         while read_value(self) != expected && self.network.get_elapsed_time() < deadline {
             self.network.run_for(Duration::from_millis(100));
@@ -136,7 +194,9 @@ let mut network = Network::new(seed);
 
     #[track_caller]
     pub(super) fn wait_for_texts(&mut self, node: NodeIndex, texts: &[&str]) {
-        self.wait_for_value(texts.iter().map(ToString::to_string).collect(), |fixture| fixture.list_texts(node));
+        self.wait_for_value(texts.iter().map(ToString::to_string).collect(), |fixture| {
+            fixture.list_texts(node)
+        });
     }
 
     /// Asserts that after the delivery timeout `members` list exactly their users and share an
@@ -147,7 +207,9 @@ let mut network = Network::new(seed);
         let user_ids: BTreeSet<_> = members.iter().map(|node| self.get_user_id(*node)).collect();
         let epoch_id = self.get_view(members[0]).unwrap().epoch_id;
         for &node in members {
-            let view = self.get_view(node).unwrap(); assert_eq!(self.list_user_ids(node), user_ids, "{node:?} {view:?}"); assert_eq!(view.epoch_id, epoch_id, "{node:?} {view:?}");
+            let view = self.get_view(node).unwrap();
+            assert_eq!(self.list_user_ids(node), user_ids, "{node:?} {view:?}");
+            assert_eq!(view.epoch_id, epoch_id, "{node:?} {view:?}");
         }
         epoch_id.unwrap()
     }

@@ -23,7 +23,10 @@ fn excluded_member_and_relays_receive_no_ciphertext() {
     assert_ne!(fixture.assert_agreement(&[FOUNDER, member]), first_epoch);
     fixture.wait_for_texts(member, &["before", "after"]);
     fixture.wait_for_state(excluded, GroupState::Excluded);
-    assert_eq!([excluded, LEFT_RELAY, RIGHT_RELAY].map(|node| fixture.count_ciphertexts(node)), [1, 0, 0]);
+    assert_eq!(
+        [excluded, LEFT_RELAY, RIGHT_RELAY].map(|node| fixture.count_ciphertexts(node)),
+        [1, 0, 0]
+    );
 }
 
 #[test]
@@ -38,7 +41,11 @@ fn invitee_excluded_before_joining_gets_only_a_notice() {
 
     fixture.call(invitee, |app, _| app.join_group_by_code(&invite_code));
     fixture.wait_for_state(invitee, GroupState::Excluded);
-    let logs = fixture.call(invitee, |app, group_id| Ok(app.get_store().list_topic_logs(&shardfeed_core::Topic::Group(group_id))?));
+    let logs = fixture.call(invitee, |app, group_id| {
+        Ok(app
+            .get_store()
+            .list_topic_logs(&shardfeed_core::Topic::Group(group_id))?)
+    });
     assert_eq!(logs, []);
 }
 
@@ -89,7 +96,9 @@ fn wrong_clocks_do_not_affect_membership() {
     let member = fixture.add_device(RIGHT_RELAY, IdentitySource::NewUser);
     for (founder_clock_ms, text) in [(YEAR_2100_MS, "first"), (0, "second")] {
         fixture.network.set_wall_clock(FOUNDER, founder_clock_ms);
-        fixture.network.set_wall_clock(member, YEAR_2100_MS - founder_clock_ms);
+        fixture
+            .network
+            .set_wall_clock(member, YEAR_2100_MS - founder_clock_ms);
         fixture.call_with_user(FOUNDER, App::invite_member, member);
         fixture.accept_invitation(member);
         fixture.send_message(member, text);
@@ -111,7 +120,13 @@ fn departure_survives_a_crash_and_then_opens_no_circuits() {
     fixture.end_partition();
     fixture.assert_agreement(&[FOUNDER]);
 
-    let count_circuits = |fixture: &Fixture| fixture.network.get_engine(member).get_traffic().circuit_count;
+    let count_circuits = |fixture: &Fixture| {
+        fixture
+            .network
+            .get_engine(member)
+            .get_traffic()
+            .circuit_count
+    };
     let circuit_count = count_circuits(&fixture);
     fixture.network.run_for(DELIVERY_TIMEOUT * 5);
     assert_eq!(count_circuits(&fixture), circuit_count);
@@ -123,21 +138,27 @@ fn perform_random_action(fixture: &mut Fixture, nodes: &[NodeIndex], rng: &mut S
     let user_id = fixture.get_user_id(target);
     let state = fixture.get_view(node).map(|group| group.state);
     let action = rng.random_range(0..12);
-tracing::info!(?node, ?state, action, ?target);
-match (state, action) {
+    tracing::info!(?node, ?state, action, ?target);
+    match (state, action) {
         (Some(GroupState::Invited), 1..) => fixture.call(node, App::join_group),
         (Some(_), 0) if node != FOUNDER => fixture.call(node, App::leave_group),
         (_, 1..=3) => _ = fixture.try_call(node, |app, id| app.invite_member(id, user_id)),
         (_, 4) => _ = fixture.try_call(node, |app, id| app.appoint_admin(id, user_id)),
-        (_, 5..=7) if target != FOUNDER => _ = fixture.try_call(node, |app, id| app.exclude_member(id, user_id)),
+        (_, 5..=7) if target != FOUNDER => {
+            _ = fixture.try_call(node, |app, id| app.exclude_member(id, user_id))
+        }
         (_, 8) => {
             let store = fixture.network.crash_node(node);
             fixture.network.start_node(node, store).unwrap();
         }
-        (Some(GroupState::Member), _) => fixture.send_message(node, &rng.random::<u32>().to_string()),
+        (Some(GroupState::Member), _) => {
+            fixture.send_message(node, &rng.random::<u32>().to_string())
+        }
         _ => {}
     }
-    fixture.network.run_for(std::time::Duration::from_millis(rng.random_range(0..3000)));
+    fixture
+        .network
+        .run_for(std::time::Duration::from_millis(rng.random_range(0..3000)));
 }
 
 fn run_random_changes(seed: u64) {
@@ -145,7 +166,10 @@ fn run_random_changes(seed: u64) {
     let mut fixture = Fixture::new(seed);
     let mut nodes = vec![FOUNDER, fixture.add_admin(RIGHT_RELAY)];
     for relay in [LEFT_RELAY, RIGHT_RELAY] {
-        nodes.extend([fixture.add_member(relay), fixture.add_device(relay, IdentitySource::NewUser)]);
+        nodes.extend([
+            fixture.add_member(relay),
+            fixture.add_device(relay, IdentitySource::NewUser),
+        ]);
     }
     for step in 0..60 {
         match step % 30 {
@@ -161,15 +185,28 @@ fn run_random_changes(seed: u64) {
     fixture.network.run_for(DELIVERY_TIMEOUT);
 
     let roster = fixture.list_user_ids(FOUNDER);
-    let (members, others): (Vec<_>, Vec<_>) = nodes.into_iter().partition(|node| roster.contains(&fixture.get_user_id(*node)));
-    let ciphertext_counts: Vec<_> = others.iter().map(|node| fixture.count_ciphertexts(*node)).collect();
+    let (members, others): (Vec<_>, Vec<_>) = nodes
+        .into_iter()
+        .partition(|node| roster.contains(&fixture.get_user_id(*node)));
+    let ciphertext_counts: Vec<_> = others
+        .iter()
+        .map(|node| fixture.count_ciphertexts(*node))
+        .collect();
     fixture.send_message(FOUNDER, "last");
     fixture.assert_agreement(&members);
     for node in members {
-        assert_eq!(fixture.list_texts(node), fixture.list_texts(FOUNDER), "{node:?}");
+        assert_eq!(
+            fixture.list_texts(node),
+            fixture.list_texts(FOUNDER),
+            "{node:?}"
+        );
     }
     for (node, ciphertext_count) in others.into_iter().zip(ciphertext_counts) {
-        assert_eq!(fixture.count_ciphertexts(node), ciphertext_count, "{node:?}");
+        assert_eq!(
+            fixture.count_ciphertexts(node),
+            ciphertext_count,
+            "{node:?}"
+        );
         let state = fixture.get_view(node).map(|group| group.state);
         assert_ne!(state, Some(GroupState::Member), "{node:?}");
     }

@@ -11,7 +11,11 @@ fn create_mirrored_group(seed: u64) -> Fixture {
     fixture.send_message(FOUNDER, "history");
     fixture.call_with_user(FOUNDER, App::add_mirror, LEFT_RELAY);
     fixture.network.run_for(DELIVERY_TIMEOUT);
-    assert_eq!(fixture.count_ciphertexts(LEFT_RELAY), 0, "the operator has not accepted");
+    assert_eq!(
+        fixture.count_ciphertexts(LEFT_RELAY),
+        0,
+        "the operator has not accepted"
+    );
     fixture.accept_invitation(LEFT_RELAY);
     fixture
 }
