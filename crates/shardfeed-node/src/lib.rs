@@ -11,4 +11,4 @@ pub mod testing;
 pub use app::App;
 pub use error::{Error, Result};
 pub use event::Event;
-pub use runtime::{Node, NodeConfig};
+pub use runtime::{BlobLocation, BlobReader, BlobWriter, Node, NodeConfig};

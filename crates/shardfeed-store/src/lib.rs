@@ -8,6 +8,7 @@
 
 mod authors;
 mod backup;
+mod blob_store;
 mod database;
 mod directory;
 mod entries;
@@ -28,6 +29,7 @@ mod transaction;
 
 pub use authors::AuthorUsage;
 pub use backup::Snapshot;
+pub use blob_store::{BlobArea, BlobStore, BlobUpload};
 pub use directory::DATABASE_FILE_NAME;
 pub use entries::EntryRow;
 pub use error::StoreError;

@@ -1,5 +1,6 @@
 //! The command line. Every subcommand except `run`, `demo` and `relay setup` is a client of the HTTP API.
 
+mod blobs;
 mod context;
 mod devices;
 mod doctor;
@@ -59,6 +60,9 @@ enum Command {
     /// Create, join and manage private groups
     #[command(subcommand)]
     Group(groups::Command),
+    /// Add, fetch and delete files
+    #[command(subcommand)]
+    Blob(blobs::Command),
     #[command(flatten)]
     Node(node::Command),
     #[command(flatten)]
@@ -112,6 +116,7 @@ fn run_command(arguments: Arguments) -> Result<()> {
         Command::Follows(command) => follows::run_command(&context, command),
         Command::Device(command) => devices::run_command(&context, command),
         Command::RecoveryPhrase(arguments) => devices::run_phrase_command(&context, &arguments),
+        Command::Blob(command) => blobs::run_command(&context, command),
         Command::Group(command) => groups::run_command(&context, command),
         Command::Node(command) => node::run_command(&context, command),
         Command::Storage(command) => storage::run_command(&context, command),

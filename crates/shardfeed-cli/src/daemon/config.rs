@@ -45,6 +45,9 @@ pub(crate) struct Config {
     /// Limit the upload rate over all links [default: no limit]
     #[arg(long, value_name = "KBIT_S")]
     pub(crate) max_upload_kbit_s: Option<NonZeroU32>,
+    /// The quota for fetched files; your own files do not count [default: 2048]
+    #[arg(long, value_name = "MIB")]
+    pub(crate) file_cache_mib: Option<u32>,
     /// The format of the log on standard error [default: text]
     #[arg(long)]
     pub(crate) log_format: Option<LogFormat>,
@@ -116,6 +119,9 @@ impl Config {
             .map(|peer| peer.parse())
             .collect::<Result<_, _>>()?;
         config.engine.max_upload_bytes_per_second = self.max_upload_kbit_s.map(to_bytes_per_second);
+        if let Some(mebibytes) = self.file_cache_mib {
+            config.blob_cache_bytes = u64::from(mebibytes) << 20;
+        }
         Ok(config)
     }
 }

@@ -50,7 +50,7 @@ impl ApiError {
 
     fn code(&self) -> &'static str {
         match self.status {
-            StatusCode::BAD_REQUEST => "invalid_argument",
+            StatusCode::BAD_REQUEST | StatusCode::RANGE_NOT_SATISFIABLE => "invalid_argument",
             StatusCode::UNAUTHORIZED => "unauthorized",
             StatusCode::FORBIDDEN => "forbidden",
             StatusCode::NOT_FOUND => "not_found",

@@ -30,7 +30,11 @@ pub(super) fn create_router() -> ApiRouter {
     responses((status = OK, content_type = "application/openmetrics-text", body = String)))]
 async fn get_metrics(State(node): State<Node>) -> Result<impl IntoResponse, ApiError> {
     let mut registry = Registry::with_prefix("shardfeed");
-    register_gauges(&mut registry, &node.get_status().await?);
+    register_gauges(
+        &mut registry,
+        &node.get_status().await?,
+        node.get_blob_cache_bytes().await?,
+    );
     register_counters(&mut registry, &node.get_traffic().await?);
     let mut text = String::new();
     encode(&mut text, &registry)
@@ -38,7 +42,7 @@ async fn get_metrics(State(node): State<Node>) -> Result<impl IntoResponse, ApiE
     Ok(([(header::CONTENT_TYPE, CONTENT_TYPE)], text))
 }
 
-fn register_gauges(registry: &mut Registry, status: &Status) {
+fn register_gauges(registry: &mut Registry, status: &Status, file_cache_bytes: u64) {
     let count_peers =
         |filter: fn(&&PeerStatus) -> bool| status.peers.iter().filter(filter).count() as u64;
     let mut add_gauge =
@@ -66,6 +70,7 @@ fn register_gauges(registry: &mut Registry, status: &Status) {
         "Dialled peers that are not connected",
         count_peers(|peer| !peer.connected),
     );
+    add_gauge("file_cache_bytes", "Fetched files", file_cache_bytes);
     if let Some(memory) = memory_stats::memory_stats() {
         add_gauge(
             "resident_memory_bytes",

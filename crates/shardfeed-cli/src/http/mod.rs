@@ -3,6 +3,7 @@
 //! Each area of the API is a module with a `create_router` function, merged in [`create_api`].
 
 mod access;
+mod blobs;
 mod devices;
 mod entries;
 mod error;
@@ -76,6 +77,7 @@ struct BaseDocument;
 
 fn create_api() -> ApiRouter {
     OpenApiRouter::with_openapi(BaseDocument::openapi())
+        .merge(blobs::create_router())
         .merge(devices::create_router())
         .merge(entries::create_router())
         .merge(events::create_router())

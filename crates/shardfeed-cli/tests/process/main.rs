@@ -3,6 +3,7 @@
 pub mod harness;
 
 mod api;
+mod blobs;
 mod commands;
 mod daemon;
 mod groups;

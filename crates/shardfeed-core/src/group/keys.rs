@@ -60,6 +60,11 @@ impl EpochKey {
         Some([&self.compute_epoch_id().0[..EPOCH_PREFIX_BYTES], &sealed].concat())
     }
 
+    /// Derives the key of the epoch's file transfers. Returns `None` for a sync-only key.
+    pub fn derive_file_key(&self) -> Option<Secret> {
+        Some(self.derive_read_key()?.derive_secret("epoch file key", &[]))
+    }
+
     fn derive_read_key(&self) -> Option<Secret> {
         match self {
             Self::Secret(secret) => Some(secret.derive_secret("epoch read key", &[])),

@@ -60,7 +60,7 @@ impl Node {
         self.call(|app| Ok(app.store.check_integrity()?)).await
     }
 
-    /// Copies the store into `output_directory` while the node keeps running, and returns the
+    /// Copies the store and uploads into `output_directory` while the node keeps running, and returns the
     /// size in bytes. The copy holds this device's keys and works as a data directory.
     pub async fn create_backup(&self, output_directory: PathBuf) -> Result<u64> {
         let snapshot = loop {
@@ -69,7 +69,11 @@ impl Node {
                 None => tokio::time::sleep(SNAPSHOT_RETRY_INTERVAL).await,
             }
         };
-        match tokio::task::spawn_blocking(move || snapshot.write_backup(&output_directory)).await {
+        let copy = self.blobs.call_store(move |blobs| {
+            Ok(snapshot.write_backup(&output_directory)?
+                + blobs.copy_own_blobs(&output_directory)?)
+        });
+        match copy.await {
             Ok(Err(StoreError::Io { path, source })) => Err(match source.kind() {
                 io::ErrorKind::AlreadyExists => {
                     Error::Conflict(format!("{} already exists", path.display()))

@@ -201,6 +201,7 @@ impl Engine {
             .flatten();
         self.router
             .handle_link_up(now, link, &peer, saved_state.as_deref());
+        self.files.handle_link_up(link, &peer);
         self.replicator
             .open_link_session(now, &mut self.app.store, link, &peer);
         self.outputs.push_back(Output::Event(Event::Peers));
@@ -220,7 +221,11 @@ impl Engine {
                     self.reject_link(link, &error);
                 }
             }
-            Protocol::File => self.reject_link(link, &"unexpected file transfer message"),
+            Protocol::File => {
+                if let Err(error) = self.files.router.handle_message(now, link, message) {
+                    self.reject_link(link, &error);
+                }
+            }
         }
     }
 
@@ -271,6 +276,7 @@ impl Engine {
             .unzip();
         if let Some(key) = key {
             self.connections.by_key.remove(&(key, link));
+            self.files.handle_link_down(link);
             self.outputs.push_back(Output::Event(Event::Peers));
         }
         for peer in self.peers.values_mut() {

@@ -7,6 +7,7 @@
 mod channels;
 mod connections;
 mod dispatch;
+mod files;
 mod peers;
 mod status;
 mod transmit;
@@ -20,6 +21,7 @@ use shardfeed_core::replica::TopicChange;
 use shardfeed_core::{Instant, SeededRng};
 use shardfeed_store::{Store, StoreError};
 pub use shardfeed_sync::LinkId;
+use shardfeed_sync::files::{RouteEvent, RouteId};
 use shardfeed_sync::link::EgressScheduler;
 use shardfeed_sync::router::{Router, RouterConfig};
 use shardfeed_sync::session::{Replicator, ReplicatorConfig, SessionId};
@@ -27,6 +29,8 @@ use shardfeed_sync::session::{Replicator, ReplicatorConfig, SessionId};
 use self::channels::Channels;
 use self::connections::Connections;
 pub use self::connections::{MAX_DEVICE_LINKS, MAX_PENDING_HANDSHAKES, MAX_RELAY_LINKS};
+use self::files::Files;
+pub(crate) use self::files::RouteCommand;
 use self::peers::Peer;
 pub use self::peers::{MAX_PEERS, PeerAddress, PeerSource};
 pub use self::status::{PeerStatus, TrafficCounters};
@@ -70,6 +74,8 @@ pub enum Output {
     Committed(Vec<TopicChange>),
     /// Deliver the event to the application.
     Event(Event),
+    /// Deliver the event to the handler of a file route.
+    Route(RouteId, RouteEvent),
 }
 
 /// One node: its links, sync sessions, router, application and store.
@@ -82,6 +88,7 @@ pub struct Engine {
     replicator: Replicator,
     router: Router,
     channels: Channels,
+    files: Files,
     /// Sessions to poll besides those that the replicator reports.
     ready_sessions: BTreeSet<SessionId>,
     outputs: VecDeque<Output>,
@@ -104,6 +111,7 @@ impl Engine {
             replicator,
             router,
             channels: Channels::default(),
+            files: Files::new(),
             ready_sessions: BTreeSet::new(),
             outputs: VecDeque::new(),
             traffic: TrafficCounters::default(),
@@ -169,6 +177,7 @@ impl Engine {
             self.links.poll_timeout(),
             self.replicator.poll_timeout(),
             self.router.poll_timeout(),
+            self.files.router.poll_timeout(),
             self.poll_dial_timeout(),
         ]
         .into_iter()
@@ -202,6 +211,7 @@ impl Engine {
         if is_due(self.router.poll_timeout()) {
             self.router.handle_timeout(now);
         }
+        self.files.router.handle_timeout(now);
         self.dial_due_peers();
     }
 

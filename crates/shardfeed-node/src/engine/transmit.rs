@@ -23,6 +23,7 @@ impl Engine {
     }
 
     pub(super) fn transmit_messages(&mut self) {
+        self.flush_file_outputs();
         loop {
             if let Some(session) = self
                 .replicator

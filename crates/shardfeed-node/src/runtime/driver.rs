@@ -8,15 +8,16 @@ use std::time::{Duration, SystemTime};
 
 use rand::SeedableRng;
 use shardfeed_core::{Instant, PeerKey, SeededRng};
-use shardfeed_store::{Store, StoreError};
+use shardfeed_store::{BlobStore, Store, StoreError};
 use shardfeed_sync::LinkId;
-use tokio::sync::{broadcast, mpsc};
+use tokio::sync::{broadcast, mpsc, oneshot};
 
+use super::blobs::BlobService;
 use super::connection::{Connection, Input, accept_streams, dial_stream};
 use super::discovery::Discovery;
 use super::{CommitObserver, NodeConfig, REQUEST_QUEUE_LENGTH, Transport};
 use crate::engine::{Clock, Engine, Output};
-use crate::{Event, Result};
+use crate::{Error, Event, Result};
 
 const INPUT_QUEUE_LENGTH: usize = 512;
 const RELAY_CACHE_SIZE_BYTES: u64 = 64 << 20;
@@ -56,6 +57,7 @@ pub(super) struct Driver {
     input_receiver: mpsc::Receiver<Input>,
     events: broadcast::Sender<Event>,
     commit_observer: Option<CommitObserver>,
+    pub(super) blobs: Arc<BlobService>,
 }
 
 impl Driver {
@@ -63,6 +65,7 @@ impl Driver {
         config: NodeConfig,
         transport: Arc<dyn Transport>,
         events: broadcast::Sender<Event>,
+        requests: mpsc::WeakSender<Request>,
     ) -> Result<Box<Self>> {
         let mut rng = SeededRng::from_rng(&mut rand::rng());
         let mut store = Store::open(&config.data_directory, &mut rng)?;
@@ -77,6 +80,8 @@ impl Driver {
             origin: tokio::time::Instant::now(),
             wall_clock_offset_ms: config.wall_clock_offset_ms,
         };
+        let blob_store = BlobStore::open(&config.data_directory, config.blob_cache_bytes);
+        let blobs = BlobService::new(blob_store, config.engine.app.is_relay, requests);
         let engine = Engine::open(config.engine, store, rng, clock.read_clock())?;
         let (input_sender, input_receiver) = mpsc::channel(INPUT_QUEUE_LENGTH);
         Ok(Box::new(Self {
@@ -88,6 +93,7 @@ impl Driver {
             input_receiver,
             events,
             commit_observer: config.commit_observer,
+            blobs,
         }))
     }
 
@@ -103,6 +109,7 @@ impl Driver {
     ) {
         let listener = accept_streams(self.transport.clone(), self.input_sender.clone());
         let input_sender = self.input_sender.clone();
+        let blobs = self.blobs.clone();
         let browser = async {
             if let Some(discovery) = discovery {
                 discovery.report_peers(input_sender).await;
@@ -121,6 +128,7 @@ impl Driver {
             _ = async { tokio::join!(listener, browser) } => {}
             () = steps => {}
         }
+        blobs.close_routes();
     }
 
     async fn wait_for_work(
@@ -227,9 +235,31 @@ impl Driver {
                     observer(&changes);
                 }
             }
-            Output::Event(event) => drop(self.events.send(event)),
+            Output::Event(event) => {
+                if let Event::Group { group_id } = event {
+                    self.blobs.handle_group_change(group_id);
+                }
+                drop(self.events.send(event));
+            }
+            Output::Route(route, event) => self.blobs.handle_route_event(route, event),
         }
     }
+}
+
+/// Runs `operation` in the engine's next step and returns once its writes are durable.
+pub(super) async fn submit_call<T: Send + 'static>(
+    requests: &mpsc::Sender<Request>,
+    operation: impl FnOnce(&mut Engine) -> Result<T> + Send + 'static,
+) -> Result<T> {
+    let (reply, reply_receiver) = oneshot::channel();
+    let request = Request::Call(Box::new(move |engine| {
+        let result = operation(engine);
+        Box::new(move |commit_result| {
+            drop(reply.send(result.and_then(|value| Ok(commit_result.map(|()| value)?))))
+        })
+    }));
+    requests.send(request).await.map_err(|_| Error::Stopped)?;
+    reply_receiver.await.map_err(|_| Error::Stopped)?
 }
 
 /// Runs `work` on the blocking pool. Returns `None` if the runtime is shutting down.

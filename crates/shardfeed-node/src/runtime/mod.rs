@@ -1,6 +1,7 @@
 //! Runs an [`Engine`] on tokio. A node has no threads and no global state of its own: it is a few
 //! tasks, and its steps run on the runtime's blocking pool.
 
+mod blobs;
 mod connection;
 mod discovery;
 mod driver;
@@ -12,9 +13,11 @@ use std::sync::Arc;
 
 use shardfeed_core::PeerKey;
 use shardfeed_core::replica::TopicChange;
-use tokio::sync::{broadcast, mpsc, oneshot};
+use tokio::sync::{broadcast, mpsc};
 use tracing::Instrument;
 
+use self::blobs::BlobService;
+pub use self::blobs::{BlobLocation, BlobReader, BlobWriter, DEFAULT_BLOB_CACHE_BYTES};
 use self::discovery::Discovery;
 use self::driver::{Driver, Request};
 pub use self::transport::{BoxedFuture, BoxedStream, Stream, TcpTransport, Transport};
@@ -43,6 +46,8 @@ pub struct NodeConfig {
     pub transport: Option<Arc<dyn Transport>>,
     /// The size of the store's page cache, if not the default for the node's role.
     pub cache_size_bytes: Option<u64>,
+    /// The quota for fetched files. Files uploaded on this device do not count.
+    pub blob_cache_bytes: u64,
     /// Unlike events, the observer misses nothing, and the node waits for it.
     pub commit_observer: Option<CommitObserver>,
     /// Added to the system time in timestamps.
@@ -59,6 +64,7 @@ impl NodeConfig {
             discovery: false,
             transport: None,
             cache_size_bytes: None,
+            blob_cache_bytes: DEFAULT_BLOB_CACHE_BYTES,
             commit_observer: None,
             wall_clock_offset_ms: 0,
         }
@@ -72,6 +78,7 @@ pub struct Node {
     events: Arc<broadcast::Receiver<Event>>,
     listen_address: Option<SocketAddr>,
     peer_key: PeerKey,
+    pub(crate) blobs: Arc<BlobService>,
 }
 
 impl Node {
@@ -96,10 +103,13 @@ impl Node {
         let discovery_address = listen_address.filter(|_| config.discovery);
         let (requests, request_receiver) = mpsc::channel(REQUEST_QUEUE_LENGTH);
         let (event_sender, events) = broadcast::channel(EVENT_QUEUE_LENGTH);
-        let driver = driver::run_blocking(move || Driver::open(config, transport, event_sender))
-            .await
-            .ok_or(Error::Stopped)??;
-        let peer_key = driver.get_peer_key();
+        let weak_requests = requests.downgrade();
+        let driver = driver::run_blocking(move || {
+            Driver::open(config, transport, event_sender, weak_requests)
+        })
+        .await
+        .ok_or(Error::Stopped)??;
+        let (peer_key, blobs) = (driver.get_peer_key(), driver.blobs.clone());
         let discovery = discovery_address.and_then(|address| {
             Discovery::start(address)
                 .inspect_err(|error| tracing::warn!(%error, "cannot start mDNS discovery"))
@@ -111,6 +121,7 @@ impl Node {
             events: Arc::new(events),
             listen_address,
             peer_key,
+            blobs,
         })
     }
 
@@ -127,18 +138,7 @@ impl Node {
         &self,
         operation: impl FnOnce(&mut Engine) -> Result<T> + Send + 'static,
     ) -> Result<T> {
-        let (reply, reply_receiver) = oneshot::channel();
-        let request = Request::Call(Box::new(move |engine| {
-            let result = operation(engine);
-            Box::new(move |commit_result| {
-                drop(reply.send(result.and_then(|value| Ok(commit_result.map(|()| value)?))))
-            })
-        }));
-        self.requests
-            .send(request)
-            .await
-            .map_err(|_| Error::Stopped)?;
-        reply_receiver.await.map_err(|_| Error::Stopped)?
+        driver::submit_call(&self.requests, operation).await
     }
 
     /// Returns a stream of future events. A receiver that lags should query the state again.

@@ -273,7 +273,7 @@ impl Network {
                     self.streams.send_bytes(self.now, (node, link), bytes)
                 }
                 Output::Close(link) => self.streams.close_stream(self.now, (node, link)),
-                Output::Committed(_) => {}
+                Output::Committed(_) | Output::Route(..) => {}
                 Output::Event(event) => simulated.events.push(event),
             }
         }

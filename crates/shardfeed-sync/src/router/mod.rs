@@ -12,6 +12,7 @@ mod interest;
 mod keys;
 mod limits;
 mod local_end;
+mod lookup;
 mod meter;
 mod multicast;
 mod neighbour;

@@ -305,6 +305,16 @@ impl Replicator {
         self.node.events.pop_front()
     }
 
+    /// Lists the links whose sessions cover `topic`.
+    pub fn list_sharing_links(&self, topic: &Topic) -> Vec<LinkId> {
+        self.node
+            .index
+            .list_slots(topic)
+            .iter()
+            .map(|(link, _)| *link)
+            .collect()
+    }
+
     /// Whether the session exists and neither end has anything left to pull from the other.
     pub fn is_synced(&self, session: SessionId) -> bool {
         self.sessions

@@ -2,7 +2,7 @@
 
 use shardfeed_core::group::Role;
 use shardfeed_core::tree::LeafSpec;
-use shardfeed_core::{GroupId, UserId};
+use shardfeed_core::{GroupId, Secret, UserId};
 
 use super::record::GroupRecord;
 use crate::app::App;
@@ -45,6 +45,16 @@ impl App {
         body: &[u8],
     ) -> Result<Option<Vec<u8>>> {
         Ok(self.get_record(group_id)?.keys.open_content(&author, body))
+    }
+
+    /// Returns the key for file transfers, or `None` while a member lacks the current epoch.
+    pub(crate) fn derive_file_key(&mut self, group_id: GroupId) -> Result<Option<Secret>> {
+        self.review_changed_roster(group_id)?;
+        let record = self.get_record(group_id)?;
+        record.require_role(Role::Member)?;
+        Ok(record
+            .get_current_key()
+            .and_then(|key| key.derive_file_key()))
     }
 
     /// Announces this device's message log, which tells the other members that it has joined.

@@ -32,10 +32,10 @@ export async function uploadAttachment(file, groupId) {
 /**
  * Creates a download button, which a picture replaces once it has loaded.
  * @param {Attachment} attachment
- * @param {string | null} groupId
+ * @param {string} author
  */
-export function createAttachment(attachment, groupId) {
-  const path = appendQuery(`/v1/blobs/${attachment.blob_id}`, { group_id: groupId });
+export function createAttachment(attachment, author) {
+  const path = appendQuery(`/v1/blobs/${attachment.blob_id}`, { author });
   const button = createButton(
     createIcon("download"),
     () => downloadFile(path, attachment.name),

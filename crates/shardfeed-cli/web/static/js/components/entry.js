@@ -93,7 +93,7 @@ function getAuthorName(entry) {
 function createBody(entry) {
   const text = readString(entry.content.text);
   const attachments = readAttachments(entry).map((attachment) =>
-    createAttachment(attachment, entry.group_id),
+    createAttachment(attachment, entry.author),
   );
   return [
     entry.forked && createElement("p", { class: "notice" }, translate("forkedEntry")),

@@ -1,0 +1,104 @@
+//! `shardfeed blob`.
+
+use std::{
+    fs::File,
+    io,
+    path::{Path, PathBuf},
+};
+
+use anyhow::{Context as _, Result, ensure};
+use clap::Subcommand;
+use serde_json::json;
+use shardfeed_core::{BlobId, GroupId, UserId};
+use shardfeed_node::BlobWriter;
+use tempfile::NamedTempFile;
+
+use super::context::Context;
+use crate::{Method, append_query, read_json};
+
+#[derive(Subcommand)]
+pub(super) enum Command {
+    /// Store a file of up to 1 GiB and print its id
+    Add {
+        file: PathBuf,
+        /// Make the file private to this group [default: public]
+        #[arg(long = "group")]
+        group_id: Option<GroupId>,
+    },
+    /// Fetch a file; repeat the command to resume
+    Get {
+        blob_id: BlobId,
+        /// The file to create
+        output_file: PathBuf,
+        /// Who published a public file, which directs the search
+        #[arg(long, value_name = "USER_ID")]
+        author: Option<UserId>,
+    },
+    /// Delete this device's copy of a file
+    Delete { blob_id: BlobId },
+}
+
+pub(super) fn run_command(context: &Context, command: Command) -> Result<()> {
+    match command {
+        Command::Add { file, group_id } => upload_file(context, &file, group_id),
+        Command::Get {
+            blob_id,
+            output_file,
+            author,
+        } => {
+            let path = append_query(
+                &format!("/v1/blobs/{blob_id}"),
+                [("author", author.map(|id| id.to_string()))],
+            );
+            download_file(context, &path, &output_file)
+        }
+        Command::Delete { blob_id } => {
+            let response = context
+                .create_client()?
+                .delete(&format!("/v1/blobs/{blob_id}"))?;
+            context.print_response(&response, &format!("Deleted {blob_id}"))
+        }
+    }
+}
+
+fn upload_file(context: &Context, input_path: &Path, group_id: Option<GroupId>) -> Result<()> {
+    let metadata = input_path
+        .metadata()
+        .with_context(|| format!("cannot read {input_path:?}"))?;
+    ensure!(metadata.is_file(), "{input_path:?} is not a regular file");
+    // A refusal during the upload would surface as a closed connection, so check beforehand.
+    BlobWriter::check_size(metadata.len())?;
+    let client = context.create_client()?;
+    if let Some(group_id) = group_id {
+        let state = &client.get(&format!("/v1/groups/{group_id}"))?["state"];
+        ensure!(
+            state == "member",
+            "the state of group {group_id} is {state}; only a member can add a file"
+        );
+    }
+    let file = File::open(input_path).with_context(|| format!("cannot open {input_path:?}"))?;
+    let path = append_query(
+        "/v1/blobs",
+        [("group_id", group_id.map(|id| id.to_string()))],
+    );
+    context.print_field(
+        &read_json(client.send(Method::POST, &path, None, file)?)?,
+        "blob_id",
+    )
+}
+
+/// Creates `output_path` only once the whole file has arrived.
+fn download_file(context: &Context, path: &str, output_path: &Path) -> Result<()> {
+    ensure!(!output_path.exists(), "{output_path:?} already exists");
+    let directory = output_path.parent().unwrap_or(Path::new("."));
+    let mut file = NamedTempFile::new_in(directory)
+        .with_context(|| format!("cannot create {output_path:?}"))?;
+    let mut response = context.create_client()?.send(Method::GET, path, None, ())?;
+    let size = io::copy(&mut response, &mut file)
+        .context("the download was interrupted; repeat the command to resume")?;
+    file.persist_noclobber(output_path)?;
+    context.print_response(
+        &json!({"size": size}),
+        &format!("Wrote {size} bytes to {}", output_path.display()),
+    )
+}

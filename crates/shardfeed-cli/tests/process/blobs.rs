@@ -1,0 +1,306 @@
+//! File transfer between real processes.
+
+use std::{
+    fs,
+    io::{Read, Write},
+    net::TcpStream,
+};
+
+use rand::{Rng, SeedableRng};
+use serde_json::json;
+use shardfeed_cli::{Method, read_json};
+use shardfeed_core::SeededRng;
+
+use crate::harness::{TestNode, assert_refused, get_string, wait_until};
+
+const MIB: usize = 1 << 20;
+
+fn generate_content(size: usize) -> Vec<u8> {
+    let mut content = vec![0; size];
+    SeededRng::seed_from_u64(size as u64).fill_bytes(&mut content);
+    content
+}
+
+fn upload_blob(node: &TestNode, query: &str, content: &[u8]) -> String {
+    let response = node
+        .client()
+        .send(Method::POST, &format!("/v1/blobs?{query}"), None, content);
+    get_string(&response.and_then(read_json).unwrap(), "blob_id")
+}
+
+/// Retries while links come up. `target` is an id with an optional query string.
+#[track_caller]
+fn open_blob(node: &TestNode, target: &str) -> impl Read + use<> {
+    let mut response = None;
+    wait_until("a holder answers", || {
+        response = node
+            .client()
+            .send(Method::GET, &format!("/v1/blobs/{target}"), None, ())
+            .ok();
+        response.is_some()
+    });
+    response.unwrap()
+}
+
+#[track_caller]
+fn assert_content(mut reader: impl Read, expected: &[u8]) {
+    let mut actual = Vec::new();
+    reader.read_to_end(&mut actual).unwrap();
+    assert!(
+        actual == expected,
+        "{} bytes differ from the {} expected",
+        actual.len(),
+        expected.len()
+    );
+}
+
+fn is_cached(node: &TestNode, blob_id: &str) -> bool {
+    node.data_directory()
+        .join("blobs/cache")
+        .join(blob_id)
+        .exists()
+}
+
+fn get_metric(node: &TestNode, name: &str) -> usize {
+    node.run_json_command(&["metrics"])[format!("shardfeed_{name}")]
+        .as_u64()
+        .unwrap() as usize
+}
+
+/// Sends a request without a body, with one more `header`, and returns the whole response.
+fn send_raw_request(node: &TestNode, method_and_path: &str, header: &str) -> String {
+    let endpoint = node.client().endpoint();
+    let mut stream = TcpStream::connect(endpoint.url.trim_start_matches("http://")).unwrap();
+    let headers = format!(
+        "Host: localhost\r\nConnection: close\r\nAuthorization: Bearer {}",
+        endpoint.token
+    );
+    write!(
+        stream,
+        "{method_and_path} HTTP/1.1\r\n{headers}\r\n{header}\r\n\r\n"
+    )
+    .unwrap();
+    std::io::read_to_string(stream).unwrap()
+}
+
+#[test]
+fn public_files_cross_relays_and_phones_and_only_relays_cache_them() {
+    let east = TestNode::start_relay(&[]);
+    let west = TestNode::start_relay(&[&east]);
+    let forwarder = TestNode::start_device(&[&east]);
+    let mut author = TestNode::start_device(&[&forwarder]);
+    let mut reader = TestNode::start_device(&[&west]);
+    let files = [0, 1, 32 * 1024, 33 * MIB + 1]
+        .map(generate_content)
+        .map(|content| (upload_blob(&author, "", &content), content));
+    for (blob_id, content) in &files {
+        assert!(
+            !is_cached(&east, blob_id),
+            "a file moved before it was requested"
+        );
+        assert_content(open_blob(&reader, blob_id), content);
+    }
+    assert!(!forwarder.data_directory().join("blobs").exists());
+
+    author.kill();
+    reader.kill();
+    let later_reader = TestNode::start_device(&[&west]);
+    for (blob_id, content) in &files {
+        assert_content(open_blob(&later_reader, blob_id), content);
+    }
+}
+
+#[test]
+fn a_query_with_an_author_skips_unrelated_devices() {
+    let relay = TestNode::start_relay(&[]);
+    let [author, reader] = [(); 2].map(|()| TestNode::start_device(&[&relay]));
+    let unrelated = TestNode::start_with_peers(&["--log-filter=shardfeed_wire=trace"], &[&relay]);
+    relay.wait_for_sync(3);
+    // A directed query that is slow to be answered is followed by a broadcast, so one of many suffices.
+    let is_visible = |size, query: &str| {
+        let blob_id = upload_blob(&author, "", &generate_content(size));
+        assert_content(
+            open_blob(&reader, &format!("{blob_id}?{query}")),
+            &generate_content(size),
+        );
+        unrelated.get_user_id();
+        unrelated.read_log().contains(&blob_id)
+    };
+    assert!((1..10).any(|size| is_visible(size, "")));
+    assert!((10..20).any(|size| !is_visible(size, &format!("author={}", author.get_user_id()))));
+}
+
+#[test]
+fn a_group_file_reaches_members_only() {
+    let relay = TestNode::start(&["--relay", "--log-filter=shardfeed_wire=trace"]);
+    let [admin, member, excluded] = [(); 3].map(|()| TestNode::start_device(&[&relay]));
+    let group_id = admin.create_group("Files");
+    admin.add_member(&group_id, &member);
+    admin.add_member(&group_id, &excluded);
+    admin.delete(&format!(
+        "/v1/groups/{group_id}/members/{}",
+        excluded.get_user_id()
+    ));
+
+    let content = generate_content(100_000);
+    let blob_id = upload_blob(&admin, &format!("group_id={group_id}"), &content);
+    assert_content(open_blob(&member, &blob_id), &content);
+    let wire_log = relay.read_log();
+    assert!(
+        wire_log.len() > 2 * content.len(),
+        "the relay did not log the transfer"
+    );
+    for secret in [
+        &blob_id,
+        &group_id,
+        &data_encoding::HEXLOWER.encode(&content[..16]),
+    ] {
+        assert!(!wire_log.contains(secret));
+    }
+
+    let path = format!("/v1/blobs/{blob_id}");
+    assert!(
+        excluded
+            .client()
+            .send(Method::GET, &path, None, ())
+            .is_err()
+    );
+    assert_refused(relay.client().get(&path), 404);
+    assert!(!is_cached(&relay, &blob_id) && !is_cached(&excluded, &blob_id));
+
+    assert!(is_cached(&member, &blob_id));
+    member.post(&format!("/v1/groups/{group_id}/leave"), json!({}));
+    wait_until("leaving evicts the file", || !is_cached(&member, &blob_id));
+}
+
+#[test]
+fn a_download_survives_a_restart_and_the_loss_of_its_holder() {
+    let content = generate_content(8 * MIB);
+    let mut slow_holder = TestNode::start(&["--max-upload-kbit-s=16000"]);
+    let other_holder = TestNode::start(&[]);
+    let blob_id = upload_blob(&slow_holder, "", &content);
+    assert_eq!(upload_blob(&other_holder, "", &content), blob_id);
+    let mut reader = TestNode::start_device(&[&slow_holder]);
+    assert_content(
+        open_blob(&reader, &blob_id).take(3 * MIB as u64),
+        &content[..3 * MIB],
+    );
+
+    reader.restart();
+    let mut response = open_blob(&reader, &blob_id);
+    assert_content((&mut response).take(4 * MIB as u64), &content[..4 * MIB]);
+    slow_holder.kill();
+    reader.post("/v1/peers", json!({"address": other_holder.address()}));
+    assert_content(response, &content[4 * MIB..]);
+    assert!(get_metric(&reader, "received_bytes_total") < 6 * MIB);
+}
+
+#[test]
+fn a_damaged_block_is_fetched_again() {
+    let content = generate_content(200_000);
+    let holder = TestNode::start(&[]);
+    let node = TestNode::start_device(&[&holder]);
+    upload_blob(&holder, "", &content);
+    let blob_id = upload_blob(&node, "", &content);
+    let path = node.data_directory().join("blobs/own").join(&blob_id);
+    let mut stored = fs::read(&path).unwrap();
+    stored[100_000] ^= 1;
+    fs::write(path, stored).unwrap();
+    assert_content(open_blob(&node, &blob_id), &content);
+}
+
+#[test]
+fn a_post_overtakes_queued_file_blocks() {
+    // The file needs 17 minutes at this rate.
+    let author = TestNode::start(&["--max-upload-kbit-s=256"]);
+    let follower = TestNode::start_device(&[&author]);
+    follower.follow_user(&author);
+    let mut response = open_blob(
+        &follower,
+        &upload_blob(&author, "", &generate_content(32 * MIB)),
+    );
+    response.read_exact(&mut [0]).unwrap();
+    author.publish_post("urgent");
+    follower.wait_for_texts("purpose=posts", &["urgent"]);
+}
+
+#[test]
+fn the_quota_evicts_the_least_recently_used_fetched_file() {
+    let author = TestNode::start(&[]);
+    let reader = TestNode::start_with_peers(&["--file-cache-mib=1"], &[&author]);
+    let own_content = generate_content(3 * MIB);
+    let own_id = upload_blob(&reader, "", &own_content);
+    let contents = [400_000, 400_001, 400_002, 2 * MIB].map(generate_content);
+    let blob_ids = contents
+        .each_ref()
+        .map(|content| upload_blob(&author, "", content));
+    for index in [0, 1, 0, 2, 3] {
+        assert_content(open_blob(&reader, &blob_ids[index]), &contents[index]);
+    }
+    assert_eq!(
+        blob_ids.map(|blob_id| is_cached(&reader, &blob_id)),
+        [true, false, true, false]
+    );
+    assert!(get_metric(&reader, "file_cache_bytes") <= MIB);
+    assert_content(open_blob(&reader, &own_id), &own_content);
+}
+
+#[test]
+fn ranges_are_served_and_invalid_uploads_are_refused() {
+    let node = TestNode::start(&[]);
+    let content = format!("{}abcd{}", "x".repeat(32_766), "y".repeat(9));
+    let request = format!(
+        "GET /v1/blobs/{}",
+        upload_blob(&node, "", content.as_bytes())
+    );
+    let response = send_raw_request(&node, &request, "Range: bytes=32766-32769");
+    assert!(
+        response.starts_with("HTTP/1.1 206") && response.ends_with("\r\n\r\nabcd"),
+        "{response}"
+    );
+    assert!(send_raw_request(&node, &request, "Range: bytes=40000-").starts_with("HTTP/1.1 416"));
+    assert!(
+        send_raw_request(&node, "POST /v1/blobs", "Content-Length: 1073741825")
+            .starts_with("HTTP/1.1 413")
+    );
+    assert_refused(
+        node.client().post("/v1/blobs?group=misspelt", &json!({})),
+        400,
+    );
+    assert_refused(
+        node.client().post(
+            &format!("/v1/blobs?group_id={}", "ab".repeat(32)),
+            &json!({}),
+        ),
+        404,
+    );
+}
+
+#[test]
+fn subcommands_add_get_and_delete_a_file() {
+    let node = TestNode::start(&[]);
+    let [input, output] = ["照片.jpg", "copy.jpg"].map(|name| {
+        node.data_directory()
+            .with_file_name(name)
+            .display()
+            .to_string()
+    });
+    fs::write(&input, generate_content(70_000)).unwrap();
+    let blob_id = node.run_text_command(&["blob", "add", &input]);
+    node.run_text_command(&["blob", "get", &blob_id, &output]);
+    assert_eq!(fs::read(&output).unwrap(), fs::read(&input).unwrap());
+    assert!(
+        node.run_failing_command(&["blob", "get", &blob_id, &output])
+            .contains("already exists")
+    );
+
+    let mut restored = TestNode::new(&[]);
+    node.run_text_command(&["backup", restored.data_directory().to_str().unwrap()]);
+    node.run_text_command(&["blob", "delete", &blob_id]);
+    assert!(
+        node.run_failing_command(&["blob", "delete", &blob_id])
+            .contains("not on this device")
+    );
+    restored.restart();
+    assert_content(open_blob(&restored, &blob_id), &generate_content(70_000));
+}

@@ -1,0 +1,370 @@
+//! Routes between a node that requests a file and a node that holds it.
+//!
+//! A query spreads from the requester and leaves a reverse path. The first offer that returns along
+//! it fixes the route, which then carries requests one way and one response to each the other way.
+//! Bodies are opaque here. The owner decides whether it holds a file and where a query goes next.
+
+#[cfg(test)]
+mod tests;
+mod wire;
+
+use std::{
+    collections::{BTreeMap, VecDeque},
+    time::Duration,
+};
+
+use shardfeed_core::{Instant, codec::DecodeError};
+
+use self::wire::{Kind, decode_message, encode_message};
+pub use self::wire::{RouteId, Scope};
+use crate::{LinkId, Priority, TokenBucket};
+
+/// The most requests of a route that may await their response.
+pub const MAX_WINDOW: usize = 32;
+/// A route that has no offer after this time is removed.
+pub const QUERY_LIFETIME: Duration = Duration::from_secs(10);
+const IDLE_TIMEOUT: Duration = Duration::from_secs(60);
+const SWEEP_INTERVAL: Duration = Duration::from_secs(2);
+const MAX_HOP_COUNT: u8 = 32;
+const MAX_ROUTES: usize = 16_384;
+/// The most routes that may originate behind one link, which is also its burst of queries.
+const MAX_ROUTES_PER_LINK: usize = 512;
+const QUERIES_PER_SECOND_PER_LINK: u64 = 50;
+/// A pinned relay forwards for many devices, so both of its limits are multiplied by this.
+const TRUSTED_LINK_FACTOR: usize = 16;
+
+/// Something happened on a route.
+#[derive(Debug, PartialEq, Eq)]
+pub enum RouteEvent {
+    /// Answer with [`FileRouter::accept_query`] or [`FileRouter::forward_query`].
+    Query(Scope, Vec<u8>),
+    /// A holder behind this link answered this node's query.
+    Connected(LinkId),
+    /// A request for the holder, or a response for the requester or an intercepting forwarder.
+    Message(Vec<u8>),
+    /// The last event of a route.
+    Closed,
+}
+
+/// Work for the owner of a [`FileRouter`].
+#[derive(Debug, PartialEq, Eq)]
+pub enum FileOutput {
+    /// Send `message` to a neighbour.
+    Transmit {
+        /// The neighbour.
+        link: LinkId,
+        /// [`Priority::File`] for a response.
+        priority: Priority,
+        /// The encoded message.
+        message: Vec<u8>,
+        /// Whether this node sends it on behalf of other nodes.
+        is_forwarded: bool,
+    },
+    /// Deliver the event to the route's local handler.
+    Event(RouteEvent),
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum Hop {
+    Local,
+    Link(LinkId),
+}
+
+struct Route {
+    requester: Hop,
+    /// `None` until the first offer.
+    holder: Option<Hop>,
+    hop_count: u8,
+    is_intercepted: bool,
+    pending_request_count: usize,
+    expires_at: Instant,
+}
+
+struct Neighbour {
+    query_tokens: TokenBucket,
+    free_route_count: usize,
+}
+
+/// The file routes that start at, end at or pass through one node.
+#[derive(Default)]
+pub struct FileRouter {
+    routes: BTreeMap<RouteId, Route>,
+    neighbours: BTreeMap<LinkId, Neighbour>,
+    sweep_at: Instant,
+    outputs: VecDeque<(RouteId, FileOutput)>,
+}
+
+impl FileRouter {
+    /// Adds a link. `is_trusted` is for pinned relays.
+    pub fn handle_link_up(&mut self, link: LinkId, is_trusted: bool) {
+        let factor = if is_trusted { TRUSTED_LINK_FACTOR } else { 1 };
+        let free_route_count = MAX_ROUTES_PER_LINK * factor;
+        let query_tokens = TokenBucket::new(
+            QUERIES_PER_SECOND_PER_LINK * factor as u64,
+            free_route_count as u64,
+        );
+        self.neighbours.insert(
+            link,
+            Neighbour {
+                query_tokens,
+                free_route_count,
+            },
+        );
+    }
+
+    /// Removes a link and closes its routes.
+    pub fn handle_link_down(&mut self, link: LinkId) {
+        self.neighbours.remove(&link);
+        self.close_matching_routes(|route| {
+            route.requester == Hop::Link(link) || route.holder == Some(Hop::Link(link))
+        });
+    }
+
+    /// Handles a neighbour's message. After an error the link must be closed.
+    pub fn handle_message(
+        &mut self,
+        now: Instant,
+        link: LinkId,
+        message: &[u8],
+    ) -> Result<(), DecodeError> {
+        let (id, kind, body) = decode_message(message)?;
+        let source = Hop::Link(link);
+        match kind {
+            Kind::Query { scope, hop_count } => {
+                if hop_count < MAX_HOP_COUNT
+                    && !self.routes.contains_key(&id)
+                    && self.admit_query(now, link)
+                {
+                    self.insert_route(now, id, source, hop_count + 1);
+                    self.emit_event(id, RouteEvent::Query(scope, body.to_vec()));
+                }
+            }
+            Kind::Offer => self.handle_offer(now, id, source),
+            Kind::Request => self.handle_request(now, id, source, body),
+            Kind::Response => self.handle_response(id, source, body),
+            Kind::Close => {
+                if self
+                    .routes
+                    .get(&id)
+                    .is_some_and(|route| route.requester == source || route.holder == Some(source))
+                {
+                    self.remove_route(id, source);
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// Sends this node's own query to `links`.
+    pub fn start_query(
+        &mut self,
+        now: Instant,
+        id: RouteId,
+        scope: Scope,
+        body: &[u8],
+        links: &[LinkId],
+    ) {
+        self.insert_route(now, id, Hop::Local, 0);
+        self.forward_query(id, scope, body, links, false);
+    }
+
+    /// Passes a query on to `links`. If `is_intercepted`, responses are delivered as events, and the
+    /// owner passes each one on with [`Self::send_response`].
+    pub fn forward_query(
+        &mut self,
+        id: RouteId,
+        scope: Scope,
+        body: &[u8],
+        links: &[LinkId],
+        is_intercepted: bool,
+    ) {
+        let Some(route) = self.routes.get_mut(&id) else {
+            return;
+        };
+        route.is_intercepted = is_intercepted;
+        let Route {
+            requester,
+            hop_count,
+            ..
+        } = *route;
+        for link in links.iter().filter(|link| Hop::Link(**link) != requester) {
+            self.send_message(id, Hop::Link(*link), Kind::Query { scope, hop_count }, body);
+        }
+    }
+
+    /// Offers this node as the holder.
+    pub fn accept_query(&mut self, now: Instant, id: RouteId) {
+        self.handle_offer(now, id, Hop::Local);
+    }
+
+    /// Sends a request on a route that this node started.
+    pub fn send_request(&mut self, now: Instant, id: RouteId, body: &[u8]) {
+        self.handle_request(now, id, Hop::Local, body);
+    }
+
+    /// Sends a response on a route that this node accepted or intercepts.
+    pub fn send_response(&mut self, id: RouteId, body: &[u8]) {
+        match self.routes.get(&id) {
+            Some(route) if route.is_intercepted => {
+                self.send_message(id, route.requester, Kind::Response, body)
+            }
+            _ => self.handle_response(id, Hop::Local, body),
+        }
+    }
+
+    /// Closes a route in both directions.
+    pub fn close_route(&mut self, id: RouteId) {
+        self.remove_route(id, Hop::Local);
+    }
+
+    /// Returns when [`Self::handle_timeout`] is next needed.
+    pub fn poll_timeout(&self) -> Option<Instant> {
+        (!self.routes.is_empty()).then_some(self.sweep_at)
+    }
+
+    /// Closes expired routes.
+    pub fn handle_timeout(&mut self, now: Instant) {
+        if now >= self.sweep_at {
+            self.sweep_at = now + SWEEP_INTERVAL;
+            self.close_matching_routes(|route| route.expires_at <= now);
+        }
+    }
+
+    /// Returns the next output and its route.
+    pub fn poll_output(&mut self) -> Option<(RouteId, FileOutput)> {
+        self.outputs.pop_front()
+    }
+
+    fn admit_query(&mut self, now: Instant, link: LinkId) -> bool {
+        let Some(neighbour) = self.neighbours.get_mut(&link) else {
+            return false;
+        };
+        let is_admitted = self.routes.len() < MAX_ROUTES
+            && neighbour.free_route_count > 0
+            && neighbour.query_tokens.has_tokens(now);
+        if is_admitted {
+            neighbour.free_route_count -= 1;
+            neighbour.query_tokens.consume_tokens(now, 1);
+        }
+        is_admitted
+    }
+
+    fn insert_route(&mut self, now: Instant, id: RouteId, requester: Hop, hop_count: u8) {
+        let route = Route {
+            requester,
+            holder: None,
+            hop_count,
+            is_intercepted: false,
+            pending_request_count: 0,
+            expires_at: now + QUERY_LIFETIME,
+        };
+        self.routes.insert(id, route);
+    }
+
+    fn handle_offer(&mut self, now: Instant, id: RouteId, source: Hop) {
+        match self.routes.get_mut(&id) {
+            Some(route) if route.holder.is_none() && route.requester != source => {
+                (route.holder, route.expires_at) = (Some(source), now + IDLE_TIMEOUT);
+                match (route.requester, source) {
+                    (Hop::Local, Hop::Link(link)) => {
+                        self.emit_event(id, RouteEvent::Connected(link))
+                    }
+                    (requester, _) => self.send_message(id, requester, Kind::Offer, &[]),
+                }
+            }
+            _ if source != Hop::Local => self.send_message(id, source, Kind::Close, &[]),
+            _ => {}
+        }
+    }
+
+    fn handle_request(&mut self, now: Instant, id: RouteId, source: Hop, body: &[u8]) {
+        let Some(route) = self
+            .routes
+            .get_mut(&id)
+            .filter(|route| route.requester == source)
+        else {
+            return;
+        };
+        route.pending_request_count += 1;
+        route.expires_at = now + IDLE_TIMEOUT;
+        match route.holder {
+            Some(holder) if route.pending_request_count <= MAX_WINDOW => {
+                self.send_message(id, holder, Kind::Request, body)
+            }
+            _ => self.close_route(id),
+        }
+    }
+
+    fn handle_response(&mut self, id: RouteId, source: Hop, body: &[u8]) {
+        let Some(route) = self
+            .routes
+            .get_mut(&id)
+            .filter(|route| route.holder == Some(source))
+        else {
+            return;
+        };
+        if route.pending_request_count == 0 {
+            return self.close_route(id);
+        }
+        route.pending_request_count -= 1;
+        let destination = if route.is_intercepted {
+            Hop::Local
+        } else {
+            route.requester
+        };
+        self.send_message(id, destination, Kind::Response, body);
+    }
+
+    fn close_matching_routes(&mut self, is_match: impl Fn(&Route) -> bool) {
+        let ids: Vec<_> = self
+            .routes
+            .iter()
+            .filter(|(_, route)| is_match(route))
+            .map(|(id, _)| *id)
+            .collect();
+        ids.into_iter().for_each(|id| self.close_route(id));
+    }
+
+    fn remove_route(&mut self, id: RouteId, source: Hop) {
+        let Some(route) = self.routes.remove(&id) else {
+            return;
+        };
+        if let Hop::Link(link) = route.requester
+            && let Some(neighbour) = self.neighbours.get_mut(&link)
+        {
+            neighbour.free_route_count += 1;
+        }
+        // A branch of a query that never had an offer ends silently.
+        let ends = route
+            .holder
+            .into_iter()
+            .flat_map(|holder| [route.requester, holder]);
+        for end in ends.filter(|end| ![Hop::Local, source].contains(end)) {
+            self.send_message(id, end, Kind::Close, &[]);
+        }
+        self.emit_event(id, RouteEvent::Closed);
+    }
+
+    fn send_message(&mut self, id: RouteId, destination: Hop, kind: Kind, body: &[u8]) {
+        let Hop::Link(link) = destination else {
+            return self.emit_event(id, RouteEvent::Message(body.to_vec()));
+        };
+        let is_transit =
+            |route: &Route| route.requester != Hop::Local && route.holder != Some(Hop::Local);
+        let output = FileOutput::Transmit {
+            link,
+            priority: if kind == Kind::Response {
+                Priority::File
+            } else {
+                Priority::Interactive
+            },
+            message: encode_message(id, kind, body),
+            is_forwarded: self.routes.get(&id).is_some_and(is_transit),
+        };
+        self.outputs.push_back((id, output));
+    }
+
+    fn emit_event(&mut self, id: RouteId, event: RouteEvent) {
+        self.outputs.push_back((id, FileOutput::Event(event)));
+    }
+}

@@ -1,0 +1,125 @@
+//! Tests of one forwarder between a requester and two possible holders.
+
+use std::iter;
+
+use super::*;
+
+const NOW: Instant = Instant::ZERO;
+const ROUTE: RouteId = RouteId([1; 16]);
+const REQUESTER: LinkId = LinkId(0);
+const HOLDER: LinkId = LinkId(1);
+const OTHER: LinkId = LinkId(2);
+
+fn create_query(hop_count: u8) -> Kind {
+    Kind::Query {
+        scope: Scope::Broadcast,
+        hop_count,
+    }
+}
+
+fn take_messages(router: &mut FileRouter) -> Vec<(LinkId, Kind)> {
+    let messages = iter::from_fn(|| router.poll_output()).filter_map(|(_, output)| match output {
+        FileOutput::Transmit { link, message, .. } => {
+            Some((link, decode_message(&message).unwrap().1))
+        }
+        FileOutput::Event(_) => None,
+    });
+    messages.collect()
+}
+
+/// Delivers a message and returns what the router sends as a result.
+fn deliver_message(router: &mut FileRouter, link: LinkId, kind: Kind) -> Vec<(LinkId, Kind)> {
+    router
+        .handle_message(NOW, link, &encode_message(ROUTE, kind, &[]))
+        .unwrap();
+    take_messages(router)
+}
+
+fn create_connected_forwarder() -> FileRouter {
+    let (mut router, links) = (FileRouter::default(), [REQUESTER, HOLDER, OTHER]);
+    links
+        .iter()
+        .for_each(|link| router.handle_link_up(*link, false));
+    deliver_message(&mut router, REQUESTER, create_query(0));
+    router.forward_query(ROUTE, Scope::Broadcast, &[], &links, false);
+    assert_eq!(
+        take_messages(&mut router),
+        [(HOLDER, create_query(1)), (OTHER, create_query(1))]
+    );
+    assert_eq!(
+        deliver_message(&mut router, HOLDER, Kind::Offer),
+        [(REQUESTER, Kind::Offer)]
+    );
+    router
+}
+
+const CLOSE_BOTH_ENDS: [(LinkId, Kind); 2] = [(REQUESTER, Kind::Close), (HOLDER, Kind::Close)];
+
+#[test]
+fn a_link_outside_the_route_cannot_affect_it() {
+    let mut router = create_connected_forwarder();
+    assert_eq!(
+        deliver_message(&mut router, REQUESTER, Kind::Request),
+        [(HOLDER, Kind::Request)]
+    );
+    assert_eq!(
+        deliver_message(&mut router, OTHER, Kind::Offer),
+        [(OTHER, Kind::Close)]
+    );
+    for kind in [create_query(0), Kind::Request, Kind::Response, Kind::Close] {
+        assert_eq!(deliver_message(&mut router, OTHER, kind), []);
+    }
+    assert_eq!(
+        deliver_message(&mut router, HOLDER, Kind::Response),
+        [(REQUESTER, Kind::Response)]
+    );
+}
+
+#[test]
+fn an_unsolicited_response_closes_the_route() {
+    assert_eq!(
+        deliver_message(&mut create_connected_forwarder(), HOLDER, Kind::Response),
+        CLOSE_BOTH_ENDS
+    );
+}
+
+#[test]
+fn a_request_beyond_the_window_closes_the_route() {
+    let mut router = create_connected_forwarder();
+    for _ in 0..MAX_WINDOW {
+        assert_eq!(
+            deliver_message(&mut router, REQUESTER, Kind::Request),
+            [(HOLDER, Kind::Request)]
+        );
+    }
+    assert_eq!(
+        deliver_message(&mut router, REQUESTER, Kind::Request),
+        CLOSE_BOTH_ENDS
+    );
+}
+
+#[test]
+fn queries_beyond_the_limit_are_dropped_and_routes_expire() {
+    let mut router = create_connected_forwarder();
+    for index in 0..10_000_u128 {
+        let message = encode_message(RouteId(index.to_le_bytes()), create_query(0), &[]);
+        router.handle_message(NOW, OTHER, &message).unwrap();
+    }
+    assert_eq!(router.routes.len(), 1 + MAX_ROUTES_PER_LINK);
+    router.handle_timeout(NOW + QUERY_LIFETIME);
+    assert_eq!(
+        (router.routes.len(), take_messages(&mut router)),
+        (1, vec![])
+    );
+    router.handle_timeout(NOW + IDLE_TIMEOUT);
+    assert_eq!(take_messages(&mut router), CLOSE_BOTH_ENDS);
+    assert_eq!(router.poll_timeout(), None);
+}
+
+#[test]
+fn truncated_and_oversized_messages_are_errors() {
+    let message = encode_message(ROUTE, Kind::Request, &[0; 128]);
+    assert!(decode_message(&message).is_ok());
+    assert!((0..message.len()).all(|length| decode_message(&message[..length]).is_err()));
+    assert!(decode_message(&encode_message(ROUTE, Kind::Request, &[0; 129])).is_err());
+}

@@ -1,0 +1,57 @@
+//! The messages of file transfer between two neighbours.
+
+use serde::{Deserialize, Serialize};
+use shardfeed_core::{
+    UserId,
+    blob::BLOCK_BYTES,
+    codec::{DecodeError, Reader, decode_value, encode_value, write_bytes},
+};
+
+const MAX_HEADER_BYTES: usize = 64;
+/// The largest body of a query or request, and the most that a response adds to its block.
+const MAX_CONTROL_BODY_BYTES: usize = 128;
+
+/// A random number that names one search and the transfer that follows it, on every hop.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct RouteId(pub [u8; 16]);
+
+/// Where to look for a file.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Scope {
+    /// On relays and on the devices of this user.
+    Author(UserId),
+    /// On the subscribers of the private channel with this tag.
+    Channel([u8; 32]),
+    /// On every node, as far as each forwarder's broadcast budget allows.
+    Broadcast,
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) enum Kind {
+    Query { scope: Scope, hop_count: u8 },
+    Offer,
+    Request,
+    Response,
+    Close,
+}
+
+pub(super) fn encode_message(route: RouteId, kind: Kind, body: &[u8]) -> Vec<u8> {
+    let mut message = Vec::with_capacity(MAX_HEADER_BYTES + body.len());
+    write_bytes(&mut message, &encode_value(&(route, kind)));
+    write_bytes(&mut message, body);
+    message
+}
+
+pub(super) fn decode_message(message: &[u8]) -> Result<(RouteId, Kind, &[u8]), DecodeError> {
+    let mut reader = Reader::new(message);
+    let (route, kind) =
+        decode_value(reader.read_bytes("file message header length", MAX_HEADER_BYTES)?)?;
+    let body_limit = match kind {
+        Kind::Offer | Kind::Close => 0,
+        Kind::Query { .. } | Kind::Request => MAX_CONTROL_BODY_BYTES,
+        Kind::Response => MAX_CONTROL_BODY_BYTES + BLOCK_BYTES,
+    };
+    let body = reader.read_bytes("file message body length", body_limit)?;
+    reader.finish()?;
+    Ok((route, kind, body))
+}
