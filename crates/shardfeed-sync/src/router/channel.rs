@@ -93,6 +93,8 @@ pub(super) struct Channel {
     multicast_until: Instant,
     /// The expected size of the next repair; 0 if unknown.
     pub(super) repair_bytes: u32,
+    /// Counts the retried circuits from the parent.
+    retry_count: u16,
     pub(super) evaluation_at: Option<Instant>,
     /// The selections solicited from each child, or by the parent (`None`).
     pub(super) solicitations: BTreeSet<(Option<LinkId>, Selection)>,
@@ -110,6 +112,7 @@ impl Channel {
             settled_at: now,
             multicast_until: now,
             repair_bytes: 0,
+            retry_count: 0,
             evaluation_at: None,
             solicitations: BTreeSet::new(),
         }
@@ -160,7 +163,14 @@ impl Channel {
     }
 
     /// Selects the port that a circuit from the parent leads to.
-    pub(super) fn select_representative(&self) -> Option<&Port> {
+    pub(super) fn select_representative(&mut self, is_retry: bool) -> Option<&Port> {
+        if is_retry && self.local.is_none() {
+            self.retry_count = self.retry_count.wrapping_add(1);
+            return self
+                .ports
+                .get(usize::from(self.retry_count).checked_rem(self.ports.len())?);
+        }
+
         self.ports.iter().min_by_key(|port| {
             (
                 port.id != PortId::Local,
@@ -250,7 +260,10 @@ impl Channel {
             RepairOutcome::Abandoned => {}
             RepairOutcome::Unchanged if role == RepairRole::Source || port.report.is_deferred => {}
             RepairOutcome::Unchanged | RepairOutcome::Failed => {
-                port.failure_count = port.failure_count.saturating_add(1)
+                port.failure_count = port
+                    .failure_count
+                    .checked_add(1)
+                    .unwrap_or(PERSISTENT_FAILURE_COUNT)
             }
         }
         port.due_at = now

@@ -5,6 +5,7 @@ use shardfeed_core::Instant;
 use super::circuit::{Circuit, Side};
 use super::endpoint::{Endpoint, Received};
 use super::keys::ChannelKey;
+use super::probe::Nonce;
 use super::tunnel::describe_tunnel_peer;
 use super::wire::Signal;
 use super::{ChannelId, CloseReason, Router, RouterEvent};
@@ -15,6 +16,8 @@ use crate::{CircuitId, Role};
 pub(super) enum Purpose {
     Channel(ChannelId),
     Tunnel,
+    Probe,
+    ProbeAnswer(Nonce),
 }
 
 pub(super) struct LocalEnd {
@@ -107,15 +110,14 @@ impl Router {
         purpose: Purpose,
         starts_handshake: bool,
     ) -> Option<Side> {
-        let (key, handshake_payload) = match purpose {
-            Purpose::Channel(id) => (
-                self.channels.get(&id)?.get_key()?.derive_circuit_key(),
-                Vec::new(),
-            ),
-            Purpose::Tunnel => (
-                ChannelKey::from_public_name(b"tunnel").derive_circuit_key(),
-                self.config.local_key.0.to_vec(),
-            ),
+        let key = match purpose {
+            Purpose::Channel(id) => self.channels.get(&id)?.get_key()?.derive_circuit_key(),
+            _ => ChannelKey::from_public_name(&[]).derive_circuit_key(),
+        };
+        let handshake_payload = match purpose {
+            Purpose::Channel(_) | Purpose::Probe => Vec::new(),
+            Purpose::Tunnel => self.config.local_key.0.to_vec(),
+            Purpose::ProbeAnswer(nonce) => self.sign_probe(&nonce),
         };
         Some(Side::Local(Box::new(LocalEnd {
             endpoint: Endpoint::new(&key, starts_handshake, handshake_payload, &mut self.rng),
@@ -143,28 +145,28 @@ impl Router {
         self.unflushed_circuits.insert(circuit);
         match signal {
             Signal::Data(record) => match end.endpoint.handle_record(record) {
-                Ok(Received::Handshake { .. })
-                    if let Purpose::Channel(channel) = end.purpose
-                        && self.probes.contains_channel(channel) =>
-                {
-                    end.is_closed = true;
-                    self.complete_probe(channel);
-                }
                 Ok(Received::Handshake {
                     handshake_hash,
                     payload,
-                }) => self.events.push_back(match end.purpose {
-                    Purpose::Channel(channel) => RouterEvent::CircuitOpened {
-                        circuit,
-                        channel,
-                        role: end.role,
-                        handshake_hash,
-                    },
-                    Purpose::Tunnel => RouterEvent::TunnelOpened {
+                }) => match end.purpose {
+                    Purpose::Channel(channel) => {
+                        self.events.push_back(RouterEvent::CircuitOpened {
+                            circuit,
+                            channel,
+                            role: end.role,
+                            handshake_hash,
+                        })
+                    }
+                    Purpose::Tunnel => self.events.push_back(RouterEvent::TunnelOpened {
                         circuit,
                         peer: describe_tunnel_peer(&payload, end.role, handshake_hash),
-                    },
-                }),
+                    }),
+                    Purpose::Probe => {
+                        end.is_closed = true;
+                        self.handle_probe_answer(&payload);
+                    }
+                    Purpose::ProbeAnswer(_) => end.is_closed = true,
+                },
                 Ok(Received::Messages(_)) if end.is_closed => {}
                 Ok(Received::Messages(messages)) => self.events.extend(
                     messages

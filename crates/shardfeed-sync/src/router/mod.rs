@@ -24,6 +24,8 @@ mod public;
 mod repair;
 mod resume;
 mod splice;
+#[cfg(test)]
+mod tests;
 mod tree;
 mod tunnel;
 mod types;
@@ -32,7 +34,8 @@ mod wire;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
-use shardfeed_core::{Instant, SeededRng, Subscription};
+use shardfeed_core::crypto::SigningKey;
+use shardfeed_core::{Instant, Secret, SeededRng, Subscription};
 
 use crate::{CircuitId, LinkId, PeerInfo, Priority};
 use channel::Channel;
@@ -43,7 +46,7 @@ use meter::ForwardingMeter;
 use multicast::Direction;
 use neighbour::Neighbour;
 use outbox::Outbox;
-use probe::Probes;
+use probe::Prober;
 use repair::Scheduler;
 use resume::{SaveSchedule, SavedTables};
 use tree::Tree;
@@ -84,7 +87,9 @@ pub struct Router {
     unflushed_circuits: BTreeSet<CircuitId>,
     sweep_at: Option<Instant>,
     tunnel: Tunnel,
-    probes: Probes,
+    prober: Prober,
+    /// Names this node as a root and signs its answers to probes. It is new at every start.
+    root_key: SigningKey,
     meter: ForwardingMeter,
     saves: SaveSchedule,
     outbox: Outbox,
@@ -94,14 +99,15 @@ pub struct Router {
 
 impl Router {
     /// Creates a router without links.
-    pub fn new(config: RouterConfig, rng: SeededRng) -> Self {
+    pub fn new(config: RouterConfig, mut rng: SeededRng) -> Self {
+        let root_key = SigningKey::from_secret(&Secret::generate(&mut rng));
         Self {
             config,
             rng,
             now: Instant::ZERO,
             neighbours: BTreeMap::new(),
             sharing_links: BTreeSet::new(),
-            tree: Tree::new(&config),
+            tree: Tree::new(&root_key.verifying_key(), config.is_relay),
             uplink: None,
             pending_attachment: None,
             channels: BTreeMap::new(),
@@ -115,7 +121,8 @@ impl Router {
             unflushed_circuits: BTreeSet::new(),
             sweep_at: None,
             tunnel: Tunnel::Unneeded,
-            probes: Probes::default(),
+            prober: Prober::default(),
+            root_key,
             meter: ForwardingMeter::default(),
             saves: SaveSchedule::default(),
             outbox: Outbox::default(),
@@ -214,7 +221,9 @@ impl Router {
         if self.is_due(self.sweep_at) {
             self.sweep_circuits();
         }
-        self.run_probes();
+        if self.is_due(self.prober.deadline) {
+            self.handle_probe_timeout();
+        }
         self.run_scheduler();
         self.flush_uplink();
         self.saves.handle_timeout(now);
@@ -227,7 +236,7 @@ impl Router {
             self.pending_attachment,
             self.tunnel.poll_timeout(),
             self.sweep_at,
-            self.probes.poll_timeout(),
+            self.prober.deadline,
             self.scheduler.poll_timeout(),
             self.uplink.as_ref().and_then(Uplink::poll_timeout),
             self.saves.poll_timeout(),
@@ -290,7 +299,7 @@ impl Router {
                 self.remove_alias(link, alias);
                 self.schedule_save(link);
             }
-            Frame::Probe(seed) => self.handle_probe(link, &seed),
+
             Frame::Detach => self.remove_all_aliases(link),
             Frame::ProofRequest {
                 binding,

@@ -6,7 +6,10 @@ use shardfeed_core::crypto::compute_hash;
 use shardfeed_core::{Hash, Instant};
 
 use super::ChannelId;
-use super::limits::{MULTICAST_BURST_BYTES, MULTICAST_BYTES_PER_SECOND};
+use super::limits::{
+    MAX_CIRCUITS_PER_LINK, MAX_CIRCUITS_PER_UPLINK, MULTICAST_BURST_BYTES,
+    MULTICAST_BYTES_PER_SECOND, OPENS_PER_SECOND,
+};
 use super::resume::SavedTables;
 use super::tree::EdgeKind;
 use super::wire::{Alias, CircuitNumber};
@@ -32,7 +35,8 @@ pub(super) struct Neighbour {
     pub(super) repair_count: usize,
     pub(super) next_circuit_number: CircuitNumber,
     pub(super) multicast_tokens: TokenBucket,
-    pub(super) probe_allowed_at: Instant,
+    /// Limits the rate at which the neighbour opens circuits as a child.
+    pub(super) open_tokens: TokenBucket,
     pub(super) saved: SavedTables,
 }
 
@@ -53,11 +57,22 @@ impl Neighbour {
             shared_channels: BTreeSet::new(),
             circuits: BTreeMap::new(),
             repair_count: 0,
-            probe_allowed_at: Instant::ZERO,
+            open_tokens: TokenBucket::new(OPENS_PER_SECOND, 2 * MAX_CIRCUITS_PER_LINK as u64),
             next_circuit_number: CircuitNumber::from(peer.role == Role::Responder),
             multicast_tokens: TokenBucket::new(MULTICAST_BYTES_PER_SECOND, MULTICAST_BURST_BYTES),
             saved,
         }
+    }
+
+    /// Whether the neighbour may open another circuit; if so, counts it against the rate limit.
+    pub(super) fn admit_circuit(&mut self, now: Instant, is_parent: bool) -> bool {
+        if is_parent || self.is_trusted() {
+            return self.circuits.len() < MAX_CIRCUITS_PER_UPLINK;
+        }
+        let is_admitted = self.circuits.len() < self.repair_count + MAX_CIRCUITS_PER_LINK
+            && self.open_tokens.has_tokens(now);
+        self.open_tokens.consume_tokens(now, is_admitted.into());
+        is_admitted
     }
 
     pub(super) fn is_relay(&self) -> bool {

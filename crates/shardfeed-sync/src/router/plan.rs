@@ -9,8 +9,7 @@ use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use rand::seq::IteratorRandom;
-use shardfeed_core::{Instant, SeededRng};
+use shardfeed_core::Instant;
 
 use super::channel::{Channel, MAX_POSTPONEMENT, Port, PortId, RepairRole};
 use super::wire::Digest;
@@ -44,6 +43,8 @@ pub(super) trait Capacity {
 pub(super) struct Pairing {
     pub(super) ports: [(PortId, RepairRole); 2],
     pub(super) is_urgent: bool,
+    /// Whether the last repair of either port failed.
+    pub(super) is_retry: bool,
 }
 
 #[derive(Debug, Default)]
@@ -63,7 +64,6 @@ pub(super) fn plan_repairs(
     now: Instant,
     budget: usize,
     capacity: &dyn Capacity,
-    rng: &mut SeededRng,
 ) -> Plan {
     let mut planner = Planner {
         channel,
@@ -75,7 +75,7 @@ pub(super) fn plan_repairs(
     };
     // A subscriber syncs with each child itself, so it has nothing to gather.
     let is_gathering = channel.local.is_none() && planner.plan_merges();
-    planner.plan_spreading(is_gathering, rng);
+    planner.plan_spreading(is_gathering);
     planner.plan
 }
 
@@ -158,7 +158,7 @@ impl Planner<'_> {
         mergers
     }
 
-    fn plan_spreading(&mut self, is_gathering: bool, rng: &mut SeededRng) {
+    fn plan_spreading(&mut self, is_gathering: bool) {
         let channel = self.channel;
         let (mut sources, mut targets): (Vec<usize>, Vec<usize>) = (0..channel.ports.len())
             .partition(|index| channel.ports[*index].report.digest == channel.reference);
@@ -183,13 +183,13 @@ impl Planner<'_> {
                 || self
                     .get_local_port()
                     .is_some_and(|local| local.report.is_urgent);
-            if !self.check_link_capacity(target, is_urgent) {
+            if self.planned_counts[target] > 0 || !self.check_link_capacity(target, is_urgent) {
                 continue;
             }
             let source = if channel.local.is_some() {
                 Some(0)
             } else if port.failure_count > 0 {
-                self.select_random_source(target, is_urgent, rng)
+                self.select_alternative_source(target, is_urgent)
             } else {
                 self.take_source(&mut sources, is_urgent)
             };
@@ -256,26 +256,19 @@ impl Planner<'_> {
     }
 
     /// Replaces a partner that did not help, whatever the digests suggest.
-    fn select_random_source(
-        &mut self,
-        target: usize,
-        is_urgent: bool,
-        rng: &mut SeededRng,
-    ) -> Option<usize> {
+    fn select_alternative_source(&mut self, target: usize, is_urgent: bool) -> Option<usize> {
         let ports = &self.channel.ports;
-        let differing = || {
-            (0..ports.len())
-                .filter(|index| ports[*index].report.digest != ports[target].report.digest)
-        };
-        // Every other attempt avoids the ports that are failing themselves.
-        let healthy = differing()
-            .filter(|index| {
-                ports[*index].failure_count == 0 && ports[target].failure_count % 2 == 1
-            })
-            .choose(rng);
-        healthy
-            .or_else(|| differing().choose(rng))
-            .filter(|source| self.can_serve(*source, is_urgent))
+        let mut differing: Vec<usize> = (0..ports.len())
+            .filter(|index| ports[*index].report.digest != ports[target].report.digest)
+            .collect();
+        let offset =
+            (target + usize::from(ports[target].failure_count)).checked_rem(differing.len())?;
+        differing.rotate_left(offset);
+        // A port that fails more often than the target is the likelier cause.
+        differing.sort_by_key(|index| ports[*index].failure_count > ports[target].failure_count);
+        differing
+            .into_iter()
+            .find(|source| self.can_serve(*source, is_urgent))
     }
 
     fn can_serve(&mut self, source: usize, is_urgent: bool) -> bool {
@@ -341,7 +334,14 @@ impl Planner<'_> {
             self.planned_counts[index] += 1;
             (self.channel.ports[index].id, role)
         });
-        self.plan.pairings.push(Pairing { ports, is_urgent });
+        let is_retry = ends
+            .iter()
+            .any(|(index, _)| self.channel.ports[*index].failure_count > 0);
+        self.plan.pairings.push(Pairing {
+            ports,
+            is_urgent,
+            is_retry,
+        });
         true
     }
 }

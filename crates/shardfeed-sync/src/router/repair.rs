@@ -238,7 +238,6 @@ impl Router {
             self.now,
             free_bytes.div_ceil(compute_charge(channel)),
             &capacity,
-            &mut self.rng,
         );
         if let Some(deadline) = plan.next_evaluation {
             self.scheduler.schedule_evaluation(id, channel, deadline);

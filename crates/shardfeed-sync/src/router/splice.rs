@@ -5,13 +5,22 @@ use shardfeed_core::Instant;
 use super::channel::{PortId, RepairRole};
 use super::circuit::{INITIAL_INTERACTIVE_BYTES, Leg, Side};
 use super::keys::{ChannelName, Tag};
-use super::limits::{MAX_CIRCUITS_PER_LINK, MAX_CIRCUITS_PER_UPLINK, MAX_HOP_COUNT};
+use super::limits::{MAX_CIRCUITS_PER_UPLINK, MAX_HOP_COUNT};
 use super::local_end::Purpose;
 use super::plan::Pairing;
 use super::repair::Repair;
 use super::wire::{Alias, CircuitNumber, Destination, Frame, OpenRequest, Signal};
 use super::{ChannelId, Router, RouterError};
-use crate::LinkId;
+use crate::{CircuitId, LinkId};
+
+/// The parameters of a circuit toward one port.
+#[derive(Clone, Copy)]
+struct Hop {
+    hop_count: u8,
+    starts_handshake: bool,
+    is_urgent: bool,
+    is_retry: bool,
+}
 
 impl Router {
     /// Opens a circuit to the neighbour on `link`, which also subscribes to the private `channel`.
@@ -29,27 +38,63 @@ impl Router {
             tag: *tag,
             token: key.compute_direct_token(&neighbour.binding),
         };
-        if neighbour.circuits.len() < MAX_CIRCUITS_PER_UPLINK
-            && let Some(local_side) = self.create_local_side(Purpose::Channel(channel), true)
-        {
-            let link_side = self.create_link_side(
-                link,
-                OpenRequest {
-                    destination,
-                    hop_count: 0,
-                    starts_handshake: false,
-                    is_urgent: true,
-                },
-            );
-            self.insert_circuit([local_side, link_side], None, false);
+        if neighbour.circuits.len() < MAX_CIRCUITS_PER_UPLINK {
+            self.open_local_circuit(link, Purpose::Channel(channel), destination);
         }
     }
 
+    /// Opens a circuit from this node over `link`.
+    pub(super) fn open_local_circuit(
+        &mut self,
+        link: LinkId,
+        purpose: Purpose,
+        destination: Destination,
+    ) -> Option<CircuitId> {
+        let is_tunnel = purpose == Purpose::Tunnel;
+        let local_side = self.create_local_side(purpose, true)?;
+        let link_side = self.create_link_side(
+            link,
+            OpenRequest {
+                destination,
+                hop_count: 0,
+                starts_handshake: false,
+                is_urgent: !is_tunnel,
+            },
+        );
+        Some(self.insert_circuit([local_side, link_side], None, is_tunnel))
+    }
+
+    /// Returns the next side of a circuit that arrives on `link` and leads toward the root.
+    pub(super) fn extend_to_parent(&mut self, link: LinkId, request: OpenRequest) -> Option<Side> {
+        let parent = self
+            .get_uplink_link()
+            .filter(|parent| *parent != link && self.meter.get_blocked_until(self.now).is_none())?;
+        Some(self.create_link_side(
+            parent,
+            OpenRequest {
+                hop_count: request.hop_count + 1,
+                ..request
+            },
+        ))
+    }
+
     pub(super) fn splice_circuit(&mut self, channel: ChannelId, pairing: &Pairing) {
-        let [(first, _), (second, _)] = pairing.ports;
-        if let Some(first_side) = self.create_port_side(channel, first, 0, true, pairing.is_urgent)
-            && let Some(second_side) =
-                self.create_port_side(channel, second, 0, false, pairing.is_urgent)
+        let [first, second] = pairing.ports.map(|(port, _)| port);
+        let hop = Hop {
+            hop_count: 0,
+            starts_handshake: true,
+            is_urgent: pairing.is_urgent,
+            is_retry: pairing.is_retry,
+        };
+        if let Some(first_side) = self.create_port_side(channel, first, hop)
+            && let Some(second_side) = self.create_port_side(
+                channel,
+                second,
+                Hop {
+                    starts_handshake: false,
+                    ..hop
+                },
+            )
         {
             let repair = self.begin_repair(channel, &pairing.ports);
             self.insert_circuit([first_side, second_side], repair, false);
@@ -62,24 +107,31 @@ impl Router {
         number: CircuitNumber,
         request: OpenRequest,
     ) -> Result<(), RouterError> {
-        let neighbour = &self.neighbours[&link];
+        let (now, is_parent) = (self.now, self.get_uplink_link() == Some(link));
+        let neighbour = self.get_neighbour_mut(link);
         if number % 2 == neighbour.next_circuit_number % 2
             || neighbour.circuits.contains_key(&number)
         {
             return Err(RouterError::InvalidCircuitNumber(number));
         }
-        let limit = if self.get_uplink_link() == Some(link) {
-            MAX_CIRCUITS_PER_UPLINK
-        } else {
-            MAX_CIRCUITS_PER_LINK
-        };
         let is_within_limits =
-            neighbour.circuits.len() < limit && request.hop_count < MAX_HOP_COUNT;
+            neighbour.admit_circuit(now, is_parent) && request.hop_count < MAX_HOP_COUNT;
         let next_hop = match request.destination {
             _ if !is_within_limits => None,
-            Destination::Subtree(alias) => self.extend_to_subtree(link, alias, request),
+            Destination::Subtree { alias, is_retry } => {
+                let hop = Hop {
+                    hop_count: request.hop_count + 1,
+                    starts_handshake: request.starts_handshake,
+                    is_urgent: request.is_urgent,
+                    is_retry,
+                };
+                self.extend_to_subtree(link, alias, hop)
+            }
             Destination::Neighbour { tag, token } => self
                 .accept_direct_circuit(link, tag, token)
+                .map(|side| (side, None)),
+            Destination::Root { nonce } => self
+                .extend_probe(link, request, nonce)
                 .map(|side| (side, None)),
             Destination::NearestRelay => self.extend_tunnel(link, request).map(|side| (side, None)),
         };
@@ -112,20 +164,18 @@ impl Router {
         &mut self,
         link: LinkId,
         alias: Alias,
-        request: OpenRequest,
+        hop: Hop,
     ) -> Option<(Side, Option<Repair>)> {
         let channel = self.resolve_uplink_alias(link, alias)?;
-        let port = self.channels.get(&channel)?.select_representative()?.id;
+        let port = self
+            .channels
+            .get_mut(&channel)?
+            .select_representative(hop.is_retry)?
+            .id;
         if port != PortId::Local && self.meter.get_blocked_until(self.now).is_some() {
             return None;
         }
-        let side = self.create_port_side(
-            channel,
-            port,
-            request.hop_count + 1,
-            request.starts_handshake,
-            request.is_urgent,
-        )?;
+        let side = self.create_port_side(channel, port, hop)?;
         Some((
             side,
             self.begin_repair(channel, &[(port, RepairRole::Merger)]),
@@ -144,18 +194,20 @@ impl Router {
         self.create_local_side(Purpose::Channel(channel), false)
     }
 
-    fn create_port_side(
-        &mut self,
-        channel: ChannelId,
-        port: PortId,
-        hop_count: u8,
-        starts_handshake: bool,
-        is_urgent: bool,
-    ) -> Option<Side> {
+    fn create_port_side(&mut self, channel: ChannelId, port: PortId, hop: Hop) -> Option<Side> {
+        let Hop {
+            hop_count,
+            starts_handshake,
+            is_urgent,
+            is_retry,
+        } = hop;
         let PortId::Link(link) = port else {
             return self.create_local_side(Purpose::Channel(channel), starts_handshake);
         };
-        let destination = Destination::Subtree(self.channels.get(&channel)?.get_port(port)?.alias);
+        let destination = Destination::Subtree {
+            alias: self.channels.get(&channel)?.get_port(port)?.alias,
+            is_retry,
+        };
         Some(self.create_link_side(
             link,
             OpenRequest {

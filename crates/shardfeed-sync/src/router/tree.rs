@@ -11,9 +11,8 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use shardfeed_core::Instant;
-use shardfeed_core::crypto::compute_hash;
+use shardfeed_core::crypto::{VerifyingKey, compute_hash};
 
-use super::RouterConfig;
 use super::limits::MAX_TREE_DEPTH;
 use super::wire::{Frame, truncate_hash};
 use crate::LinkId;
@@ -30,6 +29,12 @@ const MAX_SEQUENCE_STEP: u64 = 1 << 24;
 
 /// A candidate root. The first bit is 0 for a relay, so relays sort first.
 pub(super) type RootId = [u8; 8];
+
+pub(super) fn compute_root_id(key: &VerifyingKey, is_relay: bool) -> RootId {
+    let mut root: RootId = truncate_hash(compute_hash("tree root id", &[&key.0]));
+    root[0] = root[0] & 0x7f | u8::from(!is_relay) << 7;
+    root
+}
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) struct Route {
@@ -99,9 +104,8 @@ pub(super) struct Tree {
 }
 
 impl Tree {
-    pub(super) fn new(config: &RouterConfig) -> Self {
-        let mut root: RootId = truncate_hash(compute_hash("tree root id", &[&config.local_key.0]));
-        root[0] = root[0] & 0x7f | u8::from(!config.is_relay) << 7;
+    pub(super) fn new(key: &VerifyingKey, is_relay: bool) -> Self {
+        let root = compute_root_id(key, is_relay);
         // Bridge costs differ between nodes by more than any path inside an island of relays and
         // their phones, so the whole island leaves through one bridge and stays one subtree.
         let rank = 1 + u64::from_be_bytes(root) % (1 << 16);
@@ -112,9 +116,9 @@ impl Tree {
             depth: 0,
         };
         Self {
-            is_relay: config.is_relay,
+            is_relay,
             own_route,
-            bridge_cost: rank << if config.is_relay { 14 } else { 32 },
+            bridge_cost: rank << if is_relay { 14 } else { 32 },
             route: own_route,
             parent: None,
             edges: BTreeMap::new(),
@@ -139,12 +143,14 @@ impl Tree {
         self.route.depth
     }
 
-    /// Lists the neighbours that reach the same root and are neither parent nor child.
-    pub(super) fn list_cross_links(&self) -> Vec<LinkId> {
-        let offers = self.offers.iter().filter(|(link, offer)| {
-            offer.root == self.route.root && Some(**link) != self.get_parent()
-        });
-        offers.map(|(link, _)| *link).collect()
+    pub(super) fn get_root(&self) -> RootId {
+        self.route.root
+    }
+
+    pub(super) fn has_alternative_parent(&self) -> bool {
+        self.offers
+            .iter()
+            .any(|(link, offer)| offer.root == self.route.root && Some(*link) != self.get_parent())
     }
 
     pub(super) fn poll_timeout(&self) -> Option<Instant> {

@@ -75,13 +75,10 @@ impl Router {
     }
 
     pub(super) fn open_tunnel(&mut self) {
-        self.tunnel = Tunnel::Unneeded;
-        if let Some(link) = self.get_uplink_link()
-            && let Some(local_side) = self.create_local_side(Purpose::Tunnel, true)
-        {
-            let link_side = self.create_link_side(link, create_request(0));
-            self.tunnel = Tunnel::Open(self.insert_circuit([local_side, link_side], None, true));
-        }
+        let circuit = self.get_uplink_link().and_then(|link| {
+            self.open_local_circuit(link, Purpose::Tunnel, Destination::NearestRelay)
+        });
+        self.tunnel = circuit.map_or(Tunnel::Unneeded, Tunnel::Open);
     }
 
     /// Returns the next side of a tunnel that arrives on `link`.
@@ -97,24 +94,12 @@ impl Router {
         if self.config.is_relay {
             return self.create_local_side(Purpose::Tunnel, false);
         }
-        let uplink = self
-            .get_uplink_link()
-            .filter(|uplink| *uplink != link && self.meter.get_blocked_until(self.now).is_none())?;
-        Some(self.create_link_side(uplink, create_request(request.hop_count + 1)))
+        self.extend_to_parent(link, request)
     }
 
     pub(super) fn handle_tunnel_removed(&mut self, id: CircuitId) {
         if self.tunnel == Tunnel::Open(id) {
             self.tunnel = Tunnel::OpensAt(self.now + RETRY_INTERVAL);
         }
-    }
-}
-
-fn create_request(hop_count: u8) -> OpenRequest {
-    OpenRequest {
-        destination: Destination::NearestRelay,
-        hop_count,
-        starts_handshake: false,
-        is_urgent: false,
     }
 }

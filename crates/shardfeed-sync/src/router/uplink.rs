@@ -148,7 +148,7 @@ impl Router {
         });
         self.request_resumption();
         self.reroute_tunnels();
-        self.reschedule_probes();
+        self.restart_probing();
     }
 
     /// Returns what the parent should know about a channel; `None` if it should not be declared.

@@ -2,10 +2,11 @@
 
 use serde::{Deserialize, Serialize};
 use shardfeed_core::codec::DecodeError;
-use shardfeed_core::{Hash, Secret, Selection, Subscription};
+use shardfeed_core::{Hash, Selection, Subscription};
 
 use super::keys::{Possession, Tag};
 use super::limits::MAX_CHANNELS_PER_FRAME;
+use super::probe::Nonce;
 use super::tree::{RootId, Route};
 
 /// The short name that a child gives a channel on the link to its parent.
@@ -59,12 +60,15 @@ pub(super) enum Resumption {
 /// Where a new circuit leads.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) enum Destination {
-    /// A subscriber in the receiver's subtree that has the reported digest.
-    Subtree(Alias),
+    /// A subscriber in the receiver's subtree that has the reported digest or, after a failed
+    /// repair, each subscriber in turn.
+    Subtree { alias: Alias, is_retry: bool },
     /// The receiver itself. `token` shows that the sender holds the channel's key.
     Neighbour { tag: Tag, token: [u8; 16] },
     /// The first relay toward the root.
     NearestRelay,
+    /// The root, which signs `nonce`.
+    Root { nonce: Nonce },
 }
 
 /// What one end of a circuit sends to the other.
@@ -151,8 +155,6 @@ pub(super) enum Frame<'a> {
         #[serde(borrow)]
         signal: Signal<'a>,
     },
-    /// Asks a neighbour to subscribe briefly to the channel of this key.
-    Probe(Secret),
 }
 
 /// The parameters of a new circuit.

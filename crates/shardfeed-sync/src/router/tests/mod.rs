@@ -1,0 +1,13 @@
+//! Tests of routers joined in memory. A replica is a set of numbers, and a session swaps two sets.
+
+mod misbehaviour;
+mod network;
+mod node;
+mod repairs;
+mod topology;
+
+use std::time::Duration;
+
+fn seconds(count: u64) -> Duration {
+    Duration::from_secs(count)
+}

@@ -1,0 +1,186 @@
+//! The cost and order of repairs.
+
+use super::network::{Network, NodeIndex};
+use super::seconds;
+
+fn create_star(member_count: usize) -> (Network, NodeIndex, Vec<NodeIndex>) {
+    let mut network = Network::new(1);
+    let relay = network.add_relay(&[]);
+    let members = (0..member_count)
+        .map(|_| network.add_member(&[relay], &[]))
+        .collect();
+    network.run_for(seconds(5));
+    (network, relay, members)
+}
+
+#[test]
+fn equal_replicas_cost_no_circuit_and_no_idle_traffic() {
+    let (mut network, ..) = create_star(10);
+    network.sent_bytes.clear();
+    network.run_for(seconds(3600));
+    assert_eq!((network.count_circuits(), network.sent_bytes.len()), (0, 0));
+}
+
+#[test]
+fn concurrent_multicast_is_fast_and_causes_no_circuit() {
+    let (mut network, relay, mut members) = create_star(5);
+    let other_relay = network.add_relay(&[relay]);
+    members.extend((0..5).map(|_| network.add_member(&[other_relay], &[])));
+    network.run_for(seconds(5));
+    for round in 0..60 {
+        network.publish_entry(members[round % 10], 0, round as u32 * 2);
+        network.publish_entry(members[(round + 5) % 10], 0, round as u32 * 2 + 1);
+        network.run_for(seconds(1) / 5);
+        assert!(network.is_converged(0));
+        network.run_for(seconds(round as u64 % 3));
+    }
+    network.run_for(seconds(60));
+    assert_eq!(network.count_circuits(), 0);
+}
+
+#[test]
+fn a_mass_rejoin_gathers_first_and_crosses_the_backhaul_rarely() {
+    for seed in 0..6 {
+        let mut network = Network::new(seed);
+        let remote_relay = network.add_relay(&[]);
+        let remote_member = network.add_member(&[remote_relay], &[1000]);
+        let relay = network.add_relay(&[remote_relay]);
+        network.run_for(seconds(5));
+        for index in 0..200 {
+            network.add_member(
+                &[relay],
+                &Vec::from_iter((index % 25 == 0).then_some(index)),
+            );
+            network.run_for(seconds(1) / 40);
+        }
+        network.run_for(seconds(20));
+        assert!(network.is_converged(0));
+        assert!(
+            network.count_circuits() <= 240,
+            "seed {seed}: {} circuits",
+            network.count_circuits()
+        );
+        let crossing_count = network.nodes[remote_member].opened_circuit_count;
+        assert!(
+            crossing_count <= 5,
+            "seed {seed}: {crossing_count} crossings"
+        );
+    }
+}
+
+#[test]
+fn an_urgent_subscriber_is_repaired_without_delay() {
+    let (mut network, relay, members) = create_star(3);
+    network.publish_entry(members[0], 0, 1);
+    network.run_for(seconds(5));
+    let joiner = network.add_member(&[relay], &[]);
+    let node = &mut network.nodes[joiner];
+    node.router.set_urgent(network.now, node.channels[&0], true);
+    network.run_for(seconds(1) / 2);
+    assert_eq!(network.count_entries(joiner), 1);
+}
+
+#[test]
+fn a_deferred_subscriber_is_repaired_after_the_timeout() {
+    let (mut network, _, members) = create_star(2);
+    let node = &mut network.nodes[members[1]];
+    node.router
+        .set_deferred(network.now, node.channels[&0], true);
+    network.add_entries(members[0], 0, &[1]);
+    network.run_for(seconds(15));
+    assert_eq!(network.count_circuits(), 0);
+    network.run_for(seconds(10));
+    assert!(network.is_converged(0));
+}
+
+#[test]
+fn a_channel_shared_on_a_link_is_left_to_its_session() {
+    let mut network = Network::new(1);
+    let first = network.add_member(&[], &[1]);
+    network.add_member(&[first], &[2]);
+    let link = network.list_links(first)[0];
+    for is_shared in [true, false] {
+        for node in &mut network.nodes {
+            node.router
+                .set_shared(network.now, link, node.channels[&0], is_shared);
+        }
+        network.run_for(seconds(60));
+        assert_eq!(network.is_converged(0), !is_shared);
+    }
+}
+
+#[test]
+fn a_direct_circuit_opens_only_between_holders_of_the_key() {
+    let mut network = Network::new(1);
+    let opener = network.add_member(&[], &[1]);
+    let member = network.add_member(&[opener], &[]);
+    let outsider = network.add_phone(&[opener]);
+    for link in network.list_links(opener) {
+        let node = &mut network.nodes[opener];
+        node.router
+            .open_direct_circuit(network.now, link, node.channels[&0]);
+    }
+    network.run_for(seconds(1));
+    assert_eq!(
+        (
+            network.count_entries(member),
+            network.nodes[outsider].opened_circuit_count
+        ),
+        (1, 0)
+    );
+    assert_eq!(network.nodes[opener].router.get_status().circuit_count, 0);
+}
+
+#[test]
+fn a_known_child_resumes_its_interest_table() {
+    let (mut network, relay, members) = create_star(2);
+    for (member, group) in members
+        .iter()
+        .flat_map(|member| (0..80).map(|group| (*member, group)))
+    {
+        network.add_entries(member, group, &[]);
+    }
+    network.run_for(seconds(5));
+    let mut reconnect = |changed_groups: &[u32]| {
+        network.close_link(network.list_links(members[0])[0]);
+        changed_groups
+            .iter()
+            .for_each(|group| network.add_entries(members[0], *group, &[1]));
+        network.run_for(seconds(1));
+        let link = network.connect_nodes(members[0], relay);
+        network.run_for(seconds(10));
+        assert!((0..80).all(|group| network.is_converged(group)));
+        network.sent_bytes[&link]
+    };
+    assert_eq!(reconnect(&[]), 32);
+    assert!(reconnect(&[7, 80]) < 1300);
+}
+
+#[test]
+fn the_forwarding_limit_stops_transit_but_not_the_phones_own_channels() {
+    let mut network = Network::new(1);
+    let relay = network.add_relay(&[]);
+    let author = network.add_member(&[relay], &[1]);
+    let metered = network.add_phone(&[relay]);
+    let leaf = network.add_member(&[metered], &[]);
+    network.nodes[metered].router.set_forwarding_limit(Some(0));
+    network.add_entries(author, 1, &[1]);
+    network.add_entries(metered, 1, &[]);
+    network.run_for(seconds(20));
+    network.publish_entry(author, 0, 2);
+    network.run_for(seconds(20));
+    assert!(network.is_converged(1));
+    assert_eq!(
+        (
+            network.count_entries(leaf),
+            network.nodes[metered].router.get_status().forwarded_bytes
+        ),
+        (0, 0)
+    );
+
+    network.nodes[metered]
+        .router
+        .set_forwarding_limit(Some(1 << 20));
+    network.run_for(seconds(20));
+    assert_eq!(network.count_entries(leaf), 2);
+}

@@ -1,0 +1,185 @@
+//! The spanning tree and delivery over changing topologies.
+
+use rand::seq::IteratorRandom;
+use rand::{RngExt, SeedableRng};
+use shardfeed_core::SeededRng;
+
+use super::network::{Network, NodeIndex};
+use super::seconds;
+
+const GROUP_COUNT: u32 = 4;
+
+fn find_root(network: &Network, node: NodeIndex) -> NodeIndex {
+    let path: Vec<_> = std::iter::successors(Some(node), |node| network.get_parent(*node))
+        .take(network.nodes.len() + 1)
+        .collect();
+    assert!(
+        path.len() <= network.nodes.len(),
+        "parents form a loop: {path:?}"
+    );
+    path[path.len() - 1]
+}
+
+fn apply_random_change(network: &mut Network, rng: &mut SeededRng) {
+    let [node, other] = [(); 2].map(|()| rng.random_range(0..network.nodes.len()));
+    let group = rng.random_range(0..GROUP_COUNT);
+    match rng.random_range(0..10) {
+        0..4 if node != other => drop(network.connect_nodes(node, other)),
+        4..6 => network
+            .links
+            .keys()
+            .copied()
+            .choose(rng)
+            .into_iter()
+            .for_each(|link| network.close_link(link)),
+        6 => network
+            .list_links(node)
+            .into_iter()
+            .for_each(|link| network.close_link(link)),
+        7 => network.publish_entry(node, group, rng.random()),
+        _ => network.add_entries(node, group, &[rng.random()]),
+    }
+}
+
+#[test]
+fn random_topologies_converge_after_churn_and_release_all_state() {
+    let seed_count =
+        std::env::var("SHARDFEED_ROUTER_SEEDS").map_or(100, |count| count.parse().unwrap());
+    for seed in 0..seed_count {
+        let (mut network, mut rng) = (Network::new(seed), SeededRng::seed_from_u64(seed));
+        for _ in 0..rng.random_range(0..5) {
+            let relay = network.add_relay(&[]);
+            network
+                .unpinned_relays
+                .extend(rng.random_bool(0.3).then_some(relay));
+        }
+        for _ in 0..rng.random_range(3..16) {
+            network.add_phone(&[]);
+        }
+        for _ in 0..80 {
+            apply_random_change(&mut network, &mut rng);
+            network.run_for(seconds(4).mul_f64(rng.random::<f64>().powi(4)));
+        }
+        for node in 1..network.nodes.len() {
+            network.connect_nodes(node, rng.random_range(0..node));
+        }
+        network.run_for(seconds(10));
+        assert!(
+            (0..network.nodes.len())
+                .all(|node| find_root(&network, node) == find_root(&network, 0)),
+            "seed {seed}: several roots"
+        );
+        network.run_for(seconds(20));
+        assert!(
+            (0..GROUP_COUNT).all(|group| network.is_converged(group)),
+            "seed {seed}: replicas differ"
+        );
+
+        network
+            .links
+            .clone()
+            .into_keys()
+            .for_each(|link| network.close_link(link));
+        network.run_for(seconds(700));
+        for node in &network.nodes {
+            let status = node.router.get_status();
+            assert_eq!(
+                (
+                    status.channel_count,
+                    status.circuit_count,
+                    status.queued_bytes
+                ),
+                (node.channels.len(), 0, 0),
+                "seed {seed}"
+            );
+            assert_eq!(node.router.poll_timeout(), None, "seed {seed}");
+        }
+    }
+}
+
+#[test]
+fn a_message_larger_than_the_window_crosses_a_chain_of_non_members() {
+    for seed in 0..5 {
+        let mut network = Network::new(seed);
+        let first = network.add_member(&[], &Vec::from_iter(0..80_000));
+        let last_forwarder = (0..10).fold(first, |previous, _| network.add_phone(&[previous]));
+        let last = network.add_member(&[last_forwarder], &Vec::from_iter(40_000..85_000));
+        network.run_for(seconds(15));
+        assert_eq!(
+            [first, last].map(|node| network.count_entries(node)),
+            [85_000; 2]
+        );
+        assert_eq!(network.count_circuits(), 1);
+    }
+}
+
+#[test]
+fn phones_keep_their_relay_when_the_root_dies() {
+    for seed in 0..20 {
+        let mut network = Network::new(seed);
+        for relay in 0..4 {
+            network.add_relay(&Vec::from_iter(0..relay));
+        }
+        // Each phone also has a LAN link to the previous one, which uses another relay.
+        let mut phones = Vec::new();
+        for index in 0..12 {
+            let peers: Vec<_> = [index % 4]
+                .into_iter()
+                .chain(phones.last().copied())
+                .collect();
+            phones.push(network.add_member(&peers, &[]));
+        }
+        network.run_for(seconds(10));
+        let root = find_root(&network, 0);
+        network
+            .list_links(root)
+            .into_iter()
+            .for_each(|link| network.close_link(link));
+        network.add_entries(phones[0], 0, &[1]);
+        for _ in 0..150 {
+            network.run_for(seconds(1) / 10);
+            for (index, phone) in phones
+                .iter()
+                .enumerate()
+                .filter(|(index, _)| index % 4 != root)
+            {
+                assert_eq!(network.get_parent(*phone), Some(index % 4), "seed {seed}");
+            }
+        }
+        assert!(network.is_converged(0));
+    }
+}
+
+#[test]
+fn separated_relays_use_one_bridge_and_one_tunnel_until_they_are_linked() {
+    for seed in 0..20 {
+        let mut network = Network::new(seed);
+        let relays = [network.add_relay(&[]), network.add_relay(&[])];
+        for entry in 0..5 {
+            let neighbour = network.add_phone(&[relays[0]]);
+            network.add_phone(&[relays[1], neighbour]);
+            network.add_member(&[relays[entry as usize % 2]], &[entry]);
+        }
+        let count_phone_parents = |network: &Network| {
+            (0..network.nodes.len())
+                .filter_map(|node| network.get_parent(node))
+                .filter(|parent| !relays.contains(parent))
+                .count()
+        };
+        network.run_for(seconds(20));
+        assert!(network.is_converged(0));
+        assert_eq!(count_phone_parents(&network), 2, "seed {seed}");
+        assert_eq!(
+            relays.map(|relay| network.nodes[relay].tunnels.len()),
+            [1, 1]
+        );
+
+        network.connect_nodes(relays[0], relays[1]);
+        network.run_for(seconds(5));
+        assert_eq!(count_phone_parents(&network), 0);
+        assert_eq!(
+            relays.map(|relay| network.nodes[relay].tunnels.len()),
+            [0, 0]
+        );
+    }
+}
