@@ -7,4 +7,5 @@ pub mod report;
 pub mod run;
 pub mod scenario;
 pub mod shaper;
+pub mod simulation;
 pub mod worker;

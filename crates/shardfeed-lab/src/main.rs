@@ -4,7 +4,7 @@ use std::io::IsTerminal;
 use std::process::ExitCode;
 
 use clap::Parser;
-use shardfeed_lab::{report, run, worker};
+use shardfeed_lab::{report, run, simulation, worker};
 use tracing_subscriber::EnvFilter;
 
 /// Measures and checks Shardfeed networks.
@@ -15,6 +15,8 @@ enum Command {
     Run(run::RunArguments),
     /// Join the records of a run on several hosts into one report and one check.
     Merge(report::MergeArguments),
+    /// Check the promises in a deterministic simulation with faults.
+    Simulate(simulation::SimulateArguments),
     /// Run some of a scenario's nodes for the run command.
     #[command(hide = true)]
     Worker,
@@ -24,6 +26,7 @@ fn run_command(command: Command) -> anyhow::Result<()> {
     match command {
         Command::Run(arguments) => run::run_scenario(&arguments),
         Command::Merge(arguments) => report::merge_records(&arguments),
+        Command::Simulate(arguments) => simulation::run_simulations(&arguments),
         Command::Worker => worker::run_worker(),
     }
 }

@@ -68,6 +68,10 @@ impl Engine {
         self.app.identity.get_peer_key()
     }
 
+    pub(crate) fn get_store(&mut self) -> &mut shardfeed_store::Store {
+        &mut self.app.store
+    }
+
     /// Returns the traffic totals.
     pub fn get_traffic(&self) -> TrafficCounters {
         self.traffic

@@ -14,6 +14,11 @@ impl Network {
         Store::open_in_memory(&mut self.rng).expect("a store in memory opens")
     }
 
+    /// Returns the store of `node`, to copy it or to limit its size.
+    pub fn get_store(&mut self, node: NodeIndex) -> &mut Store {
+        self.prepare_engine(node).get_store()
+    }
+
     /// Returns the settings with which `node` starts next.
     pub fn get_config_mut(&mut self, node: NodeIndex) -> &mut EngineConfig {
         &mut self.nodes[node.0].config
