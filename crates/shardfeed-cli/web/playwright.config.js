@@ -15,7 +15,8 @@ export default defineConfig({
   testDir: "tests",
   timeout: 240_000,
   expect: { timeout: 90_000 },
-  workers: 2,
+  workers: "50%",
+  fullyParallel: true,
   reporter: "list",
   use: { launchOptions: { executablePath: findChromium(), args: ["--disable-quic"] } },
 });

@@ -1,7 +1,7 @@
 //! The API's error responses.
 
 use axum::{
-    http::StatusCode,
+    http::{StatusCode, header},
     response::{IntoResponse, Response},
 };
 use serde::Serialize;
@@ -101,6 +101,12 @@ impl IntoResponse for ApiError {
             code: self.code(),
             message: self.message,
         };
-        (self.status, Json(ErrorBody { error })).into_response()
+        // The request body may be unread, in which case the connection cannot be reused.
+        (
+            self.status,
+            [(header::CONNECTION, "close")],
+            Json(ErrorBody { error }),
+        )
+            .into_response()
     }
 }
