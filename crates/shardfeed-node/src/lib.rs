@@ -2,6 +2,7 @@
 
 pub mod api;
 pub mod app;
+pub mod bundle;
 pub mod engine;
 mod error;
 mod event;

@@ -1,6 +1,7 @@
 //! The command line. Every subcommand except `run`, `demo` and `relay setup` is a client of the HTTP API.
 
 mod blobs;
+mod bundles;
 mod context;
 mod devices;
 mod doctor;
@@ -67,6 +68,9 @@ enum Command {
     Node(node::Command),
     #[command(flatten)]
     Storage(storage::Command),
+    /// Carry data in a file to a node that has no link
+    #[command(subcommand)]
+    Bundle(bundles::Command),
     /// Set up and operate a relay
     #[command(subcommand)]
     Relay(relay::Command),
@@ -120,6 +124,7 @@ fn run_command(arguments: Arguments) -> Result<()> {
         Command::Group(command) => groups::run_command(&context, command),
         Command::Node(command) => node::run_command(&context, command),
         Command::Storage(command) => storage::run_command(&context, command),
+        Command::Bundle(command) => bundles::run_command(&context, command),
         Command::Relay(command) => relay::run_command(&context, command),
         Command::Doctor => doctor::run_command(&context),
     }

@@ -4,6 +4,7 @@
 
 mod access;
 mod blobs;
+mod bundles;
 mod devices;
 mod entries;
 mod error;
@@ -78,6 +79,7 @@ struct BaseDocument;
 fn create_api() -> ApiRouter {
     OpenApiRouter::with_openapi(BaseDocument::openapi())
         .merge(blobs::create_router())
+        .merge(bundles::create_router())
         .merge(devices::create_router())
         .merge(entries::create_router())
         .merge(events::create_router())

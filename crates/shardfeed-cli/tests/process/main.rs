@@ -4,6 +4,7 @@ pub mod harness;
 
 mod api;
 mod blobs;
+mod bundles;
 mod commands;
 mod daemon;
 mod groups;

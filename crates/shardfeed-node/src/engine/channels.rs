@@ -72,6 +72,21 @@ impl Channels {
 }
 
 impl Engine {
+    /// Returns the part of the public `topic` that this node replicates.
+    pub(crate) fn find_public_subscription(&self, topic: &Topic) -> Option<Subscription> {
+        match self
+            .channels
+            .subscribed
+            .get(topic)
+            .and_then(|channel| self.channels.get_content(*channel))
+        {
+            _ if !topic.is_public() => None,
+            _ if self.app.config.is_relay => Some((*topic).into()),
+            Some(Content::Topic(subscription)) => Some(subscription.clone()),
+            _ => None,
+        }
+    }
+
     pub(super) fn apply_actions(&mut self) {
         let now = self.app.now;
         for action in self.app.take_actions() {

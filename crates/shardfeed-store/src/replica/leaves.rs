@@ -223,7 +223,8 @@ impl Store {
             .map(|()| true)
     }
 
-    pub(super) fn read_member_certificate(
+    /// Returns the certificate that accompanies the group logs of a device.
+    pub fn read_member_certificate(
         &self,
         user_id: &UserId,
         device_id: &DeviceId,

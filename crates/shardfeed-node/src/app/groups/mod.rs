@@ -6,6 +6,7 @@
 //! both channels and the visible part of every log from the roster, in the same transaction.
 
 mod admission;
+mod bundle_keys;
 mod commands;
 mod content;
 mod control;

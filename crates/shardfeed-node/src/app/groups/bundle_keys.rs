@@ -1,0 +1,175 @@
+//! Passing epoch keys in bundles, so that a rekey does not lock out members who have no link.
+//!
+//! The rules are those of the control channel: a key goes only to a device on the roster, a mirror
+//! gets no read key, and a receiver keeps only keys that an operation commits to.
+
+use std::collections::BTreeMap;
+
+use shardfeed_core::codec::{decode_value, encode_value};
+use shardfeed_core::crypto::{open_deterministic, seal_deterministic};
+use shardfeed_core::group::{EpochKey, Role, Standing};
+use shardfeed_core::{GroupId, Secret, Topic};
+use zeroize::Zeroizing;
+
+use super::GroupState;
+use super::ledger::is_leaf;
+use super::record::GroupRecord;
+use crate::{App, Result};
+
+fn build_sealing_context(group_id: GroupId) -> Vec<u8> {
+    [b"shardfeed v1 bundle epoch key".as_slice(), &group_id.0].concat()
+}
+
+/// Derives the key that seals a group's other epoch keys. The sync key alone yields another one.
+fn derive_wrapping_key(current_key: &EpochKey) -> Secret {
+    let (EpochKey::Secret(secret) | EpochKey::SyncOnly(secret)) = current_key;
+    secret.derive_secret("bundle wrapping key", &[])
+}
+
+impl App {
+    /// Lists the control keys and sync keys of the groups that this device is a member of.
+    pub(crate) fn list_bundle_keys(&self) -> Vec<Secret> {
+        let records = self.groups.by_id.values().map(|group| &group.record);
+        records
+            .filter(|record| record.state == GroupState::Member)
+            .flat_map(|record| {
+                let sync_keys = record.keys.iter().map(|(_, key)| key.derive_sync_key());
+                sync_keys.chain([record.descriptor.derive_control_key()])
+            })
+            .collect()
+    }
+
+    /// Returns the record of the group whose key covers the private `topic`, if this device is a
+    /// member.
+    fn find_member_record(&self, topic: &Topic) -> Option<&GroupRecord> {
+        let group_id = match topic {
+            Topic::Group(group_id) => *group_id,
+            Topic::PrivateShards(user_id) if *user_id == self.get_user_id() => {
+                self.get_own_devices_group_id()?
+            }
+            _ => return None,
+        };
+        self.get_record(group_id)
+            .ok()
+            .filter(|record| record.state == GroupState::Member)
+    }
+
+    /// Whether this device may hold the private `topic`, even while it lacks the current key.
+    pub(crate) fn is_topic_member(&self, topic: &Topic) -> bool {
+        self.find_member_record(topic).is_some()
+    }
+
+    /// Returns the current sync key of the private `topic`.
+    pub(crate) fn find_sync_key(&self, topic: &Topic) -> Option<Secret> {
+        self.find_member_record(topic)?
+            .get_current_key()
+            .map(EpochKey::derive_sync_key)
+    }
+
+    /// Returns the current key if the group has had another one, which a member may still be using.
+    fn get_key_after_rekey(&self, group_id: GroupId) -> Result<Option<EpochKey>> {
+        let record = self.get_record(group_id)?;
+        Ok(record
+            .get_current_key()
+            .filter(|_| record.keys.iter().count() > 1)
+            .cloned())
+    }
+
+    /// Seals the current key to each device on the roster that has a log in the group. Also returns
+    /// the control key, under which the results travel.
+    pub(crate) fn seal_current_key(&mut self, group_id: GroupId) -> Result<(Secret, Vec<Vec<u8>>)> {
+        let control_key = self.get_record(group_id)?.descriptor.derive_control_key();
+        let Some(current_key) = self.get_key_after_rekey(group_id)? else {
+            return Ok((control_key, Vec::new()));
+        };
+        let mut roles = BTreeMap::new();
+        for log in self
+            .store
+            .list_topic_logs(&Topic::Group(group_id))?
+            .iter()
+            .filter(|log| is_leaf(log))
+        {
+            let author = self.get_log_author(log)?;
+            if let Standing::Active(_, role) = self.get_peer_standing(group_id, &author)? {
+                roles.insert((log.author, author.device_id), role);
+            }
+        }
+        let mut sealed_keys = Vec::new();
+        for ((user_id, device_id), role) in roles {
+            let certificate = self.store.read_member_certificate(&user_id, &device_id)?;
+            if let Some(device) = certificate
+                .as_ref()
+                .and_then(|certificate| certificate.proof.record())
+            {
+                let key = if role == Role::Mirror {
+                    current_key.to_sync_only()
+                } else {
+                    current_key.clone()
+                };
+                let plaintext = Zeroizing::new(encode_value(&key));
+                sealed_keys.extend(
+                    device
+                        .encryption_key
+                        .seal(&build_sealing_context(group_id), &plaintext, &mut self.rng)
+                        .ok(),
+                );
+            }
+        }
+        Ok((control_key, sealed_keys))
+    }
+
+    /// Seals every held epoch key under the current one.
+    pub(crate) fn seal_epoch_keys(&self, group_id: GroupId) -> Result<Vec<Vec<u8>>> {
+        let Some(current_key) = self.get_key_after_rekey(group_id)? else {
+            return Ok(Vec::new());
+        };
+        let seal_key = |key: &EpochKey| {
+            // A mirror holds the sync key, so no read key may be sealed under it.
+            let key = if current_key.can_read() {
+                key.clone()
+            } else {
+                key.to_sync_only()
+            };
+            seal_deterministic(
+                &derive_wrapping_key(&current_key),
+                &group_id.0,
+                &Zeroizing::new(encode_value(&key)),
+            )
+        };
+        Ok(self
+            .get_record(group_id)?
+            .keys
+            .iter()
+            .map(|(_, key)| seal_key(key))
+            .collect())
+    }
+
+    /// Opens a result of [`Self::seal_current_key`] if it is addressed to this device.
+    pub(crate) fn open_current_key(&self, group_id: GroupId, sealed: &[u8]) -> Option<EpochKey> {
+        let plaintext = self
+            .get_device_keys()
+            .derive_decryption_key()
+            .open(&build_sealing_context(group_id), sealed)
+            .ok()?;
+        decode_value(&Zeroizing::new(plaintext)).ok()
+    }
+
+    /// Stores `current_key`, and the key that is `sealed` under it if this device can open that.
+    pub(crate) fn accept_bundle_key(
+        &mut self,
+        group_id: GroupId,
+        current_key: &EpochKey,
+        sealed: &[u8],
+    ) -> Result<()> {
+        let opened =
+            open_deterministic(&derive_wrapping_key(current_key), &group_id.0, sealed).ok();
+        let other_key = opened.and_then(|plaintext| decode_value(&Zeroizing::new(plaintext)).ok());
+        if self.insert_epoch_keys(
+            group_id,
+            other_key.into_iter().chain([current_key.clone()]).collect(),
+        )? {
+            self.review_group(group_id)?;
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,220 @@
+//! Writing a bundle in bounded steps, between which the node keeps running.
+
+use std::collections::VecDeque;
+
+use rand::RngExt;
+use shardfeed_core::replica::{Cursor, Export, LogRequest, Replica};
+use shardfeed_core::{Hash, Secret, Topic};
+
+use super::BundleOptions;
+use super::format::{FrameWriter, Item};
+use crate::engine::Engine;
+use crate::{App, Error, Node, Result};
+
+/// Maps a bundle id to the store's cursor at the start of its export.
+const CURSOR_NAMESPACE: &str = "bundles/v1";
+/// The output of one step, and the size of its batches.
+const STEP_BYTES: usize = 256 * 1024;
+
+/// A bundle that is being exported.
+#[derive(Debug)]
+pub struct BundleExport {
+    node: Node,
+    /// `None` after the last chunk or an error.
+    state: Option<Box<ExportState>>,
+}
+
+#[derive(Debug)]
+struct ExportState {
+    writer: FrameWriter,
+    /// The arrival position up to which the reader is assumed to hold everything.
+    position: u64,
+    topics: VecDeque<Topic>,
+    /// The topic in progress, with its sync key if it is private.
+    current: Option<(Export, Option<Secret>)>,
+}
+
+impl Node {
+    /// Starts to export a bundle. Read it with [`BundleExport::read_chunk`].
+    pub async fn export_bundle(&self, options: BundleOptions) -> Result<BundleExport> {
+        let state = self
+            .call(move |app| ExportState::start(app, &options))
+            .await?;
+        Ok(BundleExport {
+            node: self.clone(),
+            state: Some(Box::new(state)),
+        })
+    }
+}
+
+impl BundleExport {
+    /// Returns the next part of the file, or `None` at its end.
+    pub async fn read_chunk(&mut self) -> Result<Option<Vec<u8>>> {
+        let Some(mut state) = self.state.take() else {
+            return Ok(None);
+        };
+        let (mut state, is_complete) = self
+            .node
+            .call_engine(|engine| {
+                state
+                    .run_step(engine)
+                    .map(|is_complete| (state, is_complete))
+            })
+            .await?;
+        let chunk = state.writer.take_output();
+        self.state = (!is_complete).then_some(state);
+        Ok(Some(chunk))
+    }
+}
+
+impl BundleOptions {
+    fn includes_topic(&self, topic: &Topic) -> bool {
+        match topic {
+            _ if self.user_ids.is_empty() && self.group_ids.is_empty() => true,
+            Topic::User(user_id) | Topic::Inbox(user_id) => self.user_ids.contains(user_id),
+            Topic::Group(group_id) => self.group_ids.contains(group_id),
+            Topic::PrivateShards(_) => false,
+        }
+    }
+
+    /// Checks that the named users, groups and bundle exist, and returns the start position.
+    fn resolve_position(&self, app: &mut App) -> Result<u64> {
+        for group_id in &self.group_ids {
+            app.get_group(*group_id)?;
+        }
+        for user_id in &self.user_ids {
+            if app.store.read_topic_position(&Topic::User(*user_id))? == 0 {
+                return Err(Error::NotFound(format!(
+                    "this node holds no data of user_id {user_id}"
+                )));
+            }
+        }
+        let Some(bundle_id) = self.after else {
+            return Ok(0);
+        };
+        let cursor: Cursor = app
+            .store
+            .get_value(CURSOR_NAMESPACE, &bundle_id.0)?
+            .ok_or_else(|| {
+                Error::NotFound(format!("this node did not export bundle {bundle_id}"))
+            })?;
+        // Positions of a restored or rebuilt store are not comparable, so it exports everything.
+        Ok(
+            if cursor.incarnation == app.store.read_cursor().incarnation {
+                cursor.position
+            } else {
+                0
+            },
+        )
+    }
+}
+
+impl ExportState {
+    fn start(app: &mut App, options: &BundleOptions) -> Result<Self> {
+        let position = options.resolve_position(app)?;
+        let bundle_id = Hash(app.rng.random());
+        app.store
+            .put_value(CURSOR_NAMESPACE, &bundle_id.0, &app.store.read_cursor())?;
+        let changed_topics = app
+            .store
+            .read_changed_topics(position)?
+            .into_iter()
+            .map(|(topic, _)| topic);
+        let mut topics: Vec<_> = changed_topics
+            .filter(|topic| options.includes_topic(topic))
+            .collect();
+        // The group of the user's own devices comes first, because it adds follows and groups.
+        let own_devices = app.get_own_devices_group_id().map(Topic::Group);
+        topics.sort_by_key(|topic| (Some(*topic) != own_devices, topic.is_public()));
+        Ok(Self {
+            writer: FrameWriter::new(bundle_id),
+            position,
+            topics: topics.into(),
+            current: None,
+        })
+    }
+
+    /// Returns whether the bundle is complete.
+    fn run_step(&mut self, engine: &mut Engine) -> Result<bool> {
+        // A removal that was imported in this step must take effect before a key is chosen.
+        engine.call(App::prepare_commit)?;
+        while self.writer.get_buffered_bytes() < STEP_BYTES {
+            if let Some((export, key)) = self.current.take() {
+                engine.call(|app| self.continue_topic(app, export, key))?;
+            } else if let Some(topic) = self.topics.pop_front() {
+                self.start_topic(engine, topic)?;
+            } else {
+                self.writer.write_end();
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+
+    fn start_topic(&mut self, engine: &mut Engine, topic: Topic) -> Result<()> {
+        let key = engine.call(|app| Ok(app.find_sync_key(&topic)))?;
+        let private_subscription = key.as_ref().map(|_| topic.into());
+        let Some(subscription) = private_subscription.or(engine.find_public_subscription(&topic))
+        else {
+            return Ok(());
+        };
+        engine.call(|app| {
+            if let Topic::Group(group_id) = topic {
+                let (control_key, sealed_keys) = app.seal_current_key(group_id)?;
+                for sealed in sealed_keys {
+                    self.writer
+                        .write_sealed_item(&control_key, &Item::CurrentKey(group_id, sealed));
+                }
+                self.writer.end_sequence(&control_key);
+            }
+            let changes = app.store.read_changed_heads(&subscription, self.position)?;
+            let requests = changes.iter().map(|change| LogRequest {
+                log_id: change.head.log_id,
+                remote_sequence: change.previous_sequence,
+            });
+            self.current = Some((
+                app.store
+                    .start_export(&subscription, requests.collect(), true)?,
+                key,
+            ));
+            Ok(())
+        })
+    }
+
+    fn continue_topic(
+        &mut self,
+        app: &mut App,
+        mut export: Export,
+        key: Option<Secret>,
+    ) -> Result<()> {
+        let topic = export.subscription.topic;
+        // After a rekey, the previous key must not seal entries of the new epoch.
+        if app.find_sync_key(&topic) != key {
+            return Err(Error::Conflict(
+                "a group's key changed during the export; export again".into(),
+            ));
+        }
+        let Some(batch) = app.store.export_batch(&mut export, STEP_BYTES)? else {
+            return key.map_or(Ok(()), |key| self.end_private_topic(app, topic, &key));
+        };
+        match &key {
+            Some(key) => self
+                .writer
+                .write_sealed_item(key, &Item::Batch(topic, batch)),
+            None => self.writer.write_public_batch(topic, batch),
+        }
+        self.current = Some((export, key));
+        Ok(())
+    }
+
+    fn end_private_topic(&mut self, app: &mut App, topic: Topic, key: &Secret) -> Result<()> {
+        if let Topic::Group(group_id) = topic {
+            for sealed in app.seal_epoch_keys(group_id)? {
+                self.writer
+                    .write_sealed_item(key, &Item::EpochKey(group_id, sealed));
+            }
+        }
+        self.writer.end_sequence(key);
+        Ok(())
+    }
+}

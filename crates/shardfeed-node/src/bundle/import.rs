@@ -1,0 +1,143 @@
+//! Reading a bundle and storing the topics that this node replicates.
+
+use shardfeed_core::group::EpochKey;
+use shardfeed_core::replica::{Origin, Replica, ReplicaError};
+use shardfeed_core::{GroupId, Secret, Topic};
+use tokio::io::AsyncRead;
+
+use super::BundleSummary;
+use super::format::{
+    BLOCK_BYTES, Block, BlockId, Frame, FrameReader, Item, create_damage_error, take_items,
+};
+use crate::engine::Engine;
+use crate::{Node, Result};
+
+/// The size of the items that one commit covers.
+const STEP_BYTES: usize = 256 * 1024;
+
+#[derive(Default)]
+struct ImportState {
+    summary: BundleSummary,
+    /// The keys that may open a block, the last one used first.
+    keys: Vec<Secret>,
+    /// Opened bytes that do not form an item yet.
+    plaintext: Vec<u8>,
+    items: Vec<Item>,
+    item_bytes: usize,
+    /// A key from the bundle. It is stored once an operation of the group commits to it.
+    offered_key: Option<(GroupId, EpochKey)>,
+}
+
+impl Node {
+    /// Verifies the bundle in `input` and stores the part that this node replicates.
+    ///
+    /// If the bundle is damaged, the call fails and verified records before the damage may be kept.
+    pub async fn import_bundle(&self, input: impl AsyncRead + Unpin) -> Result<BundleSummary> {
+        let mut reader = FrameReader::open(input).await?;
+        let mut state = self.store_items(ImportState::default()).await?;
+        loop {
+            let mut ends_sequence = false;
+            match reader.read_frame().await? {
+                Frame::Public(topic, batch) if topic.is_public() => {
+                    state.item_bytes += size_of::<Item>() + batch.len();
+                    state.items.push(Item::Batch(topic, batch));
+                }
+                Frame::Public(..) => {
+                    return Err(create_damage_error("a private topic is not sealed"));
+                }
+                Frame::Sealed(block) => {
+                    ends_sequence = state.open_block(reader.take_block_id(), &block)?
+                }
+                Frame::End(_) => return Ok(self.store_items(state).await?.summary),
+            }
+            // A sealed sequence may supply the key of the next one.
+            if ends_sequence || state.item_bytes >= STEP_BYTES {
+                state = self.store_items(state).await?;
+            }
+        }
+    }
+
+    /// Commits the queued items, then lists the keys that this device holds after them.
+    async fn store_items(&self, mut state: ImportState) -> Result<ImportState> {
+        let store_all = |engine: &mut Engine| {
+            state.item_bytes = 0;
+            std::mem::take(&mut state.items)
+                .into_iter()
+                .try_for_each(|item| state.store_item(engine, item))?;
+            Ok(state)
+        };
+        let mut state = self.call_engine(store_all).await?;
+        state.keys = self.call(|app| Ok(app.list_bundle_keys())).await?;
+        state.keys.extend(
+            state
+                .offered_key
+                .as_ref()
+                .map(|(_, key)| key.derive_sync_key()),
+        );
+        Ok(state)
+    }
+}
+
+impl ImportState {
+    /// Queues the items that `block` completes. Returns whether it ends a sealed sequence.
+    fn open_block(&mut self, block_id: BlockId, block: &Block) -> Result<bool> {
+        let mut candidates = self.keys.iter().enumerate();
+        let Some((index, plaintext)) =
+            candidates.find_map(|(index, key)| Some((index, block_id.open_block(key, block)?)))
+        else {
+            self.summary.sealed_bytes += BLOCK_BYTES;
+            return Ok(false);
+        };
+        self.keys.swap(0, index);
+        self.item_bytes += plaintext.len();
+        self.plaintext.extend(plaintext);
+        let (items, ends_sequence) = take_items(&mut self.plaintext)?;
+        self.items.extend(items);
+        Ok(ends_sequence)
+    }
+
+    fn store_item(&mut self, engine: &mut Engine, item: Item) -> Result<()> {
+        match item {
+            Item::Batch(topic, batch) => self.store_batch(engine, topic, &batch)?,
+            Item::CurrentKey(group_id, sealed) => {
+                if let Some(key) = engine.call(|app| Ok(app.open_current_key(group_id, &sealed)))? {
+                    self.offered_key = Some((group_id, key));
+                }
+            }
+            Item::EpochKey(group_id, sealed) => {
+                if let Some((_, current_key)) = self
+                    .offered_key
+                    .as_ref()
+                    .filter(|(offered_id, _)| *offered_id == group_id)
+                {
+                    engine.call(|app| app.accept_bundle_key(group_id, current_key, &sealed))?;
+                }
+            }
+        }
+        Ok(())
+    }
+
+    fn store_batch(&mut self, engine: &mut Engine, topic: Topic, batch: &[u8]) -> Result<()> {
+        let is_member = engine.call(|app| Ok(app.is_topic_member(&topic)))?;
+        let Some(subscription) = is_member
+            .then(|| topic.into())
+            .or(engine.find_public_subscription(&topic))
+        else {
+            self.summary.skipped_bytes += batch.len();
+            return Ok(());
+        };
+        let outcome = engine.call(|app| {
+            app.store
+                .import_batch(&subscription, batch, Origin::Local)
+                .map_err(|error| match error {
+                    ReplicaError::InvalidBatch(cause) => create_damage_error(cause),
+                    error => error.into(),
+                })
+        })?;
+        self.summary.stored_count += outcome.stored_count;
+        self.summary.duplicate_count += outcome.duplicate_count;
+        self.summary.unlinked_count += outcome.unlinked_count;
+        self.summary.refused_count += outcome.refused_count;
+        Ok(())
+    }
+}
