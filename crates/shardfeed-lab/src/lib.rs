@@ -1,5 +1,6 @@
 //! Tools that measure and check Shardfeed: scenario runs on real sockets and disks, and their reports.
 
+pub mod bench;
 mod corpus;
 pub mod plan;
 mod progress_bar;
