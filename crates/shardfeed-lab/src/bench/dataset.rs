@@ -44,12 +44,21 @@ fn open_store(directory: &Path) -> Result<Store> {
 
 fn open_app(store: Store) -> Result<App> {
     let wall_clock_ms = SystemTime::UNIX_EPOCH.elapsed()?.as_millis() as u64;
-    Ok(App::open(AppConfig::default(), store, create_rng(), Instant::ZERO, wall_clock_ms)?)
+    Ok(App::open(
+        AppConfig::default(),
+        store,
+        create_rng(),
+        Instant::ZERO,
+        wall_clock_ms,
+    )?)
 }
 
 /// Runs `operation` on the stopped node in `directory`, then brings its indexes up to date so that
 /// indexing old entries does not compete with a measurement.
-pub(super) fn edit_node<T>(directory: &Path, operation: impl FnOnce(&mut App) -> Result<T>) -> Result<T> {
+pub(super) fn edit_node<T>(
+    directory: &Path,
+    operation: impl FnOnce(&mut App) -> Result<T>,
+) -> Result<T> {
     let mut app = open_app(open_store(directory)?)?;
     let output = operation(&mut app)?;
     while app.get_store().get_timeline_backlog() > 0 || app.get_store().get_term_backlog() > 0 {
@@ -69,16 +78,29 @@ impl ExpectedEntries {
         self.0.len()
     }
 
-    pub(super) fn publish_entries(&mut self, app: &mut App, entries: &[NewEntry]) -> shardfeed_node::Result<()> {
+    pub(super) fn publish_entries(
+        &mut self,
+        app: &mut App,
+        entries: &[NewEntry],
+    ) -> shardfeed_node::Result<()> {
         let published = app.publish_entries(entries)?;
         let pairs = published.iter().zip(entries);
-        self.0.extend(pairs.map(|(published, entry)| (published.entry_id.to_string(), entry.content.to_string())));
+        self.0.extend(
+            pairs.map(|(published, entry)| {
+                (published.entry_id.to_string(), entry.content.to_string())
+            }),
+        );
         Ok(())
     }
 
     /// Checks that the API's `entries` are exactly the expected ones.
     pub(super) fn check_list(&self, entries: &[Value]) -> Result<()> {
-        let actual = entries.iter().map(|entry| (entry["entry_id"].as_str().unwrap_or_default().to_owned(), entry["content"].to_string()));
+        let actual = entries.iter().map(|entry| {
+            (
+                entry["entry_id"].as_str().unwrap_or_default().to_owned(),
+                entry["content"].to_string(),
+            )
+        });
         let missing_count = self.0.difference(&actual.collect()).count();
         ensure!(
             missing_count == 0 && entries.len() == self.0.len(),
@@ -103,11 +125,18 @@ pub(super) struct Authors {
 impl Authors {
     pub(super) fn create(author_count: usize) -> Result<Self> {
         let apps = (0..author_count).map(|_| open_app(Store::open_in_memory(&mut create_rng())?));
-        Ok(Self { apps: apps.collect::<Result<_>>()?, expected: ExpectedEntries::default() })
+        Ok(Self {
+            apps: apps.collect::<Result<_>>()?,
+            expected: ExpectedEntries::default(),
+        })
     }
 
     /// Appends `entries_per_log` separately signed entries to each of the first `log_count` logs.
-    pub(super) fn append_entries(&mut self, log_count: usize, entries_per_log: usize) -> Result<()> {
+    pub(super) fn append_entries(
+        &mut self,
+        log_count: usize,
+        entries_per_log: usize,
+    ) -> Result<()> {
         let author_count = self.apps.len();
         let write_logs = |(author_index, app): (usize, &mut App)| {
             let mut expected = ExpectedEntries::default();
@@ -120,30 +149,49 @@ impl Authors {
             app.get_store().commit()?;
             Ok(expected.0)
         };
-        let written: Vec<_> = self.apps.par_iter_mut().enumerate().map(write_logs).collect::<Result<_>>()?;
+        let written: Vec<_> = self
+            .apps
+            .par_iter_mut()
+            .enumerate()
+            .map(write_logs)
+            .collect::<Result<_>>()?;
         self.expected.0.extend(written.into_iter().flatten());
         Ok(())
     }
 
     /// Makes the stopped node in `directory` follow every author.
     pub(super) fn add_follower(&self, directory: &Path) -> Result<()> {
-        edit_node(directory, |app| Ok(app.provision_follows(self.apps.iter().map(App::get_user_id))?))
+        edit_node(directory, |app| {
+            Ok(app.provision_follows(self.apps.iter().map(App::get_user_id))?)
+        })
     }
 
     /// Gives the stopped follower in `directory` the entries that it lacks.
     pub(super) fn update_follower(&mut self, directory: &Path) -> Result<()> {
-        edit_node(directory, |follower| self.apps.iter_mut().try_for_each(|author| copy_public_logs(author, follower.get_store())))
+        edit_node(directory, |follower| {
+            self.apps
+                .iter_mut()
+                .try_for_each(|author| copy_public_logs(author, follower.get_store()))
+        })
     }
 }
 
 fn copy_public_logs(author: &mut App, target: &mut Store) -> Result<()> {
     let topic = Topic::User(author.get_user_id());
-    let subscription = Subscription { topic, selection: Selection::AllPurposes };
+    let subscription = Subscription {
+        topic,
+        selection: Selection::AllPurposes,
+    };
     let source = author.get_store();
     let mut requests = Vec::new();
     for head in source.list_heads(&subscription)? {
-        let remote_sequence = target.get_log(&topic, &head.log_id)?.map(|log| log.head.sequence);
-        requests.push(LogRequest { log_id: head.log_id, remote_sequence });
+        let remote_sequence = target
+            .get_log(&topic, &head.log_id)?
+            .map(|log| log.head.sequence);
+        requests.push(LogRequest {
+            log_id: head.log_id,
+            remote_sequence,
+        });
     }
     let mut export = source.start_export(&subscription, requests, true)?;
     while let Some(batch) = source.export_batch(&mut export, usize::MAX)? {
@@ -160,7 +208,10 @@ pub(super) struct SetUpNetwork {
 
 impl SetUpNetwork {
     pub(super) fn new() -> Self {
-        Self { network: Network::new(rand::random()), directories: Vec::new() }
+        Self {
+            network: Network::new(rand::random()),
+            directories: Vec::new(),
+        }
     }
 
     /// Starts the device whose store is in `directory`.
@@ -173,27 +224,53 @@ impl SetUpNetwork {
     }
 
     pub(super) fn create_group(&mut self, admin: NodeIndex) -> Result<GroupId> {
-        Ok(self.network.call(admin, |app| app.create_group(NewGroup { name: "benchmark".into(), ..NewGroup::default() }))?)
+        Ok(self.network.call(admin, |app| {
+            app.create_group(NewGroup {
+                name: "benchmark".into(),
+                ..NewGroup::default()
+            })
+        })?)
     }
 
     /// Returns the invite code.
-    pub(super) fn invite_member(&mut self, admin: NodeIndex, group_id: GroupId, invitee: NodeIndex) -> Result<String> {
+    pub(super) fn invite_member(
+        &mut self,
+        admin: NodeIndex,
+        group_id: GroupId,
+        invitee: NodeIndex,
+    ) -> Result<String> {
         let user_id = self.network.call(invitee, |app| Ok(app.get_user_id()))?;
-        Ok(self.network.call(admin, |app| app.invite_member(group_id, user_id))?)
+        Ok(self
+            .network
+            .call(admin, |app| app.invite_member(group_id, user_id))?)
     }
 
     /// Invites `invitee`, who must have a path to a member, and waits until it has joined.
-    pub(super) fn add_member(&mut self, admin: NodeIndex, group_id: GroupId, invitee: NodeIndex) -> Result<()> {
+    pub(super) fn add_member(
+        &mut self,
+        admin: NodeIndex,
+        group_id: GroupId,
+        invitee: NodeIndex,
+    ) -> Result<()> {
         let invite_code = self.invite_member(admin, group_id, invitee)?;
-        self.network.call(invitee, |app| app.join_group_by_code(&invite_code))?;
+        self.network
+            .call(invitee, |app| app.join_group_by_code(&invite_code))?;
         self.run_until("a member joins", |network| {
-            network.call(invitee, |app| app.get_group(group_id)).is_ok_and(|group| group.state == GroupState::Member)
+            network
+                .call(invitee, |app| app.get_group(group_id))
+                .is_ok_and(|group| group.state == GroupState::Member)
         })
     }
 
-    pub(super) fn run_until(&mut self, description: &str, condition: impl FnMut(&mut Network) -> bool) -> Result<()> {
+    pub(super) fn run_until(
+        &mut self,
+        description: &str,
+        condition: impl FnMut(&mut Network) -> bool,
+    ) -> Result<()> {
         let is_reached = self.network.run_until(SIMULATED_TIMEOUT, condition);
-        is_reached.then_some(()).with_context(|| format!("set-up timed out waiting until {description}"))
+        is_reached
+            .then_some(())
+            .with_context(|| format!("set-up timed out waiting until {description}"))
     }
 
     /// Shuts the stored devices down, so that processes can start in their directories.

@@ -15,11 +15,18 @@ const TIMEOUT: Duration = Duration::from_secs(180);
 const IDLE_WINDOW: Duration = Duration::from_secs(1);
 
 /// Runs `operation` on a thread whose child processes are confined to `core_count` cores.
-pub(super) fn run_on_cores(core_count: NonZeroUsize, operation: impl FnOnce() -> Result<()> + Send) -> Result<()> {
+pub(super) fn run_on_cores(
+    core_count: NonZeroUsize,
+    operation: impl FnOnce() -> Result<()> + Send,
+) -> Result<()> {
     // The pool must exist before the restriction, which its threads would inherit.
     rayon::current_num_threads();
-    thread::scope(|scope| scope.spawn(|| restrict_cores(core_count.get()).and_then(|()| operation())).join())
-        .unwrap_or_else(|panic| std::panic::resume_unwind(panic))
+    thread::scope(|scope| {
+        scope
+            .spawn(|| restrict_cores(core_count.get()).and_then(|()| operation()))
+            .join()
+    })
+    .unwrap_or_else(|panic| std::panic::resume_unwind(panic))
 }
 
 #[cfg(target_os = "linux")]
@@ -28,7 +35,10 @@ fn restrict_cores(core_count: usize) -> Result<()> {
 
     let current_thread = nix::unistd::Pid::from_raw(0);
     let (allowed, mut selected) = (sched_getaffinity(current_thread)?, CpuSet::new());
-    for core in (0..CpuSet::count()).filter(|core| allowed.is_set(*core) == Ok(true)).take(core_count) {
+    for core in (0..CpuSet::count())
+        .filter(|core| allowed.is_set(*core) == Ok(true))
+        .take(core_count)
+    {
         selected.set(core)?;
     }
     Ok(sched_setaffinity(current_thread, &selected)?)
@@ -48,11 +58,25 @@ pub(super) struct LoopbackNode {
 
 impl LoopbackNode {
     pub(super) fn start(directory: &Path) -> Result<Self> {
-        let executable = std::env::current_exe()?.with_file_name(format!("shardfeed{}", std::env::consts::EXE_SUFFIX));
-        let arguments = ["--no-discovery", "--listen=127.0.0.1:0", "--api=127.0.0.1:0"];
-        let process = NodeProcess::spawn(&executable, directory, arguments, &directory.with_extension("log"))
-            .with_context(|| format!("cannot start {}", executable.display()))?;
-        Ok(Self { process, directory: directory.to_owned(), proxies: Vec::new() })
+        let executable = std::env::current_exe()?
+            .with_file_name(format!("shardfeed{}", std::env::consts::EXE_SUFFIX));
+        let arguments = [
+            "--no-discovery",
+            "--listen=127.0.0.1:0",
+            "--api=127.0.0.1:0",
+        ];
+        let process = NodeProcess::spawn(
+            &executable,
+            directory,
+            arguments,
+            &directory.with_extension("log"),
+        )
+        .with_context(|| format!("cannot start {}", executable.display()))?;
+        Ok(Self {
+            process,
+            directory: directory.to_owned(),
+            proxies: Vec::new(),
+        })
     }
 
     pub(super) fn get_client(&self) -> &Client {
@@ -75,21 +99,24 @@ impl LoopbackNode {
 
     pub(super) fn connect_peer(&mut self, peer: &Self) -> Result<()> {
         let proxy = Proxy::start(peer.get_client().endpoint().listen.parse()?)?;
-        self.get_client().post("/v1/peers", &json!({"address": proxy.address()}))?;
+        self.get_client()
+            .post("/v1/peers", &json!({"address": proxy.address()}))?;
         self.proxies.push(proxy);
         Ok(())
     }
 
     pub(super) fn disconnect_peers(&mut self) -> Result<()> {
         for proxy in std::mem::take(&mut self.proxies) {
-            self.get_client().delete(&format!("/v1/peers/{}", proxy.address()))?;
+            self.get_client()
+                .delete(&format!("/v1/peers/{}", proxy.address()))?;
         }
         Ok(())
     }
 
     /// The API answers only after a commit, so the entries are durable when this returns.
     pub(super) fn wait_for_entries(&self, entry_count: usize) -> Result<()> {
-        self.wait_for_status(|status| status["entry_count"] == entry_count).with_context(|| format!("expected {entry_count} entries"))
+        self.wait_for_status(|status| status["entry_count"] == entry_count)
+            .with_context(|| format!("expected {entry_count} entries"))
     }
 
     /// Waits until the peers are synced and idle. Returns the TCP payload of both directions.
@@ -106,14 +133,19 @@ impl LoopbackNode {
             if count_bytes() == byte_count {
                 return Ok(byte_count as f64);
             }
-            ensure!(start.elapsed() < TIMEOUT, "the link was not idle within {TIMEOUT:?}");
+            ensure!(
+                start.elapsed() < TIMEOUT,
+                "the link was not idle within {TIMEOUT:?}"
+            );
         }
     }
 
     /// Returns the peak resident set in MiB, where the operating system reports it.
     pub(super) fn read_peak_rss(&self) -> Option<f64> {
         let status = std::fs::read_to_string(format!("/proc/{}/status", self.process.id())).ok()?;
-        let line = status.lines().find_map(|line| line.strip_prefix("VmHWM:"))?;
+        let line = status
+            .lines()
+            .find_map(|line| line.strip_prefix("VmHWM:"))?;
         Some(line.split_whitespace().next()?.parse::<f64>().ok()? / 1024.0)
     }
 
@@ -124,7 +156,10 @@ impl LoopbackNode {
             if condition(&status) {
                 return Ok(());
             }
-            ensure!(start.elapsed() < TIMEOUT, "timed out after {TIMEOUT:?} with status {status}");
+            ensure!(
+                start.elapsed() < TIMEOUT,
+                "timed out after {TIMEOUT:?} with status {status}"
+            );
             thread::sleep(POLL_INTERVAL);
         }
     }

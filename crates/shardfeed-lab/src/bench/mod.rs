@@ -37,7 +37,11 @@ pub struct BenchArguments {
     #[arg(long, value_name = "NUMBER", default_value = "1")]
     size_divisor: NonZeroUsize,
     /// The Secure Scuttlebutt and Hypercore drivers, after `npm install`.
-    #[arg(long = "peers-dir", value_name = "DIR", default_value = "benchmarks/peers")]
+    #[arg(
+        long = "peers-dir",
+        value_name = "DIR",
+        default_value = "benchmarks/peers"
+    )]
     peers_directory: PathBuf,
     /// Measure only Shardfeed.
     #[arg(long)]
@@ -108,7 +112,11 @@ impl BenchArguments {
 /// Runs the selected cases and prints a Markdown table. The `shardfeed` binary must be in the
 /// directory of the current executable.
 pub fn run_benchmarks(arguments: &BenchArguments) -> Result<()> {
-    let cases = if arguments.cases.is_empty() { Case::value_variants() } else { &arguments.cases };
+    let cases = if arguments.cases.is_empty() {
+        Case::value_variants()
+    } else {
+        &arguments.cases
+    };
     if !arguments.no_peers && cases.iter().any(|case| case.has_peer_drivers()) {
         ensure!(
             arguments.peers_directory.join("node_modules").is_dir(),
@@ -122,13 +130,20 @@ pub fn run_benchmarks(arguments: &BenchArguments) -> Result<()> {
         for run in 1..=arguments.runs.get() {
             eprintln!("{case:?}: run {run} of {}", arguments.runs);
             let mut results = vec![case.measure_shardfeed(arguments, &mut table)];
-            results.extend((!arguments.no_peers).then(|| case.measure_peers(arguments, &mut table)));
-            failures.extend(results.into_iter().filter_map(Result::err).map(|error| format!("{case:?}, run {run}: {error:#}")));
+            results
+                .extend((!arguments.no_peers).then(|| case.measure_peers(arguments, &mut table)));
+            failures.extend(
+                results
+                    .into_iter()
+                    .filter_map(Result::err)
+                    .map(|error| format!("{case:?}, run {run}: {error:#}")),
+            );
         }
     }
     print!("{table}");
     if let Some(path) = &arguments.report {
-        std::fs::write(path, serde_json::to_string_pretty(&table)? + "\n").with_context(|| format!("cannot write {}", path.display()))?;
+        std::fs::write(path, serde_json::to_string_pretty(&table)? + "\n")
+            .with_context(|| format!("cannot write {}", path.display()))?;
     }
     ensure!(failures.is_empty(), "{}", failures.join("\n"));
     Ok(())

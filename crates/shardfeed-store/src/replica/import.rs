@@ -204,12 +204,18 @@ impl<'a> Importer<'a> {
     }
 
     /// Classifies a record of an unknown log. Requesting it again cannot help if the policy
-    /// refuses the log's announcement.
+    /// refuses the log's announcement, or if a file holds more purposes than are selected.
     pub(super) fn classify_unknown_log(&mut self) -> Result<Insertion, StoreError> {
-        let topic = self.topic;
-        Ok(match topic {
-            Topic::User(user_id) if !self.is_admitted(user_id, true)? => Insertion::Refused,
-            _ => Insertion::Unlinked,
+        let Topic::User(user_id) = self.topic else {
+            return Ok(Insertion::Unlinked);
+        };
+        let is_unselected = self.origin == Origin::Local
+            && !self.filter.covers_scope(&Scope::Complete)
+            && self.store.get_root_head(&user_id)?.is_some();
+        Ok(if is_unselected || !self.is_admitted(user_id, true)? {
+            Insertion::Refused
+        } else {
+            Insertion::Unlinked
         })
     }
 
