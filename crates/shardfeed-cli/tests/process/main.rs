@@ -8,4 +8,6 @@ mod bundles;
 mod commands;
 mod daemon;
 mod groups;
+mod devices;
 mod relay_operation;
+mod restores;

@@ -1,3 +1,4 @@
 //! Whole nodes on a simulated network.
 
 mod groups;
+mod identity;

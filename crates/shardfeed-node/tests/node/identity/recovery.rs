@@ -1,0 +1,88 @@
+//! Recovery by phrase.
+
+use shardfeed_node::app::identity::DeviceState;
+
+use super::fixture::{FOLLOWER, Fixture, PRIMARY, RELAY};
+
+#[test]
+fn stolen_primary_cannot_undo_the_recovery_with_a_longer_root() {
+    let mut fixture = Fixture::new(1);
+    let secondary = fixture.pair_device();
+    fixture.publish_post(PRIMARY, "a");
+    fixture.publish_post(secondary, "b");
+    fixture.run_sync();
+    fixture.network.disconnect(PRIMARY, RELAY);
+    let recovered = fixture.start_recovery();
+    fixture.connect_and_sync(recovered, RELAY);
+    let [stolen_id, secondary_id] = [PRIMARY, secondary].map(|node| fixture.get_device_id(node));
+    fixture.call(recovered, |app| app.revoke_device(stolen_id));
+
+    fixture.call(PRIMARY, |app| app.revoke_device(secondary_id));
+    let added_ids: Vec<_> = (0..10)
+        .map(|seed| fixture.link_keys(PRIMARY, seed).unwrap())
+        .collect();
+    fixture.publish_post(PRIMARY, "hidden");
+    fixture.publish_post(secondary, "c");
+    fixture.network.connect(PRIMARY, FOLLOWER);
+    fixture.connect_and_sync(PRIMARY, RELAY);
+    fixture.assert_view(
+        &[recovered, secondary, FOLLOWER, RELAY],
+        &["a", "b", "c"],
+        &[],
+    );
+    assert_eq!(
+        fixture.get_device_state(recovered, secondary_id),
+        Some(DeviceState::Live)
+    );
+    assert_eq!(fixture.get_device_state(recovered, added_ids[0]), None);
+}
+
+#[test]
+fn recovery_from_a_follower_keeps_every_device_status() {
+    let mut fixture = Fixture::new(2);
+    let [secondary, revoked] = [(); 2].map(|()| fixture.pair_device());
+    for (node, text) in [(PRIMARY, "a"), (secondary, "b"), (revoked, "c")] {
+        fixture.publish_post(node, text);
+    }
+    fixture.run_sync();
+    let revoked_id = fixture.get_device_id(revoked);
+    fixture.call(PRIMARY, |app| {
+        app.retire_device(revoked_id)
+            .and_then(|()| app.revoke_device(revoked_id))
+    });
+    fixture.publish_post(revoked, "hidden");
+    let followed = fixture.follow_new_user(PRIMARY);
+    fixture.run_sync();
+    let recovered = fixture.start_recovery();
+    fixture.network.stop_node(PRIMARY);
+    fixture.network.disconnect(FOLLOWER, RELAY);
+
+    fixture.publish_post(recovered, "d");
+    fixture.connect_and_sync(recovered, FOLLOWER);
+    fixture.assert_view(&[recovered, FOLLOWER], &["a", "b", "c", "d"], &[]);
+    fixture.connect_and_sync(recovered, RELAY);
+    fixture.assert_view(&[recovered, secondary, RELAY], &["a", "b", "c", "d"], &[]);
+    let recovered_id = fixture.get_device_id(recovered);
+    assert_eq!(
+        fixture.get_device_state(secondary, recovered_id),
+        Some(DeviceState::Live)
+    );
+    assert_eq!(fixture.list_follows(recovered), [followed]);
+}
+
+#[test]
+fn recovery_waits_for_a_peer_that_holds_the_root() {
+    let mut fixture = Fixture::new(3);
+    let [unfollowed, followed] = [(); 2].map(|()| fixture.follow_new_user(PRIMARY));
+    fixture.call(PRIMARY, |app| app.unfollow_user(unfollowed));
+    fixture.run_sync();
+    let (recovered, empty_relay) = (fixture.start_recovery(), fixture.network.add_relay());
+    fixture.network.stop_node(PRIMARY);
+    fixture.publish_post(recovered, "early");
+    fixture.connect_and_sync(recovered, empty_relay);
+    assert!(!fixture.is_linked(recovered));
+
+    fixture.connect_and_sync(empty_relay, RELAY);
+    fixture.assert_view(&[recovered, FOLLOWER], &["early"], &[]);
+    assert_eq!(fixture.list_follows(recovered), [followed]);
+}

@@ -1,0 +1,55 @@
+//! A primary device that was rolled back and wrote its root again.
+
+use shardfeed_node::app::feed::LogKind;
+use shardfeed_node::app::identity::DeviceState;
+
+use super::fixture::{FOLLOWER, Fixture, PRIMARY, RELAY};
+
+#[test]
+fn links_and_revocations_of_both_branches_hold() {
+    for (seed, (old_link_count, new_link_count)) in (1..).zip([(0, 2), (0, 2), (0, 6), (4, 1)]) {
+        let mut fixture = Fixture::new(seed);
+        let revoked = fixture.pair_device();
+        let revoked_id = fixture.get_device_id(revoked);
+        fixture.publish_post(revoked, "a");
+        fixture.run_sync();
+        fixture.network.disconnect(revoked, RELAY);
+        let snapshot = fixture.copy_store(PRIMARY);
+
+        fixture.call(PRIMARY, |app| app.revoke_device(revoked_id));
+        let secondary = fixture.pair_device();
+        let mut live_ids = vec![fixture.get_device_id(secondary)];
+        live_ids
+            .extend((0..old_link_count).map(|index| fixture.link_keys(PRIMARY, index).unwrap()));
+        fixture.run_sync();
+        fixture.replace_store(PRIMARY, snapshot);
+        live_ids.extend(
+            (0..new_link_count).map(|index| fixture.link_keys(PRIMARY, 100 + index).unwrap()),
+        );
+        fixture.run_sync();
+
+        for (node, text) in [(PRIMARY, "b"), (secondary, "c"), (revoked, "hidden")] {
+            fixture.publish_post(node, text);
+        }
+        fixture.connect_and_sync(revoked, RELAY);
+        fixture.assert_view(
+            &[PRIMARY, secondary, RELAY, FOLLOWER],
+            &["a", "b", "c"],
+            &[LogKind::Root],
+        );
+        for node in [PRIMARY, secondary] {
+            assert_eq!(
+                fixture.get_device_state(node, revoked_id),
+                Some(DeviceState::Revoked),
+                "seed {seed}"
+            );
+            for &device_id in &live_ids {
+                assert_eq!(
+                    fixture.get_device_state(node, device_id),
+                    Some(DeviceState::Live),
+                    "seed {seed}"
+                );
+            }
+        }
+    }
+}
