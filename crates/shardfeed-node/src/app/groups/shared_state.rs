@@ -203,7 +203,7 @@ impl App {
         Ok(is_newer)
     }
 
-    /// Publishes the settings that the user changed on this device before it was paired.
+    /// Publishes every setting, for example those that the user changed before pairing.
     pub(crate) fn publish_stored_settings(&mut self) -> Result<()> {
         let registers = self.store.list_values(REGISTER_NAMESPACE, &[])?;
         registers

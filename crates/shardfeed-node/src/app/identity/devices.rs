@@ -112,7 +112,8 @@ impl App {
         if self.get_device(device_id)?.state == DeviceState::Revoked {
             return Ok(());
         }
-        let cutoffs = self.compute_public_cutoffs(device_id)?;
+        self.preserve_unread_keyring(device_id)?;
+let cutoffs = self.compute_public_cutoffs(device_id)?;
         self.remove_device(device_id, RootOperation::RevokeDevice(device_id, cutoffs))
     }
 

@@ -5,6 +5,7 @@
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
+use shardfeed_core::DeviceId;
 use shardfeed_core::codec::{Reader, write_bytes};
 use shardfeed_core::crypto::DecryptionKey;
 use shardfeed_core::log::{EntryKind, PayloadHeader};
@@ -24,17 +25,21 @@ const PROGRESS_NAMESPACE: &str = "keyring progress/v1";
 
 /// The means of a recovered device to read the keyring. It expires, so that the device cannot read
 /// later entries if it is stolen in turn.
-#[derive(Debug, Serialize, Deserialize)]
+#[derive(Debug, Clone, Serialize, Deserialize)]
 pub(super) struct KeyringAccess {
     key: DecryptionKey,
     remaining_time: Duration,
+    /// Whether the device has synced with a peer that replicates keyrings. Followers do not.
+    has_synced: bool,
+    /// The devices revoked before that. Their cut-offs could not name their keyring logs.
+    uncut_device_ids: Vec<DeviceId>,
 }
 
 impl From<&UserKeys> for KeyringAccess {
     fn from(user: &UserKeys) -> Self {
         Self {
             key: user.keyring_key().clone(),
-            remaining_time: KEY_LIFETIME,
+            remaining_time: KEY_LIFETIME, has_synced: false, uncut_device_ids: Vec::new(),
         }
     }
 }
@@ -72,22 +77,33 @@ impl App {
     /// Imports the keyring entries that became visible with `change` of the user's topic.
     pub(super) fn review_keyring(&mut self, change: &TopicChange) -> Result<()> {
         let access = self.identity.record.keyring_access.as_ref();
-        let Some(key) = access
-            .filter(|_| change.origin != Origin::Local)
-            .map(|access| access.key.clone())
-        else {
+        let Some(access) = access.filter(|_| change.origin != Origin::Local).cloned() else {
             return Ok(());
         };
-        for log in self
-            .store
-            .list_logs_of_kind(&change.topic, LogKind::Public)?
-        {
+        for log in self.store.list_logs_of_kind(&change.topic, LogKind::Public)? {
             // The keyring is the only public log with this scope.
             if log.scope == Scope::Complete {
-                self.import_keyring_log(&log, &key)?;
+                self.import_keyring_log(&log, &access)?;
             }
         }
         Ok(())
+    }
+
+    pub(super) fn handle_keyring_synced(&mut self) -> Result<()> {
+        match &mut self.identity.record.keyring_access {
+            Some(access) if !access.has_synced => access.has_synced = true,
+            _ => return Ok(()),
+        }
+        self.save_identity()
+    }
+
+    /// Keeps the keyring of `device_id` readable if it is revoked before that keyring has arrived.
+    pub(super) fn preserve_unread_keyring(&mut self, device_id: DeviceId) -> Result<()> {
+        match &mut self.identity.record.keyring_access {
+            Some(access) if !access.has_synced => access.uncut_device_ids.push(device_id),
+            _ => return Ok(()),
+        }
+        self.save_identity()
     }
 
     /// Counts `elapsed_time` against the keyring key, once recovery has completed.
@@ -101,10 +117,11 @@ impl App {
         }
     }
 
-    fn import_keyring_log(&mut self, log: &LogRow, key: &DecryptionKey) -> Result<()> {
+    fn import_keyring_log(&mut self, log: &LogRow, access: &KeyringAccess) -> Result<()> {
         let name = &log.head.log_id.0;
         let imported_count: u64 = self.store.get_value(PROGRESS_NAMESPACE, name)?.unwrap_or(0);
-        let visible_count = log.get_visible_length();
+        let is_uncut = access.uncut_device_ids.contains(&self.store.describe_leaf(log)?.shard.device_id);
+let visible_count = if is_uncut { log.head.sequence } else { log.get_visible_length() };
         if visible_count <= imported_count {
             return Ok(());
         }
@@ -112,7 +129,7 @@ impl App {
             match self
                 .store
                 .get_entry(log.key, sequence)?
-                .and_then(|entry| open_entry(key, &entry))
+                .and_then(|entry| open_entry(&access.key, &entry))
             {
                 Some(settings) => self.import_shared_state(&settings)?,
                 None => {
@@ -120,8 +137,9 @@ impl App {
                 }
             }
         }
-        Ok(self
-            .store
-            .put_value(PROGRESS_NAMESPACE, name, &visible_count)?)
+        if is_uncut {
+// No other device, and no later recovery, reads past the cut-off.
+self.publish_stored_settings()?; }
+Ok(self.store.put_value(PROGRESS_NAMESPACE, name, &visible_count)?)
     }
 }

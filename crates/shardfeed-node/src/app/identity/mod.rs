@@ -153,14 +153,21 @@ impl App {
     }
 
     pub(super) fn handle_identity_topic_synced(&mut self, topic: Topic) -> Result<()> {
-        let record = &self.identity.record;
-        if topic != Topic::User(record.user_id)
-            || !(record.is_catching_up || record.takeover_phrase.is_some())
-        {
+        if topic == Topic::User(self.get_user_id()) {
+            self.handle_keyring_synced()?;
+        }
+        self.handle_root_compared(topic)
+    }
+
+    /// A peer, which may be only a follower, has the same root head and public logs of `topic`.
+    pub(crate) fn handle_root_compared(&mut self, topic: Topic) -> Result<()> {
+        let record = &mut self.identity.record;
+        if topic != Topic::User(record.user_id) || !(record.is_catching_up || record.takeover_phrase.is_some()) {
             return Ok(());
         }
-        self.identity.record.is_catching_up = false;
-        self.save_identity()?;
+        if std::mem::take(&mut record.is_catching_up) {
+            self.save_identity()?;
+        }
         self.reload_root()?;
         self.complete_recovery()?;
         self.settle_root_fork()

@@ -4,7 +4,7 @@ use shardfeed_core::tree::{
     RecoveryPhrase, RootState, UserKeys, VerifiedCertificate, VerifiedRootEntry,
 };
 
-use super::root::convert_root_error;
+use super::root::{convert_root_error, report_incomplete_root};
 use crate::{App, Error, Result};
 
 impl App {
@@ -33,16 +33,13 @@ impl App {
             )));
         }
         self.require_active_device()?;
-        self.require_current_root()?;
+        self.require_compared_root()?;
         if self.require_primary().is_ok()
             || (self.is_device_linked() && self.replace_primary(&user)?)
         {
             return Ok(());
         }
-        Err(Error::Conflict(
-            "this device lacks part of the user's root; sync with a relay or another device first"
-                .to_owned(),
-        ))
+        Err(report_incomplete_root())
     }
 
     /// Links a device that started from the phrase, if the root has arrived.

@@ -22,6 +22,10 @@ pub(super) fn convert_root_error(error: TreeError) -> Error {
     }
 }
 
+pub(super) fn report_incomplete_root() -> Error {
+    Error::Conflict("this device lacks part of the user's root; sync with a relay or another device first".to_owned())
+}
+
 impl App {
     /// Writes the first root entry of a new user.
     pub(super) fn create_initial_root(&mut self) -> Result<()> {
@@ -53,7 +57,15 @@ impl App {
     }
 
     /// Fails while the stored root may be an outdated copy, which a new entry would fork.
-    pub(super) fn require_current_root(&self) -> Result<()> {
+    fn require_current_root(&self) -> Result<()> {
+        self.require_compared_root()?;
+        if self.store.get_root_head(&self.get_user_id())?.as_ref() != self.identity.root.head() {
+            return Err(report_incomplete_root());
+        }
+        Ok(())
+    }
+
+    pub(super) fn require_compared_root(&self) -> Result<()> {
         if self.identity.record.is_catching_up {
             return Err(Error::Conflict("the data directory was copied or restored; sync with a peer before changing devices".to_owned()));
         }
