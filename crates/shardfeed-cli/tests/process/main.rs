@@ -7,7 +7,7 @@ mod blobs;
 mod bundles;
 mod commands;
 mod daemon;
-mod groups;
 mod devices;
+mod groups;
 mod relay_operation;
 mod restores;

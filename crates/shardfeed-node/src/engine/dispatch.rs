@@ -102,7 +102,9 @@ impl Engine {
             }
             ReplicatorEvent::PeerStored { topic, position } => log_failure(
                 "record a peer's receipt",
-                self.app.handle_peer_stored(topic, position).and(self.app.handle_root_compared(topic)),
+                self.app
+                    .handle_peer_stored(topic, position)
+                    .and(self.app.handle_root_compared(topic)),
             ),
         }
     }

@@ -113,7 +113,7 @@ impl App {
             return Ok(());
         }
         self.preserve_unread_keyring(device_id)?;
-let cutoffs = self.compute_public_cutoffs(device_id)?;
+        let cutoffs = self.compute_public_cutoffs(device_id)?;
         self.remove_device(device_id, RootOperation::RevokeDevice(device_id, cutoffs))
     }
 

@@ -39,7 +39,9 @@ impl From<&UserKeys> for KeyringAccess {
     fn from(user: &UserKeys) -> Self {
         Self {
             key: user.keyring_key().clone(),
-            remaining_time: KEY_LIFETIME, has_synced: false, uncut_device_ids: Vec::new(),
+            remaining_time: KEY_LIFETIME,
+            has_synced: false,
+            uncut_device_ids: Vec::new(),
         }
     }
 }
@@ -80,7 +82,10 @@ impl App {
         let Some(access) = access.filter(|_| change.origin != Origin::Local).cloned() else {
             return Ok(());
         };
-        for log in self.store.list_logs_of_kind(&change.topic, LogKind::Public)? {
+        for log in self
+            .store
+            .list_logs_of_kind(&change.topic, LogKind::Public)?
+        {
             // The keyring is the only public log with this scope.
             if log.scope == Scope::Complete {
                 self.import_keyring_log(&log, &access)?;
@@ -120,8 +125,14 @@ impl App {
     fn import_keyring_log(&mut self, log: &LogRow, access: &KeyringAccess) -> Result<()> {
         let name = &log.head.log_id.0;
         let imported_count: u64 = self.store.get_value(PROGRESS_NAMESPACE, name)?.unwrap_or(0);
-        let is_uncut = access.uncut_device_ids.contains(&self.store.describe_leaf(log)?.shard.device_id);
-let visible_count = if is_uncut { log.head.sequence } else { log.get_visible_length() };
+        let is_uncut = access
+            .uncut_device_ids
+            .contains(&self.store.describe_leaf(log)?.shard.device_id);
+        let visible_count = if is_uncut {
+            log.head.sequence
+        } else {
+            log.get_visible_length()
+        };
         if visible_count <= imported_count {
             return Ok(());
         }
@@ -138,8 +149,11 @@ let visible_count = if is_uncut { log.head.sequence } else { log.get_visible_len
             }
         }
         if is_uncut {
-// No other device, and no later recovery, reads past the cut-off.
-self.publish_stored_settings()?; }
-Ok(self.store.put_value(PROGRESS_NAMESPACE, name, &visible_count)?)
+            // No other device, and no later recovery, reads past the cut-off.
+            self.publish_stored_settings()?;
+        }
+        Ok(self
+            .store
+            .put_value(PROGRESS_NAMESPACE, name, &visible_count)?)
     }
 }

@@ -162,7 +162,9 @@ impl App {
     /// A peer, which may be only a follower, has the same root head and public logs of `topic`.
     pub(crate) fn handle_root_compared(&mut self, topic: Topic) -> Result<()> {
         let record = &mut self.identity.record;
-        if topic != Topic::User(record.user_id) || !(record.is_catching_up || record.takeover_phrase.is_some()) {
+        if topic != Topic::User(record.user_id)
+            || !(record.is_catching_up || record.takeover_phrase.is_some())
+        {
             return Ok(());
         }
         if std::mem::take(&mut record.is_catching_up) {

@@ -23,7 +23,10 @@ pub(super) fn convert_root_error(error: TreeError) -> Error {
 }
 
 pub(super) fn report_incomplete_root() -> Error {
-    Error::Conflict("this device lacks part of the user's root; sync with a relay or another device first".to_owned())
+    Error::Conflict(
+        "this device lacks part of the user's root; sync with a relay or another device first"
+            .to_owned(),
+    )
 }
 
 impl App {

@@ -54,13 +54,13 @@ fn recovery_from_a_follower_keeps_every_device_status() {
     let followed = fixture.follow_new_user(PRIMARY);
     fixture.run_sync();
     let (recovered, lost_id) = (fixture.start_recovery(), fixture.get_device_id(PRIMARY));
-fixture.network.stop_node(PRIMARY);
+    fixture.network.stop_node(PRIMARY);
     fixture.network.disconnect(FOLLOWER, RELAY);
 
     fixture.publish_post(recovered, "d");
     fixture.connect_and_sync(recovered, FOLLOWER);
     fixture.assert_view(&[recovered, FOLLOWER], &["a", "b", "c", "d"], &[]);
-fixture.call(recovered, |app| app.revoke_device(lost_id));
+    fixture.call(recovered, |app| app.revoke_device(lost_id));
     fixture.connect_and_sync(recovered, RELAY);
     fixture.assert_view(&[recovered, secondary, RELAY], &["a", "b", "c", "d"], &[]);
     let recovered_id = fixture.get_device_id(recovered);
