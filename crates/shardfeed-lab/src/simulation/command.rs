@@ -3,9 +3,10 @@
 use std::panic::catch_unwind;
 
 use anyhow::{Result, anyhow, ensure};
+use clap::ValueEnum;
 use rayon::prelude::*;
 
-use super::{Outcome, simulate_seed};
+use super::{FaultKind, Outcome, simulate_seed};
 
 /// The arguments of `shardfeed-lab simulate`.
 #[derive(Debug, clap::Args)]
@@ -16,6 +17,9 @@ pub struct SimulateArguments {
     /// The number of consecutive seeds.
     #[arg(long, default_value_t = 1)]
     pub count: u64,
+    /// The faults that seeds choose from, separated by commas.
+    #[arg(long, value_enum, value_delimiter = ',', ignore_case = true, default_values_t = FaultKind::value_variants().to_vec())]
+    pub faults: Vec<FaultKind>,
 }
 
 /// Runs the seeds in parallel and prints each failure with its seed.
@@ -24,8 +28,8 @@ pub fn run_simulations(arguments: &SimulateArguments) -> Result<()> {
     let mut outcomes: Vec<Outcome> = seeds
         .par_bridge()
         .filter_map(|seed| {
-            let result =
-                catch_unwind(|| simulate_seed(seed)).unwrap_or_else(|_| Err(anyhow!("panic")));
+            let result = catch_unwind(|| simulate_seed(seed, &arguments.faults))
+                .unwrap_or_else(|_| Err(anyhow!("panic")));
             result
                 .inspect_err(|error| println!("seed {seed} failed: {error:#}"))
                 .ok()

@@ -17,21 +17,35 @@ use super::misbehaviour::Misbehaviour;
 
 const YEAR_2100_MS: u64 = 4_102_444_800_000;
 
-#[derive(Debug, Clone, Copy, PartialEq, Eq)]
-pub(super) enum FaultKind {
+/// A fault that the simulation can inject.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, clap::ValueEnum)]
+pub enum FaultKind {
+    /// Some nodes are cut off from the others.
     Partition,
+    /// Nothing that some nodes send reaches the others.
     OneWayCut,
+    /// A node freezes.
     Pause,
+    /// A node loses power before a commit.
     Crash,
+    /// A node shuts down cleanly.
     Restart,
+    /// A node loses its disk.
     Wipe,
     /// A backup is restored and the node can tell.
     Restore,
     /// A backup is restored, the node cannot tell, and it writes before it syncs.
     Fork,
+    /// A node's store cannot grow.
     FullDisk,
+    /// A node's wall clock jumps.
     ClockJump,
-    Misbehave(Misbehaviour),
+    /// A node alters messages.
+    Lie,
+    /// A node drops messages.
+    Stall,
+    /// A node repeats messages.
+    Replay,
 }
 
 pub(super) struct ActiveFault {
@@ -57,29 +71,6 @@ enum Recovery {
 }
 
 impl Simulation {
-    /// Each seed uses a subset of the faults, so that rare combinations are not drowned out.
-    pub(super) fn select_fault_kinds(&mut self) -> Vec<FaultKind> {
-        use FaultKind::*;
-        use Misbehaviour::*;
-        let kinds = [
-            Partition,
-            OneWayCut,
-            Pause,
-            Crash,
-            Restart,
-            Wipe,
-            Restore,
-            Fork,
-            FullDisk,
-            ClockJump,
-            Misbehave(Corrupt),
-            Misbehave(Stall),
-            Misbehave(Replay),
-        ];
-        let kind_count = self.rng.random_range(1..=kinds.len());
-        kinds.sample(&mut self.rng, kind_count).copied().collect()
-    }
-
     pub(super) fn is_disk_full(&self, node: NodeIndex) -> bool {
         self.active_faults
             .iter()
@@ -208,15 +199,23 @@ impl Simulation {
                 self.network.set_wall_clock(node, wall_clock_ms);
                 None
             }
-            FaultKind::Misbehave(misbehaviour) => {
-                let filter = misbehaviour.create_filter(SeededRng::from_rng(&mut self.rng));
-                self.network.call_engine(node, |engine| {
-                    engine.set_message_filter(Some(filter));
-                    Ok(())
-                })?;
-                Some(Recovery::Repair)
-            }
+            FaultKind::Lie => Some(self.start_misbehaviour(node, Misbehaviour::Corrupt)?),
+            FaultKind::Stall => Some(self.start_misbehaviour(node, Misbehaviour::Stall)?),
+            FaultKind::Replay => Some(self.start_misbehaviour(node, Misbehaviour::Replay)?),
         })
+    }
+
+    fn start_misbehaviour(
+        &mut self,
+        node: NodeIndex,
+        misbehaviour: Misbehaviour,
+    ) -> Result<Recovery> {
+        let filter = misbehaviour.create_filter(SeededRng::from_rng(&mut self.rng));
+        self.network.call_engine(node, |engine| {
+            engine.set_message_filter(Some(filter));
+            Ok(())
+        })?;
+        Ok(Recovery::Repair)
     }
 
     fn set_blocked(&mut self, directions: &[(NodeIndex, NodeIndex)], is_blocked: bool) {

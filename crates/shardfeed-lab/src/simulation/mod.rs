@@ -14,12 +14,14 @@ mod workload;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
+use rand::seq::IndexedRandom;
 use rand::{RngExt, SeedableRng};
 use shardfeed_core::{Hash, SeededRng};
 use shardfeed_node::testing::Network;
 
 pub use self::command::{SimulateArguments, run_simulations};
 use self::faults::ActiveFault;
+pub use self::faults::FaultKind;
 use self::model::Model;
 
 /// The time within which connected nodes must hold each other's entries.
@@ -48,7 +50,7 @@ struct Simulation {
 }
 
 /// Runs one seed. The error describes the first broken promise.
-pub fn simulate_seed(seed: u64) -> Result<Outcome> {
+pub fn simulate_seed(seed: u64, fault_kinds: &[FaultKind]) -> Result<Outcome> {
     let mut rng = SeededRng::seed_from_u64(seed);
     let mut simulation = Simulation {
         network: Network::new(rng.random()),
@@ -61,7 +63,7 @@ pub fn simulate_seed(seed: u64) -> Result<Outcome> {
     simulation
         .wait_for_convergence()
         .context("no convergence before any fault")?;
-    simulation.run_fault_phase()?;
+    simulation.run_fault_phase(fault_kinds)?;
     simulation.heal_faults(Duration::MAX)?;
     simulation.complete_joins()?;
     let convergence_time = simulation
@@ -76,8 +78,13 @@ pub fn simulate_seed(seed: u64) -> Result<Outcome> {
 }
 
 impl Simulation {
-    fn run_fault_phase(&mut self) -> Result<()> {
-        let fault_kinds = self.select_fault_kinds();
+    fn run_fault_phase(&mut self, fault_kinds: &[FaultKind]) -> Result<()> {
+        // Each seed uses a subset of the faults, so that rare combinations are not drowned out.
+        let kind_count = self.rng.random_range(1..=fault_kinds.len());
+        let fault_kinds: Vec<_> = fault_kinds
+            .sample(&mut self.rng, kind_count)
+            .copied()
+            .collect();
         let fault_probability = self.rng.random_range(0.05..0.4);
         let max_gap_ms = [50, 500, 3000, 6000][self.rng.random_range(0..4)];
         for _ in 0..self.rng.random_range(20..80) {
