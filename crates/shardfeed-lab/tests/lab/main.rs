@@ -1,3 +1,4 @@
 //! Tests of the `shardfeed-lab` binary.
 
 mod scenarios;
+mod simulation;

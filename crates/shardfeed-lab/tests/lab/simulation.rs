@@ -14,13 +14,28 @@ fn a_seed_replays_exactly() {
 
 #[test]
 fn seeds_that_once_failed_pass() {
-    let lines = include_str!("regression_seeds.txt").lines().filter(|line| !line.starts_with('#'));
-    let failures: Vec<_> = lines.par_bridge().filter_map(|line| {
-        let mut fields = line.split([' ', ',']);
-        let seed = fields.next().unwrap().parse().unwrap();
-        let faults: Vec<_> = fields.map(|name| FaultKind::from_str(name, false).unwrap()).collect();
-        let error = simulate_seed(seed, if faults.is_empty() { FaultKind::value_variants() } else { &faults }).err()?;
-        Some(format!("seed {line}: {error:#}"))
-    }).collect();
+    let lines = include_str!("regression_seeds.txt")
+        .lines()
+        .filter(|line| !line.starts_with('#'));
+    let failures: Vec<_> = lines
+        .par_bridge()
+        .filter_map(|line| {
+            let mut fields = line.split([' ', ',']);
+            let seed = fields.next().unwrap().parse().unwrap();
+            let faults: Vec<_> = fields
+                .map(|name| FaultKind::from_str(name, false).unwrap())
+                .collect();
+            let error = simulate_seed(
+                seed,
+                if faults.is_empty() {
+                    FaultKind::value_variants()
+                } else {
+                    &faults
+                },
+            )
+            .err()?;
+            Some(format!("seed {line}: {error:#}"))
+        })
+        .collect();
     assert!(failures.is_empty(), "{failures:#?}");
 }

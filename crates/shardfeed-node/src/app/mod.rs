@@ -8,7 +8,6 @@ pub mod identity;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use shardfeed_core::replica::TopicChange;
 use shardfeed_core::{Instant, SeededRng, Topic};
 use shardfeed_store::Store;
 use shardfeed_sync::CircuitId;

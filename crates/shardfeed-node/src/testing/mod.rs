@@ -19,7 +19,7 @@ use std::time::Duration;
 
 use rand::SeedableRng;
 use shardfeed_core::{Instant, SeededRng};
-use shardfeed_store::{Store, StoreError};
+use shardfeed_store::StoreError;
 
 pub use self::streams::PathConditions;
 use self::streams::{Delivery, Streams};
