@@ -46,6 +46,13 @@ impl RemovalNotice {
         })
     }
 
+    /// Whether `graph` holds the operation that this notice was built from.
+    pub fn is_recorded(&self, graph: &OperationGraph) -> bool {
+        graph
+            .iter()
+            .any(|operation| operation.attestation.as_deref() == Some(&self.removal))
+    }
+
     /// Returns who removed `membership`, if the notice is convincing given the recipient's own,
     /// possibly stale, `roster`.
     pub fn verify_remover(
@@ -54,7 +61,7 @@ impl RemovalNotice {
         roster: &Roster,
         graph: &OperationGraph,
         membership: Membership,
-    ) -> Option<Membership> {
+    ) -> Option<Author> {
         if self.removal.claim != Claim::Removed(membership)
             || self.appointments.len() > MAX_APPOINTMENT_CHAIN
         {
@@ -79,8 +86,7 @@ impl RemovalNotice {
             }
         }
         let signer = verify_signer(&self.removal)?;
-        (signer.membership == membership || is_admin(&signer, &appointed))
-            .then_some(signer.membership)
+        (signer.membership == membership || is_admin(&signer, &appointed)).then_some(signer)
     }
 }
 

@@ -36,7 +36,7 @@ impl From<UserId> for Membership {
 }
 
 /// The writer of a group log.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Author {
     /// The membership that the log was announced for.
     pub membership: Membership,

@@ -1,8 +1,6 @@
 //! Decides who is admitted on the control channel, and applies what a peer sent there.
 
-use shardfeed_core::group::{
-    Attestation, Author, Claim, EpochKey, OperationBody, RemovalNotice, Standing,
-};
+use shardfeed_core::group::{Attestation, Author, Claim, EpochKey, OperationBody, Standing};
 use shardfeed_core::replica::{Origin, Replica};
 use shardfeed_core::{GroupId, Topic};
 
@@ -128,7 +126,23 @@ impl App {
     fn complete_join(&mut self, group_id: GroupId) -> Result<()> {
         let ledger = self.load_ledger(group_id)?;
         self.update_record(group_id, |record| {
-            if ledger.roster.get_role(&record.membership).is_some() && !record.keys.is_empty() {
+            // An earlier membership may look active only because the peer is behind. It applies
+            // if the invitation that replaces it has no authority.
+            let roster = &ledger.roster;
+            let inviter = record
+                .invitation
+                .as_ref()
+                .map(|invitation| invitation.get_signer());
+            let is_invitation_void = inviter.is_some_and(|inviter| {
+                roster.is_removed(&inviter) || roster.get_role(&inviter).is_none()
+            });
+            let is_active = matches!(
+                roster.get_user_standing(&record.membership.user_id),
+                Standing::Active(..)
+            );
+            if (roster.get_role(&record.membership).is_some() || is_invitation_void && is_active)
+                && !record.keys.is_empty()
+            {
                 record.state = GroupState::Member;
             }
         })?;
@@ -161,41 +175,5 @@ impl App {
             }
             has_new_key
         })
-    }
-
-    /// Ends this user's membership if `notice` proves its removal, or that of an inviter whose
-    /// invitation no held operation shows to have survived. A notice of the user's own departure
-    /// doubles as the receipt for it.
-    pub(super) fn apply_removal_notice(
-        &mut self,
-        group_id: GroupId,
-        notice: &RemovalNotice,
-    ) -> Result<()> {
-        let ledger = self.load_ledger(group_id)?;
-        let record = self.get_record(group_id)?;
-        let membership = record.membership;
-        let verify_remover =
-            |removed| notice.verify_remover(&group_id, &ledger.roster, &ledger.graph, removed);
-        let inviter = record
-            .invitation
-            .as_ref()
-            .map(|invitation| invitation.get_signer());
-        let inviter = inviter.filter(|inviter| {
-            !ledger.roster.is_removed(inviter) || ledger.roster.get_role(&membership).is_none()
-        });
-        let Some(remover) = verify_remover(membership).or_else(|| verify_remover(inviter?)) else {
-            return Ok(());
-        };
-        self.update_record(group_id, |record| {
-            record.is_departure_pending = false;
-            if record.is_active() {
-                record.state = if remover == membership {
-                    GroupState::Left
-                } else {
-                    GroupState::Excluded
-                };
-            }
-        })?;
-        self.review_group(group_id)
     }
 }

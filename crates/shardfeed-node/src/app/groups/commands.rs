@@ -3,8 +3,8 @@
 use serde::{Deserialize, Serialize};
 use shardfeed_core::crypto::VerifyingKey;
 use shardfeed_core::group::{
-    Claim, EpochKey, GroupDescriptor, GroupKind, MAX_GROUP_NAME_BYTES, Membership, OperationBody,
-    Role, Standing,
+    Author, Claim, EpochKey, GroupDescriptor, GroupKind, MAX_GROUP_NAME_BYTES, Membership,
+    OperationBody, Role, Standing,
 };
 use shardfeed_core::{GroupId, Topic, UserId};
 
@@ -229,7 +229,11 @@ impl App {
     pub fn leave_group(&mut self, group_id: GroupId) -> Result<()> {
         let record = self.get_listed_record(group_id)?;
         let (state, current) = (record.state, record.membership);
-        if !matches!(state, GroupState::Left | GroupState::Excluded) {
+        if state != GroupState::Left {
+            let remover = Author {
+                membership: current,
+                device_id: self.get_device_id(),
+            };
             self.appoint_successor(group_id)?;
             let ledger = self.load_ledger(group_id)?;
             let older = ledger
@@ -241,7 +245,11 @@ impl App {
                 self.append_removal(group_id, membership)?;
             }
             self.update_record(group_id, |record| {
-                record.is_departure_pending = state != GroupState::Member || record.member_count > 1
+                if state != GroupState::Member || record.member_count > 1 {
+                    record.remover = Some(remover);
+                    record.removal_check_count = 0;
+                    record.is_checking_removal = true;
+                }
             })?;
         }
         self.update_record(group_id, |record| record.state = GroupState::Left)?;

@@ -83,6 +83,7 @@ impl App {
                 session
             }
         };
+        let has_output = !session.outgoing.is_empty();
         if session.is_writable
             && let Some(message) = session.outgoing.pop_front()
         {
@@ -92,13 +93,14 @@ impl App {
                 message: message.encode(),
             });
         }
-        if session.is_complete() {
+        if !session.is_complete() {
+            self.groups.control_sessions.insert(circuit, session);
+        } else if !(session.has_refusal && has_output) {
+            // Closing as failed discards queued messages, so after a last verdict the peer closes.
             self.push_action(Action::CloseCircuit {
                 circuit,
                 failed: session.has_refusal,
             });
-        } else {
-            self.groups.control_sessions.insert(circuit, session);
         }
         Ok(())
     }
@@ -164,7 +166,8 @@ impl App {
             }
             (ControlMessage::Verdict(verdict), Some(peer)) if !session.has_peer_verdict => {
                 session.has_peer_verdict = true;
-                session.has_refusal |= !matches!(verdict, Verdict::Accepted(_));
+                let is_accepted = matches!(verdict, Verdict::Accepted(_));
+                session.has_refusal |= !is_accepted;
                 match verdict {
                     Verdict::Accepted(keys) => {
                         let batches = std::mem::take(&mut session.received_batches);
@@ -176,6 +179,7 @@ impl App {
                     }
                     Verdict::Refused => {}
                 }
+                self.finish_removal_check(session.group_id, is_accepted)?;
                 self.send_verdict(session, &peer)
             }
             _ => Err(create_protocol_error("it is out of order")),
@@ -253,7 +257,7 @@ impl App {
             |membership| RemovalNotice::build(&ledger.roster, &ledger.graph, membership);
         let verdict = match standing {
             Standing::Revoked => Verdict::Refused,
-            Standing::Active(_, role) if !ledger.roster.is_removed(&peer.membership) => {
+            Standing::Active(_, role) => {
                 self.queue_membership_entries(session, &hello)?;
                 Verdict::Accepted(self.list_missing_keys(session, &hello, &ledger.roster, role)?)
             }

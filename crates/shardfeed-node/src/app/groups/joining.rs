@@ -57,8 +57,10 @@ impl App {
             if record.membership == group.membership && record.state != GroupState::Member {
                 record.invitation = group.invitation.clone();
                 match record.state {
-                    GroupState::Excluded => record.state = GroupState::Joining,
-                    GroupState::Left => record.is_departure_pending = holds_departure,
+                    GroupState::Excluded => {
+                        (record.state, record.is_checking_removal) = (GroupState::Joining, false)
+                    }
+                    GroupState::Left => record.is_checking_removal = holds_departure,
                     _ => {}
                 }
             }

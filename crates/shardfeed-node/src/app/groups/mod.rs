@@ -15,6 +15,7 @@ mod invitations;
 mod joining;
 mod ledger;
 mod record;
+mod removal_checks;
 mod review;
 mod revocations;
 mod secret_requests;
@@ -42,8 +43,8 @@ pub(crate) struct Groups {
     control_sessions: BTreeMap<CircuitId, control::ControlSession>,
     /// The invitations that this device issued and that their invitees have not answered.
     offers: BTreeMap<(UserId, GroupId), invitations::Offer>,
-    /// When to start an epoch in a group that has no usable one.
-    rekey_deadlines: BTreeMap<GroupId, Instant>,
+    /// When a member starts an epoch, or a former member checks its removal.
+    deadlines: BTreeMap<GroupId, Instant>,
 }
 
 impl App {

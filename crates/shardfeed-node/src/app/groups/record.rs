@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use shardfeed_core::group::{
-    Attestation, EpochId, EpochKey, EpochKeys, GroupDescriptor, Membership, Role,
+    Attestation, Author, EpochId, EpochKey, EpochKeys, GroupDescriptor, Membership, Role,
 };
 use shardfeed_core::{DeviceId, GroupId, Hash, UserId};
 
@@ -55,8 +55,11 @@ pub(super) struct GroupRecord {
     pub(super) membership_fingerprint: Hash,
     pub(super) member_count: usize,
     pub(super) mirror_count: usize,
-    /// Whether the user left on this device and no member has received that operation.
-    pub(super) is_departure_pending: bool,
+    /// Who ended the membership, if this device wrote or was shown the removal.
+    pub(super) remover: Option<Author>,
+    pub(super) removal_check_count: u32,
+    /// Whether the control channel is open although the membership has ended.
+    pub(super) is_checking_removal: bool,
     /// Whether this device ever held everything that another member held.
     pub(super) has_synced: bool,
 }
@@ -80,7 +83,9 @@ impl GroupRecord {
             membership_fingerprint: Hash::default(),
             member_count: 0,
             mirror_count: 0,
-            is_departure_pending: false,
+            remover: None,
+            removal_check_count: 0,
+            is_checking_removal: false,
             has_synced: false,
         }
     }

@@ -102,7 +102,7 @@ impl App {
     pub(super) fn update_group_channels(&mut self, group_id: GroupId) -> Result<()> {
         let record = self.get_record(group_id)?;
         let service = Service::GroupControl(group_id);
-        let needs_control = record.is_active() || record.is_departure_pending;
+        let needs_control = record.is_active() || record.is_checking_removal;
         let mut actions = vec![if needs_control && self.is_device_linked() {
             Action::SetService {
                 service,
@@ -134,10 +134,13 @@ impl App {
         actions
             .into_iter()
             .for_each(|action| self.push_action(action));
+        if !needs_control {
+            return self.schedule_removal_check(group_id);
+        }
         if needs_epoch && self.is_device_linked() {
             return self.schedule_rekey(group_id);
         }
-        self.groups.rekey_deadlines.remove(&group_id);
+        self.groups.deadlines.remove(&group_id);
         Ok(())
     }
 
@@ -156,16 +159,21 @@ impl App {
         } else {
             jitter
         };
-        self.groups
-            .rekey_deadlines
-            .entry(group_id)
-            .or_insert(self.now + delay);
-        self.set_rekey_timer();
+        self.set_group_deadline(group_id, delay);
         Ok(())
     }
 
-    fn set_rekey_timer(&mut self) {
-        if let Some(&deadline) = self.groups.rekey_deadlines.values().min() {
+    /// Does nothing if the group already has a deadline.
+    pub(super) fn set_group_deadline(&mut self, group_id: GroupId, delay: Duration) {
+        self.groups
+            .deadlines
+            .entry(group_id)
+            .or_insert(self.now + delay);
+        self.set_groups_timer();
+    }
+
+    fn set_groups_timer(&mut self) {
+        if let Some(&deadline) = self.groups.deadlines.values().min() {
             self.set_timer(Timer::Groups, deadline - self.now);
         }
     }
@@ -174,13 +182,17 @@ impl App {
         let now = self.now;
         let expired: Vec<_> = self
             .groups
-            .rekey_deadlines
+            .deadlines
             .extract_if(.., |_, deadline| *deadline <= now)
             .collect();
-        self.set_rekey_timer();
+        self.set_groups_timer();
         let results: Vec<_> = expired
             .into_iter()
-            .map(|(group_id, _)| self.start_epoch(group_id))
+            .map(|(group_id, _)| match self.get_record(group_id)?.state {
+                GroupState::Member => self.start_epoch(group_id),
+                GroupState::Left | GroupState::Excluded => self.start_removal_check(group_id),
+                GroupState::Invited | GroupState::Joining => Ok(()),
+            })
             .collect();
         results.into_iter().collect()
     }

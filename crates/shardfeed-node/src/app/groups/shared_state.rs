@@ -248,13 +248,17 @@ impl App {
             {
                 return Ok(false);
             }
+            // A member follows the roster. Any former member could send it an invitation.
+            Ok(record) if record.state == GroupState::Member && state == GroupState::Invited => {
+                return Ok(false);
+            }
             Ok(_) => {}
             Err(_) => _ = self.insert_record(GroupRecord::new(descriptor, state, membership))?,
         }
         self.update_record(group_id, |record| {
             (record.state, record.membership, record.role) = (state, membership, role);
             record.invitation = invitation;
-            record.is_departure_pending = false;
+            (record.remover, record.is_checking_removal) = (None, false);
             record.has_synced = false;
         })?;
         self.review_group(group_id)?;

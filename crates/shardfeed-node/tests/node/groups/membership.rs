@@ -110,7 +110,7 @@ fn wrong_clocks_do_not_affect_membership() {
 }
 
 #[test]
-fn departure_survives_a_crash_and_then_opens_no_circuits() {
+fn departure_survives_a_crash_and_is_checked_at_doubling_intervals() {
     let mut fixture = Fixture::new(6);
     let member = fixture.add_member(RIGHT_RELAY);
     fixture.start_partition();
@@ -128,8 +128,8 @@ fn departure_survives_a_crash_and_then_opens_no_circuits() {
             .circuit_count
     };
     let circuit_count = count_circuits(&fixture);
-    fixture.network.run_for(DELIVERY_TIMEOUT * 5);
-    assert_eq!(count_circuits(&fixture), circuit_count);
+    fixture.network.run_for(DELIVERY_TIMEOUT * 60);
+    assert_eq!(count_circuits(&fixture) - circuit_count, 5);
 }
 
 /// Performs one random action of a user. Refusals are expected: most users are not admins.
@@ -162,6 +162,7 @@ fn perform_random_action(fixture: &mut Fixture, nodes: &[NodeIndex], rng: &mut S
 }
 
 fn run_random_changes(seed: u64) {
+    println!("seed {seed}");
     let rng = &mut SeededRng::seed_from_u64(seed);
     let mut fixture = Fixture::new(seed);
     let mut nodes = vec![FOUNDER, fixture.add_admin(RIGHT_RELAY)];
@@ -178,7 +179,10 @@ fn run_random_changes(seed: u64) {
             _ => perform_random_action(&mut fixture, &nodes, rng),
         }
     }
-    fixture.network.run_for(DELIVERY_TIMEOUT);
+    // Former members check their removal at doubling intervals.
+    fixture
+        .network
+        .run_for(fixture.network.get_elapsed_time() * 2);
     for &node in &nodes {
         _ = fixture.try_call(node, App::join_group);
     }
@@ -212,13 +216,19 @@ fn run_random_changes(seed: u64) {
     }
 }
 
+#[test]
+fn histories_that_once_diverged_converge() {
+    for seed in [8, 63, 109, 144, 175, 275, 277, 478, 499, 664, 719] {
+        run_random_changes(seed);
+    }
+}
+
 /// `SHARDFEED_GROUP_SEEDS=FIRST..END` selects other seeds.
 #[test]
 fn random_membership_changes_converge() {
     let seeds = std::env::var("SHARDFEED_GROUP_SEEDS").unwrap_or("0..10".into());
     let (first, end) = seeds.split_once("..").unwrap();
     for seed in first.parse().unwrap()..end.parse().unwrap() {
-        println!("seed {seed}");
         run_random_changes(seed);
     }
 }
