@@ -110,6 +110,12 @@ impl Replicator {
         });
     }
 
+    /// Pulls again what the replica refused. Call it after a quota or block list was relaxed.
+    pub fn retry_refused(&mut self, now: Instant) {
+        self.node.now = now;
+        self.update_links(|session, _, _| session.retry_declined());
+    }
+
     /// Starts the session with a neighbour, resuming from the state saved for `peer.key`.
     pub fn open_link_session(
         &mut self,

@@ -320,6 +320,13 @@ impl Session {
         Ok(())
     }
 
+    /// Advertises the declined topics, which makes the peer offer its data again.
+    pub(super) fn retry_declined(&mut self) {
+        for topic in std::mem::take(&mut self.pulls.declined).into_keys() {
+            self.advertisements.queue_topic(topic, false);
+        }
+    }
+
     pub(super) fn handle_release(&mut self, node: &mut NodeState, topic: Topic) {
         match self.pulls.pending.get_mut(&topic) {
             Some(pull) => pull.is_claim_released = true,

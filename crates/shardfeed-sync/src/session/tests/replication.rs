@@ -240,6 +240,20 @@ fn peer_stored_is_reported_only_for_stored_entries() {
 }
 
 #[test]
+fn refused_entries_are_pulled_again_on_request() {
+    let topics = create_user_topics(2);
+    let mut network = create_pair(&topics);
+    network.nodes[1].replica.refuses_imports = true;
+    network.fill_topics(0, &topics, 1, 1);
+    network.open_link(0, 1);
+    network.run_seconds(1);
+    network.nodes[1].replica.refuses_imports = false;
+    network.nodes[1].replicator.retry_refused(network.now);
+    network.run_seconds(1);
+    network.assert_converged(&[0, 1], &topics);
+}
+
+#[test]
 fn one_end_reports_a_service_mismatch_until_the_digests_match() {
     let mut network = create_pair(&[]);
     let set_digest = |network: &mut Network, node: usize, digest: u8| {
