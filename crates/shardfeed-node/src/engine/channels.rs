@@ -171,6 +171,9 @@ impl Engine {
                     && let Some(batch) = export_change(store, subscription, change)?
                 {
                     self.router.multicast(now, *channel, source, &batch);
+                    if change.origin == Origin::Local {
+                        self.router.request_receipt(now, *channel);
+                    }
                 }
             }
         }

@@ -261,9 +261,7 @@ impl Router {
             self.channel_ids.remove(&channel.name);
             self.channels.remove(&id);
         }
-        if let Some(subscription) = subscription {
-            self.match_public_channels(&subscription);
-        }
+        self.unmatched.extend(subscription);
     }
 
     /// Schedules the repairs and the report that a change of the channel's ports may call for.

@@ -21,6 +21,7 @@ mod plan;
 mod possession;
 mod probe;
 mod public;
+mod receipt;
 mod repair;
 mod resume;
 mod splice;
@@ -47,6 +48,7 @@ use multicast::Direction;
 use neighbour::Neighbour;
 use outbox::Outbox;
 use probe::Prober;
+use receipt::PendingReceipts;
 use repair::Scheduler;
 use resume::{SaveSchedule, SavedTables};
 use tree::Tree;
@@ -80,6 +82,9 @@ pub struct Router {
     local_channel_count: usize,
     /// The public channels that the owner has been asked to subscribe to on behalf of others.
     served: BTreeSet<Subscription>,
+    /// Public channels whose subscribers changed since they were last matched.
+    unmatched: BTreeSet<Subscription>,
+    receipts: PendingReceipts,
     scheduler: Scheduler,
     circuits: BTreeMap<CircuitId, Circuit>,
     next_circuit_id: u64,
@@ -115,6 +120,8 @@ impl Router {
             next_channel_id: 0,
             local_channel_count: 0,
             served: BTreeSet::new(),
+            unmatched: BTreeSet::new(),
+            receipts: PendingReceipts::default(),
             scheduler: Scheduler::default(),
             circuits: BTreeMap::new(),
             next_circuit_id: 0,
@@ -224,6 +231,8 @@ impl Router {
         if self.is_due(self.prober.deadline) {
             self.handle_probe_timeout();
         }
+        self.match_changed_channels();
+        self.open_receipt_circuits();
         self.run_scheduler();
         self.flush_uplink();
         self.saves.handle_timeout(now);
@@ -237,6 +246,8 @@ impl Router {
             self.tunnel.poll_timeout(),
             self.sweep_at,
             self.prober.deadline,
+            self.unmatched.first().map(|_| self.now),
+            self.receipts.poll_timeout(),
             self.scheduler.poll_timeout(),
             self.uplink.as_ref().and_then(Uplink::poll_timeout),
             self.saves.poll_timeout(),

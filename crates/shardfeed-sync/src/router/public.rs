@@ -39,12 +39,32 @@ impl Router {
                 .solicitations
                 .insert((None, subscription.selection.clone()))
         {
+            self.unmatched.insert(subscription);
+        }
+    }
+
+    pub(super) fn match_changed_channels(&mut self) {
+        // Reference counts tell the owner's own subscriptions from served ones only after the owner
+        // has acted on every earlier event.
+        if self.unmatched.is_empty()
+            || self
+                .events
+                .iter()
+                .any(|event| matches!(event, RouterEvent::PublicInterest { .. }))
+        {
+            return;
+        }
+        let mut changed = Vec::from_iter(std::mem::take(&mut self.unmatched));
+        if !self.config.is_relay {
+            changed.dedup_by_key(|subscription| subscription.topic);
+        }
+        for subscription in changed {
             self.match_public_channels(&subscription);
         }
     }
 
     /// Updates solicitations and served channels after the subscribers of `changed` changed.
-    pub(super) fn match_public_channels(&mut self, changed: &Subscription) {
+    fn match_public_channels(&mut self, changed: &Subscription) {
         if self.config.is_relay {
             let id = self
                 .channel_ids

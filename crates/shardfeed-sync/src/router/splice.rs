@@ -15,11 +15,11 @@ use crate::{CircuitId, LinkId};
 
 /// The parameters of a circuit toward one port.
 #[derive(Clone, Copy)]
-struct Hop {
-    hop_count: u8,
-    starts_handshake: bool,
-    is_urgent: bool,
-    is_retry: bool,
+pub(super) struct Hop {
+    pub(super) hop_count: u8,
+    pub(super) starts_handshake: bool,
+    pub(super) is_urgent: bool,
+    pub(super) is_retry: bool,
 }
 
 impl Router {
@@ -130,6 +130,9 @@ impl Router {
             Destination::Neighbour { tag, token } => self
                 .accept_direct_circuit(link, tag, token)
                 .map(|side| (side, None)),
+            Destination::NearestSubscriber(alias) => self
+                .extend_receipt(link, alias, request)
+                .map(|side| (side, None)),
             Destination::Root { nonce } => self
                 .extend_probe(link, request, nonce)
                 .map(|side| (side, None)),
@@ -194,7 +197,12 @@ impl Router {
         self.create_local_side(Purpose::Channel(channel), false)
     }
 
-    fn create_port_side(&mut self, channel: ChannelId, port: PortId, hop: Hop) -> Option<Side> {
+    pub(super) fn create_port_side(
+        &mut self,
+        channel: ChannelId,
+        port: PortId,
+        hop: Hop,
+    ) -> Option<Side> {
         let Hop {
             hop_count,
             starts_handshake,

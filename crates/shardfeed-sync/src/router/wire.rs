@@ -69,6 +69,8 @@ pub(super) enum Destination {
     NearestRelay,
     /// The root, which signs `nonce`.
     Root { nonce: Nonce },
+    /// The closest subscriber outside the sender's subtree that has the same digest.
+    NearestSubscriber(Alias),
 }
 
 /// What one end of a circuit sends to the other.

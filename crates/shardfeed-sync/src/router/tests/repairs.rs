@@ -69,6 +69,28 @@ fn a_mass_rejoin_gathers_first_and_crosses_the_backhaul_rarely() {
 }
 
 #[test]
+fn a_receipt_costs_one_circuit_to_the_nearest_subscriber() {
+    let (mut network, relay, members) = create_star(5);
+    let other_relay = network.add_relay(&[relay]);
+    let author = network.add_member(&[other_relay], &[]);
+    network.run_for(seconds(5));
+    for entry in 0..3 {
+        network.publish_entry(author, 0, entry);
+        let node = &mut network.nodes[author];
+        node.router.request_receipt(network.now, node.channels[&0]);
+    }
+    network.run_for(seconds(10));
+    let answer_count: usize = members
+        .iter()
+        .map(|member| network.nodes[*member].opened_circuit_count)
+        .sum();
+    assert_eq!(
+        (network.nodes[author].opened_circuit_count, answer_count),
+        (1, 1)
+    );
+}
+
+#[test]
 fn an_urgent_subscriber_is_repaired_without_delay() {
     let (mut network, relay, members) = create_star(3);
     network.publish_entry(members[0], 0, 1);
