@@ -112,7 +112,7 @@ impl Engine {
         while let Some((_, message)) = self.replicator.poll_transmit(
             now,
             &mut self.app.store,
-            SessionId::Circuit(circuit),
+            self.channels.tunnels.get_session(circuit),
             self.router.is_circuit_writable(circuit),
         ) {
             self.router.send_circuit(now, circuit, &message);
