@@ -55,7 +55,7 @@ pub(super) struct GroupRecord {
     pub(super) membership_fingerprint: Hash,
     pub(super) member_count: usize,
     pub(super) mirror_count: usize,
-    /// Who ended the membership, if this device wrote or was shown the removal.
+    /// Who ended the membership, or the inviter whose own removal ended it.
     pub(super) remover: Option<Author>,
     pub(super) removal_check_count: u32,
     /// Whether the control channel is open although the membership has ended.

@@ -84,11 +84,13 @@ impl App {
         let inviter = record
             .invitation
             .as_ref()
-            .map(|invitation| invitation.get_signer());
+            .and_then(|invitation| invitation.verify_signer(&group_id).ok());
         let is_refuted =
             notice.is_recorded(&ledger.graph) && ledger.roster.get_role(&membership).is_some();
         let inviter = inviter.filter(|_| !is_refuted);
-        let Some(remover) = verify_remover(membership).or_else(|| verify_remover(inviter?)) else {
+        let Some(remover) =
+            verify_remover(membership).or_else(|| verify_remover(inviter?.membership).and(inviter))
+        else {
             return Ok(());
         };
         self.update_record(group_id, |record| {

@@ -218,7 +218,7 @@ fn run_random_changes(seed: u64) {
 
 #[test]
 fn histories_that_once_diverged_converge() {
-    for seed in [8, 63, 109, 144, 175, 275, 277, 478, 499, 664, 719] {
+    for seed in [8, 63, 109, 144, 175, 275, 277, 478, 499, 664, 719, 1219] {
         run_random_changes(seed);
     }
 }
