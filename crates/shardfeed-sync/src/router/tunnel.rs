@@ -43,8 +43,11 @@ pub(super) fn describe_tunnel_peer(
     role: Role,
     handshake_hash: Hash,
 ) -> PeerInfo {
+    let mut key = PeerKey(compute_hash("tunnel peer", &[claimed_key]).0);
+    // Sessions break ties by comparing keys, so both ends must see the same order.
+    key.0[..16].fill(if role == Role::Initiator { u8::MAX } else { 0 });
     PeerInfo {
-        key: PeerKey(compute_hash("tunnel peer", &[claimed_key]).0),
+        key,
         role,
         handshake_hash,
         is_relay: true,
