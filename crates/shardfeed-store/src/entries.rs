@@ -148,12 +148,17 @@ impl Store {
         sequences: RangeInclusive<u64>,
         mut visit: impl FnMut(EntryRow) -> ControlFlow<()>,
     ) -> Result<(), StoreError> {
-        self.database.visit_rows(
+        let result = self.database.visit_rows(
             "SELECT sequence, hash, signature, payload, is_erased, checksum FROM entries
              WHERE log = ? AND sequence BETWEEN ? AND ? ORDER BY sequence",
             encode_range(log, &sequences),
             |row| Ok(visit(decode_entry(row, log)?)),
-        )
+        );
+        if self.is_salvage_source {
+            Ok(())
+        } else {
+            result
+        }
     }
 
     /// Replaces the payload at `sequence` with `remainder` and marks the entry as erased. Returns

@@ -53,6 +53,8 @@ pub struct Store {
     incarnation: u64,
     wall_clock_ms: u64,
     is_disk_full: bool,
+    /// Whether a log ends at its first damaged entry instead of failing the read.
+    is_salvage_source: bool,
     /// Whether the WAL holds deleted bytes, or a snapshot has suspended checkpoints.
     needs_checkpoint: bool,
     new_forks: Vec<shardfeed_core::LogId>,

@@ -11,15 +11,13 @@ use crate::directory::{LockedDirectory, open_private_file, read_file_identity, s
 use crate::recovery::{DAMAGED_DIRECTORY_NAME, KeyCopyState};
 use crate::{DATABASE_FILE_NAME, Store, StoreError, database::Database};
 
+/// A store up to this size is checked in full when it is opened.
+const CHECKED_ON_OPEN_BYTES_MAX: u64 = 8 << 20;
 const SCHEMA_VERSION: u32 = 1;
 /// The default page size of SQLite.
 const PAGE_BYTES: u64 = 4096;
 
-/// Exclusive locking keeps the WAL index on the heap, which saves a file descriptor and the lock
-/// calls of each transaction.
 const PRAGMAS: &str = "
-    PRAGMA locking_mode = EXCLUSIVE;
-    PRAGMA auto_vacuum = INCREMENTAL;
     PRAGMA journal_mode = WAL;
     PRAGMA synchronous = FULL;
     PRAGMA fullfsync = ON;
@@ -144,7 +142,9 @@ impl Store {
         file_identity: &[u8],
         new_incarnation: u64,
     ) -> Result<Self, StoreError> {
-        database.connection.execute_batch(PRAGMAS)?;
+        let mut store = Self::from_database(database);
+        let database = &store.database;
+        configure_connection(database)?;
         let identity = (new_incarnation.cast_signed(), file_identity);
         match database
             .query_value("PRAGMA user_version", [])?
@@ -159,6 +159,9 @@ impl Store {
                     "INSERT INTO metadata (incarnation, file_identity) VALUES (?, ?)",
                     identity,
                 )?;
+            }
+            SCHEMA_VERSION if store.get_used_bytes()? <= CHECKED_ON_OPEN_BYTES_MAX => {
+                store.check_integrity()?
             }
             SCHEMA_VERSION => {}
             actual => {
@@ -176,7 +179,6 @@ impl Store {
             identity,
         )?;
         database.commit()?;
-        let mut store = Self::from_database(database);
         store.reload_state()?;
         Ok(store)
     }
@@ -188,6 +190,7 @@ impl Store {
             incarnation: 0,
             wall_clock_ms: 0,
             is_disk_full: false,
+            is_salvage_source: false,
             key_copy: KeyCopyState::Stale,
             needs_checkpoint: false,
             new_forks: Vec::new(),
@@ -202,4 +205,19 @@ impl Store {
             root_states: Default::default(),
         }
     }
+}
+
+fn configure_connection(database: &Database) -> Result<(), StoreError> {
+    // Exclusive locking keeps the WAL index on the heap, which saves a file descriptor and the
+    // lock calls of each transaction.
+    database
+        .connection
+        .execute_batch("PRAGMA locking_mode = EXCLUSIVE")?;
+    // This pragma writes, and an existing database must be checked first.
+    if database.query_value("PRAGMA page_count", [])? == Some(0) {
+        database
+            .connection
+            .execute_batch("PRAGMA auto_vacuum = INCREMENTAL")?;
+    }
+    Ok(database.connection.execute_batch(PRAGMAS)?)
 }

@@ -11,3 +11,5 @@ mod devices;
 mod groups;
 mod relay_operation;
 mod restores;
+mod storage;
+mod timeline;

@@ -22,8 +22,6 @@ use crate::directory::{LockedDirectory, WAL_FILE_NAME, remove_file, sync_directo
 use crate::{DATABASE_FILE_NAME, Store, StoreError};
 
 pub(crate) const DAMAGED_DIRECTORY_NAME: &str = "damaged";
-/// A store up to this size is checked in full when it is opened.
-const CHECKED_ON_OPEN_BYTES_MAX: u64 = 8 << 20;
 
 impl Store {
     /// Closes and reopens the database, which rebuilds it if a read returned
@@ -71,11 +69,7 @@ impl Store {
                 "{DATABASE_FILE_NAME} is missing or empty"
             )));
         }
-        let store = Self::open_database_file(directory, rng)?;
-        if store.get_used_bytes()? <= CHECKED_ON_OPEN_BYTES_MAX {
-            store.check_integrity()?;
-        }
-        Ok(store)
+        Self::open_database_file(directory, rng)
     }
 
     fn rebuild(directory: &Path, rng: &mut SeededRng) -> Result<Self, StoreError> {
@@ -121,7 +115,10 @@ impl Store {
         connection
             .execute_batch("PRAGMA locking_mode = EXCLUSIVE; PRAGMA query_only = ON")
             .ok();
-        Ok(Self::from_database(Database::new(connection, None)))
+        Ok(Self {
+            is_salvage_source: true,
+            ..Self::from_database(Database::new(connection, None))
+        })
     }
 }
 

@@ -169,3 +169,24 @@ fn values_are_listed_by_namespace_and_prefix() {
     assert!(store.delete_value("a", b"x1").unwrap());
     assert_eq!(store.list_values::<i32>("a", b"").unwrap().len(), 2);
 }
+
+#[test]
+fn backup_holds_the_snapshot_whatever_is_committed_later() {
+    let (directory, output_directory) = (tempdir().unwrap(), tempdir().unwrap());
+    let mut store = Store::open(directory.path(), &mut create_rng(1)).unwrap();
+    let mut log = insert_log(&mut store, 0, AUTHOR, "posts");
+    append_entry(&mut store, &mut log, 1);
+    assert!(store.create_snapshot().unwrap().is_none());
+    store.commit().unwrap();
+    let snapshot = store.create_snapshot().unwrap().unwrap();
+    // A long WAL, an erasure and closing would each cause a checkpoint.
+    try_append(&mut store, &mut log, 2, &vec![0; 5 << 20]).unwrap();
+    store.erase_payload(&log, 1, &[]).unwrap();
+    try_append(&mut store, &mut log, 3, &[]).unwrap();
+    store.commit().unwrap();
+    drop(store);
+
+    snapshot.write_backup(output_directory.path()).unwrap();
+    let backup = Store::open(output_directory.path(), &mut create_rng(2)).unwrap();
+    assert_eq!(backup.count_entries(), 1);
+}

@@ -51,19 +51,28 @@ pub(crate) fn insert_group_log(store: &mut Store, index: u64, author: UserId) ->
     store.insert_log(new_log, Origin::Local).unwrap()
 }
 
+pub(crate) fn create_entry(
+    log: &LogRow,
+    sequence: u64,
+    timestamp_ms: u64,
+    body: &[u8],
+) -> EntryRow {
+    EntryRow {
+        sequence,
+        hash: Hash(blake3::hash(&log.head.hash.0).into()),
+        signature: Some([7; 64]),
+        payload: PayloadHeader::new(EntryKind::Content, timestamp_ms, 0).build_payload(body),
+        is_erased: false,
+    }
+}
+
 pub(crate) fn try_append(
     store: &mut Store,
     log: &mut LogRow,
     timestamp_ms: u64,
     body: &[u8],
 ) -> Result<(), StoreError> {
-    let entry = EntryRow {
-        sequence: log.head.sequence + 1,
-        hash: Hash(blake3::hash(&log.head.hash.0).into()),
-        signature: Some([7; 64]),
-        payload: PayloadHeader::new(EntryKind::Content, timestamp_ms, 0).build_payload(body),
-        is_erased: false,
-    };
+    let entry = create_entry(log, log.head.sequence + 1, timestamp_ms, body);
     store.append_entries(log, &[entry], Origin::Local)
 }
 

@@ -20,9 +20,9 @@ const TIMELINE_SLICE_ENTRY_COUNT: usize = 4_096;
 /// first query after a restart.
 const TIMELINE_BACKLOG_MAX: u64 = 120_000;
 /// The number of entries that one slice adds to the term index.
-const TERM_SLICE_ENTRY_COUNT: usize = 512;
+const TERM_SLICE_ENTRY_COUNT: usize = 128;
 /// The payload size at which a slice of the term index ends early.
-const TERM_SLICE_BYTES: usize = 48 << 10;
+const TERM_SLICE_BYTES: usize = 16 << 10;
 
 impl App {
     /// Adds a bounded number of entries to the search index and returns whether it is complete.

@@ -6,7 +6,7 @@ use super::Entry;
 use crate::{App, Result};
 
 /// The number of entries that one call examines. It then returns a short page with a cursor.
-const SCANNED_ENTRY_COUNT_MAX: usize = 10_000;
+const SCANNED_ENTRY_COUNT_MAX: usize = 2_500;
 /// The payload bytes that one call examines.
 const SCANNED_BYTES_MAX: usize = 8 << 20;
 /// The fewest entries that are read from the store at a time.
