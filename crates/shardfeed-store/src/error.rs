@@ -23,7 +23,7 @@ pub enum StoreError {
         supported: u32,
     },
     /// No space is left. The transaction is lost; writes succeed again once space is free.
-    #[error("the disk is full; nothing was saved")]
+    #[error("the disk is full or not writable; nothing was saved")]
     DiskFull,
     /// Stored bytes failed a checksum or a structural check.
     #[error("the store is damaged: {0}")]
@@ -66,6 +66,12 @@ impl From<rusqlite::Error> for StoreError {
         };
         match (error.sqlite_error_code(), &error) {
             (Some(ErrorCode::DiskFull), _) => Self::DiskFull,
+            // SQLite reports an exceeded quota or file size limit as a generic write error.
+            (_, rusqlite::Error::SqliteFailure(failure, _))
+                if failure.extended_code.get() == rusqlite::ffi::SQLITE_IOERR_WRITE =>
+            {
+                Self::DiskFull
+            }
             (Some(ErrorCode::DatabaseCorrupt | ErrorCode::NotADatabase), _)
             | (
                 _,

@@ -65,6 +65,7 @@ pub(crate) async fn run_node(data_directory: &Path, arguments: RunArguments) -> 
         .merge(&arguments.overrides)?;
     system::initialize_logging(&config)?;
     system::raise_open_file_limit();
+    system::ignore_file_size_signal();
     let signal = listen_for_termination()?;
     let termination = async {
         tokio::select! {

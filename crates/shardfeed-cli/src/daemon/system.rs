@@ -106,3 +106,12 @@ pub(crate) fn resolve_wildcard(mut address: SocketAddr) -> SocketAddr {
     }
     address
 }
+
+/// Makes a write past the file size limit fail like one to a full disk, instead of ending the
+/// process. The handler stays installed after its stream is dropped.
+pub(super) fn ignore_file_size_signal() {
+    #[cfg(unix)]
+    drop(tokio::signal::unix::signal(
+        rustix::process::Signal::XFSZ.as_raw().into(),
+    ));
+}

@@ -190,3 +190,37 @@ fn node_without_readable_keys_does_not_become_a_new_user() {
     }
     assert!(node.read_log().contains("readable device keys"));
 }
+
+#[cfg(target_os = "linux")]
+#[test]
+fn failed_write_is_reported_and_the_node_recovers() {
+    use rustix::process::{Pid, Resource, Rlimit, prlimit};
+
+    let mut node = TestNode::start_device(&[]);
+    let set_file_size_limit = |current| {
+        let process_id = Pid::from_raw(node.process().id().cast_signed());
+        prlimit(
+            process_id,
+            Resource::Fsize,
+            Rlimit {
+                current,
+                maximum: None,
+            },
+        )
+        .unwrap();
+    };
+    node.publish_post("before");
+    set_file_size_limit(Some(0));
+    let entry = json!({"purpose": "posts", "content": {"text": "refused"}});
+    assert!(
+        assert_refused(node.client().post("/v1/entries", &entry), 507).contains("disk is full")
+    );
+    assert_eq!(node.list_texts("purpose=posts"), ["before"]);
+    assert_eq!(node.get("/v1/storage")["disk_full"], true);
+
+    set_file_size_limit(None);
+    node.publish_post("after");
+    node.kill();
+    node.restart();
+    assert_eq!(node.list_texts("purpose=posts"), ["before", "after"]);
+}

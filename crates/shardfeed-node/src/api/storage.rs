@@ -31,12 +31,8 @@ impl Node {
 
     /// Adds users to this node's admission list or removes them.
     pub async fn set_admitted(&self, user_ids: Vec<UserId>, is_admitted: bool) -> Result<()> {
-        self.call(move |app| {
-            user_ids
-                .into_iter()
-                .try_for_each(|user_id| app.set_admitted(user_id, is_admitted))
-        })
-        .await
+        self.call(move |app| app.set_admitted(&user_ids, is_admitted))
+            .await
     }
 
     /// Lists the admitted users.

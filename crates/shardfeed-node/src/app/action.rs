@@ -24,6 +24,8 @@ pub(crate) enum Action {
         key: Option<Secret>,
     },
     Unsubscribe(Topic),
+    /// Requests again the data that the storage policy refused.
+    RetryRefused,
     /// Adds a service or updates its digest.
     SetService {
         service: Service,

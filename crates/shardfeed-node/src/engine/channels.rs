@@ -102,6 +102,7 @@ impl Engine {
                     key,
                     digest,
                 } => self.set_service(service, key, digest),
+                Action::RetryRefused => self.replicator.retry_refused(now),
                 Action::RemoveService(service) => self.remove_service(service),
                 Action::PrioritizeTopic(topic) => {
                     self.set_urgent(self.channels.subscribed.get(&topic).copied(), true)

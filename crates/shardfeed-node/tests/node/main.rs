@@ -2,5 +2,6 @@
 
 #[cfg(target_os = "linux")]
 mod discovery;
+mod feed;
 mod groups;
 mod identity;

@@ -12,8 +12,8 @@ use crate::{App, Error, Event, Result};
 
 /// The most users that one user follows.
 pub const MAX_FOLLOW_COUNT: usize = 10_000;
-/// The most purposes that one follow names.
-pub const MAX_FOLLOW_PURPOSE_COUNT: usize = 256;
+/// The most purposes that one follow names. The longest such list fits a router subscription.
+pub const MAX_FOLLOW_PURPOSE_COUNT: usize = 120;
 const NAMESPACE: &str = "follows";
 
 /// A followed user.

@@ -103,11 +103,14 @@ impl App {
         Ok(BlockList { blocks, next })
     }
 
-    /// Adds `user_id` to this node's admission list or removes it. Stored data is kept.
-    pub fn set_admitted(&mut self, user_id: UserId, is_admitted: bool) -> Result<()> {
-        Ok(self
-            .store
-            .set_listed(UserList::Admitted, &user_id, is_admitted)?)
+    /// Adds `user_ids` to this node's admission list or removes them. Stored data is kept.
+    pub fn set_admitted(&mut self, user_ids: &[UserId], is_admitted: bool) -> Result<()> {
+        for user_id in user_ids {
+            self.store
+                .set_listed(UserList::Admitted, user_id, is_admitted)?;
+        }
+        self.push_action(Action::RetryRefused);
+        Ok(())
     }
 
     /// Lists the admitted users.
@@ -139,6 +142,7 @@ impl App {
             &limits.apply_to(self.store.get_policy()),
         )?;
         self.load_storage_policy()?;
+        self.push_action(Action::RetryRefused);
         self.get_storage_status()
     }
 
@@ -152,6 +156,8 @@ impl App {
         if is_blocked {
             self.purge_topic(Topic::User(user_id))?;
             self.purge_topic(Topic::Inbox(user_id))?;
+        } else {
+            self.push_action(Action::RetryRefused);
         }
         self.push_action(Action::Emit(Event::Follows));
         Ok(())
