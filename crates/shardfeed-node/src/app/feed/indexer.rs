@@ -10,6 +10,8 @@ use crate::{App, Event, Result};
 
 /// Indexing starts this long after the last change, so it does not compete with a catch-up.
 const IDLE_DELAY: Duration = Duration::from_secs(2);
+/// The delay while the timeline backlog is long enough to slow down the next query.
+const TIMELINE_IDLE_DELAY: Duration = Duration::from_millis(100);
 /// The pause between two slices, in which other work runs.
 const SLICE_INTERVAL: Duration = Duration::from_millis(2);
 /// Under continuous traffic, a change postpones a slice only this long after the previous one.
@@ -92,6 +94,10 @@ impl App {
         let pending_since = *self.feed.indexing_pending_since.get_or_insert(self.now);
         if !self.config.is_relay && self.store.get_timeline_backlog() > TIMELINE_BACKLOG_MAX {
             self.set_timer(Timer::Feed, Duration::ZERO);
+        } else if self.store.get_timeline_backlog() > TIMELINE_SLICE_ENTRY_COUNT as u64
+            && !self.config.is_relay
+        {
+            self.set_timer(Timer::Feed, TIMELINE_IDLE_DELAY);
         } else if self.now - pending_since < POSTPONEMENT_MAX {
             self.set_timer(Timer::Feed, IDLE_DELAY);
         }

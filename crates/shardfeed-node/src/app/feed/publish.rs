@@ -14,6 +14,8 @@ use crate::{App, Error, Result};
 
 /// The most entries in one call of [`App::publish_entries`].
 pub const MAX_BATCH_ENTRY_COUNT: usize = 1_000;
+/// A batch of this size is added to the timeline index at once, because its author reads it next.
+const EAGER_INDEXING_ENTRY_COUNT_MIN: usize = 64;
 
 /// Who may read an entry.
 #[derive(Debug, Clone, PartialEq, Eq, PartialOrd, Ord)]
@@ -99,6 +101,9 @@ impl App {
                     .into_iter()
                     .zip(self.publish_bytes(&audience, &contents)?),
             );
+        }
+        if entries.len() >= EAGER_INDEXING_ENTRY_COUNT_MIN {
+            self.store.update_timeline(entries.len())?;
         }
         Ok(published.into_values().collect())
     }
