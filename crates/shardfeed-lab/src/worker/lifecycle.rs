@@ -33,11 +33,7 @@ impl NodeRunner {
                 let primary = self.index - worker.plan.topology.get_node(self.index).device;
                 let code = worker
                     .clock
-                    .run_until_stop(worker.call_node(primary, |_| {
-                        Err(shardfeed_node::Error::Conflict(
-                            "pairing is unavailable".into(),
-                        ))
-                    }))
+                    .run_until_stop(worker.call_node(primary, |app| app.create_link_code()))
                     .await;
                 IdentitySource::Link(code.context("the primary device did not run")??)
             }
