@@ -217,6 +217,10 @@ fn failed_write_is_reported_and_the_node_recovers() {
     );
     assert_eq!(node.list_texts("purpose=posts"), ["before"]);
     assert_eq!(node.get("/v1/storage")["disk_full"], true);
+    match node.client().get("/v1/search?q=before") {
+        Ok(page) => assert_eq!(page["entries"][0]["content"]["text"], "before"),
+        error => drop(assert_refused(error, 507)),
+    }
 
     set_file_size_limit(None);
     node.publish_post("after");

@@ -65,9 +65,7 @@ impl Node {
                 ))
             });
             let (position, backlog) = slice.await?;
-            if position - backlog >= position.min(*end_position.get_or_insert(position))
-                || self.call(|app| Ok(app.store.is_disk_full())).await?
-            {
+            if position - backlog >= position.min(*end_position.get_or_insert(position)) {
                 return Ok(());
             }
         }

@@ -30,9 +30,6 @@ impl App {
     /// Adds a bounded number of entries to the search index and returns whether it is complete.
     /// The node also does this in the background.
     pub fn update_search_index(&mut self) -> Result<bool> {
-        if self.store.is_disk_full() {
-            return Ok(true);
-        }
         let mut payload_bytes = 0;
         for item in self.store.list_unindexed_entries(TERM_SLICE_ENTRY_COUNT)? {
             if payload_bytes >= TERM_SLICE_BYTES {

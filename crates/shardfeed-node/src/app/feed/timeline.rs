@@ -64,7 +64,8 @@ impl App {
     /// Lists posts or group messages, newest first.
     pub fn list_timeline(&mut self, query: &TimelineQuery, page: &PageRequest) -> Result<Timeline> {
         let range = page.to_range(EntryOrder::Newest)?;
-        self.feed.has_served_stale_counts |= !self.update_search_index()?;
+        self.feed.has_served_stale_counts |=
+            self.store.is_disk_full() || !self.update_search_index()?;
         let filter = EntryFilter {
             author: query.author,
             ..self.create_audience_filter(query.group_id, POSTS_PURPOSE)
