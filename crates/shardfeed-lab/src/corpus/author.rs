@@ -1,6 +1,6 @@
 //! Derives every key from the seed, and signs the trees and entries of any member.
 
-use std::collections::{BTreeSet, HashMap};
+use std::collections::{BTreeSet, HashMap, HashSet};
 use std::sync::{Arc, OnceLock};
 
 use anyhow::Context;
@@ -40,6 +40,8 @@ pub(crate) struct Author {
     groups: Vec<OnceLock<GroupKeys>>,
     /// For each member, the entries that the lab signs.
     signed_entries: HashMap<MemberIndex, Vec<EntryIndex>>,
+/// With `history.omit_idle_logs`, the members whose public logs a running device replicates.
+followed_members: Option<HashSet<MemberIndex>>,
 }
 
 /// A log before it is signed.
@@ -68,8 +70,7 @@ impl Author {
             groups: (0..plan.scenario.population.groups)
                 .map(|_| OnceLock::new())
                 .collect(),
-            signed_entries,
-            plan,
+            signed_entries, followed_members: (plan.scenario.history.omit_idle_logs == Some(true)).then(|| plan.topology.devices.clone().flat_map(|node| plan.list_subscribed_members(node)).collect()), plan,
         }
     }
 
@@ -249,8 +250,11 @@ impl Author {
             });
             outlines[position].entries.extend(entry);
         }
-        outlines
-    }
+if self.followed_members.as_ref().is_some_and(|members| !members.contains(&member)) {
+let is_recent = |&entry: &EntryIndex| traffic.get_entry(entry).time_s >= self.plan.history_end_s;
+outlines.retain(|outline| outline.target.as_group().is_some() || outline.entries.last().is_some_and(is_recent));
+}
+outlines }
 
     fn create_spec(&self, outline: &LogOutline) -> LeafSpec {
         match outline.target {
@@ -329,7 +333,7 @@ impl Author {
 
     fn encode_payload(&self, entry: EntryIndex) -> anyhow::Result<Vec<u8>> {
         let planned = self.plan.traffic.get_entry(entry);
-        let mut body = self.plan.generate_content(entry).into_bytes();
+        let mut body = self.plan.generate_content(entry, None).into_bytes();
         if let Target::Group(group) = planned.target {
             body = self
                 .get_group(group)

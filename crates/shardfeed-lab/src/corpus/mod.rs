@@ -8,7 +8,7 @@ use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use anyhow::Context;
+use anyhow::{Context, ensure};
 use rand::SeedableRng;
 use rayon::prelude::*;
 use shardfeed_core::{Instant, SeededRng};
@@ -16,6 +16,7 @@ use shardfeed_node::App;
 use shardfeed_node::app::identity::IdentitySource;
 use shardfeed_node::engine::{Clock, Engine, EngineConfig};
 use shardfeed_store::Store;
+use tokio_util::sync::CancellationToken;
 
 pub(crate) use self::author::{Author, START_WALL_CLOCK_MS};
 use self::tree::{Position, SignedTree};
@@ -42,11 +43,17 @@ pub(crate) struct Corpus {
     nodes: Vec<NodeIndex>,
     /// By member; empty for a member of whom these nodes hold nothing.
     trees: Vec<SignedTree>,
+    /// Ends the work early with an error.
+    cancellation: CancellationToken,
 }
 
 impl Corpus {
     /// Signs everything that `nodes` hold at time 0.
-    pub(crate) fn sign_records(plan: Arc<Plan>, mut nodes: Vec<NodeIndex>) -> anyhow::Result<Self> {
+    pub(crate) fn sign_records(
+        plan: Arc<Plan>,
+        mut nodes: Vec<NodeIndex>,
+        cancellation: CancellationToken,
+    ) -> anyhow::Result<Self> {
         nodes.retain(|&node| !plan.topology.get_node(node).is_new_device());
         let owners: BTreeSet<MemberIndex> = nodes
             .iter()
@@ -69,6 +76,7 @@ impl Corpus {
         let author = Author::new(plan.clone());
         let bar = ProgressBar::start("signing trees", member_count as usize);
         let trees = (0..member_count).into_par_iter().map(|member| {
+            ensure!(!cancellation.is_cancelled());
             let is_selected = |target| match target {
                 Target::Public(_) => followed.contains(&member),
                 Target::Group(group) => groups.contains(&group),
@@ -93,6 +101,7 @@ impl Corpus {
             trees: trees.collect::<anyhow::Result<_>>()?,
             author,
             nodes,
+            cancellation,
         })
     }
 
@@ -107,6 +116,7 @@ impl Corpus {
             self.nodes.len(),
         );
         let load_node = |&node: &NodeIndex| {
+            ensure!(!self.cancellation.is_cancelled());
             let directory = get_node_directory(data_directory, node);
             let result = match layer {
                 Layer::History => self.provision_node(node, &directory),
@@ -181,6 +191,7 @@ impl Corpus {
         }
         let positions = None..self.find_position(plan.history_end_s);
         for (count, (tree, target)) in (1..).zip(self.list_topics(node)) {
+            ensure!(!self.cancellation.is_cancelled());
             if planned.role == Role::Relay {
                 tree.insert_root(&mut store)?;
             }
@@ -204,13 +215,30 @@ impl Corpus {
                 .list_subscribed_members(node)
                 .into_iter()
                 .filter(|&member| member != planned.member);
-            app.provision_follows(follows.map(|member| self.author.get_user_id(member)))?;
+            let user_ids: Vec<_> = follows
+                .map(|member| self.author.get_user_id(member))
+                .collect();
+            app.provision_follows(user_ids.iter().copied())?;
+            let mut group_ids = Vec::new();
             for keys in plan
                 .list_initial_groups(node)
                 .into_iter()
                 .map(|group| self.author.get_group(group))
             {
-                app.provision_group(keys.descriptor.clone(), keys.epoch_key.clone())?;
+                group_ids
+                    .push(app.provision_group(keys.descriptor.clone(), keys.epoch_key.clone())?);
+            }
+            let starts_empty = |node| {
+                plan.topology.get_node(node).is_new_device()
+                    || plan.faults.get_node(node).is_wiped()
+            };
+            if planned.device == 0
+                && plan
+                    .topology
+                    .get_member_nodes(planned.member)
+                    .any(starts_empty)
+            {
+                app.share_provisioned_settings(&user_ids, &group_ids)?;
             }
             Ok(())
         })

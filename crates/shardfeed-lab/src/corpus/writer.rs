@@ -5,9 +5,9 @@ use std::ops::Range;
 
 use anyhow::Context;
 use rayon::prelude::*;
-use shardfeed_core::Topic;
 use shardfeed_core::log::LogWriter;
 use shardfeed_core::replica::Origin;
+use shardfeed_core::{BlobId, Topic};
 use shardfeed_node::App;
 use shardfeed_node::app::feed::Audience;
 use shardfeed_store::{LogKind, Store};
@@ -24,13 +24,6 @@ pub(crate) struct Injections(BTreeMap<MemberIndex, SignedTree>);
 impl Author {
     /// Signs the entries that are injected at `nodes`, so that signing does not count as latency.
     pub(crate) fn sign_injections(&self, nodes: &Range<NodeIndex>) -> anyhow::Result<Injections> {
-        let get_group = |target| {
-            if let Target::Group(group) = target {
-                Some(group)
-            } else {
-                None
-            }
-        };
         let mut topics = BTreeMap::<MemberIndex, BTreeSet<_>>::new();
         for entry in &self.plan.traffic.entries {
             if matches!(entry.delivery, Delivery::Injected | Delivery::ForkBranch)
@@ -39,13 +32,13 @@ impl Author {
                 topics
                     .entry(entry.author)
                     .or_default()
-                    .insert(get_group(entry.target));
+                    .insert(entry.target.as_group());
             }
         }
         let trees = topics.into_par_iter().map(|(member, topics)| {
             Ok((
                 member,
-                self.sign_tree(member, |target| topics.contains(&get_group(target)))?,
+                self.sign_tree(member, |target| topics.contains(&target.as_group()))?,
             ))
         });
         trees.collect::<anyhow::Result<_>>().map(Injections)
@@ -56,6 +49,7 @@ impl Author {
         &self,
         app: &mut App,
         entry: EntryIndex,
+        blob_id: Option<BlobId>,
         injections: &Injections,
     ) -> anyhow::Result<()> {
         let planned = self.plan.traffic.get_entry(entry);
@@ -70,7 +64,7 @@ impl Author {
             Target::Public(purpose) => Audience::Public(format_purpose(purpose)),
             Target::Group(group) => Audience::Group(self.get_group(group).id),
         };
-        app.publish_bytes(&audience, &[self.plan.generate_content(entry)])?;
+        app.publish_bytes(&audience, &[self.plan.generate_content(entry, blob_id)])?;
         Ok(())
     }
 

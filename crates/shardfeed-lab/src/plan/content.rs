@@ -3,12 +3,15 @@
 
 use data_encoding::BASE64URL_NOPAD;
 use rand::Rng;
+use shardfeed_core::BlobId;
 
 use super::EntryIndex;
 use super::random::derive_rng;
 
 const PREFIX: &str = r#"{"text":""#;
 const SUFFIX: &str = r#""}"#;
+const BLOB_ID_PREFIX: &str = r#""blob_id":""#;
+const BLOB_CHUNK_BYTES: usize = 64 * 1024;
 /// The length of an entry index in Base64.
 const INDEX_LENGTH: usize = 6;
 /// Content sizes are raised to this value.
@@ -40,4 +43,39 @@ pub fn format_purpose(purpose: u32) -> String {
         0 => "posts".to_owned(),
         _ => format!("app-{purpose}"),
     }
+}
+
+/// Adds the attachment `blob_id` to the JSON object `content`.
+pub(super) fn attach_blob(content: &mut String, blob_id: BlobId, blob_bytes: u32) {
+    content.pop();
+    content.push_str(r#","attachments":[{"name":"file","media_type":"application/octet-stream","#);
+    content.push_str(&format!(
+        r#""size":{blob_bytes},{BLOB_ID_PREFIX}{blob_id}"}}]}}"#
+    ));
+}
+
+/// Returns the id of the file attached to `content`.
+pub(super) fn parse_blob_id(content: &str) -> Option<BlobId> {
+    content
+        .strip_suffix(r#""}]}"#)?
+        .rsplit_once(BLOB_ID_PREFIX)?
+        .1
+        .parse()
+        .ok()
+}
+
+/// Generates the `blob_bytes` random bytes of the file of `entry`, in chunks.
+pub(super) fn generate_blob(
+    seed: u64,
+    entry: EntryIndex,
+    blob_bytes: usize,
+) -> impl Iterator<Item = Vec<u8>> {
+    let mut rng = derive_rng(seed, "blob", &[entry]);
+    (0..blob_bytes)
+        .step_by(BLOB_CHUNK_BYTES)
+        .map(move |offset| {
+            let mut chunk = vec![0; BLOB_CHUNK_BYTES.min(blob_bytes - offset)];
+            rng.fill_bytes(&mut chunk);
+            chunk
+        })
 }

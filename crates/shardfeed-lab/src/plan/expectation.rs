@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use super::{
     DELIVERY_DEADLINE_S, Delivery, EntryIndex, GroupIndex, MemberIndex, MembershipChange,
-    NodeIndex, Plan, PlannedEntry, Role, Target,
+    NodeIndex, Plan, PlannedEntry, Role,
 };
 
 /// Whether a subscriber has to show an entry at the end of a run.
@@ -77,10 +77,10 @@ impl Plan {
     /// Returns the time at which `node` subscribes to the topic of `entry`, if that is during the run.
     pub fn find_subscription_time(&self, node: NodeIndex, entry: &PlannedEntry) -> Option<f64> {
         let planned = self.topology.get_node(node);
-        let invitation = match entry.target {
-            Target::Group(group) => self.operations.find_invitation(group, planned.member),
-            Target::Public(_) => None,
-        };
+        let invitation = entry
+            .target
+            .as_group()
+            .and_then(|group| self.operations.find_invitation(group, planned.member));
         invitation
             .map(|invitation| invitation.at_s)
             .into_iter()
@@ -131,13 +131,7 @@ impl Plan {
     /// links it, and a wiped one a path to a holder of its user's keyring.
     pub fn can_restore_subscriptions(&self, node: NodeIndex) -> bool {
         let planned = self.topology.get_node(node);
-        let is_wiped = |node| {
-            self.faults
-                .get_node(node)
-                .disk_losses
-                .iter()
-                .any(|loss| loss.backup_at_s.is_none())
-        };
+        let is_wiped = |node| self.faults.get_node(node).is_wiped();
         if planned.added_at_s.is_some() {
             return self.has_final_path(self.topology.get_member_nodes(planned.member).start, node);
         }
@@ -218,10 +212,8 @@ impl Plan {
         member: MemberIndex,
         entry: &PlannedEntry,
     ) -> Option<&MembershipChange> {
-        match entry.target {
-            Target::Group(group) => self.operations.find_exclusion(group, member),
-            Target::Public(_) => None,
-        }
+        self.operations
+            .find_exclusion(entry.target.as_group()?, member)
     }
 
     /// Whether the rejoining `node` has a path to `other` once all links of its event have returned.

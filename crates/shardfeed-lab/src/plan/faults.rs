@@ -60,6 +60,13 @@ impl NodeFaults {
         }
     }
 
+    /// Whether the node restarts without any data at some time.
+    pub fn is_wiped(&self) -> bool {
+        self.disk_losses
+            .iter()
+            .any(|loss| loss.backup_at_s.is_none())
+    }
+
     /// Returns the sets of intervals in which the node exchanges no data.
     pub fn list_interruptions(&self) -> [&Intervals; 3] {
         [&self.offline, &self.paused, &self.stopped]

@@ -25,6 +25,8 @@ pub use reachability::Reachability;
 pub use topology::{LinkClass, PlannedNode, Role, Topology};
 pub use traffic::{Delivery, PlannedEntry, Target, Traffic};
 
+use shardfeed_core::BlobId;
+
 use crate::scenario::{Scenario, ScenarioError};
 
 /// The index of a member in the population. Higher values name stand-ins and relays.
@@ -104,20 +106,35 @@ impl Plan {
             .unwrap_or(members[group as usize % members.len()])
     }
 
-    /// Generates the JSON content of `entry`.
-    pub fn generate_content(&self, entry: EntryIndex) -> String {
-        content::generate_content(
+    /// Generates the JSON content of `entry`, with its file's id if it has one.
+    pub fn generate_content(&self, entry: EntryIndex, blob_id: Option<BlobId>) -> String {
+        let planned = self.traffic.get_entry(entry);
+        let mut content =
+            content::generate_content(self.scenario.seed, entry, planned.content_bytes);
+        if let Some(blob_id) = blob_id {
+            content::attach_blob(&mut content, blob_id, planned.blob_bytes);
+        }
+        content
+    }
+
+    /// Generates the file attached to `entry`, in chunks.
+    pub fn generate_blob(&self, entry: EntryIndex) -> impl Iterator<Item = Vec<u8>> {
+        content::generate_blob(
             self.scenario.seed,
             entry,
-            self.traffic.get_entry(entry).content_bytes,
+            self.traffic.get_entry(entry).blob_bytes as usize,
         )
     }
 
-    /// Returns the entry whose content equals `content` byte for byte.
-    pub fn identify_content(&self, content: &str) -> Option<EntryIndex> {
-        content::parse_entry_index(content).filter(|&entry| {
-            (entry as usize) < self.traffic.entries.len() && self.generate_content(entry) == content
-        })
+    /// Returns the entry whose content equals `content` byte for byte, and the id of its file.
+    pub fn identify_content(&self, content: &str) -> Option<(EntryIndex, Option<BlobId>)> {
+        let (entry, blob_id) = (
+            content::parse_entry_index(content)?,
+            content::parse_blob_id(content),
+        );
+        let has_blob = self.traffic.entries.get(entry as usize)?.blob_bytes > 0;
+        (has_blob == blob_id.is_some() && self.generate_content(entry, blob_id) == content)
+            .then_some((entry, blob_id))
     }
 
     /// Returns the periods in which the link between `left` and `right` carries nothing.

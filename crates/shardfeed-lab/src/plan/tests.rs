@@ -101,7 +101,7 @@ fn reference_backlog_is_about_400_kb_per_device() {
 fn content_identifies_its_entry_and_detects_changes() {
     let plan = generate_plan(VILLAGE);
     for entry in 0..500 {
-        let content = plan.generate_content(entry);
+        let content = plan.generate_content(entry, None);
         assert_eq!(
             content.len(),
             usize::from(plan.traffic.get_entry(entry).content_bytes)
@@ -111,7 +111,7 @@ fn content_identifies_its_entry_and_detects_changes() {
                 .unwrap()
                 .is_object()
         );
-        assert_eq!(plan.identify_content(&content), Some(entry));
+        assert_eq!(plan.identify_content(&content), Some((entry, None)));
         assert_eq!(plan.identify_content(&content.replace("\"}", "x\"}")), None);
     }
 }

@@ -15,6 +15,8 @@ use crate::scenario::{EventKind, ScenarioError};
 
 /// The largest number of entries in a scenario.
 const MAX_ENTRY_COUNT: f64 = 1e8;
+/// File sizes are lowered to this value.
+const MAX_BLOB_BYTES: u32 = 1 << 30;
 /// The share of entries after the history that open a log.
 const NEW_LOG_SHARE: f64 = 0.02;
 /// The 99th percentile of the standard normal distribution.
@@ -31,6 +33,16 @@ pub enum Target {
     Public(u32),
     /// A group.
     Group(GroupIndex),
+}
+
+impl Target {
+    /// Returns the group, unless the target is public.
+    pub fn as_group(self) -> Option<GroupIndex> {
+        match self {
+            Self::Public(_) => None,
+            Self::Group(group) => Some(group),
+        }
+    }
 }
 
 /// How an entry enters the network.
@@ -59,6 +71,8 @@ pub struct PlannedEntry {
     pub target: Target,
     /// The length of its JSON content.
     pub content_bytes: u16,
+    /// The length of its attached file, or 0.
+    pub blob_bytes: u32,
     /// How it enters the network.
     pub delivery: Delivery,
     /// A node that holds it from `time_s` or time 0 on. History may have none.
@@ -199,6 +213,7 @@ fn list_operation_entries(plan: &Plan) -> impl Iterator<Item = PlannedEntry> {
         device: 0,
         target: Target::Group(change.group),
         content_bytes,
+        blob_bytes: 0,
         delivery: Delivery::Published,
         source: Some(change.admin),
     });
@@ -209,6 +224,7 @@ fn list_operation_entries(plan: &Plan) -> impl Iterator<Item = PlannedEntry> {
             device: plan.population.get_log_device(fork.author, FORKED_TARGET),
             target: FORKED_TARGET,
             content_bytes,
+            blob_bytes: 0,
             delivery: Delivery::ForkBranch,
             source: Some(holder),
         })
@@ -282,16 +298,15 @@ impl<'a> Generator<'a> {
             .author_sampler
             .sample_index(0..population.count_members(), &mut self.rng);
         let target = self.draw_target(author)?;
-        let median = scenario.traffic.payload_bytes_median;
-        let sigma = (scenario.traffic.payload_bytes_p99 / median).ln() / NORMAL_P99;
         let mut entry = PlannedEntry {
             time_s,
             author,
             device: population.get_log_device(author, target),
             target,
             content_bytes: clamp_content_size(
-                median * (sigma * self.rng.sample::<f64, _>(StandardNormal)).exp(),
+                self.draw_size(scenario.traffic.payload_bytes_median),
             ),
+            blob_bytes: 0,
             delivery: Delivery::Preloaded,
             source: None,
         };
@@ -307,7 +322,23 @@ impl<'a> Generator<'a> {
                 entry = moved;
             }
         }
-        Some(self.assign_source(entry)).filter(|entry| self.is_writable(entry))
+        entry = self.assign_source(entry);
+        let blob_share = scenario.traffic.blob_share;
+        if entry.delivery == Delivery::Published
+            && blob_share > 0.0
+            && self.rng.random_bool(blob_share)
+        {
+            entry.blob_bytes = (self.draw_size(scenario.traffic.blob_bytes_median) as u32)
+                .clamp(1, MAX_BLOB_BYTES);
+        }
+        self.is_writable(&entry).then_some(entry)
+    }
+
+    /// Draws a log-normal size. Files have the same ratio of p99 to median as contents.
+    fn draw_size(&mut self, median: f64) -> f64 {
+        let traffic = &self.plan.scenario.traffic;
+        let sigma = (traffic.payload_bytes_p99 / traffic.payload_bytes_median).ln() / NORMAL_P99;
+        median * (sigma * self.rng.sample::<f64, _>(StandardNormal)).exp()
     }
 
     fn draw_target(&mut self, author: MemberIndex) -> Option<Target> {

@@ -55,6 +55,8 @@ pub struct Report {
     pub live_during_recovery: LatencyReport,
     /// Fetches of attached files.
     pub blob_fetches: LatencyReport,
+    /// Fetches that had not finished when the run stopped. No promise covers them.
+    pub unfinished_blob_count: u64,
     /// Devices added by `new_device` events.
     pub new_devices: RefillReport,
     /// Nodes that were wiped or restored.
@@ -206,6 +208,7 @@ impl Report {
             live_across_valleys: (&record.live_across_valleys).into(),
             live_during_recovery: (&record.live_during_recovery).into(),
             blob_fetches: (&record.blob_fetches).into(),
+            unfinished_blob_count: record.unfinished_blob_count,
             new_devices: summarize_refills(plan, record, true),
             refills: summarize_refills(plan, record, false),
             relay_peak_rss_bytes: list_processes(Role::Relay)

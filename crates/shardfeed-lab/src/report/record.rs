@@ -177,6 +177,8 @@ pub struct Record {
     pub live_during_recovery: Histogram,
     /// The time to fetch and verify an attached file.
     pub blob_fetches: Histogram,
+    /// Fetches that had not finished when the run stopped.
+    pub unfinished_blob_count: u64,
     /// Per node, the late delivery that arrived last.
     pub late_deliveries: Vec<LateDelivery>,
     /// Conditional entries that a subscriber shows, each with the subscriber's final component.
@@ -209,6 +211,7 @@ impl Record {
         self.live_across_valleys.merge(&other.live_across_valleys);
         self.live_during_recovery.merge(&other.live_during_recovery);
         self.blob_fetches.merge(&other.blob_fetches);
+        self.unfinished_blob_count += other.unfinished_blob_count;
         self.late_deliveries.extend(other.late_deliveries);
         self.conditional_held.extend(other.conditional_held);
         self.conditional_missing.extend(other.conditional_missing);

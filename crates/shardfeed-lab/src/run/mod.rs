@@ -12,6 +12,7 @@ use std::time::Duration;
 
 use anyhow::{Context, bail, ensure};
 use shardfeed_core::Hash;
+use tokio_util::sync::CancellationToken;
 
 pub use self::hosts::HostOptions;
 use self::hosts::{Exchange, Hosts};
@@ -29,6 +30,8 @@ const LOCAL_TICK: Duration = Duration::from_millis(100);
 const MULTI_HOST_TICK: Duration = Duration::from_millis(500);
 /// Ticks from the decision to start until time 0.
 const NOTICE_TICKS: u32 = 10;
+/// Above this many public logs on the relays of one host, about 7 GB, idle logs are left out.
+const MAX_RELAY_LOGS_PER_HOST: usize = 5_000_000;
 /// How long a host whose nodes are ready waits for the others.
 const START_TIMEOUT: Duration = Duration::from_secs(3600);
 
@@ -64,10 +67,7 @@ pub struct RunArguments {
 /// whose `worker` subcommand must call [`run_worker`](crate::worker::run_worker).
 pub fn run_scenario(arguments: &RunArguments) -> anyhow::Result<()> {
     let command_start_ms = read_unix_ms();
-    let plan = Arc::new(Plan::generate(Scenario::load(
-        &arguments.scenario,
-        &arguments.overrides,
-    )?)?);
+    let plan = Arc::new(generate_plan(arguments)?);
     let temporary_directory = tempfile::Builder::new()
         .prefix("shardfeed-lab-")
         .tempdir()?;
@@ -90,7 +90,8 @@ pub fn run_scenario(arguments: &RunArguments) -> anyhow::Result<()> {
             _ = wait_for_termination() => bail!("interrupted"),
         }
     });
-    runtime.shutdown_background();
+    // Waits for an interrupted load, so that nothing writes while the directory is deleted.
+    drop(runtime);
     let run = result?;
     if let Some(path) = &arguments.record {
         run.write_file(path)?;
@@ -102,6 +103,16 @@ pub fn run_scenario(arguments: &RunArguments) -> anyhow::Result<()> {
         Some(violation) => bail!("this host has violations, such as: {}", violation.message),
         None => Ok(()),
     }
+}
+
+fn generate_plan(arguments: &RunArguments) -> anyhow::Result<Plan> {
+let mut plan = Plan::generate(Scenario::load(&arguments.scenario, &arguments.overrides)?)?;
+let HostOptions { hosts, relay_hosts, .. } = &arguments.host;
+let relay_host_count = if *relay_hosts > 0 { *relay_hosts } else { hosts.len().max(1) };
+let population = &plan.scenario.population;
+let log_count = plan.topology.relays.len().div_ceil(relay_host_count) * population.members as usize * population.public_logs_per_member as usize;
+plan.scenario.history.omit_idle_logs.get_or_insert(log_count > MAX_RELAY_LOGS_PER_HOST);
+Ok(plan)
 }
 
 async fn wait_for_termination() -> std::io::Result<()> {
@@ -212,8 +223,11 @@ impl<'a> HostRun<'a> {
     /// Loads the history, lets the nodes meet their peers, and then loads the backlog.
     async fn prepare_stores(&self) -> anyhow::Result<()> {
         let (plan, nodes) = (self.plan.clone(), self.list_local_nodes());
+        let cancellation = CancellationToken::new();
+        let _guard = cancellation.clone().drop_guard();
         let corpus =
-            tokio::task::spawn_blocking(move || Corpus::sign_records(plan, nodes)).await??;
+            tokio::task::spawn_blocking(move || Corpus::sign_records(plan, nodes, cancellation))
+                .await??;
         let corpus = self.load_layer(corpus, Layer::History).await?;
         if !self.arguments.no_warm_up {
             let (_, record) = self.run_stage(Stage::WarmUp).await?;

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet, HashMap};
 
 use shardfeed_core::replica::TopicChange;
 use shardfeed_core::tree::KEYRING_PURPOSE;
-use shardfeed_core::{LogId, Topic};
+use shardfeed_core::{BlobId, LogId, Topic};
 use shardfeed_node::app::feed::{Entry, EntryOrder, EntryQuery, MAX_PAGE_LIMIT, PageRequest};
 use shardfeed_node::{App, Result};
 use shardfeed_store::LogKind;
@@ -53,6 +53,13 @@ impl Commits {
     }
 }
 
+/// An entry that a node has come to show.
+pub(super) struct Arrival {
+    pub(super) entry: EntryIndex,
+    pub(super) blob_id: Option<BlobId>,
+    pub(super) time_s: f64,
+}
+
 /// Calls `read_page` with each page request until it returns no further cursor.
 pub(super) fn read_pages(
     page_length: usize,
@@ -78,18 +85,20 @@ pub(super) struct Auditor<'a> {
 }
 
 impl Auditor<'_> {
-    /// Returns the planned entry that equals `entry` in content, author and target.
-    fn identify_entry(&self, entry: &Entry) -> Option<EntryIndex> {
+    /// Returns the planned entry that equals `entry` in content, author and target, and its file.
+    fn identify_entry(&self, entry: &Entry) -> Option<(EntryIndex, Option<BlobId>)> {
         let Worker { plan, author, .. } = self.worker;
-        let index = plan.identify_content(entry.content.get()).filter(|&index| {
-            let planned = plan.traffic.get_entry(index);
-            entry.author == author.get_user_id(planned.author)
-                && match planned.target {
-                    Target::Public(purpose) => entry.purpose == Some(format_purpose(purpose)),
-                    Target::Group(group) => entry.group_id == Some(author.get_group(group).id),
-                }
-        });
-        if index.is_none() {
+        let identified = plan
+            .identify_content(entry.content.get())
+            .filter(|&(index, _)| {
+                let planned = plan.traffic.get_entry(index);
+                entry.author == author.get_user_id(planned.author)
+                    && match planned.target {
+                        Target::Public(purpose) => entry.purpose == Some(format_purpose(purpose)),
+                        Target::Group(group) => entry.group_id == Some(author.get_group(group).id),
+                    }
+            });
+        if identified.is_none() {
             self.worker.add_violation(
                 Check::Integrity,
                 self.node,
@@ -99,12 +108,12 @@ impl Auditor<'_> {
                 ),
             );
         }
-        index
+        identified
     }
 
     /// Returns the entries of `commits` that are shown, each with its arrival time. Entries that are
     /// still hidden stay in `commits`.
-    pub(super) fn read_commits(&mut self, commits: &mut Commits) -> Result<Vec<(EntryIndex, f64)>> {
+    pub(super) fn read_commits(&mut self, commits: &mut Commits) -> Result<Vec<Arrival>> {
         let (now_s, mut arrivals) = (self.worker.clock.read_time_s(), Vec::new());
         for ((topic, log_id), (previous_sequence, log_commits)) in std::mem::take(&mut commits.logs)
         {
@@ -128,8 +137,13 @@ impl Auditor<'_> {
                         let commit = log_commits
                             .iter()
                             .find(|(sequence, _)| *sequence >= entry.sequence);
-                        arrivals.extend(self.identify_entry(entry).map(|index| {
-                            (index, commit.and_then(|commit| commit.1).unwrap_or(now_s))
+                        let time_s = commit.and_then(|commit| commit.1).unwrap_or(now_s);
+                        arrivals.extend(self.identify_entry(entry).map(|(entry, blob_id)| {
+                            Arrival {
+                                entry,
+                                blob_id,
+                                time_s,
+                            }
                         }));
                     }
                     Ok(list.next.filter(|_| {
@@ -178,7 +192,7 @@ impl Auditor<'_> {
         read_pages(MAX_PAGE_LIMIT, |page| {
             let list = self.app.list_entries(&EntryQuery::default(), page)?;
             for entry in &list.entries {
-                let Some(index) = self.identify_entry(entry) else {
+                let Some((index, _)) = self.identify_entry(entry) else {
                     continue;
                 };
                 let (previous_sequence, previous_index) = heads

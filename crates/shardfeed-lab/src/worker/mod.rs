@@ -1,6 +1,7 @@
 //! The process that runs a range of a scenario's nodes and checks what they store.
 
 mod audit;
+mod blob;
 mod clock;
 mod join;
 mod lifecycle;

@@ -11,10 +11,10 @@ use shardfeed_node::app::identity::IdentitySource;
 use tokio::task::JoinSet;
 use tokio::time::Instant;
 
-use super::audit::{Auditor, Commits};
+use super::audit::{Arrival, Auditor, Commits};
 use super::steps::{Action, Steps};
 use super::tracker::Tracker;
-use super::{Worker, join};
+use super::{Worker, blob, join};
 use crate::plan::{
     DELIVERY_DEADLINE_S, EntryIndex, MemberIndex, NodeIndex, Plan, Requirement, Role,
 };
@@ -44,8 +44,8 @@ pub(super) struct NodeRunner {
     /// The authors of the forks that the node must flag and has not yet.
     pub(super) unflagged_forks: BTreeSet<MemberIndex>,
     steps: Steps,
-    /// Joins and file fetches in progress.
-    tasks: JoinSet<()>,
+    joins: JoinSet<()>,
+    blob_fetches: JoinSet<()>,
 }
 
 impl NodeRunner {
@@ -61,7 +61,8 @@ impl NodeRunner {
             tracker: Tracker::new(worker.plan.clone(), index),
             unflagged_forks: worker.plan.list_expected_forks(index),
             steps,
-            tasks: JoinSet::new(),
+            joins: JoinSet::new(),
+            blob_fetches: JoinSet::new(),
             worker,
         }
     }
@@ -79,7 +80,8 @@ impl NodeRunner {
 
     /// Audits the node, records the result and shuts the node down.
     pub(super) async fn finish(mut self) {
-        std::mem::take(&mut self.tasks).join_all().await;
+        std::mem::take(&mut self.joins).join_all().await;
+        std::mem::take(&mut self.blob_fetches).join_all().await;
         if self.is_checked() {
             let result = self.audit_final_state().await;
             self.record_failure(result);
@@ -190,7 +192,7 @@ impl NodeRunner {
             .iter()
             .filter(|invitation| topology.get_member_nodes(invitation.member).start == self.index)
         {
-            self.tasks.spawn(join::accept_invitation(
+            self.joins.spawn(join::accept_invitation(
                 worker.clone(),
                 self.index,
                 invitation,
@@ -259,8 +261,13 @@ impl NodeRunner {
                 if worker.plan.traffic.get_entry(entry).time_s
                     >= worker.clock.get_traffic_end_s() => {}
             Action::Write(entry) => {
+                let blob_id = blob::upload_blob(&worker, self.get_node()?, entry).await?;
                 self.get_node()?
-                    .call(move |app| Ok(worker.author.write_entry(app, entry, &worker.injections)))
+                    .call(move |app| {
+                        Ok(worker
+                            .author
+                            .write_entry(app, entry, blob_id, &worker.injections))
+                    })
                     .await??;
             }
         }
@@ -289,18 +296,32 @@ impl NodeRunner {
             return Ok(());
         }
         let commits = self.commits.clone();
-        for (entry, arrival_s) in self
+        for Arrival {
+            entry,
+            blob_id,
+            time_s,
+        } in self
             .call_auditor(move |auditor| auditor.read_commits(&mut commits.lock()))
             .await?
         {
             self.tracker
-                .add_arrival(entry, arrival_s, &mut self.worker.record.lock());
+                .add_arrival(entry, time_s, &mut self.worker.record.lock());
+            let planned = self.worker.plan.topology.get_node(self.index);
+            if let (Role::Device, 0, Some(blob_id)) = (planned.role, planned.device, blob_id) {
+                self.blob_fetches.spawn(blob::fetch_blob(
+                    self.worker.clone(),
+                    self.index,
+                    entry,
+                    blob_id,
+                ));
+            }
         }
         Ok(())
     }
 
     async fn update_progress(&mut self) -> anyhow::Result<()> {
-        while self.tasks.try_join_next().transpose()?.is_some() {}
+        while self.joins.try_join_next().transpose()?.is_some() {}
+        while self.blob_fetches.try_join_next().transpose()?.is_some() {}
         if self.node.is_some() {
             self.read_commits().await?;
             if !self.unflagged_forks.is_empty() {
@@ -321,7 +342,7 @@ impl NodeRunner {
             .iter()
             .all(|(_, action)| matches!(action, Action::Write(_)));
         let is_idle = is_caught_up
-            && self.tasks.is_empty()
+            && self.joins.is_empty()
             && has_only_writes
             && self.unflagged_forks.is_empty();
         let missing_entry_count = self
@@ -339,8 +360,11 @@ impl NodeRunner {
                 .events
                 .iter()
                 .any(|event| now_s < event.get_end_s() + DELIVERY_DEADLINE_S);
-        let is_settled =
-            is_idle && now_s >= traffic_end_s && missing_entry_count == 0 && !awaits_conditional;
+        let is_settled = is_idle
+            && now_s >= traffic_end_s
+            && missing_entry_count == 0
+            && !awaits_conditional
+            && self.blob_fetches.is_empty();
         self.set_progress(Progress {
             ready_count: 1,
             idle_count: is_idle.into(),

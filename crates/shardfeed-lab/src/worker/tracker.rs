@@ -360,3 +360,6 @@ fn find_last_arrival<'a>(
             .then(|| last_s.max(expected.arrival_s.into()))
     })
 }
+
+#[cfg(test)]
+mod tests;

@@ -110,6 +110,20 @@ impl App {
         self.share_setting(Setting::Follow(user_id, selection))
     }
 
+    /// Publishes provisioned follows and groups, so that devices linked or recovered later get them.
+    pub fn share_provisioned_settings(
+        &mut self,
+        user_ids: &[UserId],
+        group_ids: &[GroupId],
+    ) -> Result<()> {
+        for &user_id in user_ids {
+            self.share_follow(user_id, Some(Selection::AllPurposes))?;
+        }
+        group_ids
+            .iter()
+            .try_for_each(|&group_id| self.share_group(group_id))
+    }
+
     pub(crate) fn share_block(&mut self, user_id: UserId, is_blocked: bool) -> Result<()> {
         self.share_setting(Setting::Block(user_id, is_blocked))
     }

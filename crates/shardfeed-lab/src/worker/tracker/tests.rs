@@ -1,0 +1,123 @@
+//! Shows that each check fails when its promise is broken.
+
+use super::*;
+use crate::report::{HostRecord, ProcessRecord, Report};
+use crate::scenario::Scenario;
+
+const DEVICE: NodeIndex = 0;
+const TRAFFIC_END_S: f64 = 20.0;
+
+/// Reports a run in which every entry arrives after 3 s, or when `get_arrival_s` says otherwise,
+/// and `audit` is then applied to `DEVICE`.
+fn build_report(
+    get_arrival_s: impl Fn(NodeIndex, &PlannedEntry) -> Option<f64>,
+    audit: impl Fn(&mut Tracker, &mut Record),
+) -> Report {
+    let scenario = Scenario::parse(include_str!("../../../tests/lab/small.toml"), &[]).unwrap();
+    let plan = Arc::new(Plan::generate(scenario).unwrap());
+    let nodes = 0..plan.topology.nodes.len() as NodeIndex;
+    let mut record = Record::default();
+    for node in nodes.clone() {
+        let mut tracker = Tracker::new(plan.clone(), node);
+        for index in plan.list_subscribed_entries(node) {
+            let entry = plan.traffic.get_entry(index);
+            let arrival_s = get_arrival_s(node, entry).unwrap_or(entry.time_s.max(0.0) + 3.0);
+            if arrival_s.is_finite() {
+                tracker.add_arrival(index, arrival_s, &mut record);
+            }
+        }
+        if node == DEVICE {
+            audit(&mut tracker, &mut record);
+        }
+        tracker.finish(TRAFFIC_END_S, &mut record);
+    }
+    record.processes.push(ProcessRecord {
+        nodes,
+        baseline_rss_bytes: 0,
+        peak_rss_bytes: 0,
+        cpu_s: 0.0,
+    });
+    let run = HostRecord {
+        scenario: String::new(),
+        start_unix_ms: 0,
+        set_up_s: 0.0,
+        stop_s: 100.0,
+        record,
+    };
+    Report::build(&plan, &run, false)
+}
+
+fn list_checks(report: &Report) -> Vec<Check> {
+    report
+        .violations
+        .iter()
+        .map(|violation| violation.check)
+        .collect()
+}
+
+#[test]
+fn timely_delivery_has_no_violation() {
+    let report = build_report(|_, _| None, |_, _| {});
+    assert_eq!(list_checks(&report), []);
+    assert!((2.0..=3.0).contains(&report.rejoins[0].max_s));
+}
+
+#[test]
+fn late_or_missing_live_entry_breaks_delivery() {
+    for arrival_s in [90.0, f64::INFINITY] {
+        let report = build_report(
+            |node, entry| (node == DEVICE && entry.time_s > 10.0).then_some(arrival_s),
+            |_, _| {},
+        );
+        assert_eq!(list_checks(&report), [Check::Delivery]);
+    }
+}
+
+#[test]
+fn catch_up_lasts_until_a_peer_has_the_backlog() {
+    for (arrival_s, expected) in [(31.0, (30.0, 0)), (f64::INFINITY, (99.0, 1))] {
+        let report = build_report(
+            |node, entry| (node != DEVICE && entry.source == Some(DEVICE)).then_some(arrival_s),
+            |_, _| {},
+        );
+        let rejoin = &report.rejoins[0];
+        assert_eq!(
+            (rejoin.upload_p99_s, rejoin.unfinished_count.min(1)),
+            expected
+        );
+    }
+}
+
+#[test]
+fn vanished_entries_break_durability() {
+    let report = build_report(
+        |_, _| None,
+        |tracker, record| tracker.replace_shown(&[], false, 50.0, record),
+    );
+    assert_eq!(list_checks(&report)[0], Check::Durability);
+}
+
+#[test]
+fn entry_of_another_group_breaks_privacy() {
+    let report = build_report(
+        |_, _| None,
+        |tracker, record| {
+            let groups = tracker.plan.list_subscribed_groups(DEVICE);
+            let is_foreign = |entry: &PlannedEntry| {
+                entry
+                    .target
+                    .as_group()
+                    .is_some_and(|group| !groups.contains(&group))
+            };
+            let entry = tracker
+                .plan
+                .traffic
+                .entries
+                .iter()
+                .position(is_foreign)
+                .unwrap();
+            tracker.add_arrival(entry as EntryIndex, 5.0, record);
+        },
+    );
+    assert_eq!(list_checks(&report), [Check::Privacy]);
+}
