@@ -40,8 +40,8 @@ pub(crate) struct Author {
     groups: Vec<OnceLock<GroupKeys>>,
     /// For each member, the entries that the lab signs.
     signed_entries: HashMap<MemberIndex, Vec<EntryIndex>>,
-/// With `history.omit_idle_logs`, the members whose public logs a running device replicates.
-followed_members: Option<HashSet<MemberIndex>>,
+    /// With `history.omit_idle_logs`, the members whose public logs a running device replicates.
+    followed_members: Option<HashSet<MemberIndex>>,
 }
 
 /// A log before it is signed.
@@ -70,7 +70,15 @@ impl Author {
             groups: (0..plan.scenario.population.groups)
                 .map(|_| OnceLock::new())
                 .collect(),
-            signed_entries, followed_members: (plan.scenario.history.omit_idle_logs == Some(true)).then(|| plan.topology.devices.clone().flat_map(|node| plan.list_subscribed_members(node)).collect()), plan,
+            signed_entries,
+            followed_members: (plan.scenario.history.omit_idle_logs == Some(true)).then(|| {
+                plan.topology
+                    .devices
+                    .clone()
+                    .flat_map(|node| plan.list_subscribed_members(node))
+                    .collect()
+            }),
+            plan,
         }
     }
 
@@ -250,11 +258,19 @@ impl Author {
             });
             outlines[position].entries.extend(entry);
         }
-if self.followed_members.as_ref().is_some_and(|members| !members.contains(&member)) {
-let is_recent = |&entry: &EntryIndex| traffic.get_entry(entry).time_s >= self.plan.history_end_s;
-outlines.retain(|outline| outline.target.as_group().is_some() || outline.entries.last().is_some_and(is_recent));
-}
-outlines }
+        if self
+            .followed_members
+            .as_ref()
+            .is_some_and(|members| !members.contains(&member))
+        {
+            let is_recent =
+                |&entry: &EntryIndex| traffic.get_entry(entry).time_s >= self.plan.history_end_s;
+            outlines.retain(|outline| {
+                outline.target.as_group().is_some() || outline.entries.last().is_some_and(is_recent)
+            });
+        }
+        outlines
+    }
 
     fn create_spec(&self, outline: &LogOutline) -> LeafSpec {
         match outline.target {

@@ -106,13 +106,24 @@ pub fn run_scenario(arguments: &RunArguments) -> anyhow::Result<()> {
 }
 
 fn generate_plan(arguments: &RunArguments) -> anyhow::Result<Plan> {
-let mut plan = Plan::generate(Scenario::load(&arguments.scenario, &arguments.overrides)?)?;
-let HostOptions { hosts, relay_hosts, .. } = &arguments.host;
-let relay_host_count = if *relay_hosts > 0 { *relay_hosts } else { hosts.len().max(1) };
-let population = &plan.scenario.population;
-let log_count = plan.topology.relays.len().div_ceil(relay_host_count) * population.members as usize * population.public_logs_per_member as usize;
-plan.scenario.history.omit_idle_logs.get_or_insert(log_count > MAX_RELAY_LOGS_PER_HOST);
-Ok(plan)
+    let mut plan = Plan::generate(Scenario::load(&arguments.scenario, &arguments.overrides)?)?;
+    let HostOptions {
+        hosts, relay_hosts, ..
+    } = &arguments.host;
+    let relay_host_count = if *relay_hosts > 0 {
+        *relay_hosts
+    } else {
+        hosts.len().max(1)
+    };
+    let population = &plan.scenario.population;
+    let log_count = plan.topology.relays.len().div_ceil(relay_host_count)
+        * population.members as usize
+        * population.public_logs_per_member as usize;
+    plan.scenario
+        .history
+        .omit_idle_logs
+        .get_or_insert(log_count > MAX_RELAY_LOGS_PER_HOST);
+    Ok(plan)
 }
 
 async fn wait_for_termination() -> std::io::Result<()> {

@@ -200,9 +200,9 @@ pub struct HistoryConfig {
     pub entries_per_member: f64,
     /// The length of the longest root metafeed.
     pub root_entries_max: u32,
-/// Whether to leave out public logs that no running device replicates and that get no entry
-/// after the history. By default they are left out only if one host's relays would be too large.
-pub omit_idle_logs: Option<bool>,
+    /// Whether to leave out public logs that no running device replicates and that get no entry
+    /// after the history. By default they are left out only if one host's relays would be too large.
+    pub omit_idle_logs: Option<bool>,
 }
 
 /// The `[traffic]` table.
