@@ -12,6 +12,11 @@ use crate::{App, Event, Result};
 const IDLE_DELAY: Duration = Duration::from_secs(2);
 /// The delay while the timeline backlog is long enough to slow down the next query.
 const TIMELINE_IDLE_DELAY: Duration = Duration::from_millis(100);
+/// Terms cost more CPU than verifying and storing an entry. Until a timeline or search is requested,
+/// they are indexed only after this delay, which outlasts a catch-up on a slow link.
+const UNATTENDED_DELAY: Duration = Duration::from_secs(600);
+/// A store of this size skips `UNATTENDED_DELAY`, because its first search would wait too long.
+const LARGE_STORE_ENTRY_COUNT: u64 = 150_000;
 /// The pause between two slices, in which other work runs.
 const SLICE_INTERVAL: Duration = Duration::from_millis(2);
 /// Under continuous traffic, a change postpones a slice only this long after the previous one.
@@ -115,14 +120,32 @@ impl App {
         self.store.update_timeline(
             TIMELINE_SLICE_ENTRY_COUNT + excess_count.min(TIMELINE_BACKLOG_MAX) as usize,
         )?;
-        let is_complete = self.store.get_timeline_backlog() == 0 && self.update_search_index()?;
-        if !is_complete {
+        if self.store.get_timeline_backlog() > 0 {
             self.set_timer(Timer::Feed, SLICE_INTERVAL);
-        } else if std::mem::take(&mut self.feed.has_served_stale_counts) {
-            self.push_action(Action::Emit(Event::Entries {
-                author: None,
-                group_id: None,
-            }));
+            return Ok(());
+        }
+        self.run_term_slice()
+    }
+
+    fn run_term_slice(&mut self) -> Result<()> {
+        let start = *self
+            .feed
+            .term_indexing_start
+            .get_or_insert(self.now + UNATTENDED_DELAY);
+        let is_needed_soon =
+            self.feed.has_reader || self.store.count_entries() >= LARGE_STORE_ENTRY_COUNT;
+        if !is_needed_soon && self.now < start {
+            self.set_timer(Timer::Feed, start - self.now);
+        } else if !self.update_search_index()? {
+            self.set_timer(Timer::Feed, SLICE_INTERVAL);
+        } else {
+            self.feed.term_indexing_start = None;
+            if std::mem::take(&mut self.feed.has_served_stale_counts) {
+                self.push_action(Action::Emit(Event::Entries {
+                    author: None,
+                    group_id: None,
+                }));
+            }
         }
         Ok(())
     }

@@ -54,6 +54,10 @@ pub(crate) struct Feed {
     unconfirmed: receipts::UnconfirmedWrites,
     /// The time of the first change since the last slice of indexing.
     indexing_pending_since: Option<Instant>,
+    /// When the term backlog is indexed even without a reader.
+    term_indexing_start: Option<Instant>,
+    /// Whether a timeline or search was requested since the start.
+    has_reader: bool,
     /// Where the next retry of undecryptable entries starts.
     sealed_cursor: Option<EntryCursor>,
     /// Whether a timeline was served while the term index was incomplete.

@@ -150,6 +150,7 @@ impl App {
     }
 
     pub(super) fn annotate_page(&mut self, page: DecodedPage) -> Result<Timeline> {
+        self.feed.has_reader = true;
         let mut names = BTreeMap::new();
         let mut entries = Vec::with_capacity(page.items.len());
         for (item, entry) in page.items {
