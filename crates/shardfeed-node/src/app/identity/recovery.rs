@@ -22,7 +22,8 @@ impl App {
         self.save_identity()
     }
 
-    /// Makes this linked device the primary. The former primary stays linked until it is revoked.
+    /// Makes this device the primary, and links it again if a recovery has voided its link. The
+    /// former primary stays linked until it is revoked.
     pub fn claim_primary(&mut self, phrase: &RecoveryPhrase) -> Result<()> {
         let user = UserKeys::from_phrase(phrase);
         if user.user_id() != self.get_user_id() {
@@ -34,8 +35,13 @@ impl App {
         }
         self.require_active_device()?;
         self.require_compared_root()?;
-        if self.require_primary().is_ok()
-            || (self.is_device_linked() && self.replace_primary(&user)?)
+        let record = &self.identity.record;
+        let has_joined = record.get_account().is_some() && record.takeover_phrase.is_none();
+        if self
+            .require_primary()
+            .and(self.require_current_root())
+            .is_ok()
+            || (has_joined && self.replace_primary(&user)?)
         {
             return Ok(());
         }

@@ -60,7 +60,7 @@ impl App {
     }
 
     /// Fails while the stored root may be an outdated copy, which a new entry would fork.
-    fn require_current_root(&self) -> Result<()> {
+    pub(super) fn require_current_root(&self) -> Result<()> {
         self.require_compared_root()?;
         if self.store.get_root_head(&self.get_user_id())?.as_ref() != self.identity.root.head() {
             return Err(report_incomplete_root());

@@ -131,6 +131,8 @@ impl IdentityRecord {
             record.incarnation = incarnation;
             record.generation = rng.next_u64();
             record.is_catching_up = true;
+            // The original may have redeemed these.
+            record.issued_codes.clear();
             // The original may still run, and links to one key displace each other. A relay keeps
             // its key because members have pinned it.
             if !is_relay {

@@ -103,22 +103,36 @@ fn secondary_device_takes_over_with_the_phrase_under_any_clock() {
     }
 }
 
+/// Returns the bytes that a new follower exchanges for one post and a root of `entry_count` entries.
+fn measure_follow_bytes(entry_count: u64, has_revocations: bool) -> u64 {
+    let mut fixture = Fixture::new(5);
+    fixture.network.disconnect(FOLLOWER, RELAY);
+    let mut last_linked_id = None;
+    for seed in 1..entry_count {
+        match last_linked_id.take().filter(|_| has_revocations) {
+            Some(device_id) => fixture.call(PRIMARY, |app| app.revoke_device(device_id)),
+            None => last_linked_id = Some(fixture.link_keys(PRIMARY, seed).unwrap()),
+        }
+    }
+    fixture.publish_post(PRIMARY, "post");
+    fixture.run_sync();
+    fixture.connect_and_sync(FOLLOWER, RELAY);
+    fixture.assert_view(&[FOLLOWER], &["post"], &[]);
+    let peer = &fixture.network.get_engine(FOLLOWER).list_peers()[0];
+    let byte_count = peer.bytes_sent + peer.bytes_received;
+    println!("{entry_count} root entries, revocations {has_revocations}: {byte_count} B");
+    byte_count
+}
+
 #[test]
 fn long_root_costs_a_new_follower_at_most_4_kib_more() {
-    let measure_bytes = |root_entry_count| {
-        let mut fixture = Fixture::new(5);
-        fixture.network.disconnect(FOLLOWER, RELAY);
-        for seed in 1..root_entry_count {
-            fixture.link_keys(PRIMARY, seed).unwrap();
-        }
-        fixture.publish_post(PRIMARY, "post");
-        fixture.run_sync();
-        fixture.connect_and_sync(FOLLOWER, RELAY);
-        fixture.assert_view(&[FOLLOWER], &["post"], &[]);
-        let peer = &fixture.network.get_engine(FOLLOWER).list_peers()[0];
-        let byte_count = peer.bytes_sent + peer.bytes_received;
-        println!("{root_entry_count} root entries: {byte_count} B");
-        byte_count
-    };
-    assert!(measure_bytes(5_000) <= measure_bytes(1) + 4096);
+    let byte_limit = measure_follow_bytes(1, false) + 4096;
+    assert!(measure_follow_bytes(5_000, false) <= byte_limit);
+    assert!(measure_follow_bytes(500, true) <= byte_limit);
+}
+
+#[test]
+#[ignore = "writes 55,000 root entries"]
+fn long_root_cost_grows_logarithmically() {
+    assert!(measure_follow_bytes(50_000, false) <= measure_follow_bytes(5_000, false) + 1024);
 }

@@ -1,6 +1,7 @@
 //! Recovery by phrase.
 
-use shardfeed_node::app::identity::DeviceState;
+use shardfeed_node::app::feed::LogKind;
+use shardfeed_node::app::identity::{DeviceState, IdentitySource};
 
 use super::fixture::{FOLLOWER, Fixture, PRIMARY, RELAY};
 
@@ -35,6 +36,7 @@ fn stolen_primary_cannot_undo_the_recovery_with_a_longer_root() {
         Some(DeviceState::Live)
     );
     assert_eq!(fixture.get_device_state(recovered, added_ids[0]), None);
+    assert!(!fixture.is_linked(PRIMARY));
 }
 
 #[test]
@@ -86,4 +88,49 @@ fn recovery_waits_for_a_peer_that_holds_the_root() {
     fixture.connect_and_sync(empty_relay, RELAY);
     fixture.assert_view(&[recovered, FOLLOWER], &["early"], &[]);
     assert_eq!(fixture.list_follows(recovered), [followed]);
+}
+
+#[test]
+fn concurrent_recoveries_end_with_one_primary_and_both_devices() {
+    for clock_difference_ms in [0, 600_000] {
+        let mut fixture = Fixture::new(4);
+        let other_relay = fixture.network.add_relay();
+        fixture.connect_and_sync(other_relay, RELAY);
+        fixture.network.disconnect(other_relay, RELAY);
+        let nodes = [(); 2].map(|()| fixture.start_recovery());
+        fixture.network.stop_node(PRIMARY);
+        for (index, (relay, text)) in [(RELAY, "a"), (other_relay, "b")].into_iter().enumerate() {
+            fixture
+                .network
+                .set_wall_clock(nodes[index], index as u64 * clock_difference_ms);
+            fixture.publish_post(nodes[index], text);
+            fixture.network.connect(nodes[index], relay);
+        }
+        fixture.run_sync();
+        fixture.connect_and_sync(other_relay, RELAY);
+        let forked_kinds: &[_] = if clock_difference_ms == 0 {
+            &[LogKind::Root]
+        } else {
+            // The earlier recovery is void, and its device needs the phrase again.
+            assert!(!fixture.is_linked(nodes[0]));
+            let IdentitySource::Recover(phrase) = fixture
+                .network
+                .get_config_mut(nodes[0])
+                .app
+                .identity
+                .clone()
+            else {
+                unreachable!("start_recovery sets this source");
+            };
+            fixture.call(nodes[0], |app| app.claim_primary(&phrase));
+            fixture.run_sync();
+            &[]
+        };
+        assert_eq!(nodes.map(|node| fixture.is_linked(node)), [true; 2]);
+        fixture.assert_view(&[nodes[0], nodes[1], FOLLOWER], &["a", "b"], forked_kinds);
+        assert_ne!(
+            fixture.link_keys(nodes[0], 1).is_ok(),
+            fixture.link_keys(nodes[1], 1).is_ok()
+        );
+    }
 }
