@@ -100,6 +100,15 @@ impl VerifiedCertificate {
     }
 }
 
+impl From<&VerifiedCertificate> for DeviceCertificate {
+    fn from(certificate: &VerifiedCertificate) -> Self {
+        Self {
+            root_entry: RootEntry::clone(&certificate.root_entry),
+            proof: certificate.proof.clone(),
+        }
+    }
+}
+
 /// The subject of a certificate and the position in the root that it refers to.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub struct Authority {

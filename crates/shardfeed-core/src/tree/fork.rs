@@ -149,8 +149,8 @@ pub enum ForkProof {
     Leaf(LogId, u64, Box<[LeafWitness; 2]>),
     /// Two branches of a shard.
     Shard(u64, Box<[MetafeedWitness<ShardEntry>; 2]>),
-    /// Two branches of a root under one delegation number. A branch under a superseded delegation
-    /// is void and proves nothing.
+    /// Two branches of a root under one delegation. Branches by different primary devices result
+    /// from a recovery and are not a fork.
     Root(u64, Box<[MetafeedWitness<RootEntry>; 2]>),
 }
 
@@ -185,11 +185,11 @@ impl ForkProof {
             }
             Self::Shard(_, witnesses) => verify_metafeed_witnesses(sequence, witnesses)?,
             Self::Root(_, witnesses) => {
-                let [first, second] = witnesses
-                    .each_ref()
-                    .map(|witness| witness.entry.delegation.number);
+                let [first, second] = witnesses.each_ref().map(|witness| witness.entry.delegation);
                 if first != second {
-                    return Err(TreeError::SupersededDelegation(first.min(second)));
+                    return Err(TreeError::SupersededDelegation(
+                        first.number.min(second.number),
+                    ));
                 }
                 verify_metafeed_witnesses(sequence, witnesses)?
             }

@@ -70,7 +70,7 @@ pub enum RootOperation {
     RevokeDevice(DeviceId, Vec<Cutoff>),
     /// Changes no device. It publishes a new delegation to a device that is already linked.
     ChangePrimary,
-    /// Joins another branch of a forked root to the one that this entry extends.
+    /// Joins a forked or superseded branch to the one that this entry extends.
     SettleFork {
         /// The hash of the entry on the other branch whose table holds `records`.
         branch_hash: Hash,

@@ -123,35 +123,21 @@ impl RootState {
         self.append_delegated(device, delegation, operation)
     }
 
-    /// Replaces the primary when only `head` of the old chain is known: returns a new chain that
-    /// links `device` and then restates `records`. Returns no entries unless `records` is exactly
-    /// the table of `head`, so no link or revocation is lost.
-    pub fn rebuild_chain(
-        head: &VerifiedRootEntry,
-        records: impl IntoIterator<Item = DeviceRecord>,
+    /// Starts a new chain that supersedes `head`, for a recovery that cannot get the old chain.
+    /// The other devices join it through [`RootOperation::SettleFork`].
+    pub fn restart_chain(
+        head: Option<&VerifiedRootEntry>,
         user: &UserKeys,
         device: &DeviceKeys,
         wall_clock_ms: u64,
-    ) -> Result<Vec<VerifiedRootEntry>, TreeError> {
-        let mut table = DeviceTable::default();
-        records.into_iter().for_each(|record| table.insert(record));
-        if table.root_hash() != head.table_root {
-            return Ok(Vec::new());
-        }
-        let number = compute_next_number(Some(head.delegation), wall_clock_ms);
+    ) -> Result<VerifiedRootEntry, TreeError> {
+        let number = compute_next_number(head.map(|head| head.delegation), wall_clock_ms);
         let delegation = user.sign_delegation(number, device.device_id());
-        let settlements = table
-            .iter()
-            .filter(|record| record.device_id != device.device_id())
-            .map(|record| RootOperation::SettleFork {
-                branch_hash: head.hash(),
-                records: vec![record.clone()],
-            });
-        let mut state = Self::new(user.user_id());
-        std::iter::once(device.build_link_operation())
-            .chain(settlements)
-            .map(|operation| state.append_delegated(device, delegation, operation))
-            .collect()
+        Self::new(user.user_id()).append_delegated(
+            device,
+            delegation,
+            device.build_link_operation(),
+        )
     }
 
     /// Returns the row that results from settling `record` of another branch, or `None` if the

@@ -67,6 +67,12 @@ fn compute_status_head(certificate: &VerifiedCertificate) -> Head {
     }
 }
 
+fn is_revocation(certificate: &VerifiedCertificate) -> bool {
+    certificate
+        .record()
+        .is_some_and(|record| matches!(record.status, DeviceStatus::Revoked(_)))
+}
+
 /// Orders the certificates of one device. A removal on any branch outranks a later link.
 fn compute_strength(certificate: &VerifiedCertificate) -> impl Ord + use<> {
     let entry = certificate.root_entry();
@@ -207,7 +213,7 @@ impl Store {
             || !self.list_withheld_logs(user_id, device_id)?.is_empty())
     }
 
-    /// Merges the certificate that `state` gives the device, unless its delegation is superseded.
+    /// Merges the certificate that `state` gives the device, unless it is void.
     pub(super) fn track_device(
         &mut self,
         state: &RootState,
@@ -215,7 +221,7 @@ impl Store {
         origin: Origin,
     ) -> Result<(), StoreError> {
         if let Some(certificate) = prove_link(state, device_id)?
-            && !self.is_superseded(&certificate)?
+            && !self.is_certificate_void(&certificate)?
         {
             self.merge_certificate(&certificate, origin)?;
         }
@@ -284,6 +290,13 @@ impl Store {
             self.release_withheld_logs(certificate)?;
         }
         self.publish_status(certificate, origin)?;
+        if is_revocation(certificate) && authority.delegation_number > 0 {
+            for signed in self.list_device_certificates(&user_id)? {
+                if signed.root_entry().delegation.primary == device_id {
+                    self.publish_status(&signed, origin)?;
+                }
+            }
+        }
         Ok(true)
     }
 
@@ -311,19 +324,26 @@ impl Store {
         Ok(())
     }
 
-    fn is_superseded(&self, certificate: &VerifiedCertificate) -> Result<bool, StoreError> {
-        let authority = certificate.authority();
-        Ok(authority.delegation_number < self.get_delegation_number(&authority.user_id)?)
+    /// Whether a later primary has revoked the primary that signed `certificate`. A primary that
+    /// was only replaced is still trusted, so a recovery from an outdated root unlinks no device.
+    pub fn is_certificate_void(
+        &self,
+        certificate: &VerifiedCertificate,
+    ) -> Result<bool, StoreError> {
+        let entry = certificate.root_entry();
+        let signer = self.read_tracked_certificate(&entry.user_id, &entry.delegation.primary)?;
+        Ok(signer.is_some_and(|signer| {
+            is_revocation(&signer) && signer.authority().delegation_number > entry.delegation.number
+        }))
     }
 
-    /// A stolen primary can link devices under its superseded delegation, so such a certificate
-    /// shows nothing until one under the current delegation replaces it.
+    /// A void certificate shows nothing until one under a later delegation replaces it.
     fn compute_effective_status(
         &self,
         certificate: &VerifiedCertificate,
     ) -> Result<DeviceStatus, StoreError> {
         Ok(match certificate.record() {
-            Some(record) if !self.is_superseded(certificate)? => record.status.clone(),
+            Some(record) if !self.is_certificate_void(certificate)? => record.status.clone(),
             _ => DeviceStatus::Revoked(Vec::new()),
         })
     }

@@ -139,6 +139,8 @@ impl Exporter<'_> {
                     self.write_certificate(to_plain_certificate(&certificate));
                 }
             }
+            // The receiver derives it from the root entries.
+            Marker::ChainDelegation => {}
             Marker::Fork(proof) => self.export_fork_proof(&proof)?,
             Marker::Branch(log_id) => {
                 if let Some(log) = self.find_log(&log_id)? {

@@ -5,10 +5,11 @@ use std::collections::BTreeSet;
 
 use shardfeed_core::crypto::compute_hash;
 use shardfeed_core::replica::{Export, LogRequest};
+use shardfeed_core::tree::compute_root_id;
 use shardfeed_core::{DeviceId, Hash, LogId, Subscription, Topic, UserId};
 
 use super::leaves::is_leaf;
-use super::markers::Marker;
+use super::markers::{Marker, compute_chain_delegation_id};
 use crate::{LogKind, LogRow, ScopeFilter, Store, StoreError};
 
 /// The order of an export. A limit on what is shown precedes the entries that it hides.
@@ -32,6 +33,19 @@ pub(super) fn compute_certificate_key(user_id: &UserId, device_id: &DeviceId) ->
     )
 }
 
+/// Adds the whole root to `requests` if the receiver's chain has an earlier delegation but is not
+/// shorter, in which case the comparison of heads did not request it.
+fn request_superseding_root(user_id: &UserId, requests: &mut Vec<LogRequest>) {
+    let is_requested = |log_id| requests.iter().any(|request| request.log_id == log_id);
+    let log_id = compute_root_id(user_id);
+    if is_requested(compute_chain_delegation_id(user_id)) && !is_requested(log_id) {
+        requests.push(LogRequest {
+            log_id,
+            remote_sequence: None,
+        });
+    }
+}
+
 impl Store {
     pub(super) fn plan_export(
         &self,
@@ -39,6 +53,9 @@ impl Store {
         mut requests: Vec<LogRequest>,
         explicit: bool,
     ) -> Result<Export, StoreError> {
+        if let Topic::User(user_id) = subscription.topic {
+            request_superseding_root(&user_id, &mut requests);
+        }
         requests.sort_unstable_by_key(|request| (request.log_id, request.remote_sequence));
         requests.dedup_by_key(|request| request.log_id);
         let filter = ScopeFilter::new(subscription);
@@ -88,6 +105,7 @@ impl Store {
                 Marker::DeviceStatus(_) => Stage::DeviceStatus,
                 Marker::Fork(_) => Stage::Fork,
                 Marker::Branch(_) => Stage::Branch,
+                Marker::ChainDelegation => Stage::WholeRoot,
             },
         })
     }

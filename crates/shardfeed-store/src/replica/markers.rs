@@ -20,6 +20,9 @@ pub(super) enum Marker {
     Fork(ForkProof),
     /// A branch of the forked log with this id. The row holds the branch's entries.
     Branch(LogId),
+    /// The delegation number of the whole root. A later delegation can have the shorter chain, so
+    /// the root's own head does not show which peer is ahead.
+    ChainDelegation,
 }
 
 /// The topic, scope and author of a marker row.
@@ -39,6 +42,14 @@ impl MarkerOwner {
         }
     }
 
+    /// For a marker that only holders of the whole root of `user_id` hold.
+    pub(super) fn for_whole_root(user_id: UserId) -> Self {
+        Self {
+            scope: Scope::Complete,
+            ..Self::for_user(user_id)
+        }
+    }
+
     /// For a marker in the topic of `log`.
     pub(super) fn for_log(log: &LogRow, scope: Scope) -> Self {
         Self {
@@ -51,6 +62,10 @@ impl MarkerOwner {
 
 pub(super) fn compute_root_head_id(user_id: &UserId) -> LogId {
     LogId(compute_hash("shardfeed v1 root head id", &[&user_id.0]).0)
+}
+
+pub(super) fn compute_chain_delegation_id(user_id: &UserId) -> LogId {
+    LogId(compute_hash("shardfeed v1 chain delegation id", &[&user_id.0]).0)
 }
 
 pub(super) fn compute_status_id(user_id: &UserId, device_id: &DeviceId) -> LogId {

@@ -6,13 +6,13 @@
 use std::collections::VecDeque;
 use std::ops::ControlFlow;
 
-use shardfeed_core::replica::Origin;
+use shardfeed_core::replica::{Head, Origin};
 use shardfeed_core::tree::{
     Record, RootEntry, RootOperation, RootState, Verified, VerifiedRootEntry, compute_root_id,
 };
 use shardfeed_core::{DeviceId, Hash, Topic, UserId};
 
-use super::markers::compute_branch_id;
+use super::markers::{Marker, MarkerOwner, compute_branch_id, compute_chain_delegation_id};
 use super::root_head::{find_root_conflict, split_rank};
 use super::{Insertion, build_empty_head};
 use crate::{EntryRow, LogKind, LogRow, NewLog, Scope, Store, StoreError};
@@ -94,7 +94,11 @@ impl Store {
             if self.apply_root_entry(&mut state, entry) {
                 self.append_entries(&mut root, &[encode_root_entry(entry)], origin)?;
                 self.publish_root_state(&state, origin)?;
-                if previous_delegation.is_some_and(|previous| previous != entry.delegation) {
+                if let Some(previous) =
+                    previous_delegation.filter(|previous| *previous != entry.delegation)
+                {
+                    // Its revocation would void the certificates that it signed.
+                    self.track_device(&state, previous.primary, origin)?;
                     self.refresh_all_devices(&entry.user_id, origin)?;
                 }
                 for device_id in list_changed_devices(entry) {
@@ -281,12 +285,24 @@ impl Store {
 
     /// Offers the head of `state` as the root head.
     fn publish_root_state(&mut self, state: &RootState, origin: Origin) -> Result<(), StoreError> {
-        let certificate = state
-            .delegation()
-            .and_then(|delegation| state.certify_device(delegation.primary));
-        certificate.map_or(Ok(()), |certificate| {
-            self.advance_root_head(certificate, origin).map(drop)
-        })
+        let primary = state.delegation().map(|delegation| delegation.primary);
+        let Some(certificate) = primary.and_then(|primary| state.certify_device(primary)) else {
+            return Ok(());
+        };
+        let (user_id, number) = (state.user_id(), certificate.root_entry.delegation.number);
+        if number > 0 {
+            let head = Head {
+                sequence: number.into(),
+                ..build_empty_head(compute_chain_delegation_id(&user_id))
+            };
+            self.advance_marker(
+                MarkerOwner::for_whole_root(user_id),
+                head,
+                &Marker::ChainDelegation,
+                origin,
+            )?;
+        }
+        self.advance_root_head(certificate, origin).map(drop)
     }
 
     /// Adds an entry that does not extend the best chain to the competing branch.

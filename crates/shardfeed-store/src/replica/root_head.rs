@@ -57,18 +57,16 @@ pub(super) fn find_root_conflict(
         _ => return None,
     };
     let later_hash = ancestor.as_ref().map_or(later.hash(), |(hash, _)| *hash);
-    (earlier.delegation.number == later.delegation.number && earlier.hash() != later_hash).then(
-        || {
-            let witness = MetafeedWitness {
-                entry: RootEntry::clone(later),
-                ancestor,
-            };
-            ForkProof::Root(
-                earlier.sequence,
-                Box::new([RootEntry::clone(earlier).into(), witness]),
-            )
-        },
-    )
+    (earlier.delegation == later.delegation && earlier.hash() != later_hash).then(|| {
+        let witness = MetafeedWitness {
+            entry: RootEntry::clone(later),
+            ancestor,
+        };
+        ForkProof::Root(
+            earlier.sequence,
+            Box::new([RootEntry::clone(earlier).into(), witness]),
+        )
+    })
 }
 
 impl Store {

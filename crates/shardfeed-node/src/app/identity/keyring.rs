@@ -111,15 +111,11 @@ impl App {
         self.save_identity()
     }
 
-    /// Counts `elapsed_time` against the keyring key, once recovery has completed.
     pub(super) fn expire_keyring_key(&mut self, elapsed_time: Duration) {
-        let record = &mut self.identity.record;
-        if record.takeover_phrase.is_none() {
-            record.keyring_access.take_if(|access| {
-                access.remaining_time = access.remaining_time.saturating_sub(elapsed_time);
-                access.remaining_time.is_zero()
-            });
-        }
+        self.identity.record.keyring_access.take_if(|access| {
+            access.remaining_time = access.remaining_time.saturating_sub(elapsed_time);
+            access.remaining_time.is_zero()
+        });
     }
 
     fn import_keyring_log(&mut self, log: &LogRow, access: &KeyringAccess) -> Result<()> {

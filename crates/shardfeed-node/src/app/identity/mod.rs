@@ -17,7 +17,9 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use shardfeed_core::replica::TopicChange;
-use shardfeed_core::tree::{AuthorityProof, DeviceKeys, RootState};
+use shardfeed_core::tree::{
+    AuthorityProof, DeviceCertificate, DeviceKeys, RootState, VerifiedCertificate,
+};
 use shardfeed_core::{DeviceId, Hash, PeerKey, Secret, SeededRng, Topic, UserId};
 use shardfeed_store::Store;
 use shardfeed_sync::CircuitId;
@@ -40,6 +42,10 @@ pub(crate) struct Identity {
     peer_key: PeerKey,
     /// The best whole chain of the user's root.
     root: RootState,
+    /// The strongest valid certificate of this device, which may be from another chain.
+    certificate: Option<VerifiedCertificate>,
+    /// The position of the user's topic at the last check of a pending recovery.
+    recovery_position: Option<u64>,
     written_logs: generation::WrittenLogs,
     /// The handshake hash of each pairing circuit that has not carried a message yet.
     pairing_circuits: BTreeMap<CircuitId, Hash>,
@@ -51,7 +57,9 @@ impl Identity {
         Ok(Self {
             device: DeviceKeys::from_secret(record.device_secret.clone()),
             peer_key: record.compute_peer_key(),
-            root: store.load_root_state(&record.user_id)?,
+            root: RootState::new(record.user_id),
+            certificate: None,
+            recovery_position: None,
             written_logs: BTreeMap::new(),
             pairing_circuits: BTreeMap::new(),
             record,
@@ -80,8 +88,7 @@ impl App {
 
     /// Whether the user's root lists this device as live.
     pub fn is_device_linked(&self) -> bool {
-        let record = self.identity.root.get_device(&self.get_device_id());
-        record.is_some_and(|record| record.status.is_live())
+        self.get_live_certificate().is_some()
     }
 
     pub(crate) fn get_device_keys(&self) -> &DeviceKeys {
@@ -100,11 +107,8 @@ impl App {
     pub(crate) fn prove_authority(&self, challenge: &Hash) -> Result<AuthorityProof> {
         let device_id = self.get_device_id();
         let certificate = self
-            .identity
-            .root
-            .certify_device(device_id)
-            .filter(|_| self.is_device_linked());
-        let certificate = certificate
+            .get_live_certificate()
+            .map(DeviceCertificate::from)
             .ok_or_else(|| Error::Conflict(format!("device {device_id} is not linked")))?;
         Ok(AuthorityProof::new(
             certificate,
@@ -116,7 +120,7 @@ impl App {
     /// Fails if this device was retired or revoked. A device that is not linked yet may write.
     pub(crate) fn require_active_device(&self) -> Result<()> {
         let device_id = self.get_device_id();
-        if self.identity.root.get_device(&device_id).is_some() && !self.is_device_linked() {
+        if self.identity.certificate.is_some() && !self.is_device_linked() {
             return Err(Error::Forbidden(format!(
                 "this device ({device_id}) was retired or revoked; link a new data directory to write again"
             )));
@@ -125,17 +129,22 @@ impl App {
     }
 
     pub(super) fn start_identity(&mut self) -> Result<()> {
+        self.load_root()?;
         self.create_initial_root()?;
         self.push_action(Action::Subscribe {
             subscription: Topic::User(self.get_user_id()).into(),
             key: None,
         });
         self.start_pairing();
-        self.schedule_expiry();
+        self.schedule_identity_timer();
         Ok(())
     }
 
     pub(super) fn handle_identity_timeout(&mut self) -> Result<()> {
+        if self.identity.record.takeover_phrase.is_some() {
+            self.schedule_identity_timer();
+            return self.check_stalled_recovery();
+        }
         self.expire_link_codes(EXPIRY_INTERVAL);
         self.expire_keyring_key(EXPIRY_INTERVAL);
         self.save_identity()
@@ -171,20 +180,35 @@ impl App {
             self.save_identity()?;
         }
         self.reload_root()?;
-        self.complete_recovery()?;
+        if self.has_whole_root()? {
+            self.complete_recovery()?;
+        } else {
+            // No topic has this position, so a full timeout passes before the recovery counts as stalled.
+            self.identity.recovery_position.get_or_insert(u64::MAX);
+        }
         self.settle_root_fork()
     }
 
     fn save_identity(&mut self) -> Result<()> {
-        self.schedule_expiry();
+        self.schedule_identity_timer();
         self.identity.record.save(&mut self.store)
     }
 
-    fn schedule_expiry(&mut self) {
+    fn get_live_certificate(&self) -> Option<&VerifiedCertificate> {
+        self.identity
+            .certificate
+            .as_ref()
+            .filter(|certificate| !certificate.is_removed())
+    }
+
+    fn schedule_identity_timer(&mut self) {
         let record = &self.identity.record;
-        let has_expiring_secrets =
-            !record.issued_codes.is_empty() || record.keyring_access.is_some();
-        if has_expiring_secrets && !self.timers.contains_key(&Timer::Identity) {
+        if self.timers.contains_key(&Timer::Identity) {
+            return;
+        }
+        if record.takeover_phrase.is_some() {
+            self.set_timer(Timer::Identity, recovery::ROOT_FETCH_TIMEOUT);
+        } else if !record.issued_codes.is_empty() || record.keyring_access.is_some() {
             self.set_timer(Timer::Identity, EXPIRY_INTERVAL);
         }
     }

@@ -1,11 +1,15 @@
 //! The recovery phrase, and replacing the primary device with it.
 
-use shardfeed_core::tree::{
-    RecoveryPhrase, RootState, UserKeys, VerifiedCertificate, VerifiedRootEntry,
-};
+use std::time::Duration;
 
-use super::root::{convert_root_error, report_incomplete_root};
+use shardfeed_core::Topic;
+use shardfeed_core::tree::{RecoveryPhrase, RootState, UserKeys};
+
+use super::root::convert_root_error;
 use crate::{App, Error, Result};
+
+/// How long a recovery waits without progress for the rest of the user's root.
+pub(super) const ROOT_FETCH_TIMEOUT: Duration = Duration::from_secs(8);
 
 impl App {
     /// Returns the recovery phrase. Only the user's first device has it, until
@@ -36,59 +40,61 @@ impl App {
         self.require_active_device()?;
         self.require_compared_root()?;
         let record = &self.identity.record;
-        let has_joined = record.get_account().is_some() && record.takeover_phrase.is_none();
+        if record.get_account().is_none() || record.takeover_phrase.is_some() {
+            return Err(Error::Conflict(
+                "pairing or recovery has not completed; sync with a peer first".to_owned(),
+            ));
+        }
         if self
             .require_primary()
             .and(self.require_current_root())
             .is_ok()
-            || (has_joined && self.replace_primary(&user)?)
         {
             return Ok(());
         }
-        Err(report_incomplete_root())
+        self.replace_primary(&user)
     }
 
-    /// Links a device that started from the phrase, if the root has arrived.
+    /// Links a device that started from the phrase, and erases the phrase.
     pub(super) fn complete_recovery(&mut self) -> Result<()> {
-        let Some(phrase) = &self.identity.record.takeover_phrase else {
+        let Some(phrase) = self.identity.record.takeover_phrase.take() else {
             return Ok(());
         };
-        if !self.replace_primary(&UserKeys::from_phrase(phrase))? {
-            tracing::info!("recovery is waiting for a peer that holds the user's root");
-            return Ok(());
-        }
+        self.replace_primary(&UserKeys::from_phrase(&phrase))?;
         tracing::info!("recovery is complete; this device is the primary");
-        self.identity.record.takeover_phrase = None;
         self.save_identity()
     }
 
-    /// Delegates the root to this device. Returns `false` if the stored records do not determine
-    /// the device table.
-    fn replace_primary(&mut self, user: &UserKeys) -> Result<bool> {
-        let entries = self.build_takeover_entries(user)?;
-        entries
-            .iter()
-            .try_for_each(|entry| self.insert_own_root_entry(entry))?;
-        Ok(!entries.is_empty())
+    /// Completes a recovery without the whole root if nothing has arrived since the last check.
+    /// A device that has reached no peer and has no group to join keeps waiting.
+    pub(super) fn check_stalled_recovery(&mut self) -> Result<()> {
+        let position = self
+            .store
+            .read_topic_position(&Topic::User(self.get_user_id()))?;
+        let has_contact = self.store.get_root_head(&self.get_user_id())?.is_some()
+            || self.identity.recovery_position.is_some();
+        if (has_contact || !self.list_groups()?.is_empty())
+            && self.identity.recovery_position.replace(position) == Some(position)
+        {
+            return self.complete_recovery();
+        }
+        Ok(())
     }
 
-    fn build_takeover_entries(&self, user: &UserKeys) -> Result<Vec<VerifiedRootEntry>> {
-        let Some(head) = self.store.get_root_head(&user.user_id())? else {
-            return Ok(Vec::new());
-        };
-        let (mut root, device) = (self.identity.root.clone(), &self.identity.device);
-        let entries = if root.head() == Some(&head) {
-            root.replace_primary(user, device, self.wall_clock_ms)
-                .map(|entry| vec![entry])
+    /// Delegates the root to this device, on a new chain if the old one is incomplete.
+    fn replace_primary(&mut self, user: &UserKeys) -> Result<()> {
+        let (device, wall_clock_ms) = (&self.identity.device, self.wall_clock_ms);
+        let entry = if self.has_whole_root()? {
+            self.identity
+                .root
+                .clone()
+                .replace_primary(user, device, wall_clock_ms)
         } else {
-            // Only followers were reached. They hold the head and device certificates, not the chain.
-            let certificates = self.store.list_device_certificates(&user.user_id())?;
-            let records = certificates
-                .iter()
-                .filter_map(VerifiedCertificate::record)
-                .cloned();
-            RootState::rebuild_chain(&head, records, user, device, self.wall_clock_ms)
+            tracing::warn!("no reachable peer holds the user's whole root; starting a new chain");
+            let head = self.store.get_root_head(&user.user_id())?;
+            RootState::restart_chain(head.as_ref(), user, device, wall_clock_ms)
         };
-        entries.map_err(convert_root_error)
+        self.insert_own_root_entry(&entry.map_err(convert_root_error)?)?;
+        self.settle_root_fork()
     }
 }

@@ -1,10 +1,10 @@
 //! Writing the user's root, and settling its forks.
 
+use shardfeed_core::Hash;
 use shardfeed_core::replica::{Origin, TopicChange};
 use shardfeed_core::tree::{
-    DeviceRecord, RootOperation, RootState, TreeError, UserKeys, VerifiedRootEntry, compute_root_id,
+    DeviceRecord, RootOperation, RootState, TreeError, UserKeys, VerifiedRootEntry,
 };
-use shardfeed_core::{Hash, Topic};
 
 use crate::app::{Action, App};
 use crate::{Error, Event, Result};
@@ -20,13 +20,6 @@ pub(super) fn convert_root_error(error: TreeError) -> Error {
         )),
         _ => Error::Conflict(message),
     }
-}
-
-pub(super) fn report_incomplete_root() -> Error {
-    Error::Conflict(
-        "this device lacks part of the user's root; sync with a relay or another device first"
-            .to_owned(),
-    )
 }
 
 impl App {
@@ -62,10 +55,16 @@ impl App {
     /// Fails while the stored root may be an outdated copy, which a new entry would fork.
     pub(super) fn require_current_root(&self) -> Result<()> {
         self.require_compared_root()?;
-        if self.store.get_root_head(&self.get_user_id())?.as_ref() != self.identity.root.head() {
-            return Err(report_incomplete_root());
+        if !self.has_whole_root()? {
+            return Err(Error::Conflict("this device lacks part of the user's root; sync with a relay or another device, or claim the primary role with the recovery phrase".to_owned()));
         }
         Ok(())
+    }
+
+    /// Whether the stored chain reaches the best known head. A follower supplies only the head.
+    pub(super) fn has_whole_root(&self) -> Result<bool> {
+        let head = self.store.get_root_head(&self.get_user_id())?;
+        Ok(head.is_some() && head.as_ref() == self.identity.root.head())
     }
 
     pub(super) fn require_compared_root(&self) -> Result<()> {
@@ -91,22 +90,29 @@ impl App {
         self.reload_root()
     }
 
+    /// Reads the root and this device's certificate from the store. Returns whether either changed.
+    pub(super) fn load_root(&mut self) -> Result<bool> {
+        let user_id = self.get_user_id();
+        let root = self.store.load_root_state(&user_id)?;
+        let certificate = match self.store.certify_device(&user_id, self.get_device_id())? {
+            Some(certificate) if self.store.is_certificate_void(&certificate)? => None,
+            certificate => certificate,
+        };
+        let has_changed =
+            root.head() != self.identity.root.head() || certificate != self.identity.certificate;
+        (self.identity.root, self.identity.certificate) = (root, certificate);
+        Ok(has_changed)
+    }
+
     pub(super) fn reload_root(&mut self) -> Result<()> {
-        let root = self.store.load_root_state(&self.get_user_id())?;
-        if root.head() != self.identity.root.head() {
-            self.identity.root = root;
+        if self.load_root()? {
             self.push_action(Action::Emit(Event::Devices));
         }
         Ok(())
     }
 
     pub(super) fn review_own_root(&mut self, change: &TopicChange) -> Result<()> {
-        if change.origin == Origin::Local
-            && !change
-                .heads
-                .iter()
-                .any(|change| change.head.log_id == compute_root_id(&self.get_user_id()))
-        {
+        if change.origin == Origin::Local {
             return Ok(());
         }
         self.reload_root()?;
@@ -139,31 +145,20 @@ impl App {
         Ok(())
     }
 
-    /// Lists the device records of a forked root under the current delegation, each with the hash
-    /// of the entry that proves it.
+    /// Lists the device records that are valid on any branch, each with the hash of the entry that
+    /// proves it.
     fn list_branch_records(&self) -> Result<Vec<(Hash, DeviceRecord)>> {
-        let user_id = self.get_user_id();
-        let root = self
-            .store
-            .get_log(&Topic::User(user_id), &compute_root_id(&user_id))?;
-        if root.is_none_or(|root| root.fork_sequence.is_none()) {
-            return Ok(Vec::new());
+        let mut records = Vec::new();
+        for certificate in self.store.list_device_certificates(&self.get_user_id())? {
+            if !self.store.is_certificate_void(&certificate)? {
+                let entry_hash = certificate.root_entry().hash();
+                records.extend(
+                    certificate
+                        .record()
+                        .map(|record| (entry_hash, record.clone())),
+                );
+            }
         }
-        let current_number = self
-            .identity
-            .root
-            .delegation()
-            .map(|delegation| delegation.number);
-        let certificates = self.store.list_device_certificates(&user_id)?;
-        Ok(certificates
-            .iter()
-            .filter(|certificate| Some(certificate.authority().delegation_number) == current_number)
-            .filter_map(|certificate| {
-                Some((
-                    certificate.root_entry().hash(),
-                    certificate.record()?.clone(),
-                ))
-            })
-            .collect())
+        Ok(records)
     }
 }

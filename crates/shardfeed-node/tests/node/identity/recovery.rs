@@ -1,7 +1,6 @@
 //! Recovery by phrase.
 
-use shardfeed_node::app::feed::LogKind;
-use shardfeed_node::app::identity::{DeviceState, IdentitySource};
+use shardfeed_node::app::identity::DeviceState;
 
 use super::fixture::{FOLLOWER, Fixture, PRIMARY, RELAY};
 
@@ -74,19 +73,24 @@ fn recovery_from_a_follower_keeps_every_device_status() {
 }
 
 #[test]
-fn recovery_waits_for_a_peer_that_holds_the_root() {
+fn recovery_through_an_empty_relay_joins_the_old_root_later() {
     let mut fixture = Fixture::new(3);
+    let secondary = fixture.pair_device();
+    fixture.publish_post(secondary, "before");
     let [unfollowed, followed] = [(); 2].map(|()| fixture.follow_new_user(PRIMARY));
     fixture.call(PRIMARY, |app| app.unfollow_user(unfollowed));
     fixture.run_sync();
     let (recovered, empty_relay) = (fixture.start_recovery(), fixture.network.add_relay());
     fixture.network.stop_node(PRIMARY);
     fixture.publish_post(recovered, "early");
-    fixture.connect_and_sync(recovered, empty_relay);
+    fixture.run_sync();
     assert!(!fixture.is_linked(recovered));
+    fixture.connect_and_sync(recovered, empty_relay);
+    fixture.assert_view(&[empty_relay], &["early"], &[]);
 
     fixture.connect_and_sync(empty_relay, RELAY);
-    fixture.assert_view(&[recovered, FOLLOWER], &["early"], &[]);
+    fixture.assert_view(&[recovered, secondary, FOLLOWER], &["before", "early"], &[]);
+    assert_eq!(fixture.call(secondary, |app| app.list_devices()).len(), 3);
     assert_eq!(fixture.list_follows(recovered), [followed]);
 }
 
@@ -108,26 +112,8 @@ fn concurrent_recoveries_end_with_one_primary_and_both_devices() {
         }
         fixture.run_sync();
         fixture.connect_and_sync(other_relay, RELAY);
-        let forked_kinds: &[_] = if clock_difference_ms == 0 {
-            &[LogKind::Root]
-        } else {
-            // The earlier recovery is void, and its device needs the phrase again.
-            assert!(!fixture.is_linked(nodes[0]));
-            let IdentitySource::Recover(phrase) = fixture
-                .network
-                .get_config_mut(nodes[0])
-                .app
-                .identity
-                .clone()
-            else {
-                unreachable!("start_recovery sets this source");
-            };
-            fixture.call(nodes[0], |app| app.claim_primary(&phrase));
-            fixture.run_sync();
-            &[]
-        };
         assert_eq!(nodes.map(|node| fixture.is_linked(node)), [true; 2]);
-        fixture.assert_view(&[nodes[0], nodes[1], FOLLOWER], &["a", "b"], forked_kinds);
+        fixture.assert_view(&[nodes[0], nodes[1], FOLLOWER], &["a", "b"], &[]);
         assert_ne!(
             fixture.link_keys(nodes[0], 1).is_ok(),
             fixture.link_keys(nodes[1], 1).is_ok()
