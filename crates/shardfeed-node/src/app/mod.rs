@@ -36,6 +36,8 @@ pub struct App {
     pub(crate) now: Instant,
     /// Milliseconds since the Unix epoch. It is used for timestamps only.
     pub(crate) wall_clock_ms: u64,
+    /// Whether any link has come up since the node started.
+    pub(crate) has_reached_peer: bool,
     pub(crate) identity: Identity,
     pub(crate) feed: feed::Feed,
     pub(crate) groups: groups::Groups,
@@ -59,6 +61,7 @@ impl App {
             rng,
             now,
             wall_clock_ms,
+            has_reached_peer: false,
             identity,
             feed: feed::Feed::default(),
             groups: groups::Groups::default(),

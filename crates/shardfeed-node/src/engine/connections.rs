@@ -202,6 +202,7 @@ impl Engine {
         self.router
             .handle_link_up(now, link, &peer, saved_state.as_deref());
         self.files.handle_link_up(link, &peer);
+        self.app.has_reached_peer = true;
         self.replicator
             .open_link_session(now, &mut self.app.store, link, &peer);
         self.outputs.push_back(Output::Event(Event::Peers));

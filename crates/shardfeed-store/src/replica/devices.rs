@@ -7,8 +7,7 @@
 use shardfeed_core::crypto::compute_hash;
 use shardfeed_core::replica::{Head, Origin};
 use shardfeed_core::tree::{
-    DeviceCertificate, DeviceRecord, DeviceStatus, Record, RootEntry, RootState, Verified,
-    VerifiedCertificate,
+    DeviceCertificate, DeviceRecord, DeviceStatus, Record, RootState, Verified, VerifiedCertificate,
 };
 use shardfeed_core::{DeviceId, Hash, Topic, UserId};
 
@@ -25,13 +24,6 @@ const LONG_ROOT_ENTRIES: u64 = 64;
 
 pub(super) fn build_certificate_name(device_id: &DeviceId) -> Vec<u8> {
     [CERTIFICATE_PREFIX, &device_id.0].concat()
-}
-
-pub(super) fn to_plain_certificate(certificate: &VerifiedCertificate) -> DeviceCertificate {
-    DeviceCertificate {
-        root_entry: RootEntry::clone(certificate.root_entry()),
-        proof: certificate.proof().clone(),
-    }
 }
 
 /// Skips the signature checks of a certificate that comes from the store.
@@ -95,7 +87,7 @@ impl Store {
         if certificate.record().is_none() {
             return Ok(Insertion::Refused);
         }
-        let is_new_head = self.advance_root_head(to_plain_certificate(certificate), origin)?;
+        let is_new_head = self.advance_root_head(DeviceCertificate::from(certificate), origin)?;
         let is_stronger = self.merge_certificate(certificate, origin)?;
         if is_stronger {
             // The whole root may hold a later status of a device that was not tracked until now.
@@ -280,7 +272,7 @@ impl Store {
         {
             return Ok(false);
         }
-        let bytes = to_plain_certificate(certificate).to_bytes();
+        let bytes = DeviceCertificate::from(certificate).to_bytes();
         self.put_record(
             RecordOwner::Topic(Topic::User(user_id)),
             &build_certificate_name(&device_id),

@@ -10,7 +10,6 @@ use shardfeed_core::tree::{
 };
 use shardfeed_core::{DeviceId, Hash, LogId, Topic, UserId};
 
-use super::devices::to_plain_certificate;
 use super::export_plan::compute_certificate_key;
 use super::markers::Marker;
 use super::root_head::split_rank;
@@ -136,7 +135,7 @@ impl Exporter<'_> {
                     .store
                     .read_tracked_certificate(&row.author, &device_id)?
                 {
-                    self.write_certificate(to_plain_certificate(&certificate));
+                    self.write_certificate(DeviceCertificate::from(&certificate));
                 }
             }
             // The receiver derives it from the root entries.
@@ -168,7 +167,7 @@ impl Exporter<'_> {
             self.writer.write_certificate(stored);
         }
         for certificate in &recipients {
-            self.write_certificate(to_plain_certificate(certificate));
+            self.write_certificate(DeviceCertificate::from(certificate));
         }
         let remote_sequence = remote_rank.map(|rank| split_rank(rank).1);
         if let Some(history) = self.store.build_root_history(&head, remote_sequence)? {
@@ -276,7 +275,7 @@ impl Exporter<'_> {
                 .store
                 .read_tracked_certificate(user_id, device_id)?
                 .as_ref()
-                .map(to_plain_certificate),
+                .map(DeviceCertificate::from),
         };
         if let Some(certificate) = certificate {
             self.write_certificate(certificate);

@@ -11,7 +11,7 @@ use shardfeed_core::tree::{
 };
 use shardfeed_core::{DeviceId, GroupId, Secret, Topic, UserId};
 
-use super::devices::{build_certificate_name, to_plain_certificate};
+use super::devices::build_certificate_name;
 use super::{Insertion, build_empty_head};
 use crate::{LogKind, LogRow, NewLog, RecordOwner, Scope, Store, StoreError};
 
@@ -213,9 +213,9 @@ impl Store {
                     .is_some_and(|record| record.device_id == device_id)
         });
         let certificate = match offered {
-            Some(certificate) => to_plain_certificate(certificate),
+            Some(certificate) => DeviceCertificate::from(certificate),
             None => match self.certify_device(user_id, device_id)? {
-                Some(certificate) => to_plain_certificate(&certificate),
+                Some(certificate) => DeviceCertificate::from(&certificate),
                 None => return Ok(false),
             },
         };

@@ -100,6 +100,7 @@ impl App {
 
     /// Takes a trusted device out of use; see [`DeviceState::Retired`].
     pub fn retire_device(&mut self, device_id: DeviceId) -> Result<()> {
+        self.require_primary()?;
         if self.get_device(device_id)?.state >= DeviceState::Retired {
             return Ok(());
         }
@@ -109,6 +110,7 @@ impl App {
     /// Shuts out a lost or stolen device; see [`DeviceState::Revoked`]. Of its entries, those that
     /// this device holds now stay visible.
     pub fn revoke_device(&mut self, device_id: DeviceId) -> Result<()> {
+        self.require_primary()?;
         if self.get_device(device_id)?.state == DeviceState::Revoked {
             return Ok(());
         }

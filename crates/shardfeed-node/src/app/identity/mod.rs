@@ -182,9 +182,6 @@ impl App {
         self.reload_root()?;
         if self.has_whole_root()? {
             self.complete_recovery()?;
-        } else {
-            // No topic has this position, so a full timeout passes before the recovery counts as stalled.
-            self.identity.recovery_position.get_or_insert(u64::MAX);
         }
         self.settle_root_fork()
     }

@@ -66,14 +66,12 @@ impl App {
     }
 
     /// Completes a recovery without the whole root if nothing has arrived since the last check.
-    /// A device that has reached no peer and has no group to join keeps waiting.
+    /// A device that has reached no peer keeps waiting.
     pub(super) fn check_stalled_recovery(&mut self) -> Result<()> {
         let position = self
             .store
             .read_topic_position(&Topic::User(self.get_user_id()))?;
-        let has_contact = self.store.get_root_head(&self.get_user_id())?.is_some()
-            || self.identity.recovery_position.is_some();
-        if (has_contact || !self.list_groups()?.is_empty())
+        if self.has_reached_peer
             && self.identity.recovery_position.replace(position) == Some(position)
         {
             return self.complete_recovery();

@@ -142,6 +142,7 @@ fn new_delegation_voids_the_longer_branch_of_a_stolen_primary() {
     assert!(read_visible_texts(&follower, owner.topic(), owner_log).is_empty());
 
     assert!(owner.become_primary());
+    owner.append_root(owner.build_revocation(stolen.device.device_id()));
     sync_stores(&mut relay, &mut owner.store, &complete);
     sync_stores(&mut follower, &mut relay, &sparse);
     assert_eq!(
@@ -151,7 +152,7 @@ fn new_delegation_voids_the_longer_branch_of_a_stolen_primary() {
             .head()
             .unwrap()
             .sequence,
-        3
+        4
     );
     for store in [&relay, &follower, &owner.store] {
         assert_eq!(
