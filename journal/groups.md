@@ -43,3 +43,18 @@ on each join. Both now send their proof at once.
 
 A code of only the control secret is short, but useless until the inviter's operation reaches another member. The code carries a signed invitation with the
 inviter's certificate instead. The same attestation type lets a removed device verify its notice without receiving a log.
+
+## What random histories found
+
+`random_membership_changes_converge` lets six users invite, appoint, exclude, leave and crash across two partitions, on whole nodes. Every hand-written scenario
+passed at commit `7352cba`, but 9 of 1,000 seeds ended with a device and the roster in disagreement. The wrong assumption was that a removed device can stop listening.
+
+| Cause | Fix |
+|---|---|
+| A departure or exclusion reached only members that were removed concurrently, so the survivors never saw it | Keep a removed peer's operations if they remove a member; former members check again at doubling intervals |
+| The invitee of a concurrently excluded inviter was unknown to everyone and retried for ever | Send it the inviter's removal notice |
+| A second invitation became void while the first membership was valid again | A device follows whichever membership is active |
+| Closing a circuit as failed discarded the notice that was still queued | The receiver of the last verdict closes |
+
+The periodic check alone left 4 failures in 800 seeds; with the other fixes, 1 in 1,500, which was fixed too. The failing seeds are a test.
+Keeping the control channel open permanently would also have worked, but a former member's digest never matches, so forwarders would repair it for ever.

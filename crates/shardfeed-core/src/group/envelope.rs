@@ -73,3 +73,101 @@ impl Envelope {
         .ok()
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use rand::SeedableRng;
+
+    use super::*;
+    use crate::group::{Attestation, Claim, GroupDescriptor, GroupKind, InviteCodeError, Role};
+    use crate::tree::{AuthorityProof, DeviceKeys, RootState, UserKeys};
+
+    const INVITEE: UserId = UserId([7; 32]);
+
+    fn create_invitation(name: &str) -> Invitation {
+        let rng = &mut SeededRng::seed_from_u64(1);
+        let (user, device) = (UserKeys::generate(rng), DeviceKeys::generate(rng));
+        let certificate = RootState::create_user(&user, &device)
+            .0
+            .certify_device(device.device_id())
+            .unwrap();
+        let descriptor =
+            GroupDescriptor::generate(user.user_id(), GroupKind::AdminsInvite, name.into(), rng);
+        let claim = Claim::Invited(INVITEE.into(), Role::Member);
+        let proof = AuthorityProof::new(
+            certificate,
+            &device,
+            &claim.compute_challenge(&descriptor.compute_group_id(), 0),
+        );
+        Invitation {
+            descriptor,
+            attestation: Attestation {
+                claim,
+                signer_admission: 0,
+                proof,
+            },
+        }
+    }
+
+    #[test]
+    fn envelope_opens_only_on_its_devices_and_hides_the_name_length() {
+        let rng = &mut SeededRng::seed_from_u64(2);
+        let keys = [(); 3].map(|()| DecryptionKey::from_secret(&Secret::generate(rng)));
+        let [short, long] = ["a", &"a".repeat(200)].map(|name| {
+            let envelope = Envelope {
+                invitation: create_invitation(name),
+                keys: Vec::new(),
+            };
+            envelope.seal(
+                &INVITEE,
+                keys[..2].iter().map(DecryptionKey::encryption_key),
+                rng,
+            )
+        });
+        assert_eq!(short.len(), long.len());
+        assert_eq!(
+            keys.each_ref()
+                .map(|key| Envelope::open(&INVITEE, key, &short).is_some()),
+            [true, true, false]
+        );
+        assert!(Envelope::open(&UserId([8; 32]), &keys[0], &short).is_none());
+        assert!(
+            (0..200).all(|length| Envelope::open(&INVITEE, &keys[0], &short[..length]).is_none())
+        );
+    }
+
+    #[test]
+    fn invitation_is_bound_to_its_group_and_invitee() {
+        let invitation = Invitation::parse_code(&create_invitation("a").encode_code()).unwrap();
+        assert_eq!(
+            invitation.verify_invitee(),
+            Some((INVITEE.into(), Role::Member))
+        );
+        let (mut renamed, mut redirected) = (invitation.clone(), invitation);
+        renamed.descriptor.name = "b".into();
+        redirected.attestation.claim = Claim::Invited(UserId([8; 32]).into(), Role::Member);
+        assert_eq!(
+            [renamed.verify_invitee(), redirected.verify_invitee()],
+            [None; 2]
+        );
+    }
+
+    #[test]
+    fn damaged_invite_code_is_refused_with_its_cause() {
+        let code = create_invitation("a").encode_code();
+        for (text, expected) in [
+            (code[1..].to_owned(), InviteCodeError::WrongPrefix),
+            (
+                code[..code.len() - 8].to_owned(),
+                InviteCodeError::ChecksumMismatch,
+            ),
+            (
+                code.replacen('a', "b", 1),
+                InviteCodeError::ChecksumMismatch,
+            ),
+            (code.repeat(100), InviteCodeError::TooLong),
+        ] {
+            assert_eq!(Invitation::parse_code(&text).unwrap_err(), expected);
+        }
+    }
+}

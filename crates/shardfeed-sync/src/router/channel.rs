@@ -349,8 +349,8 @@ impl Channel {
             (
                 port.id != PortId::Local,
                 port.is_behind,
-                port.failure_count > 0,
                 is_urgent,
+                port.failure_count > 0,
                 is_deferred,
                 digest != self.reference,
             )

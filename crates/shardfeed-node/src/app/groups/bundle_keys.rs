@@ -90,7 +90,9 @@ impl App {
             .filter(|log| is_leaf(log))
         {
             let author = self.get_log_author(log)?;
-            if let Standing::Active(_, role) = self.get_peer_standing(group_id, &author)? {
+            if let Standing::Active(membership, role) = self.get_peer_standing(group_id, &author)?
+                && membership == author.membership
+            {
                 roles.insert((log.author, author.device_id), role);
             }
         }

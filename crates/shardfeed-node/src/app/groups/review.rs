@@ -7,7 +7,7 @@ use shardfeed_core::codec::encode_value;
 use shardfeed_core::crypto::compute_hash;
 use shardfeed_core::group::{EpochKey, GroupKind, OperationBody, Role, Standing};
 use shardfeed_core::replica::{HeadChange, Replica};
-use shardfeed_core::{GroupId, Hash, Selection, Topic};
+use shardfeed_core::{DeviceId, GroupId, Hash, Selection, Topic};
 use shardfeed_store::LogKind;
 
 use super::GroupState;
@@ -56,6 +56,9 @@ impl App {
         }
         if needs_review {
             self.review_changed_roster(group_id)?;
+            if self.is_own_devices_group(group_id) {
+                self.update_group_visibility(group_id)?;
+            }
         }
         Ok(())
     }
@@ -107,7 +110,7 @@ impl App {
             Action::SetService {
                 service,
                 key: record.descriptor.derive_control_key(),
-                digest: record.compute_control_digest(),
+                digest: record.compute_control_digest(self.get_device_id()),
             }
         } else {
             Action::RemoveService(service)
@@ -264,13 +267,15 @@ impl GroupRecord {
     }
 
     /// Devices with equal digests have nothing to exchange on the control channel.
-    fn compute_control_digest(&self) -> Hash {
+    /// Each non-member needs a verdict of its own, so its digest is unique.
+    fn compute_control_digest(&self, device_id: DeviceId) -> Hash {
+        let applicant = (self.state != GroupState::Member).then_some(device_id);
         let epoch_ids: Vec<_> = self.keys.iter().map(|(epoch_id, _)| epoch_id).collect();
         compute_hash(
             "shardfeed v1 control digest",
             &[&encode_value(&(
                 self.membership_fingerprint,
-                self.state,
+                applicant,
                 epoch_ids,
             ))],
         )

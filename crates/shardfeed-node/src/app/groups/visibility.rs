@@ -81,8 +81,24 @@ impl App {
             })?;
         }
         self.store.set_visible_limit(log, limit)?;
+        // Settings merge in any order, so those on the branches of a fork apply too.
+        if limit.is_none() && log.fork_sequence.is_some() && self.is_own_devices_group(group_id) {
+            shared_changes.extend(self.open_branch_entries(group_id, log)?);
+        }
         shared_changes
             .iter()
             .try_for_each(|change| self.import_shared_state(change))
+    }
+
+    fn open_branch_entries(&self, group_id: GroupId, log: &LogRow) -> Result<Vec<Vec<u8>>> {
+        let mut contents = Vec::new();
+        for branch in self.store.list_branches(log)? {
+            for entry in self.store.read_entries(branch.key, 1..=u64::MAX)? {
+                if let Ok((_, body)) = PayloadHeader::split_payload(&entry.payload) {
+                    contents.extend(self.open_group_content(group_id, log.author, body)?);
+                }
+            }
+        }
+        Ok(contents)
     }
 }

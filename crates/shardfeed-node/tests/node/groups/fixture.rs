@@ -167,6 +167,15 @@ impl Fixture {
         logs.iter().map(|log| log.head.sequence).sum()
     }
 
+    pub(super) fn count_logs(&mut self, node: NodeIndex) -> usize {
+        self.call(node, |app, group_id| {
+            Ok(app
+                .get_store()
+                .list_topic_logs(&Topic::Group(group_id))?
+                .len())
+        })
+    }
+
     pub(super) fn list_user_ids(&mut self, node: NodeIndex) -> BTreeSet<UserId> {
         self.call(node, App::list_members)
             .iter()

@@ -2,8 +2,9 @@
 
 use rand::{RngExt, SeedableRng, seq::IndexedRandom};
 use shardfeed_core::SeededRng;
+use shardfeed_core::group::{EpochKey, Invitation};
 use shardfeed_node::App;
-use shardfeed_node::app::groups::GroupState;
+use shardfeed_node::app::groups::{GroupState, NewGroup};
 use shardfeed_node::app::identity::IdentitySource;
 use shardfeed_node::testing::NodeIndex;
 
@@ -41,12 +42,51 @@ fn invitee_excluded_before_joining_gets_only_a_notice() {
 
     fixture.call(invitee, |app, _| app.join_group_by_code(&invite_code));
     fixture.wait_for_state(invitee, GroupState::Excluded);
-    let logs = fixture.call(invitee, |app, group_id| {
-        Ok(app
-            .get_store()
-            .list_topic_logs(&shardfeed_core::Topic::Group(group_id))?)
-    });
-    assert_eq!(logs, []);
+    assert_eq!(fixture.count_logs(invitee), 0);
+}
+
+#[test]
+fn invite_code_gives_another_user_nothing() {
+    let mut fixture = Fixture::new(7);
+    let [invitee, stranger] =
+        [LEFT_RELAY; 2].map(|relay| fixture.add_device(relay, IdentitySource::NewUser));
+    fixture.send_message(FOUNDER, "history");
+    let invite_code = fixture.call_with_user(FOUNDER, App::invite_member, invitee);
+    // Provisioning opens the control channel without the check that joining makes.
+    let descriptor = Invitation::parse_code(&invite_code).unwrap().descriptor;
+    let key = EpochKey::generate(&mut SeededRng::seed_from_u64(7));
+    fixture.call(stranger, |app, _| app.provision_group(descriptor, key));
+    fixture.network.run_for(DELIVERY_TIMEOUT);
+
+    fixture.accept_invitation(invitee);
+    fixture.wait_for_texts(invitee, &["history"]);
+    assert!(
+        fixture
+            .network
+            .get_engine(stranger)
+            .get_traffic()
+            .circuit_count
+            > 0
+    );
+    assert_eq!(fixture.count_logs(stranger), 0);
+}
+
+#[test]
+fn group_name_is_limited_in_bytes() {
+    let mut fixture = Fixture::new(8);
+    let mut create_group = |name: String| {
+        fixture.try_call(FOUNDER, |app, _| {
+            app.create_group(NewGroup {
+                name,
+                ..NewGroup::default()
+            })
+        })
+    };
+    assert!(create_group("灌".repeat(85)).is_ok());
+    assert_eq!(
+        create_group("灌".repeat(86)).unwrap_err().to_string(),
+        "name has 258 bytes, above the limit of 256"
+    );
 }
 
 #[test]
