@@ -123,6 +123,8 @@ impl Engine {
                         .close_circuit(self.app.now, circuit, CloseReason::Failed);
                 };
                 self.traffic.circuit_count += 1;
+                self.traffic.service_circuit_count +=
+                    u64::from(matches!(content, Content::Service(_)));
                 self.channels.circuits.insert(circuit, channel);
                 match content {
                     Content::Topic(subscription) => self.replicator.open_circuit_session(
@@ -146,6 +148,7 @@ impl Engine {
                 tracing::trace!(target: "shardfeed_wire", circuit = circuit.0, bytes = %data_encoding::HEXLOWER.encode_display(&bytes), "circuit message received");
                 self.traffic.circuit_bytes_received += bytes.len() as u64;
                 if self.channels.get_circuit_service(circuit).is_some() {
+                    self.traffic.service_bytes_received += bytes.len() as u64;
                     self.deliver_circuit_input(circuit, CircuitInput::Message(bytes));
                 } else if self.channels.is_circuit_open(circuit) {
                     self.handle_session_message(self.channels.tunnels.get_session(circuit), &bytes);

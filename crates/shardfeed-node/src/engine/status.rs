@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use serde::{Deserialize, Serialize};
 use shardfeed_core::PeerKey;
 use shardfeed_sync::LinkId;
-use shardfeed_sync::session::SessionId;
+use shardfeed_sync::session::{SessionId, SyncCounters};
 
 use super::peers::Peer;
 use super::{Engine, Output, PeerSource};
@@ -60,6 +60,13 @@ pub struct TrafficCounters {
     pub rejected_link_count: u64,
     /// Commits that failed.
     pub failed_commit_count: u64,
+    /// The part of `circuit_bytes_received` that belongs to group control and device pairing.
+    pub service_bytes_received: u64,
+    /// The part of `circuit_count` that belongs to group control and device pairing.
+    pub service_circuit_count: u64,
+    /// The counts of the sync sessions. They restart from 0 after a failed commit.
+    #[serde(flatten)]
+    pub sync: SyncCounters,
 }
 
 impl Engine {
@@ -74,7 +81,10 @@ impl Engine {
 
     /// Returns the traffic totals.
     pub fn get_traffic(&self) -> TrafficCounters {
-        self.traffic
+        TrafficCounters {
+            sync: self.replicator.get_counters(),
+            ..self.traffic
+        }
     }
 
     /// Lists the dialled peers by address, then the incoming connections.

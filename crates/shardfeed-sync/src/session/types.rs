@@ -121,7 +121,7 @@ pub enum ReplicatorEvent {
 }
 
 /// Totals over all sessions since the replicator was created.
-#[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
 pub struct SyncCounters {
     /// Pulls that this node started.
     pub pull_count: u64,
@@ -129,8 +129,14 @@ pub struct SyncCounters {
     pub exact_pull_count: u64,
     /// Additional round trips in which a peer asked for a longer summary.
     pub summary_retry_count: u64,
-    /// Bytes of batches received from relays and circuits.
-    pub remote_batch_bytes: u64,
+    /// Bytes of batches received from relays.
+    pub relay_batch_bytes: u64,
+    /// Bytes of batches received on circuits.
+    pub circuit_batch_bytes: u64,
+    /// Records that circuits delivered and that were stored.
+    pub circuit_record_count: u64,
+    /// Circuits that ended without a pull because a LAN neighbour was fetching the topic.
+    pub deferred_circuit_count: u64,
     /// Bytes of batches received from neighbours that are not relays.
     pub lan_batch_bytes: u64,
     /// Records that were verified and stored.

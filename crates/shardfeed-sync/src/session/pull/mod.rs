@@ -281,7 +281,10 @@ impl Session {
             .acquire_lock(node.now, topic, self.id, self.is_remote(node))
         {
             // An idle circuit would occupy one of the relay's repair slots.
-            Admission::Claimed if is_circuit => self.decline_pull(node, shared),
+            Admission::Claimed if is_circuit => {
+                node.counters.deferred_circuit_count += 1;
+                self.decline_pull(node, shared);
+            }
             Admission::Claimed | Admission::Locked => self.pulls.set_phase(topic, Phase::Blocked),
             Admission::Granted => {
                 if !self.pulls.has_started_pulls() {

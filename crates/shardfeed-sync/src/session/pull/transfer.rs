@@ -213,7 +213,13 @@ impl Session {
             SessionKind::Lan | SessionKind::Downlink => {
                 counters.lan_batch_bytes += batch.len() as u64
             }
-            _ => counters.remote_batch_bytes += batch.len() as u64,
+            SessionKind::Uplink | SessionKind::Mesh => {
+                counters.relay_batch_bytes += batch.len() as u64
+            }
+            SessionKind::Circuit => {
+                counters.circuit_batch_bytes += batch.len() as u64;
+                counters.circuit_record_count += outcome.stored_count as u64;
+            }
         }
         counters.stored_record_count += outcome.stored_count as u64;
         counters.duplicate_record_count += outcome.duplicate_count as u64;

@@ -82,15 +82,19 @@ fn a_lan_fetches_each_topic_from_the_relay_once() {
     network.run_seconds(5);
     network.assert_converged(&[0, 1, 2, 3, 4, 5, 6], &topics);
     let counters = devices.map(|device| network.nodes[device].replicator.get_counters());
-    let single_copy_bytes = counters[0].remote_batch_bytes + counters[0].lan_batch_bytes;
+    let single_copy_bytes = counters[0].relay_batch_bytes + counters[0].lan_batch_bytes;
     assert_eq!(
         counters
             .iter()
-            .map(|counters| counters.remote_batch_bytes)
+            .map(|counters| counters.relay_batch_bytes)
             .sum::<u64>(),
         single_copy_bytes
     );
-    assert!(counters.iter().all(|counters| counters.remote_batch_bytes > 0 && counters.duplicate_record_count == 0));
+    assert!(
+        counters
+            .iter()
+            .all(|counters| counters.relay_batch_bytes > 0 && counters.duplicate_record_count == 0)
+    );
     assert_eq!(network.run_seconds(60), 0);
 }
 
@@ -110,7 +114,7 @@ fn simultaneous_circuits_to_lan_neighbours_carry_one_copy() {
         network.nodes[*node]
             .replicator
             .get_counters()
-            .remote_batch_bytes
+            .circuit_batch_bytes
             == 0
     }));
 }
