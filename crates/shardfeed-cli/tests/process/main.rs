@@ -2,6 +2,7 @@
 
 pub mod harness;
 
+mod any_path;
 mod api;
 mod blobs;
 mod bundles;
