@@ -43,3 +43,17 @@ pub enum Error {
     #[error("the node has stopped")]
     Stopped,
 }
+
+impl Error {
+    /// Whether the operation failed for lack of disk space.
+    pub fn is_disk_full(&self) -> bool {
+        match self {
+            Self::Store(StoreError::DiskFull) => true,
+            Self::Replica(ReplicaError::Storage(source)) => {
+                matches!(source.downcast_ref(), Some(StoreError::DiskFull))
+            }
+            Self::Io { source, .. } => source.kind() == std::io::ErrorKind::StorageFull,
+            _ => false,
+        }
+    }
+}

@@ -7,7 +7,6 @@ use shardfeed_core::{GroupId, LogId, UserId};
 /// matching query.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, utoipa::ToSchema)]
 #[serde(tag = "type", rename_all = "snake_case")]
-#[non_exhaustive]
 pub enum Event {
     /// A user's public logs or a group's logs changed.
     Entries {

@@ -45,6 +45,9 @@ pub(crate) struct Config {
     /// Limit the upload rate over all links [default: no limit]
     #[arg(long, value_name = "KBIT_S")]
     pub(crate) max_upload_kbit_s: Option<NonZeroU32>,
+    /// Limit what this node forwards for others; 0 forwards nothing [default: no limit]
+    #[arg(long, value_name = "MIB")]
+    pub(crate) max_forward_mib_per_hour: Option<u32>,
     /// The quota for fetched files; your own files do not count [default: 2048]
     #[arg(long, value_name = "MIB")]
     pub(crate) file_cache_mib: Option<u32>,
@@ -119,9 +122,11 @@ impl Config {
             .map(|peer| peer.parse())
             .collect::<Result<_, _>>()?;
         config.engine.max_upload_bytes_per_second = self.max_upload_kbit_s.map(to_bytes_per_second);
-        if let Some(mebibytes) = self.file_cache_mib {
-            config.blob_cache_bytes = u64::from(mebibytes) << 20;
-        }
+        let to_bytes = |mebibytes: u32| u64::from(mebibytes) << 20;
+        config.engine.max_forward_bytes_per_hour = self.max_forward_mib_per_hour.map(to_bytes);
+        config.blob_cache_bytes = self
+            .file_cache_mib
+            .map_or(config.blob_cache_bytes, to_bytes);
         Ok(config)
     }
 }

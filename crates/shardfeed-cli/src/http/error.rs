@@ -5,9 +5,7 @@ use axum::{
     response::{IntoResponse, Response},
 };
 use serde::Serialize;
-use shardfeed_core::replica::ReplicaError;
 use shardfeed_node::Error;
-use shardfeed_store::StoreError;
 use utoipa::ToSchema;
 
 use super::Json;
@@ -74,24 +72,13 @@ impl From<Error> for ApiError {
             Error::Forbidden(_) => StatusCode::FORBIDDEN,
             Error::Conflict(_) => StatusCode::CONFLICT,
             Error::Stopped => StatusCode::SERVICE_UNAVAILABLE,
-            _ if is_disk_full(&error) => StatusCode::INSUFFICIENT_STORAGE,
+            _ if error.is_disk_full() => StatusCode::INSUFFICIENT_STORAGE,
             _ => StatusCode::INTERNAL_SERVER_ERROR,
         };
         if status.is_server_error() {
             tracing::error!(%error, "API call failed");
         }
         Self::new(status, error.to_string())
-    }
-}
-
-fn is_disk_full(error: &Error) -> bool {
-    match error {
-        Error::Store(StoreError::DiskFull) => true,
-        Error::Replica(ReplicaError::Storage(source)) => {
-            matches!(source.downcast_ref(), Some(StoreError::DiskFull))
-        }
-        Error::Io { source, .. } => source.kind() == std::io::ErrorKind::StorageFull,
-        _ => false,
     }
 }
 

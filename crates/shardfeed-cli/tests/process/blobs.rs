@@ -196,6 +196,19 @@ fn a_download_survives_a_restart_and_the_loss_of_its_holder() {
 }
 
 #[test]
+fn a_metered_phone_stops_forwarding_at_its_limit() {
+    let phone = TestNode::start(&["--max-forward-mib-per-hour=1"]);
+    let [author, reader] = [(); 2].map(|()| TestNode::start_device(&[&phone]));
+    let content = generate_content(8 * MIB);
+    let mut response = open_blob(&reader, &upload_blob(&author, "", &content));
+    assert_content((&mut response).take(MIB as u64 / 2), &content[..MIB / 2]);
+
+    reader.post("/v1/peers", json!({"address": author.address()}));
+    assert_content(response, &content[MIB / 2..]);
+    assert!(get_metric(&phone, "sent_bytes_total") < MIB * 5 / 4);
+}
+
+#[test]
 fn a_damaged_block_is_fetched_again() {
     let content = generate_content(200_000);
     let holder = TestNode::start(&[]);

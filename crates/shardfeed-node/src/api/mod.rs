@@ -17,7 +17,6 @@ use crate::{Node, Result, engine::PeerStatus};
 
 /// A node's identity, size and peers.
 #[derive(Debug, Clone, Serialize, utoipa::ToSchema)]
-#[non_exhaustive]
 pub struct Status {
     /// The user of this device.
     #[schema(value_type = String)]

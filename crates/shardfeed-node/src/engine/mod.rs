@@ -49,6 +49,8 @@ pub struct EngineConfig {
     pub peers: Vec<PeerAddress>,
     /// The limit on bytes sent per second over all links.
     pub max_upload_bytes_per_second: Option<u64>,
+    /// The limit on bytes forwarded for other nodes. `Some(0)` disables forwarding.
+    pub max_forward_bytes_per_hour: Option<u64>,
 }
 
 /// A reading of both clocks.
@@ -93,6 +95,7 @@ pub struct Engine {
     ready_sessions: BTreeSet<SessionId>,
     outputs: VecDeque<Output>,
     traffic: TrafficCounters,
+    max_forward_bytes_per_hour: Option<u64>,
     message_filter: Option<MessageFilter>,
     /// Set while the state in memory is older or newer than the store.
     reload_at: Option<Instant>,
@@ -115,15 +118,23 @@ impl Engine {
             ready_sessions: BTreeSet::new(),
             outputs: VecDeque::new(),
             traffic: TrafficCounters::default(),
+            max_forward_bytes_per_hour: None,
             message_filter: None,
             reload_at: None,
         };
+        engine.set_forwarding_limit(config.max_forward_bytes_per_hour);
         engine.load_saved_peers()?;
         for address in config.peers {
             engine.add_peer(address, PeerSource::Configured)?;
         }
         engine.run_step()?;
         Ok(engine)
+    }
+
+    /// Replaces [`EngineConfig::max_forward_bytes_per_hour`].
+    pub fn set_forwarding_limit(&mut self, bytes_per_hour: Option<u64>) {
+        self.max_forward_bytes_per_hour = bytes_per_hour;
+        self.router.set_forwarding_limit(bytes_per_hour);
     }
 
     /// Sets the time of the following inputs and step.
@@ -245,6 +256,8 @@ impl Engine {
             log_failure("rebuild the store", self.app.rebuild_store());
         }
         (self.replicator, self.router) = create_protocols(&mut self.app);
+        self.router
+            .set_forwarding_limit(self.max_forward_bytes_per_hour);
         self.channels = Channels::default();
         for link in self.connections.list_links() {
             self.remove_connection(link, error);

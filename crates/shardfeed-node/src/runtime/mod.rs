@@ -182,6 +182,16 @@ impl Node {
         .await
     }
 
+    /// Limits the bytes forwarded for other nodes, until the next start. Call it when the device
+    /// moves to or from a metered network. `None` removes the limit.
+    pub async fn set_forwarding_limit(&self, bytes_per_hour: Option<u64>) -> Result<()> {
+        self.call_engine(move |engine| {
+            engine.set_forwarding_limit(bytes_per_hour);
+            Ok(())
+        })
+        .await
+    }
+
     /// Returns the traffic totals.
     pub async fn get_traffic(&self) -> Result<TrafficCounters> {
         self.call_engine(|engine| Ok(engine.get_traffic())).await

@@ -65,7 +65,7 @@ interface Member {
 
 interface Device {
   device_id: string;
-  name: string;
+  name: string | null;
   state: "live" | "retired" | "revoked";
   is_primary: boolean;
 }

@@ -138,10 +138,13 @@ function createLikeButton({ entry_id, like_count, own_like_id }) {
  */
 function createAuthorControls(entry) {
   if (entry.author !== status.user_id) return [];
-  const delivery = entry.stored_elsewhere === false ? "saved" : "stored";
+  const delivery = entry.stored_elsewhere ? "stored" : "saved";
+  // Files are fetched on demand, so a receipt says nothing about them.
+  const label =
+    delivery === "stored" && readAttachments(entry).length > 0 ? "storedText" : delivery;
   const deleteEntry = () => sendChange("DELETE", `/v1/entries/${entry.entry_id}`);
   return [
-    createContainer("row muted delivery", createIcon(delivery), translate(delivery)),
+    createContainer("row muted delivery", createIcon(delivery), translate(label)),
     createIconButton("delete", translate("delete"), () =>
       confirmAction(translate("delete"), translate("deleteHint"), deleteEntry),
     ),

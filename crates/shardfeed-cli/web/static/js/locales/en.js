@@ -143,6 +143,7 @@ export default {
   showAddress: "Show address",
   showMore: "Show more",
   stored: "Stored elsewhere",
+  storedText: "Text stored elsewhere",
   syncProgress: "Syncing: {count} new",
   sync_offline: "Offline",
   sync_synced: "Up to date",

@@ -139,6 +139,7 @@ const messages = {
   showAddress: "显示本机地址",
   showMore: "显示更多",
   stored: "已存到其他设备",
+  storedText: "文字已存到其他设备",
   syncProgress: "同步中：新增 {count} 条",
   sync_offline: "离线",
   sync_synced: "已同步",

@@ -39,7 +39,7 @@ function createDeviceCard({ device_id, name, state, is_primary }) {
   const isCurrent = device_id === status.device_id;
   const showRenameDialog = () => {
     const { input, element } = createField(translate("deviceName"), {
-      value: name,
+      value: name ?? "",
       maxlength: "20",
     });
     showFormDialog(translate("rename"), translate("save"), [element], () =>

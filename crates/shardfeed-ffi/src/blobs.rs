@@ -1,0 +1,88 @@
+//! Files.
+
+use shardfeed_core::{BlobId, GroupId, UserId};
+use shardfeed_node::BlobLocation;
+use tokio::sync::Mutex;
+
+use crate::{
+    error::{Result, ShardfeedError},
+    node::Node,
+};
+
+/// An upload. Nothing is stored unless `finish` succeeds.
+#[derive(uniffi::Object)]
+struct BlobWriter(Mutex<Option<shardfeed_node::BlobWriter>>);
+
+/// A file that is fetched and verified as it is read.
+#[derive(uniffi::Object)]
+struct BlobReader {
+    size: u64,
+    reader: Mutex<shardfeed_node::BlobReader>,
+}
+
+#[uniffi::export(async_runtime = "tokio")]
+impl Node {
+    /// Starts the upload of a public file, or of a private file of `group_id`.
+    async fn create_blob(&self, group_id: Option<GroupId>) -> Result<BlobWriter> {
+        Ok(BlobWriter(Mutex::new(Some(
+            self.0.create_blob(group_id).await?,
+        ))))
+    }
+
+    /// Opens a file. `author` directs the search for a public one.
+    async fn open_blob(&self, blob_id: BlobId, author: Option<UserId>) -> Result<BlobReader> {
+        let reader = self
+            .0
+            .open_blob(
+                blob_id,
+                BlobLocation {
+                    group_id: None,
+                    author,
+                },
+            )
+            .await?;
+        Ok(BlobReader {
+            size: reader.size(),
+            reader: Mutex::new(reader),
+        })
+    }
+
+    /// Deletes this device's copy of a file.
+    async fn delete_blob(&self, blob_id: BlobId) -> Result<()> {
+        Ok(self.0.delete_blob(blob_id).await?)
+    }
+}
+
+#[uniffi::export(async_runtime = "tokio")]
+impl BlobWriter {
+    /// Appends `chunk` to the file.
+    async fn write_bytes(&self, chunk: Vec<u8>) -> Result<()> {
+        Ok(require_unfinished(self.0.lock().await.as_mut())?
+            .write_bytes(&chunk)
+            .await?)
+    }
+
+    /// Makes the file durable and returns its id.
+    async fn finish(&self) -> Result<BlobId> {
+        Ok(require_unfinished(self.0.lock().await.take())?
+            .finish()
+            .await?)
+    }
+}
+
+fn require_unfinished<T>(writer: Option<T>) -> Result<T> {
+    writer.ok_or_else(|| ShardfeedError::Conflict("the upload is already finished".into()))
+}
+
+#[uniffi::export(async_runtime = "tokio")]
+impl BlobReader {
+    /// Returns the size of the file in bytes.
+    fn get_size(&self) -> u64 {
+        self.size
+    }
+
+    /// Returns the next bytes, or null at the end.
+    async fn read_chunk(&self) -> Result<Option<Vec<u8>>> {
+        Ok(self.reader.lock().await.read_chunk().await?)
+    }
+}

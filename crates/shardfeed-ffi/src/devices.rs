@@ -1,0 +1,65 @@
+//! The user's devices and recovery phrase.
+
+use shardfeed_core::{DeviceId, tree::RecoveryPhrase};
+use shardfeed_node::app::identity::{DeviceState, DeviceView, LinkCode};
+
+use crate::{error::Result, node::Node};
+
+#[uniffi::remote(Enum)]
+enum DeviceState {
+    Live,
+    Retired,
+    Revoked,
+}
+
+#[uniffi::remote(Record)]
+struct DeviceView {
+    device_id: DeviceId,
+    name: Option<String>,
+    state: DeviceState,
+    is_primary: bool,
+    is_local: bool,
+}
+
+#[uniffi::export(async_runtime = "tokio")]
+impl Node {
+    /// Lists the user's devices.
+    async fn list_devices(&self) -> Result<Vec<DeviceView>> {
+        Ok(self.0.list_devices().await?)
+    }
+
+    /// Returns a single-use value for a new device's `NodeOptions.link_code`.
+    async fn create_link_code(&self) -> Result<LinkCode> {
+        Ok(self.0.create_link_code().await?)
+    }
+
+    /// Sets the name of a device.
+    async fn rename_device(&self, device_id: DeviceId, name: String) -> Result<()> {
+        Ok(self.0.rename_device(device_id, name).await?)
+    }
+
+    /// Takes a trusted device out of use.
+    async fn retire_device(&self, device_id: DeviceId) -> Result<()> {
+        Ok(self.0.retire_device(device_id).await?)
+    }
+
+    /// Revokes a lost or stolen device.
+    async fn revoke_device(&self, device_id: DeviceId) -> Result<()> {
+        Ok(self.0.revoke_device(device_id).await?)
+    }
+
+    /// Makes this device the primary.
+    async fn claim_primary(&self, phrase: RecoveryPhrase) -> Result<()> {
+        Ok(self.0.claim_primary(phrase).await?)
+    }
+
+    /// Returns the recovery phrase until its backup is confirmed.
+    async fn get_recovery_phrase(&self) -> Result<RecoveryPhrase> {
+        Ok(self.0.get_recovery_phrase().await?)
+    }
+
+    /// Erases the recovery phrase from this device.
+    async fn confirm_recovery_phrase(&self) -> Result<()> {
+        Ok(self.0.confirm_recovery_phrase().await?)
+    }
+}

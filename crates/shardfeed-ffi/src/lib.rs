@@ -1,0 +1,13 @@
+//! UniFFI bindings for [`shardfeed_node::Node`].
+//!
+//! Methods are asynchronous in every language. Ids, codes and JSON content are strings.
+
+mod blobs;
+mod devices;
+mod error;
+mod feed;
+mod groups;
+mod node;
+mod scalars;
+
+uniffi::setup_scaffolding!("shardfeed");

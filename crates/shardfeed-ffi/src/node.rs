@@ -1,0 +1,182 @@
+//! The node's life cycle, peers and events.
+
+use shardfeed_core::{DeviceId, GroupId, LogId, PeerKey, UserId, tree::RecoveryPhrase};
+use shardfeed_node::{
+    Error, Event, NodeConfig,
+    api::Status,
+    app::identity::{IdentitySource, LinkCode},
+    engine::{PeerAddress, PeerSource, PeerStatus},
+};
+use tokio::sync::{
+    Mutex,
+    broadcast::{Receiver, error::RecvError},
+};
+
+use crate::error::{Result, ShardfeedError};
+
+/// A running device.
+#[derive(uniffi::Object)]
+pub(crate) struct Node(pub(crate) shardfeed_node::Node);
+
+/// The events after a call to `subscribe_events`.
+#[derive(uniffi::Object)]
+struct EventStream(Mutex<Receiver<Event>>);
+
+/// The settings of a node.
+#[derive(uniffi::Record)]
+struct NodeOptions {
+    /// The directory of the store. It holds private keys.
+    data_directory: String,
+    /// The `HOST:PORT` on which to accept peers.
+    #[uniffi(default = None)]
+    listen_address: Option<String>,
+    /// Whether to find peers by mDNS. It needs `listen_address`.
+    #[uniffi(default = false)]
+    discovery: bool,
+    /// Makes an empty directory a new device of an existing user.
+    #[uniffi(default = None)]
+    link_code: Option<LinkCode>,
+    /// The alternative to `link_code` when the primary device is lost.
+    #[uniffi(default = None)]
+    recovery_phrase: Option<RecoveryPhrase>,
+    /// The quota for fetched files; 2 GiB by default.
+    #[uniffi(default = None)]
+    blob_cache_bytes: Option<u64>,
+}
+
+#[uniffi::remote(Record)]
+struct Status {
+    user_id: UserId,
+    device_id: DeviceId,
+    is_linked: bool,
+    is_relay: bool,
+    entry_count: u64,
+    log_count: u64,
+    store_bytes: u64,
+    disk_full: bool,
+    peers: Vec<PeerStatus>,
+}
+
+#[uniffi::remote(Record)]
+struct PeerStatus {
+    address: String,
+    connected: bool,
+    synced: bool,
+    bytes_sent: u64,
+    bytes_received: u64,
+    key: Option<PeerKey>,
+    key_changed: bool,
+    is_relay: bool,
+    source: Option<PeerSource>,
+    round_trip_ms: Option<u64>,
+    last_error: Option<String>,
+}
+
+#[uniffi::remote(Enum)]
+enum PeerSource {
+    Configured,
+    Saved,
+    Discovered,
+}
+
+#[uniffi::remote(Enum)]
+enum Event {
+    Entries {
+        author: Option<UserId>,
+        group_id: Option<GroupId>,
+    },
+    Group {
+        group_id: GroupId,
+    },
+    Fork {
+        log_id: LogId,
+    },
+    Devices,
+    Follows,
+    Stored,
+    Peers,
+}
+
+#[uniffi::export(async_runtime = "tokio")]
+impl Node {
+    /// Opens the store, creating a user if it is empty, and starts syncing.
+    #[uniffi::constructor]
+    async fn start(options: NodeOptions) -> Result<Self> {
+        let mut config = NodeConfig::new(options.data_directory);
+        config.listen_address = options.listen_address;
+        config.discovery = options.discovery;
+        config.blob_cache_bytes = options.blob_cache_bytes.unwrap_or(config.blob_cache_bytes);
+        config.engine.app.identity = match (options.link_code, options.recovery_phrase) {
+            (None, None) => IdentitySource::NewUser,
+            (Some(code), None) => IdentitySource::Link(code),
+            (None, Some(phrase)) => IdentitySource::Recover(phrase),
+            (Some(_), Some(_)) => {
+                return Err(ShardfeedError::from_invalid_argument(
+                    "link_code and recovery_phrase are both set",
+                ));
+            }
+        };
+        Ok(Self(shardfeed_node::Node::start(config).await?))
+    }
+
+    /// Closes all links and releases the data directory.
+    async fn shut_down(&self) {
+        self.0.shut_down().await;
+    }
+
+    /// Returns `KEY@HOST:PORT` of the listener, if there is one.
+    fn get_peer_address(&self) -> Option<PeerAddress> {
+        Some(PeerAddress {
+            key: Some(self.0.get_peer_key()),
+            address: self.0.get_listen_address()?.to_string(),
+        })
+    }
+
+    /// Returns a stream of future events.
+    fn subscribe_events(&self) -> EventStream {
+        EventStream(Mutex::new(self.0.subscribe_events()))
+    }
+
+    /// Returns the node's identity, size and peers.
+    async fn get_status(&self) -> Result<Status> {
+        Ok(self.0.get_status().await?)
+    }
+
+    /// Dials `HOST:PORT` or `KEY@HOST:PORT` from now on, also after a restart.
+    async fn add_peer(&self, address: PeerAddress) -> Result<()> {
+        Ok(self.0.add_peer(address).await?)
+    }
+
+    /// Stops dialling `address`.
+    async fn remove_peer(&self, address: PeerAddress) -> Result<()> {
+        Ok(self.0.remove_peer(address).await?)
+    }
+
+    /// Limits what this device forwards for others, for a metered network. Null removes the limit.
+    async fn set_forwarding_limit(&self, bytes_per_hour: Option<u64>) -> Result<()> {
+        Ok(self.0.set_forwarding_limit(bytes_per_hour).await?)
+    }
+
+    /// Redials disconnected peers at once. Call it when the device regains a network.
+    async fn notify_network_change(&self) -> Result<()> {
+        Ok(self.0.notify_network_change().await?)
+    }
+}
+
+#[uniffi::export(async_runtime = "tokio")]
+impl EventStream {
+    /// Waits for the next event.
+    async fn receive_event(&self) -> Result<Event> {
+        self.0
+            .lock()
+            .await
+            .recv()
+            .await
+            .map_err(|error| match error {
+                RecvError::Lagged(count) => {
+                    ShardfeedError::EventsLost(format!("{count} events were lost"))
+                }
+                RecvError::Closed => Error::Stopped.into(),
+            })
+    }
+}

@@ -1,0 +1,98 @@
+"""Syncs real nodes through the generated Python bindings."""
+
+import asyncio
+import json
+import tempfile
+import unittest
+from collections.abc import Awaitable, Callable
+from typing import Any
+
+from shardfeed import (
+    GroupState,
+    NewEntry,
+    NewGroup,
+    Node,
+    NodeOptions,
+    PageRequest,
+    ShardfeedError,
+    TimelineQuery,
+)
+
+TIMEOUT_SECONDS = 120
+
+
+async def wait_until(node: Node, condition: Callable[[], Awaitable[bool]]) -> None:
+    """Evaluates `condition` after each event, so a missing event fails the test."""
+    events = node.subscribe_events()
+    async with asyncio.timeout(TIMEOUT_SECONDS):
+        while not await condition():
+            await events.receive_event()
+
+
+async def wait_for_text(node: Node, text: str, group_id: str | None = None) -> None:
+    async def has_text() -> bool:
+        timeline = await node.list_timeline(TimelineQuery(group_id=group_id), PageRequest())
+        return [json.loads(item.entry.content)["text"] for item in timeline.entries] == [text]
+
+    await wait_until(node, has_text)
+
+
+class BindingsTest(unittest.IsolatedAsyncioTestCase):
+    async def start_node(self, peer: Node | None = None, **options: Any) -> Node:
+        directory = self.enterContext(tempfile.TemporaryDirectory())
+        node: Node = await Node.start(
+            NodeOptions(data_directory=directory, listen_address="127.0.0.1:0", **options)
+        )
+        self.addAsyncCleanup(node.shut_down)
+        if peer:
+            await node.add_peer(str(peer.get_peer_address()))
+        return node
+
+    async def test_post_reaches_a_follower(self) -> None:
+        author = await self.start_node()
+        follower = await self.start_node(author)
+        await follower.follow_user((await author.get_status()).user_id, ["posts"])
+        await author.publish_entry(NewEntry(purpose="posts", content='{"text": "桥通了"}'))
+        await wait_for_text(follower, "桥通了")
+        self.assertEqual(
+            (await follower.list_follows(PageRequest())).follows[0].purposes, ["posts"]
+        )
+
+    async def test_group_message_and_file_reach_a_member(self) -> None:
+        admin = await self.start_node()
+        member = await self.start_node(admin)
+        group_id = await admin.create_group(NewGroup(name="Tea growers"))
+        await admin.publish_entry(NewEntry(group_id=group_id, content='{"text": "Welcome"}'))
+        await member.join_group_by_code(
+            await admin.invite_member(group_id, (await member.get_status()).user_id)
+        )
+        await wait_for_text(member, "Welcome", group_id)
+        self.assertEqual((await member.get_group(group_id)).state, GroupState.MEMBER)
+
+        content = bytes(range(256)) * 400
+        writer = await admin.create_blob(group_id)
+        await writer.write_bytes(content)
+        reader = await member.open_blob(await writer.finish(), None)
+        received = b""
+        while chunk := await reader.read_chunk():
+            received += chunk
+        self.assertEqual(received, content)
+
+    async def test_linked_device_writes_as_the_same_user(self) -> None:
+        phone = await self.start_node()
+        tablet = await self.start_node(phone, link_code=await phone.create_link_code())
+        await tablet.publish_entry(NewEntry(purpose="posts", content='{"text": "Linked"}'))
+        await wait_for_text(phone, "Linked")
+        self.assertEqual(len(await phone.list_devices()), 2)
+
+    async def test_errors_are_typed(self) -> None:
+        node = await self.start_node()
+        with self.assertRaisesRegex(ShardfeedError.InvalidArgument, "user_id"):
+            await node.follow_user("not an id", None)
+        with self.assertRaises(ShardfeedError.InvalidArgument):
+            await node.publish_entry(NewEntry(purpose="posts", content="{"))
+        with self.assertRaises(ShardfeedError.NotFound):
+            await node.get_group("ab" * 32)
+        await node.shut_down()
+        with self.assertRaises(ShardfeedError.Stopped):
+            await node.get_status()
