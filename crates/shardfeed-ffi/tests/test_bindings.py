@@ -86,13 +86,15 @@ class BindingsTest(unittest.IsolatedAsyncioTestCase):
         self.assertEqual(len(await phone.list_devices()), 2)
 
     async def test_errors_are_typed(self) -> None:
+        # The generated module attaches the variants at run time, where mypy cannot see them.
+        errors: Any = ShardfeedError
         node = await self.start_node()
-        with self.assertRaisesRegex(ShardfeedError.InvalidArgument, "user_id"):
+        with self.assertRaisesRegex(errors.InvalidArgument, "user_id"):
             await node.follow_user("not an id", None)
-        with self.assertRaises(ShardfeedError.InvalidArgument):
+        with self.assertRaises(errors.InvalidArgument):
             await node.publish_entry(NewEntry(purpose="posts", content="{"))
-        with self.assertRaises(ShardfeedError.NotFound):
+        with self.assertRaises(errors.NotFound):
             await node.get_group("ab" * 32)
         await node.shut_down()
-        with self.assertRaises(ShardfeedError.Stopped):
+        with self.assertRaises(errors.Stopped):
             await node.get_status()

@@ -39,6 +39,12 @@ test("every screen fits its viewport; screenshots are saved in test-results/scre
       .toHaveLength(index + 1);
   }
 
+  for (const node of [mei, lan]) {
+    await expect
+      .poll(async () => (await node.callApi("GET", `/v1/timeline?group_id=${group_id}`)).entries)
+      .toMatchObject(texts.map(() => ({ stored_elsewhere: true })));
+  }
+
   const pages = { en: await cluster.openApp(mei), zh: await cluster.openApp(lan, "zh-CN") };
   await submitComposer(pages.en, "Mist on the upper terraces this morning.", [
     await createPicture(pages.en),

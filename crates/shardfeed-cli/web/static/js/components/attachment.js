@@ -12,6 +12,7 @@ import { createIcon } from "./icons.js";
 const PICTURE_TYPES = ["image/avif", "image/gif", "image/jpeg", "image/png", "image/webp"];
 /** Larger pictures are fetched only when the user downloads them. */
 const MAX_INLINE_PICTURE_BYTES = 20_000_000;
+const INITIAL_RETRY_DELAY_MS = 15_000;
 const DOWNLOAD_URL_LIFETIME_MS = 60_000;
 const MAX_CACHED_PICTURE_COUNT = 100;
 
@@ -52,12 +53,19 @@ export function createAttachment(attachment, author) {
   ) {
     const picture = createElement("img", { class: "picture", alt: attachment.name });
     picture.addEventListener("load", () => button.replaceWith(picture));
+    /** @param {number} retryDelayMs */
+    const loadPicture = (retryDelayMs) =>
+      enqueueFetch(async () => {
+        try {
+          if (container.isConnected) picture.src = await fetchPicture(path, attachment);
+        } catch (error) {
+          console.info("picture is unavailable", error);
+          setTimeout(loadPicture, retryDelayMs, retryDelayMs * 2);
+        }
+      });
     const cachedUrl = pictureUrls.get(attachment.blob_id);
     if (cachedUrl) picture.src = cachedUrl;
-    else
-      enqueueFetch(async () => {
-        if (container.isConnected) picture.src = await fetchPicture(path, attachment);
-      });
+    else loadPicture(INITIAL_RETRY_DELAY_MS);
     if (picture.naturalWidth > 0) button.replaceWith(picture);
   }
   return container;
@@ -69,12 +77,10 @@ export function createAttachment(attachment, author) {
  */
 const fetchQueues = [Promise.resolve(), Promise.resolve()];
 
-/** @param {() => Promise<void>} task */
+/** @param {() => Promise<void>} task It must not reject. */
 function enqueueFetch(task) {
   fetchQueues.reverse();
-  fetchQueues[0] = fetchQueues[0]
-    .then(task)
-    .catch((error) => console.info("picture is unavailable", error));
+  fetchQueues[0] = fetchQueues[0].then(task);
 }
 
 /**
