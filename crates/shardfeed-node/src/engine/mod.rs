@@ -202,7 +202,9 @@ impl Engine {
         for link in self.connections.list_links() {
             self.close_link(link, &"the node is shutting down");
         }
-        self.run_step()
+        let result = self.run_step();
+        self.app.store.save_key_copy();
+        result
     }
 
     /// Discards everything that is not durable, as a crash does, and returns the store.

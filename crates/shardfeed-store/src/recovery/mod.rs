@@ -69,7 +69,17 @@ impl Store {
                 "{DATABASE_FILE_NAME} is missing or empty"
             )));
         }
-        Self::open_database_file(directory, rng)
+        Self::open_database_file(directory, rng).map_err(|error| match &error {
+            // The statements are fixed, so a generic SQL error means a damaged header or schema.
+            StoreError::Database(cause)
+                if cause.sqlite_error().is_some_and(|failure| {
+                    failure.extended_code.get() == rusqlite::ffi::SQLITE_ERROR
+                }) =>
+            {
+                StoreError::Damaged(cause.to_string())
+            }
+            _ => error,
+        })
     }
 
     fn rebuild(directory: &Path, rng: &mut SeededRng) -> Result<Self, StoreError> {
