@@ -3,7 +3,7 @@
 use rayon::prelude::*;
 
 /// Below this many signatures per thread, batch verification loses more than parallelism gains.
-const CHUNK_ITEMS_MIN: usize = 48;
+const CHUNK_ITEMS_MIN: usize = 12;
 
 /// Applies `verify_chunk` to consecutive chunks of `items` and concatenates the results. The output
 /// does not depend on the number of threads.
