@@ -65,8 +65,10 @@ pub struct HeadChange {
 /// Where stored data came from.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Origin {
-    /// Written on this device, or imported from a file.
+    /// Written on this device.
     Local,
+    /// Imported from a bundle.
+    Bundle,
     /// The session on the link with this id.
     Link(u64),
     /// The session on the circuit with this id.

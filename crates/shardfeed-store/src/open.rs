@@ -219,5 +219,10 @@ fn configure_connection(database: &Database) -> Result<(), StoreError> {
             .connection
             .execute_batch("PRAGMA auto_vacuum = INCREMENTAL")?;
     }
+    // Otherwise SQLite compiles some cached statements again whenever a parameter is bound.
+    database.connection.set_db_config(
+        rusqlite::config::DbConfig::SQLITE_DBCONFIG_ENABLE_QPSG,
+        true,
+    )?;
     Ok(database.connection.execute_batch(PRAGMAS)?)
 }

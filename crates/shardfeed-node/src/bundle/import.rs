@@ -128,7 +128,7 @@ impl ImportState {
         };
         let outcome = engine.call(|app| {
             app.store
-                .import_batch(&subscription, batch, Origin::Local)
+                .import_batch(&subscription, batch, Origin::Bundle)
                 .map_err(|error| match error {
                     ReplicaError::InvalidBatch(cause) => create_damage_error(cause),
                     error => error.into(),

@@ -161,7 +161,7 @@ impl Engine {
                 changed_channels.insert(*channel, subscription);
                 // Only its author multicasts a private entry. Each subscriber passes on a public one.
                 let (is_multicast, source) = match change.origin {
-                    Origin::Local => (true, None),
+                    Origin::Local | Origin::Bundle => (true, None),
                     Origin::Link(link) | Origin::Multicast(link) => {
                         (change.topic.is_public(), Some(LinkId(link)))
                     }

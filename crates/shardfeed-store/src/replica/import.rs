@@ -10,8 +10,8 @@ use shardfeed_core::codec::DecodeError;
 use shardfeed_core::log::{LogError, Run};
 use shardfeed_core::replica::{ImportOutcome, Origin, ReplicaError};
 use shardfeed_core::tree::{
-    DeviceProof, ForkProof, MetafeedEntry, ShardDescriptor, TreeError, Verified,
-    VerifiedCertificate, VerifiedRootEntry, VerifiedShardEntry, verify_records,
+    DeviceProof, ForkProof, MetafeedEntry, RootEntry, ShardDescriptor, ShardEntry, TreeError,
+    Verified, VerifiedCertificate, VerifiedRootEntry, VerifiedShardEntry, verify_records,
 };
 use shardfeed_core::{DeviceId, GroupId, LogId, Subscription, Topic, UserId};
 
@@ -19,7 +19,7 @@ use super::import_runs::ReceivedRun;
 use super::leaves::{compute_leaf_scope, is_leaf};
 use super::root_head::verify_history;
 use super::shards::compute_shard_scope;
-use super::verify::verify_in_parallel;
+use super::verify::verify_and_consume;
 use super::{Insertion, MAX_INBOX_ENVELOPES};
 use crate::{LogRow, Scope, ScopeFilter, Store, StoreError};
 
@@ -58,24 +58,23 @@ struct RootProofs {
 #[derive(Default)]
 struct SortedBatch {
     certificates: Vec<(VerifiedRootEntry, RootProofs)>,
-    root_entries: Vec<VerifiedRootEntry>,
-    shard_entries: Vec<VerifiedShardEntry>,
+    root_entries: Vec<RootEntry>,
+    shard_entries: Vec<ShardEntry>,
     fork_proofs: Vec<ForkProof>,
     tombstones: Vec<Run>,
     runs: Vec<ReceivedRun>,
     envelopes: Vec<Envelope>,
 }
 
-/// Parses `bytes` and verifies the signatures of its metafeed entries.
+/// Parses `bytes` and verifies the signatures of its certificates.
 fn sort_batch(bytes: &[u8]) -> Result<SortedBatch, ImportError> {
     const NO_CERTIFICATE: DecodeError = DecodeError::Invalid("reference to an earlier certificate");
     let mut batch = SortedBatch::default();
-    let (mut certified_entries, mut root_entries, mut shard_entries) =
-        (Vec::new(), Vec::new(), Vec::new());
+    let mut certified_entries = Vec::new();
     let mut proofs: Vec<RootProofs> = Vec::new();
     for record in decode_batch(bytes)? {
         match record {
-            BatchRecord::RootEntry(entry) => root_entries.push(*entry),
+            BatchRecord::RootEntry(entry) => batch.root_entries.push(*entry),
             BatchRecord::Certificate(certificate) => {
                 certified_entries.push(certificate.root_entry);
                 proofs.push(RootProofs {
@@ -89,7 +88,7 @@ fn sort_batch(bytes: &[u8]) -> Result<SortedBatch, ImportError> {
             BatchRecord::RootHistory(history) => {
                 proofs.last_mut().ok_or(NO_CERTIFICATE)?.history = Some(history)
             }
-            BatchRecord::ShardEntry(entry) => shard_entries.push(entry),
+            BatchRecord::ShardEntry(entry) => batch.shard_entries.push(entry),
             BatchRecord::ForkProof(proof) => batch.fork_proofs.push(proof),
             BatchRecord::Tombstone(run) => batch.tombstones.push(run),
             BatchRecord::Envelope(envelope) => batch.envelopes.push(envelope),
@@ -106,19 +105,23 @@ fn sort_batch(bytes: &[u8]) -> Result<SortedBatch, ImportError> {
         }
         .into());
     }
-    batch.certificates = verify_entries(certified_entries)?
-        .into_iter()
-        .zip(proofs)
-        .collect();
-    batch.root_entries = verify_entries(root_entries)?;
-    batch.shard_entries = verify_entries(shard_entries)?;
+    let mut proofs = proofs.into_iter();
+    verify_and_consume(certified_entries, verify_entries, |entries| {
+        entries.map(|entries| {
+            batch
+                .certificates
+                .extend(entries.into_iter().zip(&mut proofs))
+        })
+    })?;
     Ok(batch)
 }
 
-fn verify_entries<T: MetafeedEntry + Send>(entries: Vec<T>) -> Result<Vec<Verified<T>>, TreeError> {
-    verify_in_parallel(entries, verify_records)
+fn verify_entries<T: MetafeedEntry + Send>(
+    entries: Vec<T>,
+) -> Result<Vec<Verified<T>>, ImportError> {
+    Ok(verify_records(entries)
         .into_iter()
-        .collect()
+        .collect::<Result<_, _>>()?)
 }
 
 pub(super) fn import_batch(
@@ -140,11 +143,17 @@ pub(super) fn import_batch(
     for (entry, proofs) in &batch.certificates {
         importer.import_certificates(entry, proofs)?;
     }
-    importer.import_each(&batch.root_entries, Importer::import_root_entry)?;
-    match subscription.topic {
-        Topic::Group(group_id) => importer.import_group_logs(group_id, &batch.shard_entries)?,
-        _ => importer.import_shards(&batch.shard_entries)?,
-    }
+    verify_and_consume(batch.root_entries, verify_entries, |entries| {
+        importer.import_each(&entries?, Importer::import_root_entry)
+    })?;
+    verify_and_consume(
+        batch.shard_entries,
+        verify_entries,
+        |entries| match subscription.topic {
+            Topic::Group(group_id) => importer.import_group_logs(group_id, &entries?),
+            _ => importer.import_shards(&entries?),
+        },
+    )?;
     importer.import_each(&batch.fork_proofs, Importer::import_fork_proof)?;
     importer.import_each(&batch.tombstones, Importer::import_tombstone)?;
     importer.import_each(&batch.envelopes, Importer::import_envelope)?;
@@ -209,7 +218,7 @@ impl<'a> Importer<'a> {
         let Topic::User(user_id) = self.topic else {
             return Ok(Insertion::Unlinked);
         };
-        let is_unselected = self.origin == Origin::Local
+        let is_unselected = self.origin == Origin::Bundle
             && !self.filter.covers_scope(&Scope::Complete)
             && self.store.get_root_head(&user_id)?.is_some();
         Ok(if is_unselected || !self.is_admitted(user_id, true)? {

@@ -9,7 +9,7 @@ use shardfeed_core::replica::ReplicaError;
 use super::Insertion;
 use super::import::{ImportError, Importer};
 use super::leaves::is_leaf;
-use super::verify::verify_in_parallel;
+use super::verify::verify_and_consume;
 use crate::{LogRow, StoreError};
 
 /// The number of logs against which a run with an ambiguous prefix is verified.
@@ -40,25 +40,24 @@ impl Importer<'_> {
                 Err(insertion) => self.count_insertion(insertion),
             }
         }
-        let mut changed_logs = BTreeSet::new();
-        for ((mut log, is_explicit), result) in targets
-            .into_iter()
-            .zip(verify_in_parallel(unverified, verify_runs))
-        {
-            let insertion = match result {
-                Ok(run) => {
-                    if !changed_logs.insert(log.key) {
-                        log = self.store.get_log_by_key(log.key)?.unwrap_or(log);
+        let (mut targets, mut changed_logs) = (targets.into_iter(), BTreeSet::new());
+        verify_and_consume(unverified, verify_runs, |results| {
+            for (result, (mut log, is_explicit)) in results.into_iter().zip(&mut targets) {
+                let insertion = match result {
+                    Ok(run) => {
+                        if !changed_logs.insert(log.key) {
+                            log = self.store.get_log_by_key(log.key)?.unwrap_or(log);
+                        }
+                        self.store.attach_run(&mut log, &run, self.origin)?
                     }
-                    self.store.attach_run(&mut log, &run, self.origin)?
-                }
-                Err(error) if is_explicit => return Err(ImportError::from(error).into()),
-                // The sender may be on another branch, or mean a log that this store lacks.
-                Err(_) => Insertion::Unlinked,
-            };
-            self.count_insertion(insertion);
-        }
-        Ok(())
+                    Err(error) if is_explicit => return Err(ImportError::from(error).into()),
+                    // The sender may be on another branch, or mean a log that this store lacks.
+                    Err(_) => Insertion::Unlinked,
+                };
+                self.count_insertion(insertion);
+            }
+            Ok(())
+        })
     }
 
     fn resolve_run(&mut self, run: ReceivedRun) -> Result<Resolution, StoreError> {

@@ -79,7 +79,7 @@ pub(super) struct CommittedChange<'a> {
 impl<'a> CommittedChange<'a> {
     pub(super) fn new(change: &'a TopicChange, was_pushed: bool) -> Self {
         let is_live = match change.origin {
-            Origin::Local | Origin::Multicast(_) => true,
+            Origin::Local | Origin::Bundle | Origin::Multicast(_) => true,
             Origin::Link(_) => was_pushed,
             Origin::Circuit(_) => false,
         };
