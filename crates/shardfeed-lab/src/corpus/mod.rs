@@ -266,8 +266,7 @@ impl Corpus {
         operation: impl FnOnce(&mut App) -> anyhow::Result<()>,
     ) -> anyhow::Result<()> {
         let mut config = EngineConfig::default();
-        let is_relay = self.author.plan.topology.relays.contains(&node);
-        config.app.is_relay = is_relay;
+        config.app.is_relay = self.author.plan.topology.relays.contains(&node);
         config.app.identity = IdentitySource::Provisioned(self.author.derive_identity(node).into());
         let clock = Clock {
             now: Instant::ZERO,
@@ -280,9 +279,6 @@ impl Corpus {
             clock,
         )?;
         engine.call(|app| Ok(operation(app)))??;
-        engine.run_step()?;
-        // A real device has indexed what it received before its outage.
-        while !is_relay && !engine.call(App::update_search_index)? {}
         Ok(engine.run_step()?)
     }
 }

@@ -179,7 +179,7 @@ fn draw_lines(svg: &mut String, series: &[Series]) -> anyhow::Result<()> {
         .build_cartesian_2d(0..duration_s, 0.0..maximum * 1.05)?;
     chart
         .configure_mesh()
-        .max_light_lines(0)
+        .light_line_style(TRANSPARENT)
         .label_style(("sans-serif", 15))
         .x_desc("seconds")
         .draw()?;

@@ -118,7 +118,14 @@ impl Auditor<'_> {
         for ((topic, log_id), (previous_sequence, log_commits)) in std::mem::take(&mut commits.logs)
         {
             let last_sequence = log_commits.last().map_or(0, |commit| commit.0);
+            let (author, group_id) = match topic {
+                Topic::User(user_id) => (Some(user_id), None),
+                Topic::Group(group_id) => (None, Some(group_id)),
+                _ => continue,
+            };
             let query = EntryQuery {
+                author,
+                group_id,
                 log_id: Some(log_id),
                 order: EntryOrder::Newest,
                 ..EntryQuery::default()

@@ -6,7 +6,7 @@
 use std::collections::{HashMap, hash_map::Entry};
 
 use shardfeed_core::codec::encode_value;
-use shardfeed_core::{GroupId, UserId};
+use shardfeed_core::{GroupId, LogId, Topic, UserId};
 
 use super::{EntryFilter, EntryPage, EntryRange};
 use crate::{LogKey, LogRow, Store, StoreError};
@@ -17,6 +17,22 @@ const SORT_ENTRY_COUNT_MAX: usize = 32_768;
 const UNINDEXED_POSITION_COUNT_MAX: u64 = 256;
 
 impl Store {
+    /// Finds `log_id` in the topic that `filter` implies, and only then searches all topics.
+    fn find_filtered_log(
+        &self,
+        filter: &EntryFilter,
+        log_id: &LogId,
+    ) -> Result<Option<LogRow>, StoreError> {
+        let topic = filter
+            .group_id
+            .map(Topic::Group)
+            .or(filter.author.map(Topic::User));
+        match topic.map_or(Ok(None), |topic| self.get_log(&topic, log_id))? {
+            Some(log) if log.is_log() => Ok(Some(log)),
+            _ => self.find_log(log_id),
+        }
+    }
+
     /// Lists the visible entries that match `filter` by order time, each log's in sequence order.
     pub fn list_entries(
         &mut self,
@@ -30,7 +46,10 @@ impl Store {
                 "FROM entries WHERE log = ? AND sequence {comparison} ? AND order_ms IS NOT NULL
                  ORDER BY sequence {direction}"
             );
-            let parameters = (self.find_log(log_id)?.map(|log| log.key.0), start.sequence);
+            let parameters = (
+                self.find_filtered_log(filter, log_id)?.map(|log| log.key.0),
+                start.sequence,
+            );
             return self.select_entries(&source, parameters, range.limit, |log| {
                 self.compute_shown_length(filter, log)
             });
