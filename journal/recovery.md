@@ -1,0 +1,45 @@
+# Recovery by phrase
+
+## Problem
+
+A recovered device must displace a stolen primary that keeps writing. It must not hide honest entries when the root that
+it fetched is outdated, incomplete or lost.
+
+## Attempts
+
+Counts are from `shardfeed-lab simulate --faults wipe,restore`, where a wiped phone recovers by phrase and writes at once.
+
+| Commit | Design | Result |
+|---|---|---|
+| `50c7e0c` | Wait for the whole root, then append under a greater delegation number. Everything off that chain under a smaller number is void. | Correct against a thief. It never completed with only a follower in reach, because a follower's partial sync did not count as synced. |
+| `3539357` | Also accept a follower's head if its certificates add up to the signed device table, and restate them on a new chain. | At least 17 of the first 200 seeds failed. |
+| `9d4ab07` | A superseded certificate is void only once its signer is revoked, and the primary adopts the others. A fork needs the identical delegation. After a timeout, start a new chain from whatever is known. | 11 of 1,000 failed. |
+| `19bc5dd` | Any link starts the timeout. | 0 of 2,000 failed; convergence after healing had a p99 of 22 s and a maximum of 33 s. |
+
+The third row changed three things together, and other parts of the node changed between the runs, so the counts do not
+separate their effects. The reasons for each:
+
+- **Voiding by number was too eager.** It treated every replaced primary as a thief. Of two recoveries that had not seen
+  each other, the later one unlinked the earlier one and hid its entries. The price of the new rule is that a thief's links
+  stay valid until the user revokes the stolen device, and a link adopted before that needs its own revocation.
+- **Two recoveries in the same minute got the same number** and were flagged as a fork although nothing was rolled back.
+- **Waiting for the root can last for ever.** If the only phone and the only relay are wiped, no copy exists. Behind
+  forwarders, two empty replicas have equal digests and never open a circuit, so the device is not even told that the root
+  is missing.
+
+One more fault appeared only when a test ran with other seeds. Heads are compared by sequence, so a node that held the
+thief's longer chain often did not fetch the shorter chain that superseded it. A marker head with the chain's delegation
+number fixed that.
+
+## Keyring
+
+A snapshot per change was the first plan. It would be about 20 kB for 300 follows and 40 groups (calculated), and would need
+a delay that loses the last changes together with the phone. One sealed entry per change has 304 B and commits with the change.
+
+A symmetric key would let a revoked device read all later entries from any relay. Entries are therefore sealed to a public
+key whose private half derives only from the phrase.
+
+## Open
+
+A recovery from a peer that lacks a revocation makes the revoked device live again. Letting old revocations win was
+rejected, because a thief could then remove the user's other devices for good by racing the user's revocation.
