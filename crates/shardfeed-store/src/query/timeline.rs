@@ -28,8 +28,9 @@ impl Store {
             .map(Topic::Group)
             .or(filter.author.map(Topic::User));
         match topic.map_or(Ok(None), |topic| self.get_log(&topic, log_id))? {
-            Some(log) if log.is_log() => Ok(Some(log)),
-            _ => self.find_log(log_id),
+            Some(log) => Ok(Some(log).filter(LogRow::is_log)),
+            None if filter.group_id.is_some() => Ok(None),
+            None => self.find_log(log_id),
         }
     }
 

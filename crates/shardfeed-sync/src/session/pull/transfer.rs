@@ -208,6 +208,7 @@ impl Session {
             return Ok(ImportOutcome::default());
         }
         let outcome = replica.import_batch(&shared.subscription, batch, self.id.into())?;
+        tracing::debug!(session = ?self.id, kind = ?self.kind, topic = ?shared.subscription.topic, batch_bytes = batch.len(), ?outcome, "imported a batch");
         let counters = &mut node.counters;
         match self.kind {
             SessionKind::Lan | SessionKind::Downlink => {
