@@ -104,11 +104,24 @@ impl Model {
         let state = self.nodes.entry(node).or_default();
         state.known_members.clear();
         state.shown.retain(|entry_id| retained.contains(entry_id));
+        self.release_unreachable_entries();
+    }
+
+    /// Stops requiring entries that no subscriber holds. An excluded member cannot deliver its copy.
+    pub(super) fn release_unreachable_entries(&mut self) {
+        let is_held = |entry_id, entry| {
+            self.nodes.iter().any(|(node, holder)| {
+                holder.shown.contains(entry_id) && self.is_subscribed(*node, entry)
+            })
+        };
+        let held: BTreeSet<_> = self
+            .entries
+            .iter()
+            .filter(|(entry_id, entry)| is_held(*entry_id, *entry))
+            .map(|(entry_id, _)| *entry_id)
+            .collect();
         for (entry_id, entry) in &mut self.entries {
-            entry.is_required &= self
-                .nodes
-                .values()
-                .any(|holder| holder.shown.contains(entry_id));
+            entry.is_required &= held.contains(entry_id);
         }
     }
 }

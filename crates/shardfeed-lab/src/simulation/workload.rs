@@ -176,7 +176,7 @@ impl Simulation {
         self.log_step(format_args!(
             "{node:?} excludes {excluded:?} from {group_id:?}"
         ));
-        self.check_safety(node)?;
+        self.check_running_nodes()?;
         if self
             .try_operation(node, |app| app.exclude_member(group_id, excluded))?
             .is_some()
@@ -192,6 +192,7 @@ impl Simulation {
                     entry.is_required &= self.model.nodes[&node].shown.contains(entry_id);
                 }
             }
+            self.model.release_unreachable_entries();
         }
         Ok(())
     }
