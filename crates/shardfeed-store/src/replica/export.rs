@@ -16,6 +16,9 @@ use super::root_head::split_rank;
 use super::shards::decode_shard_entry;
 use crate::{EntryRow, LogKind, LogRow, Store, StoreError};
 
+/// In [`Export::known_certificates`], it says that the receiver got a group's first messages.
+const FIRST_MESSAGES_KEY: Hash = Hash([0; 32]);
+
 /// How far one step got with a request.
 pub(super) enum Progress {
     Complete,
@@ -23,6 +26,8 @@ pub(super) enum Progress {
     Partial(u64),
     /// Like `Partial`, but the next record needs a new batch.
     BatchFull(u64),
+    /// Like `Partial`, but the other requests go first.
+    Postponed(u64),
 }
 
 /// The state of one call of [`export_batch`].
@@ -64,6 +69,10 @@ pub(super) fn export_batch(
             Progress::Complete => drop(exporter.export.pending.pop_front()),
             Progress::Partial(sequence) => {
                 exporter.export.pending[0].remote_sequence = Some(sequence)
+            }
+            Progress::Postponed(sequence) => {
+                exporter.export.pending[0].remote_sequence = Some(sequence);
+                exporter.export.pending.rotate_left(1);
             }
             Progress::BatchFull(sequence) => {
                 exporter.export.pending[0].remote_sequence = Some(sequence);
@@ -107,6 +116,13 @@ impl Exporter<'_> {
         let remote_sequence = request.remote_sequence.unwrap_or(0);
         match log.kind {
             LogKind::Root | LogKind::Shard => self.export_metafeed(&log, remote_sequence),
+            LogKind::Group
+                if request.remote_sequence.is_none()
+                    && log.head.sequence > 1
+                    && log.fork_sequence.is_none() =>
+            {
+                self.export_new_group_log(&log)
+            }
             LogKind::Public | LogKind::Group | LogKind::Membership => {
                 if request.remote_sequence.is_none() {
                     self.export_announcement(&log)?;
@@ -119,6 +135,19 @@ impl Exporter<'_> {
                 Ok(Progress::Complete)
             }
         }
+    }
+
+    /// Sends every announcement of a group before its history. Only the most recently active log
+    /// starts at once, so that a newcomer has something to read.
+    fn export_new_group_log(&mut self, log: &LogRow) -> Result<Progress, StoreError> {
+        self.export_announcement(log)?;
+        if !self.mark_known(FIRST_MESSAGES_KEY) {
+            return Ok(Progress::Postponed(0));
+        }
+        Ok(match self.export_run(log, None, 0)? {
+            Progress::Partial(sequence) => Progress::Postponed(sequence),
+            progress => progress,
+        })
     }
 
     fn export_marker(
