@@ -59,6 +59,13 @@ impl Engine {
         while self.links.get_link(link).is_some_and(has_room)
             && self.queue_message(link, protocol, false).is_some()
         {}
+        // Circuit data is already in memory and holds up a remote sender, so it does not wait for a turn.
+        let has_bulk_room =
+            |link: &Link| link.get_queued_bytes(Priority::CatchUp) < TURN_BYTES && has_room(link);
+        while protocol == Protocol::Router
+            && self.links.get_link(link).is_some_and(has_bulk_room)
+            && self.queue_message(link, protocol, true).is_some()
+        {}
         self.links.request_turn(link);
     }
 

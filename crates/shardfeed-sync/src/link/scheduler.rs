@@ -16,6 +16,8 @@ const INTERACTIVE_BURST_BYTES: u64 = 2 << 20;
 /// cannot hold the shared window.
 const IN_FLIGHT_EXPIRY: Duration = Duration::from_millis(1500);
 const MAX_TURN_BYTES: usize = 256 * 1024;
+/// The share of `Queue::Backlogged`, which holds forwarded data, relative to `Queue::Requesting`.
+const BACKLOGGED_WEIGHT: i64 = 6;
 
 /// An output of [`EgressScheduler::poll_event`].
 #[derive(Debug, PartialEq)]
@@ -113,7 +115,7 @@ pub struct EgressScheduler {
     modified: BTreeSet<LinkId>,
     deadlines: BTreeSet<(Instant, LinkId)>,
     queues: [VecDeque<LinkId>; 3],
-    /// Bytes sent for `Queue::Backlogged` minus bytes sent for `Queue::Requesting`.
+    /// Weighted bytes sent for `Queue::Backlogged` minus bytes sent for `Queue::Requesting`.
     balance_bytes: i64,
     current_turn: Option<(LinkId, Queue)>,
     uplink: UplinkWindow,
@@ -354,7 +356,7 @@ impl EgressScheduler {
             scheduled.in_flight_end = start + sent_bytes;
             scheduled.in_flight_expiry = now + IN_FLIGHT_EXPIRY;
             let change = if queue == Queue::Backlogged {
-                sent_bytes as i64
+                sent_bytes as i64 / BACKLOGGED_WEIGHT
             } else {
                 -(sent_bytes as i64)
             };

@@ -11,7 +11,7 @@ use shardfeed_core::Instant;
 pub(super) const PROBE_BYTES: usize = 1024;
 const PROBE_INTERVAL: Duration = Duration::from_millis(25);
 const TARGET_QUEUEING_DELAY: Duration = Duration::from_millis(150);
-const MIN_WINDOW_BYTES: u64 = 128 * 1024;
+const MIN_WINDOW_BYTES: u64 = 48 * 1024;
 const INITIAL_WINDOW_BYTES: u64 = 256 * 1024;
 const MAX_WINDOW_BYTES: u64 = 64 << 20;
 /// This many links may always send; their own windows bound their queues.

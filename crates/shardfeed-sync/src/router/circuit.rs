@@ -141,7 +141,11 @@ impl Router {
         let Some(&id) = self.neighbours[&link].circuits.get(&number) else {
             return;
         };
-        let is_second = matches!(&self.circuits[&id].sides[1], Side::Link(leg) if (leg.link, leg.number) == (link, number));
+        let circuit = &self.circuits[&id];
+        let is_second = matches!(&circuit.sides[1], Side::Link(leg) if (leg.link, leg.number) == (link, number));
+        if circuit.byte_count == 0 && matches!(signal, Signal::Data([_, ..])) {
+            self.record_first_round_trip(id, link, self.now - circuit.active_at);
+        }
         self.pass_signal(id, usize::from(is_second), signal);
     }
 

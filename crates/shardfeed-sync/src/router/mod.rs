@@ -5,6 +5,7 @@
 //! channel splices a circuit between a subscriber behind each, and the two sync end to end. New
 //! entries also travel as multicast frames, which only saves time: the digests repair any loss.
 
+mod budget;
 mod channel;
 mod circuit;
 mod endpoint;

@@ -1,6 +1,7 @@
 //! What a router keeps for each link.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
 use shardfeed_core::crypto::compute_hash;
 use shardfeed_core::{Hash, Instant};
@@ -17,6 +18,8 @@ use crate::{CircuitId, PeerInfo, Role, TokenBucket};
 
 pub(super) struct Neighbour {
     pub(super) kind: EdgeKind,
+    /// The round-trip time without queueing.
+    pub(super) round_trip_time: Duration,
     /// Names this link in proofs of possession.
     pub(super) binding: Hash,
     /// Whether the neighbour accepts this node's declarations without proof.
@@ -49,6 +52,7 @@ impl Neighbour {
                 (false, _) => EdgeKind::Phone,
             },
             binding: compute_hash("link binding", &[&peer.handshake_hash.0]),
+            round_trip_time: peer.round_trip_time,
             accepts_vouching: false,
             aliases: BTreeMap::new(),
             channel_charge: 0,

@@ -25,6 +25,8 @@ const ESTABLISHED_AGE: Duration = Duration::from_secs(60);
 /// How many repairs of one channel a phone serves at once.
 const MAX_REPAIRS_PER_SOURCE: u16 = 3;
 
+const FIBONACCI_MULTIPLIER: u64 = 0x9e37_79b9_7f4a_7c15;
+
 /// The state of the node that a plan depends on.
 pub(super) trait Capacity {
     /// Whether `link` can take another repair after the `planned_count` of this plan.
@@ -166,11 +168,16 @@ impl Planner<'_> {
         if targets.is_empty() {
             return;
         }
-        targets.sort_by_key(|index| {
-            Reverse((
-                channel.ports[*index].report.is_urgent,
-                channel.ports[*index].report.weight,
-            ))
+        targets.sort_by_cached_key(|index| {
+            let port = &channel.ports[*index];
+            // Links that came up together are often LAN neighbours, of which one repair serves all.
+            let shuffled = (*index as u64 ^ u64::from_le_bytes(channel.reference))
+                .wrapping_mul(FIBONACCI_MULTIPLIER);
+            (
+                Reverse((port.report.is_urgent, port.report.weight)),
+                self.rank_source(*index).1,
+                shuffled,
+            )
         });
         sources.sort_by_cached_key(|index| self.rank_source(*index));
         // Waiting for a nearby source is cheaper than a second crossing of a backhaul link.

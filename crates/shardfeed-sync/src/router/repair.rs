@@ -6,22 +6,17 @@ use std::time::Duration;
 
 use shardfeed_core::Instant;
 
+use super::budget::{Budget, Charge, compute_charge_bytes};
 use super::channel::{Channel, PortId, RepairOutcome, RepairRole};
 use super::limits::MAX_QUEUED_BYTES;
 use super::neighbour::Neighbour;
 use super::plan::{Capacity, plan_repairs};
 use super::wire::Digest;
 use super::{ChannelId, Router};
-use crate::LinkId;
+use crate::{CircuitId, LinkId};
 
 /// Reports that arrive within this time share one evaluation.
 pub(super) const EVALUATION_DELAY: Duration = Duration::from_millis(100);
-/// The expected bytes of all running repairs may reach this much per link of the node.
-const BUDGET_BYTES_PER_LINK: usize = 8 * 1024;
-const MIN_BUDGET_BYTES: usize = 4 << 20;
-/// The bounds of what one repair counts against the budget.
-const MIN_CHARGE_BYTES: usize = 4 * 1024;
-const MAX_CHARGE_BYTES: usize = 32 * 1024;
 /// A link runs this many repairs at once, and one more for every `CHANNELS_PER_REPAIR` channels.
 const MIN_REPAIRS_PER_LINK: usize = 4;
 const CHANNELS_PER_REPAIR: usize = 16;
@@ -42,7 +37,7 @@ pub(super) struct Scheduler {
     /// Links on which a circuit ended while channels were waiting for them.
     released_links: BTreeSet<LinkId>,
     is_budget_released: bool,
-    charged_bytes: usize,
+    budget: Budget,
 }
 
 #[derive(Default)]
@@ -112,7 +107,7 @@ pub(super) struct Repair {
     channel: ChannelId,
     /// The ports with their digests at the start. A circuit from the parent has one.
     ports: Vec<(PortId, RepairRole, Digest)>,
-    charged_bytes: usize,
+    charge: Charge,
 }
 
 struct NodeCapacity<'a> {
@@ -193,12 +188,10 @@ impl Router {
     }
 
     fn get_free_budget_bytes(&self) -> usize {
-        if self.scheduler.charged_bytes > 0 && self.outbox.get_bulk_bytes() > MAX_QUEUED_BYTES / 2 {
+        if !self.circuits.is_empty() && self.outbox.get_bulk_bytes() > MAX_QUEUED_BYTES / 2 {
             return 0;
         }
-        (self.neighbours.len() * BUDGET_BYTES_PER_LINK)
-            .max(MIN_BUDGET_BYTES)
-            .saturating_sub(self.scheduler.charged_bytes)
+        self.scheduler.budget.get_free_bytes()
     }
 
     /// Starts the channel's due repairs and returns whether it now waits for the budget. While other
@@ -236,7 +229,7 @@ impl Router {
         let plan = plan_repairs(
             channel,
             self.now,
-            free_bytes.div_ceil(compute_charge(channel)),
+            free_bytes.div_ceil(compute_charge_bytes(channel.repair_bytes)),
             &capacity,
         );
         if let Some(deadline) = plan.next_evaluation {
@@ -264,10 +257,21 @@ impl Router {
         &mut self,
         id: ChannelId,
         ports: &[(PortId, RepairRole)],
+        is_urgent: bool,
     ) -> Option<Repair> {
         let channel = self.channels.get_mut(&id)?;
-        let charged_bytes = compute_charge(channel);
-        self.scheduler.charged_bytes += charged_bytes;
+        let has_phone = ports
+            .iter()
+            .filter_map(|(port, _)| port.as_link())
+            .any(|link| !self.neighbours[&link].is_trusted());
+        let charge = match (has_phone, is_urgent) {
+            (true, true) => Charge::Urgent,
+            (true, false) if ports.len() > 1 => {
+                Charge::Bytes(compute_charge_bytes(channel.repair_bytes))
+            }
+            _ => Charge::Exempt,
+        };
+        self.scheduler.budget.add_charge(charge);
         for link in ports.iter().filter_map(|(port, _)| port.as_link()) {
             self.neighbours
                 .entry(link)
@@ -280,13 +284,36 @@ impl Router {
         Some(Repair {
             channel: id,
             ports,
-            charged_bytes,
+            charge,
         })
+    }
+
+    /// Takes the time from the start of a circuit to its first record, which arrived on `link`.
+    pub(super) fn record_first_round_trip(
+        &mut self,
+        circuit: CircuitId,
+        link: LinkId,
+        elapsed: Duration,
+    ) {
+        let neighbour = &self.neighbours[&link];
+        if let Some(repair) = self.circuits[&circuit]
+            .repair
+            .as_ref()
+            .filter(|_| !neighbour.is_trusted())
+        {
+            self.scheduler.budget.record_queueing_delay(
+                repair.charge,
+                elapsed.saturating_sub(neighbour.round_trip_time),
+            );
+            // The link handshake may itself have been delayed by a queue.
+            self.get_neighbour_mut(link).round_trip_time = neighbour.round_trip_time.min(elapsed);
+            self.scheduler.is_budget_released |= self.scheduler.count_waiting_channels() > 0;
+        }
     }
 
     /// Releases what a circuit reserved, after it carried `byte_count` bytes.
     pub(super) fn end_repair(&mut self, repair: Repair, byte_count: usize, is_finished: bool) {
-        self.scheduler.charged_bytes -= repair.charged_bytes;
+        self.scheduler.budget.remove_charge(repair.charge);
         self.scheduler.is_budget_released |= self.scheduler.count_waiting_channels() > 0;
         for link in repair.ports.iter().filter_map(|(port, ..)| port.as_link()) {
             self.get_neighbour_mut(link).repair_count -= 1;
@@ -304,7 +331,7 @@ impl Router {
             .collect();
         let is_matched = digests.first() == digests.last();
         let is_abandoned = digests.contains(&None);
-        tracing::debug!(channel = repair.channel.0, ports = ?repair.ports, byte_count, is_finished, is_matched, "repair ended");
+        tracing::debug!(channel = repair.channel.0, ports = ?repair.ports, byte_count, is_finished, is_matched, is_urgent = matches!(repair.charge, Charge::Urgent), budget_bytes = self.scheduler.budget.get_limit_bytes(), circuit_count = self.circuits.len(), "repair ended");
         for ((port, role, initial_digest), digest) in repair.ports.into_iter().zip(digests) {
             let outcome = match is_finished {
                 _ if is_abandoned => RepairOutcome::Abandoned,
@@ -332,10 +359,6 @@ fn has_capacity(neighbour: &Neighbour, planned_count: usize, is_urgent: bool) ->
         } else {
             limit
         }
-}
-
-fn compute_charge(channel: &Channel) -> usize {
-    (channel.repair_bytes as usize).clamp(MIN_CHARGE_BYTES, MAX_CHARGE_BYTES)
 }
 
 /// Estimates the length of the chain of repairs that the channel still needs. Channels of unknown

@@ -96,7 +96,7 @@ impl Router {
                 },
             )
         {
-            let repair = self.begin_repair(channel, &pairing.ports);
+            let repair = self.begin_repair(channel, &pairing.ports, pairing.is_urgent);
             self.insert_circuit([first_side, second_side], repair, false);
         }
     }
@@ -181,7 +181,7 @@ impl Router {
         let side = self.create_port_side(channel, port, hop)?;
         Some((
             side,
-            self.begin_repair(channel, &[(port, RepairRole::Merger)]),
+            self.begin_repair(channel, &[(port, RepairRole::Merger)], hop.is_urgent),
         ))
     }
 

@@ -1,0 +1,134 @@
+//! The limit on repairs that run at once over a node's shared access link.
+//!
+//! A relay cannot pace what phones send to it, except by the number of circuits that it opens. The
+//! budget is therefore steered by the queueing delay of each circuit's first round trip.
+
+use std::time::Duration;
+
+/// Covers the queues of both directions, and the phone's processing time.
+const TARGET_QUEUEING_DELAY: Duration = Duration::from_millis(250);
+const MIN_LIMIT_BYTES: usize = 256 * 1024;
+const MAX_LIMIT_BYTES: usize = 32 << 20;
+/// The bounds of what one repair counts against the budget.
+const MIN_CHARGE_BYTES: usize = 4 * 1024;
+const MAX_CHARGE_BYTES: usize = 32 * 1024;
+/// While an urgent repair runs, the others get only this fraction of the limit. Phones share the
+/// access link equally, so that is the only way to speed up one of them.
+const URGENT_DIVISOR: usize = 8;
+
+/// What one repair holds of the budget.
+#[derive(Clone, Copy)]
+pub(super) enum Charge {
+    /// The repair uses only links that have their own limit.
+    Exempt,
+    Urgent,
+    Bytes(usize),
+}
+
+/// Returns the charge of an ordinary repair of about `repair_bytes`.
+pub(super) fn compute_charge_bytes(repair_bytes: u32) -> usize {
+    (repair_bytes as usize).clamp(MIN_CHARGE_BYTES, MAX_CHARGE_BYTES)
+}
+
+pub(super) struct Budget {
+    limit_bytes: usize,
+    charged_bytes: usize,
+    urgent_count: usize,
+}
+
+impl Default for Budget {
+    fn default() -> Self {
+        Self {
+            limit_bytes: MIN_LIMIT_BYTES,
+            charged_bytes: 0,
+            urgent_count: 0,
+        }
+    }
+}
+
+impl Budget {
+    pub(super) fn get_limit_bytes(&self) -> usize {
+        self.limit_bytes
+    }
+
+    pub(super) fn get_free_bytes(&self) -> usize {
+        self.get_effective_limit()
+            .saturating_sub(self.charged_bytes)
+    }
+
+    fn get_effective_limit(&self) -> usize {
+        self.limit_bytes
+            / if self.urgent_count > 0 {
+                URGENT_DIVISOR
+            } else {
+                1
+            }
+    }
+
+    pub(super) fn add_charge(&mut self, charge: Charge) {
+        match charge {
+            Charge::Exempt => {}
+            Charge::Urgent => self.urgent_count += 1,
+            Charge::Bytes(byte_count) => self.charged_bytes += byte_count,
+        }
+    }
+
+    pub(super) fn remove_charge(&mut self, charge: Charge) {
+        match charge {
+            Charge::Exempt => {}
+            Charge::Urgent => self.urgent_count -= 1,
+            Charge::Bytes(byte_count) => self.charged_bytes -= byte_count,
+        }
+    }
+
+    /// Steers the median of `delay` to the target. The limit changes by at most half while each
+    /// running repair is replaced once, and it grows only while it is in use.
+    pub(super) fn record_queueing_delay(&mut self, charge: Charge, delay: Duration) {
+        let Charge::Bytes(byte_count) = charge else {
+            return;
+        };
+        if delay > TARGET_QUEUEING_DELAY {
+            self.limit_bytes = (self.limit_bytes - byte_count / 2).max(MIN_LIMIT_BYTES);
+        } else if self.charged_bytes >= self.get_effective_limit() / 4 * 3 {
+            self.limit_bytes = (self.limit_bytes + byte_count / 2).min(MAX_LIMIT_BYTES);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const CHARGE: Charge = Charge::Bytes(MIN_CHARGE_BYTES);
+
+    #[test]
+    fn the_limit_settles_where_the_delay_meets_the_target() {
+        let mut budget = Budget::default();
+        for _ in 0..10_000 {
+            while budget.get_free_bytes() > 0 {
+                budget.add_charge(CHARGE);
+            }
+            // Each running repair adds 1 ms of delay.
+            budget.record_queueing_delay(
+                CHARGE,
+                Duration::from_millis((budget.charged_bytes / MIN_CHARGE_BYTES) as u64),
+            );
+            budget.remove_charge(CHARGE);
+        }
+        assert!(
+            (budget.limit_bytes / MIN_CHARGE_BYTES)
+                .abs_diff(TARGET_QUEUEING_DELAY.as_millis() as usize)
+                <= 2
+        );
+    }
+
+    #[test]
+    fn an_unused_limit_does_not_grow_and_urgent_repairs_never_take_all_of_it() {
+        let mut budget = Budget::default();
+        for _ in 0..1000 {
+            budget.record_queueing_delay(CHARGE, Duration::ZERO);
+            budget.add_charge(Charge::Urgent);
+        }
+        assert_eq!(budget.get_free_bytes(), MIN_LIMIT_BYTES / 8);
+    }
+}
