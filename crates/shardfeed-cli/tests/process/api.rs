@@ -6,9 +6,9 @@ use std::{
 };
 
 use serde_json::{Value, json};
-use shardfeed_cli::{Client, Endpoint, Method, read_json};
+use shardfeed_cli::{Client, ClientError, Endpoint, Method, read_json};
 
-use crate::harness::{TestNode, assert_refused, get_string};
+use crate::harness::{TestNode, assert_refused, get_string, wait_until};
 
 fn create_batch(entry_count: usize) -> Value {
     let entries = (0..entry_count)
@@ -16,7 +16,7 @@ fn create_batch(entry_count: usize) -> Value {
     json!({"entries": entries.collect::<Value>()})
 }
 
-fn post_text(node: &TestNode, path: &str, body: &str) -> Result<Value, shardfeed_cli::ClientError> {
+fn post_text(node: &TestNode, path: &str, body: &str) -> Result<Value, ClientError> {
     node.client()
         .send(Method::POST, path, None, body)
         .and_then(read_json)
@@ -144,6 +144,25 @@ fn invalid_paths_and_queries_are_refused_with_their_cause() {
             "{message:?} does not contain {cause:?}"
         );
     }
+}
+
+#[test]
+fn requests_beyond_the_concurrency_limit_are_refused() {
+    let node = TestNode::start(&[]);
+    // Each request stays in progress because its body never arrives.
+    let start_request = |_| node.start_raw_request("POST /v1/entries", "Content-Length: 1");
+    let mut streams: Vec<_> = (0..512).map(start_request).collect();
+    wait_until("a request is refused", || {
+        streams.push(start_request(0));
+        matches!(
+            node.client().get("/v1/status"),
+            Err(ClientError::Api { status: 429, .. })
+        )
+    });
+    drop(streams);
+    wait_until("requests are accepted again", || {
+        node.client().get("/v1/status").is_ok()
+    });
 }
 
 #[test]

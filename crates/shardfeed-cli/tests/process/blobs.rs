@@ -1,10 +1,6 @@
 //! File transfer between real processes.
 
-use std::{
-    fs,
-    io::{Read, Write},
-    net::TcpStream,
-};
+use std::{fs, io::Read};
 
 use rand::{Rng, SeedableRng};
 use serde_json::json;
@@ -69,18 +65,7 @@ fn get_metric(node: &TestNode, name: &str) -> usize {
 
 /// Sends a request without a body, with one more `header`, and returns the whole response.
 fn send_raw_request(node: &TestNode, method_and_path: &str, header: &str) -> String {
-    let endpoint = node.client().endpoint();
-    let mut stream = TcpStream::connect(endpoint.url.trim_start_matches("http://")).unwrap();
-    let headers = format!(
-        "Host: localhost\r\nConnection: close\r\nAuthorization: Bearer {}",
-        endpoint.token
-    );
-    write!(
-        stream,
-        "{method_and_path} HTTP/1.1\r\n{headers}\r\n{header}\r\n\r\n"
-    )
-    .unwrap();
-    std::io::read_to_string(stream).unwrap()
+    std::io::read_to_string(node.start_raw_request(method_and_path, header)).unwrap()
 }
 
 #[test]

@@ -2,7 +2,8 @@
 
 use std::{
     fs,
-    net::SocketAddr,
+    io::Write,
+    net::{SocketAddr, TcpStream},
     path::{Path, PathBuf},
     process::{Command, ExitStatus, Output},
     thread,
@@ -217,6 +218,22 @@ impl TestNode {
     /// Returns the API client, for calls that may fail.
     pub fn client(&self) -> &Client {
         self.process().client()
+    }
+
+    /// Sends the head of an authorized request, with one more `header`, on a new connection.
+    pub fn start_raw_request(&self, method_and_path: &str, header: &str) -> TcpStream {
+        let endpoint = self.client().endpoint();
+        let mut stream = TcpStream::connect(endpoint.url.trim_start_matches("http://")).unwrap();
+        let headers = format!(
+            "Host: localhost\r\nConnection: close\r\nAuthorization: Bearer {}",
+            endpoint.token
+        );
+        write!(
+            stream,
+            "{method_and_path} HTTP/1.1\r\n{headers}\r\n{header}\r\n\r\n"
+        )
+        .unwrap();
+        stream
     }
 
     /// Sends a GET request that must succeed.
