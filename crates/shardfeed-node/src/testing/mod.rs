@@ -12,6 +12,7 @@
 //! ```
 
 mod faults;
+mod services;
 mod streams;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -21,6 +22,7 @@ use rand::SeedableRng;
 use shardfeed_core::{Instant, SeededRng};
 use shardfeed_store::StoreError;
 
+pub use self::services::ServiceEnd;
 pub use self::streams::PathConditions;
 use self::streams::{Delivery, Streams};
 use crate::app::AppConfig;

@@ -1,0 +1,123 @@
+//! The link handshake, and the frames inside authenticated records.
+
+use shardfeed_core::codec::write_varint;
+use shardfeed_core::{Instant, Secret};
+use shardfeed_sync::link::{
+    EgressEvent, EgressScheduler, Link, LinkConfig, LinkEvent, Protocol, WIRE_VERSION,
+};
+use shardfeed_sync::noise::{TAG_BYTES, create_builder};
+use shardfeed_sync::{LinkId, MAX_MESSAGE_BYTES, Priority, Role};
+
+use crate::Seeds;
+use crate::fixture::create_rng;
+use crate::script::{iter_steps, write_step};
+
+const LINK: LinkId = LinkId(0);
+const ROLES: [Role; 2] = [Role::Initiator, Role::Responder];
+
+struct LinkEnd(EgressScheduler);
+
+impl LinkEnd {
+    fn new(role: Role) -> Self {
+        let rng = &mut create_rng(role as u64);
+        let config = LinkConfig {
+            role,
+            static_secret: Secret::generate(rng),
+            is_relay: false,
+            expected_key: None,
+        };
+        let mut link = Link::new(Instant::ZERO, &config, rng).unwrap();
+        link.send_message(Priority::Control, Protocol::Session, vec![0; 40])
+            .unwrap();
+        let mut scheduler = EgressScheduler::new(None);
+        scheduler.insert_link(LINK, link);
+        Self(scheduler)
+    }
+
+    /// Delivers stream bytes and returns the reply.
+    fn exchange_bytes(&mut self, bytes: &[u8]) -> Option<Vec<u8>> {
+        let link = self.0.get_link_mut(LINK)?;
+        link.handle_bytes(Instant::ZERO, bytes).ok()?;
+        while let Some(event) = link.poll_event() {
+            if let LinkEvent::Message(_, message) = event {
+                assert!(message.len() <= MAX_MESSAGE_BYTES);
+            }
+        }
+        let mut reply = Vec::new();
+        while let Some(event) = self.0.poll_event(Instant::ZERO) {
+            if let EgressEvent::Transmit(_, bytes) = event {
+                reply.extend(bytes);
+            }
+        }
+        Some(reply)
+    }
+}
+
+/// The first byte selects the role and the size of the reads that deliver the other bytes.
+pub(crate) fn receive_stream(input: &[u8]) -> Option<()> {
+    let (selector, stream) = input.split_first()?;
+    let mut end = LinkEnd::new(ROLES[usize::from(selector & 1)]);
+    stream
+        .chunks(usize::from(selector >> 1) + 1)
+        .try_for_each(|bytes| end.exchange_bytes(bytes).map(drop))
+}
+
+pub(crate) fn create_stream_seeds() -> Seeds {
+    let (mut ends, mut seeds, mut bytes) = (
+        ROLES.map(LinkEnd::new),
+        vec![vec![40], vec![41]],
+        Vec::new(),
+    );
+    for index in [0, 1, 0, 1, 0] {
+        seeds[index].extend(&bytes);
+        bytes = ends[index].exchange_bytes(&bytes).unwrap();
+    }
+    seeds
+}
+
+/// Completes a handshake, then encrypts each body as a record and sends it `opcode + 1` times.
+pub(crate) fn receive_records(script: &[u8]) -> Option<()> {
+    let prologue = [b"shardfeed link".as_slice(), &[WIRE_VERSION]].concat();
+    let builder = create_builder("XX", &mut create_rng(2))
+        .prologue(&prologue)
+        .unwrap();
+    let mut handshake = builder
+        .local_private_key(&[1; 32])
+        .unwrap()
+        .build_initiator()
+        .unwrap();
+    let (mut end, mut buffer) = (LinkEnd::new(Role::Responder), [0; 128]);
+    end.exchange_bytes(&[WIRE_VERSION]).unwrap();
+    let length = handshake.write_message(&[], &mut buffer).unwrap();
+    let reply = end.exchange_bytes(&buffer[..length]).unwrap();
+    handshake.read_message(&reply, &mut buffer).unwrap();
+    let length = handshake.write_message(&[0], &mut buffer).unwrap();
+    end.exchange_bytes(&buffer[..length]).unwrap();
+    let mut transport = handshake.into_transport_mode().unwrap();
+    for (opcode, plaintext) in iter_steps(script).take(8) {
+        let mut record = u16::try_from(plaintext.len() + TAG_BYTES)
+            .ok()?
+            .to_be_bytes()
+            .to_vec();
+        record.resize(2 + plaintext.len() + TAG_BYTES, 0);
+        for _ in 0..=opcode {
+            transport
+                .write_message(plaintext, &mut record[2..])
+                .unwrap();
+            end.exchange_bytes(&record)?;
+        }
+    }
+    Some(())
+}
+
+/// Returns an acknowledgement and a fragment with each combination of flags.
+pub(crate) fn create_record_seeds() -> Seeds {
+    let (mut plaintext, mut script) = (Vec::new(), Vec::new());
+    write_varint(&mut plaintext, 10 << 5);
+    for flags in 8..32 {
+        write_varint(&mut plaintext, 4 << 5 | flags);
+        plaintext.extend(b"body");
+    }
+    write_step(&mut script, 1, &plaintext);
+    vec![script]
+}
