@@ -1,4 +1,5 @@
 //! Tests of the `shardfeed-lab` binary.
 
+mod bench;
 mod scenarios;
 mod simulation;

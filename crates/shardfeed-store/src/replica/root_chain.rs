@@ -350,6 +350,9 @@ impl Store {
         {
             self.publish_root_state(&state, origin)?;
             self.switch_chain(root, &mut branch, &chain_state, origin)?;
+            if let Some(demoted) = chain_state.delegation() {
+                self.track_device(&state, demoted.primary, origin)?;
+            }
             self.refresh_all_devices(&entry.user_id, origin)?;
         }
         for device_id in list_changed_devices(entry) {

@@ -59,10 +59,10 @@ fn write_random_record(nodes: &mut [(Author, Subscription)], rng: &mut SeededRng
         .saturating_sub(rng.random_range(0..3))];
     match rng.random_range(0..20) {
         0 | 1 => {
-            drop(author.try_append_root(create_device_keys(rng.random()).build_link_operation()))
+            author.try_append_root(create_device_keys(rng.random()).build_link_operation());
         }
-        2 => drop(author.try_append_root(author.build_revocation(other_device_id))),
-        3 => drop(author.become_primary()),
+        2 => _ = author.try_append_root(author.build_revocation(other_device_id)),
+        3 => _ = author.become_primary(),
         4 => {
             let log_id = author.write_public(purpose, &[]);
             author.write_tombstone(
