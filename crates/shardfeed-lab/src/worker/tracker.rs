@@ -14,6 +14,10 @@ const PATH_WARM_UP_S: f64 = 10.0;
 const START_UP_S: f64 = 2.0;
 /// How many of a refilling node's newest entries count as recent: one screen of a timeline.
 const RECENT_ENTRY_COUNT: usize = 20;
+/// The signature, header and encryption of one entry.
+const ENTRY_OVERHEAD_BYTES: f64 = 95.0;
+/// The share of its rate at which a link counts as busy.
+const LINK_UTILIZATION_MIN: f64 = 0.9;
 
 /// An entry of a topic to which the node subscribes.
 #[derive(Debug, Clone, Copy)]
@@ -38,6 +42,30 @@ pub(super) struct Tracker {
     /// The start of a refill in progress.
     refill_start_s: Option<f64>,
     late_delivery: Option<LateDelivery>,
+    /// The time allowed for the history of the groups that the node joins during the run.
+    joined_history_s: f64,
+}
+
+/// Returns how long the access link of `node` needs for the messages that precede its joins. They
+/// may exceed what it carries before the deadline, and the link must then stay busy.
+fn compute_joined_history_time(plan: &Plan, node: NodeIndex) -> f64 {
+    let entries = plan
+        .list_subscribed_entries(node)
+        .into_iter()
+        .map(|index| plan.traffic.get_entry(index));
+    let history_bytes: f64 = entries
+        .filter(|entry| {
+            matches!(entry.target, Target::Group(_))
+                && plan
+                    .find_subscription_time(node, entry)
+                    .is_some_and(|time_s| entry.time_s < time_s)
+        })
+        .map(|entry| f64::from(entry.content_bytes) + ENTRY_OVERHEAD_BYTES)
+        .sum();
+    let access_kbit_s = plan.scenario.links.access.kbit_s;
+    access_kbit_s.map_or(0.0, |kbit_s| {
+        history_bytes / (kbit_s * 125.0 * LINK_UTILIZATION_MIN)
+    })
 }
 
 impl Tracker {
@@ -66,6 +94,7 @@ impl Tracker {
         });
         Self {
             expected: expected.collect(),
+            joined_history_s: compute_joined_history_time(&plan, node),
             plan,
             node,
             caught_up_at_s: rejoin.is_none().then_some(START_UP_S),
@@ -154,7 +183,7 @@ impl Tracker {
                 self.plan
                     .reachability
                     .find_lasting_path(source, self.node, available_s)
-            && arrival_s > path_start_s + DELIVERY_DEADLINE_S
+            && arrival_s > path_start_s + DELIVERY_DEADLINE_S.max(self.joined_history_s)
         {
             self.late_delivery = Some(LateDelivery {
                 node: self.node,
