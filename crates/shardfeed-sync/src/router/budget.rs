@@ -15,6 +15,7 @@ const MAX_CHARGE_BYTES: usize = 32 * 1024;
 /// While an urgent repair runs, the others get only this fraction of the limit. Phones share the
 /// access link equally, so that is the only way to speed up one of them.
 const URGENT_DIVISOR: usize = 8;
+const BATCH_DIVISOR: usize = 32;
 
 /// What one repair holds of the budget.
 #[derive(Clone, Copy)]
@@ -54,6 +55,11 @@ impl Budget {
     pub(super) fn get_free_bytes(&self) -> usize {
         self.get_effective_limit()
             .saturating_sub(self.charged_bytes)
+    }
+
+    /// Whether enough is free to be worth planning a channel, which takes time for each of its ports.
+    pub(super) fn has_free_batch(&self) -> bool {
+        self.get_free_bytes() > self.get_effective_limit() / BATCH_DIVISOR
     }
 
     fn get_effective_limit(&self) -> usize {

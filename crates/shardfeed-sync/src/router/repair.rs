@@ -156,6 +156,9 @@ impl Router {
             self.wake_link_waiters(link);
         }
         self.scheduler.is_budget_released = false;
+        if !self.scheduler.budget.has_free_batch() {
+            return;
+        }
         while self.get_free_budget_bytes() > 0
             && let Some(id) = self.scheduler.awaiting_budget.pop()
         {
@@ -220,6 +223,10 @@ impl Router {
         {
             self.scheduler.schedule_evaluation(id, channel, deadline);
             return false;
+        }
+        let is_urgent = || channel.ports.iter().any(|port| port.report.is_urgent);
+        if self.scheduler.awaiting_budget.members.contains(&id) && !is_urgent() {
+            return true;
         }
         let capacity = NodeCapacity {
             neighbours: &self.neighbours,
@@ -345,7 +352,7 @@ impl Router {
             .unwrap_or(u32::MAX)
             .max(channel.repair_bytes / 4 * 3);
         self.scheduler
-            .schedule_evaluation(repair.channel, channel, self.now);
+            .schedule_evaluation(repair.channel, channel, self.now + EVALUATION_DELAY);
         self.queue_report(repair.channel);
     }
 }

@@ -154,20 +154,16 @@ impl Network {
 
     pub(super) fn run_for(&mut self, duration: Duration) {
         let end = self.now + duration;
-        let mut deadlines: Vec<_> = (0..self.nodes.len())
-            .map(|node| self.run_node(node))
+        let mut timers: BTreeSet<_> = (0..self.nodes.len())
+            .filter_map(|node| Some((self.run_node(node)?, node)))
             .collect();
         loop {
-            let timer = deadlines
-                .iter()
-                .enumerate()
-                .filter_map(|(node, deadline)| Some(((*deadline)?, Some(node))))
-                .min();
+            let timer = timers.first().map(|(deadline, _)| (*deadline, true));
             let delivery = self
                 .in_flight
                 .first_key_value()
-                .map(|((time, _), _)| (*time, None));
-            let Some((time, timer_node)) = timer
+                .map(|((time, _), _)| (*time, false));
+            let Some((time, is_timer)) = timer
                 .into_iter()
                 .chain(delivery)
                 .min()
@@ -176,8 +172,14 @@ impl Network {
                 break;
             };
             self.now = self.now.max(time);
-            let node = timer_node.unwrap_or_else(|| self.deliver_message());
-            deadlines[node] = self.run_node(node);
+            let started_at = std::time::Instant::now();
+            let node = if is_timer {
+                timers.pop_first().unwrap().1
+            } else {
+                self.deliver_message()
+            };
+            timers.extend(self.run_node(node).map(|deadline| (deadline, node)));
+            self.nodes[node].busy_time += started_at.elapsed();
         }
         self.now = end;
     }

@@ -1,6 +1,7 @@
 //! A router with a minimal owner.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
 use rand::SeedableRng;
 use shardfeed_core::codec::{decode_value, encode_value};
@@ -34,6 +35,8 @@ pub(super) struct Node {
     pub(super) behaviour: Behaviour,
     pub(super) channels: BTreeMap<GroupIndex, ChannelId>,
     pub(super) opened_circuit_count: usize,
+    /// The real time spent in this node.
+    pub(super) busy_time: Duration,
     pub(super) tunnels: BTreeSet<CircuitId>,
     replicas: BTreeMap<ChannelId, BTreeSet<u32>>,
     circuits: BTreeMap<CircuitId, ChannelId>,
@@ -51,6 +54,7 @@ impl Node {
             behaviour: Behaviour::Honest,
             channels: BTreeMap::new(),
             opened_circuit_count: 0,
+            busy_time: Duration::ZERO,
             tunnels: BTreeSet::new(),
             replicas: BTreeMap::new(),
             circuits: BTreeMap::new(),
