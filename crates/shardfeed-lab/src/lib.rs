@@ -2,6 +2,7 @@
 
 pub mod bench;
 mod corpus;
+pub mod history;
 pub mod plan;
 mod progress_bar;
 pub mod report;

@@ -4,7 +4,7 @@ use std::io::IsTerminal;
 use std::process::ExitCode;
 
 use clap::Parser;
-use shardfeed_lab::{bench, report, run, simulation, worker};
+use shardfeed_lab::{bench, history, report, run, simulation, worker};
 use tracing_subscriber::EnvFilter;
 
 /// Measures and checks Shardfeed networks.
@@ -17,6 +17,8 @@ enum Command {
     Merge(report::MergeArguments),
     /// Check the promises in a deterministic simulation with faults.
     Simulate(simulation::SimulateArguments),
+    /// Check the promises on real processes, from the history of their clients.
+    CheckHistory(history::HistoryArguments),
     /// Measure the performance targets, beside Secure Scuttlebutt and Hypercore.
     Bench(bench::BenchArguments),
     /// Run some of a scenario's nodes for the run command.
@@ -29,6 +31,7 @@ fn run_command(command: Command) -> anyhow::Result<()> {
         Command::Run(arguments) => run::run_scenario(&arguments),
         Command::Merge(arguments) => report::merge_records(&arguments),
         Command::Simulate(arguments) => simulation::run_simulations(&arguments),
+        Command::CheckHistory(arguments) => history::check_history(&arguments),
         Command::Bench(arguments) => bench::run_benchmarks(&arguments),
         Command::Worker => worker::run_worker(),
     }

@@ -1,0 +1,113 @@
+//! The nodes of a run: their roles, links, follows and groups.
+
+use rand::{RngExt, SeedableRng};
+use serde::{Deserialize, Serialize};
+use shardfeed_core::SeededRng;
+
+/// A node, named after its role. A node dials only nodes that precede it.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub(super) enum Node {
+    WestRelay,
+    CentralRelay,
+    EastRelay,
+    /// A phone with no subscriptions that joins the central and the east relay.
+    Bridge,
+    /// A phone with no subscriptions between the remote member and the east relay.
+    Forwarder,
+    Admin,
+    /// A second device of the admin's user.
+    LinkedDevice,
+    Member,
+    RemoteMember,
+    /// Joins the large group and is excluded before the workload starts.
+    Excluded,
+    /// Follows every writer and is in no group.
+    Follower,
+}
+
+/// A private group.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(super) enum Group {
+    Large,
+    Small,
+}
+
+/// The destination of a write.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) enum Feed {
+    /// The public posts of the user whose first device is this node.
+    Posts(Node),
+    Group(Group),
+}
+
+use Node::*;
+
+pub(super) const NODES: [Node; 11] = [
+    WestRelay, CentralRelay, EastRelay, Bridge, Forwarder, Admin, LinkedDevice, Member, RemoteMember, Excluded, Follower,
+];
+
+pub(super) const GROUPS: [Group; 2] = [Group::Large, Group::Small];
+
+/// Pairs of a follower and an author.
+pub(super) const FOLLOWS: [(Node, Node); 9] = [
+    (Follower, Admin), (Follower, Member), (Follower, RemoteMember), (Admin, RemoteMember), (Admin, Follower),
+    (Member, Follower), (RemoteMember, Admin), (RemoteMember, Follower), (Excluded, Admin),
+];
+
+/// Pairs of a dialling node and its target.
+const FIXED_LINKS: [(Node, Node); 13] = [
+    (CentralRelay, WestRelay), (Bridge, CentralRelay), (Bridge, EastRelay), (Forwarder, EastRelay), (Admin, WestRelay),
+    (LinkedDevice, EastRelay), (Member, CentralRelay), (Member, Admin), (RemoteMember, Forwarder),
+    (Excluded, WestRelay), (Excluded, Admin), (Follower, WestRelay), (Follower, Member),
+];
+
+const RANDOM_LINK_COUNT_MAX: usize = 4;
+
+impl Node {
+    pub(super) fn is_relay(self) -> bool {
+        matches!(self, WestRelay | CentralRelay | EastRelay)
+    }
+
+    /// Returns the first device of this node's user.
+    pub(super) fn get_primary(self) -> Self {
+        if self == LinkedDevice { Admin } else { self }
+    }
+
+    pub(super) fn is_subscribed(self, feed: Feed) -> bool {
+        let user = self.get_primary();
+        match feed {
+            Feed::Posts(author) => self.is_relay() || author == user || FOLLOWS.contains(&(user, author)),
+            Feed::Group(group) => group.list_members().contains(&self),
+        }
+    }
+
+    pub(super) fn list_writable_feeds(self) -> Vec<Feed> {
+        let user = self.get_primary();
+        let has_followers = FOLLOWS.iter().any(|&(_, author)| author == user);
+        let groups = GROUPS.map(Feed::Group).into_iter();
+        groups.filter(|&feed| self.is_subscribed(feed)).chain(has_followers.then_some(Feed::Posts(user))).collect()
+    }
+}
+
+impl Group {
+    /// Lists the member devices, starting with the founder.
+    pub(super) fn list_members(self) -> &'static [Node] {
+        match self {
+            Self::Large => &[Admin, LinkedDevice, Member, RemoteMember],
+            Self::Small => &[Member, RemoteMember],
+        }
+    }
+}
+
+/// Lists the fixed links and those that `seed` adds, as pairs of a dialling node and its target.
+pub(super) fn list_links(seed: u64) -> Vec<(Node, Node)> {
+    let mut rng = SeededRng::seed_from_u64(seed);
+    let mut links = FIXED_LINKS.to_vec();
+    for _ in 0..rng.random_range(0..=RANDOM_LINK_COUNT_MAX) {
+        let index = rng.random_range(1..NODES.len());
+        links.push((NODES[index], NODES[rng.random_range(0..index)]));
+    }
+    links.sort_unstable();
+    links.dedup();
+    links
+}

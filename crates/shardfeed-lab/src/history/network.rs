@@ -1,0 +1,196 @@
+//! The node processes and the proxies that carry their links.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::net::{Ipv4Addr, SocketAddr};
+use std::path::PathBuf;
+use std::sync::Arc;
+
+use anyhow::{Context, Result, bail};
+use nix::sys::signal::{Signal, kill};
+use nix::unistd::Pid;
+use parking_lot::RwLock;
+use petgraph::unionfind::UnionFind;
+use shardfeed_cli::{Client, LinkState, NodeProcess, Proxy};
+
+use super::calls::get_string;
+use super::layout::{NODES, Node};
+
+/// The location of a run's files.
+#[derive(Clone)]
+pub(super) struct Paths {
+    pub executable: PathBuf,
+    pub data_directory: PathBuf,
+    pub output_directory: PathBuf,
+}
+
+impl Paths {
+    pub(super) fn get_node_directory(&self, node: Node) -> PathBuf {
+        self.data_directory.join(format!("{node:?}"))
+    }
+
+    pub(super) fn get_log_path(&self, node: Node) -> PathBuf {
+        self.output_directory.join(format!("{node:?}.log"))
+    }
+}
+
+/// The API clients of the nodes that have a process.
+pub(super) type Clients = Arc<RwLock<BTreeMap<Node, Client>>>;
+
+struct Link {
+    dialler: Node,
+    target: Node,
+    proxy: Proxy,
+    state: LinkState,
+}
+
+/// Every node of a run. Dropping it kills them.
+pub(super) struct Network {
+    pub paths: Paths,
+    pub clients: Clients,
+    log_filter: String,
+    processes: BTreeMap<Node, NodeProcess>,
+    peer_keys: BTreeMap<Node, String>,
+    attached: BTreeSet<Node>,
+    paused: BTreeSet<Node>,
+    links: Vec<Link>,
+}
+
+impl Network {
+    /// Creates a network with no running node.
+    pub(super) fn new(paths: Paths, links: &[(Node, Node)], log_filter: String) -> Result<Self> {
+        let create_link = |&(dialler, target)| {
+            let proxy = Proxy::start(SocketAddr::from((Ipv4Addr::LOCALHOST, 0)))?;
+            proxy.set_state(LinkState::Disconnected);
+            Ok(Link { dialler, target, proxy, state: LinkState::Connected })
+        };
+        Ok(Self {
+            paths,
+            clients: Clients::default(),
+            log_filter,
+            processes: BTreeMap::new(),
+            peer_keys: BTreeMap::new(),
+            attached: BTreeSet::new(),
+            paused: BTreeSet::new(),
+            links: links.iter().map(create_link).collect::<Result<_>>()?,
+        })
+    }
+
+    pub(super) fn get_client(&self, node: Node) -> Result<&Client> {
+        self.processes.get(&node).map(NodeProcess::client).with_context(|| format!("{node:?} is not running"))
+    }
+
+    pub(super) fn has_process(&self, node: Node) -> bool {
+        self.processes.contains_key(&node)
+    }
+
+    /// Starts `node`. Its links stay disconnected until [`Self::attach_node`].
+    pub(super) fn start_node(&mut self, node: Node, extra_arguments: &[String]) -> Result<()> {
+        let mut arguments = ["--no-discovery", "--listen=127.0.0.1:0", "--api=127.0.0.1:0", "--log-format=json"].map(String::from).to_vec();
+        arguments.push(format!("--log-filter={}", self.log_filter));
+        arguments.extend(node.is_relay().then(|| "--relay".to_owned()));
+        arguments.extend_from_slice(extra_arguments);
+        // Explicit keys override pins of proxy ports that an earlier run used for other nodes.
+        for link in self.links.iter().filter(|link| link.dialler == node) {
+            arguments.push(format!("--peer={}@{}", self.peer_keys[&link.target], link.proxy.address()));
+        }
+        let paths = &self.paths;
+        let process = NodeProcess::spawn(&paths.executable, &paths.get_node_directory(node), arguments, &paths.get_log_path(node))
+            .with_context(|| format!("cannot start {node:?} with {:?}", paths.executable))?;
+        let client = process.client();
+        for link in self.links.iter().filter(|link| link.target == node) {
+            link.proxy.set_target(client.endpoint().listen.parse()?);
+        }
+        let address = get_string(&client.get("/v1/status")?, "peer_address")?;
+        let (key, _) = address.split_once('@').context("peer_address has no key")?;
+        self.peer_keys.insert(node, key.to_owned());
+        self.clients.write().insert(node, client.clone());
+        self.processes.insert(node, process);
+        Ok(())
+    }
+
+    pub(super) fn attach_node(&mut self, node: Node) {
+        self.attached.insert(node);
+        self.update_proxies();
+    }
+
+    /// Sends SIGKILL to those of `nodes` that have a process, before it waits for any of them.
+    pub(super) fn kill_nodes(&mut self, nodes: &[Node]) -> Result<()> {
+        self.check_processes()?;
+        for node in nodes {
+            self.clients.write().remove(node);
+            self.send_signal(*node, Signal::SIGKILL)?;
+            self.attached.remove(node);
+            self.paused.remove(node);
+        }
+        self.update_proxies();
+        self.processes.retain(|node, _| !nodes.contains(node));
+        Ok(())
+    }
+
+    pub(super) fn pause_node(&mut self, node: Node) -> Result<()> {
+        self.paused.insert(node);
+        self.send_signal(node, Signal::SIGSTOP)
+    }
+
+    pub(super) fn resume_node(&mut self, node: Node) -> Result<()> {
+        self.paused.remove(&node);
+        self.send_signal(node, Signal::SIGCONT)
+    }
+
+    /// Lists the dialling node and the target of each link.
+    pub(super) fn list_links(&self) -> Vec<(Node, Node)> {
+        self.links.iter().map(|link| (link.dialler, link.target)).collect()
+    }
+
+    pub(super) fn set_link_state(&mut self, ends: (Node, Node), state: LinkState) {
+        for link in self.links.iter_mut().filter(|link| (link.dialler, link.target) == ends) {
+            link.state = state;
+        }
+        self.update_proxies();
+    }
+
+    /// Returns the bytes that all links have carried.
+    pub(super) fn count_link_bytes(&self) -> u64 {
+        self.links.iter().map(|link| link.proxy.byte_count()).sum()
+    }
+
+    /// Lists the sets of responsive nodes that are joined by links that work in both directions.
+    pub(super) fn list_components(&self) -> Vec<Vec<Node>> {
+        let responsive = &self.attached - &self.paused;
+        let mut sets = UnionFind::new(NODES.len());
+        for link in &self.links {
+            if link.state == LinkState::Connected && responsive.contains(&link.dialler) && responsive.contains(&link.target) {
+                sets.union(link.dialler as usize, link.target as usize);
+            }
+        }
+        let mut components = BTreeMap::<usize, Vec<Node>>::new();
+        for node in responsive {
+            components.entry(sets.find(node as usize)).or_default().push(node);
+        }
+        components.into_values().collect()
+    }
+
+    /// Fails if a node exited by itself.
+    fn check_processes(&mut self) -> Result<()> {
+        for (node, process) in &mut self.processes {
+            if let Some(status) = process.try_wait()? {
+                bail!("{node:?} exited with {status}");
+            }
+        }
+        Ok(())
+    }
+
+    fn send_signal(&self, node: Node, signal: Signal) -> Result<()> {
+        if let Some(process) = self.processes.get(&node) {
+            kill(Pid::from_raw(process.id().try_into()?), signal)?;
+        }
+        Ok(())
+    }
+
+    fn update_proxies(&self) {
+        for link in &self.links {
+            let is_attached = self.attached.contains(&link.dialler) && self.attached.contains(&link.target);
+            link.proxy.set_state(if is_attached { link.state } else { LinkState::Disconnected });
+        }
+    }
+}

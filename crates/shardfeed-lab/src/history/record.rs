@@ -1,0 +1,127 @@
+//! The history: what clients sent and received, as one JSON record per line.
+
+use std::collections::HashMap;
+use std::fs::File;
+use std::io::{Read, Write};
+use std::path::Path;
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use parking_lot::{MappedMutexGuard, Mutex, MutexGuard};
+use serde::{Deserialize, Serialize};
+
+use super::checker::Checker;
+use super::layout::{Feed, Node};
+
+/// The number of [`Record::Entry`] records that precede an entry's own.
+pub(super) type EntryIndex = usize;
+
+/// The API's identification of an entry.
+#[derive(Debug, Clone, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub(super) struct Receipt {
+    pub entry_id: String,
+    pub log_id: String,
+    pub sequence: u64,
+}
+
+/// An entry as a response described it.
+#[derive(Debug, Clone, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub(super) struct Entry {
+    pub receipt: Receipt,
+    /// A hash of the author, group and content, which is unique to one write.
+    pub digest: String,
+}
+
+/// One event. The order of records is the order in real time.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub(super) enum Record {
+    /// Defines the next [`EntryIndex`].
+    Entry(Entry),
+    /// A client is about to send one request with these digests.
+    Submitted { node: Node, writes: Vec<(String, Feed)> },
+    /// The node confirmed a request.
+    Acknowledged { node: Node, entries: Vec<EntryIndex> },
+    /// The node answered a request with an error.
+    Refused { node: Node, digests: Vec<String>, message: String },
+    /// The node showed one timeline page, and marked some of it as stored on a peer.
+    Timeline { node: Node, entries: Vec<EntryIndex>, stored_elsewhere: Vec<EntryIndex> },
+    /// The node listed all its entries. The first page was requested after `start_index` records.
+    Listed { node: Node, start_index: usize, entries: Vec<EntryIndex> },
+    /// Every node was restarted without links and has listed its entries since.
+    Isolated,
+    /// These nodes were connected until their lists agreed or the delivery timeout expired.
+    Connected { nodes: Vec<Node>, duration_ms: u64 },
+}
+
+struct State {
+    file: File,
+    indexes: HashMap<Entry, EntryIndex>,
+    checker: Checker,
+}
+
+impl State {
+    fn apply_record(&mut self, record: Record) {
+        if let Record::Entry(entry) = &record {
+            self.indexes.insert(entry.clone(), self.indexes.len());
+        }
+        self.checker.check_record(record);
+    }
+
+    fn append_record(&mut self, record: Record) -> Result<()> {
+        let mut line = serde_json::to_vec(&record)?;
+        line.push(b'\n');
+        self.file.write_all(&line).context("cannot append to the history")?;
+        self.apply_record(record);
+        Ok(())
+    }
+}
+
+/// A history file and the checker that has consumed it.
+pub(super) struct History(Mutex<State>);
+
+impl History {
+    /// Opens or creates the file at `path` and replays it. An incomplete last line is discarded.
+    pub(super) fn open(path: &Path) -> Result<Self> {
+        let mut file = File::options().create(true).read(true).append(true).open(path)
+            .with_context(|| format!("cannot open {path:?}"))?;
+        let mut bytes = Vec::new();
+        file.read_to_end(&mut bytes)?;
+        let length = bytes.iter().rposition(|&byte| byte == b'\n').map_or(0, |index| index + 1);
+        file.set_len(length as u64)?;
+        let mut state = State { file, indexes: HashMap::new(), checker: Checker::default() };
+        for record in serde_json::Deserializer::from_slice(&bytes[..length]).into_iter() {
+            state.apply_record(record.with_context(|| format!("invalid record in {path:?}"))?);
+        }
+        Ok(Self(Mutex::new(state)))
+    }
+
+    pub(super) fn append_record(&self, record: Record) -> Result<()> {
+        self.0.lock().append_record(record)
+    }
+
+    /// Returns the index of `entry`, and records the entry if it is new.
+    pub(super) fn intern_entry(&self, entry: Entry) -> Result<EntryIndex> {
+        let mut state = self.0.lock();
+        if let Some(&index) = state.indexes.get(&entry) {
+            return Ok(index);
+        }
+        state.append_record(Record::Entry(entry))?;
+        Ok(state.indexes.len() - 1)
+    }
+
+    /// Appends [`Record::Connected`] if the lists of `nodes` agree or `is_expired` is set, and
+    /// returns whether it did.
+    pub(super) fn record_delivery(&self, nodes: &[Node], duration: Duration, is_expired: bool) -> Result<bool> {
+        let mut state = self.0.lock();
+        let is_final = is_expired || state.checker.check_delivery(nodes).is_ok();
+        if is_final {
+            state.append_record(Record::Connected { nodes: nodes.to_vec(), duration_ms: duration.as_millis().try_into()? })?;
+        }
+        Ok(is_final)
+    }
+
+    pub(super) fn lock_checker(&self) -> MappedMutexGuard<'_, Checker> {
+        MutexGuard::map(self.0.lock(), |state| &mut state.checker)
+    }
+}

@@ -1,0 +1,186 @@
+//! Checks P3: searches what each node decoded from its links, and every file that it wrote, for
+//! the identifiers and contents of the groups that it is not in.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::fs::{self, File};
+use std::io::{BufRead, BufReader};
+use std::path::Path;
+
+use aho_corasick::AhoCorasick;
+use anyhow::{Context, Result, ensure};
+use data_encoding::HEXLOWER;
+use serde::{Deserialize, Serialize};
+use shardfeed_core::{SeededRng, Topic};
+use shardfeed_store::{LogKind, Store};
+use walkdir::WalkDir;
+
+use super::layout::{Group, NODES, Node};
+use super::network::Paths;
+use super::setup::{GroupManifest, Manifest};
+
+/// Values are found by fragments of this length, so that truncated identifiers are found too.
+const FRAGMENT_BYTES: usize = 8;
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum SecretKind {
+    GroupId,
+    GroupName,
+    LogId,
+    /// The hash or signature of an announcement or a membership operation.
+    ControlEntry,
+    EntryHash,
+    Signature,
+    Ciphertext,
+    Plaintext,
+}
+
+use SecretKind::*;
+
+/// What the excluded node learned as a member. All messages are written after its exclusion.
+const KNOWN_BEFORE_EXCLUSION: [SecretKind; 4] = [GroupId, GroupName, LogId, ControlEntry];
+/// The positive controls: what the search must find on every member.
+const EXPECTED_ON_LINKS: [SecretKind; 3] = [ControlEntry, Signature, Ciphertext];
+const EXPECTED_ON_DISK: [SecretKind; 7] = [GroupId, GroupName, LogId, ControlEntry, EntryHash, Signature, Ciphertext];
+
+/// How much was searched.
+#[derive(Debug, Default, Serialize)]
+pub(super) struct SecrecyCoverage {
+    fragment_count: usize,
+    disk_bytes: usize,
+    /// The decrypted messages of links.
+    pub link_message_bytes: usize,
+    /// The contents of the circuits and multicast frames that the nodes could decrypt.
+    inner_message_bytes: usize,
+}
+
+/// A line of a node's log. `bytes` is present in the lines of the `shardfeed_wire` target.
+#[derive(Deserialize)]
+struct LogLine<'a> {
+    bytes: &'a str,
+    protocol: Option<&'a str>,
+}
+
+type Findings = BTreeSet<(Group, SecretKind)>;
+type Fragments = BTreeMap<Vec<u8>, (Group, SecretKind)>;
+
+struct Scanner {
+    automaton: AhoCorasick,
+    labels: Vec<(Group, SecretKind)>,
+    coverage: SecrecyCoverage,
+}
+
+/// Searches the logs and data directories of all nodes, none of which may be running.
+pub(super) fn check_secrecy(paths: &Paths, manifest: &Manifest, rng: &mut SeededRng) -> Result<SecrecyCoverage> {
+    let mut fragments = Fragments::new();
+    for (&group, manifest) in &manifest.groups {
+        // This node is in every group, so opening its store destroys no evidence.
+        let store = Store::open(&paths.get_node_directory(Node::Member), rng)?;
+        let secrets = list_secrets(&store, manifest)?.into_iter();
+        fragments.extend(secrets.map(|(kind, fragment)| (fragment, (group, kind))));
+    }
+    let mut scanner = Scanner::new(fragments)?;
+    let mut violations = Vec::new();
+    for node in NODES {
+        let received = scanner.scan_log(&paths.get_log_path(node))?;
+        let stored = scanner.scan_directory(&paths.get_node_directory(node))?;
+        for &group in manifest.groups.keys() {
+            violations.extend(check_findings(node, group, &received, "links", &EXPECTED_ON_LINKS));
+            violations.extend(check_findings(node, group, &stored, "files", &EXPECTED_ON_DISK));
+        }
+    }
+    ensure!(violations.is_empty(), "{}", violations.join("\n"));
+    Ok(scanner.coverage)
+}
+
+/// Describes a leak to a non-member, or a failed positive control on a member.
+fn check_findings(node: Node, group: Group, findings: &Findings, source: &str, expected_on_member: &[SecretKind]) -> Option<String> {
+    if group.list_members().contains(&node) {
+        let missing = expected_on_member.iter().find(|&&kind| !findings.contains(&(group, kind)))?;
+        return Some(format!("positive control: no {missing:?} of the {group:?} group in the {source} of {node:?}"));
+    }
+    let is_former_member = (node, group) == (Node::Excluded, Group::Large);
+    let leaked: Vec<_> = findings
+        .iter()
+        .filter(|(other, kind)| *other == group && !(is_former_member && KNOWN_BEFORE_EXCLUSION.contains(kind)))
+        .map(|(_, kind)| kind)
+        .collect();
+    (!leaked.is_empty()).then(|| format!("P3: the {source} of {node:?} contain {leaked:?} of the {group:?} group"))
+}
+
+/// Lists a fragment of each value that a member's `store` holds for the group.
+fn list_secrets(store: &Store, manifest: &GroupManifest) -> Result<Vec<(SecretKind, Vec<u8>)>> {
+    let group_id: shardfeed_core::GroupId = manifest.group_id.parse()?;
+    let mut secrets = vec![(GroupName, manifest.name.clone().into_bytes()), (Plaintext, manifest.marker.clone().into_bytes())];
+    let mut add_value = |kind, value: &[u8]| {
+        let fragment = &value[..FRAGMENT_BYTES];
+        secrets.extend([(kind, fragment.to_vec()), (kind, HEXLOWER.encode(fragment).into_bytes())]);
+    };
+    add_value(GroupId, &group_id.0);
+    for log in store.list_topic_logs(&Topic::Group(group_id))? {
+        let (hash_kind, signature_kind) = match log.kind {
+            LogKind::Group => (EntryHash, Signature),
+            LogKind::Membership | LogKind::Shard => (ControlEntry, ControlEntry),
+            // A member's root is public.
+            _ => continue,
+        };
+        // A private shard may announce the logs of several groups.
+        if log.kind != LogKind::Shard {
+            add_value(LogId, &log.head.log_id.0);
+        }
+        for entry in store.read_entries(log.key, 0..=u64::MAX)? {
+            add_value(hash_kind, &entry.hash.0);
+            if let Some(signature) = entry.signature {
+                add_value(signature_kind, &signature);
+            }
+            if log.kind == LogKind::Group {
+                add_value(Ciphertext, entry.payload.last_chunk::<FRAGMENT_BYTES>().context("a payload is too short")?);
+            }
+        }
+    }
+    Ok(secrets)
+}
+
+impl Scanner {
+    fn new(fragments: Fragments) -> Result<Self> {
+        Ok(Self {
+            automaton: AhoCorasick::new(fragments.keys())?,
+            coverage: SecrecyCoverage { fragment_count: fragments.len(), ..Default::default() },
+            labels: fragments.into_values().collect(),
+        })
+    }
+
+    fn scan_bytes(&self, bytes: &[u8], findings: &mut Findings) {
+        findings.extend(self.automaton.find_overlapping_iter(bytes).map(|found| self.labels[found.pattern()]));
+    }
+
+    fn scan_log(&mut self, path: &Path) -> Result<Findings> {
+        let mut findings = Findings::new();
+        for line in BufReader::new(File::open(path)?).split(b'\n') {
+            let line = line?;
+            self.scan_bytes(&line, &mut findings);
+            if let Ok(LogLine { bytes, protocol }) = serde_json::from_slice(&line) {
+                let message = HEXLOWER.decode(bytes.as_bytes())?;
+                self.scan_bytes(&message, &mut findings);
+                match protocol {
+                    Some(_) => self.coverage.link_message_bytes += message.len(),
+                    None => self.coverage.inner_message_bytes += message.len(),
+                }
+            }
+        }
+        Ok(findings)
+    }
+
+    fn scan_directory(&mut self, directory: &Path) -> Result<Findings> {
+        let mut findings = Findings::new();
+        for entry in WalkDir::new(directory) {
+            let entry = entry?;
+            self.scan_bytes(entry.file_name().as_encoded_bytes(), &mut findings);
+            if entry.file_type().is_file() {
+                let bytes = fs::read(entry.path())?;
+                self.scan_bytes(&bytes, &mut findings);
+                self.coverage.disk_bytes += bytes.len();
+            }
+        }
+        Ok(findings)
+    }
+}

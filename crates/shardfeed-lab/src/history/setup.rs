@@ -1,0 +1,87 @@
+//! Creates the users, follows and groups of the layout through the API.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use serde::{Deserialize, Serialize};
+use serde_json::{Value, json};
+use shardfeed_cli::poll_until;
+
+use super::calls::{generate_token, get_string};
+use super::layout::{FOLLOWS, GROUPS, Group, NODES, Node};
+use super::network::Network;
+
+const SETUP_STEP_TIMEOUT: Duration = Duration::from_secs(120);
+
+/// The identifiers that the nodes chose.
+#[derive(Debug, Serialize, Deserialize)]
+pub(super) struct Manifest {
+    pub user_ids: BTreeMap<Node, String>,
+    pub groups: BTreeMap<Group, GroupManifest>,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub(super) struct GroupManifest {
+    pub group_id: String,
+    pub name: String,
+    /// A random string that is part of each message.
+    pub marker: String,
+}
+
+/// Starts every node in an empty directory and returns when all memberships have converged.
+pub(super) fn create_population(network: &mut Network) -> Result<Manifest> {
+    let mut user_ids = BTreeMap::new();
+    for node in NODES {
+        let mut arguments = Vec::new();
+        if node.get_primary() != node {
+            let response = network.get_client(node.get_primary())?.post("/v1/devices/link-codes", &json!({}))?;
+            arguments.push(format!("--link={}", get_string(&response, "code")?));
+            // Linking needs a path to the primary during start-up.
+            network.attach_node(node);
+        }
+        network.start_node(node, &arguments)?;
+        network.attach_node(node);
+        let status = network.get_client(node.get_primary())?.get("/v1/status")?;
+        user_ids.insert(node, get_string(&status, "user_id")?);
+    }
+    for (follower, author) in FOLLOWS {
+        network.get_client(follower)?.put(&format!("/v1/follows/{}", user_ids[&author]), &json!({}))?;
+    }
+    let groups = GROUPS.into_iter().map(|group| Ok((group, create_group(network, &user_ids, group)?))).collect::<Result<_>>()?;
+    Ok(Manifest { user_ids, groups })
+}
+
+fn create_group(network: &Network, user_ids: &BTreeMap<Node, String>, group: Group) -> Result<GroupManifest> {
+    let members = group.list_members();
+    let founder = network.get_client(members[0])?;
+    let name = generate_token();
+    let group_id = get_string(&founder.post("/v1/groups", &json!({"name": name}))?, "group_id")?;
+    let path = format!("/v1/groups/{group_id}");
+    let add_member = |node: Node| {
+        let invitation = founder.post(&format!("{path}/members"), &json!({"user_id": user_ids[&node]}))?;
+        network.get_client(node)?.post("/v1/groups/join", &json!({"invite_code": invitation["invite_code"]}))?;
+        wait_for_field(network, node, &path, "state", json!("member"))
+    };
+    let wait_for_roster = |user_count: usize| {
+        members.iter().try_for_each(|&node| {
+            wait_for_field(network, node, &path, "state", json!("member"))?;
+            wait_for_field(network, node, &path, "member_count", json!(user_count))
+        })
+    };
+    let users: Vec<Node> = members.iter().copied().filter(|&node| node.get_primary() == node).collect();
+    users[1..].iter().copied().try_for_each(add_member)?;
+    if group == Group::Large {
+        add_member(Node::Excluded)?;
+        wait_for_roster(users.len() + 1)?;
+        founder.delete(&format!("{path}/members/{}", user_ids[&Node::Excluded]))?;
+    }
+    wait_for_roster(users.len())?;
+    Ok(GroupManifest { group_id, name, marker: generate_token() })
+}
+
+fn wait_for_field(network: &Network, node: Node, path: &str, field: &str, expected: Value) -> Result<()> {
+    let client = network.get_client(node)?;
+    poll_until(SETUP_STEP_TIMEOUT, || (client.get(path).ok()?[field] == expected).then_some(()))
+        .with_context(|| format!("P4: {field} of {path} on {node:?} is not {expected} after {SETUP_STEP_TIMEOUT:?}"))
+}
