@@ -94,7 +94,10 @@ impl Router {
         self.next_circuit_id += 1;
         for side in &mut sides {
             match side {
-                Side::Local(_) => drop(self.unflushed_circuits.insert(id)),
+                Side::Local(end) => {
+                    self.opening_keys.extend(end.opening_key);
+                    self.unflushed_circuits.insert(id);
+                }
                 Side::Link(leg) => {
                     self.get_neighbour_mut(leg.link)
                         .circuits
@@ -247,6 +250,12 @@ impl Router {
 
     fn remove_circuit(&mut self, id: CircuitId, is_finished: bool) -> Option<Circuit> {
         let mut circuit = self.circuits.remove(&id)?;
+        if let Some(key) = circuit
+            .get_local_end_mut()
+            .and_then(|(_, end)| end.opening_key)
+        {
+            self.opening_keys.remove(&key);
+        }
         for leg in circuit.iter_legs() {
             self.get_neighbour_mut(leg.link)
                 .circuits

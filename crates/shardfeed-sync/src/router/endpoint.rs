@@ -18,6 +18,9 @@ pub(super) const MAX_RECORD_BYTES: usize = 8 * 1024;
 const PROLOGUE: &[u8] = b"shardfeed circuit 1";
 const EPHEMERAL_KEY_BYTES: usize = 32;
 
+/// The public key at the start of a handshake message.
+pub(super) type EphemeralKey = [u8; EPHEMERAL_KEY_BYTES];
+
 #[derive(Debug, thiserror::Error)]
 pub(super) enum EndpointError {
     #[error("Noise failure: {0}")]
@@ -80,6 +83,11 @@ impl Endpoint {
             in_flight_bytes: 0,
             uncredited_bytes: 0,
         }
+    }
+
+    /// Returns the ephemeral key in the handshake message that is waiting to be sent.
+    pub(super) fn get_unsent_key(&self) -> Option<EphemeralKey> {
+        self.handshake_record.as_ref()?.first_chunk().copied()
     }
 
     pub(super) fn is_established(&self) -> bool {

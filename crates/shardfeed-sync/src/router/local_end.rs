@@ -3,7 +3,7 @@
 use shardfeed_core::Instant;
 
 use super::circuit::{Circuit, Side};
-use super::endpoint::{Endpoint, Received};
+use super::endpoint::{Endpoint, EphemeralKey, Received};
 use super::keys::ChannelKey;
 use super::probe::Nonce;
 use super::tunnel::describe_tunnel_peer;
@@ -22,6 +22,8 @@ pub(super) enum Purpose {
 
 pub(super) struct LocalEnd {
     endpoint: Endpoint,
+    /// Set if this end starts the handshake.
+    pub(super) opening_key: Option<EphemeralKey>,
     purpose: Purpose,
     role: Role,
     /// Whether the owner has closed the circuit or been told that it is closed.
@@ -38,7 +40,7 @@ impl LocalEnd {
 
 impl Circuit {
     /// Returns the local end with its side index.
-    fn get_local_end_mut(&mut self) -> Option<(usize, &mut LocalEnd)> {
+    pub(super) fn get_local_end_mut(&mut self) -> Option<(usize, &mut LocalEnd)> {
         self.sides
             .iter_mut()
             .enumerate()
@@ -119,8 +121,10 @@ impl Router {
             Purpose::Tunnel => self.config.local_key.0.to_vec(),
             Purpose::ProbeAnswer(nonce) => self.sign_probe(&nonce),
         };
+        let endpoint = Endpoint::new(&key, starts_handshake, handshake_payload, &mut self.rng);
         Some(Side::Local(Box::new(LocalEnd {
-            endpoint: Endpoint::new(&key, starts_handshake, handshake_payload, &mut self.rng),
+            opening_key: endpoint.get_unsent_key(),
+            endpoint,
             purpose,
             // The end that answers the handshake completes it first, so it opens the session.
             role: if starts_handshake {
@@ -144,6 +148,17 @@ impl Router {
         };
         self.unflushed_circuits.insert(circuit);
         match signal {
+            // A stale route or a lying forwarder can return a circuit to its origin, which would
+            // then confirm to itself that a peer has stored its entries.
+            Signal::Data(record)
+                if !end.endpoint.is_established()
+                    && record
+                        .first_chunk()
+                        .is_some_and(|key| self.opening_keys.contains(key)) =>
+            {
+                tracing::debug!(circuit = circuit.0, "circuit returned to its origin");
+                return false;
+            }
             Signal::Data(record) => match end.endpoint.handle_record(record) {
                 Ok(Received::Handshake {
                     handshake_hash,

@@ -89,6 +89,8 @@ pub struct Router {
     scheduler: Scheduler,
     circuits: BTreeMap<CircuitId, Circuit>,
     next_circuit_id: u64,
+    /// The ephemeral keys of the circuits whose handshake this node started.
+    opening_keys: BTreeSet<endpoint::EphemeralKey>,
     /// Circuits whose local end may have something to send.
     unflushed_circuits: BTreeSet<CircuitId>,
     sweep_at: Option<Instant>,
@@ -126,6 +128,7 @@ impl Router {
             scheduler: Scheduler::default(),
             circuits: BTreeMap::new(),
             next_circuit_id: 0,
+            opening_keys: BTreeSet::new(),
             unflushed_circuits: BTreeSet::new(),
             sweep_at: None,
             tunnel: Tunnel::Unneeded,

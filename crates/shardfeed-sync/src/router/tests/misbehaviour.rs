@@ -13,6 +13,7 @@ use crate::LinkId;
 use crate::router::endpoint::{MAX_RECORD_BYTES, WINDOW_BYTES};
 use crate::router::keys::{ChannelKey, ChannelName, Possession, Tag};
 use crate::router::limits::{MAX_CHANNELS_PER_LINK, MAX_CIRCUITS_PER_LINK, MULTICAST_BURST_BYTES};
+use crate::router::local_end::Purpose;
 use crate::router::wire::{Destination, Frame, Multicast, OpenRequest, Signal};
 use crate::router::{Router, RouterError};
 
@@ -274,4 +275,44 @@ proptest! {
         fixture.network.run_for(seconds(60));
         prop_assert_eq!(fixture.get_relay().get_status().channel_count, 1);
     }
+}
+
+#[test]
+fn a_circuit_that_returns_to_its_origin_is_refused() {
+    let Fixture {
+        mut network, link, ..
+    } = Fixture::new();
+    let (now, author) = (network.now, network.links[&link][0]);
+    let node = &mut network.nodes[author];
+    let channel = node.channels[&0];
+    let alias = node
+        .router
+        .uplink
+        .as_ref()
+        .unwrap()
+        .get_alias(channel)
+        .unwrap();
+    let destination = Destination::Subtree {
+        alias,
+        is_retry: false,
+    };
+    node.router
+        .open_local_circuit(link, Purpose::Channel(channel), destination);
+    let mut reflected_count = 0;
+    while let Some((_, message)) = node.router.poll_transmit(link, true) {
+        let mut remaining = &message[..];
+        while let Ok((mut frame, rest)) = Frame::decode(remaining) {
+            remaining = rest;
+            if let Frame::Open { number, .. } | Frame::Circuit { number, .. } = &mut frame {
+                *number ^= 1;
+                node.router
+                    .handle_message(now, link, &encode_value(&frame))
+                    .unwrap();
+                reflected_count += 1;
+            }
+        }
+    }
+    node.dispatch_events(now);
+    assert!(reflected_count >= 2, "the handshake was not reflected");
+    assert_eq!(node.opened_circuit_count, 0);
 }
