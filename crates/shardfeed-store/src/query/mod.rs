@@ -90,6 +90,8 @@ pub struct EntryCursor {
     pub position: u64,
     /// The sequence in the log.
     pub sequence: u64,
+    /// The last arrival position that later pages include.
+    pub snapshot_position: u64,
 }
 
 /// The part of an entry query's result to return.
@@ -126,6 +128,7 @@ impl EntryRange {
             order_ms: get_field(|cursor| cursor.order_ms),
             position: get_field(|cursor| cursor.position),
             sequence: get_field(|cursor| cursor.sequence),
+            snapshot_position: get_field(|cursor| cursor.snapshot_position),
         }
     }
 }
@@ -219,12 +222,13 @@ impl Store {
     }
 
     /// Collects a page from the rows of `source`, keeping of each log the prefix that
-    /// `compute_length` returns.
+    /// `compute_length` returns and that had arrived at `snapshot_position`.
     fn select_entries(
         &self,
         source: &str,
         parameters: impl Params,
         limit: usize,
+        snapshot_position: u64,
         compute_length: impl Fn(&LogRow) -> Result<u64, StoreError>,
     ) -> Result<EntryPage, StoreError> {
         let mut page = EntryPage {
@@ -248,8 +252,9 @@ impl Store {
                     order_ms: row.get(7)?,
                     position: row.get(8)?,
                     sequence: row.get(0)?,
+                    snapshot_position,
                 };
-                if cursor.sequence > *length {
+                if cursor.sequence > *length || cursor.position > snapshot_position {
                     return Ok(ControlFlow::Continue(()));
                 }
                 if page.items.len() >= limit || payload_bytes >= PAGE_PAYLOAD_BYTES_MAX {

@@ -21,9 +21,13 @@ impl Store {
         limit: usize,
     ) -> Result<Vec<ContentEntry>, StoreError> {
         let source = "FROM entries WHERE position > ? AND order_ms IS NOT NULL ORDER BY position";
-        let page = self.select_entries(source, [self.counters.search_position], limit, |_| {
-            Ok(u64::MAX)
-        })?;
+        let page = self.select_entries(
+            source,
+            [self.counters.search_position],
+            limit,
+            u64::MAX,
+            |_| Ok(u64::MAX),
+        )?;
         if page.items.is_empty() {
             self.counters.search_position = self.counters.position;
         }
@@ -63,7 +67,7 @@ impl Store {
             format!("\"{}\"", escaped_terms.join("\" \"")),
             range.get_start().position,
         );
-        self.select_entries(&source, parameters, range.limit, |log| {
+        self.select_entries(&source, parameters, range.limit, u64::MAX, |log| {
             self.compute_shown_length(filter, log)
         })
     }

@@ -8,7 +8,7 @@ use std::collections::{HashMap, hash_map::Entry};
 use shardfeed_core::codec::encode_value;
 use shardfeed_core::{GroupId, LogId, Topic, UserId};
 
-use super::{EntryFilter, EntryPage, EntryRange};
+use super::{EntryFilter, EntryPage, EntryRange, Order};
 use crate::{LogKey, LogRow, Store, StoreError};
 
 /// The number of entries that are sorted in memory at a time when a query updates the index.
@@ -51,7 +51,7 @@ impl Store {
                 self.find_filtered_log(filter, log_id)?.map(|log| log.key.0),
                 start.sequence,
             );
-            return self.select_entries(&source, parameters, range.limit, |log| {
+            return self.select_entries(&source, parameters, range.limit, u64::MAX, |log| {
                 self.compute_shown_length(filter, log)
             });
         }
@@ -72,18 +72,26 @@ impl Store {
                    ORDER BY order_ms {direction}, position {direction} LIMIT -1)
              CROSS JOIN entries USING (position)"
         );
+        // A late entry can sort before the cursor while its successors sort after it. Ascending
+        // pages therefore omit all that arrived after the first page, or they would show a gap.
+        let snapshot_position = match (range.order, range.after) {
+            (Order::OldestFirst, None) => self.counters.position,
+            _ => start.snapshot_position,
+        };
         let indexed_position = self.counters.timeline_position;
         Ok(merge_pages(
             self.select_entries(
                 &indexed,
                 (feed, start.order_ms, start.position),
                 range.limit,
+                snapshot_position,
                 compute_length,
             )?,
             self.select_entries(
                 &unindexed,
                 (indexed_position, start.order_ms, start.position),
                 range.limit,
+                snapshot_position,
                 compute_length,
             )?,
             range,
@@ -149,7 +157,7 @@ fn merge_pages(mut page: EntryPage, other: EntryPage, range: EntryRange) -> Entr
     let page_ends = [page.next, other.next];
     page.items.extend(other.items);
     page.items.sort_by_key(|item| item.cursor);
-    if range.order == super::Order::NewestFirst {
+    if range.order == Order::NewestFirst {
         page.items.reverse();
     }
     let end_index = page

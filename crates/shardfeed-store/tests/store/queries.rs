@@ -49,6 +49,26 @@ fn future_timestamp_is_ordered_by_arrival() {
 }
 
 #[test]
+fn entries_that_arrive_between_pages_cause_no_gap() {
+    let mut store = create_store();
+    let mut early = insert_log(&mut store, 0, AUTHOR, "posts");
+    let mut late = insert_log(&mut store, 1, OTHER_AUTHOR, "posts");
+    for time in [20, 30] {
+        append_entry(&mut store, &mut early, time);
+    }
+    let (filter, mut range) = (
+        EntryFilter::default(),
+        EntryRange::new(Order::OldestFirst, 1),
+    );
+    range.after = store.list_entries(&filter, range).unwrap().next;
+    for time in [10, 40] {
+        append_entry(&mut store, &mut late, time);
+    }
+    assert_eq!(list_all_pages(&mut store, &filter, range), [(early.key, 2)]);
+    assert_eq!(list_visible(&mut store).len(), 4);
+}
+
+#[test]
 fn cutoff_fork_erasure_and_block_hide_entries() {
     let mut store = create_store();
     let mut log = insert_group_log(&mut store, 0, AUTHOR);
