@@ -1,6 +1,7 @@
 //! The `shardfeed-lab` binary.
 
 use std::io::IsTerminal;
+use std::path::Path;
 use std::process::ExitCode;
 
 use clap::Parser;
@@ -38,6 +39,14 @@ fn run_command(command: Command) -> anyhow::Result<()> {
 }
 
 fn main() -> ExitCode {
+    // Through a link named `shardfeed` this binary is the node, because Cargo does not build
+    // another package's binary for this package's tests.
+    if std::env::args_os()
+        .next()
+        .is_some_and(|path| Path::new(&path).ends_with("shardfeed"))
+    {
+        return shardfeed_cli::run_program();
+    }
     tracing_subscriber::fmt()
         .with_env_filter(EnvFilter::from_default_env())
         .with_ansi(std::io::stderr().is_terminal())

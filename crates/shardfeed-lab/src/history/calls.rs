@@ -21,20 +21,42 @@ impl RecordingClient<'_> {
     /// Writes one entry to each of `feeds` in one request.
     pub(super) fn write_entries(&self, feeds: &[Feed], padding_length: usize) -> Result<()> {
         let node = self.node;
-        let bodies: Vec<Value> = feeds.iter().map(|&feed| self.create_body(feed, padding_length)).collect();
-        let digests: Vec<String> = bodies.iter().map(|body| compute_digest(&self.manifest.user_ids[&node], body)).collect();
+        let bodies: Vec<Value> = feeds
+            .iter()
+            .map(|&feed| self.create_body(feed, padding_length))
+            .collect();
+        let digests: Vec<String> = bodies
+            .iter()
+            .map(|body| compute_digest(&self.manifest.user_ids[&node], body))
+            .collect();
         let writes = digests.iter().cloned().zip(feeds.iter().copied()).collect();
-        self.history.append_record(Record::Submitted { node, writes })?;
+        self.history
+            .append_record(Record::Submitted { node, writes })?;
         let response = match bodies.as_slice() {
-            [body] => self.client.post("/v1/entries", body).map(|receipt| json!({"entries": [receipt]})),
-            _ => self.client.post("/v1/entries/batch", &json!({"entries": bodies})),
+            [body] => self
+                .client
+                .post("/v1/entries", body)
+                .map(|receipt| json!({"entries": [receipt]})),
+            _ => self
+                .client
+                .post("/v1/entries/batch", &json!({"entries": bodies})),
         };
         let record = match response {
-            Err(ClientError::Api { message, .. }) => Record::Refused { node, digests, message },
+            Err(ClientError::Api { message, .. }) => Record::Refused {
+                node,
+                digests,
+                message,
+            },
             response => {
                 let receipts = Vec::<Receipt>::deserialize(&response?["entries"])?;
-                let entries = receipts.into_iter().zip(digests).map(|(receipt, digest)| self.history.intern_entry(Entry { receipt, digest }));
-                Record::Acknowledged { node, entries: entries.collect::<Result<_>>()? }
+                let entries = receipts
+                    .into_iter()
+                    .zip(digests)
+                    .map(|(receipt, digest)| self.history.intern_entry(Entry { receipt, digest }));
+                Record::Acknowledged {
+                    node,
+                    entries: entries.collect::<Result<_>>()?,
+                }
             }
         };
         self.history.append_record(record)
@@ -44,16 +66,25 @@ impl RecordingClient<'_> {
     pub(super) fn read_timeline(&self, feed: Option<Feed>) -> Result<()> {
         let filter = feed.map(|feed| match feed {
             Feed::Posts(author) => ("author", Some(self.manifest.user_ids[&author].clone())),
-            Feed::Group(group) => ("group_id", Some(self.manifest.groups[&group].group_id.clone())),
+            Feed::Group(group) => (
+                "group_id",
+                Some(self.manifest.groups[&group].group_id.clone()),
+            ),
         });
-        let page = self.client.get(&append_query("/v1/timeline?limit=20", filter))?;
+        let page = self
+            .client
+            .get(&append_query("/v1/timeline?limit=20", filter))?;
         let (mut entries, mut stored_elsewhere) = (Vec::new(), Vec::new());
         for item in get_entries(&page)? {
             let index = self.intern_item(item)?;
             entries.push(index);
             stored_elsewhere.extend((item["stored_elsewhere"] == true).then_some(index));
         }
-        self.history.append_record(Record::Timeline { node: self.node, entries, stored_elsewhere })
+        self.history.append_record(Record::Timeline {
+            node: self.node,
+            entries,
+            stored_elsewhere,
+        })
     }
 
     /// Lists all entries of the node in pages of `page_size`.
@@ -68,7 +99,11 @@ impl RecordingClient<'_> {
             }
             after = page["next"].as_str().map(str::to_owned);
             if after.is_none() {
-                return self.history.append_record(Record::Listed { node: self.node, start_index, entries });
+                return self.history.append_record(Record::Listed {
+                    node: self.node,
+                    start_index,
+                    entries,
+                });
             }
         }
     }
@@ -85,23 +120,34 @@ impl RecordingClient<'_> {
     }
 
     fn intern_item(&self, item: &Value) -> Result<EntryIndex> {
-        self.history.intern_entry(Entry { receipt: Receipt::deserialize(item)?, digest: compute_digest(&get_string(item, "author")?, item) })
+        self.history.intern_entry(Entry {
+            receipt: Receipt::deserialize(item)?,
+            digest: compute_digest(&get_string(item, "author")?, item),
+        })
     }
 }
 
 /// Hashes `author` and the fields that a write request and a listed entry have in common.
 fn compute_digest(author: &str, entry: &Value) -> String {
-    let fields = format!("{author} {} {} {}", entry["purpose"], entry["group_id"], entry["content"]);
+    let fields = format!(
+        "{author} {} {} {}",
+        entry["purpose"], entry["group_id"], entry["content"]
+    );
     blake3::hash(fields.as_bytes()).to_hex()[..32].to_owned()
 }
 
 fn get_entries(page: &Value) -> Result<&Vec<Value>> {
-    page["entries"].as_array().with_context(|| format!("no array \"entries\" in {page}"))
+    page["entries"]
+        .as_array()
+        .with_context(|| format!("no array \"entries\" in {page}"))
 }
 
 /// Returns the string field `key` of a response.
 pub(super) fn get_string(response: &Value, key: &str) -> Result<String> {
-    response[key].as_str().map(str::to_owned).with_context(|| format!("no string {key:?} in {response}"))
+    response[key]
+        .as_str()
+        .map(str::to_owned)
+        .with_context(|| format!("no string {key:?} in {response}"))
 }
 
 /// Returns a string that no other call returns, also in other processes.

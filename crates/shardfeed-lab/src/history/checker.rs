@@ -56,13 +56,20 @@ impl Checker {
     /// Fails if any record so far violates a promise.
     pub(super) fn ensure_valid(&self) -> Result<()> {
         let count = self.violations.len();
-        ensure!(count == 0, "{count} violations:\n{}", self.violations[..count.min(REPORTED_VIOLATION_COUNT_MAX)].join("\n"));
+        ensure!(
+            count == 0,
+            "{count} violations:\n{}",
+            self.violations[..count.min(REPORTED_VIOLATION_COUNT_MAX)].join("\n")
+        );
         Ok(())
     }
 
     pub(super) fn check_record(&mut self, record: Record) {
         if let Err(violation) = self.apply_record(record) {
-            self.violations.push(format!("history line {}: {violation}", self.coverage.record_count + 1));
+            self.violations.push(format!(
+                "history line {}: {violation}",
+                self.coverage.record_count + 1
+            ));
         }
         self.coverage.record_count += 1;
     }
@@ -70,10 +77,18 @@ impl Checker {
     /// Checks that each of `nodes` last listed every entry of its feeds that any of them listed.
     pub(super) fn check_delivery(&self, nodes: &[Node]) -> Result<(), String> {
         let views = || self.views.iter().filter(|(node, _)| nodes.contains(node));
-        for ((node, view), (holder, holder_view)) in views().flat_map(|view| views().map(move |other| (view, other))) {
+        for ((node, view), (holder, holder_view)) in
+            views().flat_map(|view| views().map(move |other| (view, other)))
+        {
             for &index in holder_view.last_list.difference(&view.last_list) {
-                if let Some(write) = self.writes.get(&self.get_entry(index)?.digest) && node.is_subscribed(write.feed) {
-                    return Err(format!("P4: {node:?} lacks {} in {:?}, which {holder:?} holds; connected nodes: {nodes:?}", self.describe_entry(index)?, write.feed));
+                if let Some(write) = self.writes.get(&self.get_entry(index)?.digest)
+                    && node.is_subscribed(write.feed)
+                {
+                    return Err(format!(
+                        "P4: {node:?} lacks {} in {:?}, which {holder:?} holds; connected nodes: {nodes:?}",
+                        self.describe_entry(index)?,
+                        write.feed
+                    ));
                 }
             }
         }
@@ -88,7 +103,14 @@ impl Checker {
                 let digests = writes.iter().map(|(digest, _)| digest.clone()).collect();
                 self.views.entry(node).or_default().batches.push(digests);
                 for (digest, feed) in writes {
-                    self.writes.insert(digest, Write { feed, entry: None, is_refused: false });
+                    self.writes.insert(
+                        digest,
+                        Write {
+                            feed,
+                            entry: None,
+                            is_refused: false,
+                        },
+                    );
                 }
                 Ok(())
             }
@@ -98,13 +120,25 @@ impl Checker {
                 self.observe_entries(node, &entries)
             }
             Record::Refused { digests, .. } => self.refuse_writes(&digests),
-            Record::Timeline { node, entries, stored_elsewhere } => {
+            Record::Timeline {
+                node,
+                entries,
+                stored_elsewhere,
+            } => {
                 self.coverage.read_count += 1;
-                self.views.entry(node).or_default().stored_elsewhere.extend(stored_elsewhere);
+                self.views
+                    .entry(node)
+                    .or_default()
+                    .stored_elsewhere
+                    .extend(stored_elsewhere);
                 self.observe_entries(node, &entries)?;
                 self.check_order(node, entries.iter().rev(), None)
             }
-            Record::Listed { node, start_index, entries } => {
+            Record::Listed {
+                node,
+                start_index,
+                entries,
+            } => {
                 self.coverage.read_count += 1;
                 self.views.entry(node).or_default().last_list = entries.iter().copied().collect();
                 self.observe_entries(node, &entries)?;
@@ -113,8 +147,13 @@ impl Checker {
                 self.check_atomicity(node)
             }
             Record::Isolated => {
-                self.coverage.interruption_count += usize::from(std::mem::take(&mut self.has_new_writes));
-                self.coverage.stored_elsewhere_count = self.views.values().map(|view| view.stored_elsewhere.len()).sum();
+                self.coverage.interruption_count +=
+                    usize::from(std::mem::take(&mut self.has_new_writes));
+                self.coverage.stored_elsewhere_count = self
+                    .views
+                    .values()
+                    .map(|view| view.stored_elsewhere.len())
+                    .sum();
                 self.check_stored_elsewhere()
             }
             Record::Connected { nodes, duration_ms } => {
@@ -138,7 +177,10 @@ impl Checker {
         if write.is_refused {
             return Err(format!("P1: the refused write {description} was saved"));
         }
-        match self.by_sequence.insert((entry.receipt.log_id, entry.receipt.sequence), index) {
+        match self
+            .by_sequence
+            .insert((entry.receipt.log_id, entry.receipt.sequence), index)
+        {
             Some(_) => Err(format!("P2: {description} has two different values")),
             None => Ok(()),
         }
@@ -166,20 +208,36 @@ impl Checker {
                 && matches!(write.feed, Feed::Group(_))
                 && !node.is_subscribed(write.feed)
             {
-                return Err(format!("P3: {node:?} shows {} in {:?}", self.describe_entry(index)?, write.feed));
+                return Err(format!(
+                    "P3: {node:?} shows {} in {:?}",
+                    self.describe_entry(index)?,
+                    write.feed
+                ));
             }
         }
         Ok(())
     }
 
     /// Checks that each log's sequences are consecutive, from `first_sequence` if it is given.
-    fn check_order<'a>(&self, node: Node, entries: impl Iterator<Item = &'a EntryIndex>, first_sequence: Option<u64>) -> Result<(), String> {
+    fn check_order<'a>(
+        &self,
+        node: Node,
+        entries: impl Iterator<Item = &'a EntryIndex>,
+        first_sequence: Option<u64>,
+    ) -> Result<(), String> {
         let mut next_sequences = HashMap::new();
         for &index in entries {
             let receipt = &self.get_entry(index)?.receipt;
-            let expected = next_sequences.insert(&receipt.log_id, receipt.sequence + 1).or(first_sequence);
-            if let Some(expected) = expected && expected != receipt.sequence {
-                return Err(format!("P2: {node:?} shows {}, expected sequence {expected}", self.describe_entry(index)?));
+            let expected = next_sequences
+                .insert(&receipt.log_id, receipt.sequence + 1)
+                .or(first_sequence);
+            if let Some(expected) = expected
+                && expected != receipt.sequence
+            {
+                return Err(format!(
+                    "P2: {node:?} shows {}, expected sequence {expected}",
+                    self.describe_entry(index)?
+                ));
             }
         }
         Ok(())
@@ -189,7 +247,11 @@ impl Checker {
         let view = &self.views[&node];
         for (index, &record_index) in &view.first_records {
             if record_index < start_index && !view.last_list.contains(index) {
-                return Err(format!("P1: {node:?} lost {}, which it acknowledged or showed at line {}", self.describe_entry(*index)?, record_index + 1));
+                return Err(format!(
+                    "P1: {node:?} lost {}, which it acknowledged or showed at line {}",
+                    self.describe_entry(*index)?,
+                    record_index + 1
+                ));
             }
         }
         Ok(())
@@ -197,9 +259,19 @@ impl Checker {
 
     fn check_atomicity(&self, node: Node) -> Result<(), String> {
         let view = &self.views[&node];
-        let is_listed = |digest: &String| self.writes[digest].entry.is_some_and(|index| view.last_list.contains(&index));
-        match view.batches.iter().find(|batch| batch.iter().any(is_listed) && !batch.iter().all(is_listed)) {
-            Some(batch) => Err(format!("P1: {node:?} shows only part of the batch {batch:?}")),
+        let is_listed = |digest: &String| {
+            self.writes[digest]
+                .entry
+                .is_some_and(|index| view.last_list.contains(&index))
+        };
+        match view
+            .batches
+            .iter()
+            .find(|batch| batch.iter().any(is_listed) && !batch.iter().all(is_listed))
+        {
+            Some(batch) => Err(format!(
+                "P1: {node:?} shows only part of the batch {batch:?}"
+            )),
             None => Ok(()),
         }
     }
@@ -207,8 +279,15 @@ impl Checker {
     fn check_stored_elsewhere(&self) -> Result<(), String> {
         for (node, view) in &self.views {
             for index in &view.stored_elsewhere {
-                if !self.views.iter().any(|(other, view)| other != node && view.last_list.contains(index)) {
-                    return Err(format!("P1: {node:?} reported {} as stored elsewhere, but no other node holds it", self.describe_entry(*index)?));
+                if !self
+                    .views
+                    .iter()
+                    .any(|(other, view)| other != node && view.last_list.contains(index))
+                {
+                    return Err(format!(
+                        "P1: {node:?} reported {} as stored elsewhere, but no other node holds it",
+                        self.describe_entry(*index)?
+                    ));
                 }
             }
         }
@@ -216,12 +295,17 @@ impl Checker {
     }
 
     fn get_entry(&self, index: EntryIndex) -> Result<&Entry, String> {
-        self.entries.get(index).ok_or_else(|| format!("entry index {index} is undefined"))
+        self.entries
+            .get(index)
+            .ok_or_else(|| format!("entry index {index} is undefined"))
     }
 
     fn describe_entry(&self, index: EntryIndex) -> Result<String, String> {
         let receipt = &self.get_entry(index)?.receipt;
-        Ok(format!("entry {} of log {:.12}", receipt.sequence, receipt.log_id))
+        Ok(format!(
+            "entry {} of log {:.12}",
+            receipt.sequence, receipt.log_id
+        ))
     }
 }
 

@@ -49,7 +49,9 @@ impl Driver<'_> {
     pub(super) fn run_round(&mut self, duration: Duration) -> Result<()> {
         self.run_load(duration, |driver, faults| {
             driver.check_delivery()?;
-            faults.into_iter().try_for_each(|fault| driver.heal_fault(fault))
+            faults
+                .into_iter()
+                .try_for_each(|fault| driver.heal_fault(fault))
         })?;
         self.check_delivery()
     }
@@ -76,8 +78,17 @@ impl Driver<'_> {
     }
 
     /// `finish` receives the active faults, and must leave no node paused.
-    fn run_load(&mut self, duration: Duration, finish: impl FnOnce(&mut Self, Vec<Fault>) -> Result<()>) -> Result<()> {
-        let workload = &Workload { clients: self.network.clients.clone(), manifest: self.manifest, history: self.history, is_stopped: false.into() };
+    fn run_load(
+        &mut self,
+        duration: Duration,
+        finish: impl FnOnce(&mut Self, Vec<Fault>) -> Result<()>,
+    ) -> Result<()> {
+        let workload = &Workload {
+            clients: self.network.clients.clone(),
+            manifest: self.manifest,
+            history: self.history,
+            is_stopped: false.into(),
+        };
         thread::scope(|scope| {
             let clients = NODES.map(|node| {
                 let rng = SeededRng::from_rng(&mut self.rng);
@@ -87,9 +98,15 @@ impl Driver<'_> {
             workload.is_stopped.store(true, Ordering::Relaxed);
             let result = faults.and_then(|faults| finish(self, faults));
             // After a failure, a client may still be blocked on a paused node.
-            NODES.into_iter().try_for_each(|node| self.network.resume_node(node))?;
+            NODES
+                .into_iter()
+                .try_for_each(|node| self.network.resume_node(node))?;
             result?;
-            clients.into_iter().try_for_each(|client| client.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic)))
+            clients.into_iter().try_for_each(|client| {
+                client
+                    .join()
+                    .unwrap_or_else(|panic| std::panic::resume_unwind(panic))
+            })
         })
     }
 
@@ -104,7 +121,9 @@ impl Driver<'_> {
             } else {
                 faults.push(self.inject_fault()?);
             }
-            thread::sleep(Duration::from_millis(self.rng.random_range(0..FAULT_INTERVAL_MS_MAX)));
+            thread::sleep(Duration::from_millis(
+                self.rng.random_range(0..FAULT_INTERVAL_MS_MAX),
+            ));
             self.history.lock_checker().ensure_valid()?;
         }
         Ok(faults)
@@ -116,7 +135,10 @@ impl Driver<'_> {
         let fault = match self.rng.random_range(0..5) {
             0 | 1 => Fault::Kill(node),
             2 => Fault::Pause(node),
-            _ => Fault::Link(links[self.rng.random_range(0..links.len())], LINK_FAULTS[self.rng.random_range(0..LINK_FAULTS.len())]),
+            _ => Fault::Link(
+                links[self.rng.random_range(0..links.len())],
+                LINK_FAULTS[self.rng.random_range(0..LINK_FAULTS.len())],
+            ),
         };
         tracing::info!(?fault, "injecting");
         self.fault_count += 1;
@@ -150,8 +172,15 @@ impl Driver<'_> {
     }
 
     fn list_entries(&self, node: Node) -> Result<()> {
-        let client = RecordingClient { node, client: self.network.get_client(node)?, manifest: self.manifest, history: self.history };
-        client.list_entries(MAX_PAGE_SIZE).with_context(|| format!("cannot list the entries of {node:?}"))
+        let client = RecordingClient {
+            node,
+            client: self.network.get_client(node)?,
+            manifest: self.manifest,
+            history: self.history,
+        };
+        client
+            .list_entries(MAX_PAGE_SIZE)
+            .with_context(|| format!("cannot list the entries of {node:?}"))
     }
 
     /// Polls each component until its nodes agree or `delivery_timeout` expires.
@@ -161,11 +190,18 @@ impl Driver<'_> {
             loop {
                 let is_expired = start.elapsed() >= self.delivery_timeout;
                 nodes.iter().try_for_each(|&node| self.list_entries(node))?;
-                if self.history.record_delivery(&nodes, start.elapsed(), is_expired)? {
+                if self
+                    .history
+                    .record_delivery(&nodes, start.elapsed(), is_expired)?
+                {
                     tracing::info!(?nodes, duration = ?start.elapsed(), "checked delivery");
                     break;
                 }
-                thread::sleep(DELIVERY_POLL_INTERVAL.max(start.elapsed() / 10).min(self.delivery_timeout.saturating_sub(start.elapsed())));
+                thread::sleep(
+                    DELIVERY_POLL_INTERVAL
+                        .max(start.elapsed() / 10)
+                        .min(self.delivery_timeout.saturating_sub(start.elapsed())),
+                );
             }
         }
         self.history.lock_checker().ensure_valid()

@@ -24,10 +24,14 @@ impl Driver<'_> {
         self.wait_for_log(&first["log_id"], &["common", "first"], false)?;
         self.network.kill_nodes(&[AUTHOR])?;
         // Overwriting keeps the inode and creation time by which a node recognizes a restored copy.
-        snapshot.into_iter().try_for_each(|(path, bytes)| fs::write(path, bytes))?;
+        snapshot
+            .into_iter()
+            .try_for_each(|(path, bytes)| fs::write(path, bytes))?;
         let second = self.write_branch("second")?;
         ensure!(
-            ["log_id", "sequence"].iter().all(|field| first[field] == second[field]),
+            ["log_id", "sequence"]
+                .iter()
+                .all(|field| first[field] == second[field]),
             "the rollback caused no fork: the receipts are {first} and {second}"
         );
         self.wait_for_log(&first["log_id"], &["common"], true)
@@ -35,7 +39,10 @@ impl Driver<'_> {
 
     fn write_entry(&self, text: &str) -> Result<Value> {
         let body = json!({"purpose": PURPOSE, "content": {"text": text}});
-        Ok(self.network.get_client(AUTHOR)?.post("/v1/entries", &body)?)
+        Ok(self
+            .network
+            .get_client(AUTHOR)?
+            .post("/v1/entries", &body)?)
     }
 
     fn write_branch(&mut self, text: &str) -> Result<Value> {
@@ -47,17 +54,31 @@ impl Driver<'_> {
 
     fn wait_for_log(&self, log_id: &Value, expected_texts: &[&str], is_forked: bool) -> Result<()> {
         let check_subscribers = || {
-            NODES.into_iter().filter(|node| node.is_subscribed(Feed::Posts(AUTHOR))).try_for_each(|node| {
-                let client = self.network.get_client(node)?;
-                let is_flagged = client.list_all("/v1/forks", "forks")?.iter().any(|fork| fork["log_id"] == *log_id);
-                let entries = client.list_all(&format!("/v1/entries?purpose={PURPOSE}"), "entries")?;
-                let texts: Vec<_> = entries.iter().filter_map(|entry| entry["content"]["text"].as_str()).collect();
-                ensure!(is_flagged == is_forked && texts == expected_texts, "{node:?} shows {texts:?} with forked={is_flagged}");
-                Ok(())
-            })
+            NODES
+                .into_iter()
+                .filter(|node| node.is_subscribed(Feed::Posts(AUTHOR)))
+                .try_for_each(|node| {
+                    let client = self.network.get_client(node)?;
+                    let is_flagged = client
+                        .list_all("/v1/forks", "forks")?
+                        .iter()
+                        .any(|fork| fork["log_id"] == *log_id);
+                    let entries =
+                        client.list_all(&format!("/v1/entries?purpose={PURPOSE}"), "entries")?;
+                    let texts: Vec<_> = entries
+                        .iter()
+                        .filter_map(|entry| entry["content"]["text"].as_str())
+                        .collect();
+                    ensure!(
+                        is_flagged == is_forked && texts == expected_texts,
+                        "{node:?} shows {texts:?} with forked={is_flagged}"
+                    );
+                    Ok(())
+                })
         };
         poll_until(self.delivery_timeout, || check_subscribers().ok());
-        check_subscribers().with_context(|| format!("P2: expected {expected_texts:?} with forked={is_forked}"))
+        check_subscribers()
+            .with_context(|| format!("P2: expected {expected_texts:?} with forked={is_forked}"))
     }
 }
 

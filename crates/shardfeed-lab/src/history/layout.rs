@@ -43,22 +43,49 @@ pub(super) enum Feed {
 use Node::*;
 
 pub(super) const NODES: [Node; 11] = [
-    WestRelay, CentralRelay, EastRelay, Bridge, Forwarder, Admin, LinkedDevice, Member, RemoteMember, Excluded, Follower,
+    WestRelay,
+    CentralRelay,
+    EastRelay,
+    Bridge,
+    Forwarder,
+    Admin,
+    LinkedDevice,
+    Member,
+    RemoteMember,
+    Excluded,
+    Follower,
 ];
 
 pub(super) const GROUPS: [Group; 2] = [Group::Large, Group::Small];
 
 /// Pairs of a follower and an author.
 pub(super) const FOLLOWS: [(Node, Node); 9] = [
-    (Follower, Admin), (Follower, Member), (Follower, RemoteMember), (Admin, RemoteMember), (Admin, Follower),
-    (Member, Follower), (RemoteMember, Admin), (RemoteMember, Follower), (Excluded, Admin),
+    (Follower, Admin),
+    (Follower, Member),
+    (Follower, RemoteMember),
+    (Admin, RemoteMember),
+    (Admin, Follower),
+    (Member, Follower),
+    (RemoteMember, Admin),
+    (RemoteMember, Follower),
+    (Excluded, Admin),
 ];
 
 /// Pairs of a dialling node and its target.
 const FIXED_LINKS: [(Node, Node); 13] = [
-    (CentralRelay, WestRelay), (Bridge, CentralRelay), (Bridge, EastRelay), (Forwarder, EastRelay), (Admin, WestRelay),
-    (LinkedDevice, EastRelay), (Member, CentralRelay), (Member, Admin), (RemoteMember, Forwarder),
-    (Excluded, WestRelay), (Excluded, Admin), (Follower, WestRelay), (Follower, Member),
+    (CentralRelay, WestRelay),
+    (Bridge, CentralRelay),
+    (Bridge, EastRelay),
+    (Forwarder, EastRelay),
+    (Admin, WestRelay),
+    (LinkedDevice, EastRelay),
+    (Member, CentralRelay),
+    (Member, Admin),
+    (RemoteMember, Forwarder),
+    (Excluded, WestRelay),
+    (Excluded, Admin),
+    (Follower, WestRelay),
+    (Follower, Member),
 ];
 
 const RANDOM_LINK_COUNT_MAX: usize = 4;
@@ -76,7 +103,9 @@ impl Node {
     pub(super) fn is_subscribed(self, feed: Feed) -> bool {
         let user = self.get_primary();
         match feed {
-            Feed::Posts(author) => self.is_relay() || author == user || FOLLOWS.contains(&(user, author)),
+            Feed::Posts(author) => {
+                self.is_relay() || author == user || FOLLOWS.contains(&(user, author))
+            }
             Feed::Group(group) => group.list_members().contains(&self),
         }
     }
@@ -85,7 +114,10 @@ impl Node {
         let user = self.get_primary();
         let has_followers = FOLLOWS.iter().any(|&(_, author)| author == user);
         let groups = GROUPS.map(Feed::Group).into_iter();
-        groups.filter(|&feed| self.is_subscribed(feed)).chain(has_followers.then_some(Feed::Posts(user))).collect()
+        groups
+            .filter(|&feed| self.is_subscribed(feed))
+            .chain(has_followers.then_some(Feed::Posts(user)))
+            .collect()
     }
 }
 

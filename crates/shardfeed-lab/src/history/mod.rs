@@ -80,8 +80,12 @@ pub fn check_history(arguments: &HistoryArguments) -> Result<()> {
         Some(directory) => directory.clone(),
         None => tempfile::TempDir::with_prefix("shardfeed-history-")?.keep(),
     };
-    let summary = run_phases(arguments, &output_directory)
-        .with_context(|| format!("seed {} failed; its records are in {output_directory:?}", arguments.seed))?;
+    let summary = run_phases(arguments, &output_directory).with_context(|| {
+        format!(
+            "seed {} failed; its records are in {output_directory:?}",
+            arguments.seed
+        )
+    })?;
     println!("{summary}");
     if arguments.output_directory.is_none() {
         fs::remove_dir_all(output_directory)?;
@@ -93,7 +97,10 @@ fn create_network(arguments: &HistoryArguments, output_directory: &Path) -> Resu
     let default_executable = std::env::current_exe()?.with_file_name("shardfeed");
     let paths = Paths {
         executable: arguments.executable.clone().unwrap_or(default_executable),
-        data_directory: arguments.data_directory.clone().unwrap_or_else(|| output_directory.join("data")),
+        data_directory: arguments
+            .data_directory
+            .clone()
+            .unwrap_or_else(|| output_directory.join("data")),
         output_directory: output_directory.to_owned(),
     };
     let mut log_filter = arguments.node_log_filter.clone();
@@ -106,15 +113,25 @@ fn create_network(arguments: &HistoryArguments, output_directory: &Path) -> Resu
 fn run_phases(arguments: &HistoryArguments, output_directory: &Path) -> Result<Value> {
     let manifest_path = output_directory.join("manifest.json");
     let is_resumed = manifest_path.exists();
-    ensure!(is_resumed || arguments.mode != Mode::Verify, "{manifest_path:?} does not exist; run the write mode first");
-    ensure!(!is_resumed || arguments.mode != Mode::All, "--output-directory contains an earlier run");
+    ensure!(
+        is_resumed || arguments.mode != Mode::Verify,
+        "{manifest_path:?} does not exist; run the write mode first"
+    );
+    ensure!(
+        !is_resumed || arguments.mode != Mode::All,
+        "--output-directory contains an earlier run"
+    );
     fs::create_dir_all(output_directory)?;
     let history = History::open(&output_directory.join("history.jsonl"))?;
     let mut network = create_network(arguments, output_directory)?;
     if !is_resumed {
-        fs::write(&manifest_path, serde_json::to_vec(&setup::create_population(&mut network)?)?)?;
+        fs::write(
+            &manifest_path,
+            serde_json::to_vec(&setup::create_population(&mut network)?)?,
+        )?;
     }
-    let manifest: Manifest = serde_json::from_slice(&fs::read(&manifest_path)?).with_context(|| format!("invalid {manifest_path:?}"))?;
+    let manifest: Manifest = serde_json::from_slice(&fs::read(&manifest_path)?)
+        .with_context(|| format!("invalid {manifest_path:?}"))?;
     let mut driver = Driver {
         network,
         manifest: &manifest,
@@ -150,7 +167,8 @@ fn check_all_promises(arguments: &HistoryArguments, mut driver: Driver) -> Resul
     let link_bytes = driver.network.count_link_bytes();
     ensure!(
         secrecy.link_message_bytes as u64 * 100 >= link_bytes * TRACED_PERCENT_MIN,
-        "the nodes traced only {} of the {link_bytes} bytes on their links", secrecy.link_message_bytes
+        "the nodes traced only {} of the {link_bytes} bytes on their links",
+        secrecy.link_message_bytes
     );
     Ok(json!({
         "fault_count": driver.fault_count,

@@ -61,7 +61,12 @@ impl Network {
         let create_link = |&(dialler, target)| {
             let proxy = Proxy::start(SocketAddr::from((Ipv4Addr::LOCALHOST, 0)))?;
             proxy.set_state(LinkState::Disconnected);
-            Ok(Link { dialler, target, proxy, state: LinkState::Connected })
+            Ok(Link {
+                dialler,
+                target,
+                proxy,
+                state: LinkState::Connected,
+            })
         };
         Ok(Self {
             paths,
@@ -76,7 +81,10 @@ impl Network {
     }
 
     pub(super) fn get_client(&self, node: Node) -> Result<&Client> {
-        self.processes.get(&node).map(NodeProcess::client).with_context(|| format!("{node:?} is not running"))
+        self.processes
+            .get(&node)
+            .map(NodeProcess::client)
+            .with_context(|| format!("{node:?} is not running"))
     }
 
     pub(super) fn has_process(&self, node: Node) -> bool {
@@ -85,17 +93,33 @@ impl Network {
 
     /// Starts `node`. Its links stay disconnected until [`Self::attach_node`].
     pub(super) fn start_node(&mut self, node: Node, extra_arguments: &[String]) -> Result<()> {
-        let mut arguments = ["--no-discovery", "--listen=127.0.0.1:0", "--api=127.0.0.1:0", "--log-format=json"].map(String::from).to_vec();
+        let mut arguments = [
+            "--no-discovery",
+            "--listen=127.0.0.1:0",
+            "--api=127.0.0.1:0",
+            "--log-format=json",
+        ]
+        .map(String::from)
+        .to_vec();
         arguments.push(format!("--log-filter={}", self.log_filter));
         arguments.extend(node.is_relay().then(|| "--relay".to_owned()));
         arguments.extend_from_slice(extra_arguments);
         // Explicit keys override pins of proxy ports that an earlier run used for other nodes.
         for link in self.links.iter().filter(|link| link.dialler == node) {
-            arguments.push(format!("--peer={}@{}", self.peer_keys[&link.target], link.proxy.address()));
+            arguments.push(format!(
+                "--peer={}@{}",
+                self.peer_keys[&link.target],
+                link.proxy.address()
+            ));
         }
         let paths = &self.paths;
-        let process = NodeProcess::spawn(&paths.executable, &paths.get_node_directory(node), arguments, &paths.get_log_path(node))
-            .with_context(|| format!("cannot start {node:?} with {:?}", paths.executable))?;
+        let process = NodeProcess::spawn(
+            &paths.executable,
+            &paths.get_node_directory(node),
+            arguments,
+            &paths.get_log_path(node),
+        )
+        .with_context(|| format!("cannot start {node:?} with {:?}", paths.executable))?;
         let client = process.client();
         for link in self.links.iter().filter(|link| link.target == node) {
             link.proxy.set_target(client.endpoint().listen.parse()?);
@@ -139,11 +163,18 @@ impl Network {
 
     /// Lists the dialling node and the target of each link.
     pub(super) fn list_links(&self) -> Vec<(Node, Node)> {
-        self.links.iter().map(|link| (link.dialler, link.target)).collect()
+        self.links
+            .iter()
+            .map(|link| (link.dialler, link.target))
+            .collect()
     }
 
     pub(super) fn set_link_state(&mut self, ends: (Node, Node), state: LinkState) {
-        for link in self.links.iter_mut().filter(|link| (link.dialler, link.target) == ends) {
+        for link in self
+            .links
+            .iter_mut()
+            .filter(|link| (link.dialler, link.target) == ends)
+        {
             link.state = state;
         }
         self.update_proxies();
@@ -159,13 +190,19 @@ impl Network {
         let responsive = &self.attached - &self.paused;
         let mut sets = UnionFind::new(NODES.len());
         for link in &self.links {
-            if link.state == LinkState::Connected && responsive.contains(&link.dialler) && responsive.contains(&link.target) {
+            if link.state == LinkState::Connected
+                && responsive.contains(&link.dialler)
+                && responsive.contains(&link.target)
+            {
                 sets.union(link.dialler as usize, link.target as usize);
             }
         }
         let mut components = BTreeMap::<usize, Vec<Node>>::new();
         for node in responsive {
-            components.entry(sets.find(node as usize)).or_default().push(node);
+            components
+                .entry(sets.find(node as usize))
+                .or_default()
+                .push(node);
         }
         components.into_values().collect()
     }
@@ -189,8 +226,13 @@ impl Network {
 
     fn update_proxies(&self) {
         for link in &self.links {
-            let is_attached = self.attached.contains(&link.dialler) && self.attached.contains(&link.target);
-            link.proxy.set_state(if is_attached { link.state } else { LinkState::Disconnected });
+            let is_attached =
+                self.attached.contains(&link.dialler) && self.attached.contains(&link.target);
+            link.proxy.set_state(if is_attached {
+                link.state
+            } else {
+                LinkState::Disconnected
+            });
         }
     }
 }

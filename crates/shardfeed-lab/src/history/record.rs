@@ -39,15 +39,33 @@ pub(super) enum Record {
     /// Defines the next [`EntryIndex`].
     Entry(Entry),
     /// A client is about to send one request with these digests.
-    Submitted { node: Node, writes: Vec<(String, Feed)> },
+    Submitted {
+        node: Node,
+        writes: Vec<(String, Feed)>,
+    },
     /// The node confirmed a request.
-    Acknowledged { node: Node, entries: Vec<EntryIndex> },
+    Acknowledged {
+        node: Node,
+        entries: Vec<EntryIndex>,
+    },
     /// The node answered a request with an error.
-    Refused { node: Node, digests: Vec<String>, message: String },
+    Refused {
+        node: Node,
+        digests: Vec<String>,
+        message: String,
+    },
     /// The node showed one timeline page, and marked some of it as stored on a peer.
-    Timeline { node: Node, entries: Vec<EntryIndex>, stored_elsewhere: Vec<EntryIndex> },
+    Timeline {
+        node: Node,
+        entries: Vec<EntryIndex>,
+        stored_elsewhere: Vec<EntryIndex>,
+    },
     /// The node listed all its entries. The first page was requested after `start_index` records.
-    Listed { node: Node, start_index: usize, entries: Vec<EntryIndex> },
+    Listed {
+        node: Node,
+        start_index: usize,
+        entries: Vec<EntryIndex>,
+    },
     /// Every node was restarted without links and has listed its entries since.
     Isolated,
     /// These nodes were connected until their lists agreed or the delivery timeout expired.
@@ -71,7 +89,9 @@ impl State {
     fn append_record(&mut self, record: Record) -> Result<()> {
         let mut line = serde_json::to_vec(&record)?;
         line.push(b'\n');
-        self.file.write_all(&line).context("cannot append to the history")?;
+        self.file
+            .write_all(&line)
+            .context("cannot append to the history")?;
         self.apply_record(record);
         Ok(())
     }
@@ -83,13 +103,24 @@ pub(super) struct History(Mutex<State>);
 impl History {
     /// Opens or creates the file at `path` and replays it. An incomplete last line is discarded.
     pub(super) fn open(path: &Path) -> Result<Self> {
-        let mut file = File::options().create(true).read(true).append(true).open(path)
+        let mut file = File::options()
+            .create(true)
+            .read(true)
+            .append(true)
+            .open(path)
             .with_context(|| format!("cannot open {path:?}"))?;
         let mut bytes = Vec::new();
         file.read_to_end(&mut bytes)?;
-        let length = bytes.iter().rposition(|&byte| byte == b'\n').map_or(0, |index| index + 1);
+        let length = bytes
+            .iter()
+            .rposition(|&byte| byte == b'\n')
+            .map_or(0, |index| index + 1);
         file.set_len(length as u64)?;
-        let mut state = State { file, indexes: HashMap::new(), checker: Checker::default() };
+        let mut state = State {
+            file,
+            indexes: HashMap::new(),
+            checker: Checker::default(),
+        };
         for record in serde_json::Deserializer::from_slice(&bytes[..length]).into_iter() {
             state.apply_record(record.with_context(|| format!("invalid record in {path:?}"))?);
         }
@@ -112,11 +143,19 @@ impl History {
 
     /// Appends [`Record::Connected`] if the lists of `nodes` agree or `is_expired` is set, and
     /// returns whether it did.
-    pub(super) fn record_delivery(&self, nodes: &[Node], duration: Duration, is_expired: bool) -> Result<bool> {
+    pub(super) fn record_delivery(
+        &self,
+        nodes: &[Node],
+        duration: Duration,
+        is_expired: bool,
+    ) -> Result<bool> {
         let mut state = self.0.lock();
         let is_final = is_expired || state.checker.check_delivery(nodes).is_ok();
         if is_final {
-            state.append_record(Record::Connected { nodes: nodes.to_vec(), duration_ms: duration.as_millis().try_into()? })?;
+            state.append_record(Record::Connected {
+                nodes: nodes.to_vec(),
+                duration_ms: duration.as_millis().try_into()?,
+            })?;
         }
         Ok(is_final)
     }

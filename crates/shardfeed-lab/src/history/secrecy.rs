@@ -25,6 +25,7 @@ const FRAGMENT_BYTES: usize = 8;
 enum SecretKind {
     GroupId,
     GroupName,
+    /// The id or the public key of a log.
     LogId,
     /// The hash or signature of an announcement or a membership operation.
     ControlEntry,
@@ -40,7 +41,15 @@ use SecretKind::*;
 const KNOWN_BEFORE_EXCLUSION: [SecretKind; 4] = [GroupId, GroupName, LogId, ControlEntry];
 /// The positive controls: what the search must find on every member.
 const EXPECTED_ON_LINKS: [SecretKind; 3] = [ControlEntry, Signature, Ciphertext];
-const EXPECTED_ON_DISK: [SecretKind; 7] = [GroupId, GroupName, LogId, ControlEntry, EntryHash, Signature, Ciphertext];
+const EXPECTED_ON_DISK: [SecretKind; 7] = [
+    GroupId,
+    GroupName,
+    LogId,
+    ControlEntry,
+    EntryHash,
+    Signature,
+    Ciphertext,
+];
 
 /// How much was searched.
 #[derive(Debug, Default, Serialize)]
@@ -70,7 +79,11 @@ struct Scanner {
 }
 
 /// Searches the logs and data directories of all nodes, none of which may be running.
-pub(super) fn check_secrecy(paths: &Paths, manifest: &Manifest, rng: &mut SeededRng) -> Result<SecrecyCoverage> {
+pub(super) fn check_secrecy(
+    paths: &Paths,
+    manifest: &Manifest,
+    rng: &mut SeededRng,
+) -> Result<SecrecyCoverage> {
     let mut fragments = Fragments::new();
     for (&group, manifest) in &manifest.groups {
         // This node is in every group, so opening its store destroys no evidence.
@@ -84,8 +97,20 @@ pub(super) fn check_secrecy(paths: &Paths, manifest: &Manifest, rng: &mut Seeded
         let received = scanner.scan_log(&paths.get_log_path(node))?;
         let stored = scanner.scan_directory(&paths.get_node_directory(node))?;
         for &group in manifest.groups.keys() {
-            violations.extend(check_findings(node, group, &received, "links", &EXPECTED_ON_LINKS));
-            violations.extend(check_findings(node, group, &stored, "files", &EXPECTED_ON_DISK));
+            violations.extend(check_findings(
+                node,
+                group,
+                &received,
+                "links",
+                &EXPECTED_ON_LINKS,
+            ));
+            violations.extend(check_findings(
+                node,
+                group,
+                &stored,
+                "files",
+                &EXPECTED_ON_DISK,
+            ));
         }
     }
     ensure!(violations.is_empty(), "{}", violations.join("\n"));
@@ -93,64 +118,98 @@ pub(super) fn check_secrecy(paths: &Paths, manifest: &Manifest, rng: &mut Seeded
 }
 
 /// Describes a leak to a non-member, or a failed positive control on a member.
-fn check_findings(node: Node, group: Group, findings: &Findings, source: &str, expected_on_member: &[SecretKind]) -> Option<String> {
+fn check_findings(
+    node: Node,
+    group: Group,
+    findings: &Findings,
+    source: &str,
+    expected_on_member: &[SecretKind],
+) -> Option<String> {
     if group.list_members().contains(&node) {
-        let missing = expected_on_member.iter().find(|&&kind| !findings.contains(&(group, kind)))?;
-        return Some(format!("positive control: no {missing:?} of the {group:?} group in the {source} of {node:?}"));
+        let missing = expected_on_member
+            .iter()
+            .find(|&&kind| !findings.contains(&(group, kind)))?;
+        return Some(format!(
+            "positive control: no {missing:?} of the {group:?} group in the {source} of {node:?}"
+        ));
     }
     let is_former_member = (node, group) == (Node::Excluded, Group::Large);
     let leaked: Vec<_> = findings
         .iter()
-        .filter(|(other, kind)| *other == group && !(is_former_member && KNOWN_BEFORE_EXCLUSION.contains(kind)))
+        .filter(|(other, kind)| {
+            *other == group && !(is_former_member && KNOWN_BEFORE_EXCLUSION.contains(kind))
+        })
         .map(|(_, kind)| kind)
         .collect();
-    (!leaked.is_empty()).then(|| format!("P3: the {source} of {node:?} contain {leaked:?} of the {group:?} group"))
+    (!leaked.is_empty())
+        .then(|| format!("P3: the {source} of {node:?} contain {leaked:?} of the {group:?} group"))
 }
 
 /// Lists a fragment of each value that a member's `store` holds for the group.
 fn list_secrets(store: &Store, manifest: &GroupManifest) -> Result<Vec<(SecretKind, Vec<u8>)>> {
     let group_id: shardfeed_core::GroupId = manifest.group_id.parse()?;
-    let mut secrets = vec![(GroupName, manifest.name.clone().into_bytes()), (Plaintext, manifest.marker.clone().into_bytes())];
+    let mut secrets = vec![
+        (GroupName, manifest.name.clone().into_bytes()),
+        (Plaintext, manifest.marker.clone().into_bytes()),
+    ];
     let mut add_value = |kind, value: &[u8]| {
         let fragment = &value[..FRAGMENT_BYTES];
-        secrets.extend([(kind, fragment.to_vec()), (kind, HEXLOWER.encode(fragment).into_bytes())]);
+        secrets.extend([
+            (kind, fragment.to_vec()),
+            (kind, HEXLOWER.encode(fragment).into_bytes()),
+        ]);
     };
     add_value(GroupId, &group_id.0);
     for log in store.list_topic_logs(&Topic::Group(group_id))? {
         let (hash_kind, signature_kind) = match log.kind {
             LogKind::Group => (EntryHash, Signature),
-            LogKind::Membership | LogKind::Shard => (ControlEntry, ControlEntry),
-            // A member's root is public.
+            LogKind::Membership => (ControlEntry, ControlEntry),
             _ => continue,
         };
-        // A private shard may announce the logs of several groups.
-        if log.kind != LogKind::Shard {
-            add_value(LogId, &log.head.log_id.0);
-        }
+        add_value(LogId, &log.head.log_id.0);
+        add_value(LogId, &store.describe_leaf(&log)?.key.0);
+        // The certificate ends with the signature of the log's sealed announcement.
+        add_value(
+            ControlEntry,
+            get_last_fragment(&store.get_certificate(log.key)?)?,
+        );
         for entry in store.read_entries(log.key, 0..=u64::MAX)? {
             add_value(hash_kind, &entry.hash.0);
             if let Some(signature) = entry.signature {
                 add_value(signature_kind, &signature);
             }
             if log.kind == LogKind::Group {
-                add_value(Ciphertext, entry.payload.last_chunk::<FRAGMENT_BYTES>().context("a payload is too short")?);
+                add_value(Ciphertext, get_last_fragment(&entry.payload)?);
             }
         }
     }
     Ok(secrets)
 }
 
+fn get_last_fragment(value: &[u8]) -> Result<&[u8; FRAGMENT_BYTES]> {
+    value
+        .last_chunk()
+        .context("a stored value is shorter than a fragment")
+}
+
 impl Scanner {
     fn new(fragments: Fragments) -> Result<Self> {
         Ok(Self {
             automaton: AhoCorasick::new(fragments.keys())?,
-            coverage: SecrecyCoverage { fragment_count: fragments.len(), ..Default::default() },
+            coverage: SecrecyCoverage {
+                fragment_count: fragments.len(),
+                ..Default::default()
+            },
             labels: fragments.into_values().collect(),
         })
     }
 
     fn scan_bytes(&self, bytes: &[u8], findings: &mut Findings) {
-        findings.extend(self.automaton.find_overlapping_iter(bytes).map(|found| self.labels[found.pattern()]));
+        findings.extend(
+            self.automaton
+                .find_overlapping_iter(bytes)
+                .map(|found| self.labels[found.pattern()]),
+        );
     }
 
     fn scan_log(&mut self, path: &Path) -> Result<Findings> {

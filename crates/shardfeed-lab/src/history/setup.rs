@@ -35,7 +35,9 @@ pub(super) fn create_population(network: &mut Network) -> Result<Manifest> {
     for node in NODES {
         let mut arguments = Vec::new();
         if node.get_primary() != node {
-            let response = network.get_client(node.get_primary())?.post("/v1/devices/link-codes", &json!({}))?;
+            let response = network
+                .get_client(node.get_primary())?
+                .post("/v1/devices/link-codes", &json!({}))?;
             arguments.push(format!("--link={}", get_string(&response, "code")?));
             // Linking needs a path to the primary during start-up.
             network.attach_node(node);
@@ -46,21 +48,39 @@ pub(super) fn create_population(network: &mut Network) -> Result<Manifest> {
         user_ids.insert(node, get_string(&status, "user_id")?);
     }
     for (follower, author) in FOLLOWS {
-        network.get_client(follower)?.put(&format!("/v1/follows/{}", user_ids[&author]), &json!({}))?;
+        network
+            .get_client(follower)?
+            .put(&format!("/v1/follows/{}", user_ids[&author]), &json!({}))?;
     }
-    let groups = GROUPS.into_iter().map(|group| Ok((group, create_group(network, &user_ids, group)?))).collect::<Result<_>>()?;
+    let groups = GROUPS
+        .into_iter()
+        .map(|group| Ok((group, create_group(network, &user_ids, group)?)))
+        .collect::<Result<_>>()?;
     Ok(Manifest { user_ids, groups })
 }
 
-fn create_group(network: &Network, user_ids: &BTreeMap<Node, String>, group: Group) -> Result<GroupManifest> {
+fn create_group(
+    network: &Network,
+    user_ids: &BTreeMap<Node, String>,
+    group: Group,
+) -> Result<GroupManifest> {
     let members = group.list_members();
     let founder = network.get_client(members[0])?;
     let name = generate_token();
-    let group_id = get_string(&founder.post("/v1/groups", &json!({"name": name}))?, "group_id")?;
+    let group_id = get_string(
+        &founder.post("/v1/groups", &json!({"name": name}))?,
+        "group_id",
+    )?;
     let path = format!("/v1/groups/{group_id}");
     let add_member = |node: Node| {
-        let invitation = founder.post(&format!("{path}/members"), &json!({"user_id": user_ids[&node]}))?;
-        network.get_client(node)?.post("/v1/groups/join", &json!({"invite_code": invitation["invite_code"]}))?;
+        let invitation = founder.post(
+            &format!("{path}/members"),
+            &json!({"user_id": user_ids[&node]}),
+        )?;
+        network.get_client(node)?.post(
+            "/v1/groups/join",
+            &json!({"invite_code": invitation["invite_code"]}),
+        )?;
         wait_for_field(network, node, &path, "state", json!("member"))
     };
     let wait_for_roster = |user_count: usize| {
@@ -69,7 +89,11 @@ fn create_group(network: &Network, user_ids: &BTreeMap<Node, String>, group: Gro
             wait_for_field(network, node, &path, "member_count", json!(user_count))
         })
     };
-    let users: Vec<Node> = members.iter().copied().filter(|&node| node.get_primary() == node).collect();
+    let users: Vec<Node> = members
+        .iter()
+        .copied()
+        .filter(|&node| node.get_primary() == node)
+        .collect();
     users[1..].iter().copied().try_for_each(add_member)?;
     if group == Group::Large {
         add_member(Node::Excluded)?;
@@ -77,11 +101,25 @@ fn create_group(network: &Network, user_ids: &BTreeMap<Node, String>, group: Gro
         founder.delete(&format!("{path}/members/{}", user_ids[&Node::Excluded]))?;
     }
     wait_for_roster(users.len())?;
-    Ok(GroupManifest { group_id, name, marker: generate_token() })
+    Ok(GroupManifest {
+        group_id,
+        name,
+        marker: generate_token(),
+    })
 }
 
-fn wait_for_field(network: &Network, node: Node, path: &str, field: &str, expected: Value) -> Result<()> {
+fn wait_for_field(
+    network: &Network,
+    node: Node,
+    path: &str,
+    field: &str,
+    expected: Value,
+) -> Result<()> {
     let client = network.get_client(node)?;
-    poll_until(SETUP_STEP_TIMEOUT, || (client.get(path).ok()?[field] == expected).then_some(()))
-        .with_context(|| format!("P4: {field} of {path} on {node:?} is not {expected} after {SETUP_STEP_TIMEOUT:?}"))
+    poll_until(SETUP_STEP_TIMEOUT, || {
+        (client.get(path).ok()?[field] == expected).then_some(())
+    })
+    .with_context(|| {
+        format!("P4: {field} of {path} on {node:?} is not {expected} after {SETUP_STEP_TIMEOUT:?}")
+    })
 }

@@ -33,13 +33,24 @@ impl Workload<'_> {
         while !self.is_stopped.load(Ordering::Relaxed) {
             let client = self.clients.read().get(&node).cloned();
             if let Some(client) = &client {
-                let client = RecordingClient { node, client, manifest: self.manifest, history: self.history };
+                let client = RecordingClient {
+                    node,
+                    client,
+                    manifest: self.manifest,
+                    history: self.history,
+                };
                 match send_random_call(&client, &mut rng) {
-                    Err(error) if matches!(error.downcast_ref(), Some(ClientError::Transport { .. } | ClientError::Json(_))) => {}
+                    Err(error)
+                        if matches!(
+                            error.downcast_ref(),
+                            Some(ClientError::Transport { .. } | ClientError::Json(_))
+                        ) => {}
                     result => result.with_context(|| format!("a call to {node:?} failed"))?,
                 }
             }
-            thread::sleep(Duration::from_millis(rng.random_range(0..CALL_INTERVAL_MS_MAX)));
+            thread::sleep(Duration::from_millis(
+                rng.random_range(0..CALL_INTERVAL_MS_MAX),
+            ));
         }
         Ok(())
     }
@@ -50,8 +61,14 @@ fn send_random_call(client: &RecordingClient, rng: &mut SeededRng) -> Result<()>
     match rng.random_range(0..100) {
         0..2 => client.list_entries(rng.random_range(10..200)),
         2..35 if !feeds.is_empty() => {
-            let entry_count = if rng.random_bool(0.2) { rng.random_range(2..=BATCH_SIZE_MAX) } else { 1 };
-            let batch: Vec<_> = (0..entry_count).filter_map(|_| feeds.choose(rng).copied()).collect();
+            let entry_count = if rng.random_bool(0.2) {
+                rng.random_range(2..=BATCH_SIZE_MAX)
+            } else {
+                1
+            };
+            let batch: Vec<_> = (0..entry_count)
+                .filter_map(|_| feeds.choose(rng).copied())
+                .collect();
             let padding_length_max = if rng.random_bool(0.02) { 10_000 } else { 100 };
             client.write_entries(&batch, rng.random_range(0..padding_length_max))
         }

@@ -1,5 +1,6 @@
 //! Tests of the `shardfeed-lab` binary.
 
 mod bench;
+mod history;
 mod scenarios;
 mod simulation;

@@ -3,26 +3,49 @@ use super::super::record::Receipt;
 use super::*;
 
 fn create_entry(digest: &str, sequence: u64) -> Record {
-    let receipt = Receipt { entry_id: digest.into(), log_id: "log".into(), sequence };
-    Record::Entry(Entry { receipt, digest: digest.into() })
+    let receipt = Receipt {
+        entry_id: digest.into(),
+        log_id: "log".into(),
+        sequence,
+    };
+    Record::Entry(Entry {
+        receipt,
+        digest: digest.into(),
+    })
 }
 
 fn create_submission(digests: &[&str]) -> Record {
-    let writes = digests.iter().map(|&digest| (digest.into(), Feed::Group(Group::Large))).collect();
-    Record::Submitted { node: Admin, writes }
+    let writes = digests
+        .iter()
+        .map(|&digest| (digest.into(), Feed::Group(Group::Large)))
+        .collect();
+    Record::Submitted {
+        node: Admin,
+        writes,
+    }
 }
 
 fn create_list(node: Node, entries: &[EntryIndex]) -> Record {
-    Record::Listed { node, start_index: usize::MAX, entries: entries.to_vec() }
+    Record::Listed {
+        node,
+        start_index: usize::MAX,
+        entries: entries.to_vec(),
+    }
 }
 
 /// Checks `records` after a prefix in which the admin submitted entry 0, then entries 1 and 2 as a
 /// batch, and only entry 0 was acknowledged.
 fn check_records(records: &[Record]) -> Result<()> {
     let prefix = [
-        create_submission(&["a"]), create_submission(&["b", "c"]),
-        create_entry("a", 1), create_entry("b", 2), create_entry("c", 3),
-        Record::Acknowledged { node: Admin, entries: vec![0] },
+        create_submission(&["a"]),
+        create_submission(&["b", "c"]),
+        create_entry("a", 1),
+        create_entry("b", 2),
+        create_entry("c", 3),
+        Record::Acknowledged {
+            node: Admin,
+            entries: vec![0],
+        },
     ];
     let mut checker = Checker::default();
     for record in prefix.iter().chain(records) {
@@ -40,21 +63,48 @@ fn assert_violation(records: &[Record], expected: &str) {
 #[test]
 fn unacknowledged_and_concurrent_writes_may_be_absent() {
     check_records(&[
-        Record::Listed { node: Admin, start_index: 5, entries: vec![] },
-        create_list(Admin, &[0]), create_list(Member, &[0]), create_list(WestRelay, &[]),
-        Record::Connected { nodes: vec![Admin, Member, WestRelay], duration_ms: 0 },
-    ]).unwrap();
+        Record::Listed {
+            node: Admin,
+            start_index: 5,
+            entries: vec![],
+        },
+        create_list(Admin, &[0]),
+        create_list(Member, &[0]),
+        create_list(WestRelay, &[]),
+        Record::Connected {
+            nodes: vec![Admin, Member, WestRelay],
+            duration_ms: 0,
+        },
+    ])
+    .unwrap();
 }
 
 #[test]
 fn durability_violations_are_reported() {
     assert_violation(&[create_list(Admin, &[])], "P1: Admin lost entry 1");
-    assert_violation(&[create_list(Member, &[0]), create_list(Member, &[])], "P1: Member lost entry 1");
+    assert_violation(
+        &[create_list(Member, &[0]), create_list(Member, &[])],
+        "P1: Member lost entry 1",
+    );
     assert_violation(&[create_list(Admin, &[0, 1])], "only part of the batch");
-    let timeline = Record::Timeline { node: Admin, entries: vec![0], stored_elsewhere: vec![0] };
-    assert_violation(&[timeline, create_list(Admin, &[0]), Record::Isolated], "no other node holds it");
-    let refusal = Record::Refused { node: Admin, digests: vec!["d".into()], message: String::new() };
-    assert_violation(&[create_submission(&["d"]), refusal, create_entry("d", 4)], "P1: the refused write");
+    let timeline = Record::Timeline {
+        node: Admin,
+        entries: vec![0],
+        stored_elsewhere: vec![0],
+    };
+    assert_violation(
+        &[timeline, create_list(Admin, &[0]), Record::Isolated],
+        "no other node holds it",
+    );
+    let refusal = Record::Refused {
+        node: Admin,
+        digests: vec!["d".into()],
+        message: String::new(),
+    };
+    assert_violation(
+        &[create_submission(&["d"]), refusal, create_entry("d", 4)],
+        "P1: the refused write",
+    );
 }
 
 #[test]
@@ -63,7 +113,10 @@ fn prefix_violations_are_reported() {
     assert_violation(&[create_list(Member, &[1, 0])], "expected sequence 1");
     assert_violation(&[create_entry("unknown", 4)], "no client wrote");
     assert_violation(&[create_entry("a", 4)], "repeats an earlier write");
-    assert_violation(&[create_submission(&["d"]), create_entry("d", 3)], "two different values");
+    assert_violation(
+        &[create_submission(&["d"]), create_entry("d", 3)],
+        "two different values",
+    );
 }
 
 #[test]
@@ -73,6 +126,16 @@ fn a_group_entry_on_a_non_member_is_reported() {
 
 #[test]
 fn an_undelivered_entry_is_reported() {
-    let connected = Record::Connected { nodes: vec![Admin, Member], duration_ms: 0 };
-    assert_violation(&[create_list(Admin, &[0]), create_list(Member, &[]), connected], "P4: Member lacks entry 1");
+    let connected = Record::Connected {
+        nodes: vec![Admin, Member],
+        duration_ms: 0,
+    };
+    assert_violation(
+        &[
+            create_list(Admin, &[0]),
+            create_list(Member, &[]),
+            connected,
+        ],
+        "P4: Member lacks entry 1",
+    );
 }
