@@ -1,6 +1,6 @@
 //! Derives every key from the seed, and signs the trees and entries of any member.
 
-use std::collections::{BTreeSet, HashMap, HashSet};
+use std::collections::{BTreeSet, HashMap};
 use std::sync::{Arc, OnceLock};
 
 use anyhow::Context;
@@ -40,8 +40,6 @@ pub(crate) struct Author {
     groups: Vec<OnceLock<GroupKeys>>,
     /// For each member, the entries that the lab signs.
     signed_entries: HashMap<MemberIndex, Vec<EntryIndex>>,
-    /// With `history.omit_idle_logs`, the members whose public logs a running device replicates.
-    followed_members: Option<HashSet<MemberIndex>>,
 }
 
 /// A log before it is signed.
@@ -71,13 +69,6 @@ impl Author {
                 .map(|_| OnceLock::new())
                 .collect(),
             signed_entries,
-            followed_members: (plan.scenario.history.omit_idle_logs == Some(true)).then(|| {
-                plan.topology
-                    .devices
-                    .clone()
-                    .flat_map(|node| plan.list_subscribed_members(node))
-                    .collect()
-            }),
             plan,
         }
     }
@@ -258,15 +249,9 @@ impl Author {
             });
             outlines[position].entries.extend(entry);
         }
-        if self
-            .followed_members
-            .as_ref()
-            .is_some_and(|members| !members.contains(&member))
-        {
-            let is_recent =
-                |&entry: &EntryIndex| traffic.get_entry(entry).time_s >= self.plan.history_end_s;
+        if self.plan.omits_idle_logs(member) {
             outlines.retain(|outline| {
-                outline.target.as_group().is_some() || outline.entries.last().is_some_and(is_recent)
+                outline.target.as_group().is_some() || !outline.entries.is_empty()
             });
         }
         outlines

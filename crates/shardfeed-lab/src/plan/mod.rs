@@ -25,6 +25,8 @@ pub use reachability::Reachability;
 pub use topology::{LinkClass, PlannedNode, Role, Topology};
 pub use traffic::{Delivery, PlannedEntry, Target, Traffic};
 
+use std::collections::HashSet;
+
 use shardfeed_core::BlobId;
 
 use crate::scenario::{Scenario, ScenarioError};
@@ -60,6 +62,8 @@ pub struct Plan {
     pub traffic: Traffic,
     /// The start of the longest outage. Earlier entries are history; later ones before time 0 are backlog.
     pub history_end_s: f64,
+    /// With `history.omit_idle_logs`, the members whose public logs a running device replicates.
+    followed_members: Option<HashSet<MemberIndex>>,
 }
 
 impl Plan {
@@ -73,14 +77,30 @@ impl Plan {
             history_end_s: faults.get_history_end_s(),
             operations: Operations::default(),
             traffic: Traffic::default(),
+            followed_members: None,
             scenario,
             population,
             topology,
             faults,
         };
+        if plan.scenario.history.omit_idle_logs == Some(true) {
+            let followed = plan
+                .topology
+                .devices
+                .clone()
+                .flat_map(|node| plan.list_subscribed_members(node));
+            plan.followed_members = Some(followed.collect());
+        }
         plan.operations = Operations::generate(&plan)?;
         plan.traffic = Traffic::generate(&plan)?;
         Ok(plan)
+    }
+
+    /// Whether `member` has only those public logs that get an entry after the history.
+    pub fn omits_idle_logs(&self, member: MemberIndex) -> bool {
+        self.followed_members
+            .as_ref()
+            .is_some_and(|members| !members.contains(&member))
     }
 
     /// Lists the groups that have a running member, sorted.

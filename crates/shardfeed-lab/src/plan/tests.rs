@@ -192,3 +192,29 @@ fn rejoin_events_take_disjoint_devices() {
     let error = Plan::generate(Scenario::parse(&text, &[]).unwrap()).unwrap_err();
     assert!(error.to_string().contains("events.2.devices"), "{error}");
 }
+
+#[test]
+fn omitting_idle_logs_removes_only_history_that_no_device_holds() {
+    let [complete, reduced] = [false, true].map(|value| {
+        generate_plan(
+            &VILLAGE.replace("[history]", &format!("[history]\nomit_idle_logs = {value}")),
+        )
+    });
+    assert!(reduced.traffic.entries.len() < complete.traffic.entries.len());
+    let list_entries = |plan: &Plan, node, start_s| -> Vec<PlannedEntry> {
+        let entries = plan
+            .list_subscribed_entries(node)
+            .into_iter()
+            .map(|entry| *plan.traffic.get_entry(entry));
+        entries.filter(|entry| entry.time_s >= start_s).collect()
+    };
+    for (node, start_s) in [
+        (0, f64::NEG_INFINITY),
+        (complete.topology.relays.start, complete.history_end_s),
+    ] {
+        assert_eq!(
+            list_entries(&reduced, node, start_s),
+            list_entries(&complete, node, start_s)
+        );
+    }
+}

@@ -1,6 +1,6 @@
 //! Every entry of a run: history, the backlog of outages, and live traffic.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::ops::Range;
 
 use rand::RngExt;
@@ -98,6 +98,7 @@ impl Traffic {
             .collect();
         entries.extend(list_operation_entries(plan));
         entries.sort_by(|left, right| left.time_s.total_cmp(&right.time_s));
+        remove_idle_logs(plan, &mut entries);
         entries.shrink_to_fit();
         let mut public_entries = vec![Vec::new(); plan.scenario.population.members as usize];
         let mut group_entries = vec![Vec::new(); plan.scenario.population.groups as usize];
@@ -130,6 +131,21 @@ impl Traffic {
     pub fn get_group_entries(&self, group: GroupIndex) -> &[EntryIndex] {
         &self.group_entries[group as usize]
     }
+}
+
+/// Removes the history of the logs that `history.omit_idle_logs` leaves out.
+fn remove_idle_logs(plan: &Plan, entries: &mut Vec<PlannedEntry>) {
+    let may_be_omitted = |entry: &PlannedEntry| {
+        entry.target.as_group().is_none() && plan.omits_idle_logs(entry.author)
+    };
+    let active_logs: HashSet<_> = entries
+        .iter()
+        .filter(|entry| entry.time_s >= plan.history_end_s && may_be_omitted(entry))
+        .map(|entry| (entry.author, entry.target))
+        .collect();
+    entries.retain(|entry| {
+        !may_be_omitted(entry) || active_logs.contains(&(entry.author, entry.target))
+    });
 }
 
 /// Splits the timeline into periods of constant write rate, each with its mean entry count.

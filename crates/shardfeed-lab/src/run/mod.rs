@@ -106,7 +106,7 @@ pub fn run_scenario(arguments: &RunArguments) -> anyhow::Result<()> {
 }
 
 fn generate_plan(arguments: &RunArguments) -> anyhow::Result<Plan> {
-    let mut plan = Plan::generate(Scenario::load(&arguments.scenario, &arguments.overrides)?)?;
+    let mut scenario = Scenario::load(&arguments.scenario, &arguments.overrides)?;
     let HostOptions {
         hosts, relay_hosts, ..
     } = &arguments.host;
@@ -115,15 +115,16 @@ fn generate_plan(arguments: &RunArguments) -> anyhow::Result<Plan> {
     } else {
         hosts.len().max(1)
     };
-    let population = &plan.scenario.population;
-    let log_count = plan.topology.relays.len().div_ceil(relay_host_count)
+    let population = &scenario.population;
+    let relay_count = (population.valleys * scenario.topology.relays_per_valley) as usize;
+    let log_count = relay_count.div_ceil(relay_host_count)
         * population.members as usize
         * population.public_logs_per_member as usize;
-    plan.scenario
+    scenario
         .history
         .omit_idle_logs
         .get_or_insert(log_count > MAX_RELAY_LOGS_PER_HOST);
-    Ok(plan)
+    Ok(Plan::generate(scenario)?)
 }
 
 async fn wait_for_termination() -> std::io::Result<()> {
