@@ -2,11 +2,13 @@
 
 use std::{
     fs,
-    io::{self, Write},
+    io::{self, ErrorKind, Write},
     path::{Path, PathBuf},
 };
 
 use serde::{Deserialize, Serialize};
+
+const SPARE_FILE_NAME: &str = "api.json.spare";
 
 /// The addresses and API token of a running node.
 #[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -34,7 +36,39 @@ impl Endpoint {
 
     /// Atomically writes `api.json` to `data_directory` with mode 0600.
     pub fn write(&self, data_directory: &Path) -> io::Result<()> {
-        write_private_file(&Self::get_path(data_directory), &serde_json::to_vec(self)?)
+        let (path, contents) = (Self::get_path(data_directory), serde_json::to_vec(self)?);
+        match write_private_file(&path, &contents) {
+            // Overwriting the previous run's file needs no free block.
+            Err(error)
+                if matches!(
+                    error.kind(),
+                    ErrorKind::StorageFull | ErrorKind::QuotaExceeded
+                ) =>
+            {
+                Self::withdraw_file(data_directory)?;
+                let spare_path = data_directory.join(SPARE_FILE_NAME);
+                let mut file = fs::File::options()
+                    .write(true)
+                    .open(&spare_path)
+                    .or(Err(error))?;
+                file.write_all(&contents)?;
+                file.set_len(contents.len() as u64)?;
+                fs::rename(spare_path, path)
+            }
+            result => result,
+        }
+    }
+
+    /// Renames `api.json`, if it exists, so that clients no longer find it and its block stays
+    /// allocated for a start on a full disk.
+    pub(crate) fn withdraw_file(data_directory: &Path) -> io::Result<()> {
+        match fs::rename(
+            Self::get_path(data_directory),
+            data_directory.join(SPARE_FILE_NAME),
+        ) {
+            Err(error) if error.kind() == ErrorKind::NotFound => Ok(()),
+            result => result,
+        }
     }
 
     /// Returns the link that opens the web app. The token is in the fragment, which browsers do

@@ -64,10 +64,7 @@ impl NodeProcess {
         arguments: impl IntoIterator<Item = impl AsRef<OsStr>>,
         log_path: &Path,
     ) -> Result<Self, SpawnError> {
-        match fs::remove_file(Endpoint::get_path(data_directory)) {
-            Err(error) if error.kind() != io::ErrorKind::NotFound => return Err(error.into()),
-            _ => {}
-        }
+        Endpoint::withdraw_file(data_directory)?;
         let log = File::options().create(true).append(true).open(log_path)?;
         // The pipe closes when this process ends for any reason, so no node is orphaned.
         let child = Command::new(executable)

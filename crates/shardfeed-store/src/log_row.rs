@@ -156,7 +156,8 @@ pub struct LogRow {
 /// Selects the columns that [`decode_log`] reads.
 pub(crate) const SELECT_LOGS: &str = "
     SELECT log_id, logs.sequence, logs.hash, logs.checksum, scope, purpose, logs.key, topic, kind,
-        user_id, logs.position, activity_ms, visible_limit, fork_sequence, author
+        user_id, logs.position, activity_ms, visible_limit, fork_sequence, author,
+        visible_limit IS ~visible_limit_check AND fork_sequence IS ~fork_sequence_check
     FROM logs CROSS JOIN topics ON topics.key = +(logs.key >> 32)
         CROSS JOIN authors ON authors.key = +author";
 
@@ -195,6 +196,11 @@ impl LogRow {
 }
 
 pub(crate) fn decode_log(row: &Row<'_>) -> Result<LogRow, StoreError> {
+    if !row.get::<_, bool>(15)? {
+        return Err(StoreError::Damaged(
+            "a cut-off or fork sequence in logs fails its check".into(),
+        ));
+    }
     Ok(LogRow {
         head: decode_head(row)?,
         scope: Scope::from_columns(row.get(4)?, row.get(5)?)?,

@@ -49,8 +49,8 @@ impl Store {
         let (sequence, hash, checksum) = encode_head(&head);
         self.database.execute(
             "INSERT OR FAIL INTO logs (key, position, created_position, scope, purpose, log_id,
-                 sequence, hash, checksum, kind, author, visible_limit)
-             VALUES (?1, ?2, ?2, ?3, ?4, ?5, ?6, ?7, ?8, ?9, ?10, ?11)",
+                 sequence, hash, checksum, kind, author, visible_limit, visible_limit_check)
+             VALUES (?1, ?2, ?2, ?3, ?4, ?5, ?6, ?7, ?8, ?9, ?10, ?11, ~?11)",
             (
                 log.key.0,
                 log.position,
@@ -165,7 +165,7 @@ impl Store {
         if log.visible_limit != visible_limit {
             log.visible_limit = visible_limit;
             self.database.execute(
-                "UPDATE logs SET visible_limit = ? WHERE key = ?",
+                "UPDATE logs SET visible_limit = ?1, visible_limit_check = ~?1 WHERE key = ?2",
                 (visible_limit, log.key.0),
             )?;
             self.resume_tombstones(log)?;
@@ -184,7 +184,7 @@ impl Store {
         }
         log.fork_sequence = fork_sequence.map(|sequence| sequence.min(INTEGER_MAX));
         self.database.execute(
-            "UPDATE logs SET fork_sequence = ? WHERE key = ?",
+            "UPDATE logs SET fork_sequence = ?1, fork_sequence_check = ~?1 WHERE key = ?2",
             (log.fork_sequence, log.key.0),
         )?;
         Ok(())

@@ -7,7 +7,9 @@ use rand::Rng;
 use rusqlite::{Connection, backup::Backup};
 use shardfeed_core::SeededRng;
 
-use crate::directory::{LockedDirectory, open_private_file, read_file_identity, sync_directory};
+use crate::directory::{
+    LockedDirectory, WAL_FILE_NAME, open_private_file, read_file_identity, sync_directory,
+};
 use crate::recovery::{DAMAGED_DIRECTORY_NAME, KeyCopyState};
 use crate::{DATABASE_FILE_NAME, Store, StoreError, database::Database};
 
@@ -48,6 +50,15 @@ impl Store {
             sync_directory(directory)?;
             // Best effort: the parent may be unreadable, and then `directory` existed before.
             sync_directory(&directory.join("..")).ok();
+        }
+        // A killed process may have left a commit in the WAL that was never synced. It must be
+        // durable before it is read and sent.
+        let wal_path = directory.join(WAL_FILE_NAME);
+        if wal_path.exists() {
+            open_private_file(&wal_path)?
+                .sync_all()
+                .map_err(StoreError::from_io(wal_path))?;
+            sync_directory(directory)?;
         }
         let database = Database::new(
             Connection::open(&path)?,
@@ -146,10 +157,10 @@ impl Store {
         let database = &store.database;
         configure_connection(database)?;
         let identity = (new_incarnation.cast_signed(), file_identity);
-        match database
+        let version = database
             .query_value("PRAGMA user_version", [])?
-            .unwrap_or(0)
-        {
+            .unwrap_or(0);
+        match version {
             0 => {
                 let schema = include_str!("schema.sql");
                 database.connection.execute_batch(&format!(
@@ -171,14 +182,22 @@ impl Store {
                 });
             }
         }
-        // A killed process may have left a commit in the WAL that was never synced. Changing
-        // open_count forces an fsync before any of that commit can be read and sent.
+        let is_same_file = database
+            .query_value("SELECT file_identity = ? FROM metadata", [file_identity])?
+            == Some(true);
+        // Changing open_count tests whether the disk is full.
         database.execute(
             "UPDATE metadata SET open_count = open_count + 1, file_identity = ?2,
                  incarnation = iif(file_identity = ?2, incarnation, ?1)",
             identity,
         )?;
-        database.commit()?;
+        match database.commit() {
+            Err(StoreError::DiskFull) if is_same_file && version != 0 => {
+                database.rollback()?;
+                store.is_disk_full = true;
+            }
+            result => result?,
+        }
         store.reload_state()?;
         Ok(store)
     }

@@ -43,7 +43,10 @@ CREATE TABLE logs (
     created_position INTEGER NOT NULL,
     activity_ms INTEGER NOT NULL DEFAULT 0,
     visible_limit INTEGER,
-    fork_sequence INTEGER
+    fork_sequence INTEGER,
+    -- The bitwise complements of the two columns above, which detect damage to them.
+    visible_limit_check INTEGER,
+    fork_sequence_check INTEGER
 );
 CREATE INDEX logs_by_id ON logs (key >> 32, substr(log_id, 1, 6));
 CREATE INDEX logs_by_author ON logs (author);

@@ -83,7 +83,7 @@ pub(crate) async fn run_node(data_directory: &Path, arguments: RunArguments) -> 
     // The node locks the directory, so a second process fails here without touching api.json.
     let node = Node::start(node_config).await?;
     let result = serve_api(&node, data_directory, &config, termination).await;
-    drop(fs::remove_file(Endpoint::get_path(data_directory)));
+    drop(Endpoint::withdraw_file(data_directory));
     node.shut_down().await;
     tracing::info!("node stopped");
     result

@@ -9,6 +9,7 @@ mod bundles;
 mod commands;
 mod daemon;
 mod devices;
+mod full_disk;
 mod groups;
 mod relay_operation;
 mod restores;

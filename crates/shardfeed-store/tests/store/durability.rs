@@ -190,3 +190,29 @@ fn backup_holds_the_snapshot_whatever_is_committed_later() {
     let backup = Store::open(output_directory.path(), &mut create_rng(2)).unwrap();
     assert_eq!(backup.count_entries(), 1);
 }
+
+#[test]
+fn a_changed_cutoff_or_fork_sequence_is_detected() {
+    for assignment in [
+        "visible_limit = 3",
+        "visible_limit = NULL",
+        "fork_sequence = 1",
+    ] {
+        let directory = tempdir().unwrap();
+        let mut store = Store::open(directory.path(), &mut create_rng(1)).unwrap();
+        let mut log = insert_group_log(&mut store, 0, AUTHOR);
+        store.set_visible_limit(&mut log, Some(2)).unwrap();
+        store.commit().unwrap();
+        store.check_integrity().unwrap();
+        drop(store);
+        rusqlite::Connection::open(directory.path().join(DATABASE_FILE_NAME))
+            .unwrap()
+            .execute_batch(&format!("UPDATE logs SET {assignment}"))
+            .unwrap();
+        let result = Store::open(directory.path(), &mut create_rng(2));
+        assert!(
+            matches!(result, Err(StoreError::Damaged(_))),
+            "{assignment}"
+        );
+    }
+}

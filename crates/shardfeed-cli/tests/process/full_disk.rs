@@ -1,0 +1,84 @@
+//! A node on a file system with no free space. `scripts/test-full-disk` mounts one.
+
+use std::fs::{self, File};
+use std::io::{self, Read};
+use std::path::Path;
+
+use serde_json::json;
+
+use crate::harness::{TestNode, assert_refused, wait_until};
+
+/// Keeps the test from filling a large file system that was named by mistake.
+const DISK_BYTES_MAX: u64 = 64 << 20;
+
+fn fill_disk(path: &Path) {
+    let mut file = File::options()
+        .create(true)
+        .append(true)
+        .open(path)
+        .unwrap();
+    let error = io::copy(&mut io::repeat(1).take(DISK_BYTES_MAX), &mut file).unwrap_err();
+    assert_eq!(error.kind(), io::ErrorKind::StorageFull);
+}
+
+#[test]
+#[ignore = "needs a small file system at SHARDFEED_SMALL_DISK"]
+fn a_node_on_a_full_disk_starts_serves_and_recovers() {
+    let disk = tempfile::tempdir_in(std::env::var("SHARDFEED_SMALL_DISK").unwrap()).unwrap();
+    let filler_path = disk.path().join("filler");
+    let mut node = TestNode::new(&[]);
+    std::os::unix::fs::symlink(disk.path(), node.data_directory()).unwrap();
+    node.restart();
+    let member = TestNode::start_device(&[&node]);
+    let group_id = node.create_group("growers");
+    let group_query = format!("group_id={group_id}");
+    node.add_member(&group_id, &member);
+    node.send_message(&group_id, "before");
+    // More entries than a list can sort without writing to the timeline index.
+    let post = json!({"purpose": "posts", "content": {"text": "post"}});
+    node.post("/v1/entries/batch", json!({"entries": vec![&post; 500]}));
+    let mut posts = vec!["post"; 500];
+
+    let restarts: [fn(&mut TestNode); 3] = [TestNode::kill, |node| _ = node.stop(), TestNode::kill];
+    for end_process in restarts {
+        end_process(&mut node);
+        fill_disk(&filler_path);
+        node.restart();
+        assert_eq!(node.list_texts("purpose=posts"), posts);
+        assert_eq!(
+            node.get("/v1/timeline")["entries"][0]["content"],
+            post["content"]
+        );
+        fill_disk(&filler_path);
+        // Writes succeed while they fit into blocks that the write-ahead log already has.
+        let refusal = loop {
+            match node.client().post("/v1/entries", &post) {
+                Ok(_) => posts.push("post"),
+                refusal => break refusal,
+            }
+        };
+        assert!(assert_refused(refusal, 507).contains("disk is full"));
+        assert_eq!(node.list_texts(&group_query), ["before"]);
+    }
+
+    let follower = TestNode::start_device(&[&node]);
+    follower.follow_user(&node);
+    follower.wait_for_texts("purpose=posts", &posts);
+    let count_failures = || node.read_log().matches("commit failed").count();
+    let failure_count = count_failures();
+    member.send_message(&group_id, "during");
+    wait_until("storing the message fails", || {
+        count_failures() > failure_count
+    });
+    let timeline = member.get(&format!("/v1/timeline?{group_query}"));
+    assert_eq!(timeline["entries"][0]["stored_elsewhere"], false);
+
+    fs::remove_file(filler_path).unwrap();
+    node.send_message(&group_id, "after");
+    for holder in [&node, &member] {
+        holder.wait_for_texts(&group_query, &["before", "during", "after"]);
+    }
+    node.restart();
+    assert_eq!(node.list_texts("purpose=posts"), posts);
+    assert_eq!(node.get("/v1/forks")["forks"], json!([]));
+}
