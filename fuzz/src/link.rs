@@ -3,9 +3,8 @@
 use shardfeed_core::codec::write_varint;
 use shardfeed_core::{Instant, Secret};
 use shardfeed_sync::link::{
-    EgressEvent, EgressScheduler, Link, LinkConfig, LinkEvent, Protocol, WIRE_VERSION,
+    EgressEvent, EgressScheduler, Link, LinkConfig, LinkEvent, Protocol,
 };
-use shardfeed_sync::noise::{TAG_BYTES, create_builder};
 use shardfeed_sync::{LinkId, MAX_MESSAGE_BYTES, Priority, Role};
 
 use crate::Seeds;
@@ -77,34 +76,16 @@ pub(crate) fn create_stream_seeds() -> Seeds {
 
 /// Completes a handshake, then encrypts each body as a record and sends it `opcode + 1` times.
 pub(crate) fn receive_records(script: &[u8]) -> Option<()> {
-    let prologue = [b"shardfeed link".as_slice(), &[WIRE_VERSION]].concat();
-    let builder = create_builder("XX", &mut create_rng(2))
-        .prologue(&prologue)
-        .unwrap();
-    let mut handshake = builder
-        .local_private_key(&[1; 32])
-        .unwrap()
-        .build_initiator()
-        .unwrap();
-    let (mut end, mut buffer) = (LinkEnd::new(Role::Responder), [0; 128]);
-    end.exchange_bytes(&[WIRE_VERSION]).unwrap();
-    let length = handshake.write_message(&[], &mut buffer).unwrap();
-    let reply = end.exchange_bytes(&buffer[..length]).unwrap();
-    handshake.read_message(&reply, &mut buffer).unwrap();
-    let length = handshake.write_message(&[0], &mut buffer).unwrap();
-    end.exchange_bytes(&buffer[..length]).unwrap();
-    let mut transport = handshake.into_transport_mode().unwrap();
+    let [mut sender, mut receiver] = ROLES.map(LinkEnd::new);
+    let first = sender.exchange_bytes(&[]).unwrap();
+    let second = receiver.exchange_bytes(&first).unwrap();
+    receiver.exchange_bytes(&sender.exchange_bytes(&second).unwrap()).unwrap();
+    let link = sender.0.get_link_mut(LINK).unwrap();
     for (opcode, plaintext) in iter_steps(script).take(8) {
-        let mut record = u16::try_from(plaintext.len() + TAG_BYTES)
-            .ok()?
-            .to_be_bytes()
-            .to_vec();
-        record.resize(2 + plaintext.len() + TAG_BYTES, 0);
         for _ in 0..=opcode {
-            transport
-                .write_message(plaintext, &mut record[2..])
-                .unwrap();
-            end.exchange_bytes(&record)?;
+            let mut record = Vec::new();
+            link.seal_record(plaintext, &mut record).ok()?;
+            receiver.exchange_bytes(&record)?;
         }
     }
     Some(())

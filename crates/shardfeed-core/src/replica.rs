@@ -154,6 +154,11 @@ pub trait Replica {
     /// Returns the current end of the arrival order.
     fn get_cursor(&self) -> Cursor;
 
+    /// Returns a wrapping count of the rows read so far, as a measure of work.
+    fn get_read_row_count(&self) -> usize {
+        0
+    }
+
     /// Returns the [fingerprint](build_fingerprint) of the subscription's heads; all zeros if it
     /// has none.
     fn get_fingerprint(&mut self, subscription: &Subscription) -> Result<Hash, ReplicaError>;

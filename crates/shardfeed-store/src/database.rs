@@ -1,6 +1,6 @@
 //! The SQLite connection: cached statements, the implicit transaction and failure tracking.
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::ops::ControlFlow;
 use std::path::PathBuf;
 
@@ -13,6 +13,7 @@ pub(crate) const INTEGER_MAX: u64 = i64::MAX as u64;
 
 pub(crate) struct Database {
     pub(crate) connection: Connection,
+    pub(crate) read_row_count: Cell<usize>,
     /// The first failed statement since the last rollback. SQLite may roll back a
     /// transaction by itself after a failure, so every later write and the commit must fail too.
     failure: RefCell<Option<StoreError>>,
@@ -25,6 +26,7 @@ impl Database {
         connection.set_prepared_statement_cache_capacity(96);
         Self {
             connection,
+            read_row_count: Cell::new(0),
             failure: RefCell::new(None),
             damage_marker,
         }
@@ -92,6 +94,7 @@ impl Database {
             let mut statement = self.connection.prepare_cached(sql)?;
             let mut rows = statement.query(parameters)?;
             while let Some(row) = rows.next()? {
+                self.read_row_count.update(|count| count.wrapping_add(1));
                 if visit(row)?.is_break() {
                     break;
                 }

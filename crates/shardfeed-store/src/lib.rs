@@ -35,7 +35,7 @@ pub use entries::EntryRow;
 pub use error::StoreError;
 pub use heads::ScopeFilter;
 pub use log_row::{LogKey, LogKind, LogRow, NewLog, Scope};
-pub use policy::{Refusal, StoragePolicy, UserList};
+pub use policy::{MAX_AUTHOR_COUNT, Refusal, StoragePolicy, UserList};
 pub use query::{
     ContentEntry, EntryCursor, EntryFilter, EntryPage, EntryRange, LogFilter, Order, Page,
 };

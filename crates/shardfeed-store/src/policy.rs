@@ -4,6 +4,10 @@ use shardfeed_core::UserId;
 
 use crate::{Store, StoreError};
 
+/// The number of authors from which a new one must be admitted. Each author's topics take memory
+/// in the topic cache and in sessions between relays.
+pub const MAX_AUTHOR_COUNT: u64 = 500_000;
+
 /// Limits on data received from peers. Local writes are not limited.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
 pub struct StoragePolicy {
@@ -60,6 +64,9 @@ pub enum Refusal {
     /// The author has reached `author_log_count_max`.
     #[error("the author has reached author_log_count_max ({0})")]
     AuthorLogCount(u64),
+    /// The store has [`MAX_AUTHOR_COUNT`] authors and this one is new.
+    #[error("the store has {MAX_AUTHOR_COUNT} authors, so a new one must be admitted")]
+    AuthorCount,
     /// The remaining space is reserved for admitted authors.
     #[error("the last quarter of store_bytes_max ({0}) is reserved for admitted authors")]
     Reserved(u64),
@@ -119,6 +126,8 @@ impl Store {
             Some(Refusal::StoreBytes(policy.store_bytes_max))
         } else if used_bytes >= policy.get_reserve_start() && !is_admitted {
             Some(Refusal::Reserved(policy.store_bytes_max))
+        } else if self.is_beyond_author_limit(author)? {
+            Some(Refusal::AuthorCount)
         } else {
             self.check_quota(author, adds_log)?
         })
@@ -172,11 +181,45 @@ impl Store {
             .query_rows(&sql, [], |row| Ok(UserId(row.get(0)?)))
     }
 
+    /// Author keys are consecutive, and an admitted user already has one.
+    fn is_beyond_author_limit(&self, author: &UserId) -> Result<bool, StoreError> {
+        let author_count = self
+            .database
+            .query_value("SELECT max(key) FROM authors", [])?;
+        Ok(author_count >= Some(MAX_AUTHOR_COUNT) && self.find_author_key(author)?.is_none())
+    }
+
     fn read_list_flags(&self, user_id: &UserId) -> Result<(bool, bool), StoreError> {
         let sql = "SELECT is_blocked, is_admitted FROM authors WHERE user_id = ?";
         Ok(self
             .database
             .query_row(sql, [user_id.0], |row| Ok(row.try_into()?))?
             .unwrap_or_default())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use rand::SeedableRng;
+    use shardfeed_core::SeededRng;
+
+    use super::*;
+
+    #[test]
+    fn new_author_beyond_the_limit_needs_admission() {
+        let mut store = Store::open_in_memory(&mut SeededRng::seed_from_u64(1)).unwrap();
+        let [known, new] = [1, 2].map(|byte| UserId([byte; 32]));
+        let sql = "INSERT INTO authors (key, user_id) VALUES (?, ?)";
+        store
+            .database
+            .execute(sql, (MAX_AUTHOR_COUNT, known.0))
+            .unwrap();
+        assert_eq!(store.check_admission(&known, true).unwrap(), None);
+        assert_eq!(
+            store.check_admission(&new, true).unwrap(),
+            Some(Refusal::AuthorCount)
+        );
+        store.set_listed(UserList::Admitted, &new, true).unwrap();
+        assert_eq!(store.check_admission(&new, true).unwrap(), None);
     }
 }

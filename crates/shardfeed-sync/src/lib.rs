@@ -8,6 +8,7 @@
 
 pub mod files;
 pub mod link;
+mod memory;
 pub mod noise;
 pub mod reconcile;
 pub mod router;
@@ -15,5 +16,6 @@ pub mod session;
 mod token_bucket;
 mod types;
 
+pub use memory::MemoryUsage;
 pub use token_bucket::TokenBucket;
 pub use types::{CircuitId, LinkId, MAX_MESSAGE_BYTES, PeerInfo, Priority, Role};

@@ -119,7 +119,9 @@ async fn serve_api(
     let peer_address = state.get_peer_address();
     let listener =
         axum::serve::ListenerExt::tap_io(listener, |stream| drop(stream.set_nodelay(true)));
-    let server = axum::serve(listener, http::create_router(state, &endpoint.token))
+    // Serving a bare `Router` copies every route for each connection.
+    let service = http::create_router(state, &endpoint.token).into_make_service();
+    let server = axum::serve(listener, service)
         .with_graceful_shutdown(async move { drop(shutdown.changed().await) });
     let server = tokio::spawn(server.into_future());
 

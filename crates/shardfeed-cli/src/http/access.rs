@@ -6,6 +6,7 @@
 use std::sync::Arc;
 
 use axum::{
+    body::HttpBody,
     extract::{Request, State},
     http::{HeaderMap, HeaderName, HeaderValue, StatusCode, header},
     middleware::Next,
@@ -14,10 +15,13 @@ use axum::{
 use subtle::ConstantTimeEq;
 use tokio::sync::Semaphore;
 
-use super::ApiError;
+use super::{ApiError, MAX_JSON_BODY_BYTES};
 
 /// The number of requests that may be in progress. Further ones get status 429.
 const MAX_CONCURRENT_REQUESTS: usize = 512;
+/// A request counts once more for each multiple of this in its body, which bounds the memory of
+/// buffered bodies. Bodies above the JSON limit are streamed, so they count as that limit.
+const BODY_BYTES_PER_REQUEST: u64 = 512 * 1024;
 
 /// Defaults for every response. The sandbox policy stops an uploaded HTML or SVG file from running
 /// in the app's origin; the web app's own files set their own policy.
@@ -70,9 +74,17 @@ pub(super) async fn admit_request(
         )
             .into_response();
     }
-    let Ok(_permit) = access.request_permits.try_acquire() else {
-        let message =
-            format!("the limit of {MAX_CONCURRENT_REQUESTS} concurrent requests is reached");
+    let body_bytes = request
+        .body()
+        .size_hint()
+        .upper()
+        .unwrap_or(u64::MAX)
+        .min(MAX_JSON_BODY_BYTES as u64);
+    let permit_count = 1 + (body_bytes / BODY_BYTES_PER_REQUEST) as u32;
+    let Ok(_permit) = access.request_permits.try_acquire_many(permit_count) else {
+        let message = format!(
+            "the limit of {MAX_CONCURRENT_REQUESTS} concurrent requests is reached; this one counts as {permit_count}"
+        );
         return (
             [(header::RETRY_AFTER, "1")],
             ApiError::new(StatusCode::TOO_MANY_REQUESTS, message),

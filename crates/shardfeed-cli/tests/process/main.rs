@@ -11,6 +11,8 @@ mod daemon;
 mod devices;
 mod full_disk;
 mod groups;
+#[cfg(target_os = "linux")]
+mod limits;
 mod relay_operation;
 mod restores;
 mod storage;

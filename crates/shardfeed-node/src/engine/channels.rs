@@ -13,6 +13,9 @@ use crate::app::{Action, Service};
 
 /// A change of more logs than this is left to repairs.
 const MAX_MULTICAST_LOG_COUNT: usize = 64;
+/// Once the fingerprints of served channels have read this many rows, the others wait for the next
+/// step. A neighbour chooses the selections, and each one scans its topic.
+const MAX_FINGERPRINT_ROWS: usize = 250_000;
 
 /// What a channel carries.
 #[derive(Clone, PartialEq)]
@@ -39,6 +42,8 @@ pub(super) struct Channels {
     pub(super) circuits: BTreeMap<CircuitId, ChannelId>,
     /// Service circuits that are owed a `CircuitInput::Writable`.
     pub(super) awaiting_writable: BTreeSet<CircuitId>,
+    /// Served channels whose fingerprint the router has not been given yet.
+    pub(super) unread_fingerprints: BTreeSet<ChannelId>,
     pub(super) tunnels: Tunnels,
 }
 
@@ -142,6 +147,7 @@ impl Engine {
         } else if !self.channels.served.contains_key(&subscription) {
             let channel = self.acquire_topic_channel(subscription.clone(), None);
             self.channels.served.insert(subscription, channel);
+            self.channels.unread_fingerprints.insert(channel);
         }
     }
 
@@ -203,6 +209,7 @@ impl Engine {
             .subscribe(self.app.now, subscription.clone(), key.clone());
         let channel = self.acquire_topic_channel(subscription, key);
         self.channels.subscribed.insert(topic, channel);
+        self.read_fingerprint(channel);
     }
 
     fn set_service(&mut self, service: Service, key: Secret, digest: Hash) {
@@ -240,21 +247,40 @@ impl Engine {
         key: Option<Secret>,
     ) -> ChannelId {
         let topic = subscription.topic;
-        let fingerprint = self.app.store.get_fingerprint(&subscription);
         let spec = key.clone().map_or_else(
             || ChannelSpec::Public(subscription.clone()),
             ChannelSpec::Private,
         );
         let channel = self.acquire_channel(spec, Content::Topic(subscription), key);
         self.channels.by_topic.insert((topic, channel));
-        log_failure(
-            "read a fingerprint",
-            fingerprint.map(|fingerprint| {
-                self.router
-                    .set_fingerprint(self.app.now, channel, fingerprint)
-            }),
-        );
         channel
+    }
+
+    pub(super) fn read_served_fingerprints(&mut self) {
+        let initial_row_count = self.app.store.get_read_row_count();
+        while self
+            .app
+            .store
+            .get_read_row_count()
+            .wrapping_sub(initial_row_count)
+            < MAX_FINGERPRINT_ROWS
+            && let Some(channel) = self.channels.unread_fingerprints.pop_last()
+        {
+            self.read_fingerprint(channel);
+        }
+    }
+
+    fn read_fingerprint(&mut self, channel: ChannelId) {
+        if let Some(Content::Topic(subscription)) = self.channels.get_content(channel) {
+            let result = self.app.store.get_fingerprint(subscription);
+            log_failure(
+                "read a fingerprint",
+                result.map(|fingerprint| {
+                    self.router
+                        .set_fingerprint(self.app.now, channel, fingerprint)
+                }),
+            );
+        }
     }
 
     fn acquire_channel(
@@ -301,6 +327,7 @@ impl Engine {
             }) = self.channels.by_id.remove(&id)
             {
                 self.channels.by_topic.remove(&(subscription.topic, id));
+                self.channels.unread_fingerprints.remove(&id);
             }
         }
         self.router.unsubscribe(self.app.now, id);

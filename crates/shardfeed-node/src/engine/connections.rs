@@ -9,6 +9,7 @@ use shardfeed_sync::link::{Link, LinkConfig, LinkEvent, Protocol};
 use shardfeed_sync::session::SessionId;
 use shardfeed_sync::{LinkId, PeerInfo, Role};
 
+use super::memory::NEW_LINK_INPUT_BYTES;
 use super::{Engine, Output, log_failure};
 use crate::Event;
 
@@ -34,10 +35,41 @@ pub(super) struct Connections {
     pub(super) by_link: BTreeMap<LinkId, Connection>,
     by_key: BTreeSet<(PeerKey, LinkId)>,
     pending_handshakes: BTreeSet<LinkId>,
+    incoming_by_host: BTreeMap<String, BTreeSet<LinkId>>,
     last_link: u64,
 }
 
+fn parse_host(address: &str) -> &str {
+    address.rsplit_once(':').map_or(address, |(host, _)| host)
+}
+
 impl Connections {
+    /// Chooses from the host with the most links, so that one host cannot lock out the others: its
+    /// oldest pending handshake, or else its newest link.
+    fn select_link_to_evict(&self) -> Option<LinkId> {
+        let links = self
+            .incoming_by_host
+            .values()
+            .max_by_key(|links| (links.len(), links.last()))?;
+        links
+            .intersection(&self.pending_handshakes)
+            .next()
+            .or(links.last())
+            .copied()
+    }
+
+    fn remove_incoming(&mut self, link: LinkId, address: &str) {
+        self.pending_handshakes.remove(&link);
+        let host = parse_host(address);
+        if self
+            .incoming_by_host
+            .get_mut(host)
+            .is_some_and(|links| links.remove(&link) && links.is_empty())
+        {
+            self.incoming_by_host.remove(host);
+        }
+    }
+
     pub(super) fn insert_outgoing(&mut self, address: String) -> LinkId {
         self.insert_connection(address, Role::Initiator)
     }
@@ -86,13 +118,29 @@ impl Engine {
         } else {
             MAX_DEVICE_LINKS
         };
+        let host = parse_host(&address).to_owned();
         let link = self.connections.insert_connection(address, Role::Responder);
+        self.connections
+            .incoming_by_host
+            .entry(host)
+            .or_default()
+            .insert(link);
         self.connections.pending_handshakes.insert(link);
         let pending = &self.connections.pending_handshakes;
-        if (pending.len() > MAX_PENDING_HANDSHAKES || self.connections.by_link.len() > max_links)
+        if pending.len() > MAX_PENDING_HANDSHAKES
             && let Some(&oldest) = pending.first()
         {
-            self.reject_link(oldest, &format_args!("over the limit of {max_links} links or {MAX_PENDING_HANDSHAKES} pending handshakes"));
+            self.reject_link(
+                oldest,
+                &format_args!("over the limit of {MAX_PENDING_HANDSHAKES} pending handshakes"),
+            );
+        } else if self.connections.by_link.len() > max_links
+            && let Some(evicted) = self.connections.select_link_to_evict()
+        {
+            self.reject_link(
+                evicted,
+                &format_args!("over the limit of {max_links} links"),
+            );
         }
         self.handle_connected(link);
         link
@@ -138,12 +186,16 @@ impl Engine {
         }
         while let Some(event) = self.links.get_link_mut(link).and_then(Link::poll_event) {
             match event {
-                LinkEvent::Established(peer) => self.handle_established(link, peer),
+                LinkEvent::Established(peer) => {
+                    self.handle_established(link, peer);
+                    self.enforce_memory_limits(NEW_LINK_INPUT_BYTES);
+                }
                 LinkEvent::Message(protocol, message) => {
                     self.handle_link_message(link, protocol, &message)
                 }
             }
         }
+        self.enforce_memory_limits(bytes.len());
     }
 
     /// Reports that the link's stream ended or its dial failed.
@@ -231,7 +283,7 @@ impl Engine {
     }
 
     /// Closes the link of a peer that broke the protocol or a limit.
-    pub(super) fn reject_link(&mut self, link: LinkId, reason: &dyn Display) {
+    pub(crate) fn reject_link(&mut self, link: LinkId, reason: &dyn Display) {
         if let Some(connection) = self.connections.by_link.get(&link) {
             tracing::warn!(address = connection.address, %reason, "disconnecting peer");
             self.traffic.rejected_link_count += 1;
@@ -268,7 +320,7 @@ impl Engine {
         };
         tracing::debug!(address = connection.address, %reason, "link closed");
         let now = self.app.now;
-        self.connections.pending_handshakes.remove(&link);
+        self.connections.remove_incoming(link, &connection.address);
         self.links.remove_link(link);
         self.outputs.push_back(Output::Close(link));
         let (key, lifetime) = connection

@@ -8,6 +8,7 @@ mod channels;
 mod connections;
 mod dispatch;
 mod files;
+mod memory;
 mod peers;
 mod status;
 mod transmit;
@@ -31,6 +32,7 @@ use self::connections::Connections;
 pub use self::connections::{MAX_DEVICE_LINKS, MAX_PENDING_HANDSHAKES, MAX_RELAY_LINKS};
 use self::files::Files;
 pub(crate) use self::files::RouteCommand;
+pub use self::memory::{DEVICE_MEMORY_BUDGET_BYTES, MAX_LINK_MEMORY_BYTES};
 use self::peers::Peer;
 pub use self::peers::{MAX_PEERS, PeerAddress, PeerSource};
 pub use self::status::{PeerStatus, TrafficCounters};
@@ -95,6 +97,8 @@ pub struct Engine {
     ready_sessions: BTreeSet<SessionId>,
     outputs: VecDeque<Output>,
     traffic: TrafficCounters,
+    /// The input since the memory limits were last checked.
+    unchecked_input_bytes: usize,
     max_forward_bytes_per_hour: Option<u64>,
     message_filter: Option<MessageFilter>,
     /// Set while the state in memory is older or newer than the store.
@@ -118,6 +122,7 @@ impl Engine {
             ready_sessions: BTreeSet::new(),
             outputs: VecDeque::new(),
             traffic: TrafficCounters::default(),
+            unchecked_input_bytes: 0,
             max_forward_bytes_per_hour: None,
             message_filter: None,
             reload_at: None,
@@ -184,6 +189,10 @@ impl Engine {
     pub fn poll_timeout(&self) -> Option<Instant> {
         [
             self.reload_at,
+            self.channels
+                .unread_fingerprints
+                .first()
+                .map(|_| self.app.now),
             self.app.poll_timeout(),
             self.links.poll_timeout(),
             self.replicator.poll_timeout(),

@@ -16,9 +16,11 @@ use super::{BoxedStream, Transport};
 
 /// An idle connection holds a small read buffer; it grows while reads fill it.
 const MIN_READ_BYTES: usize = 2 * 1024;
-const MAX_READ_BYTES: usize = 256 * 1024;
-/// How much one connection may have waiting for the engine, which bounds its share of a step.
-const MAX_UNPROCESSED_BYTES: usize = 2 << 20;
+const MAX_READ_BYTES: usize = 32 * 1024;
+/// How many reads of one connection may wait for the engine.
+const MAX_UNPROCESSED_READS: usize = 64;
+/// What a queued write occupies besides its bytes.
+const WRITE_OVERHEAD_BYTES: usize = 64;
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
 
 /// Bytes, and their share of a queue's capacity.
@@ -65,12 +67,16 @@ impl Connection {
         }
     }
 
+    pub(super) fn get_unwritten_bytes(&self) -> usize {
+        MAX_QUEUED_BYTES - self.capacity.available_permits()
+    }
+
     /// Queues `bytes`. It fails only for a peer that acknowledges bytes without reading them.
     pub(super) fn write_bytes(&self, bytes: Vec<u8>) -> Result<(), &'static str> {
         let permit = self
             .capacity
             .clone()
-            .try_acquire_many_owned(bytes.len() as u32)
+            .try_acquire_many_owned((bytes.len() + WRITE_OVERHEAD_BYTES) as u32)
             .map_err(|_| "the peer does not read its stream")?;
         drop(self.chunks.send((bytes, permit)));
         Ok(())
@@ -114,7 +120,7 @@ async fn read_stream(
     mut reader: impl AsyncRead + Unpin,
     inputs: &mpsc::Sender<Input>,
 ) -> io::Result<Infallible> {
-    let capacity = Arc::new(Semaphore::new(MAX_UNPROCESSED_BYTES));
+    let capacity = Arc::new(Semaphore::new(MAX_UNPROCESSED_READS));
     let mut buffer_bytes = MIN_READ_BYTES;
     loop {
         let mut bytes = Vec::with_capacity(buffer_bytes);
@@ -128,7 +134,7 @@ async fn read_stream(
         buffer_bytes = (length * 2).clamp(MIN_READ_BYTES, MAX_READ_BYTES);
         let permit = capacity
             .clone()
-            .acquire_many_owned(length as u32)
+            .acquire_owned()
             .await
             .map_err(io::Error::other)?;
         send_input(inputs, Input::Bytes(link, (bytes, permit))).await?;

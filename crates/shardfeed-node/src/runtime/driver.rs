@@ -1,7 +1,7 @@
 //! The task that owns the engine. Everything that arrives during one step forms the next step's
 //! batch, so the busier the node, the more writes share an fsync.
 
-use std::collections::HashMap;
+use std::collections::{BinaryHeap, HashMap};
 use std::future::ready;
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
@@ -15,11 +15,20 @@ use tokio::sync::{broadcast, mpsc, oneshot};
 use super::blobs::BlobService;
 use super::connection::{Connection, Input, accept_streams, dial_stream};
 use super::discovery::Discovery;
+use super::fair_queue::FairQueue;
 use super::{CommitObserver, NodeConfig, REQUEST_QUEUE_LENGTH, Transport};
 use crate::engine::{Clock, Engine, Output};
 use crate::{Error, Event, Result};
 
 const INPUT_QUEUE_LENGTH: usize = 512;
+/// No further input is taken from the connections while this many reads wait for the engine.
+const MAX_BACKLOG_LENGTH: usize = 1024;
+/// Input that a step has not reached after this time waits for the next one, so that a flood delays
+/// neither calls nor transmission.
+const MAX_INPUT_DURATION: Duration = Duration::from_millis(200);
+/// The most bytes that wait for all streams together. The stream with the most is closed first.
+const MAX_UNWRITTEN_BYTES: usize = 64 << 20;
+const UNWRITTEN_CHECK_INTERVAL_BYTES: usize = 1 << 20;
 const RELAY_CACHE_SIZE_BYTES: u64 = 64 << 20;
 const MAX_SLEEP: Duration = Duration::from_secs(3600);
 
@@ -55,6 +64,9 @@ pub(super) struct Driver {
     connections: HashMap<LinkId, Connection>,
     input_sender: mpsc::Sender<Input>,
     input_receiver: mpsc::Receiver<Input>,
+    backlog: FairQueue<Input>,
+    /// The output since [`MAX_UNWRITTEN_BYTES`] was last checked.
+    unchecked_output_bytes: usize,
     events: broadcast::Sender<Event>,
     commit_observer: Option<CommitObserver>,
     pub(super) blobs: Arc<BlobService>,
@@ -91,6 +103,8 @@ impl Driver {
             connections: HashMap::new(),
             input_sender,
             input_receiver,
+            backlog: FairQueue::new(),
+            unchecked_output_bytes: 0,
             events,
             commit_observer: config.commit_observer,
             blobs,
@@ -140,13 +154,16 @@ impl Driver {
             .poll_timeout()
             .map_or(MAX_SLEEP, |deadline| deadline - self.clock.read_clock().now);
         let (mut inputs, mut requests) = (Vec::new(), Vec::new());
+        let backlog_length = self.backlog.get_item_count();
         tokio::select! {
-            input = self.input_receiver.recv() => inputs.extend(input),
+            () = ready(()), if backlog_length > 0 => {}
+            input = self.input_receiver.recv(), if backlog_length == 0 => inputs.extend(input),
             request = request_receiver.recv() => requests.push(request.unwrap_or(Request::ShutDown)),
             () = tokio::time::sleep(delay) => {}
         }
         inputs.extend(
-            std::iter::from_fn(|| self.input_receiver.try_recv().ok()).take(INPUT_QUEUE_LENGTH),
+            std::iter::from_fn(|| self.input_receiver.try_recv().ok())
+                .take(MAX_BACKLOG_LENGTH.saturating_sub(backlog_length)),
         );
         requests.extend(
             std::iter::from_fn(|| request_receiver.try_recv().ok()).take(REQUEST_QUEUE_LENGTH),
@@ -173,9 +190,7 @@ impl Driver {
                 Request::Abort => return false,
             }
         }
-        for input in inputs {
-            self.handle_input(input);
-        }
+        self.handle_inputs(inputs);
         let result = if is_running {
             self.engine.run_step()
         } else {
@@ -188,6 +203,56 @@ impl Driver {
             reply(result.clone());
         }
         is_running
+    }
+
+    fn handle_inputs(&mut self, inputs: Vec<Input>) {
+        for input in inputs {
+            match input {
+                Input::Bytes(link, _) | Input::Disconnected(link, _) => {
+                    self.backlog.push_item(link, input)
+                }
+                _ => self.handle_input(input),
+            }
+        }
+        let started_at = std::time::Instant::now();
+        while let Some(input) = self.backlog.pop_item() {
+            self.handle_input(input);
+            if started_at.elapsed() >= MAX_INPUT_DURATION {
+                break;
+            }
+        }
+    }
+
+    fn transmit_bytes(&mut self, link: LinkId, bytes: Vec<u8>) {
+        self.unchecked_output_bytes += bytes.len();
+        if let Some(connection) = self.connections.get(&link)
+            && let Err(reason) = connection.write_bytes(bytes)
+        {
+            self.engine.reject_link(link, &reason);
+        }
+        if self.unchecked_output_bytes >= UNWRITTEN_CHECK_INTERVAL_BYTES {
+            self.unchecked_output_bytes = 0;
+            self.enforce_unwritten_limit();
+        }
+    }
+
+    fn enforce_unwritten_limit(&mut self) {
+        let mut sizes: BinaryHeap<_> = self
+            .connections
+            .iter()
+            .map(|(link, connection)| (connection.get_unwritten_bytes(), *link))
+            .collect();
+        let mut total_bytes: usize = sizes.iter().map(|(byte_count, _)| byte_count).sum();
+        while total_bytes > MAX_UNWRITTEN_BYTES
+            && let Some((byte_count, link)) = sizes.pop()
+        {
+            total_bytes -= byte_count;
+            self.connections.remove(&link);
+            self.engine.reject_link(
+                link,
+                &format_args!("over the limit of {MAX_UNWRITTEN_BYTES} unread bytes for all links"),
+            );
+        }
     }
 
     fn handle_input(&mut self, input: Input) {
@@ -220,15 +285,7 @@ impl Driver {
                     Connection::spawn(link, stream, self.input_sender.clone()),
                 );
             }
-            Output::Transmit(link, bytes) => {
-                if let Some(Err(reason)) = self
-                    .connections
-                    .get(&link)
-                    .map(|connection| connection.write_bytes(bytes))
-                {
-                    self.engine.handle_disconnected(link, &reason);
-                }
-            }
+            Output::Transmit(link, bytes) => self.transmit_bytes(link, bytes),
             Output::Close(link) => drop(self.connections.remove(&link)),
             Output::Committed(changes) => {
                 if let Some(observer) = &self.commit_observer {

@@ -5,6 +5,7 @@ mod blobs;
 mod connection;
 mod discovery;
 mod driver;
+mod fair_queue;
 mod transport;
 
 use std::net::SocketAddr;

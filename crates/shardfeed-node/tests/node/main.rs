@@ -5,3 +5,4 @@ mod discovery;
 mod feed;
 mod groups;
 mod identity;
+mod limits;

@@ -81,6 +81,10 @@ impl Store {
 }
 
 impl Replica for Store {
+    fn get_read_row_count(&self) -> usize {
+        self.database.read_row_count.get()
+    }
+
     fn get_cursor(&self) -> Cursor {
         self.read_cursor()
     }

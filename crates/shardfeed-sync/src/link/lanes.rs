@@ -18,6 +18,10 @@ struct Lane {
 pub(super) struct SendLanes([Lane; PRIORITIES.len()]);
 
 impl SendLanes {
+    pub(super) fn count_bytes(&self) -> usize {
+        self.0.iter().map(|lane| lane.queued_bytes).sum()
+    }
+
     pub(super) fn push_message(
         &mut self,
         priority: Priority,
@@ -25,9 +29,7 @@ impl SendLanes {
         message: Vec<u8>,
     ) -> Result<(), LinkError> {
         check_message_length(message.len())?;
-        if self.0.iter().map(|lane| lane.queued_bytes).sum::<usize>() + message.len()
-            > MAX_QUEUED_BYTES
-        {
+        if self.count_bytes() + message.len() > MAX_QUEUED_BYTES {
             return Err(LinkError::QueueOverflow);
         }
         let lane = &mut self.0[priority as usize];
@@ -81,6 +83,10 @@ impl SendLanes {
 pub(super) struct Reassembler([Vec<u8>; PRIORITIES.len()]);
 
 impl Reassembler {
+    pub(super) fn count_bytes(&self) -> usize {
+        self.0.iter().map(Vec::capacity).sum()
+    }
+
     /// Returns the message that `fragment` completes.
     pub(super) fn push_fragment(
         &mut self,

@@ -43,6 +43,8 @@ pub const MAX_QUEUED_BYTES: usize = 16 << 20;
 
 const MAX_RECORD_PLAINTEXT_BYTES: usize = 16 * 1024;
 const RECORD_LENGTH_BYTES: usize = 2;
+/// One record can hold thousands of messages, so the event queue shrinks to this once drained.
+const RETAINED_EVENT_CAPACITY: usize = 8;
 /// Records without bulk data are acknowledged once they add up to this many bytes.
 const ACKNOWLEDGEMENT_THRESHOLD_BYTES: u64 = 4096;
 
@@ -138,6 +140,9 @@ impl Link {
 
     /// Returns the next event.
     pub fn poll_event(&mut self) -> Option<LinkEvent> {
+        if self.events.is_empty() {
+            self.events.shrink_to(RETAINED_EVENT_CAPACITY);
+        }
         self.events.pop_front()
     }
 
@@ -154,6 +159,24 @@ impl Link {
     /// Returns the number of unsent message bytes of `priority`.
     pub fn get_queued_bytes(&self, priority: Priority) -> usize {
         self.lanes.get_queued_bytes(priority)
+    }
+
+    /// Returns the size of the unsent messages and of the partly received ones.
+    pub fn get_buffered_bytes(&self) -> usize {
+        self.lanes.count_bytes() + self.reassembler.count_bytes() + self.input.capacity()
+    }
+
+    /// Appends `plaintext` to `output` as one record, bypassing the queues and the send window.
+    /// Tests use it to act as a faulty peer. It does nothing before the handshake is complete.
+    pub fn seal_record(&mut self, plaintext: &[u8], output: &mut Vec<u8>) -> Result<(), LinkError> {
+        if let State::Established(transport) = &mut self.state {
+            let ciphertext_length = plaintext.len() + TAG_BYTES;
+            output.extend_from_slice(&(ciphertext_length as u16).to_be_bytes());
+            let start = output.len();
+            output.resize(start + ciphertext_length, 0);
+            transport.write_message(plaintext, &mut output[start..])?;
+        }
+        Ok(())
     }
 
     /// Returns the smallest round-trip time observed.
@@ -197,9 +220,9 @@ impl Link {
             output.extend(std::mem::take(&mut self.handshake_output));
             return Ok(true);
         }
-        let State::Established(transport) = &mut self.state else {
+        if !matches!(self.state, State::Established(_)) {
             return Ok(false);
-        };
+        }
         let mut plaintext = Vec::new();
         if std::mem::take(&mut self.acknowledgement_due) {
             Frame::Acknowledgement(std::mem::take(&mut self.unacknowledged_received_bytes))
@@ -212,11 +235,7 @@ impl Link {
         if !std::mem::take(&mut self.keepalive_due) && plaintext.is_empty() {
             return Ok(false);
         }
-        let ciphertext_length = plaintext.len() + TAG_BYTES;
-        output.extend_from_slice(&(ciphertext_length as u16).to_be_bytes());
-        let start = output.len();
-        output.resize(start + ciphertext_length, 0);
-        transport.write_message(&plaintext, &mut output[start..])?;
+        self.seal_record(&plaintext, output)?;
         self.window.record_sent(now, plaintext.len() as u64);
         self.last_sent_at = now;
         Ok(true)

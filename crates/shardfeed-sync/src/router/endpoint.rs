@@ -98,6 +98,10 @@ impl Endpoint {
         self.is_established() && self.in_flight_bytes + self.send_buffer.len() < WINDOW_BYTES
     }
 
+    pub(super) fn get_buffered_bytes(&self) -> usize {
+        self.send_buffer.capacity() + self.receive_buffer.capacity()
+    }
+
     pub(super) fn is_flushed(&self) -> bool {
         self.send_buffer.is_empty()
     }

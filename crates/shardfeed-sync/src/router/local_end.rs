@@ -21,7 +21,7 @@ pub(super) enum Purpose {
 }
 
 pub(super) struct LocalEnd {
-    endpoint: Endpoint,
+    pub(super) endpoint: Endpoint,
     /// Set if this end starts the handshake.
     pub(super) opening_key: Option<EphemeralKey>,
     purpose: Purpose,

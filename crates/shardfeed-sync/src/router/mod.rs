@@ -14,6 +14,7 @@ mod keys;
 mod limits;
 mod local_end;
 mod lookup;
+mod memory;
 mod meter;
 mod multicast;
 mod neighbour;

@@ -84,6 +84,14 @@ impl Outbox {
         self.bulk_bytes
     }
 
+    pub(super) fn count_link_bytes(&self, link: LinkId) -> usize {
+        self.links.get(&link).map_or(0, |queues| {
+            let urgent = queues.control.iter().chain(&queues.interactive);
+            let bulk = queues.streams.values().map(|stream| stream.byte_count);
+            urgent.map(Vec::capacity).chain(bulk).sum()
+        })
+    }
+
     pub(super) fn send_control(&mut self, link: LinkId, frame: &Frame<'_>) {
         if let Some(queues) = self.links.get_mut(&link) {
             append_frame(&mut queues.control, &encode_value(frame));

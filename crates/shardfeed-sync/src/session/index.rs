@@ -22,6 +22,10 @@ struct IndexEntry {
 }
 
 impl TopicIndex {
+    pub(super) fn count_topics(&self) -> usize {
+        self.topics.len()
+    }
+
     pub(super) fn list_slots(&self, topic: &Topic) -> &[(LinkId, SlotId)] {
         self.topics.get(topic).map_or(&[], |entry| &entry.slots)
     }

@@ -22,6 +22,9 @@ pub const MAX_BUFFERED_SYMBOLS: usize = 4 * crate::reconcile::MAX_SYMBOLS;
 pub const MAX_PENDING_TOPICS: usize = 500_000;
 /// Bytes of replies that a peer has caused and not read.
 pub const MAX_OUTBOX_BYTES: usize = 16 * 1024 * 1024;
+/// Rows that the frames after the first of one message may make the store read. Links take turns
+/// only between messages, so this bounds how long one peer delays the others. Pinned peers are exempt.
+pub const MAX_ROWS_PER_MESSAGE: usize = 4_000_000;
 /// Sessions of one relay with relays that are not among its configured peers.
 pub const MAX_UNPINNED_RELAY_SESSIONS: usize = 64;
 

@@ -12,7 +12,7 @@ use super::limits::{MAX_UNPINNED_RELAY_SESSIONS, check_limit};
 use super::node::{LocalService, LocalTopic, NodeState, ServiceId, Timer};
 use super::state::{Session, SessionKind};
 use super::{ReplicatorConfig, ReplicatorEvent, SessionError, SessionId, SyncCounters};
-use crate::{CircuitId, LinkId, PeerInfo, Priority, Role};
+use crate::{CircuitId, LinkId, MemoryUsage, PeerInfo, Priority, Role};
 
 /// All sync sessions of one node.
 ///
@@ -326,6 +326,19 @@ impl Replicator {
         self.sessions
             .get(&session)
             .is_some_and(|session| session.is_synced())
+    }
+
+    /// Estimates the memory of the session's table, pulls and replies.
+    pub fn estimate_session_memory(&self, session: SessionId) -> MemoryUsage {
+        self.sessions
+            .get(&session)
+            .map(|session| session.estimate_memory())
+            .unwrap_or_default()
+    }
+
+    /// Returns the number of distinct topics in the tables of all links.
+    pub fn count_shared_topics(&self) -> usize {
+        self.node.index.count_topics()
     }
 
     /// Returns the totals of all sessions so far.

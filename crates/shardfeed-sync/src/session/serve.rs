@@ -59,6 +59,23 @@ pub(super) struct Responses {
 }
 
 impl Responses {
+    fn count_symbols(&self) -> usize {
+        self.undecoded
+            .values()
+            .map(Responder::get_symbol_count)
+            .sum()
+    }
+
+    /// A symbol has about the size of a request.
+    pub(super) fn estimate_bytes(&self) -> usize {
+        let request_count: usize = self
+            .transfers
+            .iter()
+            .map(|transfer| transfer.export.pending.len())
+            .sum();
+        (request_count + self.count_symbols()) * size_of::<LogRequest>() + self.overflow.len()
+    }
+
     pub(super) fn is_empty(&self) -> bool {
         self.undecoded.is_empty() && self.transfers.is_empty() && self.overflow.is_empty()
     }
@@ -197,12 +214,7 @@ impl Session {
     ) -> Result<Option<(Vec<LogRequest>, bool)>> {
         let Some(difference) = responder.handle_summary(summary, heads, &self.salt) else {
             self.responses.undecoded.insert(topic, responder);
-            let symbol_count = self
-                .responses
-                .undecoded
-                .values()
-                .map(Responder::get_symbol_count)
-                .sum();
+            let symbol_count = self.responses.count_symbols();
             check_limit(
                 "buffered reconciliation symbols",
                 symbol_count,

@@ -10,7 +10,7 @@ use shardfeed_core::{Hash, Instant, Subscription, Topic};
 
 use super::advertise::Advertisements;
 use super::frame::{DIGEST_BYTES, Digest, Frame, Target, TopicFrame, TopicState};
-use super::limits::{MAX_OUTBOX_BYTES, WorkBudget, check_limit};
+use super::limits::{MAX_OUTBOX_BYTES, MAX_ROWS_PER_MESSAGE, WorkBudget, check_limit};
 use super::node::{NodeState, Timer};
 use super::opening::{Opening, SavedState};
 use super::outbox::Outbox;
@@ -20,8 +20,10 @@ use super::service::SharedService;
 use super::table::{Offer, SlotId, SlotTable};
 use super::{Result, SessionError, SessionId};
 use crate::reconcile::compute_salted_hash;
-use crate::{CircuitId, LinkId, PeerInfo, Priority, Role};
+use crate::{CircuitId, LinkId, MemoryUsage, PeerInfo, Priority, Role};
 
+/// The memory of one advertised topic that has not been pulled.
+const PENDING_TOPIC_BYTES: usize = 256;
 const MAINTENANCE_INTERVAL: Duration = Duration::from_secs(5);
 /// A link's pulls can queue behind other traffic, and its stall blocks no other session.
 const LINK_STALL_TIMEOUT: Duration = Duration::from_secs(120);
@@ -148,6 +150,13 @@ impl Session {
                 .are_acknowledged(self.outbox.get_ackable_count())
     }
 
+    pub(super) fn estimate_memory(&self) -> MemoryUsage {
+        let queued_bytes = self.outbox.get_queued_bytes()
+            + self.responses.estimate_bytes()
+            + self.pulls.count_topics() * PENDING_TOPIC_BYTES;
+        self.table.estimate_memory() + queued_bytes.into()
+    }
+
     pub(super) fn update_cursor(&mut self, node: &NodeState) {
         if self.kind != SessionKind::Circuit && self.is_synced() {
             self.cursor = Some(node.committed_position);
@@ -220,6 +229,8 @@ impl Session {
             self.opening = Opening::Complete;
         }
         let mut reader = Reader::new(message);
+        let is_pinned = self.peer.as_ref().is_some_and(|peer| peer.is_pinned);
+        let mut initial_row_count = None;
         while !reader.is_empty() {
             match Frame::decode(&mut reader)? {
                 Frame::Hello { table_digest } => self.handle_hello(node, replica, table_digest)?,
@@ -244,6 +255,14 @@ impl Session {
                 MAX_OUTBOX_BYTES,
             )?;
             self.request_budget.check_remaining(node.now)?;
+            if !is_pinned {
+                let row_count = replica.get_read_row_count();
+                check_limit(
+                    "rows read for one message",
+                    row_count.wrapping_sub(*initial_row_count.get_or_insert(row_count)),
+                    MAX_ROWS_PER_MESSAGE,
+                )?;
+            }
         }
         Ok(())
     }

@@ -13,6 +13,10 @@ use shardfeed_core::{Hash, Selection, Subscription};
 use super::frame::{read_public_topic, write_public_topic};
 use super::limits::{MAX_PURPOSE_BYTES, MAX_SLOTS, MAX_TABLE_PURPOSES, check_limit};
 use super::{Result, SessionError};
+use crate::MemoryUsage;
+
+/// A slot and its element of the topic index.
+const SLOT_BYTES: usize = 64;
 
 pub(super) type SlotId = u32;
 /// A truncated keyed hash of the table's salt.
@@ -60,6 +64,13 @@ impl SlotTable {
         Self {
             salt,
             ..Self::default()
+        }
+    }
+
+    pub(super) fn estimate_memory(&self) -> MemoryUsage {
+        MemoryUsage {
+            exclusive_bytes: self.slots.len() * SLOT_BYTES + self.purpose_count * MAX_PURPOSE_BYTES,
+            shared_item_count: self.slots.len(),
         }
     }
 

@@ -2,13 +2,13 @@
 
 use serde_json::value::RawValue;
 use shardfeed_core::Topic;
-use shardfeed_core::log::PayloadHeader;
+use shardfeed_core::log::{MAX_PAYLOAD_BYTES, PayloadHeader};
 use shardfeed_store::{ContentEntry, StoreError};
 
 use crate::{App, Error, Result};
 
 /// The largest `content` of an entry, as JSON text.
-pub const MAX_CONTENT_BYTES: usize = 255 * 1024;
+pub const MAX_CONTENT_BYTES: usize = MAX_PAYLOAD_BYTES - 1024;
 /// The deepest nesting of arrays and objects in `content`.
 pub const MAX_CONTENT_DEPTH: usize = 64;
 

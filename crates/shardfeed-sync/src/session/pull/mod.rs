@@ -64,6 +64,10 @@ pub(super) struct Pulls {
 }
 
 impl Pulls {
+    pub(super) fn count_topics(&self) -> usize {
+        self.pending.len() + self.declined.len() + self.attempts.len()
+    }
+
     pub(super) fn is_empty(&self) -> bool {
         self.pending.is_empty()
     }
@@ -148,10 +152,7 @@ impl Session {
                 return Ok(());
             }
         } else {
-            let topic_count = self.pulls.pending.len()
-                + self.pulls.declined.len()
-                + self.pulls.attempts.len()
-                + 1;
+            let topic_count = self.pulls.count_topics() + 1;
             check_limit("advertised topics", topic_count, MAX_PENDING_TOPICS)?;
             let order = self.choose_order(node, shared, remote);
             let pull = PendingPull {

@@ -1,0 +1,93 @@
+//! Limits of the HTTP API, and a relay's storage limits.
+
+use std::io::Read;
+
+use serde_json::json;
+use shardfeed_cli::{Method, read_json};
+
+use super::*;
+use crate::harness::assert_refused;
+
+#[test]
+fn oversized_and_deeply_nested_entries_are_refused() {
+    let node = start_capped_node(&[], MEMORY_CAP_BYTES);
+    let nest_arrays = |depth| "[".repeat(depth) + &"]".repeat(depth);
+    for (value, cause) in [
+        (nest_arrays(64), "nested"),
+        (nest_arrays(50_000), "nested"),
+        (nest_arrays(15 << 20), "limit"),
+        (format!("[{}0]", "0,".repeat(15 << 20)), "limit"),
+    ] {
+        let body = format!(r#"{{"purpose":"posts","content":{{"value":{value}}}}}"#);
+        let result = node.client().send(Method::POST, "/v1/entries", None, body);
+        let message = assert_refused(result.and_then(read_json), 413);
+        assert!(message.contains(cause), "{message}");
+    }
+    assert_still_syncs(&node);
+}
+
+#[test]
+fn large_request_bodies_count_against_the_concurrency_limit() {
+    let node = start_capped_node(&[], MEMORY_CAP_BYTES);
+    let headers = "Expect: 100-continue\r\nContent-Length: 33554432";
+    let responses = [(); 8].map(|()| {
+        let (mut stream, mut status) =
+            (node.start_raw_request("POST /v1/entries", headers), [0; 12]);
+        stream.read_exact(&mut status).unwrap();
+        (stream, status)
+    });
+    assert_eq!(&responses[6].1, b"HTTP/1.1 100");
+    assert_eq!(&responses[7].1, b"HTTP/1.1 429");
+    assert_still_syncs(&node);
+}
+
+#[test]
+fn relay_has_a_disk_cap_and_quotas_by_default() {
+    let limits = start_capped_relay().get("/v1/storage");
+    assert_eq!(limits["store_bytes_max"], 32_u64 << 30);
+    assert_eq!(limits["author_bytes_max"], 1 << 30);
+    assert_eq!(limits["author_log_count_max"], 100_000);
+}
+
+#[test]
+fn logs_per_user_are_limited() {
+    let relay = start_capped_relay();
+    relay.run_json_command(&["storage", "limit", "--author-log-count-max", "20"]);
+    let author = TestNode::start_device(&[&relay]);
+    for index in 0..30 {
+        author.post(
+            "/v1/entries",
+            json!({"purpose": format!("purpose-{index}"), "content": {}}),
+        );
+        author.wait_for_sync(1);
+    }
+    let logs = relay.list_all(&format!("/v1/logs?author={}", author.get_user_id()), "logs");
+    // The last batch may hold a shard and a leaf.
+    assert!(
+        (15..=21).contains(&logs.len()),
+        "the relay stores {} logs",
+        logs.len()
+    );
+    assert_still_syncs(&relay);
+}
+
+#[test]
+fn free_identities_leave_disk_space_for_admitted_users() {
+    let relay = start_capped_relay();
+    relay.run_json_command(&["storage", "limit", "--store-bytes-max", "4 MB"]);
+    let entry = json!({"purpose": "archive", "content": {"text": " ".repeat(100_000)}});
+    for _ in 0..3 {
+        let stranger = TestNode::start_device(&[&relay]);
+        stranger.post("/v1/entries/batch", json!({"entries": vec![&entry; 20]}));
+        stranger.wait_for_sync(1);
+    }
+    let used_bytes = relay.get("/v1/storage")["used_bytes"].as_u64().unwrap();
+    assert!(
+        (3_000_000..3_600_000).contains(&used_bytes),
+        "used_bytes is {used_bytes}"
+    );
+    let member = TestNode::start_device(&[&relay]);
+    relay.run_json_command(&["storage", "admit", &member.get_user_id()]);
+    member.publish_post("admitted");
+    relay.wait_for_texts("purpose=posts", &["admitted"]);
+}
