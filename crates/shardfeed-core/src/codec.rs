@@ -149,3 +149,44 @@ pub fn decode_value<T: DeserializeOwned>(input: &[u8]) -> Result<T, DecodeError>
         .map_err(|_| DecodeError::Invalid(std::any::type_name::<T>()))?;
     Reader::new(remaining).finish().map(|()| value)
 }
+
+#[cfg(test)]
+mod tests {
+    use proptest::prelude::*;
+    use proptest::test_runner::RngSeed;
+
+    use super::*;
+
+    proptest! {
+        #![proptest_config(ProptestConfig { rng_seed: RngSeed::Fixed(1), ..Default::default() })]
+
+        #[test]
+        fn values_round_trip(value: u64, shift in 0..64, bytes: Vec<u8>) {
+            let mut encoded = Vec::new();
+            write_varint(&mut encoded, value >> shift);
+            write_bytes(&mut encoded, &bytes);
+            let decode_prefix = |length| {
+                let mut reader = Reader::new(&encoded[..length]);
+                let values = (reader.read_varint()?, reader.read_bytes("bytes", bytes.len())?);
+                reader.finish().map(|()| values)
+            };
+            prop_assert_eq!(decode_prefix(encoded.len()), Ok((value >> shift, &bytes[..])));
+            for length in 0..encoded.len() {
+                prop_assert_eq!(decode_prefix(length), Err(DecodeError::Truncated));
+            }
+        }
+
+        #[test]
+        fn a_varint_has_one_encoding(
+            mut input in prop::collection::vec(0x80_u8.., 0..12),
+            last_byte in 0_u8..4,
+        ) {
+            input.push(last_byte);
+            if let Ok(value) = Reader::new(&input).read_varint() {
+                let mut encoded = Vec::new();
+                write_varint(&mut encoded, value);
+                prop_assert_eq!(encoded, input);
+            }
+        }
+    }
+}

@@ -5,5 +5,6 @@ mod fixture;
 mod forks;
 mod logs;
 mod phrase;
+mod proofs;
 mod roots;
 mod shards;

@@ -1,3 +1,5 @@
+use proptest::prelude::*;
+use proptest::test_runner::RngSeed;
 use rand::SeedableRng;
 
 use super::*;
@@ -201,4 +203,29 @@ fn bandwidth_limit_paces_bulk_messages() {
         "finished at {:?}",
         pair.now
     );
+}
+
+proptest! {
+    #![proptest_config(ProptestConfig { rng_seed: RngSeed::Fixed(1), cases: 32, ..Default::default() })]
+
+    #[test]
+    fn messages_arrive_whole_and_in_order_within_a_priority(
+        shapes in prop::collection::vec((0_u8..4, 1_usize..40_000), 0..12),
+    ) {
+        let mut pair = Pair::connect(None);
+        let mut expected = Vec::new();
+        for (priority_index, length) in shapes {
+            let message = Vec::from_iter((priority_index..=u8::MAX).cycle().take(length));
+            pair.send_message(frame::PRIORITIES[usize::from(priority_index)], message.clone())?;
+            expected.push(LinkEvent::Message(Protocol::Session, message));
+        }
+        pair.exchange_bytes()?;
+        for events in [&mut pair.events[1], &mut expected] {
+            events.sort_by_key(|event| match event {
+                LinkEvent::Message(_, message) => Some(message[0]),
+                LinkEvent::Established(_) => None,
+            });
+        }
+        prop_assert!(pair.events[1] == expected);
+    }
 }

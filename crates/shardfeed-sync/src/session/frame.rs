@@ -354,3 +354,29 @@ fn read_batch<'a>(reader: &mut Reader<'a>) -> Result<&'a [u8], DecodeError> {
 fn convert_u32(field: &'static str, value: u64) -> Result<u32, DecodeError> {
     u32::try_from(value).map_err(|_| DecodeError::Invalid(field))
 }
+
+#[cfg(test)]
+mod tests {
+    use proptest::prelude::*;
+    use proptest::test_runner::RngSeed;
+
+    use super::*;
+
+    proptest! {
+        #![proptest_config(ProptestConfig { rng_seed: RngSeed::Fixed(1), ..Default::default() })]
+
+        #[test]
+        fn decoded_frames_round_trip(body in prop::collection::vec(0_u8..8, 256)) {
+            for header in 0..0x40 {
+                let input = [&[header], &body[..]].concat();
+                if let Ok(frame) = Frame::decode(&mut Reader::new(&input)) {
+                    let mut encoded = Vec::new();
+                    frame.encode(&mut encoded);
+                    let mut reader = Reader::new(&encoded);
+                    prop_assert_eq!(Frame::decode(&mut reader), Ok(frame));
+                    prop_assert!(reader.is_empty());
+                }
+            }
+        }
+    }
+}

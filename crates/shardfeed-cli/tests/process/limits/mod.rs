@@ -13,6 +13,7 @@ use crate::harness::{TestNode, wait_until};
 
 /// How far a node's data segment may grow in a test, unless the test states another cap.
 const MEMORY_CAP_BYTES: usize = 256 << 20;
+const THREAD_STACK_BYTES: usize = 2 << 20;
 
 /// Returns a size from `/proc/PID/status`.
 fn read_status_bytes(node: &TestNode, field: &str) -> u64 {
@@ -29,11 +30,12 @@ fn read_status_bytes(node: &TestNode, field: &str) -> u64 {
         * 1024
 }
 
-/// Starts a node whose allocations fail once it has grown by `cap_bytes`. The cap is relative
-/// because the stacks at start-up depend on the number of cores.
+/// Starts a node whose allocations fail once it has grown by `cap_bytes`, not counting the stacks
+/// of its verification threads, whose number depends on the machine.
 fn start_capped_node(arguments: &[&str], cap_bytes: usize) -> TestNode {
     let node = TestNode::start(arguments);
-    let limit = Some(read_status_bytes(&node, "VmData") + cap_bytes as u64);
+    let stack_bytes = std::thread::available_parallelism().unwrap().get() * THREAD_STACK_BYTES;
+    let limit = Some(read_status_bytes(&node, "VmData") + (stack_bytes + cap_bytes) as u64);
     let pid = Pid::from_raw(node.process().id().try_into().unwrap()).unwrap();
     prlimit(
         Some(pid),

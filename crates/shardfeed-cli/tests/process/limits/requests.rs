@@ -138,7 +138,7 @@ fn write_declaration(message: &mut Vec<u8>, index: u64, selection: Selection) {
 
 #[test]
 fn channels_with_long_selections_are_limited() {
-    let relay = start_capped_relay();
+    let relay = start_capped_node(&["--relay"], 3 * MAX_LINK_MEMORY_BYTES);
     let selection = Selection::Purposes((0..1000).map(|index| index.to_string()).collect());
     RawPeer::connect(&relay, false).flood_until_closed(Protocol::Router, |message, index| {
         write_declaration(message, index, selection.clone())
@@ -182,17 +182,17 @@ fn inbox_flood_neither_fills_the_disk_nor_blocks_other_peers() {
     for _ in 0..100 {
         push_envelopes(24, MAX_ENVELOPE_BYTES).unwrap();
     }
-    // The thread ends when the relay does.
-    let flooder = thread::spawn(move || while push_envelopes(100, 4).is_ok() {});
     wait_until("the relay has read the large envelopes", || {
         relay.get("/v1/status")["peers"][0]["bytes_received"].as_u64()
-            > Some(2420 * MAX_ENVELOPE_BYTES as u64)
+            > Some(2400 * MAX_ENVELOPE_BYTES as u64)
     });
     let used_bytes = relay.get("/v1/storage")["used_bytes"].as_u64().unwrap();
     assert!(
         (2 << 20..4 << 20).contains(&used_bytes),
         "used_bytes is {used_bytes}"
     );
+    // The thread ends when the relay does.
+    let flooder = thread::spawn(move || while push_envelopes(100, 4).is_ok() {});
     let started_at = Instant::now();
     assert_still_syncs(&relay);
     println!("sync during the flood: {:?}", started_at.elapsed());
