@@ -147,7 +147,13 @@ impl Network {
         node: NodeIndex,
         operation: impl FnOnce(&mut Engine) -> Result<T>,
     ) -> Result<T> {
-        self.run_step(node, operation)?
+        let ((result, has_written), commit_result) = self.run_step(node, |engine| {
+            (operation(engine), engine.has_uncommitted_writes())
+        });
+        if has_written {
+            commit_result?;
+        }
+        result
     }
 
     /// Returns the engine of `node` for inspection.
@@ -252,14 +258,14 @@ impl Network {
         &mut self,
         node: NodeIndex,
         input: impl FnOnce(&mut Engine) -> T,
-    ) -> Result<T, StoreError> {
+    ) -> (T, Result<(), StoreError>) {
         let _span =
             tracing::error_span!("node", index = node.0, time = ?self.get_elapsed_time()).entered();
         let engine = self.prepare_engine(node);
         let value = input(engine);
         let result = engine.run_step();
         self.drain_outputs(node);
-        result.map(|()| value)
+        (value, result)
     }
 
     fn drain_outputs(&mut self, node: NodeIndex) {
