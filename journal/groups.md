@@ -58,3 +58,17 @@ passed at commit `7352cba`, but 9 of 1,000 seeds ended with a device and the ros
 
 The periodic check alone left 4 failures in 800 seeds; with the other fixes, 1 in 1,500, which was fixed too. The failing seeds are a test.
 Keeping the control channel open permanently would also have worked, but a former member's digest never matches, so forwarders would repair it for ever.
+
+A later test found that joiners all had one control digest. A forwarder that had backed off from a refused stranger treated the real invitee as the same case, and the join
+missed 60 s. A non-member's digest now includes its device id, and a joiner never becomes a forwarder's reference digest.
+
+## Join time
+
+`scenarios/year-of-history.toml` has one join of a 500-member group with a year of messages, through a relay at 1 Mbit/s and 100 ms. The machine was a heavily loaded 32-core VM.
+
+| Export order | Runs | First message | All announcements |
+|---|--:|--:|--:|
+| Each announcement followed by its whole log | 1 | 1.75 s | 153 s |
+| The start of the most active log, every announcement, then the history (`4127044`) | 3 seeds | 1.75 to 1.76 s | 3.29 to 3.30 s |
+
+The three runs were stopped at 31 s, before the history had arrived. Over loopback with one message per member, one run of `shardfeed-lab bench join` took 0.21 s and 371 kB.
