@@ -12,7 +12,7 @@ const MAX_LIMIT_BYTES: usize = 32 << 20;
 /// The bounds of what one repair counts against the budget.
 const MIN_CHARGE_BYTES: usize = 4 * 1024;
 const MAX_CHARGE_BYTES: usize = 32 * 1024;
-/// While an urgent repair runs, the others get only this fraction of the limit. Phones share the
+/// While a large urgent repair runs, the others get only this fraction of the limit. Phones share the
 /// access link equally, so that is the only way to speed up one of them.
 const URGENT_DIVISOR: usize = 8;
 const BATCH_DIVISOR: usize = 32;
@@ -22,7 +22,8 @@ const BATCH_DIVISOR: usize = 32;
 pub(super) enum Charge {
     /// The repair uses only links that have their own limit.
     Exempt,
-    Urgent,
+    SmallUrgent,
+    LargeUrgent,
     Bytes(usize),
 }
 
@@ -73,16 +74,16 @@ impl Budget {
 
     pub(super) fn add_charge(&mut self, charge: Charge) {
         match charge {
-            Charge::Exempt => {}
-            Charge::Urgent => self.urgent_count += 1,
+            Charge::Exempt | Charge::SmallUrgent => {}
+            Charge::LargeUrgent => self.urgent_count += 1,
             Charge::Bytes(byte_count) => self.charged_bytes += byte_count,
         }
     }
 
     pub(super) fn remove_charge(&mut self, charge: Charge) {
         match charge {
-            Charge::Exempt => {}
-            Charge::Urgent => self.urgent_count -= 1,
+            Charge::Exempt | Charge::SmallUrgent => {}
+            Charge::LargeUrgent => self.urgent_count -= 1,
             Charge::Bytes(byte_count) => self.charged_bytes -= byte_count,
         }
     }
@@ -133,7 +134,7 @@ mod tests {
         let mut budget = Budget::default();
         for _ in 0..1000 {
             budget.record_queueing_delay(CHARGE, Duration::ZERO);
-            budget.add_charge(Charge::Urgent);
+            budget.add_charge(Charge::LargeUrgent);
         }
         assert_eq!(budget.get_free_bytes(), MIN_LIMIT_BYTES / 8);
     }

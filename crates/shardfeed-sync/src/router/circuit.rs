@@ -161,6 +161,9 @@ impl Router {
         if !circuit.admit_signal(sender, signal) {
             return self.reset_circuit(id, (signal == Signal::Reset).then_some(sender));
         }
+        if let Some(repair) = &mut circuit.repair {
+            self.scheduler.record_progress(repair, circuit.byte_count);
+        }
         let is_complete = circuit.is_finished == [true; 2];
         let is_delivered = match (&circuit.sides, signal) {
             ([Side::Link(_), Side::Link(_)], Signal::Data(record))

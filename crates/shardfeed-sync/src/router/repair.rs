@@ -23,6 +23,7 @@ const CHANNELS_PER_REPAIR: usize = 16;
 const MAX_REPAIRS_PER_LINK: usize = 512;
 /// Urgent repairs may exceed twice a link's limit by this many.
 const URGENT_REPAIRS_PER_LINK: usize = 16;
+const LARGE_URGENT_BYTES: usize = 24 * 1024;
 /// With fewer circuits than this, the node has capacity to spare.
 const IDLE_CIRCUIT_COUNT: usize = 16;
 
@@ -108,6 +109,16 @@ pub(super) struct Repair {
     /// The ports with their digests at the start. A circuit from the parent has one.
     ports: Vec<(PortId, RepairRole, Digest)>,
     charge: Charge,
+}
+
+impl Scheduler {
+    /// Makes room for an urgent repair once it has carried `byte_count` bytes and proves to be large.
+    pub(super) fn record_progress(&mut self, repair: &mut Repair, byte_count: usize) {
+        if matches!(repair.charge, Charge::SmallUrgent) && byte_count > LARGE_URGENT_BYTES {
+            repair.charge = Charge::LargeUrgent;
+            self.budget.add_charge(repair.charge);
+        }
+    }
 }
 
 struct NodeCapacity<'a> {
@@ -272,7 +283,7 @@ impl Router {
             .filter_map(|(port, _)| port.as_link())
             .any(|link| !self.neighbours[&link].is_trusted());
         let charge = match (has_phone, is_urgent) {
-            (true, true) => Charge::Urgent,
+            (true, true) => Charge::SmallUrgent,
             (true, false) if ports.len() > 1 => {
                 Charge::Bytes(compute_charge_bytes(channel.repair_bytes))
             }
@@ -338,7 +349,7 @@ impl Router {
             .collect();
         let is_matched = digests.first() == digests.last();
         let is_abandoned = digests.contains(&None);
-        tracing::debug!(channel = repair.channel.0, ports = ?repair.ports, byte_count, is_finished, is_matched, is_urgent = matches!(repair.charge, Charge::Urgent), budget_bytes = self.scheduler.budget.get_limit_bytes(), circuit_count = self.circuits.len(), "repair ended");
+        tracing::debug!(channel = repair.channel.0, ports = ?repair.ports, byte_count, is_finished, is_matched, is_urgent = matches!(repair.charge, Charge::SmallUrgent | Charge::LargeUrgent), budget_bytes = self.scheduler.budget.get_limit_bytes(), circuit_count = self.circuits.len(), "repair ended");
         for ((port, role, initial_digest), digest) in repair.ports.into_iter().zip(digests) {
             let outcome = match is_finished {
                 _ if is_abandoned => RepairOutcome::Abandoned,
