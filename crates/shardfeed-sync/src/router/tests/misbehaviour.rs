@@ -299,7 +299,12 @@ fn a_circuit_that_returns_to_its_origin_is_refused() {
     node.router
         .open_local_circuit(link, Purpose::Channel(channel), destination);
     let mut reflected_count = 0;
-    while let Some((_, message)) = node.router.poll_transmit(link, true) {
+    while let Some((_, message)) = node
+        .router
+        .poll_ready()
+        .and_then(|link| node.router.poll_transmit(link, true))
+        .or_else(|| node.router.poll_transmit(link, true))
+    {
         let mut remaining = &message[..];
         while let Ok((mut frame, rest)) = Frame::decode(remaining) {
             remaining = rest;
