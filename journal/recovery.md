@@ -39,7 +39,26 @@ a delay that loses the last changes together with the phone. One sealed entry pe
 A symmetric key would let a revoked device read all later entries from any relay. Entries are therefore sealed to a public
 key whose private half derives only from the phrase.
 
-## Open
+## Removals that a recovery missed
 
-A recovery from a peer that lacks a revocation makes the revoked device live again. Letting old revocations win was
-rejected, because a thief could then remove the user's other devices for good by racing the user's revocation.
+At first the new table overrode the old one. With real processes, a recovery from a relay that had missed a revocation left
+the revoked device live, also after the up-to-date relay returned. Three rules were considered:
+
+| Rule | Effect |
+|---|---|
+| The new table wins | A device stolen earlier writes again. |
+| Every old removal wins | A stolen primary can remove the user's other devices for ever, so it is never shut out. |
+| An old removal wins until its signer is revoked (chosen) | A thief can remove other devices only until the user revokes it, as it could before the recovery. |
+
+The chosen rule still loses a removal that arrives after its signer's revocation. A group can tell the two cases apart,
+because its cut-offs name what the members held, so the primary also copies valid removals from its groups' rosters.
+Without such a group nothing distinguishes them.
+
+Revoking every device that a stolen primary linked was not made the default: it also removes the user's other devices.
+
+## Revoking a device with many logs
+
+Cut-offs were a single list of at most 3,000 in the device's record. With 20,000 purposes the revocation failed outright:
+the certificate that groups copy held the list twice, 150,413 bytes against a payload limit of 131,072. Had it succeeded, it
+would have hidden 17,000 logs. The cut-offs now go into up to 64 further rows of the device table, which reuses the proofs,
+replication and fork settlement of device records. The cost is that every follower fetches all of them, 25 bytes per log.

@@ -19,6 +19,7 @@ struct DeviceView {
     state: DeviceState,
     is_primary: bool,
     is_local: bool,
+    pub linked_by: Option<DeviceId>,
 }
 
 #[uniffi::export(async_runtime = "tokio")]

@@ -43,6 +43,9 @@ pub(super) enum Command {
     Revoke {
         /// The device to revoke
         device_id: DeviceId,
+        /// Also revoke every device that it linked while it was the primary
+        #[arg(long)]
+        include_linked: bool,
     },
     /// Make this device the primary, which links and removes the others
     ClaimPrimary {
@@ -92,9 +95,15 @@ pub(super) fn run_command(context: &Context, command: Command) -> Result<()> {
             let response = client.post(&format!("/v1/devices/{device_id}/retire"), &json!({}))?;
             context.print_response(&response, &format!("Retired {device_id}"))
         }
-        Command::Revoke { device_id } => {
-            let response = client.delete(&format!("/v1/devices/{device_id}"))?;
-            context.print_response(&response, &format!("Revoked {device_id}"))
+        Command::Revoke {
+            device_id,
+            include_linked,
+        } => {
+            let response = client.delete(&format!(
+                "/v1/devices/{device_id}?include_linked={include_linked}"
+            ))?;
+            let device_ids: Vec<String> = serde_json::from_value(response["device_ids"].clone())?;
+            context.print_response(&response, &format!("Revoked {}", device_ids.join(", ")))
         }
         Command::ClaimPrimary { recover_file } => {
             let phrase = fs::read_to_string(&recover_file)

@@ -7,7 +7,7 @@ use shardfeed_node::{
     Error, Node,
     app::{feed::PageRequest, identity::DeviceView},
 };
-use utoipa::ToSchema;
+use utoipa::{IntoParams, ToSchema};
 use utoipa_axum::routes;
 
 use super::{ApiResult, ApiRouter, Empty, Json, Path, Query};
@@ -64,6 +64,23 @@ struct DeviceName {
 struct PhraseBody {
     /// Twelve words, separated by spaces.
     phrase: String,
+}
+
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+#[serde(deny_unknown_fields)]
+struct RevocationQuery {
+    /// Also revoke every device that this former primary linked. Without it, only those whose links
+    /// became known after it was replaced are revoked.
+    #[serde(default)]
+    include_linked: bool,
+}
+
+#[derive(Serialize, ToSchema)]
+struct Revocation {
+    /// The revoked devices.
+    #[schema(value_type = Vec<String>)]
+    device_ids: Vec<DeviceId>,
 }
 
 fn parse_key(parameter: &str, text: &str) -> Result<[u8; 32], Error> {
@@ -132,13 +149,16 @@ async fn rename_device(
 /// Revoke a lost or stolen device.
 ///
 /// It gets no later secret. Of its entries, only those that this device holds now stay visible.
-#[utoipa::path(delete, path = "/v1/devices/{device_id}", tag = "devices", params(("device_id" = String, Path)), responses((status = OK, body = Empty)))]
+#[utoipa::path(delete, path = "/v1/devices/{device_id}", tag = "devices", params(("device_id" = String, Path), RevocationQuery), responses((status = OK, body = Revocation)))]
 async fn revoke_device(
     State(node): State<Node>,
     Path(device_id): Path<DeviceId>,
-) -> ApiResult<Empty> {
-    node.revoke_device(device_id).await?;
-    Ok(Json(Empty {}))
+    Query(query): Query<RevocationQuery>,
+) -> ApiResult<Revocation> {
+    let device_ids = node
+        .revoke_device_with_links(device_id, query.include_linked)
+        .await?;
+    Ok(Json(Revocation { device_ids }))
 }
 
 /// Retire a trusted device.

@@ -8,8 +8,8 @@ use crate::log::MAX_SEQUENCE;
 use crate::replica::Head;
 use crate::{DeviceId, Hash, LogId};
 
-/// The largest number of non-empty public logs that one revocation can preserve. The entry and
-/// the device proof then fit one 256 KiB message.
+/// The largest number of cut-offs in one row of the device table. The root entry and the device
+/// proof then fit one 256 KiB message.
 pub const MAX_CUTOFFS: usize = 3000;
 
 /// The last entry of a revoked device's public log that keeps its authority.
@@ -78,7 +78,7 @@ pub enum DeviceStatus {
     /// The device is out of use. It receives no more secrets; its public entries stay valid.
     Retired,
     /// The device is not trusted. Its public logs end at these sorted cut-offs, and a log without
-    /// one is cut at zero.
+    /// one is cut at zero. If the list is empty, the log's [`super::CutoffPartition`] applies.
     Revoked(Vec<Cutoff>),
 }
 

@@ -9,6 +9,7 @@
 //! return [`Verified`] values.
 
 mod certificate;
+mod cutoff_partition;
 mod device;
 mod device_table;
 mod error;
@@ -23,6 +24,7 @@ mod shard;
 mod writer;
 
 pub use certificate::{Authority, AuthorityProof, DeviceCertificate, VerifiedCertificate};
+pub use cutoff_partition::CutoffPartition;
 pub use device::{Cutoff, DeviceRecord, DeviceStatus, MAX_CUTOFFS};
 pub use device_table::DeviceProof;
 pub use error::TreeError;

@@ -3,7 +3,8 @@
 use super::device_table::hash_leaf;
 use super::record::{check_limit, check_position, implement_serde, read_list, write_list};
 use super::{
-    Cutoff, DeviceProof, DeviceRecord, DeviceStatus, MAX_CUTOFFS, MetafeedEntry, Record, TreeError,
+    Cutoff, CutoffPartition, DeviceProof, DeviceRecord, DeviceStatus, MAX_CUTOFFS, MetafeedEntry,
+    Record, TreeError,
 };
 use crate::codec::{DecodeError, Reader, write_varint};
 use crate::crypto::{EncryptionKey, Signature, SignatureCheck, compute_hash};
@@ -78,6 +79,8 @@ pub enum RootOperation {
         /// intersection of the statuses holds.
         records: Vec<DeviceRecord>,
     },
+    /// Adds one partition of the cut-offs of a device that a later entry revokes.
+    AddCutoffs(CutoffPartition, Vec<Cutoff>),
 }
 
 impl RootOperation {
@@ -88,7 +91,7 @@ impl RootOperation {
             MAX_OPERATION_BYTES,
         )?;
         match self {
-            Self::RevokeDevice(_, cutoffs) => {
+            Self::RevokeDevice(_, cutoffs) | Self::AddCutoffs(_, cutoffs) => {
                 check_limit("cut-off count", cutoffs.len() as u64, MAX_CUTOFFS)
             }
             Self::SettleFork { records, .. } => check_limit(
@@ -127,6 +130,12 @@ impl Record for RootOperation {
                 branch_hash.encode(output);
                 write_list(output, records);
             }
+            Self::AddCutoffs(partition, cutoffs) => {
+                output.push(5);
+                output.extend(partition.device_id.0);
+                output.push(partition.index);
+                write_list(output, cutoffs);
+            }
         }
     }
 
@@ -146,6 +155,13 @@ impl Record for RootOperation {
                 branch_hash: Hash::decode(reader)?,
                 records: read_list(reader, "settled device count", MAX_SETTLED_DEVICES)?,
             },
+            5 => Self::AddCutoffs(
+                CutoffPartition {
+                    device_id: DeviceId(reader.read_array()?),
+                    index: reader.read_u8()?,
+                },
+                read_list(reader, "cut-off count", MAX_CUTOFFS)?,
+            ),
             _ => return Err(DecodeError::Invalid("root operation")),
         })
     }

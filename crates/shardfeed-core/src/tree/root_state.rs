@@ -2,8 +2,8 @@
 
 use super::device_table::DeviceTable;
 use super::{
-    Delegation, DeviceCertificate, DeviceKeys, DeviceProof, DeviceRecord, DeviceStatus, Mmr,
-    RootEntry, RootOperation, TreeError, UserKeys, Verified, VerifiedRootEntry,
+    CutoffPartition, Delegation, DeviceCertificate, DeviceKeys, DeviceProof, DeviceRecord,
+    DeviceStatus, Mmr, RootEntry, RootOperation, TreeError, UserKeys, Verified, VerifiedRootEntry,
 };
 use crate::crypto::Signature;
 use crate::{DeviceId, UserId};
@@ -61,7 +61,9 @@ impl RootState {
 
     /// Lists all devices ever linked, in the order of their ids.
     pub fn list_devices(&self) -> impl Iterator<Item = &DeviceRecord> {
-        self.table.iter()
+        self.table
+            .iter()
+            .filter(|record| CutoffPartition::from_record(record).is_none())
     }
 
     /// Proves the record or the absence of `device_id` against the head. Returns `None` only for
@@ -223,6 +225,9 @@ impl RootState {
             }
             RootOperation::RevokeDevice(device_id, cutoffs) => {
                 vec![self.reduce_status(*device_id, DeviceStatus::Revoked(cutoffs.clone()))?]
+            }
+            RootOperation::AddCutoffs(partition, cutoffs) => {
+                Vec::from_iter(self.merge_record(&partition.build_record(cutoffs.clone())))
             }
             RootOperation::ChangePrimary => Vec::new(),
             RootOperation::SettleFork { records, .. } => records

@@ -45,6 +45,16 @@ impl Node {
         self.call(move |app| app.revoke_device(device_id)).await
     }
 
+    /// See [`App::revoke_device_with_links`](crate::App::revoke_device_with_links).
+    pub async fn revoke_device_with_links(
+        &self,
+        device_id: DeviceId,
+        include_linked: bool,
+    ) -> Result<Vec<DeviceId>> {
+        self.call(move |app| app.revoke_device_with_links(device_id, include_linked))
+            .await
+    }
+
     /// Makes this device the primary.
     pub async fn claim_primary(&self, phrase: RecoveryPhrase) -> Result<()> {
         self.call(move |app| app.claim_primary(&phrase)).await

@@ -1,4 +1,4 @@
-//! Device certificates, and the cut-offs that follow from them.
+//! Device certificates.
 //!
 //! The store tracks the devices whose logs it holds, with the strongest certificate of each. A
 //! status that limits what is shown also has a marker head, so a peer that lacks a revocation has
@@ -7,13 +7,14 @@
 use shardfeed_core::crypto::compute_hash;
 use shardfeed_core::replica::{Head, Origin};
 use shardfeed_core::tree::{
-    DeviceCertificate, DeviceRecord, DeviceStatus, Record, RootState, Verified, VerifiedCertificate,
+    CutoffPartition, DeviceCertificate, DeviceRecord, DeviceStatus, Record, RootState, Verified,
+    VerifiedCertificate,
 };
 use shardfeed_core::{DeviceId, Hash, Topic, UserId};
 
 use super::Insertion;
 use super::markers::{Marker, MarkerOwner, compute_status_id};
-use crate::{LogKind, LogRow, RecordOwner, Store, StoreError};
+use crate::{RecordOwner, Store, StoreError};
 
 const CERTIFICATE_PREFIX: &[u8] = b"d";
 /// The number of live devices whose certificates accompany a root head.
@@ -27,7 +28,9 @@ pub(super) fn build_certificate_name(device_id: &DeviceId) -> Vec<u8> {
 }
 
 /// Skips the signature checks of a certificate that comes from the store.
-fn trust_certificate(certificate: DeviceCertificate) -> Result<VerifiedCertificate, StoreError> {
+pub(super) fn trust_certificate(
+    certificate: DeviceCertificate,
+) -> Result<VerifiedCertificate, StoreError> {
     Ok(VerifiedCertificate::new(
         Verified::from_trusted(certificate.root_entry),
         certificate.proof,
@@ -36,7 +39,7 @@ fn trust_certificate(certificate: DeviceCertificate) -> Result<VerifiedCertifica
 
 /// Computes the head of a device's status marker. A later delegation outranks an earlier one; under
 /// one delegation a revocation outranks a link, and the one that preserves fewer entries wins.
-fn compute_status_head(certificate: &VerifiedCertificate) -> Head {
+pub(super) fn compute_status_head(certificate: &VerifiedCertificate) -> Head {
     let authority = certificate.authority();
     let (severity, hash) = match certificate.record().map(|record| &record.status) {
         Some(status @ DeviceStatus::Revoked(cutoffs)) => {
@@ -59,7 +62,11 @@ fn compute_status_head(certificate: &VerifiedCertificate) -> Head {
     }
 }
 
-fn is_revocation(certificate: &VerifiedCertificate) -> bool {
+pub(super) fn get_partition(certificate: &VerifiedCertificate) -> Option<CutoffPartition> {
+    certificate.record().and_then(CutoffPartition::from_record)
+}
+
+pub(super) fn is_revocation(certificate: &VerifiedCertificate) -> bool {
     certificate
         .record()
         .is_some_and(|record| matches!(record.status, DeviceStatus::Revoked(_)))
@@ -98,9 +105,20 @@ impl Store {
         Ok(Insertion::from_changed(is_new_head || is_stronger))
     }
 
-    /// Returns the strongest known certificate of a linked device: the one under the latest
-    /// delegation, and under that delegation a removal on any branch of the root.
+    /// Returns the certificate that decides the status of a linked device: a valid removal on any
+    /// branch of the root, or else the one under the latest delegation.
     pub fn certify_device(
+        &mut self,
+        user_id: &UserId,
+        device_id: DeviceId,
+    ) -> Result<Option<VerifiedCertificate>, StoreError> {
+        let Some(strongest) = self.find_strongest_certificate(user_id, device_id)? else {
+            return Ok(None);
+        };
+        Ok(self.find_unsettled_removal(&strongest)?.or(Some(strongest)))
+    }
+
+    fn find_strongest_certificate(
         &mut self,
         user_id: &UserId,
         device_id: DeviceId,
@@ -116,6 +134,16 @@ impl Store {
     /// Lists the certificates of the devices whose logs are stored, and of those that a losing
     /// branch of the root changed.
     pub fn list_device_certificates(
+        &self,
+        user_id: &UserId,
+    ) -> Result<Vec<VerifiedCertificate>, StoreError> {
+        let mut certificates = self.list_tracked_certificates(user_id)?;
+        certificates.retain(|certificate| get_partition(certificate).is_none());
+        Ok(certificates)
+    }
+
+    /// Like [`Self::list_device_certificates`], with the certificates of cut-off partitions.
+    pub fn list_tracked_certificates(
         &self,
         user_id: &UserId,
     ) -> Result<Vec<VerifiedCertificate>, StoreError> {
@@ -246,9 +274,9 @@ impl Store {
         user_id: &UserId,
         origin: Origin,
     ) -> Result<(), StoreError> {
-        for tracked in self.list_device_certificates(user_id)? {
+        for tracked in self.list_tracked_certificates(user_id)? {
             let strongest = self
-                .certify_device(user_id, tracked.proof().device_id())?
+                .find_strongest_certificate(user_id, tracked.proof().device_id())?
                 .unwrap_or(tracked);
             if !self.merge_certificate(&strongest, origin)? {
                 self.publish_status(&strongest, origin)?;
@@ -257,7 +285,8 @@ impl Store {
         Ok(())
     }
 
-    /// Stores `certificate` if it is stronger than the tracked one. Returns whether it is.
+    /// Stores `certificate` if it is stronger than the tracked one, or a new superseded removal.
+    /// Returns whether it did.
     fn merge_certificate(
         &mut self,
         certificate: &VerifiedCertificate,
@@ -266,11 +295,15 @@ impl Store {
         let authority = certificate.authority();
         let (user_id, device_id) = (authority.user_id, authority.device_id);
         let tracked = self.read_tracked_certificate(&user_id, &device_id)?;
-        if tracked
-            .as_ref()
-            .is_some_and(|tracked| compute_strength(tracked) >= compute_strength(certificate))
-        {
-            return Ok(false);
+        if let Some(tracked) = &tracked {
+            if compute_strength(tracked) >= compute_strength(certificate) {
+                let is_retained = self.retain_superseded_removal(certificate, tracked, origin)?;
+                if is_retained {
+                    self.publish_status(tracked, origin)?;
+                }
+                return Ok(is_retained);
+            }
+            self.retain_superseded_removal(tracked, certificate, origin)?;
         }
         let bytes = DeviceCertificate::from(certificate).to_bytes();
         self.put_record(
@@ -283,9 +316,14 @@ impl Store {
         }
         self.publish_status(certificate, origin)?;
         if is_revocation(certificate) && authority.delegation_number > 0 {
-            for signed in self.list_device_certificates(&user_id)? {
-                if signed.root_entry().delegation.primary == device_id {
-                    self.publish_status(&signed, origin)?;
+            for other in self.list_tracked_certificates(&user_id)? {
+                let removals = self.list_superseded_removals(&other)?;
+                if removals
+                    .iter()
+                    .chain([&other])
+                    .any(|signed| signed.root_entry().delegation.primary == device_id)
+                {
+                    self.publish_status(&other, origin)?;
                 }
             }
         }
@@ -308,12 +346,7 @@ impl Store {
             Marker::DeviceStatus(authority.device_id),
         );
         self.advance_marker(owner, compute_status_head(certificate), &marker, origin)?;
-        for mut log in self.list_logs_of_kind(&Topic::User(authority.user_id), LogKind::Public)? {
-            if self.describe_leaf(&log)?.shard.device_id == authority.device_id {
-                self.apply_cutoff(&mut log, &status)?;
-            }
-        }
-        Ok(())
+        self.apply_certificate(certificate)
     }
 
     /// Whether a later primary has revoked the primary that signed `certificate`. A primary that
@@ -330,38 +363,15 @@ impl Store {
     }
 
     /// A void certificate shows nothing until one under a later delegation replaces it.
-    fn compute_effective_status(
+    pub(super) fn compute_effective_status(
         &self,
         certificate: &VerifiedCertificate,
     ) -> Result<DeviceStatus, StoreError> {
-        Ok(match certificate.record() {
+        let removal = self.find_unsettled_removal(certificate)?;
+        Ok(match removal.as_ref().unwrap_or(certificate).record() {
             Some(record) if !self.is_certificate_void(certificate)? => record.status.clone(),
             _ => DeviceStatus::Revoked(Vec::new()),
         })
-    }
-
-    /// Sets the visible limit of the public `log`, whose device has `status`.
-    pub(super) fn apply_cutoff(
-        &mut self,
-        log: &mut LogRow,
-        status: &DeviceStatus,
-    ) -> Result<(), StoreError> {
-        let Some(cutoff) = status.find_cutoff(&log.head.log_id) else {
-            return self.set_visible_limit(log, status.get_visible_limit(&log.head.log_id));
-        };
-        let mut hashes = Vec::new();
-        for chain in self.list_branches(log)?.iter().chain([&*log]) {
-            hashes.extend(self.find_entry_hash(chain, cutoff.sequence)?);
-        }
-        let limit = if hashes.iter().any(|hash| cutoff.matches_hash(hash)) {
-            cutoff.sequence
-        } else if hashes.is_empty() {
-            // Until the named entry arrives, a new entry may have been signed after the revocation.
-            log.get_visible_length()
-        } else {
-            0
-        };
-        self.set_visible_limit(log, Some(limit))
     }
 }
 

@@ -14,7 +14,7 @@ use super::export_plan::compute_certificate_key;
 use super::markers::Marker;
 use super::root_head::split_rank;
 use super::shards::decode_shard_entry;
-use crate::{EntryRow, LogKind, LogRow, Store, StoreError};
+use crate::{EntryRow, LogKind, LogRow, RecordOwner, Store, StoreError};
 
 /// In [`Export::known_certificates`], it says that the receiver got a group's first messages.
 const FIRST_MESSAGES_KEY: Hash = Hash([0; 32]);
@@ -165,6 +165,14 @@ impl Exporter<'_> {
                     .read_tracked_certificate(&row.author, &device_id)?
                 {
                     self.write_certificate(DeviceCertificate::from(&certificate));
+                }
+            }
+            Marker::SupersededRemoval(name) => {
+                if let Some(bytes) = self
+                    .store
+                    .get_record(RecordOwner::Topic(row.topic), &name)?
+                {
+                    self.writer.write_certificate(Record::from_bytes(&bytes)?);
                 }
             }
             // The receiver derives it from the root entries.

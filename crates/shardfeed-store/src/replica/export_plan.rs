@@ -102,7 +102,7 @@ impl Store {
             LogKind::Public | LogKind::Group | LogKind::Envelope => Stage::Content,
             LogKind::Marker => match self.read_marker(log)? {
                 Marker::RootHead(_) => Stage::RootHead,
-                Marker::DeviceStatus(_) => Stage::DeviceStatus,
+                Marker::DeviceStatus(_) | Marker::SupersededRemoval(_) => Stage::DeviceStatus,
                 Marker::Fork(_) => Stage::Fork,
                 Marker::Branch(_) => Stage::Branch,
                 Marker::ChainDelegation => Stage::WholeRoot,

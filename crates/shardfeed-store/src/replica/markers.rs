@@ -23,6 +23,8 @@ pub(super) enum Marker {
     /// The delegation number of the whole root. A later delegation can have the shorter chain, so
     /// the root's own head does not show which peer is ahead.
     ChainDelegation,
+    /// A device's removal by a former primary, kept in the topic's record with this name.
+    SupersededRemoval(Vec<u8>),
 }
 
 /// The topic, scope and author of a marker row.

@@ -5,6 +5,7 @@
 //! equal fingerprints. docs/protocol/batches.md lists the kinds of head and their merge rules.
 
 mod branches;
+mod cutoffs;
 mod devices;
 mod export;
 mod export_plan;
@@ -20,6 +21,7 @@ mod root_chain;
 mod root_head;
 mod runs;
 mod shards;
+mod superseded;
 mod tombstones;
 mod verify;
 mod withheld;

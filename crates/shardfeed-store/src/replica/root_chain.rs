@@ -8,7 +8,8 @@ use std::ops::ControlFlow;
 
 use shardfeed_core::replica::{Head, Origin};
 use shardfeed_core::tree::{
-    Record, RootEntry, RootOperation, RootState, Verified, VerifiedRootEntry, compute_root_id,
+    CutoffPartition, Record, RootEntry, RootOperation, RootState, Verified, VerifiedRootEntry,
+    compute_root_id,
 };
 use shardfeed_core::{DeviceId, Hash, Topic, UserId};
 
@@ -66,6 +67,7 @@ fn list_changed_devices(entry: &RootEntry) -> Vec<DeviceId> {
         RootOperation::LinkDevice(device_id, _)
         | RootOperation::RetireDevice(device_id)
         | RootOperation::RevokeDevice(device_id, _) => vec![*device_id],
+        RootOperation::AddCutoffs(partition, _) => vec![partition.compute_row_id()],
         RootOperation::ChangePrimary => Vec::new(),
         RootOperation::SettleFork { records, .. } => {
             records.iter().map(|record| record.device_id).collect()
@@ -102,7 +104,12 @@ impl Store {
                     self.refresh_all_devices(&entry.user_id, origin)?;
                 }
                 for device_id in list_changed_devices(entry) {
-                    if self.is_device_tracked(&entry.user_id, &device_id)? {
+                    if state
+                        .get_device(&device_id)
+                        .and_then(CutoffPartition::from_record)
+                        .is_some()
+                        || self.is_device_tracked(&entry.user_id, &device_id)?
+                    {
                         self.track_device(&state, device_id, origin)?;
                     }
                 }
@@ -131,6 +138,23 @@ impl Store {
         self.get_competing_branch(&root)?
             .map(|branch| self.replay_root(&root, Some(&branch), branch.head.sequence))
             .transpose()
+    }
+
+    /// Lists each device that the best whole chain of `user_id` links, with the entry's signer.
+    pub fn list_device_links(
+        &self,
+        user_id: &UserId,
+    ) -> Result<Vec<(DeviceId, DeviceId)>, StoreError> {
+        let (Some(root), mut links) = (self.get_root_row(user_id)?, Vec::new()) else {
+            return Ok(Vec::new());
+        };
+        for row in self.read_entries(root.key, 1..=root.head.sequence)? {
+            let entry = RootEntry::from_bytes(&row.payload)?;
+            if let RootOperation::LinkDevice(device_id, _) = entry.operation {
+                links.push((device_id, entry.delegation.primary));
+            }
+        }
+        Ok(links)
     }
 
     pub(super) fn get_root_row(&self, user_id: &UserId) -> Result<Option<LogRow>, StoreError> {

@@ -98,7 +98,8 @@ impl App {
             return Ok(());
         }
         self.reinstate_members(group_id, &ledger)?;
-        self.exchange_secrets(group_id, &ledger)
+        self.exchange_secrets(group_id, &ledger)?;
+        self.restore_root_revocations(&ledger)
     }
 
     /// Opens, updates or closes the control channel and the data subscription.

@@ -12,7 +12,7 @@ use shardfeed_core::{DeviceId, GroupId, Topic, UserId};
 use shardfeed_store::LogKind;
 
 use super::GroupState;
-use super::ledger::is_leaf;
+use super::ledger::{Ledger, is_leaf};
 use crate::Result;
 use crate::app::App;
 
@@ -43,6 +43,25 @@ impl App {
                 .is_ok()
             {
                 self.start_epoch(group_id)?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Copies into the user's root the revocations that a recovery from an outdated root missed.
+    /// The roster's cut-offs separate them from those that a stolen primary signed afterwards.
+    pub(super) fn restore_root_revocations(&mut self, ledger: &Ledger) -> Result<()> {
+        if !self.is_successor_primary() {
+            return Ok(());
+        }
+        for operation in ledger.roster.iter_valid_operations(&ledger.graph) {
+            if let Change::RevokeDevice {
+                user_id, device_id, ..
+            } = operation.change
+                && user_id == self.get_user_id()
+                && operation.source.author.membership.user_id == user_id
+            {
+                self.restore_revocation(device_id)?;
             }
         }
         Ok(())

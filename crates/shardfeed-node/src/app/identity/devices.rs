@@ -1,14 +1,11 @@
 //! Listing, naming, linking and removing the user's devices.
 
 use serde::Serialize;
+use shardfeed_core::DeviceId;
 use shardfeed_core::crypto::{EncryptionKey, VerifyingKey};
-use shardfeed_core::replica::Head;
-use shardfeed_core::tree::{
-    Cutoff, DeviceRecord, DeviceStatus, MAX_CUTOFFS, RootOperation, TreeError,
-};
-use shardfeed_core::{DeviceId, Topic};
-use shardfeed_store::LogKind;
+use shardfeed_core::tree::{DeviceRecord, DeviceStatus, RootOperation, TreeError};
 
+use super::revocation::Linkers;
 use super::root::convert_root_error;
 use crate::app::Action;
 use crate::{App, Error, Event, Result};
@@ -55,15 +52,19 @@ pub struct DeviceView {
     pub is_primary: bool,
     /// Whether it is this device.
     pub is_local: bool,
+    /// The primary device that linked it, or null if it was linked with the recovery phrase.
+    #[schema(value_type = Option<String>)]
+    pub linked_by: Option<DeviceId>,
 }
 
 impl App {
     /// Lists every device that was ever linked, ordered by id.
     pub fn list_devices(&self) -> Result<Vec<DeviceView>> {
+        let linkers = self.list_linkers()?;
         self.identity
             .root
             .list_devices()
-            .map(|record| self.describe_device(record))
+            .map(|record| self.describe_device(record, &linkers))
             .collect()
     }
 
@@ -91,7 +92,8 @@ impl App {
     /// Sets the name of a device on all of the user's devices. An empty `name` removes it.
     pub fn rename_device(&mut self, device_id: DeviceId, name: &str) -> Result<()> {
         let name = Some(normalize_name(name)?.to_owned()).filter(|name| !name.is_empty());
-        if self.get_device(device_id)?.name != name {
+        self.get_device_state(device_id)?;
+        if self.get_device_name(device_id)? != name {
             self.share_device_name(device_id, name)?;
             self.push_action(Action::Emit(Event::Devices));
         }
@@ -101,32 +103,20 @@ impl App {
     /// Takes a trusted device out of use; see [`DeviceState::Retired`].
     pub fn retire_device(&mut self, device_id: DeviceId) -> Result<()> {
         self.require_primary()?;
-        if self.get_device(device_id)?.state >= DeviceState::Retired {
+        if self.get_device_state(device_id)? >= DeviceState::Retired {
             return Ok(());
         }
         self.remove_device(device_id, RootOperation::RetireDevice(device_id))
     }
 
-    /// Shuts out a lost or stolen device; see [`DeviceState::Revoked`]. Of its entries, those that
-    /// this device holds now stay visible.
-    pub fn revoke_device(&mut self, device_id: DeviceId) -> Result<()> {
-        self.require_primary()?;
-        if self.get_device(device_id)?.state == DeviceState::Revoked {
-            return Ok(());
-        }
-        self.preserve_unread_keyring(device_id)?;
-        let cutoffs = self.compute_public_cutoffs(device_id)?;
-        self.remove_device(device_id, RootOperation::RevokeDevice(device_id, cutoffs))
-    }
-
-    fn get_device(&self, device_id: DeviceId) -> Result<DeviceView> {
+    pub(super) fn get_device_state(&self, device_id: DeviceId) -> Result<DeviceState> {
         let record = self.identity.root.get_device(&device_id);
-        self.describe_device(
-            record.ok_or_else(|| convert_root_error(TreeError::UnknownDevice(device_id)))?,
-        )
+        record
+            .map(|record| (&record.status).into())
+            .ok_or_else(|| convert_root_error(TreeError::UnknownDevice(device_id)))
     }
 
-    fn describe_device(&self, record: &DeviceRecord) -> Result<DeviceView> {
+    fn describe_device(&self, record: &DeviceRecord, linkers: &Linkers) -> Result<DeviceView> {
         let device_id = record.device_id;
         Ok(DeviceView {
             device_id,
@@ -138,10 +128,15 @@ impl App {
                 .delegation()
                 .is_some_and(|delegation| delegation.primary == device_id),
             is_local: device_id == self.get_device_id(),
+            linked_by: linkers.get(&device_id).map(|(linker_id, _)| *linker_id),
         })
     }
 
-    fn remove_device(&mut self, device_id: DeviceId, operation: RootOperation) -> Result<()> {
+    pub(super) fn remove_device(
+        &mut self,
+        device_id: DeviceId,
+        operation: RootOperation,
+    ) -> Result<()> {
         let may_hold_secrets = self.may_hold_secrets(device_id)?;
         self.append_root_entry(operation)?;
         if may_hold_secrets {
@@ -164,25 +159,6 @@ impl App {
         Ok(writers
             .iter()
             .any(|certificate| certificate.proof().device_id() == device_id))
-    }
-
-    /// Names the heads of the device's public logs. Past the limit the oldest logs are preserved,
-    /// so a stolen device cannot obstruct its revocation by opening more.
-    fn compute_public_cutoffs(&self, device_id: DeviceId) -> Result<Vec<Cutoff>> {
-        let mut heads: Vec<Head> = Vec::new();
-        for log in self
-            .store
-            .list_logs_of_kind(&Topic::User(self.get_user_id()), LogKind::Public)?
-        {
-            if log.head.sequence > 0 && self.store.describe_leaf(&log)?.shard.device_id == device_id
-            {
-                heads.push(log.head);
-            }
-        }
-        if heads.len() > MAX_CUTOFFS {
-            tracing::warn!(%device_id, log_count = heads.len(), "the revocation hides all but the oldest {MAX_CUTOFFS} public logs");
-        }
-        Ok(Cutoff::from_heads(heads.into_iter().take(MAX_CUTOFFS)))
     }
 }
 

@@ -10,6 +10,7 @@ mod keyring;
 mod link_code;
 mod pairing;
 mod recovery;
+mod revocation;
 mod root;
 mod state;
 
@@ -44,7 +45,7 @@ pub(crate) struct Identity {
     root: RootState,
     /// The strongest valid certificate of this device, which may be from another chain.
     certificate: Option<VerifiedCertificate>,
-    /// The position of the user's topic at the last check of a pending recovery.
+    /// The position of the user's topic at the last check of a pending recovery or restore.
     recovery_position: Option<u64>,
     written_logs: generation::WrittenLogs,
     /// The handshake hash of each pairing circuit that has not carried a message yet.
@@ -143,10 +144,13 @@ impl App {
     pub(super) fn handle_identity_timeout(&mut self) -> Result<()> {
         if self.identity.record.takeover_phrase.is_some() {
             self.schedule_identity_timer();
-            return self.check_stalled_recovery();
+            return self.check_stalled_root_fetch();
         }
         self.expire_link_codes(EXPIRY_INTERVAL);
         self.expire_keyring_key(EXPIRY_INTERVAL);
+        if self.identity.record.is_catching_up {
+            self.check_stalled_root_fetch()?;
+        }
         self.save_identity()
     }
 
@@ -205,7 +209,10 @@ impl App {
         }
         if record.takeover_phrase.is_some() {
             self.set_timer(Timer::Identity, recovery::ROOT_FETCH_TIMEOUT);
-        } else if !record.issued_codes.is_empty() || record.keyring_access.is_some() {
+        } else if record.is_catching_up
+            || !record.issued_codes.is_empty()
+            || record.keyring_access.is_some()
+        {
             self.set_timer(Timer::Identity, EXPIRY_INTERVAL);
         }
     }

@@ -5,6 +5,7 @@ use std::time::Duration;
 use shardfeed_core::Topic;
 use shardfeed_core::tree::{RecoveryPhrase, RootState, UserKeys};
 
+use super::revocation::LinkOrigin;
 use super::root::convert_root_error;
 use crate::{App, Error, Result};
 
@@ -65,15 +66,16 @@ impl App {
         self.save_identity()
     }
 
-    /// Completes a recovery without the whole root if nothing has arrived since the last check.
-    /// A device that has reached no peer keeps waiting.
-    pub(super) fn check_stalled_recovery(&mut self) -> Result<()> {
+    /// Completes a recovery or restore without a peer's root if nothing has arrived since the last
+    /// check. A device that has reached no peer keeps waiting.
+    pub(super) fn check_stalled_root_fetch(&mut self) -> Result<()> {
         let position = self
             .store
             .read_topic_position(&Topic::User(self.get_user_id()))?;
         if self.has_reached_peer
             && self.identity.recovery_position.replace(position) == Some(position)
         {
+            self.identity.record.is_catching_up = false;
             return self.complete_recovery();
         }
         Ok(())
@@ -93,6 +95,6 @@ impl App {
             RootState::restart_chain(head.as_ref(), user, device, wall_clock_ms)
         };
         self.insert_own_root_entry(&entry.map_err(convert_root_error)?)?;
-        self.settle_root_fork()
+        self.settle_branches(LinkOrigin::BeforeTakeover)
     }
 }

@@ -1,11 +1,11 @@
 //! Writing the user's root, and settling its forks.
 
-use shardfeed_core::Hash;
 use shardfeed_core::replica::{Origin, TopicChange};
 use shardfeed_core::tree::{
-    DeviceRecord, RootOperation, RootState, TreeError, UserKeys, VerifiedRootEntry,
+    RootOperation, RootState, TreeError, UserKeys, VerifiedCertificate, VerifiedRootEntry,
 };
 
+use super::revocation::LinkOrigin;
 use crate::app::{Action, App};
 use crate::{Error, Event, Result};
 
@@ -124,6 +124,11 @@ impl App {
     /// The entries are a deterministic function of the branches, so two copies of one primary
     /// write identical entries and do not fork the root again.
     pub(super) fn settle_root_fork(&mut self) -> Result<()> {
+        self.settle_branches(LinkOrigin::AfterTakeover)
+    }
+
+    /// `link_origin` applies to the devices that other primaries linked.
+    pub(super) fn settle_branches(&mut self, link_origin: LinkOrigin) -> Result<()> {
         if self
             .require_primary()
             .and(self.require_current_root())
@@ -131,34 +136,37 @@ impl App {
         {
             return Ok(());
         }
-        for (branch_hash, record) in self.list_branch_records()? {
+        for certificate in self.list_branch_certificates()? {
+            let (entry, root) = (certificate.root_entry(), &self.identity.root);
             // A primary that a competing primary revoked cannot sign its own removal.
-            if record.device_id != self.get_device_id()
-                && self.identity.root.merge_record(&record).is_some()
-            {
-                self.append_root_entry(RootOperation::SettleFork {
-                    branch_hash,
-                    records: vec![record],
-                })?;
+            let Some(record) = certificate.record().filter(|record| {
+                record.device_id != self.get_device_id() && root.merge_record(record).is_some()
+            }) else {
+                continue;
+            };
+            if root.get_device(&record.device_id).is_none() && record.status.is_live() {
+                self.record_adoption(record.device_id, entry.delegation.primary, link_origin)?;
             }
+            self.append_root_entry(RootOperation::SettleFork {
+                branch_hash: entry.hash(),
+                records: vec![record.clone()],
+            })?;
         }
         Ok(())
     }
 
-    /// Lists the device records that are valid on any branch, each with the hash of the entry that
-    /// proves it.
-    fn list_branch_records(&self) -> Result<Vec<(Hash, DeviceRecord)>> {
-        let mut records = Vec::new();
-        for certificate in self.store.list_device_certificates(&self.get_user_id())? {
-            if !self.store.is_certificate_void(&certificate)? {
-                let entry_hash = certificate.root_entry().hash();
-                records.extend(
-                    certificate
-                        .record()
-                        .map(|record| (entry_hash, record.clone())),
+    /// Lists the certificates that are valid on any branch.
+    fn list_branch_certificates(&self) -> Result<Vec<VerifiedCertificate>> {
+        let mut certificates = Vec::new();
+        for tracked in self.store.list_tracked_certificates(&self.get_user_id())? {
+            if !self.store.is_certificate_void(&tracked)? {
+                certificates.push(
+                    self.store
+                        .find_unsettled_removal(&tracked)?
+                        .unwrap_or(tracked),
                 );
             }
         }
-        Ok(records)
+        Ok(certificates)
     }
 }

@@ -4,4 +4,5 @@ mod fixture;
 mod pairing;
 mod recovery;
 mod restores;
+mod revocations;
 mod root_forks;

@@ -143,3 +143,20 @@ fn wiped_or_rolled_back_node_refills_whichever_side_dials() {
         }
     }
 }
+
+#[test]
+fn restored_primary_links_devices_if_no_reachable_peer_holds_its_root() {
+    let mut fixture = Fixture::new(9);
+    fixture.network.disconnect(PRIMARY, RELAY);
+    let mut backup = fixture.copy_store(PRIMARY);
+    backup
+        .renew_incarnation(&mut SeededRng::seed_from_u64(1))
+        .unwrap();
+    fixture.replace_store(PRIMARY, backup);
+    (0..3).for_each(|_| fixture.run_sync());
+    assert!(fixture.link_keys(PRIMARY, 1).is_err());
+    let stranger = fixture.network.add_device();
+    fixture.network.connect(PRIMARY, stranger);
+    (0..3).for_each(|_| fixture.run_sync());
+    fixture.link_keys(PRIMARY, 1).unwrap();
+}

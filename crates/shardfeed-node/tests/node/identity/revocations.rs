@@ -1,0 +1,173 @@
+//! Revocations across recoveries, and of devices with many logs.
+
+use serde_json::json;
+use shardfeed_core::tree::MAX_CUTOFFS;
+use shardfeed_node::app::feed::{Audience, EntryQuery, NewEntry, PageRequest};
+use shardfeed_node::app::groups::NewGroup;
+use shardfeed_node::app::identity::{DeviceState, IdentitySource};
+use shardfeed_node::testing::NodeIndex;
+
+use super::fixture::{FOLLOWER, Fixture, PRIMARY, RELAY};
+
+/// Revokes `stolen`, then recovers the user from a relay that missed the revocation.
+fn recover_from_outdated_relay(fixture: &mut Fixture, stolen: NodeIndex) -> NodeIndex {
+    let outdated_relay = fixture.network.add_relay();
+    fixture.publish_post(stolen, "kept");
+    fixture.connect_and_sync(outdated_relay, RELAY);
+    fixture.network.disconnect(outdated_relay, RELAY);
+    fixture.network.disconnect(stolen, RELAY);
+    let stolen_id = fixture.get_device_id(stolen);
+    fixture.call(PRIMARY, |app| app.revoke_device(stolen_id));
+    fixture.publish_post(stolen, "hidden");
+    fixture.run_sync();
+    let recovered = fixture.start_recovery();
+    fixture.network.stop_node(PRIMARY);
+    fixture.connect_and_sync(recovered, outdated_relay);
+    assert_eq!(
+        fixture.get_device_state(recovered, stolen_id),
+        Some(DeviceState::Live)
+    );
+    recovered
+}
+
+fn count_visible_entries(fixture: &mut Fixture, node: NodeIndex) -> usize {
+    let (mut request, mut entry_count) = (PageRequest::default(), 0);
+    loop {
+        let page = fixture.call(node, |app| {
+            app.list_entries(&EntryQuery::default(), &request)
+        });
+        entry_count += page.entries.len();
+        request.after = page.next;
+        if request.after.is_none() {
+            return entry_count;
+        }
+    }
+}
+
+#[test]
+fn revocation_known_to_one_node_outlives_an_outdated_recovery() {
+    for informed in [FOLLOWER, RELAY] {
+        let mut fixture = Fixture::new(1);
+        let stolen = fixture.pair_device();
+        let recovered = recover_from_outdated_relay(&mut fixture, stolen);
+        fixture.network.disconnect(FOLLOWER, RELAY);
+        fixture.connect_and_sync(stolen, recovered);
+        fixture.network.disconnect(stolen, recovered);
+
+        fixture.connect_and_sync(stolen, informed);
+        fixture.assert_view(&[informed], &["kept"], &[]);
+        assert!(!fixture.is_linked(stolen));
+
+        fixture.connect_and_sync(recovered, informed);
+        fixture.assert_view(&[recovered, informed], &["kept"], &[]);
+        let stolen_id = fixture.get_device_id(stolen);
+        assert_eq!(
+            fixture.get_device_state(recovered, stolen_id),
+            Some(DeviceState::Revoked)
+        );
+    }
+}
+
+#[test]
+fn group_restores_a_revocation_whose_signer_was_revoked() {
+    let mut fixture = Fixture::new(2);
+    let stolen = fixture.pair_device();
+    let member_id = fixture.call(FOLLOWER, |app| Ok(app.get_user_id()));
+    let code = fixture.call(PRIMARY, |app| {
+        let group_id = app.create_group(NewGroup {
+            name: "group".into(),
+            members_can_invite: false,
+        })?;
+        app.invite_member(group_id, member_id)
+    });
+    fixture.call(FOLLOWER, |app| app.join_group_by_code(&code));
+    let [lost_id, stolen_id] = [PRIMARY, stolen].map(|node| fixture.get_device_id(node));
+    let recovered = recover_from_outdated_relay(&mut fixture, stolen);
+    fixture.call(recovered, |app| app.revoke_device(lost_id));
+    fixture.connect_and_sync(recovered, RELAY);
+    assert_eq!(
+        fixture.get_device_state(recovered, stolen_id),
+        Some(DeviceState::Revoked)
+    );
+    fixture.connect_and_sync(stolen, RELAY);
+    fixture.assert_view(&[recovered, FOLLOWER, RELAY], &["kept"], &[]);
+}
+
+#[test]
+fn devices_linked_by_a_stolen_primary_are_revoked_with_it() {
+    for include_linked in [false, true] {
+        let mut fixture = Fixture::new(3);
+        let earlier_id = fixture.link_keys(PRIMARY, 1).unwrap();
+        fixture.run_sync();
+        fixture.network.disconnect(PRIMARY, RELAY);
+        let recovered = fixture.start_recovery();
+        fixture.connect_and_sync(recovered, RELAY);
+        let own_id = fixture.link_keys(recovered, 2).unwrap();
+        let code = fixture.call(PRIMARY, |app| app.create_link_code());
+        let later = fixture.start_device(IdentitySource::Link(code));
+        let later_id = fixture.get_device_id(later);
+        fixture.publish_post(later, "post");
+        fixture.connect_and_sync(later, PRIMARY);
+        fixture.connect_and_sync(PRIMARY, RELAY);
+        assert_eq!(
+            fixture.get_device_state(recovered, later_id),
+            Some(DeviceState::Live)
+        );
+
+        let stolen_id = fixture.get_device_id(PRIMARY);
+        fixture.call(recovered, |app| {
+            app.revoke_device_with_links(stolen_id, include_linked)
+        });
+        assert_eq!(
+            [later_id, earlier_id, own_id]
+                .map(|device_id| fixture.get_device_state(recovered, device_id)
+                    == Some(DeviceState::Revoked)),
+            [true, include_linked, false]
+        );
+    }
+}
+
+#[test]
+fn revocation_preserves_more_logs_than_one_record_holds() {
+    const LOG_COUNT: usize = MAX_CUTOFFS + 100;
+    let mut fixture = Fixture::new(4);
+    let stolen = fixture.pair_device();
+    fixture.call(stolen, |app| {
+        (0..LOG_COUNT).try_for_each(|index| {
+            app.publish_entry(&NewEntry::new(
+                Audience::Public(index.to_string()),
+                &json!({}),
+            ))
+            .map(drop)
+        })
+    });
+    fixture.run_sync();
+    fixture.network.disconnect(stolen, RELAY);
+    let stolen_id = fixture.get_device_id(stolen);
+    fixture.call(PRIMARY, |app| app.revoke_device(stolen_id));
+    for purpose in ["7", "new"] {
+        fixture.publish_text(stolen, purpose, "hidden").unwrap();
+    }
+    fixture.connect_and_sync(stolen, RELAY);
+    for node in [PRIMARY, RELAY, FOLLOWER] {
+        assert_eq!(
+            count_visible_entries(&mut fixture, node),
+            LOG_COUNT,
+            "{node:?}"
+        );
+    }
+
+    // A recovery from a follower restates the partitions on a new chain.
+    let (recovered, lost_id) = (fixture.start_recovery(), fixture.get_device_id(PRIMARY));
+    fixture.network.disconnect(FOLLOWER, RELAY);
+    fixture.connect_and_sync(recovered, FOLLOWER);
+    fixture.call(recovered, |app| app.revoke_device(lost_id));
+    fixture.connect_and_sync(recovered, RELAY);
+    for node in [recovered, RELAY, FOLLOWER] {
+        assert_eq!(
+            count_visible_entries(&mut fixture, node),
+            LOG_COUNT,
+            "{node:?}"
+        );
+    }
+}
