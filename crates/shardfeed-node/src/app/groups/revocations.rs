@@ -108,13 +108,14 @@ impl App {
         Ok(())
     }
 
-    /// A root's head and its fork markers are marker rows.
+    /// A root's head and its fork markers are marker rows. The entries behind a head, which may link
+    /// this device, can arrive after it.
     fn has_root_change(&self, user_id: UserId, heads: &[HeadChange]) -> Result<bool> {
         for change in heads {
             if self
                 .store
                 .get_log(&Topic::User(user_id), &change.head.log_id)?
-                .is_some_and(|log| log.kind == LogKind::Marker)
+                .is_some_and(|log| matches!(log.kind, LogKind::Marker | LogKind::Root))
             {
                 return Ok(true);
             }

@@ -1,5 +1,7 @@
 //! Groups across the devices of one user.
 
+use shardfeed_core::Secret;
+use shardfeed_core::tree::DeviceKeys;
 use shardfeed_node::App;
 use shardfeed_node::app::groups::GroupState;
 use shardfeed_node::app::identity::IdentitySource;
@@ -110,4 +112,19 @@ fn recovered_device_revokes_the_stolen_primary_before_it_reaches_a_member() {
     }
     fixture.wait_for_texts(recovered, &["before", "after"]);
     fixture.wait_for_texts(member, &["before", "after"]);
+}
+
+#[test]
+fn device_joins_groups_when_its_link_entry_arrives_after_the_root_head() {
+    for (seed, peer) in [(1, FOUNDER), (2, LEFT_RELAY), (3, RIGHT_RELAY)] {
+        let mut fixture = Fixture::new(seed);
+        fixture.call(FOUNDER, |app, _| {
+            (0..1000_u32).try_for_each(|index| {
+                let keys = DeviceKeys::from_secret(Secret::from_bytes([0; 32]).derive_secret("device", &index.to_le_bytes()));
+                app.link_device("unused", keys.device_id(), keys.derive_encryption_key())
+            })
+        });
+        let node = link_device(&mut fixture, FOUNDER, peer);
+        fixture.assert_agreement(&[FOUNDER, node]);
+    }
 }
