@@ -120,7 +120,9 @@ fn device_joins_groups_when_its_link_entry_arrives_after_the_root_head() {
         let mut fixture = Fixture::new(seed);
         fixture.call(FOUNDER, |app, _| {
             (0..1000_u32).try_for_each(|index| {
-                let keys = DeviceKeys::from_secret(Secret::from_bytes([0; 32]).derive_secret("device", &index.to_le_bytes()));
+                let keys = DeviceKeys::from_secret(
+                    Secret::from_bytes([0; 32]).derive_secret("device", &index.to_le_bytes()),
+                );
                 app.link_device("unused", keys.device_id(), keys.derive_encryption_key())
             })
         });

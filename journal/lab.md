@@ -1,0 +1,51 @@
+# The scenario lab
+
+All times are single runs on a 32-core AMD EPYC virtual machine at a load average of 45 to 140.
+
+## Checking on many hosts
+
+The 1,000-device rejoin ends with 13 million entries on its nodes, and the whole cooperative has 180
+times as many devices. Sending each delivery to a central checker does not scale, and a receiver
+cannot know the log id and sequence that a writer on another host will get.
+
+So the plan, faults included, is a pure function of the scenario, and each entry's content names its
+index in the plan. A process checks its own nodes. Only two facts need a join across hosts: when a
+backlog entry first reached a peer, and whether an entry that a wipe or an exclusion put in doubt
+survived anywhere. Latency counts from the planned time, so a slow writer cannot hide its delay.
+
+The generator draws an author and then one of their groups. A device of `valley-rejoin-1k` then lacks
+1,628 entries and 389 kB, and the relay floor is 249 s.
+
+## Warm-up
+
+Preloaded stores have no cursors, so every peer would be a stranger, unlike after a real outage.
+Writing peer state from the lab would tie it to the session's format. The nodes instead run once on
+the history alone, which takes 5 s for the village and 24 s for the valley. `--no-warm-up` keeps the
+stranger case.
+
+## What failed
+
+| Symptom | Cause | Change | Result |
+|---|---|---|---|
+| With 150 nodes in a process, the warm-up made no progress in 90 s. | Every node was building its search index, and 20 of 40 threads waited for SQLite's process-wide allocator mutex. | SQLite is built without memory statistics and memory management, and the preload built the index (`339b3aa`; not measured separately). | Warm-up in 5 s |
+| Loading the valley's history took 192 s. | That index: random text is the worst case for it. | Nodes now postpone indexing, so the preload skips it (`8f14053`). | 39 s |
+| The valley did not fit the disk. | 44 relay stores of 1.0 GB, and 18 GB of devices. | `omit_idle_logs` | 479 MB per relay, 41 GB in all |
+| After 340 s the valley had 6% of its backlog. | The lab reads back each committed log by id, and the store searched all 60,000 topics for it. The measurement stalled the relays. | The query names the topic (`8f14053`). | p99 133 s |
+| 88 violations on relays | The stores omitted idle logs, but the plan still expected them. | The plan omits them (`d8113c5`). | None |
+| New and recovered devices got no follows or groups. | Provisioning bypassed the own-devices log and the keyring. | Members with such a device publish their settings. | Refills finish |
+| `village-faults`, seed 2: a new device never joined its groups. | A bug in the node. With a long root, the entry that links the device arrived after its groups, and nothing reopened their channels. | A change of the whole root reopens them. | Seeds 2 and 5 to 9 pass |
+
+For the disk problem, a copy-on-write layer under SQLite would have kept every log, but relays would
+no longer have had ordinary files, so it was not built. Dropping unfollowed members altogether would
+have removed their backlog from the backhaul and flattered the result. `omit_idle_logs` keeps every
+root and every entry written after the history. Runs with a few relays per host keep everything.
+
+## One core of the whole cooperative
+
+`cooperative.toml` on 1,000 hosts with 44 relay hosts, each pinned to one core and measured up to the
+start of the warm-up:
+
+| Host | Signing | Loading | Disk | Peak memory, loader + nodes |
+|---|---|---|---|---|
+| 188 devices | 97 s | 77 s | 3.2 GB | 0.6 + 0.8 GB |
+| One relay | 94 s | 49 s | 1.0 GB | 1.2 + 0.2 GB |
