@@ -157,8 +157,10 @@ impl Network {
     }
 
     pub(super) fn resume_node(&mut self, node: Node) -> Result<()> {
-        self.paused.remove(&node);
-        self.send_signal(node, Signal::SIGCONT)
+        if self.paused.remove(&node) {
+            self.send_signal(node, Signal::SIGCONT)?;
+        }
+        Ok(())
     }
 
     /// Lists the dialling node and the target of each link.

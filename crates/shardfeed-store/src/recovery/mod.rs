@@ -72,9 +72,10 @@ impl Store {
         Self::open_database_file(directory, rng).map_err(|error| match &error {
             // The statements are fixed, so a generic SQL error means a damaged header or schema.
             StoreError::Database(cause)
-                if cause.sqlite_error().is_some_and(|failure| {
-                    failure.extended_code.get() == rusqlite::ffi::SQLITE_ERROR
-                }) =>
+                if matches!(**cause, rusqlite::Error::SqlInputError { .. })
+                    || cause.sqlite_error().is_some_and(|failure| {
+                        failure.extended_code.get() == rusqlite::ffi::SQLITE_ERROR
+                    }) =>
             {
                 StoreError::Damaged(cause.to_string())
             }
