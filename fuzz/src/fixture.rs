@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use rand::SeedableRng;
 use serde_json::json;
-use shardfeed_core::replica::{LogRequest, Replica};
+use shardfeed_core::replica::Replica;
 use shardfeed_core::{GroupId, Hash, Instant, SeededRng, Selection, Subscription, Topic, UserId};
 use shardfeed_node::app::AppConfig;
 use shardfeed_node::app::feed::{Audience, NewEntry};
@@ -14,6 +14,7 @@ use shardfeed_node::app::identity::IdentitySource;
 use shardfeed_node::testing::{Network, NodeIndex};
 use shardfeed_node::{App, Result};
 use shardfeed_store::Store;
+use shardfeed_sync::reconcile::{Precision, Requester, Responder};
 
 /// The author's primary device, which holds everything.
 pub(crate) const AUTHOR: usize = 0;
@@ -158,27 +159,11 @@ impl Fixture {
         subscription: &Subscription,
         is_explicit: bool,
     ) -> Vec<Vec<u8>> {
-        let remote_heads = self.stores[receiver_index]
-            .list_heads(subscription)
+        let [sender, receiver] = self
+            .stores
+            .get_disjoint_mut([AUTHOR, receiver_index])
             .unwrap();
-        let sender = &mut self.stores[AUTHOR];
-        let heads = sender.list_heads(subscription).unwrap();
-        let requests = heads
-            .iter()
-            .filter(|head| !remote_heads.contains(head))
-            .map(|head| {
-                let remote = remote_heads
-                    .iter()
-                    .find(|remote| remote.log_id == head.log_id);
-                LogRequest {
-                    log_id: head.log_id,
-                    remote_sequence: remote.map(|remote| remote.sequence),
-                }
-            });
-        let mut export = sender
-            .start_export(subscription, requests.collect(), is_explicit)
-            .unwrap();
-        std::iter::from_fn(|| sender.export_batch(&mut export, 4096).unwrap()).collect()
+        export_difference(sender, receiver, subscription, is_explicit)
     }
 
     /// Opens the application on the store at `index`, runs `operation` and discards its writes.
@@ -200,4 +185,27 @@ pub(crate) fn open_app(store: Store) -> App {
         WALL_CLOCK_MS,
     )
     .unwrap()
+}
+
+/// Encodes the logs that `receiver` lacks or contradicts, as found by an exact reconciliation.
+pub(crate) fn export_difference(
+    sender: &mut Store,
+    receiver: &mut Store,
+    subscription: &Subscription,
+    is_explicit: bool,
+) -> Vec<Vec<u8>> {
+    let [heads, remote_heads] =
+        [&mut *sender, receiver].map(|store| store.list_heads(subscription).unwrap());
+    let mut requester = Requester::new(&remote_heads, &Hash::default(), Precision::Exact, 0);
+    let mut responder = Responder::new(None);
+    let difference = std::iter::from_fn(|| requester.create_summary())
+        .find_map(|summary| responder.handle_summary(summary, &heads, &Hash::default()))
+        .expect("the last summary is sufficient");
+    let requests = difference.list_requests(|log_id, sequence| {
+        sender.get_head_hash(&subscription.topic, log_id, sequence)
+    });
+    let mut export = sender
+        .start_export(subscription, requests.unwrap(), is_explicit)
+        .unwrap();
+    std::iter::from_fn(|| sender.export_batch(&mut export, 4096).unwrap()).collect()
 }

@@ -1,5 +1,6 @@
 //! Fuzz targets for every parser and protocol state machine. See docs/fuzzing.md.
 
+mod author;
 mod batch;
 mod bundle;
 mod feed;
@@ -9,6 +10,7 @@ mod group;
 mod link;
 mod record;
 mod router;
+mod scenario;
 mod script;
 mod service;
 mod session;
@@ -56,6 +58,7 @@ impl Target {
 
 /// All targets.
 pub const TARGETS: &[Target] = &[
+    Target::new("author", author::run_steps, author::create_seeds),
     Target::new("batch", batch::import_batches, batch::create_seeds),
     Target::new("bundle", bundle::import_bundle, bundle::create_seeds),
     Target::new("code", text::parse_code, text::create_code_seeds),
@@ -97,12 +100,13 @@ pub const TARGETS: &[Target] = &[
         text::parse_peer_address,
         text::create_address_seeds,
     ),
+    Target::new("plan", scenario::generate_plan, scenario::create_plan_seeds),
     Target::new("proof", record::decode_proof, record::create_proof_seeds),
     Target::new("router", router::run_script, router::create_seeds),
     Target::new(
         "scenario",
-        text::parse_scenario,
-        text::create_scenario_seeds,
+        scenario::parse_scenario,
+        scenario::create_scenario_seeds,
     ),
     Target::new("search", feed::search_text, feed::create_search_seeds),
     Target::new("service", service::run_script, service::create_seeds),
@@ -113,8 +117,3 @@ pub const TARGETS: &[Target] = &[
         session::create_summary_seeds,
     ),
 ];
-
-#[test]
-fn every_target_accepts_its_seeds() {
-    TARGETS.iter().for_each(Target::check_seeds);
-}

@@ -2,9 +2,7 @@
 
 use shardfeed_core::codec::write_varint;
 use shardfeed_core::{Instant, Secret};
-use shardfeed_sync::link::{
-    EgressEvent, EgressScheduler, Link, LinkConfig, LinkEvent, Protocol,
-};
+use shardfeed_sync::link::{EgressEvent, EgressScheduler, Link, LinkConfig, LinkEvent, Protocol};
 use shardfeed_sync::{LinkId, MAX_MESSAGE_BYTES, Priority, Role};
 
 use crate::Seeds;
@@ -79,7 +77,9 @@ pub(crate) fn receive_records(script: &[u8]) -> Option<()> {
     let [mut sender, mut receiver] = ROLES.map(LinkEnd::new);
     let first = sender.exchange_bytes(&[]).unwrap();
     let second = receiver.exchange_bytes(&first).unwrap();
-    receiver.exchange_bytes(&sender.exchange_bytes(&second).unwrap()).unwrap();
+    receiver
+        .exchange_bytes(&sender.exchange_bytes(&second).unwrap())
+        .unwrap();
     let link = sender.0.get_link_mut(LINK).unwrap();
     for (opcode, plaintext) in iter_steps(script).take(8) {
         for _ in 0..=opcode {

@@ -6,7 +6,6 @@ use std::str::FromStr;
 use shardfeed_core::group::Invitation;
 use shardfeed_core::tree::RecoveryPhrase;
 use shardfeed_core::{PeerKey, UserId};
-use shardfeed_lab::scenario::Scenario;
 use shardfeed_node::app::identity::LinkCode;
 use shardfeed_node::engine::PeerAddress;
 
@@ -54,27 +53,6 @@ pub(crate) fn create_address_seeds() -> Seeds {
         "127.0.0.1:7400",
         " [::1]:1\n",
         &format!("{}@Relay.Example:65535", PeerKey([7; 32])),
-    ]
-    .map(Vec::from)
-    .into()
-}
-
-/// The input is a scenario file, then overrides, separated by NUL characters.
-pub(crate) fn parse_scenario(input: &[u8]) -> Option<()> {
-    let mut parts = str::from_utf8(input).ok()?.split('\0');
-    let text = parts.next()?;
-    Scenario::parse(text, &Vec::from_iter(parts.map(String::from)))
-        .ok()
-        .map(drop)
-}
-
-pub(crate) fn create_scenario_seeds() -> Seeds {
-    [
-        include_str!("../../scenarios/village-faults.toml"),
-        concat!(
-            include_str!("../../scenarios/village-rejoin.toml"),
-            "\0events.0.spread_s=10\0seed=2"
-        ),
     ]
     .map(Vec::from)
     .into()

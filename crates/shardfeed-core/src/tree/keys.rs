@@ -47,18 +47,27 @@ impl RecoveryPhrase {
     }
 }
 
+fn split_words(text: &str) -> Vec<&str> {
+    text.split(|character: char| !character.is_alphabetic())
+        .filter(|word| word.bytes().any(|byte| byte.is_ascii()))
+        .collect()
+}
+
 impl FromStr for RecoveryPhrase {
     type Err = PhraseError;
 
-    /// Ignores letter case, full-width forms, numbering and punctuation.
+    /// Ignores letter case, full-width forms, numbering, punctuation and other scripts. A label or
+    /// note is ignored if a colon or a line end separates it from the only sequence of 12 words.
     fn from_str(text: &str) -> Result<Self, PhraseError> {
         let mut text = text.into();
         Mnemonic::normalize_utf8_cow(&mut text);
         let text = Zeroizing::new(text.to_lowercase());
-        let words: Vec<_> = text
-            .split(|character: char| !character.is_alphabetic())
-            .filter(|word| !word.is_empty())
+        let segments = text.split([':', '\r', '\n']).map(split_words);
+        let candidates: Vec<_> = segments
+            .filter(|words| words.len() == PHRASE_WORD_COUNT)
             .collect();
+        let words =
+            <[_; 1]>::try_from(candidates).map_or_else(|_| split_words(&text), |[words]| words);
         if words.len() != PHRASE_WORD_COUNT {
             return Err(PhraseError::WordCount(words.len()));
         }

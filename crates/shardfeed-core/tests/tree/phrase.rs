@@ -21,6 +21,8 @@ fn formatting_does_not_change_the_user() {
         .collect();
     for text in [
         numbered,
+        format!("Keep this file safe\rRecovery phrase: {PHRASE}\rWritten in May"),
+        format!("恢复短语 {PHRASE}（勿外传）"),
         format!("\u{feff}{}\n", PHRASE.to_uppercase()),
         PHRASE
             .replace(' ', "，\u{3000}")
@@ -36,6 +38,10 @@ fn formatting_does_not_change_the_user() {
 #[test]
 fn errors_name_the_cause() {
     assert_eq!(parse_user_id(""), Err(PhraseError::WordCount(0)));
+    assert_eq!(
+        parse_user_id(&[PHRASE; 2].join("\n")),
+        Err(PhraseError::WordCount(24))
+    );
     assert_eq!(
         parse_user_id(&PHRASE.replace("year", "")),
         Err(PhraseError::WordCount(11))
