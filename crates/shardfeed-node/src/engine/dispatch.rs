@@ -94,6 +94,16 @@ impl Engine {
                     self.router.set_deferred(now, *channel, is_deferred);
                 }
             }
+            ReplicatorEvent::ClaimStarted { topic, rank } => {
+                if let Some(channel) = self.channels.subscribed.get(&topic) {
+                    self.router.start_lan_claim(now, *channel, rank);
+                }
+            }
+            ReplicatorEvent::ClaimEnded { topic, has_data } => {
+                if let Some(channel) = self.channels.subscribed.get(&topic) {
+                    self.router.end_lan_claim(now, *channel, has_data);
+                }
+            }
             ReplicatorEvent::TopicSynced { topic, .. } => {
                 self.set_urgent(self.channels.subscribed.get(&topic).copied(), false);
                 log_failure(
@@ -142,6 +152,15 @@ impl Engine {
                             handshake_hash,
                         },
                     ),
+                }
+                if self.router.is_lan_circuit(circuit) {
+                    self.replicator.mark_lan_circuit(circuit);
+                }
+            }
+            RouterEvent::LanClaim { channel, rank } => {
+                if let Some(Content::Topic(subscription)) = self.channels.get_content(channel) {
+                    self.replicator
+                        .set_distant_claim(self.app.now, subscription.topic, rank);
                 }
             }
             RouterEvent::TunnelOpened { circuit, peer } => self.open_tunnel_session(circuit, &peer),

@@ -268,6 +268,7 @@ impl Router {
             self.end_repair(repair, circuit.byte_count, is_finished);
         }
         self.handle_tunnel_removed(id);
+        self.handle_lan_circuit_removed(id, is_finished);
         Some(circuit)
     }
 

@@ -69,6 +69,10 @@ impl ChannelKey {
         truncate_hash(self.0.compute_mac("channel direct token", &binding.0))
     }
 
+    pub(super) fn compute_claim_token(&self, id: &super::lan::ClaimId) -> [u8; 8] {
+        truncate_hash(self.0.compute_mac("channel claim token", &encode_value(id)))
+    }
+
     pub(super) fn derive_circuit_key(&self) -> Secret {
         self.0.derive_secret("channel circuit key", &[])
     }

@@ -36,3 +36,8 @@ pub(super) const MAX_QUEUED_BYTES: usize = 96 << 20;
 pub(super) const MULTICAST_BYTES_PER_SECOND: u64 = 32 * 1024;
 /// The burst that goes with [`MULTICAST_BYTES_PER_SECOND`].
 pub(super) const MULTICAST_BURST_BYTES: u64 = 512 * 1024;
+
+/// The rate of new LAN claims accepted from a neighbour. The excess is dropped.
+pub(super) const LAN_CLAIMS_PER_SECOND: u64 = 32;
+/// The burst that goes with [`LAN_CLAIMS_PER_SECOND`].
+pub(super) const LAN_CLAIM_BURST: u64 = 1024;

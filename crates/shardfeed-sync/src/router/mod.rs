@@ -11,6 +11,7 @@ mod circuit;
 mod endpoint;
 mod interest;
 mod keys;
+mod lan;
 mod limits;
 mod local_end;
 mod lookup;
@@ -87,6 +88,7 @@ pub struct Router {
     /// Public channels whose subscribers changed since they were last matched.
     unmatched: BTreeSet<Subscription>,
     receipts: PendingReceipts,
+    lan: lan::LanSharing,
     scheduler: Scheduler,
     circuits: BTreeMap<CircuitId, Circuit>,
     next_circuit_id: u64,
@@ -126,6 +128,7 @@ impl Router {
             served: BTreeSet::new(),
             unmatched: BTreeSet::new(),
             receipts: PendingReceipts::default(),
+            lan: lan::LanSharing::default(),
             scheduler: Scheduler::default(),
             circuits: BTreeMap::new(),
             next_circuit_id: 0,
@@ -199,6 +202,7 @@ impl Router {
         for circuit in circuits {
             self.reset_circuit(circuit, None);
         }
+        self.cancel_lan_claims(link);
         self.scheduler.release_link(link);
         self.tree.remove_edge(now, link);
         self.saves.remove_link(link);
@@ -238,6 +242,7 @@ impl Router {
         }
         self.match_changed_channels();
         self.open_receipt_circuits();
+        self.run_lan_timers();
         self.run_scheduler();
         self.flush_uplink();
         self.saves.handle_timeout(now);
@@ -253,6 +258,7 @@ impl Router {
             self.prober.deadline,
             self.unmatched.first().map(|_| self.now),
             self.receipts.poll_timeout(),
+            self.lan.poll_timeout(),
             self.scheduler.poll_timeout(),
             self.uplink.as_ref().and_then(Uplink::poll_timeout),
             self.saves.poll_timeout(),
@@ -334,6 +340,12 @@ impl Router {
             Frame::MulticastDown(multicast) => {
                 self.handle_multicast(link, Direction::FromRoot, multicast)
             }
+            Frame::LanClaim {
+                id,
+                token,
+                hop_count,
+            } => self.handle_lan_claim(link, id, token, hop_count),
+            Frame::LanRelease { id, has_data } => self.handle_lan_release(link, id, has_data),
             Frame::Open { number, request } => self.handle_open(link, number, request)?,
             Frame::Circuit { number, signal } => self.handle_signal(link, number, signal),
         }

@@ -8,8 +8,8 @@ use shardfeed_core::{Hash, Instant};
 
 use super::ChannelId;
 use super::limits::{
-    MAX_CIRCUITS_PER_LINK, MAX_CIRCUITS_PER_UPLINK, MULTICAST_BURST_BYTES,
-    MULTICAST_BYTES_PER_SECOND, OPENS_PER_SECOND,
+    LAN_CLAIM_BURST, LAN_CLAIMS_PER_SECOND, MAX_CIRCUITS_PER_LINK, MAX_CIRCUITS_PER_UPLINK,
+    MULTICAST_BURST_BYTES, MULTICAST_BYTES_PER_SECOND, OPENS_PER_SECOND,
 };
 use super::resume::SavedTables;
 use super::tree::EdgeKind;
@@ -40,6 +40,7 @@ pub(super) struct Neighbour {
     pub(super) multicast_tokens: TokenBucket,
     /// Limits the rate at which the neighbour opens circuits as a child.
     pub(super) open_tokens: TokenBucket,
+    pub(super) claim_tokens: TokenBucket,
     pub(super) saved: SavedTables,
 }
 
@@ -61,6 +62,7 @@ impl Neighbour {
             shared_channels: BTreeSet::new(),
             circuits: BTreeMap::new(),
             repair_count: 0,
+            claim_tokens: TokenBucket::new(LAN_CLAIMS_PER_SECOND, LAN_CLAIM_BURST),
             open_tokens: TokenBucket::new(OPENS_PER_SECOND, 2 * MAX_CIRCUITS_PER_LINK as u64),
             next_circuit_number: CircuitNumber::from(peer.role == Role::Responder),
             multicast_tokens: TokenBucket::new(MULTICAST_BYTES_PER_SECOND, MULTICAST_BURST_BYTES),

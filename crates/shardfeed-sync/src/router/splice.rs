@@ -136,6 +136,9 @@ impl Router {
             Destination::Root { nonce } => self
                 .extend_probe(link, request, nonce)
                 .map(|side| (side, None)),
+            Destination::Claimant(id) => self
+                .extend_to_claimant(link, id, request)
+                .map(|side| (side, None)),
             Destination::NearestRelay => self.extend_tunnel(link, request).map(|side| (side, None)),
         };
         match next_hop {

@@ -85,6 +85,13 @@ pub enum RouterEvent {
         /// The plaintext.
         bytes: Vec<u8>,
     },
+    /// Other subscribers on the LAN started or stopped fetching a channel through a relay.
+    LanClaim {
+        /// The local subscription.
+        channel: ChannelId,
+        /// The lowest rank among their claims, or `None` if no claim is left.
+        rank: Option<u32>,
+    },
     /// Remote subscribers need a public channel that this node can serve: it is a relay, or it
     /// subscribes to a wider selection of the topic. The owner subscribes while `is_active`.
     PublicInterest {

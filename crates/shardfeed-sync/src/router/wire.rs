@@ -5,6 +5,7 @@ use shardfeed_core::codec::DecodeError;
 use shardfeed_core::{Hash, Selection, Subscription};
 
 use super::keys::{Possession, Tag};
+use super::lan::ClaimId;
 use super::limits::MAX_CHANNELS_PER_FRAME;
 use super::probe::Nonce;
 use super::tree::{RootId, Route};
@@ -71,6 +72,8 @@ pub(super) enum Destination {
     Root { nonce: Nonce },
     /// The closest subscriber outside the sender's subtree that has the same digest.
     NearestSubscriber(Alias),
+    /// The first subscriber on the path by which a LAN claim arrived.
+    Claimant(ClaimId),
 }
 
 /// What one end of a circuit sends to the other.
@@ -156,6 +159,17 @@ pub(super) enum Frame<'a> {
         number: CircuitNumber,
         #[serde(borrow)]
         signal: Signal<'a>,
+    },
+    /// A phone fetches the channel whose key gives `token` for `id`.
+    LanClaim {
+        id: ClaimId,
+        token: [u8; 8],
+        hop_count: u8,
+    },
+    /// Ends a claim. With `has_data`, a subscriber toward the claimant holds what was fetched.
+    LanRelease {
+        id: ClaimId,
+        has_data: bool,
     },
 }
 

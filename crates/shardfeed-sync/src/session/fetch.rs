@@ -32,7 +32,9 @@ pub(super) enum FetchAction {
         source: SessionId,
     },
     /// A neighbour's claim started or ended.
-    Defer(bool),
+    Defer,
+    /// This node's own claim ended.
+    EndOwnClaim { has_data: bool },
 }
 
 #[derive(Debug, PartialEq, Eq)]
@@ -50,6 +52,8 @@ struct ActiveClaim {
     /// The session that delivers the data: the claimant's link, or this node's own pull.
     source: SessionId,
     is_own: bool,
+    /// Whether `source` has delivered new records.
+    has_data: bool,
 }
 
 struct Fetch {
@@ -72,6 +76,8 @@ struct Fetch {
 pub(super) struct FetchCoordinator {
     fetches: BTreeMap<Topic, Fetch>,
     reviews: BTreeSet<(Instant, Topic)>,
+    /// The lowest rank claimed beyond the neighbours. The router bounds how long these last.
+    distant_claims: BTreeMap<Topic, u32>,
     stored_bytes: BTreeMap<SessionId, u64>,
     actions: VecDeque<(Topic, FetchAction)>,
 }
@@ -87,10 +93,11 @@ impl FetchCoordinator {
         is_remote: bool,
     ) -> Admission {
         let provider = self.measure_session(session);
+        let is_deferred = self.is_deferred(&topic);
         let fetch = self.open_fetch(now, topic, session);
         let admission = if fetch.is_unrestricted {
             Admission::Granted
-        } else if is_remote && fetch.claim.is_some_and(|claim| !claim.is_own) {
+        } else if is_remote && is_deferred {
             Admission::Claimed
         } else if fetch.holders.is_empty() {
             Admission::Granted
@@ -104,6 +111,21 @@ impl FetchCoordinator {
             fetch.waiters.insert(session);
         }
         admission
+    }
+
+    /// Whether another node on the LAN has claimed `topic`.
+    pub(super) fn is_deferred(&self, topic: &Topic) -> bool {
+        let claim = self.fetches.get(topic).and_then(|fetch| fetch.claim);
+        claim.is_some_and(|claim| !claim.is_own) || self.distant_claims.contains_key(topic)
+    }
+
+    pub(super) fn set_distant_claim(&mut self, topic: Topic, rank: Option<u32>) {
+        match rank {
+            Some(rank) => self.distant_claims.insert(topic, rank),
+            None => self.distant_claims.remove(&topic),
+        };
+        self.actions.push_back((topic, FetchAction::Defer));
+        self.wake_waiters(topic);
     }
 
     /// Ends the session's lock, claim or wait.
@@ -142,6 +164,7 @@ impl FetchCoordinator {
             rank,
             source: session,
             is_own: true,
+            has_data: false,
         });
         let claim = Some(Claim {
             rank,
@@ -159,12 +182,13 @@ impl FetchCoordinator {
 
     /// Returns `false` if a neighbour's claim won. Otherwise no later claim can win.
     pub(super) fn confirm_claim(&mut self, topic: Topic) -> bool {
+        let distant_rank = self.distant_claims.get(&topic);
         match self
             .fetches
             .get_mut(&topic)
             .and_then(|fetch| fetch.claim.as_mut())
         {
-            Some(claim) if claim.is_own => {
+            Some(claim) if claim.is_own && distant_rank.is_none_or(|rank| claim.rank < *rank) => {
                 claim.rank = 0;
                 true
             }
@@ -190,11 +214,12 @@ impl FetchCoordinator {
             rank: claim.rank,
             source,
             is_own: false,
+            has_data: false,
         });
         fetch.is_claim_unfulfilled = true;
         fetch.set_provider(provider);
         if previous.is_none_or(|previous| previous.is_own) {
-            self.actions.push_back((topic, FetchAction::Defer(true)));
+            self.actions.push_back((topic, FetchAction::Defer));
         }
         if let Some(hop_limit) = claim.hop_limit.min(MAX_CLAIM_HOPS).checked_sub(1) {
             let claim = Some(Claim { hop_limit, ..claim });
@@ -212,9 +237,14 @@ impl FetchCoordinator {
             return;
         };
         fetch.released_rank = Some(claim.rank);
-        if !claim.is_own {
-            self.actions.push_back((topic, FetchAction::Defer(false)));
-        }
+        let action = if claim.is_own {
+            FetchAction::EndOwnClaim {
+                has_data: claim.has_data,
+            }
+        } else {
+            FetchAction::Defer
+        };
+        self.actions.push_back((topic, action));
         self.actions.push_back((
             topic,
             FetchAction::Flood {
@@ -229,6 +259,9 @@ impl FetchCoordinator {
         *self.stored_bytes.entry(session).or_default() += stored_bytes;
         if let Some(fetch) = self.fetches.get_mut(topic) {
             fetch.is_claim_unfulfilled = false;
+            if let Some(claim) = &mut fetch.claim {
+                claim.has_data |= claim.source == session;
+            }
         }
     }
 

@@ -82,6 +82,9 @@ impl Replicator {
             });
         }
         self.node.topics.remove(topic);
+        if self.node.fetches.is_deferred(topic) {
+            self.set_distant_claim(now, *topic, None);
+        }
     }
 
     /// Sets the digest that is compared with each neighbour that also holds `key`.
@@ -183,6 +186,21 @@ impl Replicator {
             Session::new_circuit(&mut self.node, circuit, subscription, role, handshake_hash);
         self.ready.insert(session.id);
         self.sessions.insert(session.id, Box::new(session));
+    }
+
+    /// Records that an open circuit crosses no relay, so claims do not apply to its pulls.
+    pub fn mark_lan_circuit(&mut self, circuit: CircuitId) {
+        self.update_session(SessionId::Circuit(circuit), |session| {
+            session.is_lan_circuit = true
+        });
+    }
+
+    /// Sets the lowest rank with which nodes beyond the neighbours have claimed `topic`. Pulls of
+    /// the topic through relays wait, so the caller must pass `None` within a bounded time.
+    pub fn set_distant_claim(&mut self, now: Instant, topic: Topic, rank: Option<u32>) {
+        self.node.now = now;
+        self.node.fetches.set_distant_claim(topic, rank);
+        self.apply_fetch_actions();
     }
 
     /// Saves the session's peer state and removes it. An unknown session is ignored.
@@ -423,10 +441,14 @@ impl Replicator {
     fn apply_fetch_actions(&mut self) {
         while let Some((topic, action)) = self.node.fetches.poll_action() {
             match action {
-                FetchAction::Defer(is_deferred) => self
+                FetchAction::EndOwnClaim { has_data } => self
                     .node
                     .events
-                    .push_back(ReplicatorEvent::Deferred { topic, is_deferred }),
+                    .push_back(ReplicatorEvent::ClaimEnded { topic, has_data }),
+                FetchAction::Defer => self.node.events.push_back(ReplicatorEvent::Deferred {
+                    topic,
+                    is_deferred: self.node.fetches.is_deferred(&topic),
+                }),
                 FetchAction::Wake(id) => {
                     self.update_session(id, |session| session.pulls.wake_topic(topic))
                 }

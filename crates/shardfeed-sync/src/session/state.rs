@@ -54,6 +54,8 @@ pub(super) struct SharedTopic {
 pub(super) struct Session {
     pub(super) id: SessionId,
     pub(super) kind: SessionKind,
+    /// Whether this is a circuit that is known to cross no relay.
+    pub(super) is_lan_circuit: bool,
     /// `None` on a circuit.
     pub(super) peer: Option<PeerInfo>,
     /// Salts every truncated hash.
@@ -121,6 +123,7 @@ impl Session {
         Self {
             id,
             kind,
+            is_lan_circuit: false,
             peer: None,
             salt,
             table: SlotTable::new(salt),

@@ -104,6 +104,21 @@ pub enum ReplicatorEvent {
         /// Whether repairs toward this node should be held back.
         is_deferred: bool,
     },
+    /// This node is about to fetch enough of a private topic through a relay that subscribers
+    /// beyond its neighbours should wait for it.
+    ClaimStarted {
+        /// The topic.
+        topic: Topic,
+        /// Of concurrent claims the lowest rank wins.
+        rank: u32,
+    },
+    /// This node's claim of a topic has ended.
+    ClaimEnded {
+        /// The topic.
+        topic: Topic,
+        /// Whether the fetch stored anything.
+        has_data: bool,
+    },
     /// This node holds everything that the peer last advertised for a subscribed topic.
     TopicSynced {
         /// The session.
@@ -131,13 +146,13 @@ pub struct SyncCounters {
     pub summary_retry_count: u64,
     /// Bytes of batches received from relays.
     pub relay_batch_bytes: u64,
-    /// Bytes of batches received on circuits.
+    /// Bytes of batches received on circuits that may cross a relay.
     pub circuit_batch_bytes: u64,
     /// Records that circuits delivered and that were stored.
     pub circuit_record_count: u64,
     /// Circuits that ended without a pull because a LAN neighbour was fetching the topic.
     pub deferred_circuit_count: u64,
-    /// Bytes of batches received from neighbours that are not relays.
+    /// Bytes of batches received from devices without crossing a relay.
     pub lan_batch_bytes: u64,
     /// Records that were verified and stored.
     pub stored_record_count: u64,

@@ -35,6 +35,8 @@ pub(super) struct Node {
     pub(super) behaviour: Behaviour,
     pub(super) channels: BTreeMap<GroupIndex, ChannelId>,
     pub(super) opened_circuit_count: usize,
+    /// The lowest rank that other nodes have claimed.
+    pub(super) claimed_rank: Option<u32>,
     /// The real time spent in this node.
     pub(super) busy_time: Duration,
     pub(super) tunnels: BTreeSet<CircuitId>,
@@ -54,6 +56,7 @@ impl Node {
             behaviour: Behaviour::Honest,
             channels: BTreeMap::new(),
             opened_circuit_count: 0,
+            claimed_rank: None,
             busy_time: Duration::ZERO,
             tunnels: BTreeSet::new(),
             replicas: BTreeMap::new(),
@@ -122,6 +125,7 @@ impl Node {
             RouterEvent::Multicast { channel, bytes, .. } => {
                 self.import_entries(now, channel, &bytes)
             }
+            RouterEvent::LanClaim { rank, .. } => self.claimed_rank = rank,
             RouterEvent::TunnelOpened { circuit, .. } => assert!(self.tunnels.insert(circuit)),
             RouterEvent::CircuitClosed { circuit, .. } => {
                 self.tunnels.retain(|tunnel| *tunnel != circuit)

@@ -10,15 +10,19 @@ use shardfeed_core::replica::Replica;
 use shardfeed_core::{Selection, Topic};
 
 use self::transfer::ActivePull;
-use super::Result;
 use super::fetch::Admission;
 use super::frame::{Digest, TopicFrame, TopicState};
 use super::limits::{MAX_PENDING_TOPICS, WorkBudget, check_limit};
 use super::node::{NodeState, Timer};
 use super::state::{Session, SessionKind, SharedTopic};
+use super::{ReplicatorEvent, Result};
 
 /// How long a claim travels over the LAN before its pull starts.
 const CLAIM_DELAY: Duration = Duration::from_millis(40);
+/// The same for a claim that also crosses devices that do not hold the topic.
+const DISTANT_CLAIM_DELAY: Duration = Duration::from_millis(120);
+/// Fewer missing entries are not worth a flood of the whole LAN.
+const MIN_DISTANT_CLAIM_WEIGHT: u32 = 4;
 /// Concurrent claimed pulls from a relay. Few are claimed at once, so neighbours take the rest.
 const MAX_CLAIMED_PULLS: usize = 8;
 /// Ends a circuit whose topic keeps changing.
@@ -258,7 +262,7 @@ impl Session {
 
     /// Whether this is a device's session whose data may cross a relay.
     fn is_remote(&self, node: &NodeState) -> bool {
-        !node.config.is_relay && self.kind != SessionKind::Lan
+        !node.config.is_relay && self.kind != SessionKind::Lan && !self.is_lan_circuit
     }
 
     fn admit_pull(
@@ -291,19 +295,48 @@ impl Session {
                 if !self.pulls.has_started_pulls() {
                     self.progressed_at = node.now;
                 }
-                if needs_claim
-                    && node
-                        .fetches
-                        .start_claim(topic, self.id, node.rng.next_u32())
-                {
-                    self.pulls.set_phase(topic, Phase::Claiming);
-                    node.set_timer(CLAIM_DELAY, self.id, Timer::Claim(topic));
-                } else {
+                if !self.claim_topic(node, topic, local, needs_claim) {
                     self.send_first_pull(node, replica, shared, local)?;
                 }
             }
         }
         Ok(())
+    }
+
+    /// Claims the locked `topic` if other devices on the LAN may need it, and returns whether it did.
+    fn claim_topic(
+        &mut self,
+        node: &mut NodeState,
+        topic: Topic,
+        local: TopicState,
+        is_needed_by_neighbour: bool,
+    ) -> bool {
+        let missing_weight = self.pulls.pending[&topic]
+            .remote
+            .weight
+            .saturating_sub(local.weight);
+        let is_distant = self.is_remote(node)
+            && !node.lan_links.is_empty()
+            && matches!(topic, Topic::Group(_))
+            && missing_weight >= MIN_DISTANT_CLAIM_WEIGHT;
+        let rank = node.rng.next_u32();
+        if !(is_needed_by_neighbour || is_distant)
+            || !node.fetches.start_claim(topic, self.id, rank)
+        {
+            return false;
+        }
+        if is_distant {
+            node.events
+                .push_back(ReplicatorEvent::ClaimStarted { topic, rank });
+        }
+        self.pulls.set_phase(topic, Phase::Claiming);
+        let delay = if is_distant {
+            DISTANT_CLAIM_DELAY
+        } else {
+            CLAIM_DELAY
+        };
+        node.set_timer(delay, self.id, Timer::Claim(topic));
+        true
     }
 
     pub(super) fn handle_claim_timer(

@@ -217,6 +217,9 @@ impl Session {
             SessionKind::Uplink | SessionKind::Mesh => {
                 counters.relay_batch_bytes += batch.len() as u64
             }
+            SessionKind::Circuit if self.is_lan_circuit => {
+                counters.lan_batch_bytes += batch.len() as u64
+            }
             SessionKind::Circuit => {
                 counters.circuit_batch_bytes += batch.len() as u64;
                 counters.circuit_record_count += outcome.stored_count as u64;
