@@ -26,7 +26,7 @@ These are single runs of a release build on a 32-core AMD EPYC virtual machine t
 at a load average of 65 to 140. The 41 GB of stores of the larger run were on tmpfs, where fsync is
 free, and `omit_idle_logs` was on.
 
-The times vary widely under that load. Twenty minutes earlier, commit `8f14053` gave a p99 of 133.3 s
+The times vary widely under that load. Shortly before, commit `8f14053` gave a p99 of 133.3 s
 on `valley-rejoin-1k`, with 88 false violations from a bug in the lab's audit. Five runs of
 `village-rejoin` on nearby commits gave 19.3 to 26.1 s. Compare a later version with this commit by
 running both alternately, not with this table.

@@ -68,8 +68,8 @@ impl Author {
         Ok(())
     }
 
-    /// Extends every public log in `store`, that of the corrupt peer `node`, by an entry signed with
-    /// the wrong key. The node then serves these entries like any other.
+    /// Extends every public log in `store`, that of the corrupt peer `node`, by an entry signed
+    /// with the wrong key. The node then serves these entries like any other.
     pub(crate) fn forge_entries(&self, store: &mut Store, node: NodeIndex) -> anyhow::Result<()> {
         let device = self.derive_identity(node).device;
         for member in self.plan.list_subscribed_members(node) {

@@ -74,7 +74,8 @@ impl Plan {
         entries
     }
 
-    /// Returns the time at which `node` subscribes to the topic of `entry`, if that is during the run.
+    /// Returns the time at which `node` subscribes to the topic of `entry`, if that is during the
+    /// run.
     pub fn find_subscription_time(&self, node: NodeIndex, entry: &PlannedEntry) -> Option<f64> {
         let planned = self.topology.get_node(node);
         let invitation = entry
@@ -127,8 +128,8 @@ impl Plan {
             .any(|relay| self.has_final_path(relay, node))
     }
 
-    /// Whether `node` can learn its follows and groups. A new device needs a path to the device that
-    /// links it, and a wiped one a path to a holder of its user's keyring.
+    /// Whether `node` can learn its follows and groups. A new device needs a path to the device
+    /// that links it, and a wiped one a path to a holder of its user's keyring.
     pub fn can_restore_subscriptions(&self, node: NodeIndex) -> bool {
         let planned = self.topology.get_node(node);
         let is_wiped = |node| self.faults.get_node(node).is_wiped();
@@ -216,7 +217,8 @@ impl Plan {
             .find_exclusion(entry.target.as_group()?, member)
     }
 
-    /// Whether the rejoining `node` has a path to `other` once all links of its event have returned.
+    /// Whether the rejoining `node` has a path to `other` once all links of its event have
+    /// returned.
     pub fn is_reachable_at_rejoin(&self, node: NodeIndex, other: NodeIndex) -> bool {
         self.faults.get_node(node).rejoin.is_some_and(|rejoin| {
             let returned_s = self.scenario.events[rejoin.event].get_end_s().ceil();

@@ -186,7 +186,8 @@ impl Faults {
             .collect();
         if devices.len() < count as usize {
             return Err(ScenarioError::Value(format!(
-                "events.{event}.devices is {count}, but only {} running devices are in no earlier rejoin",
+                "events.{event}.devices is {count}, but only {} running devices are in no \
+                 earlier rejoin",
                 devices.len()
             )));
         }

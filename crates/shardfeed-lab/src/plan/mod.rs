@@ -2,9 +2,11 @@
 //! derives the same members, links, entries and faults without communicating.
 
 mod content;
+mod entry_generator;
 mod expectation;
 mod faults;
 mod intervals;
+mod links;
 mod operations;
 mod population;
 mod random;
@@ -60,7 +62,8 @@ pub struct Plan {
     pub operations: Operations,
     /// Entries.
     pub traffic: Traffic,
-    /// The start of the longest outage. Earlier entries are history; later ones before time 0 are backlog.
+    /// The start of the longest outage. Earlier entries are history; later ones before time 0 are
+    /// backlog.
     pub history_end_s: f64,
     /// With `history.omit_idle_logs`, the members whose public logs a running device replicates.
     followed_members: Option<HashSet<MemberIndex>>,

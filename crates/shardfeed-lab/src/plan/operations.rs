@@ -68,7 +68,8 @@ impl Operations {
             };
             if selected_count < count {
                 return Err(ScenarioError::Value(format!(
-                    "events.{index}.count is {count}, but the population has only {selected_count} candidates"
+                    "events.{index}.count is {count}, but the population has only \
+                     {selected_count} candidates"
                 )));
             }
         }

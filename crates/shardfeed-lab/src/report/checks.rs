@@ -24,7 +24,8 @@ pub(super) fn check_coverage(plan: &Plan, record: &Record, violations: &mut Viol
     }
 }
 
-/// Requires connected subscribers to agree on entries that a disk loss or an exclusion put in doubt.
+/// Requires connected subscribers to agree on entries that a disk loss or an exclusion put in
+/// doubt.
 pub(super) fn check_conditional_entries(plan: &Plan, record: &Record, violations: &mut Violations) {
     for (&(entry, _), &node) in record
         .conditional_missing

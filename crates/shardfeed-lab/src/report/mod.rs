@@ -263,7 +263,8 @@ impl fmt::Display for Report {
         {
             writeln!(
                 formatter,
-                "rejoin: {device_count} devices, {unfinished_count} unfinished, p50 {p50_s:.1} s, p99 {p99_s:.1} s, max {max_s:.1} s, relay floor {relay_floor_s:.1} s"
+                "rejoin: {device_count} devices, {unfinished_count} unfinished, p50 {p50_s:.1} \
+                 s, p99 {p99_s:.1} s, max {max_s:.1} s, relay floor {relay_floor_s:.1} s"
             )?;
         }
         if let InviteReport {
@@ -275,7 +276,8 @@ impl fmt::Display for Report {
         {
             writeln!(
                 formatter,
-                "invites: {count} joins, first message p99 {first_message_p99_s:.2} s, all announcements p99 {all_announcements_p99_s:.2} s"
+                "invites: {count} joins, first message p99 {first_message_p99_s:.2} s, all \
+                 announcements p99 {all_announcements_p99_s:.2} s"
             )?;
         }
         let LatencyReport {

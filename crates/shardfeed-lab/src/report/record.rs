@@ -162,8 +162,8 @@ pub struct Record {
     pub processes: Vec<ProcessRecord>,
     /// One element per rejoining device.
     pub catch_ups: Vec<CatchUpRecord>,
-    /// For each backlog entry of a rejoining device that has a reachable subscriber, the millisecond
-    /// at which the first subscriber stored it, or `u32::MAX`.
+    /// For each backlog entry of a rejoining device that has a reachable subscriber, the
+    /// millisecond at which the first subscriber stored it, or `u32::MAX`.
     pub upload_times_ms: BTreeMap<EntryIndex, u32>,
     /// Completed joins.
     pub joins: Vec<JoinRecord>,

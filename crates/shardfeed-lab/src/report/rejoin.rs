@@ -121,7 +121,13 @@ pub(super) fn summarize_rejoin(
         if received_at_s.max(uploaded_at_s) > plan.scenario.run.duration_s {
             unfinished_count += 1;
             let name = plan.describe_node(device.node);
-            violations.add(Check::Unfinished, format!("{name} did not catch up by run.duration_s: download ended at {received_at_s:.1} s, upload at {uploaded_at_s:.1} s"));
+            violations.add(
+                Check::Unfinished,
+                format!(
+                    "{name} did not catch up by \
+             run.duration_s: download ended at {received_at_s:.1} s, upload at {uploaded_at_s:.1} s"
+                ),
+            );
         }
         let clamp_time = |time_s: f64| time_s.min(stop_s).max(rejoin.at_s);
         times.push(DeviceTimes {

@@ -227,7 +227,8 @@ impl Exchange {
             };
             if run_id != self.run_id {
                 if !std::mem::replace(&mut has_warned, true) {
-                    tracing::error!(host, %source, "ignoring a host with a different scenario, host count or --relay-hosts");
+                    tracing::error!(host, %source, "ignoring a host with a different scenario, \
+                     host count or --relay-hosts");
                 }
             } else if self.host == 0 {
                 self.state.send_modify(|state| {

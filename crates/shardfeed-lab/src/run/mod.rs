@@ -283,7 +283,8 @@ impl<'a> HostRun<'a> {
         Ok((timeline, record))
     }
 
-    /// Passes progress from `workers` to the exchange, and the timeline back, until the stage stops.
+    /// Passes progress from `workers` to the exchange, and the timeline back, until the stage
+    /// stops.
     async fn follow_timeline(
         &self,
         stage: Stage,

@@ -108,8 +108,8 @@ impl Timeline {
         self.stop_s = other.stop_s.or(self.stop_s);
     }
 
-    /// Sets the times that `total` and the clock determine. With a default `total`, only time limits
-    /// apply, so a host that is cut off still ends its run.
+    /// Sets the times that `total` and the clock determine. With a default `total`, only time
+    /// limits apply, so a host that is cut off still ends its run.
     pub(super) fn advance(
         &mut self,
         stage: Stage,

@@ -111,8 +111,8 @@ impl Auditor<'_> {
         identified
     }
 
-    /// Returns the entries of `commits` that are shown, each with its arrival time. Entries that are
-    /// still hidden stay in `commits`.
+    /// Returns the entries of `commits` that are shown, each with its arrival time. Entries that
+    /// are still hidden stay in `commits`.
     pub(super) fn read_commits(&mut self, commits: &mut Commits) -> Result<Vec<Arrival>> {
         let (now_s, mut arrivals) = (self.worker.clock.read_time_s(), Vec::new());
         for ((topic, log_id), (previous_sequence, log_commits)) in std::mem::take(&mut commits.logs)
@@ -229,7 +229,8 @@ impl Auditor<'_> {
         Ok(shown)
     }
 
-    /// Returns the authors of planned forks that the node has flagged. Any other fork is a violation.
+    /// Returns the authors of planned forks that the node has flagged. Any other fork is a
+    /// violation.
     pub(super) fn read_forks(&mut self) -> Result<BTreeSet<MemberIndex>> {
         let Worker { plan, author, .. } = self.worker;
         let mut authors = BTreeSet::new();
@@ -255,7 +256,8 @@ impl Auditor<'_> {
         Ok(authors)
     }
 
-    /// Checks that the forks of `expected_authors` are flagged and that `shown` has no flagged branch.
+    /// Checks that the forks of `expected_authors` are flagged and that `shown` has no flagged
+    /// branch.
     pub(super) fn check_forks(
         &mut self,
         expected_authors: &BTreeSet<MemberIndex>,

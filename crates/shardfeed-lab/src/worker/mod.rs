@@ -100,7 +100,8 @@ impl Worker {
     }
 }
 
-/// Runs the nodes named on standard input until the stage stops. Only `shardfeed-lab run` starts it.
+/// Runs the nodes named on standard input until the stage stops. Only `shardfeed-lab run` starts
+/// it.
 pub fn run_worker() -> anyhow::Result<()> {
     let line = std::io::stdin()
         .lines()
