@@ -171,8 +171,23 @@ impl Engine {
         }
     }
 
+    /// Whether the link joins this relay to a pinned relay. Its input should be handled first.
+    pub fn is_backhaul(&self, link: LinkId) -> bool {
+        self.links.is_backhaul(link)
+    }
+
     /// Consumes bytes read from the link's stream.
     pub fn handle_bytes(&mut self, link: LinkId, bytes: &[u8]) {
+        self.handle_delayed_bytes(link, bytes, self.app.now);
+    }
+
+    /// Consumes bytes that were read at `received_at`, so that their wait does not count as network delay.
+    pub(crate) fn handle_delayed_bytes(
+        &mut self,
+        link: LinkId,
+        bytes: &[u8],
+        received_at: Instant,
+    ) {
         let (Some(connection), Some(state)) = (
             self.connections.by_link.get_mut(&link),
             self.links.get_link_mut(link),
@@ -181,7 +196,7 @@ impl Engine {
         };
         connection.bytes_received += bytes.len() as u64;
         self.traffic.bytes_received += bytes.len() as u64;
-        if let Err(error) = state.handle_bytes(self.app.now, bytes) {
+        if let Err(error) = state.handle_bytes(received_at, bytes) {
             return self.reject_link(link, &error);
         }
         while let Some(event) = self.links.get_link_mut(link).and_then(Link::poll_event) {

@@ -17,22 +17,55 @@ use super::{BoxedStream, Transport};
 /// An idle connection holds a small read buffer; it grows while reads fill it.
 const MIN_READ_BYTES: usize = 2 * 1024;
 const MAX_READ_BYTES: usize = 32 * 1024;
-/// How many reads of one connection may wait for the engine.
-const MAX_UNPROCESSED_READS: usize = 64;
+/// How many bytes of read buffers may wait for the engine, per connection and in total.
+const MAX_CONNECTION_INPUT_BYTES: usize = 2 << 20;
+const MAX_TOTAL_INPUT_BYTES: usize = 32 << 20;
 /// What a queued write occupies besides its bytes.
 const WRITE_OVERHEAD_BYTES: usize = 64;
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
 
 /// Bytes, and their share of a queue's capacity.
-pub(super) type Chunk = (Vec<u8>, OwnedSemaphorePermit);
+type Chunk = (Vec<u8>, OwnedSemaphorePermit);
 
 pub(super) enum Input {
     Accepted(BoxedStream, String),
     Connected(LinkId),
-    Bytes(LinkId, Chunk),
+    Bytes {
+        link: LinkId,
+        bytes: Vec<u8>,
+        received_at: tokio::time::Instant,
+        _permits: [OwnedSemaphorePermit; 2],
+    },
     Disconnected(LinkId, io::Error),
     /// The addresses to dial on the local network.
     Discovered(BTreeSet<String>),
+}
+
+/// The queue to the driver. It is bounded in bytes instead of items, so that thousands of connections
+/// with a small read each do not block one another.
+#[derive(Clone)]
+pub(super) struct InputSender {
+    sender: mpsc::UnboundedSender<Input>,
+    capacity: Arc<Semaphore>,
+}
+
+impl InputSender {
+    pub(super) fn create_channel() -> (Self, mpsc::UnboundedReceiver<Input>) {
+        let (sender, receiver) = mpsc::unbounded_channel();
+        (
+            Self {
+                sender,
+                capacity: Arc::new(Semaphore::new(MAX_TOTAL_INPUT_BYTES)),
+            },
+            receiver,
+        )
+    }
+
+    pub(super) fn send_input(&self, input: Input) -> io::Result<()> {
+        self.sender
+            .send(input)
+            .map_err(|_| io::Error::other("the node has stopped"))
+    }
 }
 
 /// Dropping it closes the stream.
@@ -46,7 +79,7 @@ impl Connection {
     pub(super) fn spawn(
         link: LinkId,
         stream: impl Future<Output = io::Result<BoxedStream>> + Send + 'static,
-        inputs: mpsc::Sender<Input>,
+        inputs: InputSender,
     ) -> Self {
         let (chunks, chunk_receiver) = mpsc::unbounded_channel();
         let task = tokio::spawn(async move {
@@ -58,7 +91,7 @@ impl Connection {
                 )
             };
             let Err(error) = transfer.await;
-            drop(inputs.send(Input::Disconnected(link, error)).await);
+            drop(inputs.send_input(Input::Disconnected(link, error)));
         });
         Self {
             chunks,
@@ -93,20 +126,20 @@ pub(super) async fn dial_stream(
     transport: Arc<dyn Transport>,
     link: LinkId,
     address: String,
-    inputs: mpsc::Sender<Input>,
+    inputs: InputSender,
 ) -> io::Result<BoxedStream> {
     let stream = transport.dial(&address).await?;
-    send_input(&inputs, Input::Connected(link)).await?;
+    inputs.send_input(Input::Connected(link))?;
     Ok(stream)
 }
 
 pub(super) async fn accept_streams(
     transport: Arc<dyn Transport>,
-    inputs: mpsc::Sender<Input>,
+    inputs: InputSender,
 ) -> io::Result<Infallible> {
     loop {
         match transport.accept().await {
-            Ok((stream, address)) => send_input(&inputs, Input::Accepted(stream, address)).await?,
+            Ok((stream, address)) => inputs.send_input(Input::Accepted(stream, address))?,
             Err(error) => {
                 tracing::warn!(%error, "cannot accept a connection");
                 tokio::time::sleep(ACCEPT_RETRY_DELAY).await;
@@ -118,9 +151,9 @@ pub(super) async fn accept_streams(
 async fn read_stream(
     link: LinkId,
     mut reader: impl AsyncRead + Unpin,
-    inputs: &mpsc::Sender<Input>,
+    inputs: &InputSender,
 ) -> io::Result<Infallible> {
-    let capacity = Arc::new(Semaphore::new(MAX_UNPROCESSED_READS));
+    let capacity = Arc::new(Semaphore::new(MAX_CONNECTION_INPUT_BYTES));
     let mut buffer_bytes = MIN_READ_BYTES;
     loop {
         let mut bytes = Vec::with_capacity(buffer_bytes);
@@ -132,12 +165,23 @@ async fn read_stream(
             ));
         }
         buffer_bytes = (length * 2).clamp(MIN_READ_BYTES, MAX_READ_BYTES);
-        let permit = capacity
-            .clone()
-            .acquire_owned()
-            .await
-            .map_err(io::Error::other)?;
-        send_input(inputs, Input::Bytes(link, (bytes, permit))).await?;
+        let received_at = tokio::time::Instant::now();
+        let acquire_permit = async |capacity: Arc<Semaphore>| {
+            capacity
+                .acquire_many_owned(bytes.capacity() as u32)
+                .await
+                .map_err(io::Error::other)
+        };
+        let permits = [
+            acquire_permit(capacity.clone()).await?,
+            acquire_permit(inputs.capacity.clone()).await?,
+        ];
+        inputs.send_input(Input::Bytes {
+            link,
+            bytes,
+            received_at,
+            _permits: permits,
+        })?;
     }
 }
 
@@ -152,11 +196,4 @@ async fn write_stream(
         }
     }
     Ok(())
-}
-
-async fn send_input(inputs: &mpsc::Sender<Input>, input: Input) -> io::Result<()> {
-    inputs
-        .send(input)
-        .await
-        .map_err(|_| io::Error::other("the node has stopped"))
 }

@@ -6,9 +6,8 @@ use std::hash::{BuildHasher, RandomState};
 use std::net::SocketAddr;
 
 use mdns_sd::{IfKind, Receiver, ResolvedService, ServiceDaemon, ServiceEvent, ServiceInfo};
-use tokio::sync::mpsc;
 
-use super::connection::Input;
+use super::connection::{Input, InputSender};
 
 const SERVICE_TYPE: &str = "_shardfeed._tcp.local.";
 /// On a crowded network each node dials this many others at random, which keeps them connected.
@@ -53,7 +52,7 @@ impl Discovery {
     }
 
     /// Reports the set of addresses to dial whenever it changes.
-    pub(super) async fn report_peers(&self, inputs: mpsc::Sender<Input>) {
+    pub(super) async fn report_peers(&self, inputs: InputSender) {
         let random_order = RandomState::new();
         let mut known = BTreeMap::new();
         let mut dialled = BTreeSet::new();
@@ -76,8 +75,7 @@ impl Discovery {
             let selected: BTreeSet<_> = known.values().take(MAX_DIALLED_COUNT).cloned().collect();
             if selected != dialled
                 && inputs
-                    .send(Input::Discovered(selected.clone()))
-                    .await
+                    .send_input(Input::Discovered(selected.clone()))
                     .is_err()
             {
                 return;

@@ -13,19 +13,21 @@ use shardfeed_sync::LinkId;
 use tokio::sync::{broadcast, mpsc, oneshot};
 
 use super::blobs::BlobService;
-use super::connection::{Connection, Input, accept_streams, dial_stream};
+use super::connection::{Connection, Input, InputSender, accept_streams, dial_stream};
 use super::discovery::Discovery;
 use super::fair_queue::FairQueue;
 use super::{CommitObserver, NodeConfig, REQUEST_QUEUE_LENGTH, Transport};
 use crate::engine::{Clock, Engine, Output};
 use crate::{Error, Event, Result};
 
-const INPUT_QUEUE_LENGTH: usize = 512;
-/// No further input is taken from the connections while this many reads wait for the engine.
-const MAX_BACKLOG_LENGTH: usize = 1024;
 /// Input that a step has not reached after this time waits for the next one, so that a flood delays
 /// neither calls nor transmission.
 const MAX_INPUT_DURATION: Duration = Duration::from_millis(200);
+/// A node with this many connections mostly forwards. Its steps are shorter, because every forwarded
+/// message waits for one, and spaced, so that each one serves many links.
+const BUSY_CONNECTION_COUNT: usize = 256;
+const BUSY_MAX_INPUT_DURATION: Duration = Duration::from_millis(40);
+const BUSY_STEP_INTERVAL: Duration = Duration::from_millis(8);
 /// The most bytes that wait for all streams together. The stream with the most is closed first.
 const MAX_UNWRITTEN_BYTES: usize = 64 << 20;
 const UNWRITTEN_CHECK_INTERVAL_BYTES: usize = 1 << 20;
@@ -62,8 +64,9 @@ pub(super) struct Driver {
     clock: SystemClock,
     transport: Arc<dyn Transport>,
     connections: HashMap<LinkId, Connection>,
-    input_sender: mpsc::Sender<Input>,
-    input_receiver: mpsc::Receiver<Input>,
+    input_sender: InputSender,
+    input_receiver: mpsc::UnboundedReceiver<Input>,
+    step_started_at: tokio::time::Instant,
     backlog: FairQueue<Input>,
     /// The output since [`MAX_UNWRITTEN_BYTES`] was last checked.
     unchecked_output_bytes: usize,
@@ -95,7 +98,7 @@ impl Driver {
         let blob_store = BlobStore::open(&config.data_directory, config.blob_cache_bytes);
         let blobs = BlobService::new(blob_store, config.engine.app.is_relay, requests);
         let engine = Engine::open(config.engine, store, rng, clock.read_clock())?;
-        let (input_sender, input_receiver) = mpsc::channel(INPUT_QUEUE_LENGTH);
+        let (input_sender, input_receiver) = InputSender::create_channel();
         Ok(Box::new(Self {
             engine,
             clock,
@@ -104,6 +107,7 @@ impl Driver {
             input_sender,
             input_receiver,
             backlog: FairQueue::new(),
+            step_started_at: tokio::time::Instant::now(),
             unchecked_output_bytes: 0,
             events,
             commit_observer: config.commit_observer,
@@ -149,31 +153,38 @@ impl Driver {
         &mut self,
         request_receiver: &mut mpsc::Receiver<Request>,
     ) -> (Vec<Input>, Vec<Request>) {
+        let is_early = self.step_started_at.elapsed() < BUSY_STEP_INTERVAL;
+        if is_early && self.is_busy() {
+            tokio::time::sleep_until(self.step_started_at + BUSY_STEP_INTERVAL).await;
+        }
         let delay = self
             .engine
             .poll_timeout()
             .map_or(MAX_SLEEP, |deadline| deadline - self.clock.read_clock().now);
         let (mut inputs, mut requests) = (Vec::new(), Vec::new());
-        let backlog_length = self.backlog.get_item_count();
+
         tokio::select! {
-            () = ready(()), if backlog_length > 0 => {}
-            input = self.input_receiver.recv(), if backlog_length == 0 => inputs.extend(input),
+            () = ready(()), if !self.backlog.is_empty() => {}
+            input = self.input_receiver.recv() => inputs.extend(input),
             request = request_receiver.recv() => requests.push(request.unwrap_or(Request::ShutDown)),
             () = tokio::time::sleep(delay) => {}
         }
-        inputs.extend(
-            std::iter::from_fn(|| self.input_receiver.try_recv().ok())
-                .take(MAX_BACKLOG_LENGTH.saturating_sub(backlog_length)),
-        );
+        let input_count = self.input_receiver.len();
+        inputs.extend(std::iter::from_fn(|| self.input_receiver.try_recv().ok()).take(input_count));
         requests.extend(
             std::iter::from_fn(|| request_receiver.try_recv().ok()).take(REQUEST_QUEUE_LENGTH),
         );
         (inputs, requests)
     }
 
+    fn is_busy(&self) -> bool {
+        self.connections.len() >= BUSY_CONNECTION_COUNT
+    }
+
     /// Returns whether the node keeps running.
     fn run_step(&mut self, inputs: Vec<Input>, requests: Vec<Request>) -> bool {
         self.engine.set_clock(self.clock.read_clock());
+        self.step_started_at = tokio::time::Instant::now();
         let (mut replies, mut is_running) = (Vec::new(), true);
         for request in requests {
             match request {
@@ -191,6 +202,7 @@ impl Driver {
             }
         }
         self.handle_inputs(inputs);
+        self.engine.set_clock(self.clock.read_clock());
         let result = if is_running {
             self.engine.run_step()
         } else {
@@ -208,16 +220,22 @@ impl Driver {
     fn handle_inputs(&mut self, inputs: Vec<Input>) {
         for input in inputs {
             match input {
-                Input::Bytes(link, _) | Input::Disconnected(link, _) => {
-                    self.backlog.push_item(link, input)
+                Input::Bytes { link, .. } | Input::Disconnected(link, _) => {
+                    self.backlog
+                        .push_item(link, input, self.engine.is_backhaul(link))
                 }
                 _ => self.handle_input(input),
             }
         }
         let started_at = std::time::Instant::now();
+        let max_duration = if self.is_busy() {
+            BUSY_MAX_INPUT_DURATION
+        } else {
+            MAX_INPUT_DURATION
+        };
         while let Some(input) = self.backlog.pop_item() {
             self.handle_input(input);
-            if started_at.elapsed() >= MAX_INPUT_DURATION {
+            if started_at.elapsed() >= max_duration {
                 break;
             }
         }
@@ -266,7 +284,16 @@ impl Driver {
             }
             Input::Discovered(addresses) => self.engine.set_discovered_peers(addresses),
             Input::Connected(link) => self.engine.handle_connected(link),
-            Input::Bytes(link, (bytes, _permit)) => self.engine.handle_bytes(link, &bytes),
+            Input::Bytes {
+                link,
+                bytes,
+                received_at,
+                ..
+            } => self.engine.handle_delayed_bytes(
+                link,
+                &bytes,
+                Instant::ZERO + (received_at - self.clock.origin),
+            ),
             Input::Disconnected(link, error) => self.engine.handle_disconnected(link, &error),
         }
     }

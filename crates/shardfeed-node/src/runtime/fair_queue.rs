@@ -7,8 +7,8 @@ use shardfeed_sync::LinkId;
 /// One FIFO queue per link, so that a link's backlog delays another link by at most one item.
 pub(super) struct FairQueue<T> {
     queues: HashMap<LinkId, VecDeque<T>>,
-    turns: VecDeque<LinkId>,
-    item_count: usize,
+    /// The links with items, and whether each is served to its end before the others.
+    turns: VecDeque<(LinkId, bool)>,
 }
 
 impl<T> FairQueue<T> {
@@ -16,33 +16,37 @@ impl<T> FairQueue<T> {
         Self {
             queues: HashMap::new(),
             turns: VecDeque::new(),
-            item_count: 0,
         }
     }
 
-    pub(super) fn get_item_count(&self) -> usize {
-        self.item_count
+    pub(super) fn is_empty(&self) -> bool {
+        self.turns.is_empty()
     }
 
-    pub(super) fn push_item(&mut self, link: LinkId, item: T) {
+    pub(super) fn push_item(&mut self, link: LinkId, item: T, has_priority: bool) {
         let queue = self.queues.entry(link).or_insert_with(|| {
-            self.turns.push_back(link);
+            if has_priority {
+                self.turns.push_front((link, true));
+            } else {
+                self.turns.push_back((link, false));
+            }
             VecDeque::new()
         });
         queue.push_back(item);
-        self.item_count += 1;
     }
 
     pub(super) fn pop_item(&mut self) -> Option<T> {
-        let link = self.turns.pop_front()?;
+        let (link, has_priority) = self.turns.pop_front()?;
         let queue = self.queues.get_mut(&link)?;
         let item = queue.pop_front();
         if queue.is_empty() {
             self.queues.remove(&link);
+        } else if has_priority {
+            self.turns.push_front((link, true));
         } else {
-            self.turns.push_back(link);
+            self.turns.push_back((link, false));
         }
-        self.item_count -= 1;
+
         item
     }
 }
@@ -52,15 +56,15 @@ mod tests {
     use super::*;
 
     #[test]
-    fn links_alternate_and_keep_their_own_order() {
+    fn links_alternate_after_those_with_priority() {
         let mut queue = FairQueue::new();
-        for item in [10, 11, 12, 20, 21] {
-            queue.push_item(LinkId(item / 10), item);
+        for item in [10, 11, 12, 20, 21, 30, 31] {
+            queue.push_item(LinkId(item / 10), item, item >= 30);
         }
         assert_eq!(
             Vec::from_iter(std::iter::from_fn(|| queue.pop_item())),
-            [10, 20, 11, 21, 12]
+            [30, 31, 10, 20, 11, 21, 12]
         );
-        assert_eq!(queue.get_item_count(), 0);
+        assert!(queue.is_empty());
     }
 }

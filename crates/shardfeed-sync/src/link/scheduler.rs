@@ -6,6 +6,7 @@ use std::time::Duration;
 use shardfeed_core::Instant;
 
 use super::uplink::{PROBE_BYTES, UplinkWindow};
+use super::window::MIN_BACKHAUL_WINDOW_BYTES;
 use super::{Link, LinkError, MAX_RECORD_PLAINTEXT_BYTES};
 use crate::{LinkId, Priority, TokenBucket};
 
@@ -102,7 +103,9 @@ impl ScheduledLink {
             .probe
             .take_if(|(end, _)| *end <= window.acknowledged_bytes)
         {
-            uplink.record_queueing_delay((now - sent_at).saturating_sub(window.round_trip_time));
+            uplink.record_queueing_delay(
+                (window.acknowledged_at - sent_at).saturating_sub(window.round_trip_time),
+            );
         }
     }
 }
@@ -183,7 +186,15 @@ impl EgressScheduler {
     pub fn mark_backhaul(&mut self, id: LinkId) {
         if let Some(scheduled) = self.modify_link(id) {
             scheduled.is_backhaul = true;
+            scheduled.link.window.min_window_bytes = MIN_BACKHAUL_WINDOW_BYTES;
         }
+    }
+
+    /// Whether [`mark_backhaul`](Self::mark_backhaul) was called for the link.
+    pub fn is_backhaul(&self, id: LinkId) -> bool {
+        self.links
+            .get(&id)
+            .is_some_and(|scheduled| scheduled.is_backhaul)
     }
 
     /// Asks for one [`EgressEvent::Turn`], so that bulk messages need not wait in memory.

@@ -8,6 +8,9 @@ use shardfeed_core::codec::DecodeError;
 use crate::Priority;
 
 const MIN_WINDOW_BYTES: u64 = 16 * 1024;
+/// A busy relay acknowledges late. The delivery estimate takes that for congestion, so links between
+/// relays rely less on it.
+pub(super) const MIN_BACKHAUL_WINDOW_BYTES: u64 = 128 * 1024;
 const MAX_WINDOW_BYTES: u64 = 8 << 20;
 /// Interactive messages may exceed the window by this much, and control messages by twice as much.
 const URGENT_ALLOWANCE_BYTES: u64 = 64 * 1024;
@@ -44,6 +47,8 @@ pub(super) struct SendWindow {
     pub(super) sent_bytes: u64,
     pub(super) acknowledged_bytes: u64,
     pub(super) round_trip_time: Duration,
+    pub(super) acknowledged_at: Instant,
+    pub(super) min_window_bytes: u64,
     delivered: DeliveryEstimator,
     /// The value of `sent_bytes` after the record being timed, and its send time.
     timed_record: Option<(u64, Instant)>,
@@ -55,6 +60,8 @@ impl SendWindow {
             sent_bytes: 0,
             acknowledged_bytes: 0,
             round_trip_time,
+            acknowledged_at: Instant::ZERO,
+            min_window_bytes: MIN_WINDOW_BYTES,
             delivered: DeliveryEstimator::default(),
             timed_record: None,
         }
@@ -64,7 +71,7 @@ impl SendWindow {
         let delivered_bytes = self
             .delivered
             .get_bytes(now, compute_target_delay(self.round_trip_time));
-        let window_bytes = (MIN_WINDOW_BYTES + delivered_bytes).min(MAX_WINDOW_BYTES);
+        let window_bytes = (self.min_window_bytes + delivered_bytes).min(MAX_WINDOW_BYTES);
         match (self.sent_bytes - self.acknowledged_bytes)
             .checked_sub(window_bytes)
             .map(|excess| excess / URGENT_ALLOWANCE_BYTES)
@@ -92,6 +99,7 @@ impl SendWindow {
             return Err(DecodeError::Invalid("acknowledgement of unsent bytes"));
         }
         self.acknowledged_bytes += byte_count;
+        self.acknowledged_at = now;
         if let Some((_, sent_at)) = self
             .timed_record
             .take_if(|(end, _)| *end <= self.acknowledged_bytes)
