@@ -6,15 +6,17 @@
 use std::time::Duration;
 
 /// Covers the queues of both directions, and the phone's processing time.
-const TARGET_QUEUEING_DELAY: Duration = Duration::from_millis(250);
+const TARGET_QUEUEING_DELAY: Duration = Duration::from_millis(450);
 const MIN_LIMIT_BYTES: usize = 256 * 1024;
-const MAX_LIMIT_BYTES: usize = 32 << 20;
+/// A busy processor also causes delay, and fewer repairs would not relieve it.
+const MIN_LIMIT_BYTES_PER_LINK: usize = 3 * 1024;
+const MAX_LIMIT_BYTES: usize = 48 << 20;
 /// The bounds of what one repair counts against the budget.
 const MIN_CHARGE_BYTES: usize = 4 * 1024;
 const MAX_CHARGE_BYTES: usize = 32 * 1024;
 /// While a large urgent repair runs, the others get only this fraction of the limit. Phones share the
 /// access link equally, so that is the only way to speed up one of them.
-const URGENT_DIVISOR: usize = 8;
+const URGENT_DIVISOR: usize = 4;
 const BATCH_DIVISOR: usize = 32;
 
 /// What one repair holds of the budget.
@@ -34,6 +36,7 @@ pub(super) fn compute_charge_bytes(repair_bytes: u32) -> usize {
 
 pub(super) struct Budget {
     limit_bytes: usize,
+    min_limit_bytes: usize,
     charged_bytes: usize,
     urgent_count: usize,
 }
@@ -42,6 +45,7 @@ impl Default for Budget {
     fn default() -> Self {
         Self {
             limit_bytes: MIN_LIMIT_BYTES,
+            min_limit_bytes: MIN_LIMIT_BYTES,
             charged_bytes: 0,
             urgent_count: 0,
         }
@@ -49,6 +53,12 @@ impl Default for Budget {
 }
 
 impl Budget {
+    pub(super) fn set_link_count(&mut self, link_count: usize) {
+        self.min_limit_bytes =
+            (link_count * MIN_LIMIT_BYTES_PER_LINK).clamp(MIN_LIMIT_BYTES, MAX_LIMIT_BYTES);
+        self.limit_bytes = self.limit_bytes.max(self.min_limit_bytes);
+    }
+
     pub(super) fn get_limit_bytes(&self) -> usize {
         self.limit_bytes
     }
@@ -95,7 +105,7 @@ impl Budget {
             return;
         };
         if delay > TARGET_QUEUEING_DELAY {
-            self.limit_bytes = (self.limit_bytes - byte_count / 2).max(MIN_LIMIT_BYTES);
+            self.limit_bytes = (self.limit_bytes - byte_count / 2).max(self.min_limit_bytes);
         } else if self.charged_bytes >= self.get_effective_limit() / 4 * 3 {
             self.limit_bytes = (self.limit_bytes + byte_count / 2).min(MAX_LIMIT_BYTES);
         }
@@ -136,6 +146,6 @@ mod tests {
             budget.record_queueing_delay(CHARGE, Duration::ZERO);
             budget.add_charge(Charge::LargeUrgent);
         }
-        assert_eq!(budget.get_free_bytes(), MIN_LIMIT_BYTES / 8);
+        assert_eq!(budget.get_free_bytes(), MIN_LIMIT_BYTES / URGENT_DIVISOR);
     }
 }

@@ -62,6 +62,8 @@ pub(super) struct Port {
     /// Whether another port is known to hold more.
     pub(super) is_behind: bool,
     pub(super) is_merging: bool,
+    /// Whether the link leads to another relay.
+    pub(super) is_backhaul: bool,
     pub(super) repair_count: u16,
     /// Consecutive repairs that failed or changed nothing.
     pub(super) failure_count: u8,
@@ -130,7 +132,7 @@ impl Channel {
         self.find_port(id).ok().map(|index| &self.ports[index])
     }
 
-    fn get_port_mut(&mut self, id: PortId) -> Option<&mut Port> {
+    pub(super) fn get_port_mut(&mut self, id: PortId) -> Option<&mut Port> {
         self.find_port(id).ok().map(|index| &mut self.ports[index])
     }
 
@@ -205,6 +207,7 @@ impl Channel {
                     report,
                     is_behind: self.is_digest_behind(report.digest).unwrap_or(false),
                     is_merging: false,
+                    is_backhaul: false,
                     repair_count: 0,
                     failure_count: 0,
                     mismatch_since: now,

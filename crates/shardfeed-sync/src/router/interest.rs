@@ -202,6 +202,9 @@ impl Router {
         };
         let is_new = channel.get_port(PortId::Link(link)).is_none();
         channel.set_report(self.now, PortId::Link(link), alias, report);
+        if is_new && let Some(port) = channel.get_port_mut(PortId::Link(link)) {
+            port.is_backhaul = self.neighbours[&link].is_relay();
+        }
         if report.is_urgent {
             self.scheduler.schedule_evaluation(id, channel, self.now);
         }

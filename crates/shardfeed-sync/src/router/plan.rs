@@ -33,7 +33,7 @@ pub(super) trait Capacity {
     fn has_link_capacity(&self, link: LinkId, planned_count: u16, is_urgent: bool) -> bool;
     /// Returns the number of circuits on `link`.
     fn count_circuits(&self, link: LinkId) -> usize;
-    fn is_backhaul(&self, link: LinkId) -> bool;
+
     /// Whether the direct session on `link` covers the channel.
     fn is_shared(&self, link: LinkId) -> bool;
     /// Whether so few repairs are running that deferred ports may be served.
@@ -149,7 +149,7 @@ impl Planner<'_> {
             return Vec::new();
         }
         members.retain(|index| !ports[*index].is_merging);
-        members.sort_by_cached_key(|index| self.rank_source(*index));
+        members.sort_unstable_by_key(|index| self.rank_source(*index));
         let limit = if allows_several { members.len() } else { 1 };
         let mut mergers: Vec<usize> = members
             .into_iter()
@@ -168,21 +168,26 @@ impl Planner<'_> {
         if targets.is_empty() {
             return;
         }
-        targets.sort_by_cached_key(|index| {
-            let port = &channel.ports[*index];
-            // Links that came up together are often LAN neighbours, of which one repair serves all.
-            let shuffled = (*index as u64 ^ u64::from_le_bytes(channel.reference))
-                .wrapping_mul(FIBONACCI_MULTIPLIER);
+        targets.sort_unstable_by_key(|index| {
+            let report = channel.ports[*index].report;
             (
-                Reverse((port.report.is_urgent, port.report.weight)),
-                self.rank_source(*index).1,
-                shuffled,
+                Reverse((report.is_urgent, report.weight)),
+                self.shuffle_index(*index),
             )
         });
-        sources.sort_by_cached_key(|index| self.rank_source(*index));
+
         // Waiting for a nearby source is cheaper than a second crossing of a backhaul link.
-        let best_tier = sources.first().map(|index| self.rank_source(*index).0);
+        let best_tier = sources.iter().map(|index| self.rank_source(*index).0).min();
         sources.retain(|index| Some(self.rank_source(*index).0) == best_tier);
+        sources.sort_unstable_by_key(|index| self.rank_source(*index));
+        if channel.ports[targets[0]].report.is_urgent {
+            sources.sort_by_cached_key(|index| {
+                channel.ports[*index]
+                    .id
+                    .as_link()
+                    .map(|link| self.capacity.count_circuits(link))
+            });
+        }
 
         for target in targets {
             let port = &channel.ports[target];
@@ -190,7 +195,11 @@ impl Planner<'_> {
                 || self
                     .get_local_port()
                     .is_some_and(|local| local.report.is_urgent);
-            if self.planned_counts[target] > 0 || !self.check_link_capacity(target, is_urgent) {
+            let lacks_source = sources.is_empty() && port.failure_count == 0;
+            if lacks_source
+                || self.planned_counts[target] > 0
+                || !self.check_link_capacity(target, is_urgent)
+            {
                 continue;
             }
             let source = if channel.local.is_some() {
@@ -280,11 +289,7 @@ impl Planner<'_> {
 
     fn can_serve(&mut self, source: usize, is_urgent: bool) -> bool {
         let port = &self.channel.ports[source];
-        let is_backhaul = port
-            .id
-            .as_link()
-            .is_some_and(|link| self.capacity.is_backhaul(link));
-        let limit = if is_backhaul {
+        let limit = if port.is_backhaul {
             1
         } else {
             MAX_REPAIRS_PER_SOURCE
@@ -294,16 +299,22 @@ impl Planner<'_> {
     }
 
     /// Returns a source's tier and its load within the tier; less is better.
-    fn rank_source(&self, index: usize) -> ((bool, bool), usize) {
+    fn rank_source(&self, index: usize) -> ((bool, bool), u16, u64) {
         let port = &self.channel.ports[index];
-        let link = port.id.as_link();
         (
-            (
-                port.failure_count > 0,
-                link.is_some_and(|link| self.capacity.is_backhaul(link)),
-            ),
-            link.map_or(0, |link| self.capacity.count_circuits(link)),
+            (port.failure_count > 0, port.is_backhaul),
+            port.repair_count,
+            self.shuffle_index(index),
         )
+    }
+
+    /// Returns a pseudo-random sort key. Links that came up together are often LAN neighbours, which
+    /// one repair serves together.
+    fn shuffle_index(&self, index: usize) -> u64 {
+        (index as u64
+            ^ u64::from_le_bytes(self.channel.reference)
+            ^ (self.now - Instant::ZERO).as_secs())
+        .wrapping_mul(FIBONACCI_MULTIPLIER)
     }
 
     /// Whether `deadline` has passed. If not, the channel is evaluated again then.

@@ -146,10 +146,6 @@ impl Capacity for NodeCapacity<'_> {
             .map_or(0, |neighbour| neighbour.circuits.len())
     }
 
-    fn is_backhaul(&self, link: LinkId) -> bool {
-        self.neighbours.get(&link).is_some_and(Neighbour::is_relay)
-    }
-
     fn is_idle(&self) -> bool {
         self.is_idle
     }
@@ -157,6 +153,7 @@ impl Capacity for NodeCapacity<'_> {
 
 impl Router {
     pub(super) fn run_scheduler(&mut self) {
+        self.scheduler.budget.set_link_count(self.neighbours.len());
         while let Some(&(deadline, id)) = self.scheduler.evaluations.first()
             && deadline <= self.now
         {
