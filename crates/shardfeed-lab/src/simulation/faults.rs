@@ -4,7 +4,6 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use anyhow::Result;
-use rand::seq::IndexedRandom;
 use rand::{RngExt, SeedableRng};
 use shardfeed_core::{Hash, SeededRng};
 use shardfeed_node::app::feed::{Audience, NewEntry};
