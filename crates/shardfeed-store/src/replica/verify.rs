@@ -5,7 +5,7 @@ use std::sync::mpsc;
 /// A smaller chunk loses the gain of batch verification.
 const CHUNK_ITEMS_MIN: usize = 16;
 /// A larger chunk delays the first insertion.
-const CHUNK_ITEMS_MAX: usize = 64;
+const CHUNK_ITEMS_MAX: usize = 32;
 
 /// Applies `verify_chunk` to consecutive chunks of `items`, and passes each result to
 /// `consume_chunk`, in order, while later chunks are still being verified.

@@ -113,10 +113,15 @@ impl App {
         if self.config.is_relay || self.store.is_disk_full() {
             return Ok(());
         }
-        let excess_count = self
-            .store
-            .get_timeline_backlog()
-            .saturating_sub(TIMELINE_BACKLOG_MAX);
+        let backlog = self.store.get_timeline_backlog();
+        // One step of a fast catch-up can outlast the delay, so the timer alone does not prove idleness.
+        let is_deferrable =
+            (TIMELINE_SLICE_ENTRY_COUNT as u64..=TIMELINE_BACKLOG_MAX).contains(&backlog);
+        if is_deferrable && self.store.has_uncommitted_writes() {
+            self.set_timer(Timer::Feed, TIMELINE_IDLE_DELAY);
+            return Ok(());
+        }
+        let excess_count = backlog.saturating_sub(TIMELINE_BACKLOG_MAX);
         self.store.update_timeline(
             TIMELINE_SLICE_ENTRY_COUNT + excess_count.min(TIMELINE_BACKLOG_MAX) as usize,
         )?;
