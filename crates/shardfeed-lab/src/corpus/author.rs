@@ -55,8 +55,9 @@ struct LogOutline {
 impl Author {
     pub(crate) fn new(plan: Arc<Plan>) -> Self {
         let mut signed_entries = HashMap::<_, Vec<_>>::new();
-        for (index, entry) in (0..)
-            .zip(&plan.traffic.entries)
+        for (index, entry) in plan
+            .traffic
+            .list_entries()
             .filter(|(_, entry)| entry.delivery != Delivery::Published)
         {
             signed_entries.entry(entry.author).or_default().push(index);

@@ -99,6 +99,12 @@ impl Plan {
         Ok(plan)
     }
 
+    /// Frees the memberships and entries of groups, which a relay's process does not need.
+    pub fn discard_groups(&mut self) {
+        self.population.discard_groups();
+        self.traffic.discard_groups();
+    }
+
     /// Whether `member` has only those public logs that get an entry after the history.
     pub fn omits_idle_logs(&self, member: MemberIndex) -> bool {
         self.followed_members
@@ -155,7 +161,7 @@ impl Plan {
             content::parse_entry_index(content)?,
             content::parse_blob_id(content),
         );
-        let has_blob = self.traffic.entries.get(entry as usize)?.blob_bytes > 0;
+        let has_blob = self.traffic.find_entry(entry)?.blob_bytes > 0;
         (has_blob == blob_id.is_some() && self.generate_content(entry, blob_id) == content)
             .then_some((entry, blob_id))
     }

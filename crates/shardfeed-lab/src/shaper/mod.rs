@@ -23,7 +23,7 @@ use crate::scenario::LinkProfile;
 
 /// The unit of loss and of fair sharing: the payload of an Ethernet-sized TCP segment.
 const SEGMENT_BYTES: usize = 1460;
-/// The sender's socket buffer, and the largest chunk.
+/// The largest chunk, and the socket buffer of a link without a rate.
 const BUFFER_BYTES: usize = 32 * 1024;
 /// Chunks between the sender and the receiver, which bounds the modelled window.
 const MAX_CHUNKS_IN_FLIGHT: usize = 1024;
@@ -68,7 +68,12 @@ pub fn shape_stream(
     socket: impl AsyncRead + AsyncWrite + Send + 'static,
     shaping: Shaping,
 ) -> DuplexStream {
-    let (stream, application) = tokio::io::duplex(BUFFER_BYTES);
+    // These buffers never shrink, and a relay has thousands of them.
+    let buffer_bytes = shaping
+        .profile
+        .kbit_s
+        .map_or(BUFFER_BYTES, |rate| 2 * Pacer::new(rate).get_chunk_bytes());
+    let (stream, application) = tokio::io::duplex(buffer_bytes);
     tokio::spawn(async move {
         let (mut socket_reader, mut socket_writer) = tokio::io::split(socket);
         let (application_reader, application_writer) = tokio::io::split(application);

@@ -35,7 +35,7 @@ impl Commits {
                 let (_, commits) = self
                     .logs
                     .entry((topic, change.head.log_id))
-                    .or_insert((previous_sequence, Vec::new()));
+                    .or_insert((previous_sequence, Vec::with_capacity(1)));
                 commits.push((change.head.sequence, Some(time_s)));
             }
         }
@@ -46,6 +46,16 @@ impl Commits {
         self.logs
             .values_mut()
             .for_each(|(previous_sequence, _)| *previous_sequence = 0);
+    }
+
+    pub(super) fn count_entries(&self) -> u64 {
+        let counts = self
+            .logs
+            .values()
+            .filter_map(|(previous_sequence, commits)| {
+                commits.last()?.0.checked_sub(*previous_sequence)
+            });
+        counts.sum()
     }
 
     pub(super) fn is_empty(&self) -> bool {

@@ -112,7 +112,9 @@ pub fn run_worker() -> anyhow::Result<()> {
     if let Err(error) = setrlimit(Resource::RLIMIT_NOFILE, descriptor_limit, descriptor_limit) {
         tracing::warn!(%error, "cannot raise the limit on open files");
     }
-    let plan = Arc::new(Plan::generate(Scenario::parse(&config.scenario, &[])?)?);
+    // The allocator hands the freed memory of a finished thread to later threads.
+    let plan = std::thread::scope(|scope| scope.spawn(|| generate_plan(&config)).join());
+    let plan = Arc::new(plan.unwrap_or_else(|panic| std::panic::resume_unwind(panic))?);
     let core_count = std::thread::available_parallelism().map_or(1, usize::from);
     // A paused node occupies its thread.
     let paused_count = config
@@ -149,6 +151,14 @@ pub fn run_worker() -> anyhow::Result<()> {
         &worker.config.get_record_path(),
         &encode_value(&*worker.record.lock()),
     )
+}
+
+fn generate_plan(config: &WorkerConfig) -> anyhow::Result<Plan> {
+    let mut plan = Plan::generate(Scenario::parse(&config.scenario, &[])?)?;
+    if plan.topology.relays.contains(&config.nodes.start) {
+        plan.discard_groups();
+    }
+    Ok(plan)
 }
 
 /// Applies input lines, and ends the process when the input ends because its parent is gone.
@@ -189,7 +199,7 @@ async fn run_nodes(worker: &Arc<Worker>) -> anyhow::Result<()> {
         .zip(steps::list_steps(worker))
         .map(|(node, steps)| NodeRunner::new(worker.clone(), node, steps))
         .collect();
-    let (baseline_rss_bytes, baseline_cpu_s) = read_resource_usage()?;
+    let (baseline_rss_bytes, baseline_cpu_s) = read_resource_usage("VmRSS:")?;
     let mut tasks = JoinSet::new();
     for (node, runner) in worker.config.nodes.clone().zip(runners) {
         tasks.spawn(
@@ -207,7 +217,7 @@ async fn run_nodes(worker: &Arc<Worker>) -> anyhow::Result<()> {
         )?;
         tokio::time::sleep(STATUS_INTERVAL).await;
     }
-    let (peak_rss_bytes, cpu_s) = read_resource_usage()?;
+    let (peak_rss_bytes, cpu_s) = read_resource_usage("VmHWM:")?;
     let nodes = worker.config.nodes.clone();
     worker.record.lock().processes.push(ProcessRecord {
         nodes,
@@ -225,13 +235,13 @@ async fn run_nodes(worker: &Arc<Worker>) -> anyhow::Result<()> {
     Ok(())
 }
 
-/// Returns the process's peak resident set in bytes and its CPU time in seconds.
-fn read_resource_usage() -> anyhow::Result<(u64, f64)> {
+/// Returns `memory_field` of the process's status in bytes, and its CPU time in seconds.
+fn read_resource_usage(memory_field: &str) -> anyhow::Result<(u64, f64)> {
     let usage = getrusage(UsageWho::RUSAGE_SELF)?;
     // On Linux, max_rss survives exec and so includes the parent's memory. On macOS it is in bytes.
     let status = std::fs::read_to_string("/proc/self/status").unwrap_or_default();
-    let peak_kib = status.lines().find_map(|line| {
-        line.strip_prefix("VmHWM:")?
+    let size_kib = status.lines().find_map(|line| {
+        line.strip_prefix(memory_field)?
             .split_whitespace()
             .next()?
             .parse::<u64>()
@@ -239,7 +249,7 @@ fn read_resource_usage() -> anyhow::Result<(u64, f64)> {
     });
     let cpu_s = (usage.user_time() + usage.system_time()).num_milliseconds() as f64 / 1000.0;
     Ok((
-        peak_kib.map_or(usage.max_rss() as u64, |kib| kib * 1024),
+        size_kib.map_or(usage.max_rss() as u64, |kib| kib * 1024),
         cpu_s,
     ))
 }

@@ -23,6 +23,8 @@ use crate::run::timeline::{Progress, Stage};
 
 /// The interval at which committed entries are read back. Their times come from the commits.
 const POLL_INTERVAL: Duration = Duration::from_millis(500);
+/// Time after the end of the traffic for the last entries to pass through a relay.
+const RELAY_READ_DELAY_S: f64 = 2.0;
 /// The progress of a node for which nothing waits.
 const FINISHED: Progress = Progress {
     ready_count: 1,
@@ -322,8 +324,15 @@ impl NodeRunner {
     async fn update_progress(&mut self) -> anyhow::Result<()> {
         while self.joins.try_join_next().transpose()?.is_some() {}
         while self.blob_fetches.try_join_next().transpose()?.is_some() {}
+        // A relay's engine is the contended resource, so its entries are read after the events.
+        let defers_reading = self.get_role() == Role::Relay
+            && !self.tracker.is_refilling()
+            && self.worker.clock.read_time_s()
+                < self.worker.clock.get_traffic_end_s() + RELAY_READ_DELAY_S;
         if self.node.is_some() {
-            self.read_commits().await?;
+            if !defers_reading {
+                self.read_commits().await?;
+            }
             if !self.unflagged_forks.is_empty() {
                 self.unflagged_forks = &self.unflagged_forks
                     - &self.call_auditor(|auditor| auditor.read_forks()).await?;
@@ -369,7 +378,8 @@ impl NodeRunner {
             ready_count: 1,
             idle_count: is_idle.into(),
             settled_count: is_settled.into(),
-            missing_entry_count,
+            missing_entry_count: missing_entry_count
+                .saturating_sub(self.commits.lock().count_entries()),
         });
         Ok(())
     }

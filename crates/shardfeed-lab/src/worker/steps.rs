@@ -38,8 +38,9 @@ pub(super) fn list_steps(worker: &Worker) -> Vec<Steps> {
         .clone()
         .map(|node| list_event_steps(plan, node))
         .collect();
-    for (index, entry) in (0..)
-        .zip(&plan.traffic.entries)
+    for (index, entry) in plan
+        .traffic
+        .list_entries()
         .filter(|(_, entry)| entry.delivery != Delivery::Preloaded)
     {
         if let Some(source) = entry.source.filter(|source| nodes.contains(source)) {

@@ -266,6 +266,10 @@ impl Tracker {
             .for_each(|&entry| self.add_arrival(entry, now_s, record));
     }
 
+    pub(super) fn is_refilling(&self) -> bool {
+        self.refill_start_s.is_some()
+    }
+
     /// Starts timing the refill of an empty or old disk.
     pub(super) fn start_refill(&mut self, now_s: f64) {
         self.refill_start_s = Some(now_s);
