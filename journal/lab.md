@@ -49,3 +49,15 @@ start of the warm-up:
 |---|---|---|---|---|
 | 188 devices | 97 s | 77 s | 3.2 GB | 0.6 + 0.8 GB |
 | One relay | 94 s | 49 s | 1.0 GB | 1.2 + 0.2 GB |
+
+## The lab's share of a relay's process
+
+With 8,000 devices the relays were short of memory and engine time, and the lab used some of both.
+Commit `e2fbaef` made three changes:
+
+- A relay's process drops the plan's group data. Its resident set at start fell only from 107 to
+  94 MiB, presumably because the allocator keeps the rest for reuse.
+- The shaper buffers two segments per connection and direction instead of 32 KiB. By calculation that
+  lowers the bound for 3,600 links from 236 to 21 MB; it was not measured.
+- A relay's entries are read back after the traffic ends, since their times come from the commits.
+  The gain was not measured by itself.
