@@ -11,15 +11,19 @@ use shardfeed_core::{Hash, Selection, Subscription, Topic};
 
 use super::frame::{Claim, Frame, TopicFrame};
 use super::node::{NodeState, Timer};
-use super::serve::convert_changes;
+use super::serve::{convert_changes, export_single_batch};
 use super::state::{Session, SessionKind};
 use super::{Result, SessionError};
 
 /// A larger live change is advertised instead of pushed.
-const MAX_PUSH_BYTES: usize = 16 * 1024;
 const MAX_PUSH_HEADS: usize = 64;
 /// While a relay itself catches up, it sends each device one message of advertisements per interval.
-const DOWNLINK_ADVERTISEMENT_INTERVAL: Duration = Duration::from_millis(500);
+const MIN_DOWNLINK_INTERVAL: Duration = Duration::from_millis(500);
+const MAX_DOWNLINK_INTERVAL: Duration = Duration::from_secs(5);
+/// Limits those messages to about 1,000 a second over all devices.
+const DOWNLINK_INTERVAL_PER_DEVICE: Duration = Duration::from_millis(1);
+/// The interval of a device that gets backlog from the LAN, which its relay may still lack.
+const UPLINK_INTERVAL: Duration = Duration::from_secs(2);
 
 #[derive(Default)]
 pub(super) struct Advertisements {
@@ -85,7 +89,7 @@ impl<'a> CommittedChange<'a> {
         };
         Self {
             change,
-            is_live: is_live && change.heads.len() <= MAX_PUSH_HEADS,
+            is_live,
             pushes: BTreeMap::new(),
         }
     }
@@ -96,12 +100,13 @@ impl<'a> CommittedChange<'a> {
         replica: &mut dyn Replica,
         subscription: &Subscription,
     ) -> Result<Option<&(Hash, Vec<u8>)>> {
+        if self.change.heads.len() > MAX_PUSH_HEADS {
+            return Ok(None);
+        }
         if !self.pushes.contains_key(&subscription.selection) {
-            let mut export =
+            let export =
                 replica.start_export(subscription, convert_changes(&self.change.heads), false)?;
-            let batch = replica.export_batch(&mut export, MAX_PUSH_BYTES)?;
-            let batch =
-                batch.filter(|batch| export.pending.is_empty() && batch.len() <= MAX_PUSH_BYTES);
+            let batch = export_single_batch(replica, export)?;
             let fingerprint = replica.get_fingerprint(subscription)?;
             self.pushes.insert(
                 subscription.selection.clone(),
@@ -141,25 +146,34 @@ impl Session {
                 .queue_topic_frame(shared.target, TopicFrame::Push { state, batch });
             self.record_advertisement(node, replica, topic);
         } else if !was_pending {
-            self.schedule_advertisement(node, topic);
+            self.schedule_advertisement(node, topic, committed.is_live);
         }
         Ok(())
     }
 
-    fn schedule_advertisement(&mut self, node: &mut NodeState, topic: Topic) {
+    /// Delays the advertisement of public backlog, of which a relay would otherwise handle
+    /// thousands of single messages a second.
+    fn schedule_advertisement(&mut self, node: &mut NodeState, topic: Topic, is_live: bool) {
+        if is_live || !matches!(topic, Topic::User(_)) {
+            return self.advertisements.queue_topic(topic, false);
+        }
         if let Some(delayed) = &mut self.advertisements.delayed {
             delayed.insert(topic);
             return;
         }
         self.advertisements.queue_topic(topic, false);
-        if self.kind == SessionKind::Downlink {
-            self.start_advertisement_delay(node);
-        }
+        self.start_advertisement_delay(node);
     }
 
     fn start_advertisement_delay(&mut self, node: &mut NodeState) {
+        let interval = match self.kind {
+            SessionKind::Downlink => (DOWNLINK_INTERVAL_PER_DEVICE * node.downlink_count)
+                .clamp(MIN_DOWNLINK_INTERVAL, MAX_DOWNLINK_INTERVAL),
+            SessionKind::Uplink => UPLINK_INTERVAL,
+            _ => return,
+        };
         self.advertisements.delayed = Some(BTreeSet::new());
-        node.set_timer(DOWNLINK_ADVERTISEMENT_INTERVAL, self.id, Timer::Advertise);
+        node.set_timer(interval, self.id, Timer::Advertise);
     }
 
     pub(super) fn release_delayed_advertisements(&mut self, node: &mut NodeState) {

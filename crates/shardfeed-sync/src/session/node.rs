@@ -46,6 +46,8 @@ pub(super) struct NodeState {
     pub(super) lan_links: BTreeSet<LinkId>,
     /// On a relay, the topics that have just got their first subscribing device.
     pub(super) newly_followed_topics: Vec<Topic>,
+    /// On a relay, the number of sessions with devices.
+    pub(super) downlink_count: u32,
     pub(super) fetches: FetchCoordinator,
     /// The arrival position up to which sessions have been told of changes.
     pub(super) committed_position: u64,
@@ -67,6 +69,7 @@ impl NodeState {
             index: TopicIndex::default(),
             lan_links: BTreeSet::new(),
             newly_followed_topics: Vec::new(),
+            downlink_count: 0,
             fetches: FetchCoordinator::default(),
             committed_position: 0,
             pushed_topics: BTreeSet::new(),

@@ -121,7 +121,10 @@ impl Session {
     pub(super) fn save_after_first_sync(&mut self, node: &NodeState, replica: &mut dyn Replica) {
         if self.saved.saved_at.is_none() && self.is_synced() {
             self.saved.saved_at = Some(node.now);
-            self.save_state(node, replica);
+            // A new cursor alone is not worth rewriting the table while many devices rejoin.
+            if self.saved.is_table_modified || self.kind != SessionKind::Downlink {
+                self.save_state(node, replica);
+            }
         }
     }
 

@@ -27,6 +27,9 @@ const MIN_BATCH_BYTES: usize = 4 * 1024;
 /// What a rejected cursor pull is charged, in heads; the replica does not report its real cost.
 const CURSOR_PULL_COST: usize = 64;
 
+/// The largest batch that is sent at interactive priority.
+const MAX_INTERACTIVE_BATCH_BYTES: usize = 16 * 1024;
+
 /// The response to one pull.
 struct Transfer {
     target: Target,
@@ -96,6 +99,16 @@ pub(super) fn convert_changes(changes: &[HeadChange]) -> Vec<LogRequest> {
             remote_sequence: change.previous_sequence,
         })
         .collect()
+}
+
+/// Encodes all of `export` as one batch, or returns `None` if it is empty or too large to overtake backlog.
+pub(super) fn export_single_batch(
+    replica: &mut dyn Replica,
+    mut export: Export,
+) -> Result<Option<Vec<u8>>> {
+    let batch = replica.export_batch(&mut export, MAX_INTERACTIVE_BATCH_BYTES)?;
+    Ok(batch
+        .filter(|batch| export.pending.is_empty() && batch.len() <= MAX_INTERACTIVE_BATCH_BYTES))
 }
 
 fn create_responder(topic: &Topic) -> Responder {
@@ -180,8 +193,14 @@ impl Session {
             is_requester_ahead,
             digest: (is_exact || digest as u8 != digest_hint).then_some(digest),
         };
+
         if transfer.export.pending.is_empty() {
             self.outbox.queue_frame(&transfer.create_done_frame(&[]));
+        } else if shared.is_interactive()
+            && self.outbox.has_capacity()
+            && let Some(batch) = export_single_batch(replica, transfer.export.clone())?
+        {
+            self.outbox.queue_frame(&transfer.create_done_frame(&batch));
         } else {
             self.responses.transfers.push_back(transfer);
         }

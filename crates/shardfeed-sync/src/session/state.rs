@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use shardfeed_core::codec::Reader;
 use shardfeed_core::replica::{Replica, get_fingerprint_weight};
-use shardfeed_core::{Hash, Instant, Subscription, Topic};
+use shardfeed_core::{Hash, Instant, Selection, Subscription, Topic};
 
 use super::advertise::Advertisements;
 use super::frame::{DIGEST_BYTES, Digest, Frame, Target, TopicFrame, TopicState};
@@ -51,6 +51,14 @@ pub(super) struct SharedTopic {
     pub(super) subscription: Arc<Subscription>,
 }
 
+impl SharedTopic {
+    /// Whether this is an inbox or only a root head. Both are small, and an invitation waits for them.
+    pub(super) fn is_interactive(&self) -> bool {
+        matches!(self.subscription.topic, Topic::Inbox(_))
+            || matches!(&self.subscription.selection, Selection::Purposes(purposes) if purposes.is_empty())
+    }
+}
+
 pub(super) struct Session {
     pub(super) id: SessionId,
     pub(super) kind: SessionKind,
@@ -88,6 +96,7 @@ impl Session {
             (true, false) => SessionKind::Downlink,
             (true, true) => SessionKind::Mesh,
         };
+        node.downlink_count += u32::from(kind == SessionKind::Downlink);
         Self {
             peer: Some(peer.clone()),
             ..Self::new(node, SessionId::Link(link), kind, peer.handshake_hash)
@@ -396,5 +405,6 @@ impl Session {
             self.unregister_slot(node, slot.id);
         }
         node.fetches.remove_session(self.id);
+        node.downlink_count -= u32::from(self.kind == SessionKind::Downlink);
     }
 }

@@ -27,6 +27,9 @@ const MIN_DISTANT_CLAIM_WEIGHT: u32 = 4;
 const MAX_CLAIMED_PULLS: usize = 8;
 /// Ends a circuit whose topic keeps changing.
 const MAX_CIRCUIT_PULLS: usize = 6;
+/// Backlog leaves this much of the peer's limit on concurrent pulls to interactive ones.
+const RESERVED_PULLS: usize = 4;
+const INTERACTIVE_ORDER: u32 = 0;
 const LOW_PRIORITY_BIT: u32 = 1 << 31;
 
 enum Phase {
@@ -175,6 +178,9 @@ impl Session {
     /// A relay first pulls what its devices follow, and a device its own topics and its groups.
     /// The rest is in an order that differs per session, so peers rarely contend for a topic.
     fn choose_order(&self, node: &NodeState, shared: &SharedTopic, remote: TopicState) -> u32 {
+        if shared.is_interactive() {
+            return INTERACTIVE_ORDER;
+        }
         let is_urgent = match self.kind {
             SessionKind::Mesh => !node.index.list_slots(&shared.subscription.topic).is_empty(),
             _ => shared.subscription.selection == Selection::Complete,
@@ -241,13 +247,17 @@ impl Session {
     ) -> Result {
         while self.outbox.has_capacity()
             && !self.pulls.budget.is_exhausted(node.now)
-            && let Some(&(_, topic)) = self.pulls.queue.first()
+            && let Some(&(order, topic)) = self.pulls.queue.first()
         {
-            let needs_claim = self.is_remote(node) && node.has_lan_subscriber(&topic);
+            let is_interactive = order == INTERACTIVE_ORDER;
+            let needs_claim =
+                !is_interactive && self.is_remote(node) && node.has_lan_subscriber(&topic);
             let limit = if needs_claim {
                 MAX_CLAIMED_PULLS
-            } else {
+            } else if is_interactive {
                 self.get_pull_limit()
+            } else {
+                self.get_pull_limit() - RESERVED_PULLS
             };
             if self.pulls.started_count >= limit {
                 break;

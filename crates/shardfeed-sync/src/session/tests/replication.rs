@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use shardfeed_core::replica::{Origin, Replica};
-use shardfeed_core::{Hash, Selection, Subscription};
+use shardfeed_core::{Hash, Selection, Subscription, Topic, UserId};
 
 use super::network::{Network, create_group_topic, create_key, create_user_topic};
 use super::{create_pair, create_user_topics};
@@ -128,6 +128,25 @@ fn a_live_entry_crosses_relays_without_a_round_trip() {
     network.fill_topics(0, &[topic], 1, 1);
     network.run_for(Duration::from_millis(150));
     assert_eq!(network.nodes[1].replica.get_sequence(topic, 0), Some(1));
+}
+
+#[test]
+fn an_inbox_overtakes_the_backlog() {
+    let topics = create_user_topics(200);
+    let inbox = Topic::Inbox(UserId([1; 32]));
+    let mut network = Network::new(1);
+    let (device, relay) = (network.add_device(&topics), network.add_relay());
+    network.nodes[relay].sends_batches = false;
+    network.fill_topics(relay, &topics, 1, 1);
+    network.fill_topics(relay, &[inbox], 1, 1);
+    network.open_link(device, relay);
+    network.run_seconds(1);
+    network.subscribe(device, inbox.into());
+    network.run_seconds(1);
+    assert_eq!(
+        network.nodes[device].replica.get_sequence(inbox, 0),
+        Some(1)
+    );
 }
 
 #[test]
