@@ -18,7 +18,7 @@ pub const MAX_RELAY_LINKS: usize = 16_384;
 /// The largest number of connections of any other node.
 pub const MAX_DEVICE_LINKS: usize = 1024;
 /// The largest number of accepted connections in the handshake. One more closes the oldest.
-pub const MAX_PENDING_HANDSHAKES: usize = 2048;
+pub const MAX_PENDING_HANDSHAKES: usize = 4096;
 
 pub(super) struct Connection {
     pub(super) address: String,

@@ -227,13 +227,26 @@ impl Driver {
                 _ => self.handle_input(input),
             }
         }
-        let started_at = std::time::Instant::now();
         let max_duration = if self.is_busy() {
             BUSY_MAX_INPUT_DURATION
         } else {
             MAX_INPUT_DURATION
         };
-        while let Some(input) = self.backlog.pop_item() {
+        // Backhaul comes first, but must not starve the other links until they time out.
+        let started_at = std::time::Instant::now();
+        self.handle_backlog(true, max_duration);
+        let backhaul_duration = started_at.elapsed();
+        self.handle_backlog(
+            false,
+            max_duration
+                .saturating_sub(backhaul_duration)
+                .max(backhaul_duration / 2),
+        );
+    }
+
+    fn handle_backlog(&mut self, is_backhaul: bool, max_duration: Duration) {
+        let started_at = std::time::Instant::now();
+        while let Some(input) = self.backlog.pop_item(is_backhaul) {
             self.handle_input(input);
             if started_at.elapsed() >= max_duration {
                 break;

@@ -18,7 +18,7 @@ const INTERACTIVE_BURST_BYTES: u64 = 2 << 20;
 const IN_FLIGHT_EXPIRY: Duration = Duration::from_millis(1500);
 const MAX_TURN_BYTES: usize = 256 * 1024;
 /// The share of `Queue::Backlogged`, which holds forwarded data, relative to `Queue::Requesting`.
-const BACKLOGGED_WEIGHT: i64 = 3;
+const BACKLOGGED_WEIGHT: i64 = 6;
 
 /// An output of [`EgressScheduler::poll_event`].
 #[derive(Debug, PartialEq)]

@@ -6,17 +6,17 @@
 use std::time::Duration;
 
 /// Covers the queues of both directions, and the phone's processing time.
-const TARGET_QUEUEING_DELAY: Duration = Duration::from_millis(450);
+const TARGET_QUEUEING_DELAY: Duration = Duration::from_millis(250);
 const MIN_LIMIT_BYTES: usize = 256 * 1024;
 /// A busy processor also causes delay, and fewer repairs would not relieve it.
-const MIN_LIMIT_BYTES_PER_LINK: usize = 3 * 1024;
+const MIN_LIMIT_BYTES_PER_LINK: usize = 1024;
 const MAX_LIMIT_BYTES: usize = 48 << 20;
 /// The bounds of what one repair counts against the budget.
-const MIN_CHARGE_BYTES: usize = 4 * 1024;
+pub(super) const MIN_CHARGE_BYTES: usize = 4 * 1024;
 const MAX_CHARGE_BYTES: usize = 32 * 1024;
 /// While a large urgent repair runs, the others get only this fraction of the limit. Phones share the
 /// access link equally, so that is the only way to speed up one of them.
-const URGENT_DIVISOR: usize = 4;
+const URGENT_DIVISOR: usize = 8;
 const BATCH_DIVISOR: usize = 32;
 
 /// What one repair holds of the budget.

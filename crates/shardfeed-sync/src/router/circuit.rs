@@ -19,6 +19,7 @@ const SWEEP_INTERVAL: Duration = Duration::from_secs(2);
 /// A repair that carries less than `MIN_PROGRESS_BYTES` in this time frees its ports for other
 /// partners. Its circuit stays open, in case the path is merely slow.
 const STALL_TIMEOUT: Duration = Duration::from_secs(12);
+const BUSY_STALL_TIMEOUT: Duration = Duration::from_secs(36);
 const MIN_PROGRESS_BYTES: usize = 2048;
 /// A circuit without any traffic for this time is reset.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(45);
@@ -275,6 +276,11 @@ impl Router {
     /// Replaces stalled partners and resets idle circuits.
     pub(super) fn sweep_circuits(&mut self) {
         let now = self.now;
+        let stall_timeout = if self.is_busy() {
+            BUSY_STALL_TIMEOUT
+        } else {
+            STALL_TIMEOUT
+        };
         let mut stalled_repairs = Vec::new();
         let mut idle_circuits = Vec::new();
         self.sweep_at = None;
@@ -293,7 +299,7 @@ impl Router {
             }
             if is_queued || circuit.byte_count >= circuit.checkpoint.1 + MIN_PROGRESS_BYTES {
                 circuit.checkpoint = (now, circuit.byte_count);
-            } else if now - circuit.checkpoint.0 >= STALL_TIMEOUT {
+            } else if now - circuit.checkpoint.0 >= stall_timeout {
                 stalled_repairs.extend(
                     circuit
                         .repair

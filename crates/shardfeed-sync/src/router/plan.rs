@@ -11,6 +11,7 @@ use std::time::Duration;
 
 use shardfeed_core::Instant;
 
+use super::budget::{MIN_CHARGE_BYTES, compute_charge_bytes};
 use super::channel::{Channel, MAX_POSTPONEMENT, Port, PortId, RepairRole};
 use super::wire::Digest;
 use crate::LinkId;
@@ -19,7 +20,13 @@ use crate::LinkId;
 const DEFERRAL_TIMEOUT: Duration = Duration::from_secs(20);
 /// How long it may differ before it competes with the other ports.
 const MAX_DEFERRAL: Duration = Duration::from_secs(300);
-const DEFERRAL_RECHECK_INTERVAL: Duration = Duration::from_secs(4);
+/// How long spreading waits for gathering on a busy node.
+const MAX_BUSY_GATHERING: Duration = Duration::from_secs(90);
+/// How often a repair that depends on the node's load is reconsidered.
+const LOAD_RECHECK_INTERVAL: Duration = Duration::from_secs(4);
+/// A busy node spreads a small change to one in this many ports at once. Each repair may serve a
+/// whole LAN, and concurrent ones to the same LAN are wasted.
+const PORTS_PER_CONCURRENT_TARGET: usize = 32;
 /// In a channel of this age, the reference digest is assumed to be ahead of new subscribers.
 const ESTABLISHED_AGE: Duration = Duration::from_secs(60);
 /// How many repairs of one channel a phone serves at once.
@@ -38,6 +45,8 @@ pub(super) trait Capacity {
     fn is_shared(&self, link: LinkId) -> bool;
     /// Whether so few repairs are running that deferred ports may be served.
     fn is_idle(&self) -> bool;
+    /// Whether so many are running that saving circuits matters more than one channel's latency.
+    fn is_busy(&self) -> bool;
 }
 
 /// A repair to start. The first port sends the first handshake message.
@@ -164,6 +173,11 @@ impl Planner<'_> {
         let channel = self.channel;
         let (mut sources, mut targets): (Vec<usize>, Vec<usize>) = (0..channel.ports.len())
             .partition(|index| channel.ports[*index].report.digest == channel.reference);
+        let running_count = targets
+            .iter()
+            .filter(|index| channel.ports[**index].repair_count > 0)
+            .count();
+        let max_start_count = self.compute_target_limit().saturating_sub(running_count);
         targets.retain(|index| self.is_target_due(*index, is_gathering));
         if targets.is_empty() {
             return;
@@ -195,6 +209,10 @@ impl Planner<'_> {
                 || self
                     .get_local_port()
                     .is_some_and(|local| local.report.is_urgent);
+            if !is_urgent && self.plan.pairings.len() >= max_start_count {
+                self.has_passed(self.now + LOAD_RECHECK_INTERVAL);
+                return;
+            }
             let lacks_source = sources.is_empty() && port.failure_count == 0;
             if lacks_source
                 || self.planned_counts[target] > 0
@@ -218,6 +236,16 @@ impl Planner<'_> {
                 return;
             }
         }
+    }
+
+    /// Returns how many ports may be targets at once.
+    fn compute_target_limit(&self) -> usize {
+        if !self.capacity.is_busy() {
+            return usize::MAX;
+        }
+        (2 + self.channel.ports.len() / PORTS_PER_CONCURRENT_TARGET)
+            * compute_charge_bytes(self.channel.repair_bytes / 4)
+            / MIN_CHARGE_BYTES
     }
 
     fn get_local_port(&self) -> Option<&Port> {
@@ -256,7 +284,12 @@ impl Planner<'_> {
             && !port.report.is_urgent
             && !self.capacity.is_idle()
             && self.now - port.mismatch_since < MAX_DEFERRAL;
-        !must_yield || self.has_passed(self.now + DEFERRAL_RECHECK_INTERVAL)
+        let awaits_gathering = is_gathering
+            && !port.report.is_urgent
+            && !port.is_backhaul
+            && self.capacity.is_busy()
+            && self.now - port.mismatch_since < MAX_BUSY_GATHERING;
+        !(must_yield || awaits_gathering) || self.has_passed(self.now + LOAD_RECHECK_INTERVAL)
     }
 
     /// Takes the next usable source in rotation.

@@ -24,6 +24,9 @@ const MAX_REPAIRS_PER_LINK: usize = 512;
 /// Urgent repairs may exceed twice a link's limit by this many.
 const URGENT_REPAIRS_PER_LINK: usize = 16;
 const LARGE_URGENT_BYTES: usize = 24 * 1024;
+/// With this many circuits, a slow repair is more likely queued than stalled, and the links stay
+/// full while single channels wait.
+const BUSY_CIRCUIT_COUNT: usize = 256;
 /// With fewer circuits than this, the node has capacity to spare.
 const IDLE_CIRCUIT_COUNT: usize = 16;
 
@@ -125,6 +128,7 @@ struct NodeCapacity<'a> {
     neighbours: &'a BTreeMap<LinkId, Neighbour>,
     channel: ChannelId,
     is_idle: bool,
+    is_busy: bool,
 }
 
 impl Capacity for NodeCapacity<'_> {
@@ -144,6 +148,10 @@ impl Capacity for NodeCapacity<'_> {
         self.neighbours
             .get(&link)
             .map_or(0, |neighbour| neighbour.circuits.len())
+    }
+
+    fn is_busy(&self) -> bool {
+        self.is_busy
     }
 
     fn is_idle(&self) -> bool {
@@ -172,6 +180,10 @@ impl Router {
         {
             self.evaluate_channel(id, true);
         }
+    }
+
+    pub(super) fn is_busy(&self) -> bool {
+        self.circuits.len() >= BUSY_CIRCUIT_COUNT
     }
 
     fn wake_link_waiters(&mut self, link: LinkId) {
@@ -208,6 +220,7 @@ impl Router {
     /// Starts the channel's due repairs and returns whether it now waits for the budget. While other
     /// channels wait, it gets budget only if `has_turn`.
     fn evaluate_channel(&mut self, id: ChannelId, has_turn: bool) -> bool {
+        let is_busy = self.is_busy();
         let is_queue_empty = self.scheduler.awaiting_budget.entries.is_empty();
         let free_bytes = if has_turn || is_queue_empty {
             self.get_free_budget_bytes()
@@ -239,6 +252,7 @@ impl Router {
         let capacity = NodeCapacity {
             neighbours: &self.neighbours,
             channel: id,
+            is_busy,
             is_idle: is_queue_empty && self.circuits.len() < IDLE_CIRCUIT_COUNT,
         };
         let plan = plan_repairs(
@@ -356,9 +370,11 @@ impl Router {
             };
             channel.end_repair(self.now, port, role, outcome);
         }
-        channel.repair_bytes = u32::try_from(byte_count)
-            .unwrap_or(u32::MAX)
-            .max(channel.repair_bytes / 4 * 3);
+        if is_finished {
+            channel.repair_bytes = u32::try_from(byte_count)
+                .unwrap_or(u32::MAX)
+                .max(channel.repair_bytes / 4 * 3);
+        }
         self.scheduler
             .schedule_evaluation(repair.channel, channel, self.now + EVALUATION_DELAY);
         self.queue_report(repair.channel);
