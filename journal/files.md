@@ -45,3 +45,12 @@ link they still wait about as long as 20 kB takes; the cause was not isolated.
 
 Pushing small pictures to a relay at upload, and files on mirrors. Either would keep a picture available
 after its author goes offline; both move bytes that nobody may ask for.
+
+## Prefetching and deletion
+
+With fetching on demand only, a public picture was unavailable once its author went offline. Prefetching on every relay
+would send each picture over every backhaul link, so only a relay next to the author does it. It reads the author's newest
+posts on each change instead of keeping a queue, which needs no index and retries after a restart.
+
+Deleting an entry's files by id alone would lose data, because equal files share an id and anyone can name any id. Uploads
+are therefore deleted only for the user's own entries, after a scan of the user's other entries.

@@ -1,6 +1,6 @@
 //! The node's life cycle, peers and events.
 
-use shardfeed_core::{DeviceId, GroupId, LogId, PeerKey, UserId, tree::RecoveryPhrase};
+use shardfeed_core::{BlobId, DeviceId, GroupId, LogId, PeerKey, UserId, tree::RecoveryPhrase};
 use shardfeed_node::{
     Error, Event, NodeConfig,
     api::Status,
@@ -90,6 +90,10 @@ enum Event {
     },
     Fork {
         log_id: LogId,
+    },
+    AttachmentsDeleted {
+        author: UserId,
+        blob_ids: Vec<BlobId>,
     },
     Devices,
     Follows,

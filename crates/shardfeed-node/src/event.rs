@@ -1,7 +1,7 @@
 //! Notifications for applications.
 
 use serde::Serialize;
-use shardfeed_core::{GroupId, LogId, UserId};
+use shardfeed_core::{BlobId, GroupId, LogId, UserId};
 
 /// Something changed. An event is emitted after the change is durable; read the new state with the
 /// matching query.
@@ -28,6 +28,15 @@ pub enum Event {
         /// The log.
         #[schema(value_type = String)]
         log_id: LogId,
+    },
+    /// An entry with attachments was deleted. The node then deletes its copies of the files.
+    AttachmentsDeleted {
+        /// The entry's author.
+        #[schema(value_type = String)]
+        author: UserId,
+        /// The files.
+        #[schema(value_type = Vec<String>)]
+        blob_ids: Vec<BlobId>,
     },
     /// This user's devices changed.
     Devices,

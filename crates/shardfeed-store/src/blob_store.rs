@@ -11,6 +11,7 @@ use std::{
     ops::Range,
     path::{Path, PathBuf},
     sync::{Mutex, MutexGuard, OnceLock, PoisonError},
+    time::SystemTime,
 };
 
 use shardfeed_core::{BlobId, GroupId, blob::BlobHasher};
@@ -169,10 +170,21 @@ impl BlobStore {
 
     /// Deletes this device's copies of a file and returns whether there was any.
     pub fn delete_blob(&self, blob_id: BlobId) -> Result<bool, StoreError> {
+        Ok(self.evict_blob(blob_id)? | self.remove_file(BlobArea::Own, blob_id)?)
+    }
+
+    /// Deletes the fetched copy of a file and returns whether there was one.
+    pub fn evict_blob(&self, blob_id: BlobId) -> Result<bool, StoreError> {
         let mut index = self.lock_cache_index();
         index.remove_file(blob_id);
-        Ok(self.remove_file(BlobArea::Cache, blob_id)?
-            | self.remove_file(BlobArea::Own, blob_id)?)
+        self.remove_file(BlobArea::Cache, blob_id)
+    }
+
+    /// Whether an upload of the file finished on this device at or after `time`.
+    pub fn is_uploaded_since(&self, blob_id: BlobId, time: SystemTime) -> bool {
+        fs::metadata(self.get_path(BlobArea::Own, blob_id))
+            .and_then(|metadata| metadata.modified())
+            .is_ok_and(|modified_at| modified_at >= time)
     }
 
     /// Deletes the fetched files of a group.

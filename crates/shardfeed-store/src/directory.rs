@@ -10,7 +10,8 @@ use crate::StoreError;
 /// The name of the database file in the data directory.
 pub const DATABASE_FILE_NAME: &str = "store.sqlite";
 pub(crate) const WAL_FILE_NAME: &str = "store.sqlite-wal";
-const LOCK_FILE_NAME: &str = "store.lock";
+/// The name of the lock file in the data directory.
+pub const LOCK_FILE_NAME: &str = "store.lock";
 
 /// A data directory that no other store can open.
 #[derive(Debug)]
@@ -90,8 +91,9 @@ pub(crate) fn remove_file(path: &Path) -> Result<(), StoreError> {
     }
 }
 
-/// Returns the file's creation time and inode number, which a copy does not preserve.
-pub(crate) fn read_file_identity(file: File) -> io::Result<Vec<u8>> {
+/// Returns the creation time and inode number of the database `file`, which a copy does not
+/// preserve, and the change time of the lock file, which a restore over `directory` updates.
+pub(crate) fn read_file_identity(file: File, directory: &Path) -> io::Result<Vec<u8>> {
     let metadata = file.metadata()?;
     let creation_time = metadata
         .created()
@@ -101,7 +103,22 @@ pub(crate) fn read_file_identity(file: File) -> io::Result<Vec<u8>> {
     identity.extend(creation_time.unwrap_or_default().as_nanos().to_le_bytes());
     #[cfg(unix)]
     identity.extend(std::os::unix::fs::MetadataExt::ino(&metadata).to_le_bytes());
+    if let Ok(lock) = fs::metadata(directory.join(LOCK_FILE_NAME)) {
+        identity.extend(get_change_time(&lock).to_le_bytes());
+    }
     Ok(identity)
+}
+
+/// Returns nanoseconds since the Unix epoch. Unlike the modification time, a copy cannot set it.
+#[cfg(unix)]
+fn get_change_time(metadata: &fs::Metadata) -> i128 {
+    use std::os::unix::fs::MetadataExt;
+    i128::from(metadata.ctime()) * 1_000_000_000 + i128::from(metadata.ctime_nsec())
+}
+
+#[cfg(not(unix))]
+fn get_change_time(_: &fs::Metadata) -> i128 {
+    0
 }
 
 pub(crate) fn sync_directory(path: &Path) -> Result<(), StoreError> {

@@ -30,7 +30,7 @@ mod transaction;
 pub use authors::AuthorUsage;
 pub use backup::Snapshot;
 pub use blob_store::{BlobArea, BlobStore, BlobUpload};
-pub use directory::DATABASE_FILE_NAME;
+pub use directory::{DATABASE_FILE_NAME, LOCK_FILE_NAME};
 pub use entries::EntryRow;
 pub use error::StoreError;
 pub use heads::ScopeFilter;
@@ -57,6 +57,8 @@ pub struct Store {
     is_salvage_source: bool,
     /// Whether the WAL holds deleted bytes, or a snapshot has suspended checkpoints.
     needs_checkpoint: bool,
+    /// Entries as they were before a tombstone erased them.
+    erased_entries: Vec<ContentEntry>,
     new_forks: Vec<shardfeed_core::LogId>,
     policy: StoragePolicy,
     /// The user whose data `policy` does not limit.

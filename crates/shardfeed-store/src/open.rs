@@ -44,8 +44,8 @@ impl Store {
     ) -> Result<Self, StoreError> {
         let path = directory.join(DATABASE_FILE_NAME);
         let is_new = !path.exists();
-        let file_identity =
-            read_file_identity(open_private_file(&path)?).map_err(StoreError::from_io(&path))?;
+        let file_identity = read_file_identity(open_private_file(&path)?, directory)
+            .map_err(StoreError::from_io(&path))?;
         if is_new {
             sync_directory(directory)?;
             // Best effort: the parent may be unreadable, and then `directory` existed before.
@@ -212,6 +212,7 @@ impl Store {
             is_salvage_source: false,
             key_copy: KeyCopyState::Stale,
             needs_checkpoint: false,
+            erased_entries: Vec::new(),
             new_forks: Vec::new(),
             policy: Default::default(),
             owner: None,

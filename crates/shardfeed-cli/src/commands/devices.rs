@@ -1,6 +1,9 @@
 //! Subcommands for the user's devices and recovery phrase.
 
-use std::{fs, path::PathBuf};
+use std::{
+    fs,
+    path::{Path, PathBuf},
+};
 
 use anyhow::{Context as _, Result};
 use clap::{Args, Subcommand};
@@ -16,6 +19,19 @@ pub(super) enum Command {
     List(PageArguments),
     /// Print a single-use code for `shardfeed run --link`
     LinkCode,
+    /// Make this running, unused device one of an existing user's
+    Join {
+        /// A code from `shardfeed device link-code`
+        #[arg(
+            long = "link",
+            value_name = "CODE",
+            required_unless_present = "recover_file"
+        )]
+        code: Option<String>,
+        /// A file with the recovery phrase
+        #[arg(long, value_name = "FILE", conflicts_with = "code")]
+        recover_file: Option<PathBuf>,
+    },
     /// Link a device by its public keys
     Add {
         /// The device's name
@@ -74,6 +90,12 @@ pub(super) fn run_command(context: &Context, command: Command) -> Result<()> {
         Command::LinkCode => {
             context.print_field(&client.post("/v1/devices/link-codes", &json!({}))?, "code")
         }
+        Command::Join { code, recover_file } => {
+            let phrase = recover_file.as_deref().map(read_phrase).transpose()?;
+            let response =
+                client.post("/v1/devices/join", &json!({"code": code, "phrase": phrase}))?;
+            context.print_response(&response, "This device is linked once it reaches a peer")
+        }
         Command::Add {
             name,
             signing_key,
@@ -106,8 +128,7 @@ pub(super) fn run_command(context: &Context, command: Command) -> Result<()> {
             context.print_response(&response, &format!("Revoked {}", device_ids.join(", ")))
         }
         Command::ClaimPrimary { recover_file } => {
-            let phrase = fs::read_to_string(&recover_file)
-                .with_context(|| format!("cannot read {recover_file:?}"))?;
+            let phrase = read_phrase(&recover_file)?;
             let response = client.post("/v1/devices/primary", &json!({"phrase": phrase}))?;
             context.print_response(&response, "This device is the primary")
         }
@@ -124,4 +145,8 @@ pub(super) fn run_phrase_command(context: &Context, arguments: &PhraseArguments)
     } else {
         context.print_field(&client.get("/v1/recovery-phrase")?, "phrase")
     }
+}
+
+fn read_phrase(path: &Path) -> Result<String> {
+    fs::read_to_string(path).with_context(|| format!("cannot read {path:?}"))
 }

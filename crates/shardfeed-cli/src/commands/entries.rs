@@ -51,6 +51,18 @@ pub(super) enum Command {
     },
     /// List forked logs
     Forks(PageArguments),
+    /// List the entries on the branches of a forked log
+    Branches {
+        /// The forked log
+        log_id: LogId,
+        #[command(flatten)]
+        page: PageArguments,
+    },
+    /// Close a public log of this device and print its successor
+    CloseLog {
+        /// The log to close
+        log_id: LogId,
+    },
 }
 
 #[derive(Args)]
@@ -112,6 +124,18 @@ pub(super) fn run_command(context: &Context, command: Command) -> Result<()> {
         Command::Logs { filter, page } => {
             let columns = ["log_id", "kind", "purpose", "length", "forked"];
             context.print_table(&filter.append_query("/v1/logs"), page, "logs", &columns)
+        }
+        Command::Branches { log_id, page } => context.print_list(
+            &format!("/v1/forks/{log_id}/entries"),
+            page,
+            "entries",
+            format_entries,
+        ),
+        Command::CloseLog { log_id } => {
+            let response = context
+                .create_client()?
+                .post(&format!("/v1/logs/{log_id}/close"), &json!({}))?;
+            context.print_field(&response, "successor_log_id")
         }
         Command::Forks(page) => context.print_table(
             "/v1/forks",

@@ -89,6 +89,9 @@ fn format_entry(entry: &Value) -> String {
         "{timestamp}  author {author}  entry {}",
         format_cell(&entry["entry_id"])
     )];
+    if let Some(branch) = entry["branch"].as_u64() {
+        lines[0] += &format!("  fork branch {branch}");
+    }
     match entry["content"]["text"].as_str() {
         Some(text) => lines.extend(text.lines().map(escape_text)),
         None => lines.push(format_cell(&entry["content"])),

@@ -1,11 +1,16 @@
 //! The user's devices and recovery phrase.
 
+use std::{fmt::Display, str::FromStr};
+
 use axum::extract::State;
 use serde::{Deserialize, Serialize};
-use shardfeed_core::{DeviceId, Hash, crypto::EncryptionKey, tree::PhraseError};
+use shardfeed_core::{DeviceId, Hash, crypto::EncryptionKey};
 use shardfeed_node::{
     Error, Node,
-    app::{feed::PageRequest, identity::DeviceView},
+    app::{
+        feed::PageRequest,
+        identity::{DeviceView, IdentitySource},
+    },
 };
 use utoipa::{IntoParams, ToSchema};
 use utoipa_axum::routes;
@@ -16,6 +21,7 @@ pub(super) fn create_router() -> ApiRouter {
     ApiRouter::new()
         .routes(routes!(list_devices, link_device))
         .routes(routes!(create_link_code))
+        .routes(routes!(join_user))
         .routes(routes!(claim_primary))
         .routes(routes!(rename_device, revoke_device))
         .routes(routes!(retire_device))
@@ -83,6 +89,21 @@ struct Revocation {
     device_ids: Vec<DeviceId>,
 }
 
+/// Exactly one field is required.
+#[derive(Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+struct JoinUserRequest {
+    /// A link code.
+    code: Option<String>,
+    /// The recovery phrase.
+    phrase: Option<String>,
+}
+
+fn parse_secret<T: FromStr<Err: Display>>(text: &str) -> Result<T, Error> {
+    text.parse()
+        .map_err(|error: T::Err| Error::InvalidArgument(error.to_string()))
+}
+
 fn parse_key(parameter: &str, text: &str) -> Result<[u8; 32], Error> {
     text.parse().map(|Hash(bytes)| bytes).map_err(|_| {
         Error::InvalidArgument(format!(
@@ -124,14 +145,30 @@ async fn create_link_code(State(node): State<Node>) -> ApiResult<LinkCodeBody> {
     Ok(Json(LinkCodeBody { code }))
 }
 
+/// Make this device one of an existing user's, like `shardfeed run --link` or `--recover-file`.
+///
+/// It discards the user that the first run created, and is refused once that user has any data.
+/// `is_linked` in the status becomes true after the device has reached a peer.
+#[utoipa::path(post, path = "/v1/devices/join", tag = "devices", request_body = JoinUserRequest, responses((status = OK, body = Empty)))]
+async fn join_user(
+    State(node): State<Node>,
+    Json(request): Json<JoinUserRequest>,
+) -> ApiResult<Empty> {
+    let source = match (request.code, request.phrase) {
+        (Some(code), None) => parse_secret(&code).map(IdentitySource::Link),
+        (None, Some(phrase)) => parse_secret(&phrase).map(IdentitySource::Recover),
+        _ => Err(Error::InvalidArgument(
+            "expected exactly one of code and phrase".into(),
+        )),
+    };
+    node.join_user(source?).await?;
+    Ok(Json(Empty {}))
+}
+
 /// Make this device the primary, the only one that links and removes devices.
 #[utoipa::path(post, path = "/v1/devices/primary", tag = "devices", request_body = PhraseBody, responses((status = OK, body = Empty)))]
 async fn claim_primary(State(node): State<Node>, Json(body): Json<PhraseBody>) -> ApiResult<Empty> {
-    let phrase = body
-        .phrase
-        .parse()
-        .map_err(|error: PhraseError| Error::InvalidArgument(error.to_string()))?;
-    node.claim_primary(phrase).await?;
+    node.claim_primary(parse_secret(&body.phrase)?).await?;
     Ok(Json(Empty {}))
 }
 

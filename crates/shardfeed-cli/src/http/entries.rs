@@ -2,16 +2,18 @@
 
 use axum::extract::State;
 use serde::{Deserialize, Serialize};
+use shardfeed_core::LogId;
 use shardfeed_node::{
     Node,
     app::feed::{
-        EntryList, EntryQuery, ForkList, LogList, LogQuery, NewEntry, PageRequest, PublishedEntry,
+        BranchEntryList, EntryList, EntryQuery, ForkList, LogList, LogQuery, NewEntry, PageRequest,
+        PublishedEntry,
     },
 };
 use utoipa::ToSchema;
 use utoipa_axum::routes;
 
-use super::{ApiResult, ApiRouter, Json, Query};
+use super::{ApiResult, ApiRouter, Json, Path, Query};
 
 pub(super) fn create_router() -> ApiRouter {
     ApiRouter::new()
@@ -19,6 +21,8 @@ pub(super) fn create_router() -> ApiRouter {
         .routes(routes!(publish_entries))
         .routes(routes!(list_logs))
         .routes(routes!(list_forks))
+        .routes(routes!(list_branch_entries))
+        .routes(routes!(close_log))
 }
 
 #[derive(Deserialize, ToSchema)]
@@ -32,6 +36,12 @@ struct BatchRequest {
 struct BatchResponse {
     /// In the order of the request.
     entries: Vec<PublishedEntry>,
+}
+
+#[derive(Serialize, ToSchema)]
+struct Successor {
+    #[schema(value_type = String)]
+    successor_log_id: LogId,
 }
 
 /// Publish an entry.
@@ -88,4 +98,24 @@ async fn list_forks(
     Query(page): Query<PageRequest>,
 ) -> ApiResult<ForkList> {
     Ok(Json(node.list_forks(page).await?))
+}
+
+/// List the entries on the branches of a forked log. Other lists end before the fork.
+#[utoipa::path(get, path = "/v1/forks/{log_id}/entries", tag = "entries",
+    params(("log_id" = String, Path), PageRequest), responses((status = OK, body = BranchEntryList)))]
+async fn list_branch_entries(
+    State(node): State<Node>,
+    Path(log_id): Path<LogId>,
+    Query(page): Query<PageRequest>,
+) -> ApiResult<BranchEntryList> {
+    Ok(Json(node.list_branch_entries(log_id, page).await?))
+}
+
+/// Close a public log of this device. Later entries of its purpose go to the successor.
+#[utoipa::path(post, path = "/v1/logs/{log_id}/close", tag = "entries",
+    params(("log_id" = String, Path)), responses((status = OK, body = Successor)))]
+async fn close_log(State(node): State<Node>, Path(log_id): Path<LogId>) -> ApiResult<Successor> {
+    Ok(Json(Successor {
+        successor_log_id: node.close_log(log_id).await?,
+    }))
 }

@@ -3,7 +3,7 @@
 use std::{fs, io::Read};
 
 use rand::{Rng, SeedableRng};
-use serde_json::json;
+use serde_json::{Value, json};
 use shardfeed_cli::{Method, read_json};
 use shardfeed_core::SeededRng;
 
@@ -301,4 +301,81 @@ fn subcommands_add_get_and_delete_a_file() {
     );
     restored.restart();
     assert_content(open_blob(&restored, &blob_id), &generate_content(70_000));
+}
+
+/// Returns the path of the new entry. `audience` has its `purpose` or `group_id`.
+fn publish_attachments(node: &TestNode, mut audience: Value, blob_ids: &[&String]) -> String {
+    let attachments = Vec::from_iter(blob_ids.iter().map(|blob_id| json!({"blob_id": blob_id})));
+    audience["content"] = json!({"text": "files", "attachments": attachments});
+    format!(
+        "/v1/entries/{}",
+        get_string(&node.post("/v1/entries", audience), "entry_id")
+    )
+}
+
+#[test]
+fn the_authors_relay_prefetches_small_files_and_evicts_deleted_ones() {
+    let east = TestNode::start_relay(&[]);
+    let west = TestNode::start_relay(&[&east]);
+    let mut author = TestNode::start_device(&[]);
+    let picture = generate_content(MIB);
+    let [small_id, large_id] =
+        [&picture, &generate_content(9 * MIB)].map(|content| upload_blob(&author, "", content));
+    let entry_path = publish_attachments(
+        &author,
+        json!({"purpose": "posts"}),
+        &[&large_id, &small_id],
+    );
+    author.post("/v1/peers", json!({"address": east.address()}));
+    let cached_path = east.data_directory().join("blobs/cache").join(&small_id);
+    let stored_form = fs::read(author.data_directory().join("blobs/own").join(&small_id)).ok();
+    wait_until("the relay holds the picture", || {
+        fs::read(&cached_path).ok() == stored_form
+    });
+    author.kill();
+    assert!(get_metric(&east, "file_cache_bytes") < 2 * MIB);
+    assert!(!is_cached(&west, &small_id));
+    assert_content(open_blob(&west, &small_id), &picture);
+
+    west.wait_for_texts("purpose=posts", &["files"]);
+    author.restart();
+    author.delete(&entry_path);
+    wait_until("the relays evict the picture", || {
+        !is_cached(&east, &small_id) && !is_cached(&west, &small_id)
+    });
+}
+
+#[test]
+fn deleting_an_entry_keeps_uploads_that_are_in_use() {
+    let author = TestNode::start_device(&[]);
+    let member = TestNode::start_device(&[&author]);
+    let group_id = author.create_group("Files");
+    author.add_member(&group_id, &member);
+    let (query, audience) = (
+        format!("group_id={group_id}"),
+        json!({"group_id": group_id}),
+    );
+    let [unposted, shared, single] =
+        [1, 2, 3].map(|size| upload_blob(&author, &query, &generate_content(size)));
+    let foreign_path = publish_attachments(&member, audience.clone(), &[&unposted]);
+    author.wait_for_texts(&query, &["files"]);
+    member.delete(&foreign_path);
+    author.wait_for_texts(&query, &[]);
+
+    publish_attachments(&author, audience.clone(), &[&shared]);
+    let entry_path = publish_attachments(&author, audience, &[&shared, &single]);
+    member.wait_for_texts(&query, &["files", "files"]);
+    assert_content(open_blob(&member, &single), &generate_content(3));
+    author.delete(&entry_path);
+    let is_kept = |blob_id| {
+        author
+            .data_directory()
+            .join("blobs/own")
+            .join(blob_id)
+            .exists()
+    };
+    wait_until("the unused file is deleted", || {
+        !is_kept(&single) && !is_cached(&member, &single)
+    });
+    assert!(is_kept(&shared) && is_kept(&unposted));
 }

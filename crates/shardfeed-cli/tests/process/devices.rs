@@ -212,3 +212,35 @@ fn confirmation_erases_the_phrase_from_every_file() {
     assert_refused(node.client().get("/v1/recovery-phrase"), 404);
     node.post("/v1/devices", build_link_body(1));
 }
+
+#[test]
+fn running_device_joins_a_user_only_while_it_is_unused() {
+    let relay = TestNode::start_relay(&[]);
+    let [primary, follower] = [(); 2].map(|()| TestNode::start_device(&[&relay]));
+    follower.follow_user(&primary);
+    primary.send_message(&primary.create_group("group"), "message");
+    let (phrase, code) = (
+        save_phrase(&primary),
+        primary.run_text_command(&["device", "link-code"]),
+    );
+    for option in [
+        ["--link", &code],
+        ["--recover-file", phrase.path().to_str().unwrap()],
+    ] {
+        let arguments = [["device", "join"], option].concat();
+        for node in [&follower, &relay] {
+            assert!(
+                node.run_failing_command(&arguments)
+                    .contains("empty data directory")
+            );
+        }
+        let mut device = TestNode::start_device(&[&relay]);
+        device.wait_for_sync(1);
+        device.run_json_command(&arguments);
+        device.wait_for_texts("", &["message"]);
+        device.kill();
+        device.restart();
+        assert_eq!(device.get_user_id(), primary.get_user_id());
+        assert_eq!(device.list_all("/v1/groups", "groups").len(), 1);
+    }
+}

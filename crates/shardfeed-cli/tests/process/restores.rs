@@ -7,7 +7,7 @@ use shardfeed_core::tree::ShardIndex;
 use tempfile::TempDir;
 
 use crate::devices::build_link_body;
-use crate::harness::{TestNode, copy_directory, wait_until};
+use crate::harness::{TestNode, copy_directory, get_string, wait_until};
 
 fn take_backup(node: &mut TestNode) -> TempDir {
     let backup = TempDir::new().unwrap();
@@ -17,9 +17,10 @@ fn take_backup(node: &mut TestNode) -> TempDir {
     backup
 }
 
-/// Overwrites the files in place. They keep their inodes, so the node cannot detect it, as after a
-/// rollback of the whole file system.
+/// Overwrites all files but the lock file in place. The node cannot detect it, as after a rollback
+/// of the whole file system.
 fn roll_back_directory(node: &mut TestNode, backup: &TempDir) {
+    drop(fs::remove_file(backup.path().join("store.lock")));
     node.stop();
     copy_directory(backup.path(), &node.data_directory());
     node.restart();
@@ -70,9 +71,19 @@ fn assert_fork_is_survived(
 
 #[test]
 fn three_way_fork_of_equal_length_is_flagged() {
-    assert_fork_is_survived("public", 3, |author, branch| {
+    let author = assert_fork_is_survived("public", 3, |author, branch| {
         drop(author.publish_post(&format!("branch {branch}")))
     });
+    let log_id = get_string(&author.get("/v1/forks")["forks"][0], "log_id");
+    wait_until("all three branches are readable", || {
+        let output = author.run_text_command(&["branches", &log_id]);
+        (0..3).all(|branch| output.contains(&format!("    branch {branch}")))
+    });
+    let path = format!("/v1/forks/{log_id}/entries?limit=2");
+    let next = get_string(&author.get(&path), "next");
+    let last_page = author.get(&format!("{path}&after={next}"));
+    assert_eq!(last_page["entries"][0]["branch"], 2);
+    assert!(last_page["next"].is_null());
 }
 
 #[test]
@@ -129,4 +140,21 @@ fn wiped_relay_and_rolled_back_follower_refill_without_a_new_write() {
     assert_eq!(follower.list_texts("purpose=posts"), ["common"]);
     relay.restart();
     follower.wait_for_texts("purpose=posts", &["common", "later"]);
+}
+
+#[test]
+fn backup_copied_over_the_data_directory_does_not_fork() {
+    let [mut relay, mut author, follower] = start_network();
+    let backup = take_backup(&mut author);
+    author.publish_post("later");
+    follower.wait_for_texts("purpose=posts", &["common", "later"]);
+    relay.stop();
+    author.stop();
+    copy_directory(backup.path(), &author.data_directory());
+    author.restart();
+    author.publish_post("restored");
+    relay.restart();
+    for node in [&author, &follower] {
+        node.wait_for_texts("purpose=posts", &["common", "later", "restored"]);
+    }
 }

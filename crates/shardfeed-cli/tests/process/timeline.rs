@@ -168,3 +168,57 @@ fn group_messages_are_searched_counted_and_hidden_by_a_block() {
     reader.run_json_command(&["unblock", &writer.get_user_id()]);
     assert_eq!(reader.list_texts(&query), ["今晚开会"]);
 }
+
+#[test]
+fn closed_log_continues_in_its_successor() {
+    let mut author = TestNode::start_device(&[]);
+    let follower = TestNode::start_device(&[&author]);
+    follower.follow_user(&author);
+    let deleted = author.publish_post("deleted");
+    let log_id = get_string(&author.publish_post("before"), "log_id");
+    let closed = author.run_json_command(&["close-log", &log_id]);
+    assert!(
+        author
+            .run_failing_command(&["close-log", &log_id])
+            .contains("is closed")
+    );
+    author.restart();
+    let receipt = author.publish_post("after");
+    assert_eq!(
+        (&receipt["log_id"], &receipt["sequence"]),
+        (&closed["successor_log_id"], &json!(1))
+    );
+    author.delete(&format!("/v1/entries/{}", get_string(&deleted, "entry_id")));
+    follower.wait_for_texts("purpose=posts", &["before", "after"]);
+    for log in follower.list_all("/v1/logs", "logs") {
+        assert_eq!(log["closed"], log["log_id"] == log_id);
+    }
+    assert!(
+        follower
+            .run_failing_command(&["close-log", &log_id])
+            .contains("not a public log of this user")
+    );
+}
+
+#[test]
+fn search_and_lookup_cover_entries_that_are_not_indexed() {
+    // A relay indexes only one slice per query.
+    let node = TestNode::start_relay(&[]);
+    let mut expected_ids = Vec::new();
+    for _ in 0..7 {
+        expected_ids.push(get_string(&node.publish_post("春茶 ＴＥＡ"), "entry_id"));
+        let entries = vec![json!({"purpose": "posts", "content": {"text": "other"}}); 1_000];
+        node.post("/v1/entries/batch", json!({"entries": entries}));
+    }
+    node.delete(&format!("/v1/entries/{}", expected_ids.pop().unwrap()));
+    for order in ["oldest", "newest"] {
+        let page = node.get(&format!("/v1/search?q=tea&order={order}"));
+        let entries = page["entries"].as_array().unwrap().iter();
+        assert_eq!(
+            Vec::from_iter(entries.map(|entry| get_string(entry, "entry_id"))),
+            expected_ids
+        );
+        assert!(page["next"].is_null());
+        expected_ids.reverse();
+    }
+}

@@ -88,3 +88,30 @@ test("the page works without peers and keeps a draft while the node restarts", a
   await expect(page.getByRole("banner")).toContainText("Up to date");
   await expect(statusPage.locator(".statistics")).toContainText("Connected1Entries2");
 });
+
+test("the first run links a device or recovers an account", async ({ cluster }) => {
+  const relay = await cluster.startNode("--relay");
+  const phone = await cluster.startNode("--peer", relay.endpoint.listen);
+  await phone.publishEntry("posts", { text: "From the phone" });
+  const { code } = await phone.callApi("POST", "/v1/devices/link-codes", {});
+  const { phrase } = await phone.callApi("GET", "/v1/recovery-phrase");
+  const pages = [];
+  for (const secret of [code, phrase]) {
+    const page = await cluster.openApp(await cluster.startNode("--peer", relay.endpoint.listen));
+    await submitDialog(page, "I already have an account", {
+      "Link code or recovery phrase": ` ${secret.toUpperCase()}`,
+    });
+    await followLinks(page, "Timeline");
+    await expect(page.getByRole("article")).toContainText("From the phone");
+    await expect(page.locator(".notice")).toHaveCount(0);
+    pages.push(page);
+  }
+
+  const [linked, recovered] = pages;
+  const { device_id } = await phone.callApi("GET", "/v1/status");
+  await followLinks(recovered, "Settings", "Devices");
+  await clickButton(recovered.locator("section", { hasText: device_id.slice(0, 8) }), "Revoke");
+  await expect(recovered.getByLabel("devices that it linked (1)")).toBeChecked();
+  await clickButton(recovered.locator("dialog"), "Revoke");
+  await expect(linked.locator(".notice")).toContainText("revoked");
+});

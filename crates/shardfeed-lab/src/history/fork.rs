@@ -23,7 +23,7 @@ impl Driver<'_> {
         let first = self.write_branch("first")?;
         self.wait_for_log(&first["log_id"], &["common", "first"], false)?;
         self.network.kill_nodes(&[AUTHOR])?;
-        // Overwriting keeps the inode and creation time by which a node recognizes a restored copy.
+        // Overwriting all but the lock file keeps the metadata by which a node detects a restore.
         snapshot
             .into_iter()
             .try_for_each(|(path, bytes)| fs::write(path, bytes))?;
@@ -86,7 +86,7 @@ fn read_files(directory: &Path) -> Result<Vec<(PathBuf, Vec<u8>)>> {
     let mut files = Vec::new();
     for entry in fs::read_dir(directory)? {
         let path = entry?.path();
-        if path.is_file() {
+        if path.is_file() && !path.ends_with(shardfeed_store::LOCK_FILE_NAME) {
             files.push((path.clone(), fs::read(path)?));
         }
     }

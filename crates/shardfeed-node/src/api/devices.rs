@@ -4,7 +4,7 @@ use shardfeed_core::{DeviceId, crypto::EncryptionKey, tree::RecoveryPhrase};
 
 use crate::{
     Node, Result,
-    app::identity::{DeviceView, LinkCode},
+    app::identity::{DeviceView, IdentitySource, LinkCode},
 };
 
 impl Node {
@@ -53,6 +53,11 @@ impl Node {
     ) -> Result<Vec<DeviceId>> {
         self.call(move |app| app.revoke_device_with_links(device_id, include_linked))
             .await
+    }
+
+    /// Links or recovers a running device that has stored nothing, and discards its unused user.
+    pub async fn join_user(&self, source: IdentitySource) -> Result<()> {
+        self.call_engine(|engine| engine.join_user(source)).await
     }
 
     /// Makes this device the primary.

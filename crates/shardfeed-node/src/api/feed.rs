@@ -1,12 +1,12 @@
 //! Entries, logs and follows.
 
-use shardfeed_core::UserId;
+use shardfeed_core::{LogId, UserId};
 
 use crate::{
     Node, Result,
     app::feed::{
-        EntryList, EntryQuery, FollowList, ForkList, LogList, LogQuery, NewEntry, PageRequest,
-        PublishedEntry,
+        BranchEntryList, EntryList, EntryQuery, FollowList, ForkList, LogList, LogQuery, NewEntry,
+        PageRequest, PublishedEntry,
     },
 };
 
@@ -34,6 +34,21 @@ impl Node {
     /// Lists the logs that are flagged as forked.
     pub async fn list_forks(&self, page: PageRequest) -> Result<ForkList> {
         self.call(move |app| app.list_forks(&page)).await
+    }
+
+    /// Lists the entries on the branches of a forked log.
+    pub async fn list_branch_entries(
+        &self,
+        log_id: LogId,
+        page: PageRequest,
+    ) -> Result<BranchEntryList> {
+        self.call(move |app| app.list_branch_entries(log_id, &page))
+            .await
+    }
+
+    /// Ends a public log that this device writes, and returns its successor.
+    pub async fn close_log(&self, log_id: LogId) -> Result<LogId> {
+        self.call(move |app| app.close_log(log_id)).await
     }
 
     /// Replicates the `purposes` of a user, or every public purpose if `None`.

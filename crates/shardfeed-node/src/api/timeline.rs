@@ -7,34 +7,54 @@ use crate::app::feed::{
 };
 use crate::{Node, Result};
 
+/// A page of search results ends early once its content reaches this size.
+const SEARCH_PAGE_BYTES_MAX: usize = 8 << 20;
+
 impl Node {
     /// Lists posts or group messages, newest first.
     pub async fn list_timeline(&self, query: TimelineQuery, page: PageRequest) -> Result<Timeline> {
         self.call(move |app| app.list_timeline(&query, &page)).await
     }
 
-    /// Lists the entries that contain every word of `text`. After a large catch-up it first waits
-    /// for the search index.
+    /// Lists the entries that contain every word of `text`. Other calls and sync run between the
+    /// steps of a long scan.
     pub async fn search_entries(
         &self,
         text: String,
         query: EntryQuery,
-        page: PageRequest,
+        mut page: PageRequest,
     ) -> Result<Timeline> {
-        self.complete_search_index().await?;
-        self.call(move |app| app.search_entries(&text, &query, &page))
-            .await
+        let (limit, mut entries) = (page.get_limit()?, Vec::<TimelineEntry>::new());
+        loop {
+            let (text, query) = (text.clone(), query.clone());
+            let Timeline {
+                entries: matches,
+                next,
+            } = self
+                .call(move |app| app.search_entries(&text, &query, &page))
+                .await?;
+            entries.extend(matches);
+            let content_bytes: usize = entries
+                .iter()
+                .map(|item| item.entry.content.get().len())
+                .sum();
+            if next.is_none() || entries.len() == limit || content_bytes >= SEARCH_PAGE_BYTES_MAX {
+                return Ok(Timeline { entries, next });
+            }
+            page = PageRequest {
+                limit: Some(limit - entries.len()),
+                after: next,
+            };
+        }
     }
 
     /// Returns one entry.
     pub async fn get_entry(&self, entry_id: Hash) -> Result<TimelineEntry> {
-        self.complete_search_index().await?;
         self.call(move |app| app.get_entry(entry_id)).await
     }
 
     /// Deletes one of this user's entries on every honest peer.
     pub async fn delete_entry(&self, entry_id: Hash) -> Result<()> {
-        self.complete_search_index().await?;
         self.call(move |app| app.delete_entry(entry_id)).await
     }
 
@@ -51,23 +71,5 @@ impl Node {
     /// Marks every stored message of a group as read.
     pub async fn mark_read(&self, group_id: GroupId) -> Result<()> {
         self.call(move |app| app.mark_read(group_id)).await
-    }
-
-    /// Indexes every entry that has arrived so far. Other calls and sync run between the slices.
-    async fn complete_search_index(&self) -> Result<()> {
-        let mut end_position = None;
-        loop {
-            let slice = self.call(|app| {
-                app.update_search_index()?;
-                Ok((
-                    app.store.read_cursor().position,
-                    app.store.get_term_backlog(),
-                ))
-            });
-            let (position, backlog) = slice.await?;
-            if position - backlog >= position.min(*end_position.get_or_insert(position)) {
-                return Ok(());
-            }
-        }
     }
 }

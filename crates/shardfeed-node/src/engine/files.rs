@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use shardfeed_core::{GroupId, Secret, Topic};
+use shardfeed_core::{GroupId, Secret, Topic, UserId};
 use shardfeed_sync::{
     LinkId, PeerInfo, Priority, TokenBucket,
     files::{FileOutput, FileRouter, RouteId, Scope},
@@ -107,6 +107,20 @@ impl Engine {
             return self.get_group_access(group_id).ok();
         }
         None
+    }
+
+    pub(crate) fn list_relay_links(&self) -> Vec<LinkId> {
+        self.files.relay_links.iter().copied().collect()
+    }
+
+    /// Whether this node is a relay that reaches a device of `author` without another relay.
+    pub(crate) fn is_access_relay(&self, author: UserId) -> bool {
+        self.app.config.is_relay
+            && self
+                .router
+                .iter_scope_links(Scope::Author(author))
+                .chain(self.replicator.list_sharing_links(&Topic::Inbox(author)))
+                .any(|link| !self.files.relay_links.contains(&link))
     }
 
     pub(crate) fn handle_route_command(&mut self, route: RouteId, command: RouteCommand) {

@@ -8,6 +8,7 @@ mod channels;
 mod connections;
 mod dispatch;
 mod files;
+mod identity;
 mod memory;
 mod peers;
 mod status;
@@ -266,12 +267,17 @@ impl Engine {
         if matches!(error, StoreError::Damaged(_)) {
             log_failure("rebuild the store", self.app.rebuild_store());
         }
+        self.reset_protocols(error);
+    }
+
+    /// Closes every link, drops every subscription and schedules a reload of the application.
+    fn reset_protocols(&mut self, reason: &dyn std::fmt::Display) {
         (self.replicator, self.router) = create_protocols(&mut self.app);
         self.router
             .set_forwarding_limit(self.max_forward_bytes_per_hour);
         self.channels = Channels::default();
         for link in self.connections.list_links() {
-            self.remove_connection(link, error);
+            self.remove_connection(link, reason);
         }
         self.app.take_actions();
         self.reload_at = Some(self.app.now + RELOAD_RETRY_INTERVAL);

@@ -333,8 +333,18 @@ impl Driver {
                 }
             }
             Output::Event(event) => {
-                if let Event::Group { group_id } = event {
-                    self.blobs.handle_group_change(group_id);
+                match &event {
+                    Event::Group { group_id } => self.blobs.handle_group_change(*group_id),
+                    Event::AttachmentsDeleted { author, blob_ids } => {
+                        self.blobs.handle_deletion(*author, blob_ids.clone())
+                    }
+                    Event::Entries {
+                        author: Some(author),
+                        ..
+                    } if self.engine.is_access_relay(*author) => {
+                        self.blobs.schedule_prefetch(*author)
+                    }
+                    _ => {}
                 }
                 drop(self.events.send(event));
             }

@@ -3,7 +3,10 @@
 //! The caller extracts the terms, because only it can decrypt group content. A term consists of
 //! lower-case ASCII letters, ASCII digits and non-ASCII characters.
 
-use super::{ContentEntry, EntryFilter, EntryPage, EntryRange};
+use shardfeed_core::Hash;
+
+use super::{ContentEntry, EntryFilter, EntryPage, EntryRange, Order};
+use crate::database::INTEGER_MAX;
 use crate::{Store, StoreError};
 
 impl Store {
@@ -67,6 +70,53 @@ impl Store {
             format!("\"{}\"", escaped_terms.join("\" \"")),
             range.get_start().position,
         );
+        self.select_entries(&source, parameters, range.limit, u64::MAX, |log| {
+            self.compute_shown_length(filter, log)
+        })
+    }
+
+    /// Like [`Self::find_entries_by_terms`], but also lists every entry that is not indexed yet.
+    /// A page that is not the last may be short.
+    pub fn list_search_candidates(
+        &self,
+        terms: &[String],
+        filter: &EntryFilter,
+        range: EntryRange,
+    ) -> Result<EntryPage, StoreError> {
+        let read_page = |is_indexed| {
+            if is_indexed {
+                self.find_entries_by_terms(terms, filter, range)
+            } else {
+                self.find_unindexed_entries(None, filter, range)
+            }
+        };
+        let is_ascending = range.order == Order::OldestFirst;
+        let mut page = read_page(is_ascending)?;
+        match page.items.last() {
+            Some(last) => page.next = Some(last.cursor),
+            None => page = read_page(!is_ascending)?,
+        }
+        Ok(page)
+    }
+
+    /// Scans the visible entries that the term index does not cover, for `entry_id` if it is set.
+    pub fn find_unindexed_entries(
+        &self,
+        entry_id: Option<Hash>,
+        filter: &EntryFilter,
+        range: EntryRange,
+    ) -> Result<EntryPage, StoreError> {
+        let (indexed_position, start) = (self.counters.search_position, range.get_start().position);
+        let (lower_bound, upper_bound) = match range.order {
+            Order::OldestFirst => (indexed_position.max(start), INTEGER_MAX),
+            Order::NewestFirst => (indexed_position, start),
+        };
+        let source = format!(
+            "FROM entries WHERE position > ?1 AND position < ?2 AND order_ms IS NOT NULL
+                 AND (?3 IS NULL OR hash = ?3) ORDER BY position {}",
+            range.order.to_sql().1
+        );
+        let parameters = (lower_bound, upper_bound, entry_id.map(|hash| hash.0));
         self.select_entries(&source, parameters, range.limit, u64::MAX, |log| {
             self.compute_shown_length(filter, log)
         })

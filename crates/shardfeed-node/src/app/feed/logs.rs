@@ -1,6 +1,7 @@
 //! Lists of logs and forks.
 
 use serde::{Deserialize, Serialize};
+use shardfeed_core::tree::KEYRING_PURPOSE;
 use shardfeed_core::{GroupId, LogId, UserId};
 use shardfeed_store::{LogFilter, LogKind as RowKind, LogRow};
 
@@ -56,6 +57,8 @@ pub struct Log {
     pub length: u64,
     /// Whether the author signed two different chains.
     pub forked: bool,
+    /// Whether the author ended it and announced a successor.
+    pub closed: bool,
 }
 
 /// A page of logs.
@@ -101,8 +104,12 @@ impl App {
         let page = self
             .store
             .list_logs(&filter, page.decode_cursor()?, page.get_limit()?)?;
+        let mut logs = Vec::new();
+        for log in &page.items {
+            logs.extend(describe_log(log, self.is_log_closed(log)?));
+        }
         Ok(LogList {
-            logs: page.items.iter().filter_map(describe_log).collect(),
+            logs,
             next: page.next.map(encode_cursor),
         })
     }
@@ -130,7 +137,7 @@ impl App {
     }
 }
 
-fn describe_log(log: &LogRow) -> Option<Log> {
+fn describe_log(log: &LogRow, closed: bool) -> Option<Log> {
     Some(Log {
         log_id: log.head.log_id,
         author: log.author,
@@ -142,9 +149,15 @@ fn describe_log(log: &LogRow) -> Option<Log> {
             RowKind::Membership => LogKind::Membership,
             _ => return None,
         },
-        purpose: log.scope.as_purpose().map(str::to_owned),
+        // The keyring is the only public log whose scope is not its purpose.
+        purpose: log
+            .scope
+            .as_purpose()
+            .or((log.kind == RowKind::Public).then_some(KEYRING_PURPOSE))
+            .map(str::to_owned),
         group_id: log.get_group_id(),
         length: log.get_visible_length(),
         forked: log.fork_sequence.is_some(),
+        closed,
     })
 }

@@ -1,6 +1,9 @@
 //! Publishing, follows and queries.
 
 mod append;
+mod attachments;
+mod branches;
+mod closing;
 mod content;
 mod entries;
 mod follows;
@@ -24,6 +27,7 @@ use shardfeed_core::{Instant, Selection, Topic, UserId};
 use shardfeed_store::EntryCursor;
 
 pub use self::append::PublishedEntry;
+pub use self::branches::{BranchEntry, BranchEntryList};
 pub use self::content::{MAX_CONTENT_BYTES, MAX_CONTENT_DEPTH, Plaintext};
 pub use self::entries::{Entry, EntryList, EntryQuery};
 pub use self::follows::{Follow, FollowList, MAX_FOLLOW_COUNT, MAX_FOLLOW_PURPOSE_COUNT};
@@ -92,6 +96,6 @@ impl App {
         for log_id in self.store.take_new_forks() {
             self.push_action(Action::Emit(Event::Fork { log_id }));
         }
-        Ok(())
+        self.report_deleted_attachments()
     }
 }

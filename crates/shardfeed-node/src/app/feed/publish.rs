@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use serde::Deserialize;
 use serde_json::value::RawValue;
 use shardfeed_core::log::{EntryKind, Tombstone};
-use shardfeed_core::tree::{KEYRING_PURPOSE, LeafSpec, Record, validate_purpose};
+use shardfeed_core::tree::{KEYRING_PURPOSE, Record, validate_purpose};
 use shardfeed_core::{GroupId, Hash};
 
 use super::PublishedEntry;
@@ -118,7 +118,7 @@ impl App {
         self.require_active_device()?;
         let group_id = match audience {
             Audience::Public(purpose) => {
-                let spec = LeafSpec::for_purpose(&parse_purpose(purpose)?);
+                let spec = self.get_public_spec(&parse_purpose(purpose)?)?;
                 return self.append_entries(&spec, EntryKind::Content, contents);
             }
             Audience::Group(group_id) if Some(*group_id) == self.get_own_devices_group_id() => {
@@ -149,7 +149,7 @@ impl App {
         }
         let spec = match item.log.get_group_id() {
             Some(group_id) => self.seal_group_content(group_id, &[])?.0,
-            None => LeafSpec::for_purpose(item.log.scope.as_purpose().unwrap_or_default()),
+            None => self.get_public_spec(item.log.scope.as_purpose().unwrap_or_default())?,
         };
         let tombstone = Tombstone {
             log_id: item.log.head.log_id,

@@ -26,8 +26,8 @@ pub struct SearchQuery {
 impl App {
     /// Lists the entries that contain every word of `text`, in the order of their arrival.
     ///
-    /// After a large catch-up, call [`App::update_search_index`] until it returns `true` to
-    /// include the entries that background indexing has not reached.
+    /// Entries that background indexing has not reached are scanned. One call examines a bounded
+    /// number of entries, so a page can be short or empty and still have a `next` cursor.
     pub fn search_entries(
         &mut self,
         text: &str,
@@ -42,12 +42,14 @@ impl App {
             .collect();
         let stride = terms.len().div_ceil(QUERY_TERM_COUNT_MAX);
         let terms: Vec<_> = terms.into_iter().step_by(stride).collect();
-        self.update_search_index()?;
+        if range.after.is_none() {
+            self.feed.has_served_stale_counts |= !self.update_search_index()?;
+        }
         self.reindex_sealed_entries()?;
         let filter = self.create_entry_filter(query);
         let matches = self.scan_entries(
             range,
-            |store, range| store.find_entries_by_terms(&terms, &filter, range),
+            |store, range| store.list_search_candidates(&terms, &filter, range),
             |entry| contains_words(entry, &words),
         )?;
         self.annotate_page(matches)

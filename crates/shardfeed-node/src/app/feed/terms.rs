@@ -39,6 +39,20 @@ pub(super) fn read_reference(content: &Value, field: &str) -> Option<Hash> {
 
 /// Folds letter case, full-width forms and other compatibility forms.
 pub(super) fn normalize_text(text: &str) -> String {
+    // A unified ideograph has no other form and composes with nothing, so it needs no lookup.
+    let is_ideograph = |character: char| ('\u{4E00}'..='\u{9FFF}').contains(&character);
+    let mut normalized = String::with_capacity(text.len());
+    for segment in text.split_inclusive(is_ideograph) {
+        let prefix = segment.strip_suffix(is_ideograph).unwrap_or(segment);
+        if !prefix.is_empty() {
+            normalized.push_str(&fold_characters(prefix));
+        }
+        normalized.push_str(&segment[prefix.len()..]);
+    }
+    normalized
+}
+
+fn fold_characters(text: &str) -> String {
     if text.is_ascii() {
         return text.to_ascii_lowercase();
     }
@@ -126,6 +140,7 @@ mod tests {
     #[test]
     fn case_and_width_are_folded() {
         assert_eq!(normalize_text("ＴＥＡ　１２３，Straße"), "tea 123,strasse");
+        assert_eq!(normalize_text("茶Ａ叶片e\u{301}⼭"), "茶a叶片é山");
     }
 
     #[test]

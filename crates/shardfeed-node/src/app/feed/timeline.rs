@@ -82,7 +82,7 @@ impl App {
         self.annotate_page(page)
     }
 
-    /// Returns the entry with `entry_id`. Like a search, it uses the search index.
+    /// Returns the entry with `entry_id`.
     pub fn get_entry(&mut self, entry_id: Hash) -> Result<TimelineEntry> {
         let item = self.find_entry(entry_id)?;
         let entry = self
@@ -93,19 +93,20 @@ impl App {
     }
 
     pub(super) fn find_entry(&mut self, entry_id: Hash) -> Result<ContentEntry> {
-        let is_index_complete = self.update_search_index()?;
+        self.feed.has_served_stale_counts |= !self.update_search_index()?;
         let filter = self.create_entry_filter(&EntryQuery::default());
-        let candidates = self.list_related(Relation::Identity, entry_id, &filter)?;
-        match candidates
-            .into_iter()
-            .find(|item| item.entry.hash == entry_id)
-        {
-            Some(item) => Ok(item),
-            None if is_index_complete => Err(create_missing_error(entry_id)),
-            None => Err(Error::Conflict(format!(
-                "entry {entry_id} is not indexed yet; try again later"
-            ))),
+        let indexed = self.list_related(Relation::Identity, entry_id, &filter)?;
+        if let Some(item) = indexed.into_iter().find(|item| item.entry.hash == entry_id) {
+            return Ok(item);
         }
+        let range = EntryRange::new(Order::NewestFirst, 1);
+        let mut unindexed = self
+            .store
+            .find_unindexed_entries(Some(entry_id), &filter, range)?;
+        unindexed
+            .items
+            .pop()
+            .ok_or_else(|| create_missing_error(entry_id))
     }
 
     /// Selects the entries of `group_id`, or the public entries of `purpose` if there is no group.

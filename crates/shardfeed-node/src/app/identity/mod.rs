@@ -6,6 +6,7 @@
 
 mod devices;
 mod generation;
+mod joining;
 mod keyring;
 mod link_code;
 mod pairing;

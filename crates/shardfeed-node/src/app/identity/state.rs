@@ -162,7 +162,7 @@ impl IdentityRecord {
         )
     }
 
-    fn create(source: &IdentitySource, incarnation: u64, rng: &mut SeededRng) -> Self {
+    pub(super) fn create(source: &IdentitySource, incarnation: u64, rng: &mut SeededRng) -> Self {
         let (device, generation) = match source {
             IdentitySource::Provisioned(identity) => (identity.device.clone(), identity.generation),
             _ => (DeviceKeys::generate(rng), rng.next_u64()),

@@ -24,7 +24,9 @@ const MIN_WINDOW: usize = 2;
 
 pub(super) struct Fetcher {
     service: Arc<BlobService>,
-    location: BlobLocation,
+    pub(super) location: BlobLocation,
+    /// Whether queries go only toward the author's devices.
+    is_restricted: bool,
     transfer: Option<Transfer>,
     search_timeout: Duration,
 }
@@ -42,9 +44,16 @@ impl Fetcher {
         Self {
             service,
             location,
+            is_restricted: false,
             transfer: None,
             search_timeout: INITIAL_SEARCH_TIMEOUT,
         }
+    }
+
+    /// Disables broadcasts and queries to relays.
+    pub(super) fn restrict_to_devices(mut self) -> Self {
+        self.is_restricted = true;
+        self
     }
 
     /// Whether the next response is `block`.
@@ -108,8 +117,15 @@ impl Fetcher {
         blob_id: BlobId,
         block: Block,
         unanswered_count: u32,
-        excluded_links: Vec<LinkId>,
+        mut excluded_links: Vec<LinkId>,
     ) -> Result<Route> {
+        if self.is_restricted {
+            excluded_links.extend(
+                self.service
+                    .call_engine(|engine| Ok(engine.list_relay_links()))
+                    .await?,
+            );
+        }
         let mut route = Route::register(self.service.clone(), RouteId(rand::random()));
         let scope = match (self.location.group_id, self.location.author) {
             (Some(group_id), _) => {
@@ -120,7 +136,9 @@ impl Fetcher {
                 route.set_group_key(&access.key);
                 access.scope
             }
-            (None, Some(author)) if unanswered_count.is_multiple_of(2) => Scope::Author(author),
+            (None, Some(author)) if self.is_restricted || unanswered_count.is_multiple_of(2) => {
+                Scope::Author(author)
+            }
             (None, _) => Scope::Broadcast,
         };
         let body = route.encode_body(&(blob_id, block), &[]);

@@ -1,8 +1,10 @@
 //! Uploading, fetching and serving files. Each transfer is a task with its own disk access; the
 //! engine only routes its messages.
 
+mod cleanup;
 mod fetch;
 mod local;
+mod prefetch;
 mod reader;
 mod route;
 mod serve;
@@ -11,6 +13,7 @@ mod writer;
 use std::{
     collections::BTreeMap,
     sync::{Arc, Mutex, MutexGuard, PoisonError},
+    time::SystemTime,
 };
 
 use serde::Deserialize;
@@ -19,10 +22,10 @@ use shardfeed_store::BlobStore;
 use shardfeed_sync::files::{RouteEvent, RouteId};
 use tokio::sync::mpsc;
 
-use self::route::Route;
+use self::{fetch::Fetcher, prefetch::Prefetcher, route::Route};
 pub use self::{reader::BlobReader, writer::BlobWriter};
 use super::driver::{Request, run_blocking, submit_call};
-use crate::{Error, Node, Result, app::groups::GroupState, engine::Engine};
+use crate::{App, Error, Node, Result, app::groups::GroupState, engine::Engine};
 
 /// The default of [`NodeConfig::blob_cache_bytes`](crate::NodeConfig::blob_cache_bytes).
 pub const DEFAULT_BLOB_CACHE_BYTES: u64 = 2 << 30;
@@ -71,7 +74,12 @@ impl Node {
                 "blob {blob_id} is not a file of group {group_id}"
             )));
         }
-        BlobReader::open(&self.blobs, blob_id, location).await
+        BlobReader::open(
+            &self.blobs,
+            blob_id,
+            Fetcher::new(self.blobs.clone(), location),
+        )
+        .await
     }
 
     /// Deletes this device's copy of a file. Copies that peers have fetched remain.
@@ -96,6 +104,7 @@ impl Node {
 pub(crate) struct BlobService {
     store: Arc<BlobStore>,
     is_relay: bool,
+    prefetcher: Prefetcher,
     /// Weak, so that a transfer does not keep the node running.
     requests: mpsc::WeakSender<Request>,
     routes: Mutex<BTreeMap<RouteId, mpsc::Sender<RouteEvent>>>,
@@ -110,6 +119,7 @@ impl BlobService {
         Arc::new(Self {
             store: Arc::new(store),
             is_relay,
+            prefetcher: Prefetcher::new(),
             requests,
             routes: Mutex::default(),
         })
@@ -150,15 +160,25 @@ impl BlobService {
     pub(super) fn handle_group_change(self: &Arc<Self>, group_id: GroupId) {
         let service = self.clone();
         tokio::spawn(async move {
-            let group = service
-                .call_engine(move |engine| engine.call(|app| app.get_group(group_id)))
-                .await;
+            let group = service.call_app(move |app| app.get_group(group_id)).await;
             if group.is_ok_and(|group| group.state == GroupState::Left)
                 && let Ok(Err(error)) = service
                     .call_store(move |store| store.evict_group(group_id))
                     .await
             {
                 tracing::warn!(%error, "cannot evict the files of a group");
+            }
+        });
+    }
+
+    /// Deletes the files of a deleted entry.
+    pub(super) fn handle_deletion(self: &Arc<Self>, author: UserId, blob_ids: Vec<BlobId>) {
+        let deletion = self
+            .clone()
+            .delete_attachments(author, blob_ids, SystemTime::now());
+        tokio::spawn(async {
+            if let Err(error) = deletion.await {
+                tracing::warn!(%error, "cannot delete the files of a deleted entry");
             }
         });
     }
@@ -173,6 +193,13 @@ impl BlobService {
         operation: impl FnOnce(&mut Engine) -> Result<T> + Send + 'static,
     ) -> Result<T> {
         submit_call(&self.requests.upgrade().ok_or(Error::Stopped)?, operation).await
+    }
+
+    async fn call_app<T: Send + 'static>(
+        &self,
+        operation: impl FnOnce(&mut App) -> Result<T> + Send + 'static,
+    ) -> Result<T> {
+        self.call_engine(|engine| engine.call(operation)).await
     }
 
     fn lock_routes(&self) -> MutexGuard<'_, BTreeMap<RouteId, mpsc::Sender<RouteEvent>>> {

@@ -8,7 +8,7 @@ use shardfeed_core::{
 };
 use shardfeed_sync::files::MAX_WINDOW;
 
-use super::{BlobLocation, BlobService, fetch::Fetcher, local::LocalBlob};
+use super::{BlobService, fetch::Fetcher, local::LocalBlob};
 use crate::Result;
 
 /// Reads one file in constant memory. It returns only verified bytes.
@@ -23,12 +23,12 @@ impl BlobReader {
     pub(super) async fn open(
         service: &Arc<BlobService>,
         blob_id: BlobId,
-        location: BlobLocation,
+        fetcher: Fetcher,
     ) -> Result<Self> {
-        let blob = LocalBlob::new(service.clone(), blob_id, location.group_id);
+        let blob = LocalBlob::new(service.clone(), blob_id, fetcher.location.group_id);
         let mut reader = Self {
             blob,
-            fetcher: Fetcher::new(service.clone(), location),
+            fetcher,
             range: 0..0,
         };
         reader.read_block(&[Block::Header]).await?;

@@ -62,8 +62,10 @@ export default {
   errorUnreachable: "Shardfeed is not running on this device. Start it and try again.",
   errorWrongWord: "That is not word {number}. Check what you wrote down.",
   excludeHint: "They keep what they have already received, but cannot read later messages.",
+  existingUser: "I already have an account",
   existingUserHint:
-    "Already have an account? Start Shardfeed in a new data directory with “--link CODE” or “--recover-file FILE” instead.",
+    "Enter a code from Settings, “Devices” on your primary device. If that device is lost, enter your recovery phrase. Then connect to your relay or another device.",
+  existingUserSecret: "Link code or recovery phrase",
   follow: "Follow",
   following: "People you follow",
   forkDetail:
@@ -88,7 +90,7 @@ export default {
   likes: "Like ({count})",
   linkDevice: "Link a device",
   linkDeviceHint:
-    "On the new device, run “shardfeed run --link CODE” while both are connected. The code works once and gives full access to your account, so show it to nobody else.",
+    "On the new device, choose “I already have an account” and enter this code while both are connected. The code works once and gives full access to your account, so show it to nobody else.",
   logCount: "Logs",
   memberCount: "Members: {count}",
   members: "Members",
@@ -126,6 +128,7 @@ export default {
   reply: "Reply",
   requestedMirror: "asks this node to be a mirror",
   revoke: "Revoke",
+  revokeLinked: "Also revoke the devices that it linked ({count}). A thief may have added one.",
   revokeHint:
     "The device gets no further group messages, and what it writes from now on is hidden. This cannot be undone.",
   role_admin: "Admin",

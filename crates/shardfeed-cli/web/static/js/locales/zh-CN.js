@@ -62,8 +62,10 @@ const messages = {
   errorUnreachable: "Shardfeed 未在本设备上运行。请启动后重试。",
   errorWrongWord: "这不是第 {number} 个词，请核对你抄写的内容。",
   excludeHint: "对方仍保留已收到的内容，但无法阅读之后的消息。",
+  existingUser: "我已有账号",
   existingUserHint:
-    "已有账号？请改用“--link 关联码”或“--recover-file 文件”，在新的数据目录中启动 Shardfeed。",
+    "请输入主设备“设置 > 设备”中的关联码。如果主设备已丢失，请输入助记词。然后连接中继站或其他设备。",
+  existingUserSecret: "关联码或助记词",
   follow: "关注",
   following: "我关注的人",
   forkDetail:
@@ -86,7 +88,7 @@ const messages = {
   likes: "赞（{count}）",
   linkDevice: "关联新设备",
   linkDeviceHint:
-    "保持两台设备连通，在新设备上运行“shardfeed run --link 关联码”。关联码只能使用一次，可完全访问你的账号，请勿给他人看。",
+    "保持两台设备连通，在新设备上选择“我已有账号”并输入此关联码。关联码只能使用一次，可完全访问你的账号，请勿给他人看。",
   logCount: "日志",
   memberCount: "{count} 位成员",
   members: "成员",
@@ -124,6 +126,7 @@ const messages = {
   requestedMirror: "请求本机担任镜像",
   revoke: "吊销",
   revokeHint: "该设备将无法再收到群消息，它此后写的内容也不会显示。此操作无法撤销。",
+  revokeLinked: "同时吊销由它关联的 {count} 台设备。其中可能有盗用者添加的设备。",
   role_admin: "管理员",
   role_member: "成员",
   role_mirror: "镜像：保管消息，无法阅读",

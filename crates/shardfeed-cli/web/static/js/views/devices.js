@@ -3,7 +3,8 @@
 import { fetchList, sendJson } from "../api.js";
 import { createCodeDisplay } from "../components/codes.js";
 import { createButton, createField } from "../components/controls.js";
-import { createConfirmButton, showDialog, showFormDialog } from "../components/dialog.js";
+import { showDialog, showFormDialog } from "../components/dialog.js";
+import { createJoinButton } from "../components/join.js";
 import { createList } from "../components/list.js";
 import { createContainer, createElement, createHint, createSection } from "../dom.js";
 import { translate } from "../i18n.js";
@@ -19,7 +20,7 @@ export function createDevicesView() {
   return {
     title: translate("devices"),
     parentHash: "#/settings",
-    children: [linkButton, element],
+    children: [status.is_linked ? linkButton : createJoinButton(), element],
     refresh,
   };
 }
@@ -30,6 +31,23 @@ async function showLinkDialog() {
     translate("linkDevice"),
     createHint(translate("linkDeviceHint")),
     createCodeDisplay(code),
+  );
+}
+
+/** @param {string} deviceId */
+async function showRevokeDialog(deviceId) {
+  const { items } = await fetchList("/v1/devices", "devices");
+  const count = items.filter(
+    (device) => device.linked_by === deviceId && device.state === "live" && !device.is_local,
+  ).length;
+  const checkbox = createElement("input", { type: "checkbox", checked: count > 0 });
+  const children = [
+    createElement("p", {}, translate("revokeHint")),
+    count > 0 &&
+      createElement("label", { class: "row" }, checkbox, translate("revokeLinked", { count })),
+  ];
+  showFormDialog(translate("revoke"), translate("revoke"), children, () =>
+    sendChange("DELETE", `/v1/devices/${deviceId}?include_linked=${checkbox.checked}`),
   );
 }
 
@@ -60,9 +78,7 @@ function createDeviceCard({ device_id, name, state, is_primary }) {
         "row actions",
         createButton(translate("rename"), showRenameDialog),
         !isCurrent &&
-          createConfirmButton(translate("revoke"), translate("revokeHint"), () =>
-            sendChange("DELETE", path),
-          ),
+          createButton(translate("revoke"), () => showRevokeDialog(device_id), "danger"),
       ),
   );
 }

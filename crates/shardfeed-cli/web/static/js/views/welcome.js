@@ -1,6 +1,7 @@
 /** Screens outside the navigation shell: the first run, and a page without access to the node. */
 
 import { createButton, createField, createForm } from "../components/controls.js";
+import { createJoinButton } from "../components/join.js";
 import { createElement, createHint, setChildren } from "../dom.js";
 import { toggleLanguage, translate } from "../i18n.js";
 import { sendChange } from "../session.js";
@@ -35,6 +36,6 @@ export function promptForName() {
       );
     });
     form.append(field.element, createHint(translate("profileHint")), submitButton);
-    showStandaloneScreen(translate("welcome"), form, createHint(translate("existingUserHint")));
+    showStandaloneScreen(translate("welcome"), form, createJoinButton());
   });
 }

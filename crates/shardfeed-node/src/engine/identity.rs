@@ -1,0 +1,15 @@
+//! Changing the user of a running device.
+
+use super::Engine;
+use crate::Result;
+use crate::app::identity::IdentitySource;
+
+impl Engine {
+    /// Replaces this device's unused user by the one that `source` names, and redials its peers.
+    /// As after [`Self::call`], the change is durable once the next step has succeeded.
+    pub fn join_user(&mut self, source: IdentitySource) -> Result<()> {
+        self.call(|app| app.replace_identity(&source))?;
+        self.reset_protocols(&"the device is joining another user");
+        self.reload_if_stale()
+    }
+}
