@@ -1,15 +1,16 @@
 //! The owner of all sessions of a node.
 
+mod subscriptions;
+
 use std::collections::{BTreeMap, BTreeSet};
-use std::sync::Arc;
 
 use shardfeed_core::replica::{Replica, TopicChange};
-use shardfeed_core::{Hash, Instant, Secret, SeededRng, Subscription, Topic};
+use shardfeed_core::{Hash, Instant, SeededRng, Subscription, Topic};
 
 use super::advertise::CommittedChange;
 use super::fetch::FetchAction;
 use super::limits::{MAX_UNPINNED_RELAY_SESSIONS, check_limit};
-use super::node::{LocalService, LocalTopic, NodeState, ServiceId, Timer};
+use super::node::{NodeState, Timer};
 use super::state::{Session, SessionKind};
 use super::{ReplicatorConfig, ReplicatorEvent, SessionError, SessionId, SyncCounters};
 use crate::{CircuitId, LinkId, MemoryUsage, PeerInfo, Priority, Role};
@@ -42,81 +43,6 @@ impl Replicator {
             circuits: BTreeSet::new(),
             ready: BTreeSet::new(),
         }
-    }
-
-    /// Replicates `subscription`, replacing an earlier one of the same topic. A private topic is
-    /// shared only with neighbours that prove possession of `key`; transfers under a replaced key
-    /// stop at once.
-    pub fn subscribe(&mut self, now: Instant, subscription: Subscription, key: Option<Secret>) {
-        let topic = subscription.topic;
-        let local = LocalTopic {
-            subscription: Arc::new(subscription),
-            key,
-        };
-        if self.node.topics.get(&topic) == Some(&local) {
-            return;
-        }
-        self.unsubscribe(now, &topic);
-        self.node.topics.insert(topic, local);
-        for link in self.list_links(&topic) {
-            let shared = self.sessions[&SessionId::Link(link)].find_topic(&self.node, &topic);
-            let is_shared =
-                shared.is_some_and(|shared| self.node.is_covered_by(&shared.subscription));
-            self.node.events.push_back(ReplicatorEvent::Shared {
-                link,
-                topic,
-                is_shared,
-            });
-        }
-    }
-
-    /// Stops replicating `topic` on links. The caller closes the topic's circuits.
-    pub fn unsubscribe(&mut self, now: Instant, topic: &Topic) {
-        self.node.now = now;
-        if !self.node.is_implicit_topic(topic) {
-            self.update_links(|session, node, link| {
-                session.is_table_stale = true;
-                if let Some(slot) = node.index.find_slot(topic, link) {
-                    session.close_slot(node, slot);
-                }
-            });
-        }
-        self.node.topics.remove(topic);
-        if self.node.fetches.is_deferred(topic) {
-            self.set_distant_claim(now, *topic, None);
-        }
-    }
-
-    /// Sets the digest that is compared with each neighbour that also holds `key`.
-    pub fn set_service(&mut self, now: Instant, key: Secret, digest: Hash) {
-        self.node.now = now;
-        let id = compute_service_id(&key);
-        match self.node.services.insert(id, LocalService { key, digest }) {
-            Some(previous) if previous.digest == digest => {}
-            Some(_) => {
-                self.update_links(|session, node, _| session.handle_local_service_change(node, id))
-            }
-            None => self.update_links(|session, _, _| session.is_table_stale = true),
-        }
-    }
-
-    /// Stops comparing the service with this `key`.
-    pub fn remove_service(&mut self, now: Instant, key: &Secret) {
-        self.node.now = now;
-        let id = compute_service_id(key);
-        self.node.services.remove(&id);
-        self.update_links(|session, node, _| {
-            session.is_table_stale = true;
-            if let Some(slot) = session.find_service_slot(&id) {
-                session.close_slot(node, slot);
-            }
-        });
-    }
-
-    /// Pulls again what the replica refused. Call it after a quota or block list was relaxed.
-    pub fn retry_refused(&mut self, now: Instant) {
-        self.node.now = now;
-        self.update_links(|session, _, _| session.retry_declined());
     }
 
     /// Starts the session with a neighbour, resuming from the state saved for `peer.key`.
@@ -378,15 +304,6 @@ impl Replicator {
             .collect()
     }
 
-    fn update_links(&mut self, mut update: impl FnMut(&mut Session, &mut NodeState, LinkId)) {
-        for (id, session) in &mut self.sessions {
-            let SessionId::Link(link) = *id else { break };
-            update(session, &mut self.node, link);
-            self.ready.insert(*id);
-        }
-        self.apply_fetch_actions();
-    }
-
     /// Runs `operation` on the session if it exists, and removes the session if that fails.
     fn run_session<T>(
         &mut self,
@@ -479,8 +396,4 @@ impl Replicator {
             self.ready.insert(id);
         }
     }
-}
-
-fn compute_service_id(key: &Secret) -> ServiceId {
-    key.compute_mac("session service id", &[])
 }

@@ -1,0 +1,101 @@
+//! Changes to the topics and services that a node replicates.
+
+use std::sync::Arc;
+
+use shardfeed_core::{Hash, Instant, Secret, Subscription, Topic};
+
+use super::Replicator;
+use crate::LinkId;
+use crate::session::node::{LocalService, LocalTopic, NodeState, ServiceId};
+use crate::session::state::Session;
+use crate::session::{ReplicatorEvent, SessionId};
+
+impl Replicator {
+    /// Replicates `subscription`, replacing an earlier one of the same topic. A private topic is
+    /// shared only with neighbours that prove possession of `key`; transfers under a replaced key
+    /// stop at once.
+    pub fn subscribe(&mut self, now: Instant, subscription: Subscription, key: Option<Secret>) {
+        let topic = subscription.topic;
+        let local = LocalTopic {
+            subscription: Arc::new(subscription),
+            key,
+        };
+        if self.node.topics.get(&topic) == Some(&local) {
+            return;
+        }
+        self.unsubscribe(now, &topic);
+        self.node.topics.insert(topic, local);
+        for link in self.list_links(&topic) {
+            let shared = self.sessions[&SessionId::Link(link)].find_topic(&self.node, &topic);
+            let is_shared =
+                shared.is_some_and(|shared| self.node.is_covered_by(&shared.subscription));
+            self.node.events.push_back(ReplicatorEvent::Shared {
+                link,
+                topic,
+                is_shared,
+            });
+        }
+    }
+
+    /// Stops replicating `topic` on links. The caller closes the topic's circuits.
+    pub fn unsubscribe(&mut self, now: Instant, topic: &Topic) {
+        self.node.now = now;
+        if !self.node.is_implicit_topic(topic) {
+            self.update_links(|session, node, link| {
+                session.is_table_stale = true;
+                if let Some(slot) = node.index.find_slot(topic, link) {
+                    session.close_slot(node, slot);
+                }
+            });
+        }
+        self.node.topics.remove(topic);
+        if self.node.fetches.is_deferred(topic) {
+            self.set_distant_claim(now, *topic, None);
+        }
+    }
+
+    /// Sets the digest that is compared with each neighbour that also holds `key`.
+    pub fn set_service(&mut self, now: Instant, key: Secret, digest: Hash) {
+        self.node.now = now;
+        let id = compute_service_id(&key);
+        match self.node.services.insert(id, LocalService { key, digest }) {
+            Some(previous) if previous.digest == digest => {}
+            Some(_) => {
+                self.update_links(|session, node, _| session.handle_local_service_change(node, id))
+            }
+            None => self.update_links(|session, _, _| session.is_table_stale = true),
+        }
+    }
+
+    /// Stops comparing the service with this `key`.
+    pub fn remove_service(&mut self, now: Instant, key: &Secret) {
+        self.node.now = now;
+        let id = compute_service_id(key);
+        self.node.services.remove(&id);
+        self.update_links(|session, node, _| {
+            session.is_table_stale = true;
+            if let Some(slot) = session.find_service_slot(&id) {
+                session.close_slot(node, slot);
+            }
+        });
+    }
+
+    /// Pulls again what the replica refused. Call it after a quota or block list was relaxed.
+    pub fn retry_refused(&mut self, now: Instant) {
+        self.node.now = now;
+        self.update_links(|session, _, _| session.retry_declined());
+    }
+
+    fn update_links(&mut self, mut update: impl FnMut(&mut Session, &mut NodeState, LinkId)) {
+        for (id, session) in &mut self.sessions {
+            let SessionId::Link(link) = *id else { break };
+            update(session, &mut self.node, link);
+            self.ready.insert(*id);
+        }
+        self.apply_fetch_actions();
+    }
+}
+
+fn compute_service_id(key: &Secret) -> ServiceId {
+    key.compute_mac("session service id", &[])
+}
