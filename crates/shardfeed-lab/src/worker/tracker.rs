@@ -171,11 +171,12 @@ impl Tracker {
 
     fn check_deadline(&mut self, entry: EntryIndex, source: NodeIndex, arrival_s: f64) {
         let planned = self.plan.traffic.get_entry(entry);
-        let available_s = planned.time_s.max(
-            self.plan
-                .find_subscription_time(self.node, planned)
-                .unwrap_or(0.0),
-        );
+        let subscribed_s = self.plan.find_subscription_time(self.node, planned);
+        let available_s = planned.time_s.max(subscribed_s.unwrap_or(0.0));
+        // Only a joined group's entries wait for its history, and only until that has arrived.
+        let remaining_history_s = subscribed_s
+            .filter(|_| matches!(planned.target, Target::Group(_)))
+            .map_or(0.0, |time_s| time_s + self.joined_history_s - available_s);
         // The backlog of a refill may exceed what its link carries before the deadline.
         if self.refill_start_s.is_none()
             && arrival_s > available_s + DELIVERY_DEADLINE_S
@@ -183,7 +184,7 @@ impl Tracker {
                 self.plan
                     .reachability
                     .find_lasting_path(source, self.node, available_s)
-            && arrival_s > path_start_s + DELIVERY_DEADLINE_S.max(self.joined_history_s)
+            && arrival_s > path_start_s + DELIVERY_DEADLINE_S.max(remaining_history_s)
         {
             self.late_delivery = Some(LateDelivery {
                 node: self.node,
