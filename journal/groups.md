@@ -13,7 +13,7 @@ Except where a commit or a figure is named, the options below were rejected by a
 | Option | Outcome |
 |---|---|
 | Replay in one total order; a removed author loses authority from that position | An excluded admin names old predecessors and sorts before its own exclusion. |
-| Apply removals by seniority and reject any that voids an accepted one | A senior admin escapes exclusion by concurrently removing any third member. Now a test. |
+| Apply removals by seniority and reject any that voids an accepted one | A senior admin escapes exclusion by concurrently removing any third member. |
 | Accept unopposed removals first; use seniority only inside a cycle | Chosen. It costs one replay per removal that cuts a held operation, and most cut none. |
 
 Property tests found two errors in the chosen design.
@@ -23,8 +23,8 @@ Property tests found two errors in the chosen design.
   round, and the removal then counted without its cut-offs, so the removed member could start a safe epoch. It took 5,614 cases to appear, far
   beyond the 256 that CI runs, and is now a fixed test. `PROPTEST_CASES=30000 cargo test -p shardfeed-core group` passes.
 
-Seniority has a price: an admin excluded by a junior one can claim afterwards to have excluded the junior concurrently. Forbidding juniors to exclude
-seniors would close that, but would leave no way to remove a founder who has lost the recovery phrase.
+At first any admin could exclude any other. A senior admin could then overturn a junior's exclusion at any later time, by claiming to have excluded the junior
+concurrently; nothing in the graph tells that from a real partition. Juniors can no longer exclude seniors. The price is that a founder cannot be removed.
 
 ## Which epoch is safe
 
@@ -36,8 +36,17 @@ also hand over void epochs under which honest members wrote. The wrapping was dr
 
 ## Who proves its identity first
 
-The starting design had the side that is behind go first. Either side can claim to be ahead, so the order protects nobody and costs a round trip
-on each join. Both now send their proof at once.
+The first version had both sides send their proof at once, because either can claim to be ahead. Anyone who saw an invite code could then list the members that
+came online. Sides now prove which epoch keys they hold before anyone names itself. A joiner still goes first, so a join has no extra round trip.
+
+That stops holders of a code, but not a modified client of a former member. After a rekey on both sides of a partition, two honest members share only an old key,
+exactly as a member and a former member do, and one of them must go first.
+
+| Option for that case | Why not |
+|---|---|
+| Refuse | The partition never merges. |
+| Seal the identity to every device on the roster | One HPKE operation per device and session, and two members added on different sides still cannot meet, which breaks P4. |
+| Show a signed `StartEpoch` that the peer lacks | It names that epoch's author instead, and fails if each side's author is unknown to the other. |
 
 ## Joining when the inviter never syncs
 
@@ -61,6 +70,21 @@ Keeping the control channel open permanently would also have worked, but a forme
 
 A later test found that joiners all had one control digest. A forwarder that had backed off from a refused stranger treated the real invitee as the same case, and the join
 missed 60 s. A non-member's digest now includes its device id, and a joiner never becomes a forwarder's reference digest.
+
+## What a reading of the code found
+
+None of these appeared in random histories, whose users had one device and an unmodified client.
+
+| Fault | Fix |
+|---|---|
+| A founder that left on a recovered or outdated device named cut-offs without its other device's operations, which removed the members that it had added | The departure is appended after a member's membership logs arrive, and hides no message |
+| A leaver could replace its departure by a backdated one with later cut-offs | Departures do not cut each other, so the earliest cut-off applies |
+| A leaver could start the next safe epoch itself and keep reading | An epoch is safe only while its author is on the roster |
+| A device linked by a stolen primary kept its authority, got keys in bundles and could invite other users | Devices need confirmation after such a revocation. The certificate stored beside each log could not be used: members hold different ones, so rosters would differ. |
+| A stolen device could copy the public certificate of its revoker's later retirement, and cut the revocation with it | Only the signer of a certificate names cut-offs |
+| A device revoked while its user was only invited could join later | The revocation is queued for groups in every state |
+
+Simulation seed 16142 showed that a member on the other branch of a fork hid the whole log until the fork proof arrived. It now hides from the cut-off on.
 
 ## Join time
 

@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use super::{Author, Membership, Role};
+use super::{Author, Membership, Role, Roster, Standing};
 use crate::codec::encode_value;
 use crate::crypto::compute_hash;
 use crate::tree::{AuthorityProof, TreeError};
@@ -47,6 +47,20 @@ impl Attestation {
             user_id: self.proof.certificate.root_entry.user_id,
             admission: self.signer_admission,
         }
+    }
+
+    /// Whether `roster` revokes the signing device, or the primary that certified it and nothing
+    /// else confirms the device.
+    pub fn is_signer_barred(&self, roster: &Roster) -> bool {
+        let certificate = &self.proof.certificate;
+        let signer = Author {
+            membership: self.get_signer(),
+            device_id: certificate.proof.device_id(),
+        };
+        let user_id = signer.membership.user_id;
+        roster.get_device_standing(&user_id, &signer.device_id) == Standing::Revoked
+            || roster.is_device_barred(&signer)
+                && !roster.is_certifier_trusted(user_id, certificate.into())
     }
 
     /// Verifies the signature and returns the signer. The roster decides whether the signer had

@@ -137,6 +137,26 @@ mod tests {
     }
 
     #[test]
+    fn envelope_omits_devices_beyond_the_limit() {
+        let rng = &mut SeededRng::seed_from_u64(3);
+        let keys = [(); MAX_ENVELOPE_RECIPIENTS + 1]
+            .map(|()| DecryptionKey::from_secret(&Secret::generate(rng)));
+        let envelope = Envelope {
+            invitation: create_invitation("a"),
+            keys: Vec::new(),
+        };
+        let sealed = envelope.seal(
+            &INVITEE,
+            keys.iter().map(DecryptionKey::encryption_key),
+            rng,
+        );
+        let first_omitted = keys
+            .iter()
+            .position(|key| Envelope::open(&INVITEE, key, &sealed).is_none());
+        assert_eq!(first_omitted, Some(MAX_ENVELOPE_RECIPIENTS));
+    }
+
+    #[test]
     fn invitation_is_bound_to_its_group_and_invitee() {
         let invitation = Invitation::parse_code(&create_invitation("a").encode_code()).unwrap();
         assert_eq!(

@@ -2,11 +2,13 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use super::confirmation::Confirmations;
 use super::{
-    Attestation, Author, Claim, CutOff, EpochId, Membership, Operation, OperationBody,
+    Attestation, Author, Certifier, Claim, CutOff, EpochId, Membership, Operation, OperationBody,
     OperationError, Role,
 };
 use crate::crypto::EncryptionKey;
+use crate::tree::{DeviceCertificate, DeviceStatus};
 use crate::{DeviceId, GroupId, Hash, LogId, UserId};
 
 /// The log entry that holds an operation.
@@ -22,6 +24,66 @@ pub struct OperationSource {
     pub sequence: u64,
     /// Whether the entry lies beyond the common prefix of a forked log.
     pub is_on_branch: bool,
+}
+
+/// A verified [`OperationBody::RevokeDevice`].
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct Revocation {
+    /// The device's user.
+    pub user_id: UserId,
+    /// The removed device.
+    pub device_id: DeviceId,
+    /// The primary that signed the removal.
+    pub certifier: Certifier,
+    /// Whether the device was only retired.
+    pub is_retirement: bool,
+    /// What is kept of the logs that the revocation applies to, or `None` to keep everything.
+    pub cut_offs: Option<Vec<CutOff>>,
+    /// The devices that `certifier` vouches for.
+    pub confirmed_devices: Vec<DeviceId>,
+}
+
+impl Revocation {
+    fn verify(
+        author: &Author,
+        proof: DeviceCertificate,
+        cut_offs: Option<Vec<CutOff>>,
+        mut confirmed_devices: Vec<DeviceId>,
+    ) -> Result<Self, OperationError> {
+        let certifier = Certifier::from(&proof);
+        let certificate = proof.verify()?;
+        let record = certificate
+            .record()
+            .filter(|record| !record.status.is_live())
+            .ok_or(OperationError::DeviceNotRemoved)?;
+        let user_id = certificate.authority().user_id;
+        // Certificates are public, so a stolen device can copy the later removal of its revoker.
+        let is_certifier =
+            (user_id, certifier.device_id) == (author.membership.user_id, author.device_id);
+        confirmed_devices.retain(|_| is_certifier);
+        confirmed_devices.push(certifier.device_id);
+        Ok(Self {
+            user_id,
+            device_id: record.device_id,
+            certifier,
+            is_retirement: record.status == DeviceStatus::Retired,
+            cut_offs: cut_offs.filter(|_| is_certifier),
+            confirmed_devices,
+        })
+    }
+
+    /// Whether the revoked device may have been a primary, whose certificates are now void.
+    pub(super) fn requires_confirmation(&self) -> bool {
+        !self.is_retirement && self.certifier.delegation > 0
+    }
+
+    /// Whether `author` is the removed device, or may have been linked by it.
+    pub(super) fn applies_to(&self, author: &Author, confirmations: &Confirmations) -> bool {
+        self.user_id == author.membership.user_id
+            && (self.device_id == author.device_id
+                || self.requires_confirmation()
+                    && !confirmations.is_confirmed(author, self.certifier.delegation))
+    }
 }
 
 /// An [`OperationBody`] whose proofs were verified.
@@ -46,13 +108,10 @@ pub enum Change {
         membership: Membership,
         cut_offs: Vec<CutOff>,
     },
-    /// A root entry written under delegation number `delegation` revoked the device.
-    RevokeDevice {
-        user_id: UserId,
-        device_id: DeviceId,
-        delegation: u32,
-        cut_offs: Option<Vec<CutOff>>,
-    },
+    /// The author copies a device's removal from a root metafeed.
+    RevokeDevice(Revocation),
+    /// The author shows its certificate.
+    ConfirmDevice(Certifier),
     /// The author starts an epoch.
     StartEpoch {
         epoch_id: EpochId,
@@ -114,20 +173,18 @@ impl VerifiedOperation {
                     },
                 }
             }
-            OperationBody::RevokeDevice { proof, cut_offs } => {
-                let certificate = proof.verify()?;
-                if !certificate.is_removed() {
-                    return Err(OperationError::DeviceNotRemoved);
-                }
-                let revocation = certificate.authority();
-                let may_cut = revocation.user_id == source.author.membership.user_id
-                    && revocation.device_id != source.author.device_id;
-                Change::RevokeDevice {
-                    user_id: revocation.user_id,
-                    device_id: revocation.device_id,
-                    delegation: revocation.delegation_number,
-                    cut_offs: cut_offs.filter(|_| may_cut),
-                }
+            OperationBody::RevokeDevice {
+                proof,
+                cut_offs,
+                confirmed_devices,
+            } => Change::RevokeDevice(Revocation::verify(
+                &source.author,
+                *proof,
+                cut_offs,
+                confirmed_devices,
+            )?),
+            OperationBody::ConfirmDevice(proof) => {
+                Change::ConfirmDevice(verify_certifier(&source.author, *proof)?)
             }
             OperationBody::StartEpoch {
                 epoch_id,
@@ -161,13 +218,24 @@ impl VerifiedOperation {
         })
     }
 
+    /// Returns the device whose authority the operation needs.
+    pub(super) fn get_signer(&self) -> &Author {
+        match &self.change {
+            Change::Admit { inviter, .. } => inviter,
+            _ => &self.source.author,
+        }
+    }
+
+    /// Whether the author ends its own membership.
+    pub fn is_departure(&self) -> bool {
+        matches!(self.change, Change::Remove { membership, .. } if membership == self.source.author.membership)
+    }
+
     /// Whether this operation is a removal that applies to `author`.
-    pub(super) fn removes(&self, author: &Author) -> bool {
+    pub(super) fn removes(&self, author: &Author, confirmations: &Confirmations) -> bool {
         match &self.change {
             Change::Remove { membership, .. } => *membership == author.membership,
-            Change::RevokeDevice {
-                user_id, device_id, ..
-            } => *user_id == author.membership.user_id && *device_id == author.device_id,
+            Change::RevokeDevice(revocation) => revocation.applies_to(author, confirmations),
             _ => false,
         }
     }
@@ -179,12 +247,28 @@ impl VerifiedOperation {
                 membership,
                 cut_offs,
             } => Some((membership.user_id, cut_offs)),
-            Change::RevokeDevice {
-                user_id, cut_offs, ..
-            } => Some((*user_id, cut_offs.as_ref()?)),
+            Change::RevokeDevice(revocation) => {
+                Some((revocation.user_id, revocation.cut_offs.as_ref()?))
+            }
             _ => None,
         }
     }
+}
+
+/// Returns the signer of `proof`, which must show the device of `author` as live.
+fn verify_certifier(
+    author: &Author,
+    proof: DeviceCertificate,
+) -> Result<Certifier, OperationError> {
+    let certifier = Certifier::from(&proof);
+    let certificate = proof.verify()?;
+    let is_author = certificate.authority().user_id == author.membership.user_id
+        && certificate
+            .record()
+            .is_some_and(|record| record.device_id == author.device_id && record.status.is_live());
+    is_author
+        .then_some(certifier)
+        .ok_or(OperationError::WrongAuthor)
 }
 
 /// A set of operations. A predecessor that is not in the set imposes no order.
@@ -207,6 +291,38 @@ impl OperationGraph {
     /// Iterates in the order of ids.
     pub fn iter(&self) -> impl Iterator<Item = &VerifiedOperation> {
         self.operations.values()
+    }
+
+    /// Lists who added `membership`, with or without authority, then who added those of them that
+    /// pass `is_followed`, and so on.
+    pub fn list_inviters(
+        &self,
+        membership: Membership,
+        is_followed: impl Fn(&Membership) -> bool,
+    ) -> Vec<Author> {
+        let mut inviters_by_invitee: BTreeMap<Membership, Vec<Author>> = BTreeMap::new();
+        for operation in self.iter() {
+            let invitees = match &operation.change {
+                Change::Add { memberships, .. } => memberships.as_slice(),
+                Change::Admit { membership, .. } => std::slice::from_ref(membership),
+                _ => continue,
+            };
+            for invitee in invitees {
+                inviters_by_invitee
+                    .entry(*invitee)
+                    .or_default()
+                    .push(*operation.get_signer());
+            }
+        }
+        let mut inviters = inviters_by_invitee.remove(&membership).unwrap_or_default();
+        let mut index = 0;
+        while let Some(&Author { membership, .. }) = inviters.get(index) {
+            if is_followed(&membership) {
+                inviters.extend(inviters_by_invitee.remove(&membership).unwrap_or_default());
+            }
+            index += 1;
+        }
+        inviters
     }
 
     /// Orders the operations by the length of their longest chain of predecessors, then by id.

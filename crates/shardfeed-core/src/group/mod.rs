@@ -6,6 +6,7 @@
 //! after checking it.
 
 mod attestation;
+mod confirmation;
 mod descriptor;
 mod envelope;
 mod graph;
@@ -19,9 +20,10 @@ mod roster;
 mod tests;
 
 pub use attestation::{Attestation, Claim};
+pub use confirmation::Certifier;
 pub use descriptor::{GroupDescriptor, GroupKind, MAX_GROUP_NAME_BYTES};
 pub use envelope::{Envelope, MAX_ENVELOPE_RECIPIENTS};
-pub use graph::{Change, OperationGraph, OperationSource, VerifiedOperation};
+pub use graph::{Change, OperationGraph, OperationSource, Revocation, VerifiedOperation};
 pub use invitation::{Invitation, InviteCodeError};
 pub use keys::{EpochId, EpochKey, EpochKeys, SEALED_OVERHEAD_BYTES};
 pub use notice::RemovalNotice;

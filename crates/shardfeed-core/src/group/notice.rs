@@ -4,9 +4,7 @@ use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
 
-use super::{
-    Attestation, Author, Change, Claim, Membership, OperationGraph, Role, Roster, Standing,
-};
+use super::{Attestation, Author, Claim, Membership, OperationGraph, Role, Roster};
 use crate::GroupId;
 
 /// The most appointments that a notice carries.
@@ -59,7 +57,6 @@ impl RemovalNotice {
         &self,
         group_id: &GroupId,
         roster: &Roster,
-        graph: &OperationGraph,
         membership: Membership,
     ) -> Option<Author> {
         if self.removal.claim != Claim::Removed(membership)
@@ -73,10 +70,9 @@ impl RemovalNotice {
                 || appointed.contains(&signer.membership)
         };
         let verify_signer = |attestation: &Attestation| {
-            attestation
-                .verify_signer(group_id)
-                .ok()
-                .filter(|signer| !is_overruled(roster, graph, signer, membership))
+            attestation.verify_signer(group_id).ok().filter(|signer| {
+                !roster.is_removed(&signer.membership) && !attestation.is_signer_barred(roster)
+            })
         };
         for appointment in self.appointments.iter().rev() {
             if let Claim::Appointed(admin) = appointment.claim
@@ -86,21 +82,11 @@ impl RemovalNotice {
             }
         }
         let signer = verify_signer(&self.removal)?;
-        (signer.membership == membership || is_admin(&signer, &appointed)).then_some(signer)
+        let has_authority = if roster.get_role(&membership) == Some(Role::Admin) {
+            roster.can_exclude(&signer.membership, &membership)
+        } else {
+            is_admin(&signer, &appointed)
+        };
+        (signer.membership == membership || has_authority).then_some(signer)
     }
-}
-
-/// Whether `signer` was removed, other than by a `recipient` that is not its senior.
-fn is_overruled(
-    roster: &Roster,
-    graph: &OperationGraph,
-    signer: &Author,
-    recipient: Membership,
-) -> bool {
-    let is_senior = roster.get_precedence(&signer.membership) <= roster.get_precedence(&recipient);
-    roster.get_device_standing(&signer.membership.user_id, &signer.device_id) == Standing::Revoked
-        || roster.iter_valid_operations(graph).any(|operation| {
-            matches!(operation.change, Change::Remove { membership, .. } if membership == signer.membership)
-                && !(is_senior && operation.source.author.membership == recipient)
-        })
 }

@@ -87,9 +87,12 @@ pub enum OperationBody {
     RevokeDevice {
         /// Proves the revocation.
         proof: Box<DeviceCertificate>,
-        /// What is kept of the device's logs. It counts only if the author is the same user.
-        /// `None` withholds new secrets from the device without cutting its logs.
+        /// What is kept of the logs of the device, and of its user's unconfirmed devices. `None`
+        /// withholds new secrets from them without cutting their logs.
         cut_offs: Option<Vec<CutOff>>,
+        /// The other devices that the root lists. Like `cut_offs`, it counts only if the author is
+        /// the primary that signed `proof`.
+        confirmed_devices: Vec<DeviceId>,
     },
     /// Starts an epoch.
     StartEpoch {
@@ -114,6 +117,8 @@ pub enum OperationBody {
         /// The HPKE ciphertext of the secrets.
         sealed_secrets: Vec<u8>,
     },
+    /// Shows which primary certifies the author's device.
+    ConfirmDevice(Box<DeviceCertificate>),
 }
 
 /// The body of an entry in a membership log. Its id is the entry's hash.

@@ -8,6 +8,7 @@
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 
+use super::confirmation::Confirmations;
 use super::{
     Change, GroupDescriptor, GroupKind, Membership, OperationGraph, Role, VerifiedOperation,
 };
@@ -25,6 +26,13 @@ impl Grant {
     /// Returns a key that sorts admins first, and by seniority within a role.
     pub(super) fn get_precedence(&self) -> (Reverse<Role>, u32) {
         (Reverse(self.role), self.rank)
+    }
+
+    /// Whether the holder may exclude the holder of `target`. Concurrency can be fabricated, so a
+    /// senior admin could overturn an exclusion by a junior one at any later time.
+    pub(super) fn can_exclude(&self, target: Option<&Self>) -> bool {
+        self.role == Role::Admin
+            && target.is_none_or(|target| self.get_precedence() < target.get_precedence())
     }
 }
 
@@ -90,14 +98,18 @@ impl Replay {
             }
             // An invitee can decline before it holds the operation that added it.
             Change::Remove { membership, .. } => {
-                let is_valid = *membership == author || author_role == Some(Role::Admin);
+                let is_valid = *membership == author
+                    || self
+                        .grants
+                        .get(&author)
+                        .is_some_and(|grant| grant.can_exclude(self.grants.get(membership)));
                 if is_valid {
                     self.removed.insert(*membership);
                     self.active_admins.remove(membership);
                 }
                 is_valid
             }
-            Change::RevokeDevice { .. } => author_role.is_some(),
+            Change::RevokeDevice(_) | Change::ConfirmDevice(_) => author_role.is_some(),
             Change::StartEpoch { .. }
             | Change::RequestSecrets { .. }
             | Change::GrantSecrets { .. } => author_role >= Some(Role::Member),
@@ -166,8 +178,9 @@ pub(super) fn resolve_operations(
     descriptor: &GroupDescriptor,
     graph: &OperationGraph,
     operations: &[&VerifiedOperation],
+    confirmations: &Confirmations,
 ) -> Replay {
-    let cuts = find_cut_operations(graph, operations);
+    let cuts = find_cut_operations(graph, operations, confirmations);
     let mut accepted: BTreeSet<usize> = BTreeSet::new();
     let mut rejected: BTreeSet<usize> = BTreeSet::new();
     loop {
@@ -239,15 +252,15 @@ fn decide_conflicts<Key: Ord>(
 }
 
 /// Maps each removal to the operations beyond its cut-offs. Most removals have none and are omitted.
-fn find_cut_operations(graph: &OperationGraph, operations: &[&VerifiedOperation]) -> IndexSets {
+fn find_cut_operations(
+    graph: &OperationGraph,
+    operations: &[&VerifiedOperation],
+    confirmations: &Confirmations,
+) -> IndexSets {
     let mut indexes_by_signer: BTreeMap<UserId, Vec<usize>> = BTreeMap::new();
     for (index, operation) in operations.iter().enumerate() {
-        let signer = match &operation.change {
-            Change::Admit { inviter, .. } => inviter,
-            _ => &operation.source.author,
-        };
         indexes_by_signer
-            .entry(signer.membership.user_id)
+            .entry(operation.get_signer().membership.user_id)
             .or_default()
             .push(index);
     }
@@ -262,9 +275,13 @@ fn find_cut_operations(graph: &OperationGraph, operations: &[&VerifiedOperation]
             let is_cut = match &operations[index].change {
                 // An invitation is in no log of its signer, so it stands only if the remover saw it.
                 Change::Admit { inviter, .. } => {
-                    removal.removes(inviter) && !ancestors.contains(&source.id)
+                    removal.removes(inviter, confirmations) && !ancestors.contains(&source.id)
                 }
-                _ if index == removal_index || !removal.removes(&source.author) => false,
+                _ if index == removal_index || !removal.removes(&source.author, confirmations) => {
+                    false
+                }
+                // A former member must not replace its departure by one with later cut-offs.
+                _ if removal.is_departure() && operations[index].is_departure() => false,
                 // A sequence does not identify an entry on a branch of a forked log.
                 _ if source.is_on_branch => !ancestors.contains(&source.id),
                 _ => !cut_offs.iter().any(|cut_off| {
@@ -305,8 +322,8 @@ fn find_source_cycles(conflicts: &IndexSets) -> impl Iterator<Item = usize> {
 /// under a later delegation comes first, and any revocation precedes leaving.
 fn get_removal_precedence(replay: &Replay, removal: &VerifiedOperation) -> impl Ord + use<> {
     let grant = replay.grants.get(&removal.source.author.membership);
-    let delegation = match removal.change {
-        Change::RevokeDevice { delegation, .. } => Some(delegation),
+    let delegation = match &removal.change {
+        Change::RevokeDevice(revocation) => Some(revocation.certifier.delegation),
         _ => None,
     };
     (

@@ -2,10 +2,11 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use super::confirmation::Confirmations;
 use super::resolve::{Grant, resolve_operations};
 use super::{
-    Author, Change, CutOff, EpochId, GroupDescriptor, MAX_PREDECESSORS, Membership, OperationGraph,
-    Role, VerifiedOperation,
+    Author, Certifier, Change, CutOff, EpochId, GroupDescriptor, MAX_PREDECESSORS, Membership,
+    OperationGraph, Revocation, Role, VerifiedOperation,
 };
 use crate::codec::encode_value;
 use crate::crypto::compute_hash;
@@ -39,9 +40,10 @@ pub enum Visibility {
 #[derive(Debug, Clone, Default, PartialEq, Eq)]
 pub struct Roster {
     grants: BTreeMap<Membership, Grant>,
-    /// The cut-off list of each valid removal.
+    /// The cut-off list of each valid exclusion. A departure hides no message.
     removed_memberships: BTreeMap<Membership, Vec<Vec<CutOff>>>,
-    revoked_devices: BTreeMap<(UserId, DeviceId), Vec<Vec<CutOff>>>,
+    revocations: BTreeMap<UserId, Vec<Revocation>>,
+    confirmations: Confirmations,
     removal_digest: Hash,
     /// The epochs started with `removal_digest`, newest first.
     safe_epochs: Vec<EpochId>,
@@ -54,9 +56,11 @@ impl Roster {
     /// Computes the roster of the group `descriptor` from `graph`.
     pub fn compute(descriptor: &GroupDescriptor, graph: &OperationGraph) -> Self {
         let operations = graph.sort_causally();
-        let replay = resolve_operations(descriptor, graph, &operations);
+        let confirmations = Confirmations::collect(&operations);
+        let replay = resolve_operations(descriptor, graph, &operations, &confirmations);
         let mut roster = Self {
             grants: replay.grants,
+            confirmations,
             frontier: find_frontier(&operations),
             ..Self::default()
         };
@@ -70,11 +74,15 @@ impl Roster {
             {
                 // Members may have written under a void epoch before they knew that it was void.
                 roster.known_epochs.insert(epoch_id);
-                valid_epochs.extend(is_valid.then_some((epoch_id, removal_digest)));
+                valid_epochs.extend(is_valid.then_some((
+                    epoch_id,
+                    removal_digest,
+                    operation.source.author,
+                )));
             }
             if is_valid {
                 roster.valid_operations.push(operation.source.id);
-                if roster.record_removal(&operation.change) {
+                if roster.record_removal(operation) {
                     removal_ids.insert(operation.source.id);
                 }
             }
@@ -85,36 +93,35 @@ impl Roster {
                 &[&encode_value(&removal_ids)],
             );
         }
-        valid_epochs.retain(|(_, removal_digest)| *removal_digest == roster.removal_digest);
+        // A party that removes itself knows the resulting digest, and chooses its own cut-offs.
+        valid_epochs.retain(|(_, removal_digest, author)| {
+            *removal_digest == roster.removal_digest && roster.may_hold_keys(author)
+        });
         roster.safe_epochs = valid_epochs
             .into_iter()
             .rev()
-            .map(|(epoch_id, _)| epoch_id)
+            .map(|(epoch_id, ..)| epoch_id)
             .collect();
         roster
     }
 
-    /// Returns whether `change` is a removal.
-    fn record_removal(&mut self, change: &Change) -> bool {
-        match change {
+    /// Returns whether `operation` is a removal.
+    fn record_removal(&mut self, operation: &VerifiedOperation) -> bool {
+        match &operation.change {
             Change::Remove {
                 membership,
                 cut_offs,
-            } => self
-                .removed_memberships
-                .entry(*membership)
+            } => {
+                self.removed_memberships
+                    .entry(*membership)
+                    .or_default()
+                    .extend((!operation.is_departure()).then(|| cut_offs.clone()));
+            }
+            Change::RevokeDevice(revocation) => self
+                .revocations
+                .entry(revocation.user_id)
                 .or_default()
-                .push(cut_offs.clone()),
-            Change::RevokeDevice {
-                user_id,
-                device_id,
-                cut_offs,
-                ..
-            } => self
-                .revoked_devices
-                .entry((*user_id, *device_id))
-                .or_default()
-                .extend(cut_offs.clone()),
+                .push(revocation.clone()),
             _ => return false,
         }
         true
@@ -163,10 +170,48 @@ impl Roster {
 
     /// Returns the standing of one device.
     pub fn get_device_standing(&self, user_id: &UserId, device_id: &DeviceId) -> Standing {
-        if self.revoked_devices.contains_key(&(*user_id, *device_id)) {
+        if self
+            .iter_revocations(user_id)
+            .any(|revocation| revocation.device_id == *device_id)
+        {
             return Standing::Revoked;
         }
         self.get_user_standing(user_id)
+    }
+
+    /// Iterates over the valid removals of the user's devices.
+    pub fn iter_revocations(&self, user_id: &UserId) -> impl Iterator<Item = &Revocation> {
+        self.revocations.get(user_id).into_iter().flatten()
+    }
+
+    /// Whether the device of `author` was removed, or may have been linked by a revoked primary.
+    pub fn is_device_barred(&self, author: &Author) -> bool {
+        self.iter_revocations(&author.membership.user_id)
+            .any(|revocation| revocation.applies_to(author, &self.confirmations))
+    }
+
+    /// Whether a certificate by `certifier` confirms a device of `user_id`.
+    pub fn is_certifier_trusted(&self, user_id: UserId, certifier: Certifier) -> bool {
+        self.iter_revocations(&user_id)
+            .filter(|revocation| revocation.requires_confirmation())
+            .all(|revocation| {
+                self.confirmations
+                    .is_trusted(user_id, certifier, revocation.certifier.delegation)
+            })
+    }
+
+    /// Whether the membership of `author` is current and its device is not barred.
+    pub fn may_hold_keys(&self, author: &Author) -> bool {
+        self.grants.contains_key(&author.membership)
+            && !self.is_removed(&author.membership)
+            && !self.is_device_barred(author)
+    }
+
+    /// Whether `author` is an admin, and senior to `target` if that is one too.
+    pub fn can_exclude(&self, author: &Membership, target: &Membership) -> bool {
+        self.grants
+            .get(author)
+            .is_some_and(|grant| grant.can_exclude(self.grants.get(target)))
     }
 
     /// Returns the role that `membership` has, or had when it was removed.
@@ -204,14 +249,17 @@ impl Roster {
         if self.get_role(&author.membership) < Some(Role::Member) {
             return Visibility::Hidden;
         }
-        let removals = self.removed_memberships.get(&author.membership);
-        let revocations = self
-            .revoked_devices
-            .get(&(author.membership.user_id, author.device_id));
-        let earliest = removals
+        let removals = self
+            .removed_memberships
+            .get(&author.membership)
             .into_iter()
+            .flatten();
+        let revocations = self
+            .iter_revocations(&author.membership.user_id)
+            .filter(|revocation| revocation.applies_to(author, &self.confirmations))
+            .filter_map(|revocation| revocation.cut_offs.as_ref());
+        let earliest = removals
             .chain(revocations)
-            .flatten()
             .map(|cut_offs| cut_offs.iter().find(|cut_off| cut_off.log_id == *log_id))
             .min_by_key(|cut_off| cut_off.map(|cut_off| cut_off.sequence));
         match earliest {

@@ -1,10 +1,12 @@
 //! Tests of the roster under concurrent operations.
 
 use proptest::prelude::*;
+use rand::SeedableRng;
 
 use super::*;
 use crate::crypto::compute_hash;
-use crate::{DeviceId, Hash, LogId, Secret, UserId};
+use crate::tree::{DeviceKeys, RootOperation, RootState, UserKeys};
+use crate::{DeviceId, GroupId, Hash, LogId, Secret, SeededRng, UserId};
 
 const FOUNDER: u8 = 0;
 
@@ -136,6 +138,21 @@ impl View {
         );
     }
 
+    fn revoke_device(&mut self, author: Author, target: Author, delegation: u32) {
+        let revocation = Revocation {
+            user_id: target.membership.user_id,
+            device_id: target.device_id,
+            certifier: Certifier {
+                device_id: author.device_id,
+                delegation,
+            },
+            is_retirement: false,
+            cut_offs: Some(self.list_cut_offs(target)),
+            confirmed_devices: vec![author.device_id],
+        };
+        self.append_change(author, Change::RevokeDevice(revocation));
+    }
+
     fn start_epoch(&mut self, author: u8) -> EpochId {
         let epoch_id = compute_hash("epoch", &[&[author], &self.operations.len().to_le_bytes()]);
         let removal_digest = self.compute_roster().get_removal_digest();
@@ -159,6 +176,20 @@ impl View {
                 self.operations.push(operation.clone());
             }
         }
+    }
+}
+
+fn get_other_device(author: Author, device: u8) -> Author {
+    Author {
+        device_id: DeviceId([device; 32]),
+        ..author
+    }
+}
+
+fn build_addition(user: u8) -> Change {
+    Change::Add {
+        memberships: vec![get_user_id(user).into()],
+        role: Role::Member,
     }
 }
 
@@ -246,12 +277,55 @@ fn backdated_operations_are_void_transitively() {
 }
 
 #[test]
-fn senior_admin_does_not_escape_by_removing_a_third_member() {
-    let (mut left, mut right) = create_partition(3, &[1]);
-    left.remove_user(1, 0);
-    right.remove_user(0, 2);
-    left.merge_view(&right);
-    assert_eq!(left.list_users(Role::Member), [1, 2]);
+fn junior_admin_cannot_exclude_a_senior_one() {
+    let mut view = View::create_group(3, &[1, 2]);
+    view.remove_user(1, 0);
+    view.remove_user(2, 1);
+    assert_eq!(view.list_users(Role::Admin), [0, 1, 2]);
+}
+
+#[test]
+fn second_departure_does_not_restore_authority() {
+    let (mut honest, mut backdated) = create_partition(3, &[]);
+    for _ in 0..5 {
+        honest.start_epoch(1);
+    }
+    honest.remove_user(0, 0);
+    let first_device = backdated.get_author(0);
+    let second_device = get_other_device(first_device, 9);
+    backdated.append_change(second_device, build_addition(7));
+    let cut_offs = [first_device, second_device]
+        .map(|author| backdated.list_cut_offs(author))
+        .concat();
+    let membership = first_device.membership;
+    backdated.append_change(
+        second_device,
+        Change::Remove {
+            membership,
+            cut_offs,
+        },
+    );
+    honest.merge_view(&backdated);
+    assert_eq!(honest.list_users(Role::Member), [1, 2]);
+}
+
+#[test]
+fn epoch_by_a_member_that_left_is_not_safe() {
+    let mut view = View::create_group(3, &[]);
+    view.start_epoch(1);
+    let leaver = view.get_author(1);
+    let mut cut_offs = view.list_cut_offs(leaver);
+    cut_offs[0].sequence = u64::MAX;
+    let membership = leaver.membership;
+    view.append_change(
+        leaver,
+        Change::Remove {
+            membership,
+            cut_offs,
+        },
+    );
+    view.start_epoch(1);
+    assert_eq!(view.compute_roster().get_safe_epochs(), [] as [Hash; 0]);
 }
 
 #[test]
@@ -267,11 +341,13 @@ fn cycle_of_three_removals_keeps_the_most_senior_admin() {
 
 #[test]
 fn removal_cannot_cut_off_its_own_authority() {
-    let mut view = View::create_group(3, &[1]);
+    let mut view = View::create_group(2, &[]);
+    view.add_user(1, 2);
+    view.appoint_admin(FOUNDER, 2);
     view.append_change(
-        view.get_author(1),
+        view.get_author(2),
         Change::Remove {
-            membership: get_user_id(FOUNDER).into(),
+            membership: get_user_id(1).into(),
             cut_offs: Vec::new(),
         },
     );
@@ -310,18 +386,9 @@ fn invitation_stands_only_if_the_inviters_removal_saw_it() {
 fn revocation_voids_what_a_stolen_device_did_concurrently() {
     let (mut honest, mut stolen) = create_partition(3, &[]);
     let stolen_device = honest.get_author(FOUNDER);
-    let new_device = Author {
-        device_id: DeviceId([9; 32]),
-        ..stolen_device
-    };
-    let revoke = |view: &View, target: Author, delegation| Change::RevokeDevice {
-        user_id: target.membership.user_id,
-        device_id: target.device_id,
-        delegation,
-        cut_offs: Some(view.list_cut_offs(target)),
-    };
-    honest.append_change(new_device, revoke(&honest, stolen_device, 1));
-    stolen.append_change(stolen_device, revoke(&stolen, new_device, 0));
+    let new_device = get_other_device(stolen_device, 9);
+    honest.revoke_device(new_device, stolen_device, 1);
+    stolen.revoke_device(stolen_device, new_device, 0);
     stolen.remove_user(0, 1);
     stolen.remove_user(0, 0);
     honest.merge_view(&stolen);
@@ -334,6 +401,74 @@ fn revocation_voids_what_a_stolen_device_did_concurrently() {
         get_standing(new_device),
         Standing::Active(new_device.membership, Role::Admin)
     );
+}
+
+#[test]
+fn revoking_a_primary_bars_the_devices_that_only_it_certified() {
+    let mut view = View::create_group(2, &[]);
+    let stolen = view.get_author(FOUNDER);
+    let [recovered, linked] = [8, 9].map(|device| get_other_device(stolen, device));
+    view.revoke_device(recovered, stolen, 1);
+    view.append_change(linked, build_addition(7));
+    for (primary, delegation, is_trusted) in [(stolen, 0, false), (recovered, 1, true)] {
+        let device_id = primary.device_id;
+        view.append_change(
+            linked,
+            Change::ConfirmDevice(Certifier {
+                device_id,
+                delegation,
+            }),
+        );
+        let roster = view.compute_roster();
+        assert_eq!(roster.may_hold_keys(&linked), is_trusted);
+        assert_eq!(
+            roster.get_visibility(&linked, &LogId::default()) == Visibility::Visible,
+            is_trusted
+        );
+        assert_eq!(view.list_users(Role::Member).contains(&7), is_trusted);
+    }
+}
+
+#[test]
+fn only_the_primary_that_signed_a_revocation_names_its_cut_offs() {
+    let rng = &mut SeededRng::seed_from_u64(1);
+    let user = UserKeys::generate(rng);
+    let [primary, revoked, other] = [(); 3].map(|()| DeviceKeys::generate(rng));
+    let (mut root, _) = RootState::create_user(&user, &primary);
+    for operation in [
+        RootOperation::LinkDevice(revoked.device_id(), revoked.derive_encryption_key()),
+        RootOperation::RevokeDevice(revoked.device_id(), Vec::new()),
+    ] {
+        root.append_entry(&primary, operation).unwrap();
+    }
+    let body = OperationBody::RevokeDevice {
+        proof: Box::new(root.certify_device(revoked.device_id()).unwrap()),
+        cut_offs: Some(Vec::new()),
+        confirmed_devices: vec![other.device_id()],
+    };
+    let bytes = Operation {
+        predecessors: Vec::new(),
+        body,
+    }
+    .encode();
+    for (device, has_authority) in [(&primary, true), (&other, false)] {
+        let source = OperationSource {
+            author: Author {
+                membership: user.user_id().into(),
+                device_id: device.device_id(),
+            },
+            ..View::create_group(1, &[]).operations[0].source
+        };
+        let operation = VerifiedOperation::verify(&GroupId::default(), source, &bytes).unwrap();
+        let Change::RevokeDevice(revocation) = operation.change else {
+            panic!("expected a revocation");
+        };
+        assert_eq!(revocation.cut_offs.is_some(), has_authority);
+        assert_eq!(
+            revocation.confirmed_devices.contains(&other.device_id()),
+            has_authority
+        );
+    }
 }
 
 #[test]
@@ -434,11 +569,26 @@ proptest! {
             (0..USER_COUNT).flat_map(|user| roster.iter_active_memberships(&get_user_id(user)).collect::<Vec<_>>()).collect::<Vec<_>>()
         };
         let mut expected = list_memberships(&view);
-        if author == target || view.list_users(Role::Admin).contains(&author) {
+        let [author_precedence, target_precedence] = [author, target].map(|user| view.compute_roster().get_precedence(&view.get_author(user).membership));
+        if author == target || view.list_users(Role::Admin).contains(&author) && author_precedence < target_precedence {
             expected.retain(|membership| *membership != view.get_author(target).membership);
         }
         view.remove_user(author, target);
         prop_assert_eq!(list_memberships(&view), expected);
+    }
+
+    #[test]
+    fn excluded_admin_changes_nothing_by_backdating(author in 0..3_u8, offset in 1..3_u8, steps in generate_steps()) {
+        let target = (author + offset) % 3;
+        let mut view = View::create_group(4, &[1, 2]);
+        view.remove_user(author, target);
+        let expected = view.list_users(Role::Member);
+        if expected.contains(&target) {
+            return Ok(());
+        }
+        let steps: Vec<_> = steps.into_iter().map(|(action, _, other)| (action, target, other)).collect();
+        view.merge_view(&run_steps(&steps)[usize::from(target)]);
+        prop_assert_eq!(view.list_users(Role::Member), expected);
     }
 
     #[test]

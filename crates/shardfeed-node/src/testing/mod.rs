@@ -11,6 +11,7 @@
 //! assert!(network.get_engine(phone).list_peers()[0].connected);
 //! ```
 
+mod bundles;
 mod faults;
 mod services;
 mod streams;

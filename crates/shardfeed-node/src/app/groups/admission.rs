@@ -1,11 +1,13 @@
 //! Decides who is admitted on the control channel, and applies what a peer sent there.
 
-use shardfeed_core::group::{Attestation, Author, Claim, EpochKey, OperationBody, Standing};
+use std::sync::Arc;
+
+use shardfeed_core::group::{Attestation, Author, Claim, EpochKey, OperationBody, Role, Standing};
 use shardfeed_core::replica::{Origin, Replica};
 use shardfeed_core::{GroupId, Topic};
 
 use super::GroupState;
-use super::ledger::get_membership_subscription;
+use super::ledger::{Ledger, get_membership_subscription};
 use crate::Result;
 use crate::app::{Action, App};
 
@@ -26,6 +28,9 @@ impl App {
             && let Standing::Active(inviter_membership, inviter_role) =
                 self.get_peer_standing(group_id, &inviter)?
             && inviter_membership == inviter.membership
+            && !attestation.is_signer_barred(&ledger.roster)
+            && let Ok(certificate) = attestation.proof.certificate.clone().verify()
+            && !self.store.is_certificate_void(&certificate)?
             && self.get_record(group_id)?.descriptor.allows_addition(
                 inviter_role,
                 &membership,
@@ -69,9 +74,26 @@ impl App {
         )
     }
 
+    /// Returns the role in which keys may be sealed to the writer of a log.
+    pub(super) fn find_recipient_role(
+        &mut self,
+        group_id: GroupId,
+        author: &Author,
+    ) -> Result<Option<Role>> {
+        let may_hold_keys = self.load_ledger(group_id)?.roster.may_hold_keys(author);
+        Ok(match self.get_peer_standing(group_id, author)? {
+            Standing::Active(membership, role)
+                if may_hold_keys && membership == author.membership =>
+            {
+                Some(role)
+            }
+            _ => None,
+        })
+    }
+
     /// Imports the `batches` and `keys` that `peer` sent. From a peer that is on the roster neither
     /// before nor afterwards, only batches that remove a member are kept, so that a holder of the
-    /// control key cannot fill the group with logs.
+    /// control key cannot fill the group with logs. Returns the ledger with `batches`, kept or not.
     pub(super) fn apply_transfer(
         &mut self,
         group_id: GroupId,
@@ -79,15 +101,13 @@ impl App {
         origin: Origin,
         batches: &[Vec<u8>],
         keys: Vec<EpochKey>,
-    ) -> Result<()> {
-        let read_roster = |app: &mut Self| -> Result<(bool, usize)> {
+    ) -> Result<Arc<Ledger>> {
+        let read_roster = |app: &mut Self| -> Result<(bool, Arc<Ledger>)> {
             let is_member = matches!(app.get_peer_standing(group_id, peer)?, Standing::Active(..));
-            Ok((
-                is_member,
-                app.load_ledger(group_id)?.roster.iter_members().count(),
-            ))
+            Ok((is_member, app.load_ledger(group_id)?))
         };
-        let (mut is_trusted, previous_member_count) = read_roster(self)?;
+        let (was_member, previous) = read_roster(self)?;
+        let (mut is_member, mut ledger) = (was_member, previous.clone());
         if !batches.is_empty() {
             let subscription = get_membership_subscription(group_id);
             let savepoint = self.store.create_savepoint()?;
@@ -96,30 +116,37 @@ impl App {
                     .import_batch(&subscription, batch, origin)
                     .map(drop)
             });
-            match imported
+            let count_members = |ledger: &Ledger| ledger.roster.iter_members().count();
+            let is_kept = |(is_member, ledger): &(bool, Arc<Ledger>)| {
+                was_member
+                    || (*is_member || count_members(ledger) < count_members(&previous))
+                        && !ledger.has_backdated_departure(&previous)
+            };
+            (is_member, ledger) = match imported
                 .map_err(Into::into)
                 .and_then(|()| read_roster(self))
             {
-                Ok((is_member, member_count))
-                    if is_trusted || is_member || member_count < previous_member_count =>
-                {
-                    is_trusted |= is_member;
-                    self.store.release_savepoint(savepoint)?;
-                }
+                Ok(outcome) if is_kept(&outcome) => outcome,
                 result => {
                     self.store.rollback_savepoint(savepoint)?;
-                    return result.map(drop);
+                    return result.map(|(_, ledger)| ledger);
                 }
-            }
+            };
+            self.store.release_savepoint(savepoint)?;
         }
+        let is_trusted = was_member || is_member;
         let has_new_key = is_trusted && self.insert_epoch_keys(group_id, keys)?;
-        if is_trusted && self.get_record(group_id)?.state == GroupState::Joining {
-            self.complete_join(group_id)
-        } else if has_new_key {
-            self.review_group(group_id)
-        } else {
-            self.review_changed_roster(group_id)
+        if is_trusted {
+            self.append_pending_departure(group_id)?;
         }
+        if is_trusted && self.get_record(group_id)?.state == GroupState::Joining {
+            self.complete_join(group_id)?;
+        } else if has_new_key {
+            self.review_group(group_id)?;
+        } else {
+            self.review_changed_roster(group_id)?;
+        }
+        Ok(ledger)
     }
 
     /// Makes this device a member if it now holds its own addition and a key.

@@ -3,16 +3,13 @@
 //! The rules are those of the control channel: a key goes only to a device on the roster, a mirror
 //! gets no read key, and a receiver keeps only keys that an operation commits to.
 
-use std::collections::BTreeMap;
-
 use shardfeed_core::codec::{decode_value, encode_value};
 use shardfeed_core::crypto::{open_deterministic, seal_deterministic};
-use shardfeed_core::group::{EpochKey, Role, Standing};
+use shardfeed_core::group::{EpochKey, Role};
 use shardfeed_core::{GroupId, Secret, Topic};
 use zeroize::Zeroizing;
 
 use super::GroupState;
-use super::ledger::is_leaf;
 use super::record::GroupRecord;
 use crate::{App, Result};
 
@@ -82,40 +79,19 @@ impl App {
         let Some(current_key) = self.get_key_after_rekey(group_id)? else {
             return Ok((control_key, Vec::new()));
         };
-        let mut roles = BTreeMap::new();
-        for log in self
-            .store
-            .list_topic_logs(&Topic::Group(group_id))?
-            .iter()
-            .filter(|log| is_leaf(log))
-        {
-            let author = self.get_log_author(log)?;
-            if let Standing::Active(membership, role) = self.get_peer_standing(group_id, &author)?
-                && membership == author.membership
-            {
-                roles.insert((log.author, author.device_id), role);
-            }
-        }
         let mut sealed_keys = Vec::new();
-        for ((user_id, device_id), role) in roles {
-            let certificate = self.store.read_member_certificate(&user_id, &device_id)?;
-            if let Some(device) = certificate
-                .as_ref()
-                .and_then(|certificate| certificate.proof.record())
-            {
-                let key = if role == Role::Mirror {
-                    current_key.to_sync_only()
-                } else {
-                    current_key.clone()
-                };
-                let plaintext = Zeroizing::new(encode_value(&key));
-                sealed_keys.extend(
-                    device
-                        .encryption_key
-                        .seal(&build_sealing_context(group_id), &plaintext, &mut self.rng)
-                        .ok(),
-                );
-            }
+        for (encryption_key, role) in self.list_key_recipients(group_id)? {
+            let key = if role == Role::Mirror {
+                current_key.to_sync_only()
+            } else {
+                current_key.clone()
+            };
+            let plaintext = Zeroizing::new(encode_value(&key));
+            sealed_keys.extend(
+                encryption_key
+                    .seal(&build_sealing_context(group_id), &plaintext, &mut self.rng)
+                    .ok(),
+            );
         }
         Ok((control_key, sealed_keys))
     }

@@ -3,10 +3,10 @@
 use serde::{Deserialize, Serialize};
 use shardfeed_core::crypto::VerifyingKey;
 use shardfeed_core::group::{
-    Author, Claim, EpochKey, GroupDescriptor, GroupKind, MAX_GROUP_NAME_BYTES, Membership,
-    OperationBody, Role, Standing,
+    Claim, EpochKey, GroupDescriptor, GroupKind, MAX_GROUP_NAME_BYTES, Membership, OperationBody,
+    Role, Standing,
 };
-use shardfeed_core::{GroupId, Topic, UserId};
+use shardfeed_core::{GroupId, UserId};
 
 use super::GroupState;
 use super::record::GroupRecord;
@@ -14,7 +14,7 @@ use crate::app::App;
 use crate::{Error, Result};
 
 /// The roster size at which this device refuses to invite.
-const MAX_GROUP_MEMBERS: usize = 10_000;
+pub(super) const MAX_GROUP_MEMBERS: usize = 10_000;
 
 /// The parameters of [`App::create_group`].
 #[derive(Debug, Clone, Default, Serialize, Deserialize, utoipa::ToSchema)]
@@ -196,7 +196,8 @@ impl App {
     }
 
     /// Removes `user_id` from the roster and starts an epoch that the user never gets. Of the
-    /// user's entries, only those that this device holds stay visible.
+    /// user's entries, only those that this device holds stay visible. An admin can be excluded
+    /// only by a more senior one.
     pub fn exclude_member(&mut self, group_id: GroupId, user_id: UserId) -> Result<()> {
         if user_id == self.get_user_id() {
             return self.leave_group(group_id);
@@ -204,9 +205,15 @@ impl App {
         self.get_listed_record(group_id)?
             .require_role(Role::Admin)?;
         let ledger = self.load_ledger(group_id)?;
+        let author = self.get_record(group_id)?.membership;
         match ledger.roster.get_user_standing(&user_id) {
             Standing::Unknown => return Err(create_non_member_error(group_id, user_id)),
-            Standing::Active(..) => {}
+            Standing::Active(target, _) if ledger.roster.can_exclude(&author, &target) => {}
+            Standing::Active(..) => {
+                return Err(Error::Forbidden(format!(
+                    "user_id {user_id} is a more senior admin of group {group_id} and cannot be excluded by this user"
+                )));
+            }
             _ => return Ok(()),
         }
         for membership in ledger.roster.iter_active_memberships(&user_id) {
@@ -215,77 +222,11 @@ impl App {
         self.start_epoch(group_id)
     }
 
-    /// Declines an invitation, which removes this user from the group's roster.
-    pub fn decline_invitation(&mut self, group_id: GroupId) -> Result<()> {
-        if self.get_listed_record(group_id)?.state == GroupState::Member {
-            return Err(Error::Conflict(format!(
-                "the invitation to group {group_id} was accepted; leave the group instead"
-            )));
-        }
-        self.leave_group(group_id)
-    }
-
-    /// Leaves the group on all of this user's devices and deletes its messages from them.
-    pub fn leave_group(&mut self, group_id: GroupId) -> Result<()> {
-        let record = self.get_listed_record(group_id)?;
-        let (state, current) = (record.state, record.membership);
-        if state != GroupState::Left {
-            let remover = Author {
-                membership: current,
-                device_id: self.get_device_id(),
-            };
-            self.appoint_successor(group_id)?;
-            let ledger = self.load_ledger(group_id)?;
-            let older = ledger
-                .roster
-                .iter_active_memberships(&current.user_id)
-                .filter(|membership| *membership != current);
-            for membership in older.chain([current]) {
-                self.update_record(group_id, |record| record.membership = membership)?;
-                self.append_removal(group_id, membership)?;
-            }
-            self.update_record(group_id, |record| {
-                if state != GroupState::Member || record.member_count > 1 {
-                    record.remover = Some(remover);
-                    record.removal_check_count = 0;
-                    record.is_checking_removal = true;
-                }
-            })?;
-        }
-        self.update_record(group_id, |record| record.state = GroupState::Left)?;
-        self.share_group(group_id)?;
-        self.review_group(group_id)
-    }
-
-    /// If this user is the only admin, appoints the most senior member that has joined. The
-    /// roster's own rule cannot tell such a member from an invitee that never answered.
-    fn appoint_successor(&mut self, group_id: GroupId) -> Result<()> {
-        let ledger = self.load_ledger(group_id)?;
-        let list_role = |expected: Role| -> Vec<Membership> {
-            let members = ledger
-                .roster
-                .iter_members()
-                .filter(|(_, role)| *role == expected);
-            members.map(|(membership, _)| membership).collect()
-        };
-        if list_role(Role::Admin) != [self.get_record(group_id)?.membership] {
-            return Ok(());
-        }
-        let mut candidates = list_role(Role::Member);
-        candidates.sort_by_key(|candidate| ledger.roster.get_precedence(candidate));
-        for candidate in candidates {
-            if !self
-                .store
-                .list_author_logs(&Topic::Group(group_id), &candidate.user_id)?
-                .is_empty()
-            {
-                return self.append_claim(group_id, Claim::Appointed(candidate), Vec::new());
-            }
-        }
-        Ok(())
-    }
-
-    fn append_removal(&mut self, group_id: GroupId, membership: Membership) -> Result<()> {
+    pub(super) fn append_removal(
+        &mut self,
+        group_id: GroupId,
+        membership: Membership,
+    ) -> Result<()> {
         let cut_offs = self.list_cut_offs(group_id, membership.user_id, |author| {
             author.membership == membership
         })?;

@@ -1,46 +1,59 @@
 //! Control sessions: two devices prove who they are, then swap membership entries and epoch keys.
 //!
-//! A session takes one round trip. What a peer sends is applied as a whole when its verdict
-//! arrives, so a device never holds an epoch's key without the removals that precede the epoch.
+//! The side that lacks the other's current key proves its identity first. What a peer sends is
+//! applied as a whole when its verdict arrives, so a device never holds an epoch's key without the
+//! removals that precede the epoch.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
-use shardfeed_core::group::{Author, EpochKey, Membership, RemovalNotice, Role, Roster, Standing};
-use shardfeed_core::replica::{LogRequest, Origin, Replica};
+use shardfeed_core::group::{Author, Membership, Standing};
+use shardfeed_core::replica::{Origin, Replica};
 use shardfeed_core::{GroupId, Hash};
 use shardfeed_sync::CircuitId;
 
+use super::GroupState;
 use super::control_message::{
-    BlindedHead, ControlMessage, Hello, Verdict, blind_id, compute_challenge,
+    BlindedHead, BlindedId, ControlMessage, Hello, Verdict, blind_id, compute_challenge,
+    compute_epoch_proof,
 };
 use super::ledger::get_membership_subscription;
 use crate::app::{Action, App, CircuitInput};
 use crate::{Error, Result};
 
-const BATCH_TARGET_BYTES: usize = 32 * 1024;
 /// The most bytes of membership entries that one session buffers.
-const MAX_SESSION_BUFFER_BYTES: usize = 8 << 20;
+pub(super) const MAX_SESSION_BUFFER_BYTES: usize = 8 << 20;
 /// The most bytes that all sessions buffer together.
-const MAX_TOTAL_BUFFER_BYTES: usize = 32 << 20;
+pub(super) const MAX_TOTAL_BUFFER_BYTES: usize = 32 << 20;
 
 pub(super) struct ControlSession {
     circuit: CircuitId,
-    group_id: GroupId,
-    handshake_hash: Hash,
+    pub(super) group_id: GroupId,
+    pub(super) handshake_hash: Hash,
     is_initiator: bool,
+    /// Whether the peer holds the key of any epoch that this side holds. `None` before its proofs.
+    shares_epoch: Option<bool>,
+    has_sent_hello: bool,
     peer: Option<Author>,
     /// The peer's hello, until this side has given its verdict.
-    unanswered_hello: Option<Box<Hello>>,
+    pub(super) unanswered_hello: Option<Box<Hello>>,
     received_batches: Vec<Vec<u8>>,
     buffered_bytes: usize,
-    outgoing: VecDeque<ControlMessage>,
+    pub(super) outgoing: VecDeque<ControlMessage>,
     is_writable: bool,
     has_peer_verdict: bool,
     /// Whether either side refused the other.
-    has_refusal: bool,
+    pub(super) has_refusal: bool,
 }
 
 impl ControlSession {
+    fn compute_own_challenge(&self) -> Hash {
+        compute_challenge(self.group_id, &self.handshake_hash, self.is_initiator)
+    }
+
+    fn compute_peer_challenge(&self) -> Hash {
+        compute_challenge(self.group_id, &self.handshake_hash, !self.is_initiator)
+    }
+
     fn is_complete(&self) -> bool {
         self.has_peer_verdict && self.unanswered_hello.is_none() && self.outgoing.is_empty()
     }
@@ -112,45 +125,88 @@ impl App {
         handshake_hash: Hash,
         is_initiator: bool,
     ) -> Result<ControlSession> {
-        let proof =
-            self.prove_authority(&compute_challenge(group_id, &handshake_hash, is_initiator))?;
-        let heads = self
-            .store
-            .list_heads(&get_membership_subscription(group_id))?;
-        let record = self.get_record(group_id)?;
-        let blind = |id| blind_id(&handshake_hash, id);
-        let hello = Hello {
-            proof,
-            admission: record.membership.admission,
-            invitation: record.invitation.clone(),
-            heads: heads
-                .iter()
-                .map(|head| BlindedHead {
-                    log_id: blind(&head.log_id.0),
-                    sequence: head.sequence,
-                    hash: blind(&head.hash.0),
-                })
-                .collect(),
-            epochs: record
-                .keys
-                .iter()
-                .map(|(epoch_id, key)| (blind(&epoch_id.0), key.can_read()))
-                .collect(),
-        };
-        Ok(ControlSession {
+        let mut session = ControlSession {
             circuit,
             group_id,
             handshake_hash,
             is_initiator,
+            shares_epoch: None,
+            has_sent_hello: false,
             peer: None,
             unanswered_hello: None,
             received_batches: Vec::new(),
             buffered_bytes: 0,
-            outgoing: [ControlMessage::Hello(Box::new(hello))].into(),
+            outgoing: VecDeque::new(),
             is_writable: true,
             has_peer_verdict: false,
             has_refusal: false,
-        })
+        };
+        let (record, challenge) = (self.get_record(group_id)?, session.compute_own_challenge());
+        let proofs = record
+            .keys
+            .iter()
+            .map(|(_, key)| compute_epoch_proof(key, &challenge));
+        session
+            .outgoing
+            .push_back(ControlMessage::EpochProofs(proofs.collect()));
+        if record.state != GroupState::Member {
+            self.send_hello(&mut session)?;
+        }
+        Ok(session)
+    }
+
+    /// Queues this device's identity, unless it was sent.
+    fn send_hello(&mut self, session: &mut ControlSession) -> Result<()> {
+        if std::mem::replace(&mut session.has_sent_hello, true) {
+            return Ok(());
+        }
+        let proof = self.prove_authority(&session.compute_own_challenge())?;
+        let heads = self.list_blinded_heads(session)?;
+        let record = self.get_record(session.group_id)?;
+        let hello = Hello {
+            proof,
+            admission: record.membership.admission,
+            invitation: record.invitation.clone(),
+            heads,
+            epochs: record
+                .keys
+                .iter()
+                .map(|(epoch_id, key)| {
+                    (
+                        blind_id(&session.handshake_hash, &epoch_id.0),
+                        key.can_read(),
+                    )
+                })
+                .collect(),
+        };
+        session
+            .outgoing
+            .push_back(ControlMessage::Hello(Box::new(hello)));
+        Ok(())
+    }
+
+    fn list_blinded_heads(&mut self, session: &ControlSession) -> Result<Vec<BlindedHead>> {
+        let heads = self
+            .store
+            .list_heads(&get_membership_subscription(session.group_id))?;
+        let blinded_heads = heads.iter().map(|head| BlindedHead {
+            log_id: blind_id(&session.handshake_hash, &head.log_id.0),
+            sequence: head.sequence,
+            hash: blind_id(&session.handshake_hash, &head.hash.0),
+        });
+        Ok(blinded_heads.collect())
+    }
+
+    /// Whether `hello` names a membership entry that this device lacks.
+    fn has_unknown_head(&mut self, session: &ControlSession, hello: &Hello) -> Result<bool> {
+        let heads = self.list_blinded_heads(session)?;
+        let heads: BTreeMap<_, _> = heads.iter().map(|head| (head.log_id, head)).collect();
+        Ok(hello.heads.iter().any(|remote| {
+            heads.get(&remote.log_id).is_none_or(|local| {
+                local.sequence < remote.sequence
+                    || local.sequence == remote.sequence && local.hash != remote.hash
+            })
+        }))
     }
 
     fn handle_control_message(
@@ -159,42 +215,78 @@ impl App {
         message: ControlMessage,
     ) -> Result<()> {
         match (message, session.peer) {
+            (ControlMessage::EpochProofs(proofs), None) if session.shares_epoch.is_none() => {
+                self.handle_epoch_proofs(session, &proofs)
+            }
+            // After a rekey on both sides of a partition, neither side is behind.
+            (ControlMessage::Deferred, None)
+                if session.has_sent_hello || session.shares_epoch == Some(true) =>
+            {
+                self.send_hello(session)
+            }
+            (ControlMessage::Deferred, None) => Err(Error::Forbidden(
+                "the peer proved neither its identity nor an epoch key".into(),
+            )),
             (ControlMessage::Hello(hello), None) => self.handle_hello(session, hello),
-            (ControlMessage::Undecided, Some(peer)) => self.send_verdict(session, &peer),
-            (ControlMessage::Batch(batch), Some(_)) if !session.has_peer_verdict => {
+            (ControlMessage::Undecided, Some(peer)) => self.send_verdict(session, &peer, None),
+            (ControlMessage::Batch(batch), Some(_))
+                if session.has_sent_hello && !session.has_peer_verdict =>
+            {
                 self.buffer_batch(session, batch)
             }
-            (ControlMessage::Verdict(verdict), Some(peer)) if !session.has_peer_verdict => {
-                session.has_peer_verdict = true;
-                let is_accepted = matches!(verdict, Verdict::Accepted(_));
-                session.has_refusal |= !is_accepted;
-                match verdict {
-                    Verdict::Accepted(keys) => {
-                        let batches = std::mem::take(&mut session.received_batches);
-                        let origin = Origin::Circuit(session.circuit.0);
-                        self.apply_transfer(session.group_id, &peer, origin, &batches, keys)?;
-                    }
-                    Verdict::Removed(notice) => {
-                        self.apply_removal_notice(session.group_id, &notice)?
-                    }
-                    Verdict::Refused => {}
-                }
-                self.finish_removal_check(session.group_id, is_accepted)?;
-                self.send_verdict(session, &peer)
+            (ControlMessage::Verdict(verdict), _)
+                if session.has_sent_hello && !session.has_peer_verdict =>
+            {
+                self.handle_verdict(session, verdict)
             }
             _ => Err(create_protocol_error("it is out of order")),
         }
     }
 
+    fn handle_epoch_proofs(
+        &mut self,
+        session: &mut ControlSession,
+        proofs: &BTreeSet<BlindedId>,
+    ) -> Result<()> {
+        let record = self.get_record(session.group_id)?;
+        let challenge = session.compute_peer_challenge();
+        let is_proven = |key| proofs.contains(&compute_epoch_proof(key, &challenge));
+        session.shares_epoch = Some(record.keys.iter().any(|(_, key)| is_proven(key)));
+        if session.has_sent_hello || record.get_current_key().is_some_and(is_proven) {
+            return self.send_hello(session);
+        }
+        session.outgoing.push_back(ControlMessage::Deferred);
+        Ok(())
+    }
+
+    fn handle_verdict(&mut self, session: &mut ControlSession, verdict: Verdict) -> Result<()> {
+        session.has_peer_verdict = true;
+        let is_accepted = matches!(verdict, Verdict::Accepted(_));
+        session.has_refusal |= !is_accepted;
+        let mut merged_ledger = None;
+        match verdict {
+            Verdict::Accepted(keys) => {
+                let peer = session
+                    .peer
+                    .ok_or_else(|| create_protocol_error("keys precede the hello"))?;
+                let batches = std::mem::take(&mut session.received_batches);
+                let origin = Origin::Circuit(session.circuit.0);
+                merged_ledger =
+                    Some(self.apply_transfer(session.group_id, &peer, origin, &batches, keys)?);
+            }
+            Verdict::Removed(notice) => self.apply_removal_notice(session.group_id, &notice)?,
+            Verdict::Refused => {}
+        }
+        self.finish_removal_check(session.group_id, is_accepted)?;
+        session.peer.map_or(Ok(()), |peer| {
+            self.send_verdict(session, &peer, merged_ledger.as_deref())
+        })
+    }
+
     fn handle_hello(&mut self, session: &mut ControlSession, hello: Box<Hello>) -> Result<()> {
-        let challenge = compute_challenge(
-            session.group_id,
-            &session.handshake_hash,
-            !session.is_initiator,
-        );
         let authority = hello
             .proof
-            .verify(&challenge)
+            .verify(&session.compute_peer_challenge())
             .map_err(create_protocol_error)?;
         let peer = Author {
             membership: Membership {
@@ -217,13 +309,22 @@ impl App {
         if let Some(invitation) = hello.invitation.clone() {
             self.admit_invitee(session.group_id, &peer, invitation)?;
         }
+        let standing = self.get_peer_standing(session.group_id, &peer)?;
+        // Operations that this device lacks may put the peer on the roster.
+        if matches!(standing, Standing::Active(..))
+            || session.shares_epoch == Some(true) && self.has_unknown_head(session, &hello)?
+        {
+            self.send_hello(session)?;
+        }
         session.peer = Some(peer);
         session.unanswered_hello = Some(hello);
-        if self.get_peer_standing(session.group_id, &peer)? == Standing::Unknown {
+        if session.has_sent_hello && standing == Standing::Unknown
+            || self.is_departure_pending(session.group_id)?
+        {
             session.outgoing.push_back(ControlMessage::Undecided);
             return Ok(());
         }
-        self.send_verdict(session, &peer)
+        self.send_verdict(session, &peer, None)
     }
 
     fn buffer_batch(&self, session: &mut ControlSession, batch: Vec<u8>) -> Result<()> {
@@ -243,102 +344,5 @@ impl App {
         }
         session.received_batches.push(batch);
         Ok(())
-    }
-
-    /// Queues what `peer` may get, unless this side has already answered.
-    fn send_verdict(&mut self, session: &mut ControlSession, peer: &Author) -> Result<()> {
-        let Some(hello) = session.unanswered_hello.take() else {
-            return Ok(());
-        };
-        let ledger = self.load_ledger(session.group_id)?;
-        let standing = self.get_peer_standing(session.group_id, peer)?;
-        tracing::debug!(user_id = ?self.get_user_id(), peer = ?peer.membership, ?standing, "answering a control session");
-        let build_notice =
-            |membership| RemovalNotice::build(&ledger.roster, &ledger.graph, membership);
-        let verdict = match standing {
-            Standing::Revoked => Verdict::Refused,
-            Standing::Active(_, role) => {
-                self.queue_membership_entries(session, &hello)?;
-                Verdict::Accepted(self.list_missing_keys(session, &hello, &ledger.roster, role)?)
-            }
-            // An invitation ends with its inviter, unless the removal saw it.
-            _ => build_notice(peer.membership)
-                .or_else(|| build_notice(hello.invitation?.get_signer()))
-                .map_or(Verdict::Refused, |notice| {
-                    Verdict::Removed(Box::new(notice))
-                }),
-        };
-        session.has_refusal |= !matches!(verdict, Verdict::Accepted(_));
-        session.outgoing.push_back(ControlMessage::Verdict(verdict));
-        Ok(())
-    }
-
-    fn queue_membership_entries(
-        &mut self,
-        session: &mut ControlSession,
-        hello: &Hello,
-    ) -> Result<()> {
-        let subscription = get_membership_subscription(session.group_id);
-        let blind = |id: [u8; 32]| blind_id(&session.handshake_hash, &id);
-        let remote_heads: BTreeMap<_, _> =
-            hello.heads.iter().map(|head| (head.log_id, head)).collect();
-        let mut requests = Vec::new();
-        for head in self.store.list_heads(&subscription)? {
-            let remote_sequence = match remote_heads.get(&blind(head.log_id.0)) {
-                Some(remote)
-                    if remote.sequence > head.sequence
-                        || remote.hash == blind(head.hash.0)
-                            && remote.sequence == head.sequence =>
-                {
-                    continue;
-                }
-                Some(remote) => {
-                    let hash = self.store.get_head_hash(
-                        &subscription.topic,
-                        &head.log_id,
-                        remote.sequence,
-                    )?;
-                    hash.is_some_and(|hash| blind(hash.0) == remote.hash)
-                        .then_some(remote.sequence)
-                }
-                None => None,
-            };
-            requests.push(LogRequest {
-                log_id: head.log_id,
-                remote_sequence,
-            });
-        }
-        let mut export = self.store.start_export(&subscription, requests, true)?;
-        while let Some(batch) = self.store.export_batch(&mut export, BATCH_TARGET_BYTES)? {
-            session.outgoing.push_back(ControlMessage::Batch(batch));
-        }
-        Ok(())
-    }
-
-    fn list_missing_keys(
-        &self,
-        session: &ControlSession,
-        hello: &Hello,
-        roster: &Roster,
-        peer_role: Role,
-    ) -> Result<Vec<EpochKey>> {
-        let remote_epochs: BTreeMap<_, _> = hello.epochs.iter().copied().collect();
-        let keys = self
-            .get_record(session.group_id)?
-            .keys
-            .iter()
-            .filter_map(|(epoch_id, key)| {
-                let key = if peer_role == Role::Mirror {
-                    key.to_sync_only()
-                } else {
-                    key.clone()
-                };
-                let remote_can_read =
-                    remote_epochs.get(&blind_id(&session.handshake_hash, &epoch_id.0));
-                // A rebuilt store can hold a key without the operations before its epoch.
-                (roster.is_known_epoch(epoch_id) && remote_can_read < Some(&key.can_read()))
-                    .then_some(key)
-            });
-        Ok(keys.collect())
     }
 }

@@ -1,5 +1,7 @@
 //! The messages of a control session.
 
+use std::collections::BTreeSet;
+
 use serde::{Deserialize, Serialize};
 use shardfeed_core::codec::{DecodeError, decode_value, encode_value};
 use shardfeed_core::crypto::compute_hash;
@@ -12,11 +14,16 @@ const CONTROL_VERSION: u8 = 1;
 /// A truncated hash of an id, salted per session, so that it is useless to a non-member.
 pub(super) type BlindedId = [u8; 8];
 
-/// Each side sends `Hello`, optionally `Undecided`, any number of `Batch`, and one `Verdict`.
+/// Each side sends `EpochProofs`, optionally `Deferred`, `Hello`, optionally `Undecided`, any number
+/// of `Batch`, and one `Verdict`. A side that refuses its peer may omit `Hello`.
 #[derive(Serialize, Deserialize)]
 pub(super) enum ControlMessage {
+    /// One [`compute_epoch_proof`] for each key that the sender holds.
+    EpochProofs(BTreeSet<BlindedId>),
+    /// The peer lacks the sender's current key, so the peer proves its identity first.
+    Deferred,
     Hello(Box<Hello>),
-    /// The peer is not on the sender's roster; its operations may change that.
+    /// The sender needs the peer's operations before it gives its verdict.
     Undecided,
     /// Entries of membership logs.
     Batch(Vec<u8>),
@@ -75,6 +82,14 @@ pub(super) fn compute_challenge(
         "shardfeed v1 control identity",
         &[&group_id.0, &handshake_hash.0, &[is_initiator.into()]],
     )
+}
+
+/// Computes the proof that the side with `challenge` holds `key`.
+pub(super) fn compute_epoch_proof(key: &EpochKey, challenge: &Hash) -> BlindedId {
+    let mac = key
+        .derive_sync_key()
+        .compute_mac("control epoch proof", &challenge.0);
+    std::array::from_fn(|index| mac.0[index])
 }
 
 pub(super) fn blind_id(handshake_hash: &Hash, id: &[u8; 32]) -> BlindedId {

@@ -10,7 +10,7 @@ use crate::app::{Action, App, Service};
 use crate::{Error, Result};
 
 /// Envelopes for further groups are ignored while this many invitations are unanswered.
-const MAX_UNANSWERED_INVITATIONS: usize = 1000;
+pub(super) const MAX_UNANSWERED_INVITATIONS: usize = 1000;
 
 impl App {
     /// Accepts an invitation that arrived in the inbox. The state becomes `member` once this device
@@ -52,7 +52,8 @@ impl App {
     /// Handles a new invitation to a membership that this device considers ended. An exclusion may
     /// have proved void, and a departure may have reached only a member that was itself removed.
     fn reopen_membership(&mut self, group_id: GroupId, group: &SharedGroup) -> Result<()> {
-        let holds_departure = self.load_ledger(group_id)?.has_left(group.membership);
+        let holds_departure = self.load_ledger(group_id)?.has_left(group.membership)
+            || self.is_departure_pending(group_id)?;
         self.update_record(group_id, |record| {
             if record.membership == group.membership && record.state != GroupState::Member {
                 record.invitation = group.invitation.clone();
@@ -107,7 +108,10 @@ impl App {
         Ok(())
     }
 
-    fn receive_envelope(&mut self, Envelope { invitation, keys }: Envelope) -> Result<()> {
+    pub(super) fn receive_envelope(
+        &mut self,
+        Envelope { invitation, keys }: Envelope,
+    ) -> Result<()> {
         let group_id = invitation.descriptor.compute_group_id();
         let unanswered_count = self
             .groups

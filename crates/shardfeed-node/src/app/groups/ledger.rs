@@ -1,10 +1,11 @@
 //! Reading and appending to a group's membership logs.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use shardfeed_core::group::{
-    Attestation, Author, Change, Claim, CutOff, Membership, Operation, OperationBody,
-    OperationGraph, OperationSource, Roster, VerifiedOperation,
+    Attestation, Author, Claim, CutOff, Membership, Operation, OperationBody, OperationGraph,
+    OperationSource, Roster, VerifiedOperation,
 };
 use shardfeed_core::log::{EntryKind, PayloadHeader};
 use shardfeed_core::replica::Replica;
@@ -17,7 +18,7 @@ use crate::app::App;
 
 /// The most logs that one removal preserves, so that a member cannot make its own removal too
 /// large for an entry.
-const MAX_CUT_OFFS: usize = 1024;
+pub(super) const MAX_CUT_OFFS: usize = 1024;
 
 /// The operations of a group, and the roster computed from them.
 pub(super) struct Ledger {
@@ -30,9 +31,29 @@ pub(super) struct Ledger {
 impl Ledger {
     /// Whether `membership` ended by its own user's choice.
     pub(super) fn has_left(&self, membership: Membership) -> bool {
-        self.roster.iter_valid_operations(&self.graph).any(|operation| {
-            operation.source.author.membership == membership && matches!(operation.change, Change::Remove { membership: removed, .. } if removed == membership)
-        })
+        self.iter_departures()
+            .any(|operation| operation.source.author.membership == membership)
+    }
+
+    fn iter_departures(&self) -> impl Iterator<Item = &VerifiedOperation> {
+        self.roster
+            .iter_valid_operations(&self.graph)
+            .filter(|operation| operation.is_departure())
+    }
+
+    /// Whether a member that had left in `previous` leaves again, and an operation becomes void.
+    pub(super) fn has_backdated_departure(&self, previous: &Self) -> bool {
+        let valid_operations = self.roster.iter_valid_operations(&self.graph);
+        let valid_ids: BTreeSet<_> = valid_operations
+            .map(|operation| operation.source.id)
+            .collect();
+        self.iter_departures().any(|operation| {
+            previous.graph.get(&operation.source.id).is_none()
+                && previous.has_left(operation.source.author.membership)
+        }) && previous
+            .roster
+            .iter_valid_operations(&previous.graph)
+            .any(|operation| !valid_ids.contains(&operation.source.id))
     }
 }
 
@@ -131,6 +152,19 @@ impl App {
             },
             device_id: leaf.shard.device_id,
         })
+    }
+
+    pub(super) fn get_own_author(&self, group_id: GroupId) -> Result<Author> {
+        Ok(Author {
+            membership: self.get_record(group_id)?.membership,
+            device_id: self.get_device_id(),
+        })
+    }
+
+    /// Whether this user was added to the group again after `admission`.
+    pub(in crate::app) fn is_former_admission(&self, group_id: GroupId, admission: u32) -> bool {
+        self.get_record(group_id)
+            .is_ok_and(|record| admission < record.membership.admission)
     }
 
     /// Appends an operation that follows every held one. The caller reviews the group afterwards.

@@ -11,9 +11,13 @@ mod commands;
 mod content;
 mod control;
 mod control_message;
+mod control_verdict;
+mod departure;
 mod invitations;
 mod joining;
 mod ledger;
+#[cfg(test)]
+mod limit_tests;
 mod record;
 mod removal_checks;
 mod review;

@@ -16,7 +16,7 @@ use crate::{Error, Event, Result};
 const RECORD_NAMESPACE: &str = "groups/v1";
 
 /// The most groups, in any state, on one device.
-const MAX_GROUPS: usize = 10_000;
+pub(super) const MAX_GROUPS: usize = 10_000;
 
 /// This user's relation to a group.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize, utoipa::ToSchema)]

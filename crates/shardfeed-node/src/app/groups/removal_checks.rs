@@ -69,8 +69,8 @@ impl App {
         self.update_group_channels(group_id)
     }
 
-    /// Ends this user's membership if `notice` proves its removal, or that of an inviter whose
-    /// invitation no held operation shows to have survived.
+    /// Ends this user's membership if `notice` proves its removal, or that of a direct or indirect
+    /// inviter whose invitation no held operation shows to have survived.
     pub(super) fn apply_removal_notice(
         &mut self,
         group_id: GroupId,
@@ -79,18 +79,19 @@ impl App {
         let ledger = self.load_ledger(group_id)?;
         let record = self.get_record(group_id)?;
         let membership = record.membership;
-        let verify_remover =
-            |removed| notice.verify_remover(&group_id, &ledger.roster, &ledger.graph, removed);
+        let verify_remover = |removed| notice.verify_remover(&group_id, &ledger.roster, removed);
         let inviter = record
             .invitation
             .as_ref()
             .and_then(|invitation| invitation.verify_signer(&group_id).ok());
         let is_refuted =
             notice.is_recorded(&ledger.graph) && ledger.roster.get_role(&membership).is_some();
-        let inviter = inviter.filter(|_| !is_refuted);
-        let Some(remover) =
-            verify_remover(membership).or_else(|| verify_remover(inviter?.membership).and(inviter))
-        else {
+        let mut inviters = inviter
+            .into_iter()
+            .chain(ledger.graph.list_inviters(membership, |_| true));
+        let Some(remover) = verify_remover(membership).or_else(|| {
+            inviters.find(|inviter| !is_refuted && verify_remover(inviter.membership).is_some())
+        }) else {
             return Ok(());
         };
         self.update_record(group_id, |record| {

@@ -78,6 +78,9 @@ impl App {
 
     /// Brings everything that depends on the group's roster and keys up to date.
     pub(super) fn review_group(&mut self, group_id: GroupId) -> Result<()> {
+        if self.get_record(group_id)?.state == GroupState::Member {
+            self.confirm_own_device(group_id)?;
+        }
         let ledger = self.load_ledger(group_id)?;
         let standing = ledger
             .roster
@@ -149,11 +152,14 @@ impl App {
     }
 
     fn schedule_rekey(&mut self, group_id: GroupId) -> Result<()> {
-        let has_safe_epoch = !self
-            .load_ledger(group_id)?
+        let ledger = self.load_ledger(group_id)?;
+        if ledger
             .roster
-            .get_safe_epochs()
-            .is_empty();
+            .is_device_barred(&self.get_own_author(group_id)?)
+        {
+            return Ok(());
+        }
+        let has_safe_epoch = !ledger.roster.get_safe_epochs().is_empty();
         let jitter_limit = REKEY_JITTER_PER_MEMBER * self.get_record(group_id)?.member_count as u32;
         let jitter = jitter_limit
             .min(REKEY_JITTER_MAX)
@@ -205,16 +211,18 @@ impl App {
     pub(super) fn start_epoch(&mut self, group_id: GroupId) -> Result<()> {
         self.copy_revocations(group_id)?;
         let key = EpochKey::generate(&mut self.rng);
+        let epoch_id = key.compute_epoch_id();
         let removal_digest = self.load_ledger(group_id)?.roster.get_removal_digest();
         self.append_operation(
             group_id,
             OperationBody::StartEpoch {
-                epoch_id: key.compute_epoch_id(),
+                epoch_id,
                 removal_digest,
             },
         )?;
         self.update_record(group_id, |record| record.keys.insert(key))?;
-        self.review_group(group_id)
+        self.review_group(group_id)?;
+        self.grant_new_secret(group_id, epoch_id)
     }
 }
 

@@ -4,7 +4,9 @@
 //! learns of it from the root stops using the current epoch, and copies it only if the revoking
 //! device's operation does not arrive in time.
 
-use shardfeed_core::group::{Author, Change, OperationBody, Role, Standing};
+use std::collections::BTreeSet;
+
+use shardfeed_core::group::{Author, Change, OperationBody, Revocation, Role, Standing};
 use shardfeed_core::replica::HeadChange;
 use shardfeed_core::tree::{DeviceCertificate, DeviceRecord, DeviceStatus};
 use shardfeed_core::{DeviceId, GroupId, Topic, UserId};
@@ -33,7 +35,8 @@ impl App {
         {
             self.store.put_value(REVOKED_NAMESPACE, &device_id.0, &())?;
         }
-        for group_id in self.list_active_group_ids() {
+        // The device also knows the control secrets of groups that the user may join later.
+        for group_id in self.groups.by_id.keys().copied().collect::<Vec<_>>() {
             self.update_record(group_id, |record| {
                 record.uncopied_revocations.insert((user_id, device_id))
             })?;
@@ -55,9 +58,9 @@ impl App {
             return Ok(());
         }
         for operation in ledger.roster.iter_valid_operations(&ledger.graph) {
-            if let Change::RevokeDevice {
+            if let Change::RevokeDevice(Revocation {
                 user_id, device_id, ..
-            } = operation.change
+            }) = operation.change
                 && user_id == self.get_user_id()
                 && operation.source.author.membership.user_id == user_id
             {
@@ -102,6 +105,10 @@ impl App {
             self.check_revocations(group_id, user_id, &device_ids)?;
             if is_own_user {
                 // This device may have been linked or revoked.
+                if self.get_record(group_id)?.state == GroupState::Member {
+                    self.confirm_own_device(group_id)?;
+                    self.review_changed_roster(group_id)?;
+                }
                 self.update_group_channels(group_id)?;
             }
         }
@@ -175,6 +182,24 @@ impl App {
             .is_some_and(|certificate| certificate.is_removed()))
     }
 
+    /// Appends this device's certificate if the roster bars the device for lack of one.
+    pub(super) fn confirm_own_device(&mut self, group_id: GroupId) -> Result<()> {
+        let (author, ledger) = (self.get_own_author(group_id)?, self.load_ledger(group_id)?);
+        let (user_id, roster) = (author.membership.user_id, &ledger.roster);
+        if roster.is_device_barred(&author)
+            && self.get_peer_standing(group_id, &author)? != Standing::Revoked
+            && let Some(certificate) = self.store.certify_device(&user_id, author.device_id)?
+            && let certificate = DeviceCertificate::from(&certificate)
+            && roster.is_certifier_trusted(user_id, (&certificate).into())
+        {
+            self.append_operation(
+                group_id,
+                OperationBody::ConfirmDevice(Box::new(certificate)),
+            )?;
+        }
+        Ok(())
+    }
+
     /// Appends an operation for each revocation that the roster lacks.
     pub(super) fn copy_revocations(&mut self, group_id: GroupId) -> Result<()> {
         let uncopied = self.update_record(group_id, |record| {
@@ -189,10 +214,13 @@ impl App {
     /// was just recovered would otherwise cut the logs of the lost one at zero.
     pub(super) fn append_deferred_cut_offs(&mut self, group_id: GroupId) -> Result<()> {
         let user_id = self.get_user_id();
-        for revoked_id in self.list_joined_devices(group_id, user_id)? {
-            let ledger = self.load_ledger(group_id)?;
-            let has_cut_offs = ledger.roster.iter_valid_operations(&ledger.graph).any(|operation| {
-                matches!(operation.change, Change::RevokeDevice { device_id, cut_offs: Some(_), .. } if device_id == revoked_id)
+        let ledger = self.load_ledger(group_id)?;
+        let iter_revocations = || ledger.roster.iter_revocations(&user_id);
+        let mut device_ids = BTreeSet::from_iter(self.list_joined_devices(group_id, user_id)?);
+        device_ids.extend(iter_revocations().map(|revocation| revocation.device_id));
+        for revoked_id in device_ids {
+            let has_cut_offs = iter_revocations().any(|revocation| {
+                revocation.device_id == revoked_id && revocation.cut_offs.is_some()
             });
             if !has_cut_offs && self.may_name_cut_offs(group_id, user_id, revoked_id)? {
                 self.append_revocation(group_id, user_id, revoked_id)?;
@@ -227,9 +255,17 @@ impl App {
         let Some(certificate) = self.store.certify_device(&user_id, device_id)? else {
             return Ok(());
         };
+        let mut confirmed_devices = BTreeSet::new();
+        if user_id == self.get_user_id() {
+            let root = self.store.load_root_state(&user_id)?;
+            confirmed_devices.extend(self.list_joined_devices(group_id, user_id)?);
+            confirmed_devices.retain(|joined_id| {
+                *joined_id != device_id && root.get_device(joined_id).is_some()
+            });
+        }
         let list_cut_offs = || {
             self.list_cut_offs(group_id, user_id, |author: &Author| {
-                author.device_id == device_id
+                !confirmed_devices.contains(&author.device_id)
             })
         };
         let cut_offs = self
@@ -239,11 +275,9 @@ impl App {
         self.append_operation(
             group_id,
             OperationBody::RevokeDevice {
-                proof: Box::new(DeviceCertificate {
-                    root_entry: certificate.root_entry().clone().into_inner(),
-                    proof: certificate.proof().clone(),
-                }),
+                proof: Box::new(DeviceCertificate::from(&certificate)),
                 cut_offs,
+                confirmed_devices: confirmed_devices.into_iter().collect(),
             },
         )
     }

@@ -2,20 +2,25 @@
 //!
 //! A mirror supplies sync keys. A member that lacks the matching secrets records a request in its
 //! membership log, and the next member to see it answers with the secrets sealed to the requester.
+//! In a small group, the author of an epoch grants its secret without waiting for requests.
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use shardfeed_core::GroupId;
 use shardfeed_core::codec::{decode_value, encode_value};
 use shardfeed_core::crypto::EncryptionKey;
-use shardfeed_core::group::{Change, EpochId, EpochKey, OperationBody, Role, Standing};
+use shardfeed_core::group::{Change, EpochId, EpochKey, OperationBody, Role};
+use shardfeed_core::{GroupId, Topic};
 
-use super::ledger::Ledger;
+use super::ledger::{Ledger, is_leaf};
 use crate::Result;
 use crate::app::App;
 
 /// The most epochs that one request or grant names.
 const MAX_EPOCHS_PER_REQUEST: usize = 256;
+
+/// The most devices that get a new secret unasked. Each costs every member one operation, and in a
+/// larger group another member is usually online.
+const MAX_UNREQUESTED_GRANTS: usize = 32;
 
 /// Epochs by the key that their secrets are sealed to.
 type EpochsByKey = BTreeMap<EncryptionKey, BTreeSet<EpochId>>;
@@ -82,6 +87,48 @@ impl App {
             })
     }
 
+    /// Seals the secret of the new epoch `epoch_id` to the other devices of a small mirrored group.
+    pub(super) fn grant_new_secret(&mut self, group_id: GroupId, epoch_id: EpochId) -> Result<()> {
+        let record = self.get_record(group_id)?;
+        if record.mirror_count == 0 || record.current_epoch != Some(epoch_id) {
+            return Ok(());
+        }
+        let own_key = self.get_device_keys().derive_encryption_key();
+        let mut recipients = self.list_key_recipients(group_id)?;
+        recipients.retain(|(key, role)| *key != own_key && *role != Role::Mirror);
+        if recipients.len() <= MAX_UNREQUESTED_GRANTS {
+            for (encryption_key, _) in recipients {
+                self.grant_secrets(group_id, encryption_key, &[epoch_id].into())?;
+            }
+        }
+        self.review_changed_roster(group_id)
+    }
+
+    /// Lists the key and role of each device on the roster that has a log in the group.
+    pub(super) fn list_key_recipients(
+        &mut self,
+        group_id: GroupId,
+    ) -> Result<Vec<(EncryptionKey, Role)>> {
+        let logs = self.store.list_topic_logs(&Topic::Group(group_id))?;
+        let authors: BTreeSet<_> = logs
+            .iter()
+            .filter(|log| is_leaf(log))
+            .map(|log| self.get_log_author(log))
+            .collect::<Result<_>>()?;
+        let mut recipients = Vec::new();
+        for author in authors {
+            if let Some(role) = self.find_recipient_role(group_id, &author)?
+                && let Some(certificate) = self
+                    .store
+                    .read_member_certificate(&author.membership.user_id, &author.device_id)?
+                && let Some(device) = certificate.proof.record()
+            {
+                recipients.push((device.encryption_key, role));
+            }
+        }
+        Ok(recipients)
+    }
+
     /// Lists what devices on the roster requested and no member granted.
     fn list_open_requests(&mut self, group_id: GroupId, ledger: &Ledger) -> Result<EpochsByKey> {
         let mut requests = EpochsByKey::new();
@@ -92,8 +139,7 @@ impl App {
                     encryption_key,
                 } => {
                     let author = &operation.source.author;
-                    if matches!(self.get_peer_standing(group_id, author)?, Standing::Active(membership, _) if membership == author.membership)
-                    {
+                    if self.find_recipient_role(group_id, author)?.is_some() {
                         requests
                             .entry(*encryption_key)
                             .or_default()

@@ -54,7 +54,9 @@ impl App {
             {
                 Some(cut_off.sequence)
             }
-            Visibility::Until(_) | Visibility::Hidden => Some(0),
+            // The cut-off is on another branch. The fork proof will show where the two diverge.
+            Visibility::Until(cut_off) => Some(cut_off.sequence.saturating_sub(1)),
+            Visibility::Hidden => Some(0),
         };
         let first_sequence = reviewed_sequence.min(log.get_visible_length()) + 1;
         let sequences = first_sequence..=limit.unwrap_or(u64::MAX).min(log.head.sequence);

@@ -84,7 +84,13 @@ impl App {
             _ if log.author != self.get_user_id() => return Ok(false),
             LogKind::Shard => self.store.describe_shard(log)?,
             LogKind::Public | LogKind::Group | LogKind::Membership => {
-                self.store.describe_leaf(log)?.shard
+                let leaf = self.store.describe_leaf(log)?;
+                // Leaving a group deletes this device's message log, and rejoining fetches it.
+                if matches!(log.topic, Topic::Group(group_id) if self.is_former_admission(group_id, leaf.instance))
+                {
+                    return Ok(false);
+                }
+                leaf.shard
             }
             _ => return Ok(false),
         };

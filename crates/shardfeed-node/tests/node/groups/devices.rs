@@ -9,13 +9,6 @@ use shardfeed_node::testing::NodeIndex;
 
 use super::fixture::{DELIVERY_TIMEOUT, FOUNDER, Fixture, LEFT_RELAY, RIGHT_RELAY};
 
-fn link_device(fixture: &mut Fixture, primary: NodeIndex, relay: NodeIndex) -> NodeIndex {
-    let code = fixture.call(primary, |app, _| app.create_link_code());
-    let node = fixture.add_device(relay, IdentitySource::Link(code));
-    fixture.wait_for_state(node, GroupState::Member);
-    node
-}
-
 fn revoke_device(fixture: &mut Fixture, primary: NodeIndex, target: NodeIndex) {
     let device_id = fixture.call(target, |app, _| Ok(app.get_device_id()));
     fixture.call(primary, |app, _| app.revoke_device(device_id));
@@ -25,7 +18,7 @@ fn revoke_device(fixture: &mut Fixture, primary: NodeIndex, target: NodeIndex) {
 fn joining_and_leaving_apply_to_every_device() {
     let mut fixture = Fixture::new(1);
     let first = fixture.add_member(LEFT_RELAY);
-    let second = link_device(&mut fixture, first, RIGHT_RELAY);
+    let second = fixture.link_device(first, RIGHT_RELAY);
     fixture.send_message(second, "second device");
     fixture.assert_agreement(&[FOUNDER, first, second]);
     fixture.call(first, App::leave_group);
@@ -39,7 +32,7 @@ fn joining_and_leaving_apply_to_every_device() {
 fn revoked_device_gets_nothing_from_a_member_that_does_not_follow_its_user() {
     let mut fixture = Fixture::new(2);
     let member = fixture.add_member(RIGHT_RELAY);
-    let stolen = link_device(&mut fixture, FOUNDER, RIGHT_RELAY);
+    let stolen = fixture.link_device(FOUNDER, RIGHT_RELAY);
     fixture.send_message(stolen, "before");
     fixture.start_partition();
     revoke_device(&mut fixture, FOUNDER, stolen);
@@ -64,7 +57,7 @@ fn follower_rekeys_when_only_the_root_shows_the_revocation() {
         |app, _, user_id| app.follow_user(user_id, None),
         FOUNDER,
     );
-    let stolen = link_device(&mut fixture, FOUNDER, RIGHT_RELAY);
+    let stolen = fixture.link_device(FOUNDER, RIGHT_RELAY);
     let first_epoch = fixture.assert_agreement(&[FOUNDER, follower, stolen]);
     fixture.start_partition();
     fixture.network.disconnect(stolen, RIGHT_RELAY);
@@ -126,7 +119,73 @@ fn device_joins_groups_when_its_link_entry_arrives_after_the_root_head() {
                 app.link_device("unused", keys.device_id(), keys.derive_encryption_key())
             })
         });
-        let node = link_device(&mut fixture, FOUNDER, peer);
+        let node = fixture.link_device(FOUNDER, peer);
         fixture.assert_agreement(&[FOUNDER, node]);
     }
+}
+
+#[test]
+fn revoking_a_stolen_primary_bars_a_device_that_it_linked_and_that_joined() {
+    let mut fixture = Fixture::new(5);
+    let member = fixture.add_member(RIGHT_RELAY);
+    let tablet = fixture.link_device(FOUNDER, LEFT_RELAY);
+    let phrase = fixture.call(FOUNDER, |app, _| app.get_recovery_phrase());
+    fixture.network.run_for(DELIVERY_TIMEOUT);
+
+    // The thief's device joins out of the relays' reach, so the recovered root does not list it.
+    fixture.network.disconnect(FOUNDER, LEFT_RELAY);
+    fixture.network.disconnect(member, RIGHT_RELAY);
+    fixture.network.connect(FOUNDER, member);
+    let accomplice = fixture.link_device(FOUNDER, FOUNDER);
+    fixture.send_message(accomplice, "before");
+    fixture.wait_for_texts(member, &["before"]);
+    fixture.network.disconnect(FOUNDER, member);
+    fixture.network.connect(member, RIGHT_RELAY);
+
+    let recovered = fixture.add_device(LEFT_RELAY, IdentitySource::Recover(phrase));
+    fixture.wait_for_texts(recovered, &["before"]);
+    fixture.network.run_for(DELIVERY_TIMEOUT);
+    fixture.network.disconnect(tablet, LEFT_RELAY);
+    revoke_device(&mut fixture, recovered, FOUNDER);
+    fixture.assert_agreement(&[recovered, member]);
+    let group_id = fixture.group_id;
+    assert_eq!(
+        [tablet, accomplice, FOUNDER].map(|node| fixture
+            .network
+            .can_open_bundle_key(member, node, group_id)
+            .unwrap()),
+        [true, false, false]
+    );
+
+    let invitee = fixture.add_device(RIGHT_RELAY, IdentitySource::NewUser);
+    let invite_code = fixture.call_with_user(accomplice, App::invite_member, invitee);
+    fixture.call(invitee, |app, _| app.join_group_by_code(&invite_code));
+    fixture.send_message(tablet, "tablet");
+    fixture.network.connect(tablet, LEFT_RELAY);
+    let laptop = fixture.link_device(recovered, LEFT_RELAY);
+    fixture.send_message(laptop, "laptop");
+    fixture.assert_agreement(&[recovered, tablet, laptop, member]);
+    fixture.wait_for_texts(member, &["before", "tablet", "laptop"]);
+    assert_eq!(fixture.count_logs(invitee), 0);
+}
+
+#[test]
+fn device_revoked_while_its_user_was_invited_cannot_join_later() {
+    let mut fixture = Fixture::new(6);
+    let invitee = fixture.add_device(LEFT_RELAY, IdentitySource::NewUser);
+    fixture.send_message(FOUNDER, "history");
+    fixture.call_with_user(FOUNDER, App::invite_member, invitee);
+    fixture.wait_for_state(invitee, GroupState::Invited);
+    let member = fixture.add_member(RIGHT_RELAY);
+    let stolen = fixture.link_device(invitee, LEFT_RELAY);
+    fixture.network.disconnect(stolen, LEFT_RELAY);
+    revoke_device(&mut fixture, invitee, stolen);
+    fixture.accept_invitation(invitee);
+    fixture.assert_agreement(&[FOUNDER, member, invitee]);
+
+    fixture.network.disconnect(member, RIGHT_RELAY);
+    fixture.network.connect(stolen, member);
+    fixture.call(stolen, App::join_group);
+    fixture.network.run_for(DELIVERY_TIMEOUT);
+    assert_eq!(fixture.count_logs(stolen), 0);
 }

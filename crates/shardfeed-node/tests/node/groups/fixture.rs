@@ -21,7 +21,7 @@ pub(super) const FOUNDER: NodeIndex = NodeIndex(2);
 
 pub(super) struct Fixture {
     pub(super) network: Network,
-    group_id: GroupId,
+    pub(super) group_id: GroupId,
 }
 
 impl Fixture {
@@ -100,9 +100,23 @@ impl Fixture {
 
     #[track_caller]
     pub(super) fn add_member(&mut self, relay: NodeIndex) -> NodeIndex {
+        self.add_invitee(FOUNDER, relay)
+    }
+
+    #[track_caller]
+    pub(super) fn add_invitee(&mut self, inviter: NodeIndex, relay: NodeIndex) -> NodeIndex {
         let node = self.add_device(relay, IdentitySource::NewUser);
-        self.call_with_user(FOUNDER, App::invite_member, node);
+        self.call_with_user(inviter, App::invite_member, node);
         self.accept_invitation(node);
+        node
+    }
+
+    #[track_caller]
+    pub(super) fn link_device(&mut self, primary: NodeIndex, relay: NodeIndex) -> NodeIndex {
+        let state = self.get_view(primary).unwrap().state;
+        let code = self.call(primary, |app, _| app.create_link_code());
+        let node = self.add_device(relay, IdentitySource::Link(code));
+        self.wait_for_state(node, state);
         node
     }
 

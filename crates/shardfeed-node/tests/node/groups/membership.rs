@@ -96,9 +96,16 @@ fn senior_admin_wins_and_the_victim_of_the_junior_returns() {
     let [victim, bystander] = [RIGHT_RELAY; 2].map(|relay| fixture.add_member(relay));
     fixture.start_partition();
     fixture.call_with_user(FOUNDER, App::exclude_member, junior);
-    fixture.call_with_user(junior, App::exclude_member, FOUNDER);
+    let founder_id = fixture.get_user_id(FOUNDER);
+    let refusal = fixture.try_call(junior, |app, id| app.exclude_member(id, founder_id));
+    assert!(
+        refusal
+            .unwrap_err()
+            .to_string()
+            .contains("more senior admin")
+    );
     fixture.call_with_user(junior, App::exclude_member, victim);
-    fixture.assert_agreement(&[junior, bystander]);
+    fixture.network.run_for(DELIVERY_TIMEOUT);
     fixture.wait_for_state(victim, GroupState::Excluded);
     fixture.send_message(junior, "beyond the cut-off");
     fixture.send_message(bystander, "under a void epoch");
@@ -127,6 +134,48 @@ fn members_added_on_different_sides_admit_each_other() {
     fixture.end_partition();
     fixture.wait_for_texts(left, &["left", "right"]);
     fixture.wait_for_texts(right, &["left", "right"]);
+}
+
+#[test]
+fn invitee_of_a_member_whose_invitation_became_void_gets_a_notice() {
+    let mut fixture = Fixture::new(9);
+    let inviter = fixture.add_member(RIGHT_RELAY);
+    fixture.start_partition();
+    fixture.call_with_user(FOUNDER, App::exclude_member, inviter);
+    let first = fixture.add_invitee(inviter, RIGHT_RELAY);
+    let second = fixture.add_invitee(first, RIGHT_RELAY);
+    fixture.end_partition();
+    fixture.assert_agreement(&[FOUNDER]);
+    for node in [inviter, first, second] {
+        fixture.wait_for_state(node, GroupState::Excluded);
+    }
+    fixture.call_with_user(FOUNDER, App::invite_member, second);
+    fixture.assert_agreement(&[FOUNDER, second]);
+}
+
+#[test]
+fn cut_off_on_another_branch_keeps_the_common_prefix_visible() {
+    let mut fixture = Fixture::new(10);
+    let [author, member] = [RIGHT_RELAY; 2].map(|relay| fixture.add_member(relay));
+    fixture.send_message(author, "common");
+    fixture.start_partition();
+    let snapshot = fixture.network.get_store(author).copy_to_memory().unwrap();
+    fixture.send_message(author, "right");
+    fixture.wait_for_texts(member, &["common", "right"]);
+    fixture.network.disconnect(author, RIGHT_RELAY);
+    fixture.network.stop_node(author);
+    fixture.network.start_node(author, snapshot).unwrap();
+    fixture.send_message(author, "left");
+    fixture.network.connect(author, LEFT_RELAY);
+    fixture.wait_for_texts(FOUNDER, &["common", "left"]);
+    fixture.call_with_user(FOUNDER, App::exclude_member, author);
+    fixture.end_partition();
+    for _ in 0..6000 {
+        fixture.network.run_for(DELIVERY_TIMEOUT / 6000);
+        assert!(fixture.list_texts(member).contains("common"));
+    }
+    fixture.wait_for_texts(member, &["common"]);
+    fixture.wait_for_texts(FOUNDER, &["common"]);
 }
 
 #[test]

@@ -44,11 +44,31 @@ fn invitee_joins_and_reads_through_the_mirror_alone() {
 }
 
 #[test]
-fn secrets_of_new_epochs_pass_through_the_mirror_sealed() {
-    let mut fixture = create_mirrored_group(2);
+fn member_reads_a_new_epoch_on_its_first_visit() {
+    let mut fixture = create_mirrored_group(3);
     let [member, excluded] = [LEFT_RELAY; 2].map(|relay| fixture.add_member(relay));
     swap_online_device(&mut fixture, member, FOUNDER);
     fixture.call_with_user(FOUNDER, App::exclude_member, excluded);
+    fixture.send_message(FOUNDER, "after");
+    swap_online_device(&mut fixture, FOUNDER, member);
+    fixture.wait_for_texts(member, &["history", "after"]);
+    fixture.send_message(member, "reply");
+    swap_online_device(&mut fixture, member, FOUNDER);
+    fixture.wait_for_texts(FOUNDER, &["history", "after", "reply"]);
+    fixture.wait_for_texts(LEFT_RELAY, &[]);
+    assert_eq!(fixture.count_ciphertexts(excluded), 1);
+}
+
+#[test]
+fn device_unknown_to_an_epochs_author_requests_the_secret() {
+    let mut fixture = create_mirrored_group(2);
+    let excluded = fixture.add_member(LEFT_RELAY);
+    let member = fixture.add_device(LEFT_RELAY, IdentitySource::NewUser);
+    fixture.call_with_user(FOUNDER, App::invite_member, member);
+    swap_online_device(&mut fixture, FOUNDER, member);
+    fixture.accept_invitation(member);
+    fixture.call_with_user(FOUNDER, App::exclude_member, excluded);
+    swap_online_device(&mut fixture, member, FOUNDER);
     fixture.send_message(FOUNDER, "after");
 
     swap_online_device(&mut fixture, FOUNDER, member);

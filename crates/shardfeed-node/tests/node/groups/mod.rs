@@ -1,5 +1,7 @@
 //! Private groups on a simulated network.
 
+mod control;
+mod departures;
 mod devices;
 mod fixture;
 mod membership;

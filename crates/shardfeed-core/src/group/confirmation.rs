@@ -1,0 +1,98 @@
+//! Which devices keep their authority when their user revokes a former primary.
+//!
+//! A stolen primary can certify any number of devices, so a revocation cannot name them all. It
+//! instead applies to every device of the user that no operation confirms. The certificates that
+//! accompany logs are not used, because members may hold different ones for one device.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use super::{Author, Change, VerifiedOperation};
+use crate::tree::DeviceCertificate;
+use crate::{DeviceId, UserId};
+
+/// The primary device that signed a certificate.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Certifier {
+    /// The primary device.
+    pub device_id: DeviceId,
+    /// The number of the delegation that made it the primary.
+    pub delegation: u32,
+}
+
+impl From<&DeviceCertificate> for Certifier {
+    fn from(certificate: &DeviceCertificate) -> Self {
+        let delegation = &certificate.root_entry.delegation;
+        Self {
+            device_id: delegation.primary,
+            delegation: delegation.number,
+        }
+    }
+}
+
+/// The statements of primaries in a set of operations. Each is signed under a delegation, so it
+/// counts whether or not its operation has authority.
+#[derive(Debug, Clone, Default, PartialEq, Eq)]
+pub(super) struct Confirmations {
+    certifiers: BTreeMap<(UserId, DeviceId), BTreeSet<Certifier>>,
+    /// The latest delegation under which each device was revoked.
+    revocations: BTreeMap<(UserId, DeviceId), u32>,
+}
+
+impl Confirmations {
+    pub(super) fn collect(operations: &[&VerifiedOperation]) -> Self {
+        let mut confirmations = Self::default();
+        for operation in operations {
+            confirmations.record_operation(operation);
+        }
+        confirmations
+    }
+
+    fn record_operation(&mut self, operation: &VerifiedOperation) {
+        let mut confirm_device = |user_id, device_id, certifier| {
+            let certifiers = self.certifiers.entry((user_id, device_id));
+            certifiers.or_default().insert(certifier);
+        };
+        let signer = operation.get_signer();
+        match (&operation.change, &operation.attestation) {
+            (_, Some(attestation)) => confirm_device(
+                signer.membership.user_id,
+                signer.device_id,
+                Certifier::from(&attestation.proof.certificate),
+            ),
+            (Change::ConfirmDevice(certifier), _) => {
+                confirm_device(signer.membership.user_id, signer.device_id, *certifier)
+            }
+            (Change::RevokeDevice(revocation), _) if revocation.requires_confirmation() => {
+                for device_id in &revocation.confirmed_devices {
+                    confirm_device(revocation.user_id, *device_id, revocation.certifier);
+                }
+                let target = (revocation.user_id, revocation.device_id);
+                let delegation = self.revocations.entry(target).or_default();
+                *delegation = revocation.certifier.delegation.max(*delegation);
+            }
+            _ => {}
+        }
+    }
+
+    /// Whether a certificate by `certifier` outlasts a revocation under `delegation`.
+    pub(super) fn is_trusted(
+        &self,
+        user_id: UserId,
+        certifier: Certifier,
+        delegation: u32,
+    ) -> bool {
+        certifier.delegation >= delegation
+            || self.revocations.get(&(user_id, certifier.device_id)) <= Some(&certifier.delegation)
+    }
+
+    /// Whether the device of `author` outlasts a revocation of another one under `delegation`.
+    pub(super) fn is_confirmed(&self, author: &Author, delegation: u32) -> bool {
+        let user_id = author.membership.user_id;
+        let mut certifiers = self
+            .certifiers
+            .get(&(user_id, author.device_id))
+            .into_iter()
+            .flatten();
+        certifiers.any(|certifier| self.is_trusted(user_id, *certifier, delegation))
+    }
+}

@@ -1,0 +1,142 @@
+//! What a control session gives a peer that has proved its identity.
+
+use std::collections::BTreeMap;
+
+use shardfeed_core::GroupId;
+use shardfeed_core::group::{
+    Author, Claim, EpochKey, OperationGraph, RemovalNotice, Role, Roster, Standing,
+};
+use shardfeed_core::replica::{LogRequest, Replica};
+
+use super::control::ControlSession;
+use super::control_message::{ControlMessage, Hello, Verdict, blind_id};
+use super::ledger::{Ledger, get_membership_subscription};
+use crate::{App, Result};
+
+const BATCH_TARGET_BYTES: usize = 32 * 1024;
+
+/// Builds the notice of the removal of `peer`, or of the inviter with whom its addition became
+/// void. `additions` may hold operations that `ledger` lacks.
+fn build_notice(
+    group_id: GroupId,
+    ledger: &Ledger,
+    additions: &OperationGraph,
+    peer: &Author,
+    hello: &Hello,
+) -> Option<RemovalNotice> {
+    let inviter = hello
+        .invitation
+        .as_ref()
+        .filter(|invitation| matches!(invitation.claim, Claim::Invited(invitee, _) if invitee.user_id == peer.membership.user_id))
+        .and_then(|invitation| invitation.verify_signer(&group_id).ok());
+    let inviters = additions.list_inviters(peer.membership, |inviter| {
+        ledger.roster.get_role(inviter).is_none()
+    });
+    [*peer]
+        .into_iter()
+        .chain(inviter)
+        .chain(inviters)
+        .find_map(|author| RemovalNotice::build(&ledger.roster, &ledger.graph, author.membership))
+}
+
+impl App {
+    /// Queues what `peer` may get, unless this side has already answered. `merged_ledger` includes
+    /// the operations that the peer sent.
+    pub(super) fn send_verdict(
+        &mut self,
+        session: &mut ControlSession,
+        peer: &Author,
+        merged_ledger: Option<&Ledger>,
+    ) -> Result<()> {
+        let Some(hello) = session.unanswered_hello.take() else {
+            return Ok(());
+        };
+        let ledger = self.load_ledger(session.group_id)?;
+        let standing = self.get_peer_standing(session.group_id, peer)?;
+        tracing::debug!(user_id = ?self.get_user_id(), peer = ?peer.membership, ?standing, "answering a control session");
+        let additions = &merged_ledger.unwrap_or(&ledger).graph;
+        let verdict = match standing {
+            Standing::Revoked => Verdict::Refused,
+            Standing::Active(_, role) => {
+                self.queue_membership_entries(session, &hello)?;
+                Verdict::Accepted(self.list_missing_keys(session, &hello, &ledger.roster, role)?)
+            }
+            _ => build_notice(session.group_id, &ledger, additions, peer, &hello)
+                .map_or(Verdict::Refused, |notice| {
+                    Verdict::Removed(Box::new(notice))
+                }),
+        };
+        session.has_refusal |= !matches!(verdict, Verdict::Accepted(_));
+        session.outgoing.push_back(ControlMessage::Verdict(verdict));
+        Ok(())
+    }
+
+    fn queue_membership_entries(
+        &mut self,
+        session: &mut ControlSession,
+        hello: &Hello,
+    ) -> Result<()> {
+        let subscription = get_membership_subscription(session.group_id);
+        let blind = |id: [u8; 32]| blind_id(&session.handshake_hash, &id);
+        let remote_heads: BTreeMap<_, _> =
+            hello.heads.iter().map(|head| (head.log_id, head)).collect();
+        let mut requests = Vec::new();
+        for head in self.store.list_heads(&subscription)? {
+            let remote_sequence = match remote_heads.get(&blind(head.log_id.0)) {
+                Some(remote)
+                    if remote.sequence > head.sequence
+                        || remote.hash == blind(head.hash.0)
+                            && remote.sequence == head.sequence =>
+                {
+                    continue;
+                }
+                Some(remote) => {
+                    let hash = self.store.get_head_hash(
+                        &subscription.topic,
+                        &head.log_id,
+                        remote.sequence,
+                    )?;
+                    hash.is_some_and(|hash| blind(hash.0) == remote.hash)
+                        .then_some(remote.sequence)
+                }
+                None => None,
+            };
+            requests.push(LogRequest {
+                log_id: head.log_id,
+                remote_sequence,
+            });
+        }
+        let mut export = self.store.start_export(&subscription, requests, true)?;
+        while let Some(batch) = self.store.export_batch(&mut export, BATCH_TARGET_BYTES)? {
+            session.outgoing.push_back(ControlMessage::Batch(batch));
+        }
+        Ok(())
+    }
+
+    fn list_missing_keys(
+        &self,
+        session: &ControlSession,
+        hello: &Hello,
+        roster: &Roster,
+        peer_role: Role,
+    ) -> Result<Vec<EpochKey>> {
+        let remote_epochs: BTreeMap<_, _> = hello.epochs.iter().copied().collect();
+        let keys = self
+            .get_record(session.group_id)?
+            .keys
+            .iter()
+            .filter_map(|(epoch_id, key)| {
+                let key = if peer_role == Role::Mirror {
+                    key.to_sync_only()
+                } else {
+                    key.clone()
+                };
+                let remote_can_read =
+                    remote_epochs.get(&blind_id(&session.handshake_hash, &epoch_id.0));
+                // A rebuilt store can hold a key without the operations before its epoch.
+                (roster.is_known_epoch(epoch_id) && remote_can_read < Some(&key.can_read()))
+                    .then_some(key)
+            });
+        Ok(keys.collect())
+    }
+}

@@ -1,0 +1,79 @@
+//! Leaving a group, and returning to it.
+
+use shardfeed_node::App;
+use shardfeed_node::app::feed::{Audience, NewEntry};
+use shardfeed_node::app::groups::{GroupState, MemberRole};
+use shardfeed_node::app::identity::IdentitySource;
+
+use super::fixture::{DELIVERY_TIMEOUT, FOUNDER, Fixture, LEFT_RELAY, RIGHT_RELAY};
+
+#[test]
+fn leaving_on_an_outdated_device_keeps_what_the_other_device_did() {
+    let mut fixture = Fixture::new(1);
+    let first = fixture.add_member(LEFT_RELAY);
+    let tablet = fixture.link_device(FOUNDER, RIGHT_RELAY);
+    fixture.start_partition();
+    let second = fixture.add_member(LEFT_RELAY);
+    fixture.send_message(FOUNDER, "phone");
+    fixture.call(tablet, App::leave_group);
+    fixture.end_partition();
+    fixture.assert_agreement(&[first, second]);
+    fixture.wait_for_texts(second, &["phone"]);
+}
+
+#[test]
+fn recovered_founder_that_leaves_before_syncing_keeps_the_roster() {
+    let mut fixture = Fixture::new(2);
+    let members = [RIGHT_RELAY; 2].map(|relay| fixture.add_member(relay));
+    fixture.send_message(FOUNDER, "history");
+    let phrase = fixture.call(FOUNDER, |app, _| app.get_recovery_phrase());
+    fixture.start_partition();
+    fixture.network.stop_node(FOUNDER);
+    let recovered = fixture.add_device(LEFT_RELAY, IdentitySource::Recover(phrase));
+    fixture.network.run_for(DELIVERY_TIMEOUT);
+    fixture.wait_for_state(recovered, GroupState::Joining);
+    fixture.call(recovered, App::leave_group);
+    fixture.end_partition();
+    fixture.assert_agreement(&members);
+    fixture.wait_for_texts(members[0], &["history"]);
+    assert_eq!(
+        fixture.get_view(members[0]).unwrap().role,
+        Some(MemberRole::Admin)
+    );
+}
+
+#[test]
+fn second_departure_with_earlier_cut_offs_is_not_accepted() {
+    let mut fixture = Fixture::new(3);
+    let first = fixture.add_member(LEFT_RELAY);
+    let tablet = fixture.link_device(FOUNDER, RIGHT_RELAY);
+    let outdated = fixture.add_member(RIGHT_RELAY);
+    fixture.start_partition();
+    let second = fixture.add_member(LEFT_RELAY);
+    fixture.call_with_user(FOUNDER, App::exclude_member, outdated);
+    fixture.call(FOUNDER, App::leave_group);
+    fixture.call(tablet, App::leave_group);
+    fixture.end_partition();
+    fixture.assert_agreement(&[first, second]);
+}
+
+#[test]
+fn rejoining_does_not_start_a_generation() {
+    let mut fixture = Fixture::new(4);
+    let member = fixture.add_member(RIGHT_RELAY);
+    let publish_post = |fixture: &mut Fixture| {
+        let entry = NewEntry::new(Audience::Public("posts".into()), &serde_json::json!({}));
+        fixture
+            .call(member, |app, _| app.publish_entry(&entry))
+            .log_id
+    };
+    let log_id = publish_post(&mut fixture);
+    fixture.send_message(member, "before");
+    fixture.wait_for_texts(FOUNDER, &["before"]);
+    fixture.call(member, App::leave_group);
+    fixture.assert_agreement(&[FOUNDER]);
+    fixture.call_with_user(FOUNDER, App::invite_member, member);
+    fixture.accept_invitation(member);
+    fixture.wait_for_texts(member, &["before"]);
+    assert_eq!(publish_post(&mut fixture), log_id);
+}
