@@ -74,12 +74,15 @@ impl Budget {
     }
 
     fn get_effective_limit(&self) -> usize {
-        self.limit_bytes
-            / if self.urgent_count > 0 {
-                URGENT_DIVISOR
-            } else {
-                1
-            }
+        self.limit_bytes / self.get_divisor()
+    }
+
+    fn get_divisor(&self) -> usize {
+        if self.urgent_count > 0 {
+            URGENT_DIVISOR
+        } else {
+            1
+        }
     }
 
     pub(super) fn add_charge(&mut self, charge: Charge) {
@@ -107,7 +110,9 @@ impl Budget {
         if delay > TARGET_QUEUEING_DELAY {
             self.limit_bytes = (self.limit_bytes - byte_count / 2).max(self.min_limit_bytes);
         } else if self.charged_bytes >= self.get_effective_limit() / 4 * 3 {
-            self.limit_bytes = (self.limit_bytes + byte_count / 2).min(MAX_LIMIT_BYTES);
+            // Slow growth lets a join finish first, and still recovers from one that never ends.
+            self.limit_bytes =
+                (self.limit_bytes + byte_count / 2 / self.get_divisor()).min(MAX_LIMIT_BYTES);
         }
     }
 }
