@@ -15,6 +15,7 @@ use crate::{DATABASE_FILE_NAME, Store, StoreError, database::Database};
 
 /// A store up to this size is checked in full when it is opened.
 const CHECKED_ON_OPEN_BYTES_MAX: u64 = 8 << 20;
+pub(crate) const SCHEMA: &str = include_str!("schema.sql");
 const SCHEMA_VERSION: u32 = 1;
 /// The default page size of SQLite.
 const PAGE_BYTES: u64 = 4096;
@@ -162,19 +163,22 @@ impl Store {
             .unwrap_or(0);
         match version {
             0 => {
-                let schema = include_str!("schema.sql");
                 database.connection.execute_batch(&format!(
-                    "BEGIN; {schema} PRAGMA user_version = {SCHEMA_VERSION};"
+                    "BEGIN; {SCHEMA} PRAGMA user_version = {SCHEMA_VERSION};"
                 ))?;
                 database.execute(
                     "INSERT INTO metadata (incarnation, file_identity) VALUES (?, ?)",
                     identity,
                 )?;
             }
-            SCHEMA_VERSION if store.get_used_bytes()? <= CHECKED_ON_OPEN_BYTES_MAX => {
-                store.check_integrity()?
+            SCHEMA_VERSION => {
+                store.check_schema()?;
+                store.check_position()?;
+                store.check_values()?;
+                if store.get_used_bytes()? <= CHECKED_ON_OPEN_BYTES_MAX {
+                    store.check_integrity()?;
+                }
             }
-            SCHEMA_VERSION => {}
             actual => {
                 return Err(StoreError::UnsupportedVersion {
                     actual,

@@ -56,9 +56,15 @@ impl Store {
         value: &[u8],
     ) -> Result<(), StoreError> {
         self.invalidate_key_copy(namespace);
-        let parameters = (namespace, key, value, compute_checksum(&[key, value]));
+        let parameters = (
+            namespace,
+            key,
+            value,
+            compute_checksum(&[key, value]),
+            compute_checksum(&[namespace.as_bytes()]),
+        );
         self.database
-            .execute("REPLACE INTO key_values VALUES (?, ?, ?, ?)", parameters)
+            .execute("REPLACE INTO key_values VALUES (?, ?, ?, ?, ?)", parameters)
             .map(drop)
     }
 

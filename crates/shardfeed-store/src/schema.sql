@@ -81,6 +81,7 @@ CREATE TABLE key_values (
     name BLOB NOT NULL,
     value BLOB NOT NULL,
     checksum INTEGER NOT NULL,
+    namespace_checksum INTEGER NOT NULL,
     PRIMARY KEY (namespace, name)
 ) WITHOUT ROWID;
 
@@ -96,6 +97,7 @@ CREATE TABLE timeline (
     feed INTEGER NOT NULL,
     order_ms INTEGER NOT NULL,
     position INTEGER NOT NULL,
+    key_checksum INTEGER NOT NULL CHECK (key_checksum = (feed + order_ms % 127 + position) % 127),
     PRIMARY KEY (feed, order_ms, position)
 ) WITHOUT ROWID;
 

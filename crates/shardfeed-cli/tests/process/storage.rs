@@ -135,7 +135,7 @@ fn damaged_store_is_kept_aside_and_refilled() {
     let damages: [fn(&mut Vec<u8>); 6] = [
         // The schema format number in the file header.
         |content| content[47] = 99,
-        |content| flip_bit_in_text(content, "is_erased INTEGER"),
+        |content| flip_bit_in_text(content, "is_blocked INTEGER"),
         |content| flip_bit_in_text(content, "original post"),
         |content| content.truncate(content.len() / 2),
         |content| content.fill(0xa5),

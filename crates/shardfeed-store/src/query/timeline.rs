@@ -126,8 +126,10 @@ impl Store {
         }
         rows.sort_unstable();
         for row in rows {
-            self.database
-                .execute("INSERT OR IGNORE INTO timeline VALUES (?, ?, ?)", row)?;
+            self.database.execute(
+                "INSERT OR IGNORE INTO timeline VALUES (?1, ?2, ?3, (?1 + ?2 % 127 + ?3) % 127)",
+                row,
+            )?;
         }
         self.counters.timeline_position = match entries.last() {
             Some(&(_, _, position)) if entries.len() == limit => position,

@@ -8,7 +8,7 @@ use std::path::Path;
 
 use shardfeed_core::codec::{decode_value, encode_value};
 
-use crate::database::compute_checksum;
+use crate::database::{compute_checksum, verify_checksum};
 use crate::directory::replace_file;
 use crate::records::decode_checked;
 use crate::{Store, StoreError};
@@ -91,12 +91,23 @@ impl Store {
         Ok(values)
     }
 
+    /// Checks every value. A lookup would take one with a damaged key for absent, and a node
+    /// without device keys creates a new user.
+    pub(crate) fn check_values(&self) -> Result<(), StoreError> {
+        self.read_values(&mut Values::new())
+    }
+
     fn read_values(&self, values: &mut Values) -> Result<(), StoreError> {
         self.database.visit_rows(
-            "SELECT value, checksum, namespace, name FROM key_values",
+            "SELECT value, checksum, namespace, name, namespace_checksum FROM key_values",
             [],
             |row| {
                 let (namespace, key): (String, Vec<u8>) = (row.get(2)?, row.get(3)?);
+                verify_checksum(
+                    "key_values",
+                    row.get(4)?,
+                    compute_checksum(&[namespace.as_bytes()]),
+                )?;
                 let value = decode_checked(row, &key)?;
                 if !namespace.starts_with(VOLATILE_NAMESPACE_PREFIX) {
                     values.insert((namespace, key), value);

@@ -192,22 +192,30 @@ fn backup_holds_the_snapshot_whatever_is_committed_later() {
 }
 
 #[test]
-fn a_changed_cutoff_or_fork_sequence_is_detected() {
+fn a_changed_unsigned_column_is_detected() {
     for assignment in [
-        "visible_limit = 3",
-        "visible_limit = NULL",
-        "fork_sequence = 1",
+        "timeline SET position = position + 4096",
+        "logs SET visible_limit = 3",
+        "logs SET visible_limit = NULL",
+        "logs SET fork_sequence = 1",
+        "metadata SET position = 1",
+        "key_values SET namespace = 'other'",
     ] {
         let directory = tempdir().unwrap();
         let mut store = Store::open(directory.path(), &mut create_rng(1)).unwrap();
         let mut log = insert_group_log(&mut store, 0, AUTHOR);
+        append_entry(&mut store, &mut log, 1);
+        store.update_timeline(1).unwrap();
+        store.put_value("settings", b"key", &1).unwrap();
         store.set_visible_limit(&mut log, Some(2)).unwrap();
         store.commit().unwrap();
         store.check_integrity().unwrap();
         drop(store);
         rusqlite::Connection::open(directory.path().join(DATABASE_FILE_NAME))
             .unwrap()
-            .execute_batch(&format!("UPDATE logs SET {assignment}"))
+            .execute_batch(&format!(
+                "PRAGMA ignore_check_constraints = ON; UPDATE {assignment}"
+            ))
             .unwrap();
         let result = Store::open(directory.path(), &mut create_rng(2));
         assert!(

@@ -1,0 +1,58 @@
+# Checking the promises
+
+A check that passes means little until it has been seen to fail. This page records what the checks in
+[docs/guarantees.md](../docs/guarantees.md) found, and which deliberate defects they catch.
+
+## Deliberate defects
+
+One uncommitted build selected each defect by an environment variable. Cells count failed runs.
+The history checker ran seeds 1 to 3 with `--rounds 2 --round-duration-s 10`; the simulation ran seeds
+from 0. With no defect selected, both passed every run.
+
+| Promise | Defect | History checker | Power loss | Simulation |
+|---|---|---|---|---|
+| P1 | `PRAGMA synchronous = OFF` | 0 of 3 | First loss on both machines: `WestRelay lost entry 1` | 0 of 50 |
+| P1 | `stored_elsewhere` is always true | 2 of 3: `no other node holds it` | Failed, but in a build that also had the receipt bug below | 0 of 50 |
+| P2 | `attach_run` does not compare the previous hash | 0 of 3 | Not run | 0 of 50 |
+| P2 | In logs longer than 8, the first entry of a received run of 3 or more is dropped | 3 of 3: `shows entry 24, expected sequence 23` | Not run | 14 of 50 |
+| P2 | A conflicting run counts as a duplicate | 3 of 3: `forked=false` | Not run | 2 of 50, as P4 |
+| P3 | Multicast frames are not sealed | 3 of 3: `the links of WestRelay contain [ControlEntry, Signature, Ciphertext]` | Not run | 0 of 50 |
+| P3 | The sync key never changes and an excluded node stays subscribed until it restarts | 2 of 3: `the files of Excluded contain [EntryHash, Signature, Ciphertext]` | Not run | 0 of 300 |
+| P4 | The router schedules no repair | 3 of 3, while joining | Not run | 45 of 50 |
+| P4 | The same from 12 s after start-up | 3 of 3: `Admin lacks entry 1, which LinkedDevice holds` | Not run | 39 of 50 |
+
+- SIGKILL keeps the page cache, so only a power loss detects a missing fsync.
+- Omitting the comparison of the previous hash changed nothing that either check observed. The defect
+  in the next row was added to produce actual gaps.
+- The simulation sees neither messages nor ciphertext on an excluded node. Only the history checker
+  covers that part of P3.
+- With the second P3 defect, one earlier run ended because a node exited without a log message. The
+  checker lost the exit status and now reports it. The cause is unknown; it did not recur in 54 runs.
+
+## Bugs found
+
+The first power loss, at 2912cd5, failed verification on 8 of 17 machines. No entry was lost.
+
+| Machines | Violation | Cause | Fix |
+|---|---|---|---|
+| 3 | P1: a message was `stored_elsewhere`, and only its author held it | A circuit could lead back to the node that opened it, which then confirmed its own entries | A node resets a circuit that starts with one of its own ephemeral keys. That happened 16 times in the next 25 machine-minutes. |
+| 5 | P2: a list showed entry 257 after entry 32 | Entries that arrived between two pages sorted on both sides of the cursor | The cursor holds the arrival position at the first page |
+
+After both fixes, 80 power losses passed. The code that opens a store then changed so that a node
+starts on a full disk, and the 240 of the published result ran at f0d6457. The 51 seeds ran at 498a129.
+
+## Damaged stores
+
+A throwaway script damaged a store of 320 entries (three times in four by one bit, otherwise by one
+page), started the binary beside a peer, and required the same user and entries within 12 s.
+
+| Trials | Failures | Cause | Fix |
+|---|---|---|---|
+| 1,000 | 4 did not start | A changed column name in the schema | A statement that does not compile at start-up means damage |
+| 1,000 | 2 failed every list | The same, in a column that start-up does not read | Columns are compared with the schema at every start |
+| 1,000 | 2 hid one entry | A changed position in the timeline index | Timeline rows have a checksum, which the full check verifies |
+| 2,000 | 2 started without their identity; 1 hid 12 entries | A changed namespace of the device keys; a lowered position counter | Namespaces have a checksum; keys and the counter are checked at every start |
+| 2,000 | None; 1,953 rebuilt the store | | |
+
+Each round found rarer cases, so more probably remain. Stores above 8 MiB, which are not checked in
+full at start-up, were not part of these trials.
