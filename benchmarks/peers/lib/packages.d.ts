@@ -1,0 +1,5 @@
+// These packages ship no type declarations.
+declare module "corestore";
+declare module "pull-stream";
+declare module "secret-stack";
+declare module "ssb-*";
