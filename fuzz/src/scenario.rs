@@ -30,7 +30,7 @@ const EVENTS: [&str; 12] = [
     "kind='corrupt_peer'; count=#",
     "kind='new_device'; count=#",
     "kind='flap'; share=#; up_s=#; down_s=#; duration_s=#",
-    "kind='burst'; multiplier=#; duration_s=#",
+    "kind='burst'; multiplier=1.5; duration_s=#",
 ];
 
 /// The input is a scenario file, then overrides, separated by NUL characters.

@@ -218,3 +218,12 @@ fn omitting_idle_logs_removes_only_history_that_no_device_holds() {
         );
     }
 }
+
+#[test]
+fn scenario_without_a_running_device_is_refused() {
+    let text = "name = 'empty'; seed = 1; population.members = 4; online.devices = 0; \
+        [[events]]; at_s = 1; kind = 'corrupt_peer'; count = 1";
+    let scenario = Scenario::parse(&text.replace("; ", "\n"), &[]).unwrap();
+    let error = Plan::generate(scenario).err().unwrap();
+    assert!(error.to_string().contains("select no device"), "{error}");
+}

@@ -174,6 +174,11 @@ impl Topology {
         rng: &mut SeededRng,
     ) -> Result<(), ScenarioError> {
         let mut members = select_running_members(scenario, population)?;
+        if members.is_empty() {
+            return Err(ScenarioError::Value(
+                "online.devices and online.valleys select no device".into(),
+            ));
+        }
         let mut devices: Vec<(MemberIndex, Option<f64>)> = members
             .iter()
             .flat_map(|&member| (0..population.count_devices(member)).map(move |_| (member, None)))

@@ -84,11 +84,11 @@ impl Outbox {
         self.bulk_bytes
     }
 
+    /// Omits circuit data, which other nodes send and which has a node-wide limit of its own.
     pub(super) fn count_link_bytes(&self, link: LinkId) -> usize {
         self.links.get(&link).map_or(0, |queues| {
             let urgent = queues.control.iter().chain(&queues.interactive);
-            let bulk = queues.streams.values().map(|stream| stream.byte_count);
-            urgent.map(Vec::capacity).chain(bulk).sum()
+            urgent.map(Vec::capacity).sum()
         })
     }
 
