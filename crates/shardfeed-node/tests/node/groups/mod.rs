@@ -4,5 +4,6 @@ mod control;
 mod departures;
 mod devices;
 mod fixture;
+mod lan_sharing;
 mod membership;
 mod mirrors;
