@@ -38,6 +38,9 @@ fn a_node_on_a_full_disk_starts_serves_and_recovers() {
     let post = json!({"purpose": "posts", "content": {"text": "post"}});
     node.post("/v1/entries/batch", json!({"entries": vec![&post; 500]}));
     let mut posts = vec!["post"; 500];
+    fill_disk(&filler_path);
+    assert_eq!(node.list_all("/v1/timeline", "entries").len(), posts.len());
+    assert_eq!(node.list_texts("purpose=posts"), posts);
 
     let restarts: [fn(&mut TestNode); 3] = [TestNode::kill, |node| _ = node.stop(), TestNode::kill];
     for end_process in restarts {

@@ -56,8 +56,8 @@ impl Store {
             });
         }
         // A short unindexed tail is sorted for each query instead, so that a read does not write.
-        while self.get_timeline_backlog() > UNINDEXED_POSITION_COUNT_MAX && !self.is_disk_full() {
-            self.update_timeline(SORT_ENTRY_COUNT_MAX)?;
+        if self.get_timeline_backlog() > UNINDEXED_POSITION_COUNT_MAX && !self.is_disk_full() {
+            self.update_timeline_for_query()?;
         }
         let compute_length = |log: &LogRow| self.compute_shown_length(filter, log);
         let feed = compute_feed_key(filter.author, filter.purpose.as_deref(), filter.group_id);
@@ -96,6 +96,29 @@ impl Store {
             )?,
             range,
         ))
+    }
+
+    /// Indexes the whole backlog. If no other write is pending, it commits at once, so that a full
+    /// disk fails only the index update and not the query.
+    fn update_timeline_for_query(&mut self) -> Result<(), StoreError> {
+        let has_other_writes = self.has_uncommitted_writes();
+        let mut result = Ok(());
+        while result.is_ok() && self.get_timeline_backlog() > 0 {
+            result = self.update_timeline(SORT_ENTRY_COUNT_MAX);
+        }
+        match result {
+            Ok(()) | Err(StoreError::DiskFull) if !has_other_writes => self.commit_index_updates(),
+            result => result,
+        }
+    }
+
+    /// Commits a transaction that holds only index updates. A full disk discards them and is
+    /// reported by [`Store::is_disk_full`] instead of an error.
+    pub fn commit_index_updates(&mut self) -> Result<(), StoreError> {
+        match self.commit() {
+            Ok(_) | Err(StoreError::DiskFull) => Ok(()),
+            Err(error) => Err(error),
+        }
     }
 
     /// Returns the number of arrival positions that the timeline index does not cover yet.

@@ -65,7 +65,7 @@ impl App {
     pub fn list_timeline(&mut self, query: &TimelineQuery, page: &PageRequest) -> Result<Timeline> {
         let range = page.to_range(EntryOrder::Newest)?;
         self.feed.has_served_stale_counts |=
-            self.store.is_disk_full() || !self.update_search_index()?;
+            self.store.is_disk_full() || !self.try_update_search_index()?;
         let filter = EntryFilter {
             author: query.author,
             ..self.create_audience_filter(query.group_id, POSTS_PURPOSE)
@@ -80,6 +80,16 @@ impl App {
             )?,
         };
         self.annotate_page(page)
+    }
+
+    /// Like [`App::update_search_index`], but a full disk only leaves the index incomplete.
+    fn try_update_search_index(&mut self) -> Result<bool> {
+        if self.store.has_uncommitted_writes() {
+            return self.update_search_index();
+        }
+        let is_complete = self.update_search_index();
+        self.store.commit_index_updates()?;
+        Ok(!self.store.is_disk_full() && is_complete?)
     }
 
     /// Returns the entry with `entry_id`.
