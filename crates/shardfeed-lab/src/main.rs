@@ -16,6 +16,8 @@ enum Command {
     Run(run::RunArguments),
     /// Join the records of a run on several hosts into one report and one check.
     Merge(report::MergeArguments),
+    /// Plot the resource use of several runs against their number of devices.
+    PlotScaling(report::ScalingArguments),
     /// Check the promises in a deterministic simulation with faults.
     Simulate(simulation::SimulateArguments),
     /// Check the promises on real processes, from the history of their clients.
@@ -30,6 +32,7 @@ enum Command {
 fn run_command(command: Command) -> anyhow::Result<()> {
     match command {
         Command::Run(arguments) => run::run_scenario(&arguments),
+        Command::PlotScaling(arguments) => report::plot_scaling(&arguments),
         Command::Merge(arguments) => report::merge_records(&arguments),
         Command::Simulate(arguments) => simulation::run_simulations(&arguments),
         Command::CheckHistory(arguments) => history::check_history(&arguments),

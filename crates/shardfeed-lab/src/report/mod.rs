@@ -5,6 +5,7 @@ mod histogram;
 mod html;
 mod record;
 mod rejoin;
+mod scaling;
 
 use std::collections::BTreeMap;
 use std::fmt;
@@ -17,6 +18,7 @@ pub use self::histogram::Histogram;
 use self::histogram::{compute_percentile, round_seconds};
 pub use self::record::*;
 pub use self::rejoin::{RejoinReport, RejoinSeries};
+pub use self::scaling::{ScalingArguments, plot_scaling};
 use crate::plan::{LinkClass, Plan, Role};
 use crate::scenario::{EventKind, Scenario};
 
