@@ -2,7 +2,7 @@
 //!
 //! `cargo bench -p shardfeed-store --bench rows`
 
-#[allow(dead_code)]
+#[expect(dead_code, reason = "the benchmark uses a subset of the test fixtures")]
 #[path = "../tests/store/fixtures.rs"]
 mod fixtures;
 

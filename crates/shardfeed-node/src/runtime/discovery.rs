@@ -59,10 +59,10 @@ impl Discovery {
         while let Ok(event) = self.events.recv_async().await {
             match event {
                 ServiceEvent::ServiceResolved(service) if service.fullname != self.own_name => {
-                    known.extend(
-                        select_address(&service)
-                            .map(|address| (random_order.hash_one(&service.fullname), address)),
-                    );
+                    let rank = random_order.hash_one(&service.fullname);
+                    if let Some(address) = select_address(&service, known.get(&rank)) {
+                        known.insert(rank, address);
+                    }
                 }
                 ServiceEvent::ServiceRemoved(_, name) => {
                     drop(known.remove(&random_order.hash_one(name)))
@@ -92,14 +92,20 @@ impl Drop for Discovery {
     }
 }
 
-fn select_address(service: &ResolvedService) -> Option<String> {
-    let address = service
+/// Keeps `current_address` while `service` has it. A service's addresses resolve one interface at
+/// a time, and each change of address would open another link to the same node.
+fn select_address(service: &ResolvedService, current_address: Option<&String>) -> Option<String> {
+    service
         .addresses
         .iter()
-        .min_by_key(|address| (address.is_loopback(), address.to_ip_addr()))?;
-    Some(if address.is_ipv4() {
-        format!("{address}:{}", service.port)
-    } else {
-        format!("[{address}]:{}", service.port)
-    })
+        .map(|host| {
+            let address = if host.is_ipv4() {
+                format!("{host}:{}", service.port)
+            } else {
+                format!("[{host}]:{}", service.port)
+            };
+            (host.to_ip_addr(), address)
+        })
+        .min_by_key(|(ip, address)| (Some(address) != current_address, ip.is_loopback(), *ip))
+        .map(|(_, address)| address)
 }

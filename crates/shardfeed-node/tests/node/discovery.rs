@@ -1,7 +1,7 @@
 //! mDNS discovery, inside a network namespace so that no multicast leaves the test.
 
 use std::process::Command;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use shardfeed_node::{Node, NodeConfig};
 
@@ -40,27 +40,22 @@ async fn devices_on_one_network_connect_without_addresses() {
         config.discovery = discovery;
         nodes.push(Node::start(config).await.unwrap());
     }
-    let wait_for_links = async {
-        while count_connected_peers(&nodes).await != [2, 2, 2, 0] {
-            tokio::time::sleep(Duration::from_millis(50)).await;
+    let deadline = Instant::now() + Duration::from_secs(60);
+    loop {
+        let mut peer_lists = Vec::new();
+        for node in &nodes {
+            peer_lists.push(node.list_peers().await.unwrap());
         }
-    };
-    tokio::time::timeout(Duration::from_secs(60), wait_for_links)
-        .await
-        .expect("each discovering node has one link to each other one");
-}
-
-async fn count_connected_peers(nodes: &[Node]) -> Vec<usize> {
-    let mut counts = Vec::new();
-    for node in nodes {
-        counts.push(
-            node.list_peers()
-                .await
-                .unwrap()
-                .iter()
-                .filter(|peer| peer.connected)
-                .count(),
+        let connected_counts = peer_lists
+            .iter()
+            .map(|peers| peers.iter().filter(|peer| peer.connected).count());
+        if connected_counts.eq([2, 2, 2, 0]) {
+            return;
+        }
+        assert!(
+            Instant::now() < deadline,
+            "expected one link between each pair of discovering nodes: {peer_lists:?}"
         );
+        tokio::time::sleep(Duration::from_millis(50)).await;
     }
-    counts
 }
