@@ -88,24 +88,30 @@ impl Revocation {
 
 /// An [`OperationBody`] whose proofs were verified.
 #[derive(Debug, Clone)]
-#[allow(missing_docs, reason = "the fields are those of OperationBody")]
 pub enum Change {
     /// The author adds users.
     Add {
+        /// The new memberships.
         memberships: Vec<Membership>,
+        /// Their role.
         role: Role,
     },
     /// The author records an invitation signed by `inviter`.
     Admit {
+        /// The signer of the invitation.
         inviter: Author,
+        /// The invitee's membership.
         membership: Membership,
+        /// The invitee's role.
         role: Role,
     },
     /// The author appoints an admin.
     Appoint(Membership),
     /// The author excludes a member, or leaves.
     Remove {
+        /// The membership that ends.
         membership: Membership,
+        /// What is kept of the member's logs. Other logs are cut at zero.
         cut_offs: Vec<CutOff>,
     },
     /// The author copies a device's removal from a root metafeed.
@@ -114,18 +120,25 @@ pub enum Change {
     ConfirmDevice(Certifier),
     /// The author starts an epoch.
     StartEpoch {
+        /// Commits to the epoch's keys.
         epoch_id: EpochId,
+        /// The digest of the removals that the author held.
         removal_digest: Hash,
     },
     /// The author asks for secrets.
     RequestSecrets {
+        /// The requested epochs.
         epoch_ids: Vec<EpochId>,
+        /// The key to seal their secrets to.
         encryption_key: EncryptionKey,
     },
     /// The author answers a request.
     GrantSecrets {
+        /// The key named by the request.
         encryption_key: EncryptionKey,
+        /// The epochs whose secrets are sealed.
         epoch_ids: Vec<EpochId>,
+        /// The HPKE ciphertext of the secrets.
         sealed_secrets: Vec<u8>,
     },
 }
