@@ -315,6 +315,11 @@ impl Planner<'_> {
         differing.rotate_left(offset);
         // A port that fails more often than the target is the likelier cause.
         differing.sort_by_key(|index| ports[*index].failure_count > ports[target].failure_count);
+        // Two joiners that serve each other in turn advance their counts in step with the rotation,
+        // and would never meet a member. The parity of the set bits is aperiodic.
+        if ports[target].failure_count.count_ones().is_multiple_of(2) {
+            differing.sort_by_key(|index| ports[*index].failure_count);
+        }
         differing
             .into_iter()
             .find(|source| self.can_serve(*source, is_urgent))
