@@ -1,0 +1,119 @@
+//! Properties that hold for any operations, arrival order or input.
+
+use proptest::prelude::*;
+
+use super::*;
+
+const USER_COUNT: u8 = 6;
+
+/// Lets each user act on its own view, and sometimes merge another user's.
+fn run_steps(steps: &[(u8, u8, u8)]) -> Vec<View> {
+    let mut views = vec![View::create_group(4, &[1, 2]); USER_COUNT.into()];
+    for &(action, author, target) in steps {
+        let other = views[usize::from(target)].clone();
+        let view = &mut views[usize::from(author)];
+        match action {
+            0 => view.add_user(author, target),
+            1 => view.appoint_admin(author, target),
+            2 | 3 => view.remove_user(author, target),
+            4 => _ = view.start_epoch(author),
+            _ => view.merge_view(&other),
+        }
+    }
+    views
+}
+
+fn merge_views<'a>(views: impl Iterator<Item = &'a View>) -> View {
+    let mut merged = View::default();
+    views.for_each(|view| merged.merge_view(view));
+    merged
+}
+
+#[test]
+fn removal_by_a_retroactive_successor_applies_its_cut_offs() {
+    let steps = [
+        (2, 0, 1),
+        (0, 0, 2),
+        (2, 2, 2),
+        (2, 1, 3),
+        (5, 1, 0),
+        (5, 1, 2),
+        (5, 3, 1),
+        (2, 3, 2),
+        (0, 1, 0),
+        (2, 0, 0),
+    ];
+    let mut view = merge_views(run_steps(&steps).iter());
+    assert_eq!(view.list_users(Role::Member), [3]);
+    let epoch_id = view.start_epoch(2);
+    assert!(!view.compute_roster().get_safe_epochs().contains(&epoch_id));
+}
+
+fn generate_steps() -> impl Strategy<Value = Vec<(u8, u8, u8)>> {
+    prop::collection::vec((0..8_u8, 0..USER_COUNT, 0..USER_COUNT), 0..40)
+}
+
+proptest! {
+    #![proptest_config(ProptestConfig { rng_seed: proptest::test_runner::RngSeed::Fixed(1), ..ProptestConfig::default() })]
+
+    #[test]
+    fn roster_is_independent_of_arrival_order(steps in generate_steps()) {
+        let views = run_steps(&steps);
+        prop_assert_eq!(merge_views(views.iter()).compute_roster(), merge_views(views.iter().rev()).compute_roster());
+    }
+
+    #[test]
+    fn group_with_a_member_has_an_admin(steps in generate_steps()) {
+        let merged = merge_views(run_steps(&steps).iter());
+        prop_assert_eq!(merged.list_users(Role::Admin).is_empty(), merged.list_users(Role::Member).is_empty());
+    }
+
+    #[test]
+    fn any_member_can_start_a_safe_epoch_without_changing_the_roster(steps in generate_steps()) {
+        let merged = merge_views(run_steps(&steps).iter());
+        for user in 0..USER_COUNT {
+            let mut view = merged.clone();
+            let epoch_id = view.start_epoch(user);
+            let members = merged.list_users(Role::Member);
+            prop_assert_eq!(view.compute_roster().get_safe_epochs().contains(&epoch_id), members.contains(&user));
+            prop_assert_eq!(view.list_users(Role::Member), members);
+        }
+    }
+
+    #[test]
+    fn informed_removal_ends_exactly_one_membership(steps in generate_steps(), author in 0..USER_COUNT, target in 0..USER_COUNT) {
+        let mut view = merge_views(run_steps(&steps).iter());
+        let list_memberships = |view: &View| {
+            let roster = view.compute_roster();
+            (0..USER_COUNT).flat_map(|user| roster.iter_active_memberships(&get_user_id(user)).collect::<Vec<_>>()).collect::<Vec<_>>()
+        };
+        let mut expected = list_memberships(&view);
+        let [author_precedence, target_precedence] = [author, target].map(|user| view.compute_roster().get_precedence(&view.get_author(user).membership));
+        if author == target || view.list_users(Role::Admin).contains(&author) && author_precedence < target_precedence {
+            expected.retain(|membership| *membership != view.get_author(target).membership);
+        }
+        view.remove_user(author, target);
+        prop_assert_eq!(list_memberships(&view), expected);
+    }
+
+    #[test]
+    fn excluded_admin_changes_nothing_by_backdating(author in 0..3_u8, offset in 1..3_u8, steps in generate_steps()) {
+        let target = (author + offset) % 3;
+        let mut view = View::create_group(4, &[1, 2]);
+        view.remove_user(author, target);
+        let expected = view.list_users(Role::Member);
+        if expected.contains(&target) {
+            return Ok(());
+        }
+        let steps: Vec<_> = steps.into_iter().map(|(action, _, other)| (action, target, other)).collect();
+        view.merge_view(&run_steps(&steps)[usize::from(target)]);
+        prop_assert_eq!(view.list_users(Role::Member), expected);
+    }
+
+    #[test]
+    fn arbitrary_input_never_panics(bytes in prop::collection::vec(any::<u8>(), 0..200), text in ".*") {
+        _ = Operation::decode(&[&[1], &bytes[..]].concat());
+        let code = format!("sfinvite1{text}");
+        prop_assert!(Invitation::parse_code(&code).is_err());
+    }
+}
