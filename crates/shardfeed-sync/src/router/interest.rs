@@ -1,5 +1,7 @@
 //! The channel table: local subscriptions and the channels that children declare.
 
+use std::time::Duration;
+
 use shardfeed_core::codec::encode_value;
 use shardfeed_core::{Hash, Instant, Subscription};
 
@@ -13,6 +15,8 @@ use super::repair::EVALUATION_DELAY;
 use super::wire::{Alias, Report};
 use super::{ChannelId, ChannelSpec, Router, RouterError};
 use crate::LinkId;
+
+const URGENCY_EXTENSION: Duration = Duration::from_secs(20);
 
 impl Router {
     /// Subscribes to a channel. Calls are counted: an equal `spec` returns the same id, which stays
@@ -73,9 +77,35 @@ impl Router {
         self.update_local_report(now, channel, |report, _| report.is_deferred = is_deferred);
     }
 
-    /// Makes this node's repairs of the channel immediate and interactive.
+    /// Makes this node's repairs of the channel immediate and interactive. Urgency ends 20 s after it
+    /// is cleared, because a joiner's first partner may be another joiner or a stale member.
     pub fn set_urgent(&mut self, now: Instant, channel: ChannelId, is_urgent: bool) {
-        self.update_local_report(now, channel, |report, _| report.is_urgent = is_urgent);
+        let port = self
+            .channels
+            .get(&channel)
+            .and_then(|state| state.get_port(PortId::Local));
+        if is_urgent {
+            self.urgency_expiries
+                .retain(|(_, expiring)| *expiring != channel);
+            self.update_local_report(now, channel, |report, _| report.is_urgent = true);
+        } else if port.is_some_and(|port| port.report.is_urgent)
+            && self
+                .urgency_expiries
+                .iter()
+                .all(|(_, expiring)| *expiring != channel)
+        {
+            self.urgency_expiries
+                .push_back((now + URGENCY_EXTENSION, channel));
+        }
+    }
+
+    pub(super) fn expire_urgency(&mut self) {
+        while let Some((_, channel)) = self
+            .urgency_expiries
+            .pop_front_if(|(expiry, _)| *expiry <= self.now)
+        {
+            self.update_local_report(self.now, channel, |report, _| report.is_urgent = false);
+        }
     }
 
     /// Records whether the direct session on `link` covers the channel.

@@ -88,6 +88,8 @@ pub struct Router {
     /// Public channels whose subscribers changed since they were last matched.
     unmatched: BTreeSet<Subscription>,
     receipts: PendingReceipts,
+    /// When local subscriptions stop being urgent, in order.
+    urgency_expiries: VecDeque<(Instant, ChannelId)>,
     lan: lan::LanSharing,
     scheduler: Scheduler,
     circuits: BTreeMap<CircuitId, Circuit>,
@@ -128,6 +130,7 @@ impl Router {
             served: BTreeSet::new(),
             unmatched: BTreeSet::new(),
             receipts: PendingReceipts::default(),
+            urgency_expiries: VecDeque::new(),
             lan: lan::LanSharing::default(),
             scheduler: Scheduler::default(),
             circuits: BTreeMap::new(),
@@ -242,6 +245,7 @@ impl Router {
         }
         self.match_changed_channels();
         self.open_receipt_circuits();
+        self.expire_urgency();
         self.run_lan_timers();
         self.run_scheduler();
         self.flush_uplink();
@@ -258,6 +262,7 @@ impl Router {
             self.prober.deadline,
             self.unmatched.first().map(|_| self.now),
             self.receipts.poll_timeout(),
+            self.urgency_expiries.front().map(|(expiry, _)| *expiry),
             self.lan.poll_timeout(),
             self.scheduler.poll_timeout(),
             self.uplink.as_ref().and_then(Uplink::poll_timeout),

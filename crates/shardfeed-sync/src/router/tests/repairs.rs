@@ -107,6 +107,22 @@ fn an_urgent_subscriber_is_repaired_without_delay() {
 }
 
 #[test]
+fn urgency_outlasts_the_first_sync_and_then_expires() {
+    let (mut network, _, members) = create_star(2);
+    let node = &mut network.nodes[members[1]];
+    for is_urgent in [true, false] {
+        node.router
+            .set_urgent(network.now, node.channels[&0], is_urgent);
+    }
+    for (entry, is_urgent) in [(1, true), (2, false)] {
+        network.run_for(seconds(15));
+        network.add_entries(members[0], 0, &[entry]);
+        network.run_for(seconds(1));
+        assert_eq!(network.is_converged(0), is_urgent);
+    }
+}
+
+#[test]
 fn a_deferred_subscriber_is_repaired_after_the_timeout() {
     let (mut network, _, members) = create_star(2);
     let node = &mut network.nodes[members[1]];
