@@ -6,7 +6,7 @@ use std::process::ExitCode;
 
 use clap::Parser;
 use shardfeed_lab::{bench, history, report, run, simulation, worker};
-use tracing_subscriber::EnvFilter;
+use tracing_subscriber::filter::{EnvFilter, LevelFilter};
 
 /// Measures and checks Shardfeed networks.
 #[derive(Debug, Parser)]
@@ -50,12 +50,21 @@ fn main() -> ExitCode {
     {
         return shardfeed_cli::run_program();
     }
+    let command = Command::parse();
+    let default_level = match command {
+        // Simulated nodes log an error for every injected disk fault.
+        Command::Simulate(_) => LevelFilter::OFF,
+        _ => LevelFilter::ERROR,
+    };
+    let filter = EnvFilter::builder()
+        .with_default_directive(default_level.into())
+        .from_env_lossy();
     tracing_subscriber::fmt()
-        .with_env_filter(EnvFilter::from_default_env())
+        .with_env_filter(filter)
         .with_ansi(std::io::stderr().is_terminal())
         .with_writer(std::io::stderr)
         .init();
-    match run_command(Command::parse()) {
+    match run_command(command) {
         Ok(()) => ExitCode::SUCCESS,
         Err(error) => {
             eprintln!("error: {error:#}");
