@@ -1,0 +1,72 @@
+# Sharing a catch-up over the LAN
+
+## Problem
+
+In valley-rejoin-1k, 1,000 devices lack 389 MB of content, which takes 249 s through the two relays' uplinks. The
+uplinks are saturated for almost the whole rejoin and all devices finish close together, so the p99 is nearly the relay
+bytes divided by the rate. Half of the floor allows 195 MB, signatures and protocol included.
+
+## Bounds
+
+`cargo run --release -p shardfeed-lab --example sharing_bound -- scenarios/valley-rejoin-1k.toml` computes the content
+that must cross the relays. Signatures, headers and certificates add about 37%.
+
+| Sharing | Content |
+|---|--:|
+| None | 388.8 MB |
+| Among a member's devices | 129.6 MB |
+| Among adjacent subscribers | 108.9 MB |
+| Through any device on the LAN | 69.2 MB |
+
+## Options
+
+**An elected fetcher per topic** (rendezvous hashing) was not built. A choice among direct neighbours elects about 1.8
+fetchers for two linked triangles of devices. A choice for the whole component needs state that lasts and must be
+repaired when a device leaves. A fixed share also cannot move from a slow device to a fast one.
+
+**Claims among adjacent subscribers** (f9fec4b). A device claims a topic just before it pulls, with few claims open at
+once. Batches from relays and circuits were 155 MB with the joins, against 149 MB for the bound without them, so tuning
+had nothing left to gain.
+
+**Claims across non-members** (5fe7315). Group claims flood the whole LAN, and the data follows through circuits. The
+p99 fell by 27%. Devices receive 48% more bytes over all links and use 23% more processor time, and phones forward for
+neighbours that have their own relay link, which the starting design excluded. A forwarding limit of 0 takes a phone
+out. Public topics are left out: anyone could test which user a claim names, and most are too small to pay for a flood.
+
+**Flooding the fetched batches** was not built: every phone would receive every group of its village.
+
+## Measurements
+
+Single runs on five 8-core machines, not alternated; other commits lie between the rows. Runs marked * shared the
+machines with a second run. The first three rows reported false violations on relays, an error in the lab's expected
+sets that d8113c5 fixed; the others had none. From the relay failure on, runs used `--set run.duration_s=300`.
+
+| Commit | Change or shape | p99 | x floor | Relay bytes | Joins: first message, all announcements |
+|---|---|--:|--:|--:|--:|
+| 6ac3f43 | Adjacent claims | 118.6 s | 0.48 | 176 MB | 26 s, 53 s |
+| 6578b32 | Repairs limited by queueing delay | 136.2 s | 0.55 | 186 MB | 9 s, 14 s |
+| 6578b32 * | No LAN links | 410.1 s | 1.65 | 607 MB | 61 s, 76 s |
+| 5fe7315 * | Claims across non-members | 99.2 s | 0.40 | 133 MB | 8 s, 12 s |
+| b05bf1c * | Backhaul input first; batched advertisements | 108.1 s | 0.43 | 132 MB | 16 s, 34 s |
+| b05bf1c * | The same with `MALLOC_ARENA_MAX=1` | 119.7 s | 0.48 | 137 MB | 22 s, 36 s |
+| b05bf1c * | A relay down for 20 s | 128.4 s | 0.52 | 141 MB | 19 s, 42 s |
+| b05bf1c * | Seed 2 | 121.0 s | 0.36 | 157 MB | 38 s, 51 s |
+| b05bf1c * | 20% of devices with a relay link | 91.5 s | 0.42 | 108 MB | 13 s, 17 s |
+| aa7c714 | Devices get a share of each step | 88.6 s | 0.36 | 127 MB | 22 s, 25 s |
+| aa7c714 | Seed 2 | 108.1 s | 0.32 | 148 MB | 22 s, 39 s |
+
+At b05bf1c the uplinks were almost idle for the first 15 to 20 s, because relays handled only backhaul input while they
+caught up themselves. Other links now get a share of each step. One arena cut the relay's peak memory from 244 to
+214 MB.
+
+Without LAN links the target of 1.5 is missed. The batches alone are 1.44 x the content, joins included, and all bytes
+1.56 x.
+
+Joins during the rejoin miss their target of 10 s in every run, and became slower after 5fe7315. The cause was not
+isolated.
+
+## Wrong guesses
+
+The first runs with 300 devices took 1.04 x the floor, with 100 s of idle uplinks at the start. A profile of all
+processes pointed at search indexing. The cause was the lab's check on relays, which searched every topic for each
+changed root head (6ac3f43).
