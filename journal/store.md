@@ -76,6 +76,23 @@ What the tests found:
 | On a full tmpfs, a search skipped indexing and returned an incomplete result | It fails with `disk_full` |
 | A relay never fetched a newly admitted user's posts | A policy change retries refused topics |
 
+## Reading before the index is complete
+
+A search used to wait for the whole term index. It now scans the entries that the index lacks, and so does a lookup by
+entry id. Single runs through HTTP on a dev build and a loaded machine, with 150,000 entries of 50 Chinese characters:
+
+| First call after the entries arrived | Waiting for the index | Scanning |
+|---|---|---|
+| Search for a rare word | 15.3 s | 4.3 s, and 1.9 s when repeated |
+| Delete an entry | 2.9 s | 28 ms |
+
+## Detecting a restore in place
+
+`cp -a backup/. directory` keeps the database's inode and creation time. A post before the first sync then forked the log
+and hid everything written since the backup. The file identity now includes the change time of the lock file, which the
+node never writes. A recursive `chown` or `chmod` therefore also starts a new generation. A file system snapshot, or
+overwriting the database alone, remains undetected.
+
 ## Backup
 
 `VACUUM INTO` would block the engine for the whole copy, and exclusive locking rules out a second

@@ -8,12 +8,12 @@ use shardfeed_core::crypto::compute_hash;
 use shardfeed_core::replica::{Head, Origin};
 use shardfeed_core::tree::{
     CutoffPartition, DeviceCertificate, DeviceRecord, DeviceStatus, Record, RootState, Verified,
-    VerifiedCertificate,
+    VerifiedCertificate, compute_root_id,
 };
 use shardfeed_core::{DeviceId, Hash, Topic, UserId};
 
 use super::Insertion;
-use super::markers::{Marker, MarkerOwner, compute_status_id};
+use super::markers::{Marker, MarkerOwner, compute_fork_id, compute_status_id};
 use crate::{RecordOwner, Store, StoreError};
 
 const CERTIFICATE_PREFIX: &[u8] = b"d";
@@ -338,7 +338,10 @@ impl Store {
     ) -> Result<(), StoreError> {
         let authority = certificate.authority();
         let status = self.compute_effective_status(certificate)?;
-        if !matches!(status, DeviceStatus::Revoked(_)) && authority.delegation_number == 0 {
+        if !matches!(status, DeviceStatus::Revoked(_))
+            && authority.delegation_number == 0
+            && !self.is_root_forked(&authority.user_id)?
+        {
             return Ok(());
         }
         let (owner, marker) = (
@@ -347,6 +350,12 @@ impl Store {
         );
         self.advance_marker(owner, compute_status_head(certificate), &marker, origin)?;
         self.apply_certificate(certificate)
+    }
+
+    /// A losing branch is not a head, so only status markers carry its links to the primary.
+    fn is_root_forked(&self, user_id: &UserId) -> Result<bool, StoreError> {
+        let fork_id = compute_fork_id(&compute_root_id(user_id));
+        Ok(self.get_log(&Topic::User(*user_id), &fork_id)?.is_some())
     }
 
     /// Whether a later primary has revoked the primary that signed `certificate`. A primary that

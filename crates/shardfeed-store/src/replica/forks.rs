@@ -42,6 +42,9 @@ impl Store {
             &Marker::Fork(proof.clone()),
             origin,
         )?;
+        if log.kind == LogKind::Root {
+            self.refresh_all_devices(&log.author, origin)?;
+        }
         tracing::warn!(log_id = %log.head.log_id, author = %log.author, sequence, "log has forked");
         Ok(Insertion::Stored)
     }
