@@ -1,16 +1,13 @@
-//! Authenticated symmetric encryption, with counter, random and synthetic nonces.
+//! Authenticated symmetric encryption, with counter and synthetic nonces.
 
-use rand::Rng;
-use ring::aead::{Aad, CHACHA20_POLY1305, LessSafeKey, NONCE_LEN, Nonce, UnboundKey};
+use ring::aead::{Aad, CHACHA20_POLY1305, LessSafeKey, Nonce, UnboundKey};
 use subtle::ConstantTimeEq;
 
 use super::CryptoError;
-use crate::{Secret, SeededRng};
+use crate::Secret;
 
 /// The bytes that [`AeadKey::seal`] and [`seal_deterministic`] add to a plaintext.
 pub const TAG_BYTES: usize = 16;
-/// The bytes that [`seal_randomized`] adds to a plaintext.
-pub const RANDOMIZED_OVERHEAD_BYTES: usize = NONCE_LEN + TAG_BYTES;
 
 /// A ChaCha20-Poly1305 key. The caller must never seal twice with one nonce.
 #[derive(Debug, Clone)]
@@ -25,7 +22,7 @@ impl AeadKey {
 
     /// Returns the ciphertext followed by its tag.
     pub fn seal(&self, nonce: [u8; 12], associated_data: &[u8], plaintext: &[u8]) -> Vec<u8> {
-        let mut buffer = Vec::with_capacity(plaintext.len() + RANDOMIZED_OVERHEAD_BYTES);
+        let mut buffer = Vec::with_capacity(plaintext.len() + TAG_BYTES);
         buffer.extend_from_slice(plaintext);
         let nonce = Nonce::assume_unique_for_key(nonce);
         self.0
@@ -49,32 +46,6 @@ impl AeadKey {
         buffer.truncate(sealed.len() - TAG_BYTES);
         Ok(buffer)
     }
-}
-
-/// Seals `plaintext` with ChaCha20-Poly1305 and appends the random nonce.
-pub fn seal_randomized(
-    key: &Secret,
-    associated_data: &[u8],
-    plaintext: &[u8],
-    rng: &mut SeededRng,
-) -> Vec<u8> {
-    let mut nonce = [0; NONCE_LEN];
-    rng.fill_bytes(&mut nonce);
-    let mut sealed = AeadKey::new(key).seal(nonce, associated_data, plaintext);
-    sealed.extend_from_slice(&nonce);
-    sealed
-}
-
-/// Authenticates and decrypts the output of [`seal_randomized`].
-pub fn open_randomized(
-    key: &Secret,
-    associated_data: &[u8],
-    sealed: &[u8],
-) -> Result<Vec<u8>, CryptoError> {
-    let (ciphertext, nonce) = sealed
-        .split_last_chunk()
-        .ok_or(CryptoError::DecryptionFailed)?;
-    AeadKey::new(key).open(*nonce, associated_data, ciphertext)
 }
 
 /// Seals `plaintext` without a nonce, by the SIV construction over keyed BLAKE3.
@@ -134,6 +105,7 @@ mod tests {
     use rand::SeedableRng;
 
     use super::*;
+    use crate::SeededRng;
 
     type Open = fn(&Secret, &[u8], &[u8]) -> Result<Vec<u8>, CryptoError>;
 
@@ -143,8 +115,10 @@ mod tests {
         let key = Secret::generate(rng);
         let cases: [(Vec<u8>, Open); 2] = [
             (
-                seal_randomized(&key, b"context", b"text", rng),
-                open_randomized,
+                AeadKey::new(&key).seal([0; 12], b"context", b"text"),
+                |key, associated_data, sealed| {
+                    AeadKey::new(key).open([0; 12], associated_data, sealed)
+                },
             ),
             (
                 seal_deterministic(&key, b"context", b"text"),

@@ -4,10 +4,7 @@ mod aead;
 mod public_key_encryption;
 mod signature;
 
-pub use aead::{
-    AeadKey, RANDOMIZED_OVERHEAD_BYTES, TAG_BYTES, open_deterministic, open_randomized,
-    seal_deterministic, seal_randomized,
-};
+pub use aead::{AeadKey, TAG_BYTES, open_deterministic, seal_deterministic};
 pub use public_key_encryption::{DecryptionKey, EncryptionKey, HPKE_OVERHEAD_BYTES};
 pub use signature::{
     Signature, SignatureCheck, SigningKey, VerifyingKey, verify_each, verify_signatures,

@@ -16,11 +16,6 @@ const NAMESPACE: &str = "volatile/unconfirmed";
 pub(super) type UnconfirmedWrites = BTreeMap<Topic, RangeInclusive<u64>>;
 
 impl App {
-    /// Returns the number of topics with entries that are saved only on this device.
-    pub fn count_unconfirmed_topics(&self) -> usize {
-        self.feed.unconfirmed.len()
-    }
-
     pub(super) fn load_unconfirmed_writes(&mut self) -> Result<()> {
         let values = self.store.list_values(NAMESPACE, &[])?;
         self.feed.unconfirmed = values.into_iter().map(|(_, value)| value).collect();
