@@ -1,6 +1,6 @@
 //! Moves files between two devices through a relay, on loopback, while timing posts on the same links.
 
-#[path = "../tests/process/harness.rs"]
+#[path = "../tests/process/harness/mod.rs"]
 pub mod harness;
 
 use std::{

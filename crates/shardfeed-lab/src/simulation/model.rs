@@ -74,6 +74,16 @@ impl Model {
         self.groups[&group_id].members.get(&user).copied()
     }
 
+    pub(super) fn set_membership(
+        &mut self,
+        group_id: GroupId,
+        user: UserId,
+        membership: Membership,
+    ) {
+        let group = self.groups.entry(group_id).or_default();
+        group.members.insert(user, membership);
+    }
+
     pub(super) fn is_admin(&self, user: UserId) -> bool {
         self.groups
             .values()

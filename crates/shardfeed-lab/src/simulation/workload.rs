@@ -155,11 +155,7 @@ impl Simulation {
             .is_some()
         {
             self.model
-                .groups
-                .entry(group_id)
-                .or_default()
-                .members
-                .insert(user, Membership::Joined);
+                .set_membership(group_id, user, Membership::Joined);
         }
         Ok(())
     }
@@ -182,11 +178,7 @@ impl Simulation {
             .is_some()
         {
             self.model
-                .groups
-                .entry(group_id)
-                .or_default()
-                .members
-                .insert(excluded, Membership::Excluded);
+                .set_membership(group_id, excluded, Membership::Excluded);
             for (entry_id, entry) in &mut self.model.entries {
                 if entry.author == excluded && entry.audience == Audience::Group(group_id) {
                     entry.is_required &= self.model.nodes[&node].shown.contains(entry_id);
