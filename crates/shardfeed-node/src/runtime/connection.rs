@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 use std::convert::Infallible;
 use std::io;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use shardfeed_sync::LinkId;
@@ -20,6 +21,8 @@ const MAX_READ_BYTES: usize = 32 * 1024;
 /// How many bytes of read buffers may wait for the engine, per connection and in total.
 const MAX_CONNECTION_INPUT_BYTES: usize = 2 << 20;
 const MAX_TOTAL_INPUT_BYTES: usize = 32 << 20;
+/// What a queued read occupies besides its bytes.
+const READ_OVERHEAD_BYTES: usize = 256;
 /// What a queued write occupies besides its bytes.
 const WRITE_OVERHEAD_BYTES: usize = 64;
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
@@ -34,7 +37,7 @@ pub(super) enum Input {
         link: LinkId,
         bytes: Vec<u8>,
         received_at: tokio::time::Instant,
-        _permits: [OwnedSemaphorePermit; 2],
+        _permits: (OwnedSemaphorePermit, Option<OwnedSemaphorePermit>),
     },
     Disconnected(LinkId, io::Error),
     /// The addresses to dial on the local network.
@@ -72,6 +75,7 @@ impl InputSender {
 pub(super) struct Connection {
     chunks: mpsc::UnboundedSender<Chunk>,
     capacity: Arc<Semaphore>,
+    is_backhaul: Arc<AtomicBool>,
     task: JoinHandle<()>,
 }
 
@@ -82,11 +86,13 @@ impl Connection {
         inputs: InputSender,
     ) -> Self {
         let (chunks, chunk_receiver) = mpsc::unbounded_channel();
+        let is_backhaul = Arc::new(AtomicBool::new(false));
+        let is_reader_backhaul = is_backhaul.clone();
         let task = tokio::spawn(async move {
             let transfer = async {
                 let (reader, writer) = tokio::io::split(stream.await?);
                 tokio::try_join!(
-                    read_stream(link, reader, &inputs),
+                    read_stream(link, reader, &inputs, &is_reader_backhaul),
                     write_stream(writer, chunk_receiver)
                 )
             };
@@ -96,8 +102,14 @@ impl Connection {
         Self {
             chunks,
             capacity: Arc::new(Semaphore::new(MAX_QUEUED_BYTES)),
+            is_backhaul,
             task,
         }
+    }
+
+    /// Exempts the stream from the total input limit, where it would wait behind thousands of phones.
+    pub(super) fn mark_backhaul(&self) {
+        self.is_backhaul.store(true, Ordering::Relaxed);
     }
 
     pub(super) fn get_unwritten_bytes(&self) -> usize {
@@ -152,6 +164,7 @@ async fn read_stream(
     link: LinkId,
     mut reader: impl AsyncRead + Unpin,
     inputs: &InputSender,
+    is_backhaul: &AtomicBool,
 ) -> io::Result<Infallible> {
     let capacity = Arc::new(Semaphore::new(MAX_CONNECTION_INPUT_BYTES));
     let mut buffer_bytes = MIN_READ_BYTES;
@@ -165,22 +178,25 @@ async fn read_stream(
             ));
         }
         buffer_bytes = (length * 2).clamp(MIN_READ_BYTES, MAX_READ_BYTES);
+        bytes.shrink_to_fit();
         let received_at = tokio::time::Instant::now();
         let acquire_permit = async |capacity: Arc<Semaphore>| {
             capacity
-                .acquire_many_owned(bytes.capacity() as u32)
+                .acquire_many_owned((bytes.capacity() + READ_OVERHEAD_BYTES) as u32)
                 .await
                 .map_err(io::Error::other)
         };
-        let permits = [
-            acquire_permit(capacity.clone()).await?,
-            acquire_permit(inputs.capacity.clone()).await?,
-        ];
+        let own_permit = acquire_permit(capacity.clone()).await?;
+        let shared_permit = if is_backhaul.load(Ordering::Relaxed) {
+            None
+        } else {
+            Some(acquire_permit(inputs.capacity.clone()).await?)
+        };
         inputs.send_input(Input::Bytes {
             link,
             bytes,
             received_at,
-            _permits: permits,
+            _permits: (own_permit, shared_permit),
         })?;
     }
 }
@@ -196,4 +212,29 @@ async fn write_stream(
         }
     }
     Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn only_backhaul_is_read_while_the_total_input_limit_is_reached() {
+        let (inputs, mut receiver) = InputSender::create_channel();
+        inputs.capacity.forget_permits(MAX_TOTAL_INPUT_BYTES);
+        let [phone, backhaul] = [false, true].map(AtomicBool::new);
+        tokio::select! {
+            biased;
+            _ = read_stream(LinkId(1), &b"phone"[..], &inputs, &phone) => panic!("the limit was ignored"),
+            _ = read_stream(LinkId(2), &b"relay"[..], &inputs, &backhaul) => {}
+        }
+        assert!(matches!(
+            receiver.try_recv(),
+            Ok(Input::Bytes {
+                link: LinkId(2),
+                ..
+            })
+        ));
+        assert!(receiver.is_empty());
+    }
 }

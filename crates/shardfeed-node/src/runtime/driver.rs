@@ -221,8 +221,11 @@ impl Driver {
         for input in inputs {
             match input {
                 Input::Bytes { link, .. } | Input::Disconnected(link, _) => {
-                    self.backlog
-                        .push_item(link, input, self.engine.is_backhaul(link))
+                    let is_backhaul = self.engine.is_backhaul(link);
+                    if is_backhaul && let Some(connection) = self.connections.get(&link) {
+                        connection.mark_backhaul();
+                    }
+                    self.backlog.push_item(link, input, is_backhaul)
                 }
                 _ => self.handle_input(input),
             }
