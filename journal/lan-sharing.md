@@ -54,6 +54,8 @@ sets that d8113c5 fixed; the others had none. From the relay failure on, runs us
 | b05bf1c * | 20% of devices with a relay link | 91.5 s | 0.42 | 108 MB | 13 s, 17 s |
 | aa7c714 | Devices get a share of each step | 88.6 s | 0.36 | 127 MB | 22 s, 25 s |
 | aa7c714 | Seed 2 | 108.1 s | 0.32 | 148 MB | 22 s, 39 s |
+| aa7c714 | A relay down for 20 s | 104.3 s | 0.42 | 128 MB | 21 s, 25 s |
+| aa7c714 | 20% of devices down for 5 s in every 20 s, for a minute | 98.9 s | 0.40 | 134 MB | 16 s, 22 s |
 
 At b05bf1c the uplinks were almost idle for the first 15 to 20 s, because relays handled only backhaul input while they
 caught up themselves. Other links now get a share of each step. One arena cut the relay's peak memory from 244 to
