@@ -172,6 +172,9 @@ pub trait Replica {
     /// Returns the position of the topic's last change, or 0 if it is empty.
     fn get_topic_position(&mut self, topic: &Topic) -> Result<u64, ReplicaError>;
 
+    /// Returns the time of the topic's newest entry in Unix milliseconds, or 0 if it has none.
+    fn get_latest_activity(&mut self, topic: &Topic) -> Result<u64, ReplicaError>;
+
     /// Lists the heads that advanced after `position`, each with its sequence at `position`.
     fn list_changed_heads(
         &mut self,

@@ -116,6 +116,7 @@ impl Store {
         }
         let state = self.update_topic(&log.topic, 0)?;
         state.position = log.position;
+        state.latest_activity_ms = None;
         state.fingerprints.invalidate_log(&log.head.log_id);
         let change = HeadChange {
             head: log.head,

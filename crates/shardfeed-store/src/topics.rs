@@ -21,6 +21,8 @@ pub(crate) struct TopicState {
     pub(crate) key: i64,
     pub(crate) position: u64,
     pub(crate) fingerprints: FingerprintCache,
+    /// The result of [`Store::read_latest_activity`], cached until a head changes.
+    pub(crate) latest_activity_ms: Option<u64>,
 }
 
 impl Store {
@@ -58,6 +60,19 @@ impl Store {
             .unwrap_or(0))
     }
 
+    /// Caches [`Store::read_latest_activity`], so that a peer cannot cause repeated scans of `topic`.
+    pub(crate) fn read_cached_activity(&mut self, topic: &Topic) -> Result<u64, StoreError> {
+        let state = self.load_topic(topic)?;
+        if let Some(activity_ms) = state.map_or(Some(0), |state| state.latest_activity_ms) {
+            return Ok(activity_ms);
+        }
+        let activity_ms = self.read_latest_activity(topic)?;
+        if let Some(state) = self.load_topic(topic)? {
+            state.latest_activity_ms = Some(activity_ms);
+        }
+        Ok(activity_ms)
+    }
+
     pub(crate) fn load_topic(
         &mut self,
         topic: &Topic,
@@ -73,6 +88,7 @@ impl Store {
                     key: row.get(0)?,
                     position: row.get(1)?,
                     fingerprints: Default::default(),
+                    latest_activity_ms: None,
                 })
             })?;
         Ok(state.map(|state| vacant.insert(state)))

@@ -107,6 +107,10 @@ impl Replica for Store {
         Ok(self.read_topic_position(topic)?)
     }
 
+    fn get_latest_activity(&mut self, topic: &Topic) -> Result<u64, ReplicaError> {
+        Ok(self.read_cached_activity(topic)?)
+    }
+
     fn list_changed_heads(
         &mut self,
         subscription: &Subscription,

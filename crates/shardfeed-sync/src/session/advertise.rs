@@ -3,6 +3,7 @@
 //! A node acknowledges only when it has nothing left to pull from the peer, and after its own
 //! advertisements. So an acknowledgement with no pull outstanding means that both ends are equal.
 
+use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
@@ -10,6 +11,7 @@ use shardfeed_core::replica::{Origin, Replica, TopicChange};
 use shardfeed_core::{Hash, Selection, Subscription, Topic};
 
 use super::frame::{Claim, Frame, TopicFrame};
+use super::limits::MAX_SLOTS;
 use super::node::{NodeState, Timer};
 use super::serve::{convert_changes, export_single_batch};
 use super::state::{Session, SessionKind};
@@ -29,6 +31,8 @@ const UPLINK_INTERVAL: Duration = Duration::from_secs(2);
 pub(super) struct Advertisements {
     /// The topics to advertise, each with its `is_ahead` flag.
     queued: BTreeMap<Topic, bool>,
+    /// The topics of `queued` that go first, by the time of their newest entry.
+    activity_order: BTreeSet<(Reverse<u64>, Topic)>,
     /// The topics that wait for [`Timer::Advertise`]; `None` if that timer is not set.
     delayed: Option<BTreeSet<Topic>>,
     /// Claims and releases. A release must follow the advertisement of the fetched data.
@@ -47,6 +51,20 @@ impl Advertisements {
         if let Some(delayed) = &mut self.delayed {
             delayed.remove(&topic);
         }
+    }
+
+    /// Moves the queued `topic` ahead of those whose newest entry is older than `activity_ms`.
+    pub(super) fn order_by_activity(&mut self, topic: Topic, activity_ms: u64) {
+        if self.activity_order.len() < MAX_SLOTS {
+            self.activity_order.insert((Reverse(activity_ms), topic));
+        }
+    }
+
+    /// Removes the next topic to advertise, and returns it with its `is_ahead` flag.
+    fn pop_topic(&mut self) -> Option<(Topic, bool)> {
+        std::iter::from_fn(|| self.activity_order.pop_first())
+            .find_map(|(_, topic)| self.queued.remove_entry(&topic))
+            .or_else(|| self.queued.pop_first())
     }
 
     pub(super) fn queue_claim(&mut self, topic: Topic, claim: Option<Claim>) {
@@ -197,7 +215,7 @@ impl Session {
         replica: &mut dyn Replica,
     ) -> Result<bool> {
         while self.outbox.has_capacity()
-            && let Some((topic, is_ahead)) = self.advertisements.queued.pop_first()
+            && let Some((topic, is_ahead)) = self.advertisements.pop_topic()
         {
             if let Some(shared) = self.find_topic(node, &topic) {
                 let state = self.read_state(replica, &shared.subscription)?;

@@ -161,7 +161,7 @@ impl Session {
         } else {
             let topic_count = self.pulls.count_topics() + 1;
             check_limit("advertised topics", topic_count, MAX_PENDING_TOPICS)?;
-            let order = self.choose_order(node, shared, remote);
+            let order = self.choose_order(node, replica, shared, remote)?;
             let pull = PendingPull {
                 remote,
                 is_remote_ahead,
@@ -176,21 +176,34 @@ impl Session {
     }
 
     /// A relay first pulls what its devices follow, and a device its own topics and its groups.
+    /// Topics that a device lacks entirely follow its relay's advertisements, which are newest first.
     /// The rest is in an order that differs per session, so peers rarely contend for a topic.
-    fn choose_order(&self, node: &NodeState, shared: &SharedTopic, remote: TopicState) -> u32 {
+    fn choose_order(
+        &self,
+        node: &NodeState,
+        replica: &mut dyn Replica,
+        shared: &SharedTopic,
+        remote: TopicState,
+    ) -> Result<u32> {
         if shared.is_interactive() {
-            return INTERACTIVE_ORDER;
+            return Ok(INTERACTIVE_ORDER);
         }
         let is_urgent = match self.kind {
             SessionKind::Mesh => !node.index.list_slots(&shared.subscription.topic).is_empty(),
             _ => shared.subscription.selection == Selection::Complete,
         };
-        let order = remote.digest as u32;
-        if is_urgent {
+        let is_first_fetch = self.kind == SessionKind::Uplink
+            && self.read_state(replica, &shared.subscription)?.weight == 0;
+        let order = if is_first_fetch {
+            self.advertisements.received_count as u32
+        } else {
+            remote.digest as u32
+        };
+        Ok(if is_urgent {
             order & !LOW_PRIORITY_BIT
         } else {
             order | LOW_PRIORITY_BIT
-        }
+        })
     }
 
     /// Accounts for a change from another origin. Returns whether a pull was pending.
@@ -232,6 +245,10 @@ impl Session {
         } else if local.weight > remote.weight && !pull.is_remote_ahead {
             // The peer pulls first. Its summary then shows whether it also holds something new.
             self.advertisements.queue_topic(topic, false);
+            if self.kind == SessionKind::Downlink && remote.weight == 0 {
+                let activity_ms = replica.get_latest_activity(&topic)?;
+                self.advertisements.order_by_activity(topic, activity_ms);
+            }
             self.remove_pull(node, topic);
         } else {
             return Ok(Some(local));

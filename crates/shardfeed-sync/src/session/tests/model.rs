@@ -167,6 +167,10 @@ impl Replica for ModelReplica {
             .unwrap_or(0))
     }
 
+    fn get_latest_activity(&mut self, topic: &Topic) -> Result<u64, ReplicaError> {
+        self.get_topic_position(topic)
+    }
+
     fn list_changed_heads(
         &mut self,
         subscription: &Subscription,

@@ -313,3 +313,21 @@ fn one_end_reports_a_service_mismatch_until_the_digests_match() {
     network.open_link(1, 0);
     assert_eq!(count_mismatches(&mut network, 1), 1);
 }
+
+#[test]
+fn empty_device_pulls_recently_active_topics_first() {
+    let topics = create_user_topics(300);
+    let mut network = Network::new(1);
+    let (relay, device) = (network.add_relay(), network.add_device(&topics));
+    network.fill_topics(relay, &topics, 1, 3);
+    network.open_link(device, relay);
+    network.run_seconds(30);
+    network.assert_converged(&[relay, device], &topics);
+    let replica = &mut network.nodes[device].replica;
+    let arrival_positions: Vec<_> = topics
+        .iter()
+        .rev()
+        .map(|topic| replica.get_topic_position(topic).unwrap())
+        .collect();
+    assert!(arrival_positions.is_sorted(), "{arrival_positions:?}");
+}
