@@ -59,11 +59,50 @@ of the one-user case, the storing thread spent 56% in the import, 12% in commits
 each commit. Untried: inserting a new log with its first run in fewer statements, and deferring the fingerprint during a
 transfer.
 
+A call-graph profile of the receiver (`perf record --call-graph dwarf`) shows that the storing thread is the bottleneck. It
+has over half of the receiver's 2.2 s of CPU, and the target allows 1 s of wall time. The sender uses 0.5 s.
+
+| Share of the receiver's samples | 300 users | One user |
+|---|--:|--:|
+| Verification pool | 46% | 42% |
+| Storing thread | 52% | 55% |
+| Storing thread: runs | 21% | 17% |
+| Storing thread: shard entries and new logs | 14% | 14% |
+| Storing thread: commits | 6% | 6% |
+| Storing thread: fingerprints | under 3% | 10% |
+
+Two fixes were tried and dropped, because neither exceeded the noise; no commit holds them. The figures are medians and
+ranges of five alternating transfers of the benchmark's data between two processes, without the proxy, on 4 cores of a
+shared machine. Each row includes those above it.
+
+| Change | 300 users, receiver CPU s | Wall s | One user, receiver CPU s | Wall s |
+|---|---|--:|---|--:|
+| None | 2.20 (2.10 to 2.39) | 1.80 | 2.17 (2.07 to 2.40) | 1.73 |
+| Cache the last log key and author key: 2 statements fewer per log | 2.30 (2.07 to 2.39) | 1.77 | 2.13 (1.91 to 2.33) | 1.79 |
+| A page cache of 32 MiB instead of 2 | 2.42 (2.25 to 2.49) | 1.94 | 2.13 (1.98 to 2.45) | 1.66 |
+
+Also untried: verifying the next batch while the current one is stored.
+
 ## Recent entries on a new phone
 
-The 20 newest entries of `year-of-history.toml` take 51 to 55 s at 1 Mbit/s, against a target of 10 s. Sending the most
-recently active logs first does not suffice, because each must arrive from its start and active logs are long. Closing logs
-at a fixed length and announcing successors would bound that cost. It is not built.
+The target is 10 s at 1 Mbit/s for the 20 newest entries of `year-of-history.toml`. No order of whole logs can meet it.
+Authors' activity follows a Zipf distribution, so a recent entry tends to be in a long log. The 20 logs concerned hold 7,115
+entries and 1.76 MB of content, which alone takes 14.1 s. One group log has 4,006 of those entries.
+
+| Change, one run each | 20 newest entries, s | All entries, s |
+|---|--:|--:|
+| Topics in digest order (51 to 55 s in earlier runs) | 56.9 | 198.1 |
+| The relay advertises missing topics newest first, and the device pulls in that order (`cc726f3`) | 43.3 | 196.2 |
+| The same with 4 concurrent pulls from the relay instead of 60 (not committed) | 37.4 | 196.0 |
+
+The limit of 4 was dropped because it costs a round trip per 4 small topics, and the rejoin scenarios were not run with it.
+
+A trace of both variants, with the phone starting at 10 s, shows that the group now decides the result. With `cc726f3`,
+five of the six public entries arrived within 4.6 s, and the one in the longest public log after 16.9 s; with 4 pulls all
+arrived within 5.7 s. The first group entry arrived after 8 s and the longest log took 13 s, while older public entries
+kept sharing the link.
+
+Closing logs at a fixed length and announcing successors would bound the cost of a recent entry. It is not built.
 
 ## Bundles
 
