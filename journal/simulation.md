@@ -1,0 +1,44 @@
+# Deterministic simulation
+
+## Design
+
+The simulation runs whole production engines, including Noise and SQLite in memory, instead of the
+session and router alone. A seed costs about 0.3 core-seconds. Most bugs below lie between two
+components that each passed their own tests, so the narrower simulator would have missed them.
+
+The simulated disk is a transaction boundary: a crash drops what was not committed. It cannot notice
+a missing fsync; the power-loss check does ([checking.md](checking.md)).
+
+Each seed draws a subset of the 13 faults. Admins never lose a disk, because the model could then not
+say which roster is right; concurrent membership histories have their own randomised test.
+
+## Sweeps
+
+| Commit | Seeds | Failed |
+|---|--:|--:|
+| `942aef6` | 48 | 13, of which 8 never ended |
+| `ddc234e` | 3,000 | 55 |
+| `5081789` | 20,000 | 5 |
+| `eae8b44` | 100,000 | 21; each passes after the last two fixes below. The sweep was not repeated. |
+
+## What it found
+
+| Seeds | Cause | Fix |
+|---|---|---|
+| 8, 12, 17 | The router and the engine answered each other's subscription changes for ever | Match public selections after the engine has handled its events |
+| 10, 43 | The session of a relay behind a phone was never polled for output | Poll it through its tunnel |
+| 14, 44 | Both ends of a tunnel could believe that they offer the topic table | Order the ends by role |
+| 45 | A join recorded on a branch of a forked log never reached the user's other devices | Apply settings from branches too |
+| Many with wipes | Two recoveries were flagged as a root fork; a recovery from an old root voided an honest device; a recovery waited for a root that nobody held | [recovery.md](recovery.md) |
+| 16142 | An author forked and was excluded with a cut-off on one branch; members on the other branch hid even the common prefix | `29e841f` |
+| 3127, 3918 and about 1 in 5,000 | A list on a full disk failed, because it first wrote the deferred timeline index | `7d23242` |
+| 27938, 61837, 91190 | After failed repairs a forwarder's rotation paired the same two joiners for ever | `a0b8f9c` |
+
+## Wrong guesses
+
+- Seed 3127 was first blamed on the harness, which failed a query when the step's commit failed. That
+  differed from the real runtime and was changed (`5520f86`), but the seed kept failing.
+- The last three seeds appeared right after a change of the control protocol and were blamed on it.
+  The fault was in the router.
+- The model required an entry whose author was wiped and whose only other holders were then excluded
+  (seed 229). No member may sync with those holders, so the model was wrong (`2d95e25`).
