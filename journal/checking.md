@@ -56,3 +56,11 @@ page), started the binary beside a peer, and required the same user and entries 
 
 Each round found rarer cases, so more probably remain. Stores above 8 MiB, which are not checked in
 full at start-up, were not part of these trials.
+
+## A second reviewer
+
+At `e87d2d9` a model that had written none of the code repeated the history check and added exclusion
+under write load, with a relay and a member killed twice, in six trials. The remaining members held all
+16,362 acknowledged entries within 11.3 s of the last restart. The excluded member listed none of the
+9,781 messages written by nodes that knew of the exclusion, and 862 of the 1,835 written by nodes that
+did not know yet, which is the documented condition.

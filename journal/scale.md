@@ -14,6 +14,7 @@ devices, 3 valleys and 1,875 kbit/s, with the untuned seed 7 and a floor of 247 
 | Join, first message p99 | 11.2, 12.4, 7.7 s | 13.6, 17.8, 13.2 s |
 
 Catch-up gained 21% and joins got slower. The baseline already shared among adjacent devices.
+One run of `e87d2d9` on a busy machine gave 87.7 s.
 
 ## 1,000 devices on 10 machines
 
