@@ -17,7 +17,7 @@ fn generate_content(size: usize) -> Vec<u8> {
     content
 }
 
-fn upload_blob(node: &TestNode, query: &str, content: &[u8]) -> String {
+pub(crate) fn upload_blob(node: &TestNode, query: &str, content: &[u8]) -> String {
     let response = node
         .client()
         .send(Method::POST, &format!("/v1/blobs?{query}"), None, content);
@@ -26,7 +26,7 @@ fn upload_blob(node: &TestNode, query: &str, content: &[u8]) -> String {
 
 /// Retries while links come up. `target` is an id with an optional query string.
 #[track_caller]
-fn open_blob(node: &TestNode, target: &str) -> impl Read + use<> {
+pub(crate) fn open_blob(node: &TestNode, target: &str) -> impl Read + use<> {
     let mut response = None;
     wait_until("a holder answers", || {
         response = node
@@ -39,7 +39,7 @@ fn open_blob(node: &TestNode, target: &str) -> impl Read + use<> {
 }
 
 #[track_caller]
-fn assert_content(mut reader: impl Read, expected: &[u8]) {
+pub(crate) fn assert_content(mut reader: impl Read, expected: &[u8]) {
     let mut actual = Vec::new();
     reader.read_to_end(&mut actual).unwrap();
     assert!(

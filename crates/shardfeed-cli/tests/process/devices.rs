@@ -10,7 +10,7 @@ use tempfile::NamedTempFile;
 
 use crate::harness::{TestNode, assert_refused, get_string, wait_until};
 
-fn start_linked_device(primary: &TestNode, peer: &TestNode) -> TestNode {
+pub(crate) fn start_linked_device(primary: &TestNode, peer: &TestNode) -> TestNode {
     let code = get_string(&primary.run_json_command(&["device", "link-code"]), "code");
     TestNode::start_with_peers(&["--link", &code], &[peer])
 }

@@ -17,3 +17,4 @@ mod relay_operation;
 mod restores;
 mod storage;
 mod timeline;
+mod upgrades;

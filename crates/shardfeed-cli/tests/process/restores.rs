@@ -9,7 +9,7 @@ use tempfile::TempDir;
 use crate::devices::build_link_body;
 use crate::harness::{TestNode, copy_directory, get_string, wait_until};
 
-fn take_backup(node: &mut TestNode) -> TempDir {
+pub(crate) fn take_backup(node: &mut TestNode) -> TempDir {
     let backup = TempDir::new().unwrap();
     node.stop();
     copy_directory(&node.data_directory(), backup.path());
@@ -19,7 +19,7 @@ fn take_backup(node: &mut TestNode) -> TempDir {
 
 /// Overwrites all files but the lock file in place. The node cannot detect it, as after a rollback
 /// of the whole file system.
-fn roll_back_directory(node: &mut TestNode, backup: &TempDir) {
+pub(crate) fn roll_back_directory(node: &mut TestNode, backup: &TempDir) {
     drop(fs::remove_file(backup.path().join("store.lock")));
     node.stop();
     copy_directory(backup.path(), &node.data_directory());

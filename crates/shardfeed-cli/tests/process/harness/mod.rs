@@ -17,8 +17,11 @@ use serde_json::Value;
 use shardfeed_cli::{ClientError, LinkState, NodeProcess, Proxy, SpawnError, poll_until};
 use tempfile::TempDir;
 
-/// The path of the binary under test.
-pub const EXECUTABLE: &str = env!("CARGO_BIN_EXE_shardfeed");
+/// The path of the binary under test. `SHARDFEED_TEST_EXECUTABLE` overrides it at compile time.
+pub const EXECUTABLE: &str = match option_env!("SHARDFEED_TEST_EXECUTABLE") {
+    Some(path) => path,
+    None => env!("CARGO_BIN_EXE_shardfeed"),
+};
 
 /// Twice the 60 s delivery guarantee, to allow for a loaded machine.
 pub const WAIT_TIMEOUT: Duration = Duration::from_secs(120);

@@ -1,0 +1,132 @@
+//! Data directories, backups and bundles that earlier releases wrote.
+
+mod fixture;
+mod generator;
+
+use serde_json::json;
+
+use self::fixture::{BUNDLE_FILE_NAME, GROUP_FILE_CONTENT, PUBLIC_FILE_CONTENT, Release};
+use crate::blobs::{assert_content, open_blob};
+use crate::harness::TestNode;
+
+/// The posts that every subscriber in an archive holds.
+const SYNCED_POSTS: [&str; 3] = [
+    "first post 你好",
+    "revoked device's post",
+    "post with a file",
+];
+/// The messages that every member in an archive holds. The last follows the exclusion.
+const SYNCED_MESSAGES: [&str; 4] = ["by tablet", "by member", "by excluded", "new epoch"];
+/// Only the directory `founder` and the bundle hold this post.
+const UNSENT_POST: &str = "unsent post";
+/// Only the directory `founder` and the bundle hold this message.
+const UNSENT_MESSAGE: &str = "unsent message";
+const DIRECTORY_NAMES: [&str; 6] = [
+    "relay", "founder", "tablet", "member", "excluded", "invitee",
+];
+
+fn connect_nodes(relay: &TestNode, nodes: &[&TestNode]) {
+    for node in nodes {
+        node.post("/v1/peers", json!({"address": relay.address()}));
+    }
+}
+
+/// Waits until `node` lists the synced entries of `release`, and also `posts` and `messages`.
+#[track_caller]
+fn wait_for_entries(release: &Release, node: &TestNode, posts: &[&str], messages: &[&str]) {
+    node.wait_for_texts("purpose=posts", &[&SYNCED_POSTS, posts].concat());
+    let query = format!("group_id={}", release.manifest.group_id);
+    node.wait_for_texts(&query, &[&SYNCED_MESSAGES, messages].concat());
+}
+
+#[test]
+fn data_directories_open_unchanged_and_keep_syncing() {
+    for release in Release::extract_all() {
+        let manifest = &release.manifest;
+        let [relay, founder, tablet, member, excluded, invitee] = DIRECTORY_NAMES.map(|name| {
+            let node = release.start_upgraded_node(name);
+            release.assert_responses(name, &node);
+            node
+        });
+        for node in [&founder, &member, &relay] {
+            assert_content(
+                open_blob(node, &manifest.public_blob_id),
+                PUBLIC_FILE_CONTENT,
+            );
+        }
+
+        // A new writer generation would start new logs at sequence 1.
+        assert_ne!(founder.publish_post("upgraded")["sequence"], 1);
+        assert_eq!(
+            member.send_message(&manifest.group_id, "reply")["sequence"],
+            2
+        );
+        connect_nodes(&relay, &[&invitee]);
+        invitee.wait_for_group_state(&manifest.group_id, "invited");
+        invitee.post("/v1/groups/join", json!({"group_id": manifest.group_id}));
+        invitee.follow_user(&founder);
+        connect_nodes(&relay, &[&founder, &tablet, &member, &excluded]);
+        for node in [&founder, &tablet, &member, &invitee] {
+            wait_for_entries(
+                &release,
+                node,
+                &[UNSENT_POST, "upgraded"],
+                &[UNSENT_MESSAGE, "reply"],
+            );
+        }
+        assert_content(
+            open_blob(&member, &manifest.group_blob_id),
+            GROUP_FILE_CONTENT,
+        );
+        excluded.wait_for_sync(1);
+        excluded.wait_for_texts("", &SYNCED_MESSAGES[..3]);
+        assert_eq!(founder.get("/v1/forks")["forks"], json!([]));
+    }
+}
+
+#[test]
+fn backup_restores_and_catches_up() {
+    for release in Release::extract_all() {
+        let mut restored = release.restore_node("backup");
+        restored.restart();
+        release.assert_responses("backup", &restored);
+        restored.publish_post("restored");
+        let [relay, founder] = ["relay", "founder"].map(|name| release.start_upgraded_node(name));
+        connect_nodes(&relay, &[&restored, &founder]);
+        for node in [&restored, &founder] {
+            wait_for_entries(
+                &release,
+                node,
+                &[UNSENT_POST, "restored"],
+                &[UNSENT_MESSAGE],
+            );
+        }
+    }
+}
+
+#[test]
+fn bundle_is_imported() {
+    for release in Release::extract_all() {
+        let member = release.start_upgraded_node("member");
+        let path = release.get_path(BUNDLE_FILE_NAME);
+        member.run_json_command(&["bundle", "import", path.to_str().unwrap()]);
+        wait_for_entries(&release, &member, &[UNSENT_POST], &[UNSENT_MESSAGE]);
+    }
+}
+
+#[test]
+fn phrase_recovers_follows_and_groups_from_the_keyring() {
+    for release in Release::extract_all() {
+        let [relay, member] = ["relay", "member"].map(|name| release.start_upgraded_node(name));
+        let recovered = TestNode::start(&[]);
+        recovered.post(
+            "/v1/devices/join",
+            json!({"phrase": release.manifest.phrase}),
+        );
+        connect_nodes(&relay, &[&recovered, &member]);
+        recovered.wait_for_group_state(&release.manifest.group_id, "member");
+        wait_for_entries(&release, &recovered, &[], &[]);
+        let follows = recovered.list_all("/v1/follows", "follows");
+        assert_eq!(follows[0]["user_id"], member.get_user_id());
+    }
+}
