@@ -62,3 +62,15 @@ Cut-offs were a single list of at most 3,000 in the device's record. With 20,000
 the certificate that groups copy held the list twice, 150,413 bytes against a payload limit of 131,072. Had it succeeded, it
 would have hidden 17,000 logs. The cut-offs now go into up to 64 further rows of the device table, which reuses the proofs,
 replication and fork settlement of device records. The cost is that every follower fetches all of them, 25 bytes per log.
+
+## Groups that only the lost device held
+
+A one-member group stayed `joining` for ever after a recovery: the keyring has its descriptor, and no member exists to admit the device.
+The options were compared by argument; only the last was built.
+
+| Option | Effect |
+|---|---|
+| Put epoch keys and membership logs in the keyring | Relays would store group entries, against P3. |
+| The founder admits itself after a timeout | Offline members look the same as none. The empty roster forgets exclusions, so an old invite code works again, and revoking the lost device cuts its logs at zero, which removes every member that it added. |
+| The same, unless another user's log was seen | It also covers unanswered invitations, but a withdrawn one becomes valid again. |
+| The same, only if the keyring states that nobody was ever added (chosen) | An invitation that never reached the keyring's relay is treated like a thief's: it holds until the lost device is revoked. |

@@ -27,6 +27,8 @@ pub(super) type Responses = BTreeMap<String, Value>;
 #[derive(Default, Serialize, Deserialize)]
 pub(super) struct Manifest {
     pub(super) group_id: String,
+    /// A group whose only member is the founder.
+    pub(super) unshared_group_id: String,
     pub(super) public_blob_id: String,
     pub(super) group_blob_id: String,
     /// The founder's recovery phrase.

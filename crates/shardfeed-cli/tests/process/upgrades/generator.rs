@@ -85,9 +85,11 @@ fn write_release_archive() {
     let mut tablet = start_linked_device(&founder, &relay);
     let version = relay.run_text_command(&["--version"]).replace(' ', "-");
     let group_id = founder.create_group("灌溉 Irrigation");
+    let unshared_group_id = founder.create_group("Notes");
     let group_query = format!("group_id={group_id}");
     let mut manifest = Manifest {
         group_id: group_id.clone(),
+        unshared_group_id,
         public_blob_id: upload_blob(&founder, "", PUBLIC_FILE_CONTENT),
         group_blob_id: upload_blob(&founder, &group_query, GROUP_FILE_CONTENT),
         phrase: get_string(&founder.get("/v1/recovery-phrase"), "phrase"),

@@ -7,7 +7,7 @@ use serde_json::json;
 
 use self::fixture::{BUNDLE_FILE_NAME, GROUP_FILE_CONTENT, PUBLIC_FILE_CONTENT, Release};
 use crate::blobs::{assert_content, open_blob};
-use crate::harness::TestNode;
+use crate::harness::{TestNode, wait_until};
 
 /// The posts that every subscriber in an archive holds.
 const SYNCED_POSTS: [&str; 3] = [
@@ -29,6 +29,15 @@ fn connect_nodes(relay: &TestNode, nodes: &[&TestNode]) {
     for node in nodes {
         node.post("/v1/peers", json!({"address": relay.address()}));
     }
+}
+
+fn start_recovered_node(release: &Release, relay: &TestNode) -> TestNode {
+    let node = TestNode::start_device(&[relay]);
+    node.post(
+        "/v1/devices/join",
+        json!({"phrase": release.manifest.phrase}),
+    );
+    node
 }
 
 /// Waits until `node` lists the synced entries of `release`, and also `posts` and `messages`.
@@ -118,15 +127,33 @@ fn bundle_is_imported() {
 fn phrase_recovers_follows_and_groups_from_the_keyring() {
     for release in Release::extract_all() {
         let [relay, member] = ["relay", "member"].map(|name| release.start_upgraded_node(name));
-        let recovered = TestNode::start(&[]);
-        recovered.post(
-            "/v1/devices/join",
-            json!({"phrase": release.manifest.phrase}),
-        );
-        connect_nodes(&relay, &[&recovered, &member]);
+        connect_nodes(&relay, &[&member]);
+        let recovered = start_recovered_node(&release, &relay);
         recovered.wait_for_group_state(&release.manifest.group_id, "member");
         wait_for_entries(&release, &recovered, &[], &[]);
         let follows = recovered.list_all("/v1/follows", "follows");
         assert_eq!(follows[0]["user_id"], member.get_user_id());
+    }
+}
+
+#[test]
+fn one_member_group_is_recoverable_once_its_upgraded_device_has_synced() {
+    for release in Release::extract_all() {
+        let [relay, mut founder] =
+            ["relay", "founder"].map(|name| release.start_upgraded_node(name));
+        let founder_id = founder.get_device_id();
+        connect_nodes(&relay, &[&founder]);
+        founder.wait_for_sync(1);
+        founder.publish_post("last");
+        wait_until("the relay has the last post", || {
+            relay.list_texts("").contains(&"last".to_owned())
+        });
+        founder.kill();
+        let recovered = start_recovered_node(&release, &relay);
+        wait_until("the recovery completes", || {
+            recovered.get("/v1/status")["is_linked"] == true
+        });
+        recovered.delete(&format!("/v1/devices/{founder_id}?include_linked=true"));
+        recovered.wait_for_group_state(&release.manifest.unshared_group_id, "member");
     }
 }

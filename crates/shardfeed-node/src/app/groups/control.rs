@@ -149,7 +149,7 @@ impl App {
         session
             .outgoing
             .push_back(ControlMessage::EpochProofs(proofs.collect()));
-        if record.state != GroupState::Member {
+        if record.state != GroupState::Member || self.is_group_restarted(group_id)? {
             self.send_hello(&mut session)?;
         }
         Ok(session)

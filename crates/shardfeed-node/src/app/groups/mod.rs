@@ -20,6 +20,7 @@ mod ledger;
 mod limit_tests;
 mod record;
 mod removal_checks;
+mod restart;
 mod review;
 mod revocations;
 mod secret_requests;
@@ -47,7 +48,7 @@ pub(crate) struct Groups {
     control_sessions: BTreeMap<CircuitId, control::ControlSession>,
     /// The invitations that this device issued and that their invitees have not answered.
     offers: BTreeMap<(UserId, GroupId), invitations::Offer>,
-    /// When a member starts an epoch, or a former member checks its removal.
+    /// When a member starts an epoch, a former member checks its removal or a group restarts.
     deadlines: BTreeMap<GroupId, Instant>,
 }
 
@@ -94,6 +95,8 @@ impl App {
                 self.update_record(group_id, |record| record.has_synced = true)?;
                 self.append_deferred_cut_offs(group_id)
             }
+            // Writing before this sync could fork a log after an undetected rollback.
+            Topic::User(user_id) if user_id == self.get_user_id() => self.mark_unshared_groups(),
             _ => Ok(()),
         }
     }

@@ -100,6 +100,7 @@ impl App {
         if state != GroupState::Member {
             return Ok(());
         }
+        self.clear_unshared_mark(group_id, &ledger)?;
         self.reinstate_members(group_id, &ledger)?;
         self.exchange_secrets(group_id, &ledger)?;
         self.restore_root_revocations(&ledger)
@@ -148,7 +149,7 @@ impl App {
             return self.schedule_rekey(group_id);
         }
         self.groups.deadlines.remove(&group_id);
-        Ok(())
+        self.schedule_restart(group_id)
     }
 
     fn schedule_rekey(&mut self, group_id: GroupId) -> Result<()> {
@@ -201,7 +202,8 @@ impl App {
             .map(|(group_id, _)| match self.get_record(group_id)?.state {
                 GroupState::Member => self.start_epoch(group_id),
                 GroupState::Left | GroupState::Excluded => self.start_removal_check(group_id),
-                GroupState::Invited | GroupState::Joining => Ok(()),
+                GroupState::Joining => self.restart_group(group_id),
+                GroupState::Invited => Ok(()),
             })
             .collect();
         results.into_iter().collect()

@@ -70,7 +70,7 @@ impl App {
         Ok(())
     }
 
-    fn list_active_group_ids(&self) -> Vec<GroupId> {
+    pub(super) fn list_active_group_ids(&self) -> Vec<GroupId> {
         let groups = self
             .groups
             .by_id

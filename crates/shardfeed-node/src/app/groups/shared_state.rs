@@ -9,6 +9,7 @@ use shardfeed_core::group::{Attestation, EpochKey, GroupDescriptor, Membership, 
 use shardfeed_core::{DeviceId, GroupId, Selection, UserId};
 
 use super::GroupState;
+use super::ledger::Ledger;
 use super::record::GroupRecord;
 use crate::app::{Action, App};
 use crate::{Event, Result};
@@ -22,6 +23,8 @@ enum Setting {
     Block(UserId, bool),
     Group(Box<SharedGroup>),
     DeviceName(DeviceId, Option<String>),
+    /// Whether the user founded the group and never added anyone. It never changes back to `true`.
+    UnsharedGroup(GroupId, bool),
 }
 
 /// What another device of the user needs to join or leave a group. It holds no epoch key.
@@ -41,6 +44,15 @@ struct Register {
     setting: Setting,
 }
 
+impl Register {
+    fn for_unshared_group(group_id: GroupId, is_unshared: bool) -> Self {
+        Self {
+            version: (!is_unshared).into(),
+            setting: Setting::UnsharedGroup(group_id, is_unshared),
+        }
+    }
+}
+
 impl Setting {
     fn compute_key(&self) -> Vec<u8> {
         encode_value(&match self {
@@ -48,6 +60,7 @@ impl Setting {
             Self::Block(user_id, _) => (1, user_id.0),
             Self::Group(group) => (2, group.descriptor.compute_group_id().0),
             Self::DeviceName(device_id, _) => (3, device_id.0),
+            Self::UnsharedGroup(group_id, _) => (4, group_id.0),
         })
     }
 }
@@ -169,10 +182,43 @@ impl App {
             role,
             invitation,
         };
-        self.publish_register(Register {
+        let mut registers = vec![Register {
             version: compute_progress(membership, state),
             setting: Setting::Group(Box::new(group)),
-        })
+        }];
+        if self.holds_unshared_group(group_id)? {
+            registers.push(Register::for_unshared_group(group_id, true));
+        }
+        self.publish_registers(registers)
+    }
+
+    /// Whether the user's settings state that nobody was ever added to the group.
+    pub(super) fn is_marked_unshared(&self, group_id: GroupId) -> Result<bool> {
+        let key = Setting::UnsharedGroup(group_id, true).compute_key();
+        let register = self.store.get_value::<Register>(REGISTER_NAMESPACE, &key)?;
+        Ok(register
+            .is_some_and(|register| matches!(register.setting, Setting::UnsharedGroup(_, true))))
+    }
+
+    /// Marks the unshared groups that release 0.1.0 created.
+    pub(super) fn mark_unshared_groups(&mut self) -> Result<()> {
+        for group_id in self.list_active_group_ids() {
+            if self.is_device_linked() && self.holds_unshared_group(group_id)? {
+                self.publish_registers(vec![Register::for_unshared_group(group_id, true)])?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Tells the user's other devices and the keyring about the first addition in `ledger`.
+    pub(super) fn clear_unshared_mark(&mut self, group_id: GroupId, ledger: &Ledger) -> Result<()> {
+        if self.is_marked_unshared(group_id)?
+            && ledger.has_addition()
+            && self.require_active_device().is_ok()
+        {
+            self.publish_registers(vec![Register::for_unshared_group(group_id, false)])?;
+        }
+        Ok(())
     }
 
     fn share_setting(&mut self, setting: Setting) -> Result<()> {
@@ -180,27 +226,35 @@ impl App {
             .store
             .get_value::<Register>(REGISTER_NAMESPACE, &setting.compute_key())?;
         let version = previous.map_or(0, |register| register.version.saturating_add(1));
-        self.publish_register(Register { version, setting })
+        self.publish_registers(vec![Register { version, setting }])
     }
 
-    fn publish_register(&mut self, register: Register) -> Result<()> {
-        if self.merge_register(&register)? {
-            self.append_register(register)?;
+    /// Publishes those of `registers` that win over the stored ones.
+    fn publish_registers(&mut self, registers: Vec<Register>) -> Result<()> {
+        let mut changed = Vec::new();
+        for register in registers {
+            if self.merge_register(&register)? {
+                changed.push(register);
+            }
         }
-        Ok(())
+        if changed.is_empty() {
+            return Ok(());
+        }
+        self.append_registers(changed)
     }
 
-    /// Writes `register` to the own-devices group and to the keyring.
-    fn append_register(&mut self, register: Register) -> Result<()> {
+    /// Writes `registers` to the own-devices group and to the keyring, in one entry of each.
+    fn append_registers(&mut self, mut registers: Vec<Register>) -> Result<()> {
         let Some(group_id) = self.groups.own_devices_group_id else {
             return Ok(());
         };
-        let mut registers = [register];
         let (spec, body) = self.seal_group_content(group_id, &encode_registers(&registers))?;
         self.append_entries(&spec, shardfeed_core::log::EntryKind::Content, &[body])?;
         // The size of an invitation would show a relay that the keyring entry concerns a group.
-        if let Setting::Group(group) = &mut registers[0].setting {
-            group.invitation = None;
+        for register in &mut registers {
+            if let Setting::Group(group) = &mut register.setting {
+                group.invitation = None;
+            }
         }
         self.append_keyring(&encode_registers(&registers))
     }
@@ -222,7 +276,7 @@ impl App {
         let registers = self.store.list_values(REGISTER_NAMESPACE, &[])?;
         registers
             .into_iter()
-            .try_for_each(|(_, register)| self.append_register(register))
+            .try_for_each(|(_, register)| self.append_registers(vec![register]))
     }
 
     /// Merges settings from another device or from the keyring. An unknown format is skipped.
@@ -239,6 +293,11 @@ impl App {
                     Setting::Block(user_id, is_blocked) => self.apply_block(user_id, is_blocked)?,
                     Setting::Group(group) => _ = self.advance_membership(*group)?,
                     Setting::DeviceName(..) => self.push_action(Action::Emit(Event::Devices)),
+                    Setting::UnsharedGroup(group_id, _) => {
+                        if self.groups.by_id.contains_key(&group_id) {
+                            self.review_group(group_id)?;
+                        }
+                    }
                 }
             }
         }

@@ -147,7 +147,7 @@ impl App {
 
     /// A device that was linked by public key gets secrets only by joining a group, for which it
     /// announces a log. Removing one that has no log need not rekey every group.
-    fn may_hold_secrets(&self, device_id: DeviceId) -> Result<bool> {
+    pub(crate) fn may_hold_secrets(&self, device_id: DeviceId) -> Result<bool> {
         if self
             .store
             .get_value::<()>(PROVISIONED_NAMESPACE, &device_id.0)?

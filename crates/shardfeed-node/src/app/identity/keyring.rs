@@ -94,6 +94,12 @@ impl App {
         Ok(())
     }
 
+    /// Whether this device was recovered and has not yet synced with a peer that holds keyrings.
+    pub(crate) fn is_keyring_incomplete(&self) -> bool {
+        let access = self.identity.record.keyring_access.as_ref();
+        access.is_some_and(|access| !access.has_synced)
+    }
+
     pub(super) fn handle_keyring_synced(&mut self) -> Result<()> {
         match &mut self.identity.record.keyring_access {
             Some(access) if !access.has_synced => access.has_synced = true,

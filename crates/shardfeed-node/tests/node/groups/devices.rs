@@ -9,7 +9,7 @@ use shardfeed_node::testing::NodeIndex;
 
 use super::fixture::{DELIVERY_TIMEOUT, FOUNDER, Fixture, LEFT_RELAY, RIGHT_RELAY};
 
-fn revoke_device(fixture: &mut Fixture, primary: NodeIndex, target: NodeIndex) {
+pub(super) fn revoke_device(fixture: &mut Fixture, primary: NodeIndex, target: NodeIndex) {
     let device_id = fixture.call(target, |app, _| Ok(app.get_device_id()));
     fixture.call(primary, |app, _| app.revoke_device(device_id));
 }

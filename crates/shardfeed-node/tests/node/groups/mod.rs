@@ -7,3 +7,4 @@ mod fixture;
 mod lan_sharing;
 mod membership;
 mod mirrors;
+mod restarts;

@@ -1,0 +1,100 @@
+//! Restarting a group whose only copy was on a lost device.
+//!
+//! The founder is on the roster without any operation, so a recovered device can start the group
+//! again from its descriptor. That forgets every addition and exclusion, and is therefore done only
+//! if the user's settings state that nobody was ever added.
+
+use std::time::Duration;
+
+use shardfeed_core::GroupId;
+use shardfeed_core::group::{Change, GroupKind};
+
+use super::GroupState;
+use super::ledger::Ledger;
+use crate::app::identity::DeviceState;
+use crate::{App, Result};
+
+/// The groups that this device restarted.
+const RESTARTED_NAMESPACE: &str = "restarted groups/v1";
+/// How long a recovered device waits for a former primary that is still online to admit it.
+const RESTART_DELAY: Duration = Duration::from_secs(10);
+
+impl Ledger {
+    /// Whether any operation, valid or void, adds a user.
+    pub(super) fn has_addition(&self) -> bool {
+        let mut changes = self.graph.iter().map(|operation| &operation.change);
+        changes.any(|change| matches!(change, Change::Add { .. } | Change::Admit { .. }))
+    }
+}
+
+impl App {
+    /// Whether this device has synced a group that its user founded and never added anyone to.
+    pub(super) fn holds_unshared_group(&mut self, group_id: GroupId) -> Result<bool> {
+        let record = self.get_record(group_id)?;
+        Ok(record.state == GroupState::Member
+            && record.has_synced
+            && record.member_count == 1
+            && matches!(
+                record.descriptor.kind,
+                GroupKind::AdminsInvite | GroupKind::MembersInvite
+            )
+            && !self.load_ledger(group_id)?.has_addition())
+    }
+
+    /// Whether this device restarted the group. It then shares no epoch with a former primary that
+    /// comes back, and has to identify itself first.
+    pub(super) fn is_group_restarted(&self, group_id: GroupId) -> Result<bool> {
+        let value = self.store.get_value::<()>(RESTARTED_NAMESPACE, &group_id.0);
+        Ok(value?.is_some())
+    }
+
+    /// Sets the time of [`Self::restart_group`], if no other user can admit this device.
+    pub(super) fn schedule_restart(&mut self, group_id: GroupId) -> Result<()> {
+        if self.is_restart_candidate(group_id)? {
+            self.set_group_deadline(group_id, RESTART_DELAY);
+        }
+        Ok(())
+    }
+
+    /// Starts the group again without its history. While the keyring is incomplete, or a device
+    /// that a former primary linked may hold the group, it tries again later.
+    pub(super) fn restart_group(&mut self, group_id: GroupId) -> Result<()> {
+        if !self.is_restart_candidate(group_id)? {
+            return Ok(());
+        }
+        let (user_id, own_id) = (self.get_user_id(), self.get_device_id());
+        let devices = self.list_devices()?;
+        let has_other_holder = devices.iter().any(|device| {
+            device.state == DeviceState::Live
+                && !device.is_local
+                && device
+                    .linked_by
+                    .is_some_and(|linker_id| linker_id != own_id)
+        });
+        if has_other_holder || self.is_keyring_incomplete() {
+            return self.schedule_restart(group_id);
+        }
+        // The new roster must bar the removed devices, which may hold the earlier operations.
+        let mut removals = Vec::new();
+        for device in devices {
+            if device.state != DeviceState::Live && self.may_hold_secrets(device.device_id)? {
+                removals.push((user_id, device.device_id));
+            }
+        }
+        tracing::info!(%group_id, "restarting a group that no other device holds");
+        self.store
+            .put_value(RESTARTED_NAMESPACE, &group_id.0, &())?;
+        self.update_record(group_id, |record| {
+            (record.state, record.has_synced) = (GroupState::Member, true);
+            record.uncopied_revocations.extend(removals);
+        })?;
+        self.start_epoch(group_id)?;
+        self.announce_message_log(group_id)
+    }
+
+    fn is_restart_candidate(&self, group_id: GroupId) -> Result<bool> {
+        Ok(self.get_record(group_id)?.state == GroupState::Joining
+            && self.is_successor_primary()
+            && self.is_marked_unshared(group_id)?)
+    }
+}

@@ -1,0 +1,93 @@
+//! Recovery of groups that only the lost device held.
+
+use shardfeed_node::App;
+use shardfeed_node::app::groups::GroupState;
+use shardfeed_node::app::identity::IdentitySource;
+use shardfeed_node::testing::NodeIndex;
+
+use super::devices::revoke_device;
+use super::fixture::{DELIVERY_TIMEOUT, FOUNDER, Fixture, LEFT_RELAY};
+
+/// Disconnects the founder's device and returns one that has replaced it as the primary.
+fn recover_founder(fixture: &mut Fixture) -> NodeIndex {
+    let phrase = fixture.call(FOUNDER, |app, _| app.get_recovery_phrase());
+    fixture.network.run_for(DELIVERY_TIMEOUT);
+    fixture.network.disconnect(FOUNDER, LEFT_RELAY);
+    let recovered = fixture.add_device(LEFT_RELAY, IdentitySource::Recover(phrase));
+    fixture.wait_for_value(true, |fixture| {
+        fixture.call(recovered, |app, _| Ok(app.is_device_linked()))
+    });
+    recovered
+}
+
+#[track_caller]
+fn assert_stays_joining(fixture: &mut Fixture, node: NodeIndex) {
+    fixture.network.run_for(DELIVERY_TIMEOUT);
+    assert_eq!(fixture.get_view(node).unwrap().state, GroupState::Joining);
+}
+
+#[test]
+fn one_member_group_is_usable_after_recovery_and_merges_with_a_found_device() {
+    let mut fixture = Fixture::new(1);
+    fixture.send_message(FOUNDER, "before");
+    let recovered = recover_founder(&mut fixture);
+    fixture.wait_for_state(recovered, GroupState::Member);
+    fixture.send_message(recovered, "after");
+    let member = fixture.add_invitee(recovered, LEFT_RELAY);
+    fixture.wait_for_texts(member, &["after"]);
+
+    fixture.network.connect(FOUNDER, LEFT_RELAY);
+    fixture.assert_agreement(&[FOUNDER, recovered, member]);
+    for node in [FOUNDER, recovered, member] {
+        fixture.wait_for_texts(node, &["before", "after"]);
+    }
+}
+
+#[test]
+fn restarted_group_bars_the_revoked_device_and_its_invitee() {
+    for is_revoked_first in [false, true] {
+        let mut fixture = Fixture::new(2);
+        let recovered = recover_founder(&mut fixture);
+        if !is_revoked_first {
+            fixture.wait_for_state(recovered, GroupState::Member);
+        }
+        revoke_device(&mut fixture, recovered, FOUNDER);
+        fixture.wait_for_state(recovered, GroupState::Member);
+        fixture.send_message(recovered, "after");
+
+        let invitee = fixture.add_invitee(FOUNDER, FOUNDER);
+        for node in [FOUNDER, invitee] {
+            fixture.network.connect(node, recovered);
+            fixture.assert_agreement(&[recovered]);
+            assert_eq!(fixture.count_ciphertexts(node), 0);
+        }
+        fixture.wait_for_texts(recovered, &["after"]);
+    }
+}
+
+#[test]
+fn group_with_a_withdrawn_invitation_is_not_restarted() {
+    let mut fixture = Fixture::new(3);
+    let invitee = fixture.add_device(LEFT_RELAY, IdentitySource::NewUser);
+    fixture.call_with_user(FOUNDER, App::invite_member, invitee);
+    fixture.call_with_user(FOUNDER, App::exclude_member, invitee);
+    let recovered = recover_founder(&mut fixture);
+    assert_stays_joining(&mut fixture, recovered);
+}
+
+#[test]
+fn restart_waits_until_an_offline_second_device_is_removed() {
+    let mut fixture = Fixture::new(4);
+    let tablet = fixture.link_device(FOUNDER, LEFT_RELAY);
+    fixture.network.stop_node(tablet);
+    let recovered = recover_founder(&mut fixture);
+    revoke_device(&mut fixture, recovered, FOUNDER);
+    assert_stays_joining(&mut fixture, recovered);
+    let founder_id = fixture.call(FOUNDER, |app, _| Ok(app.get_device_id()));
+    fixture.call(recovered, |app, _| {
+        app.revoke_device_with_links(founder_id, true)
+    });
+    fixture.wait_for_state(recovered, GroupState::Member);
+    fixture.send_message(recovered, "after");
+    fixture.wait_for_texts(recovered, &["after"]);
+}
