@@ -98,6 +98,16 @@ pub struct LogRequest {
     pub remote_sequence: Option<u64>,
 }
 
+/// The request that brings a receiver from before the change to after it.
+impl From<&HeadChange> for LogRequest {
+    fn from(change: &HeadChange) -> Self {
+        Self {
+            log_id: change.head.log_id,
+            remote_sequence: change.previous_sequence,
+        }
+    }
+}
+
 /// The progress of one transfer, which [`Replica::export_batch`] turns into batches.
 #[derive(Debug, Clone)]
 pub struct Export {

@@ -5,6 +5,7 @@ mod corpus;
 pub mod history;
 pub mod plan;
 mod progress_bar;
+pub mod relay_load;
 pub mod report;
 pub mod run;
 pub mod scenario;

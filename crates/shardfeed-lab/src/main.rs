@@ -5,7 +5,7 @@ use std::path::Path;
 use std::process::ExitCode;
 
 use clap::Parser;
-use shardfeed_lab::{bench, history, report, run, simulation, worker};
+use shardfeed_lab::{bench, history, relay_load, report, run, simulation, worker};
 use tracing_subscriber::filter::{EnvFilter, LevelFilter};
 
 /// Measures and checks Shardfeed networks.
@@ -24,6 +24,8 @@ enum Command {
     CheckHistory(history::HistoryArguments),
     /// Measure the performance targets, beside Secure Scuttlebutt and Hypercore.
     Bench(bench::BenchArguments),
+    /// Measure the processor time of one relay's sync sessions during a rejoin.
+    RelayLoad(relay_load::RelayLoadArguments),
     /// Run some of a scenario's nodes for the run command.
     #[command(hide = true)]
     Worker,
@@ -37,6 +39,7 @@ fn run_command(command: Command) -> anyhow::Result<()> {
         Command::Simulate(arguments) => simulation::run_simulations(&arguments),
         Command::CheckHistory(arguments) => history::check_history(&arguments),
         Command::Bench(arguments) => bench::run_benchmarks(&arguments),
+        Command::RelayLoad(arguments) => relay_load::measure_relay_load(&arguments),
         Command::Worker => worker::run_worker(),
     }
 }
