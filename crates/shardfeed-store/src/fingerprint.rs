@@ -7,7 +7,7 @@ use std::collections::BTreeSet;
 
 use shardfeed_core::codec::encode_value;
 use shardfeed_core::replica::{Head, build_fingerprint, compute_weight, get_fingerprint_weight};
-use shardfeed_core::{Hash, LogId, Selection, Subscription};
+use shardfeed_core::{Hash, LogId, Selection, Subscription, Topic};
 
 use crate::log_row::serialize_head;
 use crate::{Store, StoreError};
@@ -21,7 +21,7 @@ const STALE_BUCKET_COUNT_MAX: usize = 64;
 
 #[derive(Default)]
 pub(crate) struct FingerprintCache {
-    /// Least recently used first.
+    /// Least recently computed first.
     fingerprints: Vec<CachedFingerprint>,
 }
 
@@ -47,6 +47,19 @@ impl FingerprintCache {
         });
     }
 
+    /// Returns the fingerprint if no head has changed since it was computed.
+    fn find_current(&self, selection_id: &Hash) -> Option<Hash> {
+        let cached = self
+            .fingerprints
+            .iter()
+            .find(|cached| cached.selection_id == *selection_id)?;
+        let is_current = cached
+            .buckets
+            .as_ref()
+            .is_none_or(|buckets| buckets.stale.is_empty());
+        is_current.then_some(cached.hash)
+    }
+
     fn take(&mut self, selection_id: &Hash) -> Option<CachedFingerprint> {
         let index = self
             .fingerprints
@@ -56,6 +69,7 @@ impl FingerprintCache {
     }
 
     fn insert(&mut self, fingerprint: CachedFingerprint) {
+        self.take(&fingerprint.selection_id);
         if self.fingerprints.len() == CACHED_SELECTION_COUNT_MAX {
             self.fingerprints.remove(0);
         }
@@ -104,19 +118,46 @@ impl Store {
             return Ok(Hash::default());
         };
         let selection_id = compute_selection_id(&subscription.selection);
+        if let Some(hash) = state.fingerprints.find_current(&selection_id) {
+            return Ok(hash);
+        }
         let refreshed = match state.fingerprints.take(&selection_id) {
             Some(cached) => self.refresh_buckets(subscription, cached)?,
             None => None,
         };
         let fingerprint = match refreshed {
             Some(fingerprint) => fingerprint,
-            None => compute_fingerprint(selection_id, &self.read_heads(subscription)?),
+            None => compute_fingerprint(selection_id, &self.scan_heads(subscription)?),
         };
         let hash = fingerprint.hash;
         if let Some(state) = self.load_topic(&subscription.topic)? {
             state.fingerprints.insert(fingerprint);
         }
         Ok(hash)
+    }
+
+    /// Lists the subscription's heads. The scan of a whole user also caches the fingerprint that
+    /// followers compare, because a relay needs both.
+    fn scan_heads(&mut self, subscription: &Subscription) -> Result<Vec<Head>, StoreError> {
+        let (Topic::User(_), Selection::Complete) = (subscription.topic, &subscription.selection)
+        else {
+            return self.read_heads(subscription);
+        };
+        let follower = Subscription {
+            topic: subscription.topic,
+            selection: Selection::AllPurposes,
+        };
+        let heads = self.read_heads_with_coverage(subscription, &follower)?;
+        if heads.len() <= FLAT_HEAD_COUNT_MAX
+            && let Some(state) = self.load_topic(&subscription.topic)?
+        {
+            let covered = heads.iter().filter(|(_, is_covered)| *is_covered);
+            state.fingerprints.insert(compute_fingerprint(
+                compute_selection_id(&follower.selection),
+                &Vec::from_iter(covered.map(|(head, _)| *head)),
+            ));
+        }
+        Ok(heads.into_iter().map(|(head, _)| head).collect())
     }
 
     /// Rehashes stale buckets. Returns `None` if the set has become too small for buckets.

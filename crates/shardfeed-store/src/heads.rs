@@ -13,6 +13,9 @@ use crate::log_row::decode_head;
 use crate::logs::compute_prefix_range;
 use crate::{Scope, Store, StoreError};
 
+/// Selects the rows of the topic whose key is the first parameter.
+const TOPIC_CONDITION: &str = "key > ?1 << 32 AND key < (?1 + 1) << 32";
+
 /// Decides which scopes a subscription covers.
 #[derive(Debug)]
 pub struct ScopeFilter<'a> {
@@ -43,6 +46,15 @@ impl<'a> ScopeFilter<'a> {
         self.covers_columns(scope.to_code(), scope.as_purpose())
     }
 
+    /// Takes a row of [`Store::select_heads`].
+    fn covers_row(&self, row: &Row<'_>) -> Result<bool, StoreError> {
+        let purpose = match self.selection {
+            Selection::Purposes(_) => row.get_ref(5)?.as_str().ok(),
+            _ => None,
+        };
+        Ok(self.covers_columns(row.get(4)?, purpose))
+    }
+
     fn covers_columns(&self, code: i64, purpose: Option<&str>) -> bool {
         match (code, self.selection) {
             (Scope::UNLISTED | Scope::WITHHELD, _) => false,
@@ -70,9 +82,26 @@ impl Store {
     pub fn read_heads(&self, subscription: &Subscription) -> Result<Vec<Head>, StoreError> {
         let mut heads = self.select_heads(
             subscription,
-            "key > ?1 << 32 AND key < (?1 + 1) << 32",
+            TOPIC_CONDITION,
             [self.find_topic_key(&subscription.topic)?],
             decode_head,
+        )?;
+        heads.sort_unstable();
+        Ok(heads)
+    }
+
+    /// Like [`Store::read_heads`], with whether `part` of the subscription covers each head.
+    pub(crate) fn read_heads_with_coverage(
+        &self,
+        subscription: &Subscription,
+        part: &Subscription,
+    ) -> Result<Vec<(Head, bool)>, StoreError> {
+        let filter = ScopeFilter::new(part);
+        let mut heads = self.select_heads(
+            subscription,
+            TOPIC_CONDITION,
+            [self.find_topic_key(&subscription.topic)?],
+            |row| Ok((decode_head(row)?, filter.covers_row(row)?)),
         )?;
         heads.sort_unstable();
         Ok(heads)
@@ -157,7 +186,7 @@ impl Store {
         );
         let mut heads = Vec::new();
         self.database.visit_rows(&sql, parameters, |row| {
-            if filter.covers_columns(row.get(4)?, row.get_ref(5)?.as_str().ok()) {
+            if filter.covers_row(row)? {
                 heads.push(decode(row)?);
             }
             Ok(ControlFlow::Continue(()))

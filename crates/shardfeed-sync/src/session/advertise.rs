@@ -7,14 +7,15 @@ use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use shardfeed_core::replica::{Origin, Replica, TopicChange};
+use shardfeed_core::replica::{LogRequest, Origin, Replica, TopicChange};
 use shardfeed_core::{Hash, Selection, Subscription, Topic};
 
-use super::frame::{Claim, Frame, TopicFrame};
+use super::frame::{Claim, Frame, Target, TopicFrame};
 use super::limits::MAX_SLOTS;
 use super::node::{NodeState, Timer};
-use super::serve::{convert_changes, export_single_batch};
-use super::state::{Session, SessionKind};
+use super::serve::export_single_batch;
+use super::state::{Session, SessionKind, SharedTopic};
+use super::target_map::TargetMap;
 use super::{Result, SessionError};
 
 /// A larger live change is advertised instead of pushed.
@@ -30,11 +31,11 @@ const UPLINK_INTERVAL: Duration = Duration::from_secs(2);
 #[derive(Default)]
 pub(super) struct Advertisements {
     /// The topics to advertise, each with its `is_ahead` flag.
-    queued: BTreeMap<Topic, bool>,
+    queued: TargetMap<bool>,
     /// The topics of `queued` that go first, by the time of their newest entry.
-    activity_order: BTreeSet<(Reverse<u64>, Topic)>,
+    activity_order: BTreeSet<(Reverse<u64>, Target)>,
     /// The topics that wait for [`Timer::Advertise`]; `None` if that timer is not set.
-    delayed: Option<BTreeSet<Topic>>,
+    delayed: Option<TargetMap<()>>,
     /// Claims and releases. A release must follow the advertisement of the fetched data.
     claims: BTreeMap<Topic, Option<Claim>>,
     /// For each advertised topic, the ack count that confirms it and the position it described.
@@ -46,24 +47,24 @@ pub(super) struct Advertisements {
 }
 
 impl Advertisements {
-    pub(super) fn queue_topic(&mut self, topic: Topic, is_ahead: bool) {
-        *self.queued.entry(topic).or_default() |= is_ahead;
+    pub(super) fn queue_topic(&mut self, target: Target, is_ahead: bool) {
+        *self.queued.get_or_insert_default(target) |= is_ahead;
         if let Some(delayed) = &mut self.delayed {
-            delayed.remove(&topic);
+            delayed.remove(target);
         }
     }
 
-    /// Moves the queued `topic` ahead of those whose newest entry is older than `activity_ms`.
-    pub(super) fn order_by_activity(&mut self, topic: Topic, activity_ms: u64) {
+    /// Moves the queued `target` ahead of those whose newest entry is older than `activity_ms`.
+    pub(super) fn order_by_activity(&mut self, target: Target, activity_ms: u64) {
         if self.activity_order.len() < MAX_SLOTS {
-            self.activity_order.insert((Reverse(activity_ms), topic));
+            self.activity_order.insert((Reverse(activity_ms), target));
         }
     }
 
     /// Removes the next topic to advertise, and returns it with its `is_ahead` flag.
-    fn pop_topic(&mut self) -> Option<(Topic, bool)> {
+    fn pop_topic(&mut self) -> Option<(Target, bool)> {
         std::iter::from_fn(|| self.activity_order.pop_first())
-            .find_map(|(_, topic)| self.queued.remove_entry(&topic))
+            .find_map(|(_, target)| Some((target, self.queued.remove(target)?)))
             .or_else(|| self.queued.pop_first())
     }
 
@@ -75,18 +76,18 @@ impl Advertisements {
         self.receipts.remove(topic);
     }
 
-    pub(super) fn remove_topic(&mut self, topic: &Topic) {
-        self.queued.remove(topic);
+    pub(super) fn remove_topic(&mut self, target: Target, topic: &Topic) {
+        self.queued.remove(target);
         self.receipts.remove(topic);
         if let Some(delayed) = &mut self.delayed {
-            delayed.remove(topic);
+            delayed.remove(target);
         }
     }
 
     pub(super) fn are_acknowledged(&self, sent_count: u64) -> bool {
         self.acknowledged_count == sent_count
             && self.queued.is_empty()
-            && self.delayed.as_ref().is_none_or(BTreeSet::is_empty)
+            && self.delayed.as_ref().is_none_or(TargetMap::is_empty)
     }
 }
 
@@ -122,8 +123,8 @@ impl<'a> CommittedChange<'a> {
             return Ok(None);
         }
         if !self.pushes.contains_key(&subscription.selection) {
-            let export =
-                replica.start_export(subscription, convert_changes(&self.change.heads), false)?;
+            let requests = self.change.heads.iter().map(LogRequest::from).collect();
+            let export = replica.start_export(subscription, requests, false)?;
             let batch = export_single_batch(replica, export)?;
             let fingerprint = replica.get_fingerprint(subscription)?;
             self.pushes.insert(
@@ -136,24 +137,26 @@ impl<'a> CommittedChange<'a> {
 }
 
 impl Session {
+    /// Pushes or advertises a change of the topic `target`. Returns whether there may be output.
     pub(super) fn handle_change(
         &mut self,
         node: &mut NodeState,
         replica: &mut dyn Replica,
+        target: Target,
         committed: &mut CommittedChange<'_>,
-    ) -> Result {
+    ) -> Result<bool> {
         let topic = committed.change.topic;
         let is_relevant =
             committed.change.origin != self.id.into() && !self.opening.is_awaiting_hello();
-        let Some(shared) = self.find_topic(node, &topic).filter(|_| is_relevant) else {
-            return Ok(());
+        let Some(shared) = self.resolve_target(target).filter(|_| is_relevant) else {
+            return Ok(false);
         };
         self.update_cursor(node);
         // A pending pull ends in an advertisement if the peer lacks anything.
         let was_pending = self.review_pull(node, replica, &shared)?;
         if self.kind == SessionKind::Circuit || (was_pending && !self.pulls.contains_topic(&topic))
         {
-            return Ok(());
+            return Ok(true);
         }
         if committed.is_live
             && self.outbox.has_capacity()
@@ -161,26 +164,27 @@ impl Session {
         {
             let state = self.convert_fingerprint(fingerprint);
             self.outbox
-                .queue_topic_frame(shared.target, TopicFrame::Push { state, batch });
-            self.record_advertisement(node, replica, topic);
+                .queue_topic_frame(target, TopicFrame::Push { state, batch });
+            self.record_advertisement(node, replica, &shared);
         } else if !was_pending {
-            self.schedule_advertisement(node, topic, committed.is_live);
+            if !committed.is_live && matches!(topic, Topic::User(_)) {
+                return Ok(self.advertise_backlog(node, target));
+            }
+            self.advertisements.queue_topic(target, false);
         }
-        Ok(())
+        Ok(true)
     }
 
-    /// Delays the advertisement of public backlog, of which a relay would otherwise handle
-    /// thousands of single messages a second.
-    fn schedule_advertisement(&mut self, node: &mut NodeState, topic: Topic, is_live: bool) {
-        if is_live || !matches!(topic, Topic::User(_)) {
-            return self.advertisements.queue_topic(topic, false);
-        }
+    /// Returns `false` if it delays the advertisement. A relay would otherwise handle thousands of
+    /// single messages a second.
+    fn advertise_backlog(&mut self, node: &mut NodeState, target: Target) -> bool {
         if let Some(delayed) = &mut self.advertisements.delayed {
-            delayed.insert(topic);
-            return;
+            delayed.get_or_insert_default(target);
+            return false;
         }
-        self.advertisements.queue_topic(topic, false);
+        self.advertisements.queue_topic(target, false);
         self.start_advertisement_delay(node);
+        true
     }
 
     fn start_advertisement_delay(&mut self, node: &mut NodeState) {
@@ -190,7 +194,7 @@ impl Session {
             SessionKind::Uplink => UPLINK_INTERVAL,
             _ => return,
         };
-        self.advertisements.delayed = Some(BTreeSet::new());
+        self.advertisements.delayed = Some(TargetMap::default());
         node.set_timer(interval, self.id, Timer::Advertise);
     }
 
@@ -201,9 +205,9 @@ impl Session {
             .take()
             .filter(|topics| !topics.is_empty())
         {
-            topics
-                .into_iter()
-                .for_each(|topic| self.advertisements.queue_topic(topic, false));
+            for (target, ()) in topics.iter() {
+                self.advertisements.queue_topic(target, false);
+            }
             self.start_advertisement_delay(node);
         }
     }
@@ -215,13 +219,13 @@ impl Session {
         replica: &mut dyn Replica,
     ) -> Result<bool> {
         while self.outbox.has_capacity()
-            && let Some((topic, is_ahead)) = self.advertisements.pop_topic()
+            && let Some((target, is_ahead)) = self.advertisements.pop_topic()
         {
-            if let Some(shared) = self.find_topic(node, &topic) {
+            if let Some(shared) = self.resolve_target(target) {
                 let state = self.read_state(replica, &shared.subscription)?;
                 self.outbox
                     .queue_topic_frame(shared.target, TopicFrame::Advertise { state, is_ahead });
-                self.record_advertisement(node, replica, topic);
+                self.record_advertisement(node, replica, &shared);
             }
         }
         if !self.advertisements.queued.is_empty() {
@@ -244,8 +248,14 @@ impl Session {
         Ok(true)
     }
 
-    fn record_advertisement(&mut self, node: &NodeState, replica: &dyn Replica, topic: Topic) {
-        self.opening.exclude_topic(&topic, false);
+    fn record_advertisement(
+        &mut self,
+        node: &NodeState,
+        replica: &dyn Replica,
+        shared: &SharedTopic,
+    ) {
+        let topic = shared.subscription.topic;
+        self.opening.exclude_topic(shared.target, false);
         if !node.is_implicit_topic(&topic) {
             let receipt = (
                 self.outbox.get_ackable_count(),

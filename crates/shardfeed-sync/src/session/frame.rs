@@ -20,7 +20,7 @@ const PROTOCOL_VERSION: u8 = 1;
 pub(super) type Digest = u64;
 
 /// Names the topic or service of a frame.
-#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) enum Target {
     Slot(SlotId),
     /// A public topic between two relays, which keep no table of those.

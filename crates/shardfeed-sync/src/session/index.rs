@@ -1,6 +1,6 @@
 //! Finds the link sessions that share a topic, without a scan over all sessions.
 
-use std::collections::BTreeMap;
+use std::collections::HashMap;
 use std::sync::Arc;
 
 use shardfeed_core::{Selection, Subscription, Topic};
@@ -10,7 +10,8 @@ use crate::LinkId;
 
 #[derive(Default)]
 pub(super) struct TopicIndex {
-    topics: BTreeMap<Topic, IndexEntry>,
+    /// Never iterated, so its order cannot reach behaviour.
+    topics: HashMap<Topic, IndexEntry>,
 }
 
 #[derive(Default)]
@@ -35,33 +36,28 @@ impl TopicIndex {
         search_link(slots, link).ok().map(|index| slots[index].1)
     }
 
-    /// Returns an equal subscription that other links already hold, or else `subscription`.
-    pub(super) fn intern_subscription(&self, subscription: Arc<Subscription>) -> Arc<Subscription> {
-        let entry = self.topics.get(&subscription.topic);
-        let interned = entry.and_then(|entry| entry.follower_subscription.clone());
-        interned
-            .filter(|interned| *interned == subscription)
-            .unwrap_or(subscription)
-    }
-
-    /// Returns `false` if `link` already has a slot for the topic.
+    /// Returns the number of links that now share the topic, or `None` if `link` already has a slot
+    /// for it. Replaces `subscription` with an equal one that other links hold.
     pub(super) fn insert_slot(
         &mut self,
-        subscription: &Arc<Subscription>,
+        subscription: &mut Arc<Subscription>,
         link: LinkId,
         slot: SlotId,
-    ) -> bool {
+    ) -> Option<usize> {
         let entry = self.topics.entry(subscription.topic).or_default();
-        let Err(index) = search_link(&entry.slots, link) else {
-            return false;
-        };
+        let index = search_link(&entry.slots, link).err()?;
+        if entry.slots.len() == entry.slots.capacity() {
+            // Doubling would leave a third of a relay's million elements unused.
+            entry.slots.reserve_exact(entry.slots.len() / 4 + 1);
+        }
         entry.slots.insert(index, (link, slot));
         if subscription.selection == Selection::AllPurposes {
-            entry
-                .follower_subscription
-                .get_or_insert_with(|| subscription.clone());
+            match &entry.follower_subscription {
+                Some(shared) => *subscription = shared.clone(),
+                None => entry.follower_subscription = Some(subscription.clone()),
+            }
         }
-        true
+        Some(entry.slots.len())
     }
 
     pub(super) fn remove_slot(&mut self, topic: &Topic, link: LinkId) {
@@ -77,5 +73,9 @@ impl TopicIndex {
 }
 
 fn search_link(slots: &[(LinkId, SlotId)], link: LinkId) -> Result<usize, usize> {
-    slots.binary_search_by_key(&link, |(link, _)| *link)
+    match slots.last() {
+        // A new link usually has the greatest id.
+        Some((last_link, _)) if *last_link < link => Err(slots.len()),
+        _ => slots.binary_search_by_key(&link, |(link, _)| *link),
+    }
 }

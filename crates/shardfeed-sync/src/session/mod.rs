@@ -22,10 +22,12 @@ mod opening;
 mod outbox;
 mod pull;
 mod replicator;
+mod response_cache;
 mod serve;
 mod service;
 mod state;
 mod table;
+mod target_map;
 #[cfg(test)]
 mod tests;
 mod types;

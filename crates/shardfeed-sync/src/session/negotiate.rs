@@ -100,18 +100,12 @@ impl Session {
             );
         }
         match (frame, self.is_offerer(node)) {
+            (TopicFrame::Offer(Offer::Named(_)), false) if self.kind != SessionKind::Downlink => {
+                return Err(SessionError::ProtocolViolation(
+                    "named offer that is not from a device to a relay",
+                ));
+            }
             (TopicFrame::Offer(offer), false) => {
-                let offer = match offer {
-                    Offer::Named(_) if self.kind != SessionKind::Downlink => {
-                        return Err(SessionError::ProtocolViolation(
-                            "named offer that is not from a device to a relay",
-                        ));
-                    }
-                    Offer::Named(subscription) => {
-                        Offer::Named(node.index.intern_subscription(subscription))
-                    }
-                    tagged => tagged,
-                };
                 if self.table.append_offer(offer)? != id {
                     return Err(SessionError::ProtocolViolation(
                         "offer with an unexpected slot id",
@@ -144,9 +138,9 @@ impl Session {
             self.answer_offers(&candidates)?;
         }
         // The end that completes a slot advertises first.
-        for slot in self.bind_slots(node, &candidates)? {
-            if is_offerer == matches!(slot.offer, Offer::Named(_)) {
-                self.advertise_slot(node, slot.id);
+        for id in self.bind_slots(node, &candidates)? {
+            if is_offerer == self.table.get_answer(id).is_none() {
+                self.advertise_slot(node, id);
             }
         }
         self.table.shrink_to_fit();
@@ -160,11 +154,10 @@ impl Session {
     }
 
     fn advertise_slot(&mut self, node: &NodeState, id: SlotId) {
-        match self.resolve_target(Target::Slot(id)) {
-            Some(shared) => self
-                .advertisements
-                .queue_topic(shared.subscription.topic, false),
-            None => self.send_service_digest(node, id),
+        if self.services.contains_key(&id) {
+            self.send_service_digest(node, id);
+        } else {
+            self.advertisements.queue_topic(Target::Slot(id), false);
         }
     }
 
@@ -241,7 +234,7 @@ impl Session {
             let can_pad = matches!(
                 slot.offer,
                 Offer::Tagged {
-                    selection: None,
+                    is_complete: true,
                     ..
                 }
             ) && self.table.get_answer(slot.id).is_none();
@@ -256,7 +249,7 @@ impl Session {
             node.rng.fill_bytes(&mut tag);
             missing.insert(Offer::Tagged {
                 tag,
-                selection: None,
+                is_complete: true,
             });
         }
         // The set is ordered by tag, so a slot's id does not reveal whether it is padding.
@@ -268,14 +261,10 @@ impl Session {
     }
 
     fn answer_offers(&mut self, candidates: &Candidates) -> Result {
-        let recognized = self
-            .table
-            .list_slots()
-            .iter()
-            .filter_map(|slot| match &slot.offer {
-                Offer::Tagged { tag, .. } => Some((slot.id, *tag, candidates.get(tag)?)),
-                Offer::Named(_) => None,
-            });
+        let recognized = self.table.list_slots().iter().filter_map(|slot| {
+            let tag = slot.offer.get_tag()?;
+            Some((slot.id, *tag, candidates.get(tag)?))
+        });
         let (answered, unanswered): (Vec<_>, Vec<_>) =
             recognized.partition(|(id, ..)| self.table.get_answer(*id).is_some());
         let mut used_tags: BTreeSet<_> = answered.into_iter().map(|(_, tag, _)| tag).collect();
@@ -295,7 +284,7 @@ impl Session {
 
     /// Binds every named or answered slot that is unbound, and returns those. Closes the ones that
     /// no longer match a local topic or service.
-    fn bind_slots(&mut self, node: &mut NodeState, candidates: &Candidates) -> Result<Vec<Slot>> {
+    fn bind_slots(&mut self, node: &mut NodeState, candidates: &Candidates) -> Result<Vec<SlotId>> {
         let is_complete = |slot: &Slot| {
             matches!(slot.offer, Offer::Named(_)) || self.table.get_answer(slot.id).is_some()
         };
@@ -304,16 +293,16 @@ impl Session {
             .list_slots()
             .iter()
             .filter(|slot| !slot.is_bound && is_complete(slot))
-            .cloned()
-            .collect();
-        let mut bound = Vec::new();
-        for slot in unbound {
-            match self.find_binding(node, candidates, &slot)? {
+            .map(|slot| Ok((slot.id, self.find_binding(node, candidates, slot)?)))
+            .collect::<Result<_>>()?;
+        let mut bound = Vec::with_capacity(unbound.len());
+        for (id, binding) in unbound {
+            match binding {
                 Some(binding) => {
-                    self.bind_slot(node, &slot, binding)?;
-                    bound.push(slot);
+                    self.bind_slot(node, id, binding)?;
+                    bound.push(id);
                 }
-                None => self.close_slot(node, slot.id),
+                None => self.close_slot(node, id),
             }
         }
         Ok(bound)
@@ -325,20 +314,17 @@ impl Session {
         candidates: &Candidates,
         slot: &Slot,
     ) -> Result<Option<Binding>> {
-        let tag = match &slot.offer {
-            Offer::Tagged { tag, .. } => tag,
-            Offer::Named(subscription) => {
-                let is_subscribed = || {
-                    node.topics
-                        .get(&subscription.topic)
-                        .is_some_and(|local| local.subscription == *subscription)
-                };
-                let is_current = self.kind == SessionKind::Downlink || is_subscribed();
-                return Ok(is_current.then(|| Binding::Topic(subscription.clone())));
-            }
-        };
-        let (Some(candidate), Some(answer)) = (candidates.get(tag), self.table.get_answer(slot.id))
-        else {
+        if let Offer::Named(subscription) = &slot.offer {
+            let is_subscribed = || {
+                node.topics
+                    .get(&subscription.topic)
+                    .is_some_and(|local| local.subscription == *subscription)
+            };
+            let is_current = self.kind == SessionKind::Downlink || is_subscribed();
+            return Ok(is_current.then(|| Binding::Topic(subscription.clone())));
+        }
+        let candidate = slot.offer.get_tag().and_then(|tag| candidates.get(tag));
+        let (Some(candidate), Some(answer)) = (candidate, self.table.get_answer(slot.id)) else {
             return Ok(None);
         };
         // One wrong guess ends the session, so the comparison need not take constant time.
@@ -354,21 +340,20 @@ impl Session {
         Ok((local == candidate.get_selection()).then(|| candidate.narrow_binding(remote)))
     }
 
-    fn bind_slot(&mut self, node: &mut NodeState, slot: &Slot, binding: Binding) -> Result {
-        let SessionId::Link(link) = self.id else {
+    fn bind_slot(&mut self, node: &mut NodeState, id: SlotId, binding: Binding) -> Result {
+        let (SessionId::Link(link), Some(slot)) = (self.id, self.table.get_slot_mut(id)) else {
             return Ok(());
         };
         match binding {
             Binding::Service(service) => {
-                self.services.insert(slot.id, SharedService::new(service));
+                self.services.insert(id, SharedService::new(service));
             }
-            Binding::Topic(subscription) => {
-                if !node.index.insert_slot(&subscription, link, slot.id) {
-                    return Err(SessionError::ProtocolViolation("two slots for one topic"));
-                }
-                if self.kind == SessionKind::Downlink
-                    && node.index.list_slots(&subscription.topic).len() == 1
-                {
+            Binding::Topic(mut subscription) => {
+                let link_count = node
+                    .index
+                    .insert_slot(&mut subscription, link, id)
+                    .ok_or(SessionError::ProtocolViolation("two slots for one topic"))?;
+                if self.kind == SessionKind::Downlink && link_count == 1 {
                     node.newly_followed_topics.push(subscription.topic);
                 }
                 if node.is_covered_by(&subscription) {
@@ -378,12 +363,13 @@ impl Session {
                         is_shared: true,
                     });
                 }
-                if matches!(slot.offer, Offer::Tagged { .. }) {
-                    self.tagged_topics.insert(slot.id, subscription);
+                match &mut slot.offer {
+                    Offer::Named(named) => *named = subscription,
+                    _ => _ = self.tagged_topics.insert(id, subscription),
                 }
             }
         }
-        self.table.mark_bound(slot.id);
+        slot.is_bound = true;
         Ok(())
     }
 
@@ -397,9 +383,9 @@ impl Session {
         if let (Some(topic), SessionId::Link(link)) = (self.unregister_slot(node, id), self.id) {
             self.remove_pull(node, topic);
             self.pulls.clear_declined(&topic);
-            self.opening.exclude_topic(&topic, true);
+            self.opening.exclude_topic(Target::Slot(id), true);
             self.responses.remove_topic(&topic);
-            self.advertisements.remove_topic(&topic);
+            self.advertisements.remove_topic(Target::Slot(id), &topic);
             if node.topics.contains_key(&topic) {
                 node.events.push_back(ReplicatorEvent::Shared {
                     link,

@@ -8,6 +8,7 @@ use shardfeed_core::{Hash, Instant, Secret, SeededRng, Selection, Subscription, 
 
 use super::fetch::FetchCoordinator;
 use super::index::TopicIndex;
+use super::response_cache::ResponseCache;
 use super::{ReplicatorConfig, ReplicatorEvent, SessionId, SyncCounters};
 use crate::LinkId;
 
@@ -49,6 +50,7 @@ pub(super) struct NodeState {
     /// On a relay, the number of sessions with devices.
     pub(super) downlink_count: u32,
     pub(super) fetches: FetchCoordinator,
+    pub(super) response_cache: ResponseCache,
     /// The arrival position up to which sessions have been told of changes.
     pub(super) committed_position: u64,
     /// The topics that received a push since the last commit.
@@ -71,6 +73,7 @@ impl NodeState {
             newly_followed_topics: Vec::new(),
             downlink_count: 0,
             fetches: FetchCoordinator::default(),
+            response_cache: ResponseCache::default(),
             committed_position: 0,
             pushed_topics: BTreeSet::new(),
             timers: BTreeSet::new(),

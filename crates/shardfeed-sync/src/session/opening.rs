@@ -4,7 +4,6 @@
 //! resumes and each end advertises only the topics that changed since its cursor. Cursors are
 //! hints: `Audit` then compares all other topics, which exposes a rolled-back or wiped peer.
 
-use std::collections::BTreeMap;
 use std::time::Duration;
 
 use shardfeed_core::codec::{Reader, encode_value, write_varint};
@@ -14,8 +13,9 @@ use shardfeed_core::{Instant, Topic};
 
 use super::frame::{Digest, Frame, MAX_AUDIT_BUCKETS, Target};
 use super::node::NodeState;
-use super::state::{Session, SessionKind, SharedTopic};
+use super::state::{Session, SessionKind};
 use super::table::SlotTable;
+use super::target_map::TargetMap;
 use super::{Result, SessionError};
 
 const SAVED_STATE_VERSION: u8 = 1;
@@ -24,7 +24,11 @@ const CURSOR_SAVE_INTERVAL: Duration = Duration::from_secs(600);
 const TOPICS_PER_AUDIT_BUCKET: usize = 16;
 
 pub(super) enum Opening {
-    AwaitingHello { table_digest: Digest },
+    /// The saved table stays encoded until the peer confirms it, which takes a third of the memory.
+    AwaitingHello {
+        saved_table: Vec<u8>,
+        table_digest: Digest,
+    },
     Auditing(Box<Audit>),
     AwaitingCircuitMessage,
     Complete,
@@ -33,7 +37,7 @@ pub(super) enum Opening {
 /// This end's state when it received `Hello`. Later changes are advertised in the ordinary way.
 pub(super) struct Audit {
     /// The topics that neither end advertised before its `Opened`.
-    digests: BTreeMap<Topic, Digest>,
+    digests: TargetMap<Digest>,
     service_digest: Digest,
     position: u64,
     is_opened_sent: bool,
@@ -55,8 +59,15 @@ impl Opening {
         matches!(self, Self::AwaitingHello { .. })
     }
 
-    /// Excludes `topic` from the audit if its advertisement or closing precedes the sender's `Opened`.
-    pub(super) fn exclude_topic(&mut self, topic: &Topic, is_received: bool) {
+    pub(super) fn estimate_bytes(&self) -> usize {
+        match self {
+            Self::AwaitingHello { saved_table, .. } => saved_table.len(),
+            _ => 0,
+        }
+    }
+
+    /// Excludes `target` from the audit if its advertisement or closing precedes the sender's `Opened`.
+    pub(super) fn exclude_topic(&mut self, target: Target, is_received: bool) {
         if let Self::Auditing(audit) = self {
             let is_opened = if is_received {
                 audit.is_opened_received
@@ -64,7 +75,7 @@ impl Opening {
                 audit.is_opened_sent
             };
             if !is_opened {
-                audit.digests.remove(topic);
+                audit.digests.remove(target);
             }
         }
     }
@@ -77,26 +88,32 @@ impl Session {
             return Ok(());
         };
         let record = replica.load_peer_state(&peer.key, PeerStateKind::Session)?;
-        let table_digest = record
+        let saved_table = record
             .and_then(|record| self.load_record(replica, &record))
-            .unwrap_or(0);
-        self.opening = Opening::AwaitingHello { table_digest };
+            .unwrap_or_default();
+        let table_digest = if saved_table.is_empty() {
+            0
+        } else {
+            self.compute_digest(&saved_table)
+        };
+        self.opening = Opening::AwaitingHello {
+            saved_table,
+            table_digest,
+        };
         self.outbox.queue_frame(&Frame::Hello { table_digest });
         Ok(())
     }
 
-    /// Returns the table's digest, or `None` if the record is unusable.
-    fn load_record(&mut self, replica: &dyn Replica, record: &[u8]) -> Option<Digest> {
+    /// Restores the cursor and returns the encoded table, or `None` if the record is unusable.
+    fn load_record(&mut self, replica: &dyn Replica, record: &[u8]) -> Option<Vec<u8>> {
         let mut reader = Reader::new(record.strip_prefix(&[SAVED_STATE_VERSION, self.kind as u8])?);
         let incarnation = reader.read_varint().ok()?;
         let cursor = reader.read_varint().ok()?.checked_sub(1);
-        let encoded_table = reader.read_remaining();
-        self.table = SlotTable::decode(encoded_table).ok()?;
         let current = replica.get_cursor();
         self.cursor = cursor
             .filter(|position| incarnation == current.incarnation && *position <= current.position);
         self.saved.cursor = self.cursor;
-        Some(self.compute_digest(encoded_table))
+        Some(reader.read_remaining().to_vec())
     }
 
     /// Saves the table and the cursor if either has changed.
@@ -147,29 +164,39 @@ impl Session {
         replica: &mut dyn Replica,
         remote_digest: Digest,
     ) -> Result {
-        let Opening::AwaitingHello { table_digest } = self.opening else {
+        let Opening::AwaitingHello {
+            saved_table,
+            table_digest,
+        } = &self.opening
+        else {
             return Err(SessionError::ProtocolViolation("unexpected Hello"));
         };
-        if table_digest == 0 || table_digest != remote_digest {
-            self.table = SlotTable::new(self.salt);
+        if *table_digest == remote_digest
+            && let Ok(table) = SlotTable::decode(saved_table)
+        {
+            self.table = table;
+        } else {
             self.cursor = None;
             self.saved.is_table_modified = true;
         }
         self.bind_saved_slots(node)?;
-        let mut digests = BTreeMap::new();
-        for SharedTopic { subscription, .. } in self.list_shared_topics(replica)? {
-            digests.insert(
-                subscription.topic,
-                self.read_state(replica, &subscription)?.digest,
-            );
+        let mut digests = Vec::new();
+        for target in self.list_targets(replica)? {
+            let Some(shared) = self.resolve_target(target) else {
+                continue;
+            };
+            digests.push((
+                target,
+                self.read_state(replica, &shared.subscription)?.digest,
+            ));
             if let Some(cursor) = self.cursor
-                && replica.get_topic_position(&subscription.topic)? > cursor
+                && replica.get_topic_position(&shared.subscription.topic)? > cursor
             {
-                self.advertisements.queue_topic(subscription.topic, false);
+                self.advertisements.queue_topic(target, false);
             }
         }
         self.opening = Opening::Auditing(Box::new(Audit {
-            digests,
+            digests: TargetMap::from_iter(digests),
             service_digest: self.combine_service_digests(node),
             position: replica.get_cursor().position,
             is_opened_sent: false,
@@ -181,7 +208,7 @@ impl Session {
         Ok(())
     }
 
-    fn list_shared_topics(&self, replica: &mut dyn Replica) -> Result<Vec<SharedTopic>> {
+    fn list_targets(&self, replica: &mut dyn Replica) -> Result<Vec<Target>> {
         let mut targets: Vec<_> = self
             .table
             .list_slots()
@@ -195,10 +222,7 @@ impl Session {
                 .map(|(topic, _)| topic);
             targets.extend(topics.filter(Topic::is_public).map(Target::Topic));
         }
-        Ok(targets
-            .into_iter()
-            .filter_map(|target| self.resolve_target(target))
-            .collect())
+        Ok(targets)
     }
 
     pub(super) fn handle_opened(&mut self) -> Result {
@@ -250,11 +274,11 @@ impl Session {
         };
         audit.is_audit_received = true;
         let local_buckets = self.compute_buckets(&audit, remote_buckets.len());
-        for topic in audit.digests.keys() {
-            let bucket = self.compute_bucket_index(topic, remote_buckets.len());
+        for (target, _) in audit.digests.iter() {
+            let bucket = self.compute_bucket_index(target, remote_buckets.len());
             if local_buckets[bucket] != remote_buckets[bucket] {
-                self.advertisements.queue_topic(*topic, false);
-            } else if let Some(shared) = self.find_topic(node, topic) {
+                self.advertisements.queue_topic(target, false);
+            } else if let Some(shared) = self.resolve_target(target) {
                 node.report_synced(self.id, &shared.subscription, audit.position);
             }
         }
@@ -269,16 +293,18 @@ impl Session {
 
     fn compute_buckets(&self, audit: &Audit, bucket_count: usize) -> Vec<Digest> {
         let mut buckets = vec![0; bucket_count];
-        for (topic, digest) in &audit.digests {
-            buckets[self.compute_bucket_index(topic, bucket_count)] ^= digest;
+        for (target, digest) in audit.digests.iter() {
+            buckets[self.compute_bucket_index(target, bucket_count)] ^= digest;
         }
         buckets
     }
 
-    fn compute_bucket_index(&self, topic: &Topic, bucket_count: usize) -> usize {
-        match bucket_count {
-            1 => 0,
-            _ => (self.compute_digest(&encode_value(topic)) % bucket_count as u64) as usize,
+    fn compute_bucket_index(&self, target: Target, bucket_count: usize) -> usize {
+        match target {
+            Target::Topic(topic) if bucket_count > 1 => {
+                (self.compute_digest(&encode_value(&topic)) % bucket_count as u64) as usize
+            }
+            _ => 0,
         }
     }
 

@@ -1,16 +1,19 @@
 //! Answers the peer's pulls. Batches are encoded only when the transport can take them.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
 use std::time::Duration;
 
+use shardfeed_core::Topic;
 use shardfeed_core::replica::{Export, Head, HeadChange, LogRequest, Replica};
 use shardfeed_core::tree::compute_root_id;
-use shardfeed_core::{Instant, Topic};
 
 use super::frame::{Digest, Frame, PullBasis, Target, TopicFrame};
 use super::limits::{
     MAX_BUFFERED_SYMBOLS, MAX_CONCURRENT_PULLS, MAX_CONCURRENT_RELAY_PULLS, check_limit,
 };
+use super::node::NodeState;
+use super::response_cache::{EncodedBatches, ResponseKey, compute_size};
 use super::state::{Session, SessionKind, SharedTopic};
 use super::{Result, SessionError};
 use crate::MAX_MESSAGE_BYTES;
@@ -29,16 +32,82 @@ const CURSOR_PULL_COST: usize = 64;
 
 /// The largest batch that is sent at interactive priority.
 const MAX_INTERACTIVE_BATCH_BYTES: usize = 16 * 1024;
+/// A response of more batches is not cached.
+const MAX_CACHED_BATCHES: usize = 16;
 
 /// The response to one pull.
 struct Transfer {
     target: Target,
-    export: Export,
+    topic: Topic,
+    /// The batches that are already encoded, and how many of them have been sent.
+    encoded: (EncodedBatches, usize),
+    /// What follows `encoded`.
+    export: Option<Box<Export>>,
     is_requester_ahead: bool,
     digest: Option<Digest>,
 }
 
 impl Transfer {
+    fn is_complete(&self) -> bool {
+        let (batches, sent_count) = &self.encoded;
+        *sent_count == batches.len()
+            && self
+                .export
+                .as_ref()
+                .is_none_or(|export| export.pending.is_empty())
+    }
+
+    /// Encoded batches count in equal parts for all that share them.
+    fn estimate_bytes(&self) -> usize {
+        let (batches, _) = &self.encoded;
+        let request_count = self
+            .export
+            .as_ref()
+            .map_or(0, |export| export.pending.len());
+        compute_size(batches) / Arc::strong_count(batches) + request_count * size_of::<LogRequest>()
+    }
+
+    /// Encodes up to [`MAX_CACHED_BATCHES`] ahead of their transmission. Returns them if they are
+    /// the whole response.
+    fn encode_batches(&mut self, replica: &mut dyn Replica) -> Result<Option<EncodedBatches>> {
+        let mut batches = Vec::new();
+        while batches.len() < MAX_CACHED_BATCHES
+            && let Some(export) = &mut self.export
+            && let Some(batch) = replica.export_batch(export, SLOW_PATH_MESSAGE_BYTES)?
+        {
+            batches.push(batch.into());
+        }
+        self.export.take_if(|export| export.pending.is_empty());
+        let is_cacheable = self.export.is_none() && !batches.is_empty();
+        self.encoded = (batches.into(), 0);
+        Ok(is_cacheable.then(|| self.encoded.0.clone()))
+    }
+
+    /// Appends the next `Batch` or `Done` frame, of about `target_bytes` unless it is already encoded.
+    fn write_next_frame(
+        &mut self,
+        replica: &mut dyn Replica,
+        target_bytes: usize,
+        message: &mut Vec<u8>,
+    ) -> Result {
+        let batch: &[u8] = if let Some(batch) = self.encoded.0.get(self.encoded.1) {
+            self.encoded.1 += 1;
+            &batch[..]
+        } else if let Some(export) = &mut self.export {
+            &replica
+                .export_batch(export, target_bytes)?
+                .unwrap_or_default()
+        } else {
+            &[]
+        };
+        if self.is_complete() {
+            self.create_done_frame(batch).encode(message);
+        } else {
+            Frame::Topic(self.target, TopicFrame::Batch(batch)).encode(message);
+        }
+        Ok(())
+    }
+
     fn create_done_frame<'a>(&self, batch: &'a [u8]) -> Frame<'a> {
         Frame::Topic(
             self.target,
@@ -71,12 +140,8 @@ impl Responses {
 
     /// A symbol has about the size of a request.
     pub(super) fn estimate_bytes(&self) -> usize {
-        let request_count: usize = self
-            .transfers
-            .iter()
-            .map(|transfer| transfer.export.pending.len())
-            .sum();
-        (request_count + self.count_symbols()) * size_of::<LogRequest>() + self.overflow.len()
+        let transfer_bytes: usize = self.transfers.iter().map(Transfer::estimate_bytes).sum();
+        transfer_bytes + self.count_symbols() * size_of::<LogRequest>() + self.overflow.len()
     }
 
     pub(super) fn is_empty(&self) -> bool {
@@ -85,20 +150,8 @@ impl Responses {
 
     pub(super) fn remove_topic(&mut self, topic: &Topic) {
         self.undecoded.remove(topic);
-        self.transfers
-            .retain(|transfer| transfer.export.subscription.topic != *topic);
+        self.transfers.retain(|transfer| transfer.topic != *topic);
     }
-}
-
-/// Returns the requests that bring a receiver from before `changes` to after them.
-pub(super) fn convert_changes(changes: &[HeadChange]) -> Vec<LogRequest> {
-    changes
-        .iter()
-        .map(|change| LogRequest {
-            log_id: change.head.log_id,
-            remote_sequence: change.previous_sequence,
-        })
-        .collect()
 }
 
 /// Encodes all of `export` as one batch, or returns `None` if it is empty or too large to overtake backlog.
@@ -138,7 +191,7 @@ impl Session {
 
     pub(super) fn handle_pull(
         &mut self,
-        now: Instant,
+        node: &mut NodeState,
         replica: &mut dyn Replica,
         shared: &SharedTopic,
         digest_hint: u8,
@@ -149,7 +202,7 @@ impl Session {
             .responses
             .transfers
             .iter()
-            .any(|transfer| transfer.export.subscription.topic == topic)
+            .any(|transfer| transfer.topic == topic)
         {
             return Err(SessionError::ProtocolViolation(
                 "second pull of a topic before the first ended",
@@ -164,6 +217,73 @@ impl Session {
         check_limit("concurrent pulls", pull_count, self.get_pull_limit())?;
 
         let is_exact = matches!(&basis, PullBasis::Summary(summary) if summary.get_precision() == Precision::Exact);
+        let fingerprint = replica.get_fingerprint(&shared.subscription)?;
+        let digest = self.convert_fingerprint(&fingerprint).digest;
+        let mut transfer = Transfer {
+            target: shared.target,
+            topic,
+            encoded: (Arc::new([]), 0),
+            export: None,
+            is_requester_ahead: false,
+            digest: (is_exact || digest as u8 != digest_hint).then_some(digest),
+        };
+        let cache_key = match basis {
+            PullBasis::Cursor { weight_difference }
+                if self.kind == SessionKind::Downlink
+                    && topic.is_public()
+                    && !shared.is_interactive() =>
+            {
+                Some(ResponseKey {
+                    topic,
+                    fingerprint,
+                    weight_difference,
+                })
+            }
+            _ => None,
+        };
+        if let Some(batches) = cache_key.and_then(|key| node.response_cache.get_response(&key)) {
+            transfer.encoded = (batches, 0);
+            self.responses.transfers.push_back(transfer);
+            return Ok(());
+        }
+
+        let Some((requests, is_requester_ahead)) =
+            self.plan_response(node, replica, shared, responder, basis)?
+        else {
+            self.outbox
+                .queue_topic_frame(shared.target, TopicFrame::Retry);
+            return Ok(());
+        };
+        transfer.is_requester_ahead = is_requester_ahead;
+        let export = replica.start_export(&shared.subscription, requests, is_exact)?;
+        if export.pending.is_empty() {
+            self.outbox.queue_frame(&transfer.create_done_frame(&[]));
+        } else if shared.is_interactive()
+            && self.outbox.has_capacity()
+            && let Some(batch) = export_single_batch(replica, export.clone())?
+        {
+            self.outbox.queue_frame(&transfer.create_done_frame(&batch));
+        } else {
+            transfer.export = Some(Box::new(export));
+            if let Some(key) = cache_key
+                && let Some(batches) = transfer.encode_batches(replica)?
+            {
+                node.response_cache.insert_response(key, batches);
+            }
+            self.responses.transfers.push_back(transfer);
+        }
+        Ok(())
+    }
+
+    /// Returns what to send and whether the requester is ahead, or `None` if `basis` is not sufficient.
+    fn plan_response(
+        &mut self,
+        node: &NodeState,
+        replica: &mut dyn Replica,
+        shared: &SharedTopic,
+        responder: Responder,
+        basis: PullBasis,
+    ) -> Result<Option<(Vec<LogRequest>, bool)>> {
         let mut head_count = CURSOR_PULL_COST;
         let plan = match basis {
             PullBasis::Cursor { weight_difference } => self
@@ -172,39 +292,22 @@ impl Session {
             PullBasis::Summary(summary) => {
                 let heads = replica.list_heads(&shared.subscription)?;
                 head_count = heads.len();
-                self.plan_from_summary(replica, topic, &heads, responder, summary)?
+                self.plan_from_summary(
+                    replica,
+                    shared.subscription.topic,
+                    &heads,
+                    responder,
+                    summary,
+                )?
             }
         };
         if plan
             .as_ref()
             .is_none_or(|(requests, _)| requests.is_empty())
         {
-            self.request_budget.charge_request(now, head_count);
+            self.request_budget.charge_request(node.now, head_count);
         }
-        let Some((requests, is_requester_ahead)) = plan else {
-            self.outbox
-                .queue_topic_frame(shared.target, TopicFrame::Retry);
-            return Ok(());
-        };
-        let digest = self.read_state(replica, &shared.subscription)?.digest;
-        let transfer = Transfer {
-            target: shared.target,
-            export: replica.start_export(&shared.subscription, requests, is_exact)?,
-            is_requester_ahead,
-            digest: (is_exact || digest as u8 != digest_hint).then_some(digest),
-        };
-
-        if transfer.export.pending.is_empty() {
-            self.outbox.queue_frame(&transfer.create_done_frame(&[]));
-        } else if shared.is_interactive()
-            && self.outbox.has_capacity()
-            && let Some(batch) = export_single_batch(replica, transfer.export.clone())?
-        {
-            self.outbox.queue_frame(&transfer.create_done_frame(&batch));
-        } else {
-            self.responses.transfers.push_back(transfer);
-        }
-        Ok(())
+        Ok(plan)
     }
 
     /// Returns the changes since the cursor if their weight is exactly what the requester lacks.
@@ -219,7 +322,7 @@ impl Session {
         };
         let changes = replica.list_changed_heads(&shared.subscription, cursor)?;
         Ok((compute_weight_increase(&changes) == weight_difference)
-            .then(|| convert_changes(&changes)))
+            .then(|| changes.iter().map(LogRequest::from).collect()))
     }
 
     /// Returns what to send and whether the requester is ahead, or `None` if more symbols are needed.
@@ -266,14 +369,9 @@ impl Session {
             && let Some(mut transfer) = self.responses.transfers.pop_front()
         {
             last_frame_offset = message.len();
-            match replica.export_batch(&mut transfer.export, target_bytes - message.len())? {
-                Some(batch) if !transfer.export.pending.is_empty() => {
-                    Frame::Topic(transfer.target, TopicFrame::Batch(&batch)).encode(&mut message);
-                    self.responses.transfers.push_back(transfer);
-                }
-                batch => transfer
-                    .create_done_frame(&batch.unwrap_or_default())
-                    .encode(&mut message),
+            transfer.write_next_frame(replica, target_bytes - message.len(), &mut message)?;
+            if !transfer.is_complete() {
+                self.responses.transfers.push_back(transfer);
             }
         }
         if message.len() > MAX_MESSAGE_BYTES && last_frame_offset > 0 {

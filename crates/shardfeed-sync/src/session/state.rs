@@ -119,9 +119,7 @@ impl Session {
         );
         session.opening = Opening::AwaitingCircuitMessage;
         if role == Role::Initiator {
-            session
-                .advertisements
-                .queue_topic(subscription.topic, false);
+            session.advertisements.queue_topic(Target::Slot(0), false);
         }
         session.tagged_topics.insert(0, Arc::new(subscription));
         session
@@ -139,7 +137,10 @@ impl Session {
             is_table_stale: false,
             tagged_topics: BTreeMap::new(),
             services: BTreeMap::new(),
-            opening: Opening::AwaitingHello { table_digest: 0 },
+            opening: Opening::AwaitingHello {
+                saved_table: Vec::new(),
+                table_digest: 0,
+            },
             cursor: None,
             saved: SavedState::default(),
             advertisements: Advertisements::default(),
@@ -164,6 +165,7 @@ impl Session {
 
     pub(super) fn estimate_memory(&self) -> MemoryUsage {
         let queued_bytes = self.outbox.get_queued_bytes()
+            + self.opening.estimate_bytes()
             + self.responses.estimate_bytes()
             + self.pulls.count_topics() * PENDING_TOPIC_BYTES;
         self.table.estimate_memory() + queued_bytes.into()
@@ -305,7 +307,7 @@ impl Session {
                 self.handle_push(node, replica, &shared, state, batch)?
             }
             (TopicFrame::Pull { digest_hint, basis }, Some(shared)) => {
-                self.handle_pull(node.now, replica, &shared, digest_hint, basis)?
+                self.handle_pull(node, replica, &shared, digest_hint, basis)?
             }
             (TopicFrame::Retry, Some(shared)) => self.handle_retry(node, replica, &shared)?,
             (TopicFrame::Batch(batch), Some(shared)) => {

@@ -26,11 +26,11 @@ pub(super) type Tag = [u8; 10];
 pub(super) enum Offer {
     /// A public subscription sent to a relay. It needs no answer.
     Named(Arc<Subscription>),
-    /// Recognisable only by a peer that holds the same topic or key. `None` selects everything.
-    Tagged {
-        tag: Tag,
-        selection: Option<Box<Selection>>,
-    },
+    /// Recognisable only by a peer that holds the same topic or key. It selects everything or all
+    /// purposes.
+    Tagged { tag: Tag, is_complete: bool },
+    /// A tag with any other selection. The box keeps a slot at 24 bytes.
+    TaggedPart(Box<(Tag, Selection)>),
 }
 
 #[derive(Debug, Clone, PartialEq, Eq)]
@@ -86,10 +86,8 @@ impl SlotTable {
         self.answers.get(&id)
     }
 
-    pub(super) fn mark_bound(&mut self, id: SlotId) {
-        if let Some(index) = self.find_index(id) {
-            self.slots[index].is_bound = true;
-        }
+    pub(super) fn get_slot_mut(&mut self, id: SlotId) -> Option<&mut Slot> {
+        self.find_index(id).map(|index| &mut self.slots[index])
     }
 
     pub(super) fn append_offer(&mut self, offer: Offer) -> Result<SlotId> {
@@ -161,7 +159,11 @@ impl SlotTable {
     }
 
     fn find_index(&self, id: SlotId) -> Option<usize> {
-        self.slots.binary_search_by_key(&id, |slot| slot.id).ok()
+        match self.slots.get(id as usize) {
+            // An id equals its index until an earlier slot is closed.
+            Some(slot) if slot.id == id => Some(id as usize),
+            _ => self.slots.binary_search_by_key(&id, |slot| slot.id).ok(),
+        }
     }
 
     fn add_purposes(&mut self, selection: &Selection) -> Result {
@@ -176,14 +178,31 @@ impl SlotTable {
 
 impl Offer {
     pub(super) fn new_tagged(tag: Tag, selection: &Selection) -> Self {
-        let selection = (*selection != Selection::Complete).then(|| Box::new(selection.clone()));
-        Self::Tagged { tag, selection }
+        match selection {
+            Selection::Complete | Selection::AllPurposes => Self::Tagged {
+                tag,
+                is_complete: *selection == Selection::Complete,
+            },
+            _ => Self::TaggedPart(Box::new((tag, selection.clone()))),
+        }
+    }
+
+    pub(super) fn get_tag(&self) -> Option<&Tag> {
+        match self {
+            Self::Named(_) => None,
+            Self::Tagged { tag, .. } => Some(tag),
+            Self::TaggedPart(part) => Some(&part.0),
+        }
     }
 
     pub(super) fn get_selection(&self) -> &Selection {
         match self {
             Self::Named(subscription) => &subscription.selection,
-            Self::Tagged { selection, .. } => selection.as_deref().unwrap_or(&Selection::Complete),
+            Self::Tagged {
+                is_complete: true, ..
+            } => &Selection::Complete,
+            Self::Tagged { .. } => &Selection::AllPurposes,
+            Self::TaggedPart(part) => &part.1,
         }
     }
 
@@ -191,7 +210,7 @@ impl Offer {
         write_selection(output, self.get_selection(), matches!(self, Self::Named(_)));
         match self {
             Self::Named(subscription) => write_public_topic(output, &subscription.topic),
-            Self::Tagged { tag, .. } => output.extend(tag),
+            _ => output.extend(self.get_tag().into_iter().flatten()),
         }
     }
 

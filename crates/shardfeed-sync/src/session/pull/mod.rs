@@ -149,7 +149,7 @@ impl Session {
         is_remote_ahead: bool,
     ) -> Result {
         let topic = shared.subscription.topic;
-        self.opening.exclude_topic(&topic, true);
+        self.opening.exclude_topic(shared.target, true);
         // This advertisement may answer a local one, whose ack then proves nothing.
         self.advertisements.cancel_receipt(&topic);
         if let Some(pull) = self.pulls.pending.get_mut(&topic) {
@@ -158,6 +158,9 @@ impl Session {
             if matches!(pull.phase, Phase::Active(_)) {
                 return Ok(());
             }
+        } else if self.read_state(replica, &shared.subscription)?.digest == remote.digest {
+            self.complete_pull(node, replica, shared);
+            return Ok(());
         } else {
             let topic_count = self.pulls.count_topics() + 1;
             check_limit("advertised topics", topic_count, MAX_PENDING_TOPICS)?;
@@ -244,10 +247,11 @@ impl Session {
             self.decline_pull(node, shared);
         } else if local.weight > remote.weight && !pull.is_remote_ahead {
             // The peer pulls first. Its summary then shows whether it also holds something new.
-            self.advertisements.queue_topic(topic, false);
+            self.advertisements.queue_topic(shared.target, false);
             if self.kind == SessionKind::Downlink && remote.weight == 0 {
                 let activity_ms = replica.get_latest_activity(&topic)?;
-                self.advertisements.order_by_activity(topic, activity_ms);
+                self.advertisements
+                    .order_by_activity(shared.target, activity_ms);
             }
             self.remove_pull(node, topic);
         } else {
@@ -385,9 +389,11 @@ impl Session {
     }
 
     /// Advertises the declined topics, which makes the peer offer its data again.
-    pub(super) fn retry_declined(&mut self) {
+    pub(super) fn retry_declined(&mut self, node: &NodeState) {
         for topic in std::mem::take(&mut self.pulls.declined).into_keys() {
-            self.advertisements.queue_topic(topic, false);
+            if let Some(shared) = self.find_topic(node, &topic) {
+                self.advertisements.queue_topic(shared.target, false);
+            }
         }
     }
 
@@ -408,7 +414,7 @@ impl Session {
         let topic = shared.subscription.topic;
         self.remove_pull(node, topic);
         self.pulls.clear_declined(&topic);
-        self.advertisements.remove_topic(&topic);
+        self.advertisements.remove_topic(shared.target, &topic);
         node.report_synced(self.id, &shared.subscription, replica.get_cursor().position);
     }
 

@@ -277,7 +277,7 @@ impl Session {
         // proof of a fork that this pull revealed.
         let is_ahead = is_local_ahead || precision == Precision::Exact;
         if is_ahead || is_local_changed {
-            self.advertisements.queue_topic(topic, is_ahead);
+            self.advertisements.queue_topic(shared.target, is_ahead);
         }
         if is_remote_changed {
             self.requeue_pull(node, topic);

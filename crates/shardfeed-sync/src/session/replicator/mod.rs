@@ -9,6 +9,7 @@ use shardfeed_core::{Hash, Instant, SeededRng, Subscription, Topic};
 
 use super::advertise::CommittedChange;
 use super::fetch::FetchAction;
+use super::frame::Target;
 use super::limits::{MAX_UNPINNED_RELAY_SESSIONS, check_limit};
 use super::node::{NodeState, Timer};
 use super::state::{Session, SessionKind};
@@ -170,18 +171,13 @@ impl Replicator {
         for change in changes {
             let topic = change.topic;
             let mut committed = CommittedChange::new(change, pushed_topics.contains(&topic));
-            let circuits = self
-                .circuits
-                .range((topic, CircuitId(0))..=(topic, CircuitId(u64::MAX)));
-            let links = self.list_links(&topic).into_iter().map(SessionId::Link);
-            let ids: Vec<_> = links
-                .chain(circuits.map(|(_, circuit)| SessionId::Circuit(*circuit)))
-                .collect();
-            for id in ids {
-                self.ready.insert(id);
-                self.run_or_report(id, |session, node| {
-                    session.handle_change(node, replica, &mut committed)
+            for (id, target) in self.list_sessions(topic) {
+                let has_output = self.run_or_report(id, |session, node| {
+                    session.handle_change(node, replica, target, &mut committed)
                 });
+                if has_output == Some(true) {
+                    self.ready.insert(id);
+                }
             }
         }
         self.node.committed_position = replica.get_cursor().position;
@@ -302,6 +298,19 @@ impl Replicator {
             .chain(self.mesh_links.iter().filter(|_| topic.is_public()))
             .copied()
             .collect()
+    }
+
+    /// Lists the sessions that share `topic`, each with its name for the topic.
+    fn list_sessions(&self, topic: Topic) -> Vec<(SessionId, Target)> {
+        let slots = (self.node.index.list_slots(&topic).iter())
+            .map(|(link, slot)| (SessionId::Link(*link), Target::Slot(*slot)));
+        let mesh_links = (self.mesh_links.iter().filter(|_| topic.is_public()))
+            .map(|link| (SessionId::Link(*link), Target::Topic(topic)));
+        let circuits = self
+            .circuits
+            .range((topic, CircuitId(0))..=(topic, CircuitId(u64::MAX)))
+            .map(|(_, circuit)| (SessionId::Circuit(*circuit), Target::Slot(0)));
+        slots.chain(mesh_links).chain(circuits).collect()
     }
 
     /// Runs `operation` on the session if it exists, and removes the session if that fails.
