@@ -1,4 +1,4 @@
-//! Completing the runs of a batch from local state and verifying them together.
+//! Completing received runs from local state and verifying them together.
 
 use std::collections::BTreeSet;
 
@@ -7,56 +7,67 @@ use shardfeed_core::log::{Run, verify_runs};
 use shardfeed_core::replica::ReplicaError;
 
 use super::Insertion;
-use super::import::{ImportError, Importer};
+use super::import::{BatchState, ImportError, Importer};
 use super::leaves::is_leaf;
-use super::verify::verify_and_consume;
-use crate::{LogRow, StoreError};
+use super::parse::ReceivedRun;
+use super::verify::VerificationQueue;
+use crate::{LogRow, Store, StoreError};
 
 /// The number of logs against which a run with an ambiguous prefix is verified.
 const MAX_CANDIDATES: usize = 4;
 
-pub(super) enum ReceivedRun {
-    Explicit(Run),
-    Compact(CompactRun),
-}
-
 /// A run with its log, or the reason to drop it.
 type Resolution = Result<(LogRow, Run), Insertion>;
 
-impl Importer<'_> {
-    pub(super) fn import_runs(&mut self, runs: Vec<ReceivedRun>) -> Result<(), ReplicaError> {
-        let (mut targets, mut unverified) = (Vec::new(), Vec::new());
+/// Imports `runs`, which has one list for each of `batches`.
+pub(super) fn import_runs(
+    store: &mut Store,
+    batches: &mut [BatchState<'_>],
+    runs: Vec<Vec<ReceivedRun>>,
+) -> Result<(), ReplicaError> {
+    let (mut targets, mut queue) = (Vec::new(), VerificationQueue::new(verify_runs));
+    for (batch_index, (batch, runs)) in batches.iter_mut().zip(runs).enumerate() {
+        let mut importer = Importer { store, batch };
         for run in runs {
             let is_explicit = matches!(run, ReceivedRun::Explicit(_));
-            match self.resolve_run(run)? {
-                Ok((log, run))
-                    if self.filter.covers_scope(&log.scope)
-                        && self.is_admitted(log.author, false)? =>
-                {
-                    unverified.push((self.store.read_leaf_key(&log)?, run));
-                    targets.push((log, is_explicit));
+            match importer.admit_run(run)? {
+                Ok((log, run)) => {
+                    queue.push_item((importer.store.read_leaf_key(&log)?, run));
+                    targets.push((batch_index, log, is_explicit));
                 }
-                Ok(_) => self.count_insertion(Insertion::Refused),
-                Err(insertion) => self.count_insertion(insertion),
+                Err(insertion) => importer.count_insertion(insertion),
             }
         }
-        let (mut targets, mut changed_logs) = (targets.into_iter(), BTreeSet::new());
-        verify_and_consume(unverified, verify_runs, |results| {
-            for (result, (mut log, is_explicit)) in results.into_iter().zip(&mut targets) {
-                let insertion = match result {
-                    Ok(run) => {
-                        if !changed_logs.insert(log.key) {
-                            log = self.store.get_log_by_key(log.key)?.unwrap_or(log);
-                        }
-                        self.store.attach_run(&mut log, &run, self.origin)?
-                    }
-                    Err(error) if is_explicit => return Err(ImportError::from(error).into()),
-                    // The sender may be on another branch, or mean a log that this store lacks.
-                    Err(_) => Insertion::Unlinked,
-                };
-                self.count_insertion(insertion);
+    }
+    let mut changed_logs = BTreeSet::new();
+    for ((batch_index, mut log, is_explicit), result) in targets.into_iter().zip(queue) {
+        let batch = &mut batches[batch_index];
+        let insertion = match result {
+            Ok(run) => {
+                if !changed_logs.insert(log.key) {
+                    log = store.get_log_by_key(log.key)?.unwrap_or(log);
+                }
+                store.attach_run(&mut log, &run, batch.origin)?
             }
-            Ok(())
+            Err(error) if is_explicit => return Err(ImportError::from(error).into()),
+            // The sender may be on another branch, or mean a log that this store lacks.
+            Err(_) => Insertion::Unlinked,
+        };
+        Importer { store, batch }.count_insertion(insertion);
+    }
+    Ok(())
+}
+
+impl Importer<'_, '_> {
+    fn admit_run(&mut self, run: ReceivedRun) -> Result<Resolution, StoreError> {
+        Ok(match self.resolve_run(run)? {
+            Ok((log, _))
+                if !self.batch.filter.covers_scope(&log.scope)
+                    || !self.is_admitted(log.author, false)? =>
+            {
+                Err(Insertion::Refused)
+            }
+            resolution => resolution,
         })
     }
 
@@ -73,7 +84,7 @@ impl Importer<'_> {
     fn resolve_compact_run(&mut self, run: CompactRun) -> Result<Resolution, StoreError> {
         let mut candidates = self
             .store
-            .find_logs_by_prefix(&self.topic, &run.log_prefix)?;
+            .find_logs_by_prefix(&self.batch.topic, &run.log_prefix)?;
         candidates.retain(is_leaf);
         if candidates.len() <= 1 {
             return match candidates.pop() {

@@ -16,6 +16,7 @@ mod import_runs;
 mod inbox;
 mod leaves;
 mod markers;
+mod parse;
 mod removal;
 mod root_chain;
 mod root_head;
@@ -160,7 +161,15 @@ impl Replica for Store {
         batch: &[u8],
         origin: Origin,
     ) -> Result<ImportOutcome, ReplicaError> {
-        import::import_batch(self, subscription, batch, origin)
+        Ok(self.import_batches(&[(subscription, batch)], origin)?[0])
+    }
+
+    fn import_batches(
+        &mut self,
+        batches: &[(&Subscription, &[u8])],
+        origin: Origin,
+    ) -> Result<Vec<ImportOutcome>, ReplicaError> {
+        import::import_batches(self, batches, origin)
     }
 
     fn load_peer_state(

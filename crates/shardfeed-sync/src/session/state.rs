@@ -260,7 +260,7 @@ impl Session {
                 } => self.handle_audit(node, service_digest, &buckets)?,
                 Frame::Ack { count } => self.handle_ack(node, count)?,
                 Frame::Topic(target, frame) => {
-                    self.handle_topic_frame(node, replica, target, frame)?
+                    self.handle_topic_frame(node, replica, target, frame, &mut reader)?
                 }
             }
             check_limit(
@@ -281,12 +281,14 @@ impl Session {
         Ok(())
     }
 
-    fn handle_topic_frame(
+    /// A response frame also consumes the response frames that follow it in `reader`.
+    fn handle_topic_frame<'a>(
         &mut self,
         node: &mut NodeState,
         replica: &mut dyn Replica,
         target: Target,
-        frame: TopicFrame<'_>,
+        frame: TopicFrame<'a>,
+        reader: &mut Reader<'a>,
     ) -> Result {
         self.advertisements.received_count += u64::from(frame.needs_ack());
         match frame {
@@ -310,19 +312,8 @@ impl Session {
                 self.handle_pull(node, replica, &shared, digest_hint, basis)?
             }
             (TopicFrame::Retry, Some(shared)) => self.handle_retry(node, replica, &shared)?,
-            (TopicFrame::Batch(batch), Some(shared)) => {
-                self.handle_batch(node, replica, &shared, batch)?
-            }
-            (
-                TopicFrame::Done {
-                    is_requester_ahead,
-                    digest,
-                    batch,
-                },
-                Some(shared),
-            ) => {
-                self.handle_batch(node, replica, &shared, batch)?;
-                self.handle_done(node, replica, &shared, is_requester_ahead, digest)?;
+            (frame @ (TopicFrame::Batch(_) | TopicFrame::Done { .. }), Some(shared)) => {
+                self.handle_responses(node, replica, (shared, frame), reader)?
             }
             (TopicFrame::Decline, Some(shared)) => self
                 .advertisements

@@ -1,10 +1,14 @@
 //! Runs one pull: cursor, then short summary, then exact summary, until the digests match.
 
+use std::collections::BTreeSet;
+
+use shardfeed_core::Topic;
+use shardfeed_core::codec::Reader;
 use shardfeed_core::replica::{ImportOutcome, Replica};
 
 use super::{PendingPull, Phase, Pulls};
 use crate::reconcile::{Precision, Requester};
-use crate::session::frame::{Digest, PullBasis, TopicFrame, TopicState};
+use crate::session::frame::{Digest, Frame, PullBasis, TopicFrame, TopicState};
 use crate::session::node::NodeState;
 use crate::session::state::{Session, SessionKind, SharedTopic};
 use crate::session::{Result, SessionError};
@@ -33,6 +37,13 @@ impl Pulls {
             }) => Ok(active),
             _ => Err(SessionError::ProtocolViolation("response without a pull")),
         }
+    }
+}
+
+fn get_response_batch<'a>(frame: &TopicFrame<'a>) -> Option<&'a [u8]> {
+    match frame {
+        TopicFrame::Batch(batch) | TopicFrame::Done { batch, .. } => Some(batch),
+        _ => None,
     }
 }
 
@@ -144,16 +155,70 @@ impl Session {
         Ok(())
     }
 
-    pub(in crate::session) fn handle_batch(
+    /// Handles the `first` response frame together with those for other topics that follow it in
+    /// `reader`, so that the signatures of small batches are verified in one pass.
+    pub(in crate::session) fn handle_responses<'a>(
         &mut self,
         node: &mut NodeState,
         replica: &mut dyn Replica,
+        first: (SharedTopic, TopicFrame<'a>),
+        reader: &mut Reader<'a>,
+    ) -> Result {
+        let mut topics = BTreeSet::from([first.0.subscription.topic]);
+        let following = std::iter::from_fn(|| self.read_response(reader, &mut topics));
+        let responses: Vec<_> = std::iter::once(first)
+            .chain(following)
+            .take(self.get_pull_limit())
+            .collect();
+        let mut batches = Vec::with_capacity(responses.len());
+        for (shared, frame) in &responses {
+            self.pulls.get_active(shared)?;
+            let batch = get_response_batch(frame).unwrap_or_default();
+            batches.push((&*shared.subscription, batch));
+        }
+        self.progressed_at = node.now;
+        let outcomes = replica.import_batches(&batches, self.id.into())?;
+        for (((shared, frame), (_, batch)), outcome) in responses.iter().zip(batches).zip(outcomes)
+        {
+            self.count_import(node, shared, batch, outcome);
+            self.record_pull_progress(node, shared, batch, outcome)?;
+            if let TopicFrame::Done {
+                is_requester_ahead,
+                digest,
+                ..
+            } = *frame
+            {
+                self.handle_done(node, replica, shared, is_requester_ahead, digest)?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Consumes the next frame of `reader` if it is a response for a topic that is not in `topics`.
+    fn read_response<'a>(
+        &self,
+        reader: &mut Reader<'a>,
+        topics: &mut BTreeSet<Topic>,
+    ) -> Option<(SharedTopic, TopicFrame<'a>)> {
+        let mut lookahead = reader.clone();
+        let Frame::Topic(target, frame) = Frame::decode(&mut lookahead).ok()? else {
+            return None;
+        };
+        get_response_batch(&frame)?;
+        let shared = self
+            .resolve_target(target)
+            .filter(|shared| topics.insert(shared.subscription.topic))?;
+        *reader = lookahead;
+        Some((shared, frame))
+    }
+
+    fn record_pull_progress(
+        &mut self,
+        node: &mut NodeState,
         shared: &SharedTopic,
         batch: &[u8],
+        outcome: ImportOutcome,
     ) -> Result {
-        self.pulls.get_active(shared)?;
-        self.progressed_at = node.now;
-        let outcome = self.import_batch(node, replica, shared, batch)?;
         let active = self.pulls.get_active(shared)?;
         active.has_unlinked_records |= outcome.unlinked_count > 0;
         active.has_refused_records |= outcome.refused_count > 0;
@@ -183,7 +248,8 @@ impl Session {
         let topic = shared.subscription.topic;
         // Most copies of a flooded entry arrive after the first; they need no decoding.
         if self.read_state(replica, &shared.subscription)? != remote {
-            let outcome = self.import_batch(node, replica, shared, batch)?;
+            let outcome = replica.import_batch(&shared.subscription, batch, self.id.into())?;
+            self.count_import(node, shared, batch, outcome);
             if outcome.stored_count > 0 {
                 node.pushed_topics.insert(topic);
             }
@@ -197,17 +263,13 @@ impl Session {
         self.handle_advertisement(node, replica, shared, remote, false)
     }
 
-    fn import_batch(
+    fn count_import(
         &self,
         node: &mut NodeState,
-        replica: &mut dyn Replica,
         shared: &SharedTopic,
         batch: &[u8],
-    ) -> Result<ImportOutcome> {
-        if batch.is_empty() {
-            return Ok(ImportOutcome::default());
-        }
-        let outcome = replica.import_batch(&shared.subscription, batch, self.id.into())?;
+        outcome: ImportOutcome,
+    ) {
         tracing::debug!(session = ?self.id, kind = ?self.kind, topic = ?shared.subscription.topic, batch_bytes = batch.len(), ?outcome, "imported a batch");
         let counters = &mut node.counters;
         match self.kind {
@@ -227,7 +289,6 @@ impl Session {
         }
         counters.stored_record_count += outcome.stored_count as u64;
         counters.duplicate_record_count += outcome.duplicate_count as u64;
-        Ok(outcome)
     }
 
     pub(in crate::session) fn handle_done(

@@ -1,0 +1,101 @@
+//! Sorting the records of received batches by kind, and starting to verify their metafeed entries.
+
+use shardfeed_core::batch::{BatchRecord, CompactRun, Envelope, RootHistory, decode_batch};
+use shardfeed_core::codec::DecodeError;
+use shardfeed_core::log::Run;
+use shardfeed_core::tree::{
+    DeviceProof, ForkProof, RootEntry, ShardEntry, TreeError, Verified, verify_records,
+};
+
+use super::MAX_INBOX_ENVELOPES;
+use super::verify::VerificationQueue;
+
+type EntryQueue<Entry> = VerificationQueue<Entry, Result<Verified<Entry>, TreeError>>;
+
+/// The metafeed entries of all parsed batches, in order. Their signatures need no local state.
+pub(super) struct MetafeedQueues {
+    pub(super) certified_entries: EntryQueue<RootEntry>,
+    pub(super) root_entries: EntryQueue<RootEntry>,
+    pub(super) shard_entries: EntryQueue<ShardEntry>,
+}
+
+impl Default for MetafeedQueues {
+    fn default() -> Self {
+        Self {
+            certified_entries: VerificationQueue::new(verify_records),
+            root_entries: VerificationQueue::new(verify_records),
+            shard_entries: VerificationQueue::new(verify_records),
+        }
+    }
+}
+
+/// The proofs that refer to one root entry.
+pub(super) struct RootProofs {
+    pub(super) devices: Vec<DeviceProof>,
+    pub(super) history: Option<RootHistory>,
+}
+
+pub(super) enum ReceivedRun {
+    Explicit(Run),
+    Compact(CompactRun),
+}
+
+/// The records of a batch that its runs depend on, in the order in which they depend on each other.
+#[derive(Default)]
+pub(super) struct Dependencies {
+    /// One element for each of the batch's [`MetafeedQueues::certified_entries`].
+    pub(super) root_proofs: Vec<RootProofs>,
+    pub(super) root_entry_count: usize,
+    pub(super) shard_entry_count: usize,
+    pub(super) fork_proofs: Vec<ForkProof>,
+    pub(super) tombstones: Vec<Run>,
+    pub(super) envelopes: Vec<Envelope>,
+}
+
+/// Parses `bytes` and pushes its metafeed entries to `queues`.
+pub(super) fn parse_batch(
+    bytes: &[u8],
+    queues: &mut MetafeedQueues,
+) -> Result<(Dependencies, Vec<ReceivedRun>), DecodeError> {
+    const NO_CERTIFICATE: DecodeError = DecodeError::Invalid("reference to an earlier certificate");
+    let (mut dependencies, mut runs) = (Dependencies::default(), Vec::new());
+    let proofs = &mut dependencies.root_proofs;
+    for record in decode_batch(bytes)? {
+        match record {
+            BatchRecord::RootEntry(entry) => {
+                queues.root_entries.push_item(*entry);
+                dependencies.root_entry_count += 1;
+            }
+            BatchRecord::Certificate(certificate) => {
+                queues.certified_entries.push_item(certificate.root_entry);
+                proofs.push(RootProofs {
+                    devices: vec![certificate.proof],
+                    history: None,
+                });
+            }
+            BatchRecord::DeviceProof(proof) => {
+                proofs.last_mut().ok_or(NO_CERTIFICATE)?.devices.push(proof)
+            }
+            BatchRecord::RootHistory(history) => {
+                proofs.last_mut().ok_or(NO_CERTIFICATE)?.history = Some(history)
+            }
+            BatchRecord::ShardEntry(entry) => {
+                queues.shard_entries.push_item(entry);
+                dependencies.shard_entry_count += 1;
+            }
+            BatchRecord::ForkProof(proof) => dependencies.fork_proofs.push(proof),
+            BatchRecord::Tombstone(run) => dependencies.tombstones.push(run),
+            BatchRecord::Envelope(envelope) => dependencies.envelopes.push(envelope),
+            BatchRecord::ExplicitRun(run) => runs.push(ReceivedRun::Explicit(run)),
+            BatchRecord::CompactRun(run) => runs.push(ReceivedRun::Compact(run)),
+        }
+    }
+    if dependencies.envelopes.len() > MAX_INBOX_ENVELOPES {
+        return Err(DecodeError::LimitExceeded {
+            field: "envelope count",
+            actual: dependencies.envelopes.len() as u64,
+            limit: MAX_INBOX_ENVELOPES,
+        });
+    }
+    Ok((dependencies, runs))
+}
