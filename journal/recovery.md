@@ -55,6 +55,9 @@ because its cut-offs name what the members held, so the primary also copies vali
 Without such a group nothing distinguishes them.
 
 Revoking every device that a stolen primary linked was not made the default: it also removes the user's other devices.
+Release 0.1.0 left them live without a word. Two stricter defaults were rejected. Refusing the call until the caller chooses
+leaves the stolen device itself live for every existing script. Suspending the devices needs a reversible status, which root entries
+do not have. The revocation therefore succeeds, and the remaining devices are reported until the user decides about each.
 
 ## Revoking a device with many logs
 

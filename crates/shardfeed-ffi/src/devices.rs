@@ -19,7 +19,8 @@ struct DeviceView {
     state: DeviceState,
     is_primary: bool,
     is_local: bool,
-    pub linked_by: Option<DeviceId>,
+    linked_by: Option<DeviceId>,
+    needs_review: bool,
 }
 
 #[uniffi::export(async_runtime = "tokio")]
@@ -44,9 +45,15 @@ impl Node {
         Ok(self.0.retire_device(device_id).await?)
     }
 
-    /// Revokes a lost or stolen device.
+    /// Revokes a lost or stolen device. Afterwards, ask the user to revoke or confirm each device
+    /// that is listed with `needs_review`.
     async fn revoke_device(&self, device_id: DeviceId) -> Result<()> {
         Ok(self.0.revoke_device(device_id).await?)
+    }
+
+    /// Clears `needs_review` for a device that the user recognises.
+    async fn confirm_device(&self, device_id: DeviceId) -> Result<()> {
+        Ok(self.0.confirm_device(device_id).await?)
     }
 
     /// Makes this device the primary.

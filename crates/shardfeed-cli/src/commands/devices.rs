@@ -2,16 +2,21 @@
 
 use std::{
     fs,
+    io::{self, IsTerminal},
     path::{Path, PathBuf},
 };
 
 use anyhow::{Context as _, Result};
 use clap::{Args, Subcommand};
-use serde_json::json;
+use serde_json::{Value, json};
 use shardfeed_core::DeviceId;
 use ureq::http::Method;
 
 use super::context::{Context, PageArguments};
+use crate::Client;
+
+/// What to do about a device that is listed with `needs_review`.
+pub(super) const REVIEW_ADVICE: &str = "A thief may have added it, under any name. Compare the id with `shardfeed status` on your devices, then run `shardfeed device revoke ID` or `shardfeed device confirm ID`.";
 
 #[derive(Subcommand)]
 pub(super) enum Command {
@@ -59,9 +64,14 @@ pub(super) enum Command {
     Revoke {
         /// The device to revoke
         device_id: DeviceId,
-        /// Also revoke every device that it linked while it was the primary
+        /// Also revoke every device that it linked while it was the primary [default: ask on a terminal, else warn]
         #[arg(long)]
         include_linked: bool,
+    },
+    /// Keep a device that a revoked device linked
+    Confirm {
+        /// The device that you recognise
+        device_id: DeviceId,
     },
     /// Make this device the primary, which links and removes the others
     ClaimPrimary {
@@ -85,7 +95,14 @@ pub(super) fn run_command(context: &Context, command: Command) -> Result<()> {
             "/v1/devices",
             page,
             "devices",
-            &["device_id", "name", "state", "is_primary", "is_local"],
+            &[
+                "device_id",
+                "name",
+                "state",
+                "is_primary",
+                "is_local",
+                "needs_review",
+            ],
         ),
         Command::LinkCode => {
             context.print_field(&client.post("/v1/devices/link-codes", &json!({}))?, "code")
@@ -125,14 +142,52 @@ pub(super) fn run_command(context: &Context, command: Command) -> Result<()> {
                 "/v1/devices/{device_id}?include_linked={include_linked}"
             ))?;
             let device_ids: Vec<String> = serde_json::from_value(response["device_ids"].clone())?;
-            context.print_response(&response, &format!("Revoked {}", device_ids.join(", ")))
+            context.print_response(&response, &format!("Revoked {}", device_ids.join(", ")))?;
+            let unreviewed_ids: Vec<String> =
+                serde_json::from_value(response["unreviewed_device_ids"].clone())?;
+            unreviewed_ids
+                .iter()
+                .try_for_each(|device_id| review_device(&client, device_id))
         }
+        Command::Confirm { device_id } => context.print_response(
+            &confirm_device(&client, &device_id.to_string())?,
+            &format!("Confirmed {device_id}"),
+        ),
         Command::ClaimPrimary { recover_file } => {
             let phrase = read_phrase(&recover_file)?;
             let response = client.post("/v1/devices/primary", &json!({"phrase": phrase}))?;
             context.print_response(&response, "This device is the primary")
         }
     }
+}
+
+pub(super) fn describe_unreviewed_device(device_id: &str) -> String {
+    format!("Device {device_id} was linked by a revoked device and still has access.")
+}
+
+/// Asks whether to revoke or confirm `device_id`. Without a terminal or an answer, it only warns.
+fn review_device(client: &Client, device_id: &str) -> Result<()> {
+    eprintln!(
+        "warning: {} {REVIEW_ADVICE}",
+        describe_unreviewed_device(device_id)
+    );
+    while io::stdin().is_terminal() && io::stderr().is_terminal() {
+        eprint!("Type revoke or confirm to decide now: ");
+        let Some(answer) = io::stdin().lines().next().transpose()? else {
+            break;
+        };
+        match answer.trim() {
+            "revoke" => client.delete(&format!("/v1/devices/{device_id}"))?,
+            "confirm" => confirm_device(client, device_id)?,
+            _ => continue,
+        };
+        break;
+    }
+    Ok(())
+}
+
+fn confirm_device(client: &Client, device_id: &str) -> Result<Value> {
+    Ok(client.post(&format!("/v1/devices/{device_id}/confirm"), &json!({}))?)
 }
 
 pub(super) fn run_phrase_command(context: &Context, arguments: &PhraseArguments) -> Result<()> {

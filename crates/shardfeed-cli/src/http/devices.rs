@@ -25,6 +25,7 @@ pub(super) fn create_router() -> ApiRouter {
         .routes(routes!(claim_primary))
         .routes(routes!(rename_device, revoke_device))
         .routes(routes!(retire_device))
+        .routes(routes!(confirm_device))
         .routes(routes!(get_recovery_phrase, confirm_recovery_phrase))
 }
 
@@ -87,6 +88,10 @@ struct Revocation {
     /// The revoked devices.
     #[schema(value_type = Vec<String>)]
     device_ids: Vec<DeviceId>,
+    /// The devices that keep their access although a revoked device linked them. A thief may have
+    /// added one: revoke or confirm each.
+    #[schema(value_type = Vec<String>)]
+    unreviewed_device_ids: Vec<DeviceId>,
 }
 
 /// Exactly one field is required.
@@ -195,7 +200,22 @@ async fn revoke_device(
     let device_ids = node
         .revoke_device_with_links(device_id, query.include_linked)
         .await?;
-    Ok(Json(Revocation { device_ids }))
+    let devices = node.list_devices().await?;
+    let unreviewed = devices.iter().filter(|device| device.needs_review);
+    Ok(Json(Revocation {
+        device_ids,
+        unreviewed_device_ids: unreviewed.map(|device| device.device_id).collect(),
+    }))
+}
+
+/// Confirm that a device which a revoked device linked is the user's own.
+#[utoipa::path(post, path = "/v1/devices/{device_id}/confirm", tag = "devices", params(("device_id" = String, Path)), responses((status = OK, body = Empty)))]
+async fn confirm_device(
+    State(node): State<Node>,
+    Path(device_id): Path<DeviceId>,
+) -> ApiResult<Empty> {
+    node.confirm_device(device_id).await?;
+    Ok(Json(Empty {}))
 }
 
 /// Retire a trusted device.

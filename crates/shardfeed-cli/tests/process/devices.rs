@@ -1,14 +1,15 @@
 //! Linking, revoking and recovering devices.
 
-use std::fs;
+use std::{fs, io::Write, process::Command};
 
+use rustix::pty;
 use serde_json::{Value, json};
 use shardfeed_core::codec::encode_value;
 use shardfeed_core::tree::{DeviceKeys, RecoveryPhrase};
 use shardfeed_core::{Hash, Secret};
 use tempfile::NamedTempFile;
 
-use crate::harness::{TestNode, assert_refused, get_string, wait_until};
+use crate::harness::{EXECUTABLE, TestNode, assert_refused, get_string, wait_until};
 
 pub(crate) fn start_linked_device(primary: &TestNode, peer: &TestNode) -> TestNode {
     let code = get_string(&primary.run_json_command(&["device", "link-code"]), "code");
@@ -109,6 +110,74 @@ fn recovery_restores_everything_and_shuts_out_the_stolen_primary() {
             .all(|text| ["before", "hidden"].contains(&text.as_str()))
     );
     assert_eq!(follower.get("/v1/forks")["forks"], json!([]));
+}
+
+/// Runs a subcommand that must succeed on a pseudoterminal that has `input` queued.
+fn run_on_terminal(node: &TestNode, arguments: &[&str], input: &str) {
+    let mut controller = fs::File::from(pty::openpt(pty::OpenptFlags::RDWR).unwrap());
+    pty::grantpt(&controller).unwrap();
+    pty::unlockpt(&controller).unwrap();
+    let path = pty::ptsname(&controller, Vec::new()).unwrap();
+    let flags = rustix::fs::OFlags::RDWR | rustix::fs::OFlags::NOCTTY;
+    let terminal = rustix::fs::open(path, flags, rustix::fs::Mode::empty()).unwrap();
+    controller.write_all(input.as_bytes()).unwrap();
+    let mut command = Command::new(EXECUTABLE);
+    command
+        .arg("--data-dir")
+        .arg(node.data_directory())
+        .args(arguments);
+    command
+        .stdin(terminal.try_clone().unwrap())
+        .stderr(terminal);
+    assert!(command.output().unwrap().status.success());
+}
+
+#[test]
+fn devices_linked_by_a_revoked_primary_are_reported_until_reviewed() {
+    let stolen = TestNode::start(&[]);
+    let stolen_id = stolen.get_device_id();
+    let mut linked_ids = [1, 2, 3].map(|seed| {
+        get_string(
+            &stolen.post("/v1/devices", build_link_body(seed)),
+            "device_id",
+        )
+    });
+    linked_ids.sort();
+    let owner = start_linked_device(&stolen, &stolen);
+    let phrase = stolen.get("/v1/recovery-phrase");
+    wait_until("the owner's device is the primary", || {
+        owner.client().post("/v1/devices/primary", &phrase).is_ok()
+    });
+
+    let response = owner.delete(&format!("/v1/devices/{stolen_id}"));
+    assert_eq!(
+        response,
+        json!({"device_ids": [stolen_id], "unreviewed_device_ids": linked_ids})
+    );
+    owner.run_json_command(&["device", "confirm", &linked_ids[0]]);
+    let revoke_arguments = ["device", "revoke", &stolen_id];
+    let doctor = owner.run_command(&["doctor"]);
+    assert!(!doctor.status.success());
+    for output in [doctor.stdout, owner.run_command(&revoke_arguments).stderr] {
+        let output = String::from_utf8(output).unwrap();
+        assert_eq!(
+            linked_ids
+                .each_ref()
+                .map(|device_id| output.contains(device_id)),
+            [false, true, true]
+        );
+    }
+
+    run_on_terminal(&owner, &revoke_arguments, "\nrevoke\nconfirm\n");
+    let devices = owner.list_all("/v1/devices", "devices");
+    assert!(devices.iter().all(|device| device["needs_review"] == false));
+    let states = linked_ids.map(|device_id| {
+        let device = devices
+            .iter()
+            .find(|device| device["device_id"] == device_id);
+        get_string(device.unwrap(), "state")
+    });
+    assert_eq!(states, ["live", "revoked", "live"]);
 }
 
 #[test]

@@ -115,3 +115,24 @@ test("the first run links a device or recovers an account", async ({ cluster }) 
   await clickButton(recovered.locator("dialog"), "Revoke");
   await expect(linked.locator(".notice")).toContainText("revoked");
 });
+
+test("a device that a revoked primary linked is flagged until confirmed", async ({ cluster }) => {
+  const phone = await cluster.startNode();
+  const { code } = await phone.callApi("POST", "/v1/devices/link-codes", {});
+  const second = await phone.callApi("POST", "/v1/devices/link-codes", {});
+  const tablet = await cluster.startNode("--link", code, "--peer", phone.endpoint.listen);
+  await cluster.startNode("--link", second.code, "--peer", phone.endpoint.listen);
+  const phrase = await phone.callApi("GET", "/v1/recovery-phrase");
+  await expect(async () => {
+    expect((await tablet.callApi("GET", "/v1/devices")).devices).toHaveLength(3);
+    await tablet.callApi("POST", "/v1/devices/primary", phrase);
+  }).toPass();
+  const { device_id } = await phone.callApi("GET", "/v1/status");
+  await tablet.callApi("DELETE", `/v1/devices/${device_id}`);
+
+  const page = await cluster.openApp(tablet);
+  await followLinks(page, "Settings", "Devices");
+  await expect(page.getByText("A revoked device linked this one")).toHaveCount(1);
+  await clickButton(page, "This is mine");
+  await expect(page.getByText("A revoked device linked this one")).toHaveCount(0);
+});

@@ -55,6 +55,11 @@ impl Node {
             .await
     }
 
+    /// Clears [`DeviceView::needs_review`] for a device that the user recognises.
+    pub async fn confirm_device(&self, device_id: DeviceId) -> Result<()> {
+        self.call(move |app| app.confirm_device(device_id)).await
+    }
+
     /// Links or recovers a running device that has stored nothing, and discards its unused user.
     pub async fn join_user(&self, source: IdentitySource) -> Result<()> {
         self.call_engine(|engine| engine.join_user(source)).await

@@ -10,6 +10,7 @@ use serde_json::{Value, json};
 
 use super::{
     context::Context,
+    devices::{REVIEW_ADVICE, describe_unreviewed_device},
     format_error,
     node::{fetch_metrics, parse_metrics},
     output::escape_text,
@@ -138,6 +139,17 @@ fn check_node(client: &Client, status: &Value) -> Result<Vec<Finding>> {
             "This device is not a live device of its user, so what it writes does not spread.",
             "After --link, keep the primary device reachable. After --recover-file, connect to a relay. A revoked device needs a new data directory.",
         ));
+    }
+    for device in client.list_all("/v1/devices", "devices")? {
+        if device["needs_review"] == true
+            && let Some(device_id) = device["device_id"].as_str()
+        {
+            findings.push(Finding::error(
+                "device_needs_review",
+                describe_unreviewed_device(device_id),
+                REVIEW_ADVICE,
+            ));
+        }
     }
     let rejected_count = &parse_metrics(&fetch_metrics(client)?)["shardfeed_rejected_links_total"];
     if rejected_count != 0 {

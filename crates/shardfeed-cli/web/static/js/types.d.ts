@@ -68,6 +68,7 @@ interface Device {
   name: string | null;
   state: "live" | "retired" | "revoked";
   is_primary: boolean;
+  needs_review: boolean;
 }
 
 /** A screen. Its forms are created once; `refresh` reloads its data after every event. */

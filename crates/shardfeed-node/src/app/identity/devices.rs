@@ -55,6 +55,9 @@ pub struct DeviceView {
     /// The primary device that linked it, or null if it was linked with the recovery phrase.
     #[schema(value_type = Option<String>)]
     pub linked_by: Option<DeviceId>,
+    /// Whether it is live although the device that linked it was revoked, so that it may be a
+    /// thief's. The user should revoke or confirm it. Only the primary device reports this.
+    pub needs_review: bool,
 }
 
 impl App {
@@ -118,6 +121,7 @@ impl App {
 
     fn describe_device(&self, record: &DeviceRecord, linkers: &Linkers) -> Result<DeviceView> {
         let device_id = record.device_id;
+        let linked_by = linkers.get(&device_id).map(|(linker_id, _)| *linker_id);
         Ok(DeviceView {
             device_id,
             name: self.get_device_name(device_id)?,
@@ -128,7 +132,8 @@ impl App {
                 .delegation()
                 .is_some_and(|delegation| delegation.primary == device_id),
             is_local: device_id == self.get_device_id(),
-            linked_by: linkers.get(&device_id).map(|(linker_id, _)| *linker_id),
+            linked_by,
+            needs_review: self.needs_review(record, linked_by)?,
         })
     }
 

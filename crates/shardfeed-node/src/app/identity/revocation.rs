@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 use shardfeed_core::replica::Head;
-use shardfeed_core::tree::{Cutoff, CutoffPartition, MAX_CUTOFFS, RootOperation};
+use shardfeed_core::tree::{Cutoff, CutoffPartition, DeviceRecord, MAX_CUTOFFS, RootOperation};
 use shardfeed_core::{DeviceId, Topic};
 use shardfeed_store::LogKind;
 
@@ -17,6 +17,9 @@ use crate::{App, Result};
 const MAX_INLINE_CUTOFFS: usize = 128;
 /// Maps a device that was copied from another primary's branch to that primary and a [`LinkOrigin`].
 const ADOPTED_NAMESPACE: &str = "adopted devices/v1";
+/// The devices that the user confirmed on this device. It is not a shared setting, because a
+/// thief's device could write those.
+const CONFIRMED_NAMESPACE: &str = "confirmed devices/v1";
 
 /// When this device learned of a link by another primary.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
@@ -35,6 +38,7 @@ impl App {
     ///
     /// A former primary is revoked together with the devices whose links became known only after it
     /// was replaced, or with all that it linked if `include_linked`. Returns the revoked devices.
+    /// The others that it linked are listed with [`needs_review`](super::DeviceView::needs_review).
     pub fn revoke_device_with_links(
         &mut self,
         device_id: DeviceId,
@@ -65,6 +69,32 @@ impl App {
     /// Calls [`Self::revoke_device_with_links`] without `include_linked`.
     pub fn revoke_device(&mut self, device_id: DeviceId) -> Result<()> {
         self.revoke_device_with_links(device_id, false).map(drop)
+    }
+
+    /// Records that the user recognises `device_id`, which a revoked primary may have linked.
+    pub fn confirm_device(&mut self, device_id: DeviceId) -> Result<()> {
+        self.require_primary()?;
+        self.get_device_state(device_id)?;
+        Ok(self
+            .store
+            .put_value(CONFIRMED_NAMESPACE, &device_id.0, &())?)
+    }
+
+    pub(super) fn needs_review(
+        &self,
+        record: &DeviceRecord,
+        linked_by: Option<DeviceId>,
+    ) -> Result<bool> {
+        let device_id = record.device_id;
+        let linker_state = linked_by.and_then(|linker_id| self.get_device_state(linker_id).ok());
+        Ok(linker_state == Some(DeviceState::Revoked)
+            && record.status.is_live()
+            && device_id != self.get_device_id()
+            && self.is_successor_primary()
+            && self
+                .store
+                .get_value::<()>(CONFIRMED_NAMESPACE, &device_id.0)?
+                .is_none())
     }
 
     /// Whether this device has replaced another primary, and so may lack one of its revocations.

@@ -127,6 +127,8 @@ export default {
   replies: "Replies ({count})",
   reply: "Reply",
   requestedMirror: "asks this node to be a mirror",
+  reviewDeviceHint: "A revoked device linked this one. Revoke it too unless you recognise its id.",
+  reviewDeviceKeep: "This is mine",
   revoke: "Revoke",
   revokeLinked: "Also revoke the devices that it linked ({count}). A thief may have added one.",
   revokeHint:

@@ -124,6 +124,8 @@ const messages = {
   replies: "回复（{count}）",
   reply: "回复",
   requestedMirror: "请求本机担任镜像",
+  reviewDeviceHint: "该设备由一台已吊销的设备关联。如果你不认识它的编号，请一并吊销。",
+  reviewDeviceKeep: "这是我的设备",
   revoke: "吊销",
   revokeHint: "该设备将无法再收到群消息，它此后写的内容也不会显示。此操作无法撤销。",
   revokeLinked: "同时吊销由它关联的 {count} 台设备。其中可能有盗用者添加的设备。",

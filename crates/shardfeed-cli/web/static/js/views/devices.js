@@ -52,7 +52,7 @@ async function showRevokeDialog(deviceId) {
 }
 
 /** @param {Device} device */
-function createDeviceCard({ device_id, name, state, is_primary }) {
+function createDeviceCard({ device_id, name, state, is_primary, needs_review }) {
   const path = `/v1/devices/${device_id}`;
   const isCurrent = device_id === status.device_id;
   const showRenameDialog = () => {
@@ -73,10 +73,15 @@ function createDeviceCard({ device_id, name, state, is_primary }) {
       is_primary && createContainer("tag", translate("primaryDevice")),
       state !== "live" && createContainer("tag unreachable", translate(`device_${state}`)),
     ),
+    needs_review && createHint(translate("reviewDeviceHint")),
     state === "live" &&
       createContainer(
         "row actions",
         createButton(translate("rename"), showRenameDialog),
+        needs_review &&
+          createButton(translate("reviewDeviceKeep"), () =>
+            sendChange("POST", `${path}/confirm`, {}),
+          ),
         !isCurrent &&
           createButton(translate("revoke"), () => showRevokeDialog(device_id), "danger"),
       ),
