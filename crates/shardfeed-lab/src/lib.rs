@@ -3,12 +3,16 @@
 pub mod bench;
 mod corpus;
 pub mod history;
+mod node_view;
 pub mod plan;
 mod progress_bar;
+pub mod relay;
 pub mod relay_load;
 pub mod report;
+mod resource_usage;
 pub mod run;
 pub mod scenario;
 pub mod shaper;
 pub mod simulation;
+pub mod warnings;
 pub mod worker;

@@ -5,8 +5,9 @@ use std::path::Path;
 use std::process::ExitCode;
 
 use clap::Parser;
-use shardfeed_lab::{bench, history, relay_load, report, run, simulation, worker};
+use shardfeed_lab::{bench, history, relay, relay_load, report, run, simulation, warnings, worker};
 use tracing_subscriber::filter::{EnvFilter, LevelFilter};
+use tracing_subscriber::prelude::*;
 
 /// Measures and checks Shardfeed networks.
 #[derive(Debug, Parser)]
@@ -29,6 +30,9 @@ enum Command {
     /// Run some of a scenario's nodes for the run command.
     #[command(hide = true)]
     Worker,
+    /// Run one relay for a worker.
+    #[command(hide = true)]
+    Relay,
 }
 
 fn run_command(command: Command) -> anyhow::Result<()> {
@@ -41,6 +45,7 @@ fn run_command(command: Command) -> anyhow::Result<()> {
         Command::Bench(arguments) => bench::run_benchmarks(&arguments),
         Command::RelayLoad(arguments) => relay_load::measure_relay_load(&arguments),
         Command::Worker => worker::run_worker(),
+        Command::Relay => relay::run_relay(),
     }
 }
 
@@ -62,10 +67,12 @@ fn main() -> ExitCode {
     let filter = EnvFilter::builder()
         .with_default_directive(default_level.into())
         .from_env_lossy();
-    tracing_subscriber::fmt()
-        .with_env_filter(filter)
+    let printer = tracing_subscriber::fmt::layer()
         .with_ansi(std::io::stderr().is_terminal())
-        .with_writer(std::io::stderr)
+        .with_writer(std::io::stderr);
+    tracing_subscriber::registry()
+        .with(printer.with_filter(filter))
+        .with(warnings::create_counting_layer())
         .init();
     match run_command(command) {
         Ok(()) => ExitCode::SUCCESS,

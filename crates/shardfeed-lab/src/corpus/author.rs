@@ -75,24 +75,16 @@ impl Author {
     }
 
     pub(crate) fn derive_phrase(&self, member: MemberIndex) -> RecoveryPhrase {
-        RecoveryPhrase::generate(&mut derive_rng(self.plan.scenario.seed, "user", &[member]))
+        derive_phrase(self.plan.scenario.seed, member)
     }
 
     fn derive_device_keys(&self, member: MemberIndex, device: u32) -> DeviceKeys {
-        DeviceKeys::generate(&mut derive_rng(
-            self.plan.scenario.seed,
-            "device",
-            &[member, device],
-        ))
+        derive_device_keys(self.plan.scenario.seed, member, device)
     }
 
     pub(crate) fn derive_identity(&self, node: NodeIndex) -> ProvisionedIdentity {
         let planned = self.plan.topology.get_node(node);
-        ProvisionedIdentity {
-            user: UserKeys::from_phrase(&self.derive_phrase(planned.member)),
-            device: self.derive_device_keys(planned.member, planned.device),
-            generation: GENERATION,
-        }
+        derive_identity(self.plan.scenario.seed, planned.member, planned.device)
     }
 
     pub(crate) fn get_user_id(&self, member: MemberIndex) -> UserId {
@@ -344,6 +336,23 @@ impl Author {
                 .context("the epoch key cannot seal")?;
         }
         Ok(build_payload(planned.time_s, &body))
+    }
+}
+
+fn derive_phrase(seed: u64, member: MemberIndex) -> RecoveryPhrase {
+    RecoveryPhrase::generate(&mut derive_rng(seed, "user", &[member]))
+}
+
+fn derive_device_keys(seed: u64, member: MemberIndex, device: u32) -> DeviceKeys {
+    DeviceKeys::generate(&mut derive_rng(seed, "device", &[member, device]))
+}
+
+/// Derives the keys of the device of `member` with index `device` from the scenario's `seed`.
+pub(crate) fn derive_identity(seed: u64, member: MemberIndex, device: u32) -> ProvisionedIdentity {
+    ProvisionedIdentity {
+        user: UserKeys::from_phrase(&derive_phrase(seed, member)),
+        device: derive_device_keys(seed, member, device),
+        generation: GENERATION,
     }
 }
 

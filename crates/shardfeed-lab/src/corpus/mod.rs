@@ -1,6 +1,7 @@
 //! Turns a plan into signed records and loads them into the stores that hold them at time 0.
 
 mod author;
+mod record;
 mod tree;
 mod writer;
 
@@ -18,7 +19,8 @@ use shardfeed_node::engine::{Clock, Engine, EngineConfig};
 use shardfeed_store::Store;
 use tokio_util::sync::CancellationToken;
 
-pub(crate) use self::author::{Author, START_WALL_CLOCK_MS};
+pub(crate) use self::author::{Author, START_WALL_CLOCK_MS, derive_identity};
+pub(crate) use self::record::PublicRecord;
 use self::tree::{Position, SignedTree};
 pub(crate) use self::writer::Injections;
 use crate::plan::{GroupIndex, MemberIndex, NodeIndex, Plan, Role, Target};

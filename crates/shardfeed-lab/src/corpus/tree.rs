@@ -2,14 +2,14 @@
 
 use std::ops::Range;
 
-use anyhow::ensure;
 use shardfeed_core::log::VerifiedRun;
 use shardfeed_core::replica::Origin;
 use shardfeed_core::tree::{
     LeafDescriptor, VerifiedCertificate, VerifiedRootEntry, VerifiedShardEntry,
 };
-use shardfeed_store::{Insertion, Store};
+use shardfeed_store::Store;
 
+use super::record::{TreeRecord, check_insertion};
 use crate::plan::{EntryIndex, Target};
 
 /// When a record is written: with an entry, or before all entries if `None`.
@@ -37,14 +37,6 @@ pub(super) struct SignedLog {
     pub(super) branches: Vec<(EntryIndex, VerifiedRun)>,
 }
 
-pub(super) fn check_insertion(insertion: Insertion, record: &str) -> anyhow::Result<()> {
-    ensure!(
-        matches!(insertion, Insertion::Stored | Insertion::Duplicate),
-        "the store did not accept a {record}: {insertion:?}"
-    );
-    Ok(())
-}
-
 impl SignedTree {
     /// Inserts the whole root, as relays and the member's own devices hold it.
     pub(super) fn insert_root(&self, store: &mut Store) -> anyhow::Result<()> {
@@ -59,91 +51,70 @@ impl SignedTree {
             .logs
             .iter()
             .filter(|log| matches!(log.target, Target::Group(_)));
-        logs.try_for_each(|log| {
-            check_insertion(
-                store.insert_shard_entry(&log.announcement, Origin::Local)?,
-                "private announcement",
-            )
-        })
+        logs.try_for_each(|log| TreeRecord::Announcement(&log.announcement).insert_into(store))
     }
 
-    /// Inserts the records at `positions` of the topic of `target`: one group, or all public logs.
+    /// Inserts the records at `positions` of the topic of `target`.
     pub(super) fn insert_topic(
         &self,
         store: &mut Store,
         target: Target,
         positions: &Range<Position>,
     ) -> anyhow::Result<()> {
-        let is_public = |target| matches!(target, Target::Public(_));
-        let mut certified_devices = Vec::new();
+        let mut records = self.list_topic_records(target, positions).into_iter();
+        records.try_for_each(|record| record.insert_into(store))
+    }
+
+    /// Lists the records at `positions` of the topic of `target`: one group, or all public logs.
+    fn list_topic_records(
+        &self,
+        target: Target,
+        positions: &Range<Position>,
+    ) -> Vec<TreeRecord<'_>> {
+        let (mut records, mut certified_devices) = (Vec::new(), Vec::new());
         for log in self
             .logs
             .iter()
-            .filter(|log| log.target == target || (is_public(log.target) && is_public(target)))
+            .filter(|log| log.target.as_group() == target.as_group())
         {
-            let certificate = &self.certificates[log.device as usize];
-            if positions.contains(&log.opening_entry) && is_public(target) {
-                if !certified_devices.contains(&log.device) {
-                    certified_devices.push(log.device);
-                    check_insertion(
-                        store.insert_device_certificate(certificate, Origin::Local)?,
-                        "certificate",
-                    )?;
-                }
-                check_insertion(
-                    store.insert_shard_entry(&log.announcement, Origin::Local)?,
-                    "public announcement",
-                )?;
-            } else if positions.contains(&log.opening_entry) {
-                check_insertion(
-                    store.insert_group_log(
+            if positions.contains(&log.opening_entry) {
+                let certificate = &self.certificates[log.device as usize];
+                if target.as_group().is_some() {
+                    records.push(TreeRecord::GroupLog(
                         &log.announcement,
                         &log.leaf,
-                        Some(certificate),
-                        Origin::Local,
-                    )?,
-                    "group log",
-                )?;
+                        certificate,
+                    ));
+                } else {
+                    if !certified_devices.contains(&log.device) {
+                        certified_devices.push(log.device);
+                        records.push(TreeRecord::Certificate(certificate));
+                    }
+                    records.push(TreeRecord::Announcement(&log.announcement));
+                }
             }
-            for (_, run) in log
+            let runs = log
                 .runs
                 .iter()
-                .filter(|(position, _)| positions.contains(position))
-            {
-                log.insert_run(store, run)?;
-            }
+                .filter(|(position, _)| positions.contains(position));
+            records.extend(runs.map(|(_, run)| TreeRecord::Run(log.leaf.topic(), run)));
         }
-        Ok(())
+        records
     }
 
-    /// Inserts `entry`, and what it depends on if the store lacks that.
-    pub(super) fn insert_entry(
+    /// Lists the records of `entry`, after all earlier ones of its topic if `includes_history`.
+    pub(super) fn list_entry_records(
         &self,
-        store: &mut Store,
         target: Target,
         entry: EntryIndex,
-    ) -> anyhow::Result<()> {
-        if self
-            .insert_topic(store, target, &(Some(entry)..Some(entry + 1)))
-            .is_err()
-        {
-            self.insert_topic(store, target, &(None..Some(entry + 1)))?;
-        }
+        includes_history: bool,
+    ) -> Vec<TreeRecord<'_>> {
+        let start = (!includes_history).then_some(entry);
+        let mut records = self.list_topic_records(target, &(start..Some(entry + 1)));
         for log in &self.logs {
-            log.branches
-                .iter()
-                .filter(|(index, _)| *index == entry)
-                .try_for_each(|(_, run)| log.insert_run(store, run))?;
+            let branches = log.branches.iter().filter(|(index, _)| *index == entry);
+            records.extend(branches.map(|(_, run)| TreeRecord::Run(log.leaf.topic(), run)));
         }
-        Ok(())
-    }
-}
-
-impl SignedLog {
-    fn insert_run(&self, store: &mut Store, run: &VerifiedRun) -> anyhow::Result<()> {
-        check_insertion(
-            store.insert_run(&self.leaf.topic(), run, Origin::Local)?,
-            "run",
-        )
+        records
     }
 }

@@ -14,7 +14,8 @@ use shardfeed_store::{LogKind, Store};
 
 use super::Author;
 use super::author::build_payload;
-use super::tree::{SignedTree, check_insertion};
+use super::record::{PublicRecord, TreeRecord, check_insertion};
+use super::tree::SignedTree;
 use crate::plan::{Delivery, EntryIndex, MemberIndex, NodeIndex, Target, format_purpose};
 
 /// The signed entries that one process injects during the run, by author.
@@ -44,6 +45,32 @@ impl Author {
         trees.collect::<anyhow::Result<_>>().map(Injections)
     }
 
+    fn list_injected_records<'a>(
+        &self,
+        entry: EntryIndex,
+        injections: &'a Injections,
+        includes_history: bool,
+    ) -> anyhow::Result<Vec<TreeRecord<'a>>> {
+        let planned = self.plan.traffic.get_entry(entry);
+        let tree = injections
+            .0
+            .get(&planned.author)
+            .context("the entry was not signed")?;
+        Ok(tree.list_entry_records(planned.target, entry, includes_history))
+    }
+
+    /// Returns the records that inject the public `entry` at a relay. A relay that lost its disk
+    /// needs `includes_history`, which adds the author's earlier public records.
+    pub(crate) fn export_injection(
+        &self,
+        entry: EntryIndex,
+        injections: &Injections,
+        includes_history: bool,
+    ) -> anyhow::Result<Vec<PublicRecord>> {
+        let records = self.list_injected_records(entry, injections, includes_history)?;
+        records.into_iter().map(PublicRecord::try_from).collect()
+    }
+
     /// Writes `entry` on its source, whose application is `app`.
     pub(crate) fn write_entry(
         &self,
@@ -54,11 +81,13 @@ impl Author {
     ) -> anyhow::Result<()> {
         let planned = self.plan.traffic.get_entry(entry);
         if planned.delivery != Delivery::Published {
-            let tree = injections
-                .0
-                .get(&planned.author)
-                .context("the entry was not signed")?;
-            return tree.insert_entry(app.get_store(), planned.target, entry);
+            let mut insert_records = |includes_history| {
+                let records = self.list_injected_records(entry, injections, includes_history)?;
+                records
+                    .into_iter()
+                    .try_for_each(|record| record.insert_into(app.get_store()))
+            };
+            return insert_records(false).or_else(|_| insert_records(true));
         }
         let audience = match planned.target {
             Target::Public(purpose) => Audience::Public(format_purpose(purpose)),

@@ -99,17 +99,17 @@ impl Plan {
         Ok(plan)
     }
 
-    /// Frees the memberships and entries of groups, which a relay's process does not need.
-    pub fn discard_groups(&mut self) {
-        self.population.discard_groups();
-        self.traffic.discard_groups();
-    }
-
     /// Whether `member` has only those public logs that get an entry after the history.
     pub fn omits_idle_logs(&self, member: MemberIndex) -> bool {
         self.followed_members
             .as_ref()
             .is_some_and(|members| !members.contains(&member))
+    }
+
+    /// Whether `node` lacks an outage's entries at time 0: it rejoins, or is a relay in a valley
+    /// with a rejoin.
+    pub fn starts_behind(&self, node: NodeIndex) -> bool {
+        self.faults.get_node(node).synced_until_s < 0.0
     }
 
     /// Lists the groups that have a running member, sorted.
@@ -161,7 +161,7 @@ impl Plan {
             content::parse_entry_index(content)?,
             content::parse_blob_id(content),
         );
-        let has_blob = self.traffic.find_entry(entry)?.blob_bytes > 0;
+        let has_blob = self.traffic.entries.get(entry as usize)?.blob_bytes > 0;
         (has_blob == blob_id.is_some() && self.generate_content(entry, blob_id) == content)
             .then_some((entry, blob_id))
     }

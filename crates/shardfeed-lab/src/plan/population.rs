@@ -97,11 +97,6 @@ impl Population {
         self.group_members.push(members);
     }
 
-    pub(super) fn discard_groups(&mut self) {
-        self.group_members.fill_with(Vec::new);
-        self.member_groups = Vec::new();
-    }
-
     /// Returns the number of members.
     pub fn count_members(&self) -> u32 {
         self.config.members

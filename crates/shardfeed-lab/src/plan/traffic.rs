@@ -76,8 +76,6 @@ pub struct PlannedEntry {
 pub struct Traffic {
     /// The entries. Those of groups without a running member are left out.
     pub entries: Vec<PlannedEntry>,
-    /// The index of each element of `entries`, once group entries have been discarded.
-    retained_indexes: Option<Vec<EntryIndex>>,
     public_entries: Vec<Vec<EntryIndex>>,
     group_entries: Vec<Vec<EntryIndex>>,
 }
@@ -104,7 +102,6 @@ impl Traffic {
         }
         Ok(Self {
             entries,
-            retained_indexes: None,
             public_entries,
             group_entries,
         })
@@ -112,34 +109,12 @@ impl Traffic {
 
     /// Returns the entry with index `entry`.
     pub fn get_entry(&self, entry: EntryIndex) -> &PlannedEntry {
-        self.find_entry(entry).expect("the plan has the entry")
-    }
-
-    /// Returns the entry with index `entry`, if it exists and was not discarded.
-    pub fn find_entry(&self, entry: EntryIndex) -> Option<&PlannedEntry> {
-        self.entries.get(match &self.retained_indexes {
-            Some(indexes) => indexes.binary_search(&entry).ok()?,
-            None => entry as usize,
-        })
+        &self.entries[entry as usize]
     }
 
     /// Iterates over the entries and their indexes.
     pub fn list_entries(&self) -> impl Iterator<Item = (EntryIndex, &PlannedEntry)> {
-        let get_index = |position| {
-            self.retained_indexes
-                .as_ref()
-                .map_or(position as EntryIndex, |indexes| indexes[position])
-        };
-        (0..self.entries.len()).map(get_index).zip(&self.entries)
-    }
-
-    pub(super) fn discard_groups(&mut self) {
-        let public = self
-            .list_entries()
-            .filter(|(_, entry)| entry.target.as_group().is_none());
-        let (indexes, entries) = public.map(|(index, entry)| (index, *entry)).unzip();
-        (self.retained_indexes, self.entries) = (Some(indexes), entries);
-        self.group_entries.fill_with(Vec::new);
+        (0..).zip(&self.entries)
     }
 
     /// Returns the public entries of `author`.

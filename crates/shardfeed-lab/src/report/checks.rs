@@ -1,7 +1,13 @@
 //! The checks that need the records of all hosts.
 
-use super::{Check, Record, RejoinReport, Violations};
-use crate::plan::{DELIVERY_DEADLINE_S, Plan};
+use super::{Check, HostRecord, Record, RejoinReport, Violations};
+use crate::plan::{DELIVERY_DEADLINE_S, Intervals, Plan};
+
+/// Lists the hosts of which `run` has no record.
+pub(super) fn list_missing_hosts(run: &HostRecord) -> Vec<usize> {
+    let is_missing = |&index: &usize| run.record.hosts.iter().all(|host| host.index != index);
+    (0..run.host_count).filter(is_missing).collect()
+}
 
 /// Requires every node to be in exactly one record.
 pub(super) fn check_coverage(plan: &Plan, record: &Record, violations: &mut Violations) {
@@ -42,19 +48,25 @@ pub(super) fn check_conditional_entries(plan: &Plan, record: &Record, violations
 }
 
 /// Reports late deliveries. While a rejoin's backlog occupies the links, the deadline counts from
-/// the end of that rejoin.
+/// the end of that rejoin. A period in `external_faults` interrupts every path.
 pub(super) fn check_late_deliveries(
     plan: &Plan,
     record: &Record,
     rejoins: &[RejoinReport],
+    external_faults: &Intervals,
     violations: &mut Violations,
 ) {
+    let backlogs = rejoins
+        .iter()
+        .map(|rejoin| rejoin.at_s..rejoin.at_s.max(rejoin.series.finished_count.len() as f64));
+    let exemptions: Intervals = backlogs.chain(external_faults.iter()).collect();
     for late in &record.late_deliveries {
-        let backlog_ends = rejoins
-            .iter()
-            .filter(|rejoin| rejoin.at_s < late.path_start_s + DELIVERY_DEADLINE_S)
-            .map(|rejoin| rejoin.series.finished_count.len() as f64);
-        let deadline_s = backlog_ends.fold(late.path_start_s, f64::max) + DELIVERY_DEADLINE_S;
+        let mut deadline_s = late.path_start_s + DELIVERY_DEADLINE_S;
+        for period in exemptions.iter() {
+            if period.start < deadline_s {
+                deadline_s = deadline_s.max(period.end + DELIVERY_DEADLINE_S);
+            }
+        }
         if late.arrival_s > deadline_s {
             let (node, entry) = (
                 plan.describe_node(late.node),

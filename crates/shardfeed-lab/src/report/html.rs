@@ -3,7 +3,8 @@
 use maud::{DOCTYPE, Markup, PreEscaped, html};
 use plotters::prelude::*;
 
-use super::{LatencyReport, RejoinReport, Report};
+use super::live::SERIES_STEP_S;
+use super::{LatencyReport, RejoinReport, Report, RoleCounts};
 
 const STYLE: &str = "body { font: 15px/1.5 sans-serif; max-width: 54rem; margin: 2rem auto; padding: 0 1rem }
 table { border-collapse: collapse } th { text-align: left; font-weight: normal } td { text-align: right }
@@ -33,6 +34,7 @@ pub(super) fn render_page(report: &Report) -> anyhow::Result<String> {
             }
             body {
                 h1 { (report.name) }
+                @if let Some(message) = report.describe_invalidity() { p { strong { (message) } } }
                 (render_table(&list_totals(report)))
                 @if !report.violations.is_empty() {
                     h2 { "Violations" }
@@ -41,10 +43,12 @@ pub(super) fn render_page(report: &Report) -> anyhow::Result<String> {
                 @for rejoin in &report.rejoins { (render_rejoin(rejoin)?) }
                 h2 { "Latency" }
                 (render_latencies(report))
+                (render_live_series(&report.live_by_time.live_series)?)
                 h2 { "Bytes by kind and other counters" }
-                @for (role, counters) in &report.counters {
-                    h3 { (format!("{role:?}")) }
-                    table { @for (name, value) in counters { tr { th { (name) } td { (value) } } } }
+                (render_counts(&report.counters))
+                @if !report.warnings.0.is_empty() {
+                    h2 { "Warnings" }
+                    (render_counts(&report.warnings))
                 }
                 h2 { "Scenario" }
                 pre { (toml::to_string(&report.scenario)?) }
@@ -64,6 +68,29 @@ fn format_seconds(seconds: f64) -> String {
 
 fn render_table(rows: &[(&str, String)]) -> Markup {
     html! { table { @for (name, value) in rows { tr { th { (name) } td { (value) } } } } }
+}
+
+fn render_counts(counts: &RoleCounts) -> Markup {
+    html! {
+        @for (role, counts) in &counts.0 {
+            h3 { (format!("{role:?}")) }
+            table { @for (name, count) in counts { tr { th { (name) } td { (count) } } } }
+        }
+    }
+}
+
+fn render_live_series(series: &[LatencyReport]) -> anyhow::Result<Markup> {
+    let list_seconds = |get_value: fn(&LatencyReport) -> f64| {
+        let values = series.iter().map(get_value);
+        values
+            .flat_map(|value| [value; SERIES_STEP_S as usize])
+            .collect()
+    };
+    let lines = [
+        ("p50", list_seconds(|step| step.p50_s)),
+        ("p99", list_seconds(|step| step.p99_s)),
+    ];
+    render_plot("Live latency in seconds, by time of writing", &lines)
 }
 
 fn list_totals(report: &Report) -> Vec<(&'static str, String)> {
@@ -98,6 +125,10 @@ fn render_latencies(report: &Report) -> Markup {
     let rows = [
         ("Live", &report.live),
         ("Live across valleys", &report.live_across_valleys),
+        (
+            "Live outside faults",
+            &report.live_by_time.live_outside_faults,
+        ),
         ("Live during recovery", &report.live_during_recovery),
         ("File fetches", &report.blob_fetches),
     ];

@@ -1,25 +1,31 @@
 //! Joins the records of all hosts into one check and one report.
 
 mod checks;
+mod fault_window;
 mod histogram;
 mod html;
+mod live;
+mod output;
 mod record;
 mod rejoin;
+mod resources;
 mod scaling;
 
-use std::collections::BTreeMap;
-use std::fmt;
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 
-use anyhow::{Context, ensure};
 use serde::Serialize;
 
+pub use self::fault_window::FaultWindow;
 pub use self::histogram::Histogram;
 use self::histogram::{compute_percentile, round_seconds};
+pub use self::live::{EndpointReport, LiveRecord, LiveReport, SlowDeliveryReport};
+pub(crate) use self::output::write_file;
+pub use self::output::{MergeArguments, merge_records, publish_report};
 pub use self::record::*;
 pub use self::rejoin::{RejoinReport, RejoinSeries};
+pub use self::resources::{BackhaulReport, HostReport, HostUsage, Phase, RelayRecord, RelayReport};
 pub use self::scaling::{ScalingArguments, plot_scaling};
-use crate::plan::{LinkClass, Plan, Role};
+use crate::plan::{Intervals, LinkClass, Plan, Role};
 use crate::scenario::{EventKind, Scenario};
 
 /// The options shared by the commands that write a report.
@@ -31,7 +37,14 @@ pub struct ReportOptions {
     /// Write the report, with plots, to this HTML file.
     #[arg(long, value_name = "FILE")]
     pub html: Option<PathBuf>,
-    /// Do not fail on late deliveries, for runs with faults that the scenario does not list.
+    /// Write all live deliveries that took more than 2 s to this JSON file.
+    #[arg(long, value_name = "FILE")]
+    pub slow_deliveries: Option<PathBuf>,
+    /// Declare a fault that the scenario does not list, in seconds of the run or, after @, in Unix
+    /// time. The delivery deadline restarts at its end. May be repeated.
+    #[arg(long = "external-fault", value_name = "[@]START..END")]
+    pub external_faults: Vec<FaultWindow>,
+    /// Do not fail on any late delivery, for runs with faults whose times are unknown.
     #[arg(long)]
     pub allow_late_delivery: bool,
 }
@@ -41,6 +54,12 @@ pub struct ReportOptions {
 pub struct Report {
     /// The scenario's name.
     pub name: String,
+    /// The indexes of the hosts without a record. If there is one, the run is invalid.
+    pub missing_hosts: Vec<usize>,
+    /// The periods declared with `--external-fault`, in seconds of the run.
+    pub external_faults: Vec<[f64; 2]>,
+    /// Whether `--allow-late-delivery` skipped the check of the delivery deadline.
+    pub allows_late_delivery: bool,
     /// The first few violations of each check.
     pub violations: Vec<Violation>,
     /// All violations, listed or not.
@@ -55,6 +74,9 @@ pub struct Report {
     pub live_across_valleys: LatencyReport,
     /// All other deliveries of live entries to devices.
     pub live_during_recovery: LatencyReport,
+    /// Live latency outside the faults and over time.
+    #[serde(flatten)]
+    pub live_by_time: LiveReport,
     /// Fetches of attached files.
     pub blob_fetches: LatencyReport,
     /// Fetches that had not finished when the run stopped. No promise covers them.
@@ -63,12 +85,14 @@ pub struct Report {
     pub new_devices: RefillReport,
     /// Nodes that were wiped or restored.
     pub refills: RefillReport,
-    /// The largest peak resident set of a relay process, the lab's own data included.
+    /// The largest peak resident set of a relay process.
     pub relay_peak_rss_bytes: u64,
     /// The largest resident set of a relay process before its node started.
     pub relay_baseline_rss_bytes: u64,
     /// The largest CPU time of a relay process.
     pub relay_cpu_s: f64,
+    /// The largest CPU time of a worker that shapes and checks a relay.
+    pub relay_worker_cpu_s: f64,
     /// Bytes that all relays received from other relays.
     pub backhaul_bytes: u64,
     /// The growth of the device processes' resident sets to their peak, per device.
@@ -78,7 +102,9 @@ pub struct Report {
     /// Bytes received on all links over the whole run, per device.
     pub device_wire_bytes: u64,
     /// Sums of the nodes' own traffic counters, by role.
-    pub counters: BTreeMap<Role, BTreeMap<String, u64>>,
+    pub counters: RoleCounts,
+    /// The warnings that the nodes logged, which include every rejected link, by role and reason.
+    pub warnings: RoleCounts,
     /// The number of running devices.
     pub device_count: usize,
     /// The number of relays.
@@ -89,6 +115,12 @@ pub struct Report {
     pub set_up_s: f64,
     /// The seconds from time 0 to the audit.
     pub run_s: f64,
+    /// One element per relay.
+    pub relays: Vec<RelayReport>,
+    /// One element per direction of each link between relays.
+    pub backhaul_links: Vec<BackhaulReport>,
+    /// One element per host.
+    pub hosts: Vec<HostReport>,
     /// The scenario, with defaults and overrides applied.
     pub scenario: Scenario,
 }
@@ -162,7 +194,11 @@ fn summarize_refills(plan: &Plan, record: &Record, is_new: bool) -> RefillReport
 
 impl Report {
     /// Runs the checks that span hosts on `run`, which covers all of them, and summarizes it.
-    pub fn build(plan: &Plan, run: &HostRecord, allow_late_delivery: bool) -> Self {
+    pub fn build(plan: &Plan, run: &HostRecord, options: &ReportOptions) -> Self {
+        let windows = options.external_faults.iter();
+        let external_faults: Intervals = windows
+            .map(|window| window.to_run_period(run.start_unix_ms))
+            .collect();
         let record = &run.record;
         let mut violations = record.violations.clone();
         let rejoins: Vec<RejoinReport> = (plan.scenario.events.iter().enumerate())
@@ -173,8 +209,14 @@ impl Report {
             .collect();
         checks::check_coverage(plan, record, &mut violations);
         checks::check_conditional_entries(plan, record, &mut violations);
-        if !allow_late_delivery {
-            checks::check_late_deliveries(plan, record, &rejoins, &mut violations);
+        if !options.allow_late_delivery {
+            checks::check_late_deliveries(
+                plan,
+                record,
+                &rejoins,
+                &external_faults,
+                &mut violations,
+            );
         }
         let list_processes = |role| {
             record
@@ -195,7 +237,16 @@ impl Report {
         let compute_join_p99 = |get_duration: fn(&JoinRecord) -> f64| {
             compute_percentile(record.joins.iter().map(get_duration), 99)
         };
+        let relays = resources::summarize_relays(plan, record);
+        let find_max_bytes =
+            |get_bytes: fn(&RelayReport) -> u64| relays.iter().map(get_bytes).max().unwrap_or(0);
         Self {
+            missing_hosts: checks::list_missing_hosts(run),
+            external_faults: external_faults
+                .iter()
+                .map(|period| [period.start, period.end].map(round_seconds))
+                .collect(),
+            allows_late_delivery: options.allow_late_delivery,
             name: plan.scenario.name.clone(),
             violation_count: violations.listed.len() + violations.omitted_count,
             violations: violations.listed,
@@ -209,19 +260,20 @@ impl Report {
             live: (&record.live).into(),
             live_across_valleys: (&record.live_across_valleys).into(),
             live_during_recovery: (&record.live_during_recovery).into(),
+            live_by_time: live::summarize_live(
+                plan,
+                &record.live_by_time,
+                &external_faults,
+                run.stop_s,
+            ),
             blob_fetches: (&record.blob_fetches).into(),
             unfinished_blob_count: record.unfinished_blob_count,
             new_devices: summarize_refills(plan, record, true),
             refills: summarize_refills(plan, record, false),
-            relay_peak_rss_bytes: list_processes(Role::Relay)
-                .map(|process| process.peak_rss_bytes)
-                .max()
-                .unwrap_or(0),
-            relay_baseline_rss_bytes: list_processes(Role::Relay)
-                .map(|process| process.baseline_rss_bytes)
-                .max()
-                .unwrap_or(0),
-            relay_cpu_s: compute_percentile(
+            relay_peak_rss_bytes: find_max_bytes(|relay| relay.peak_rss_bytes),
+            relay_baseline_rss_bytes: find_max_bytes(|relay| relay.baseline_rss_bytes),
+            relay_cpu_s: compute_percentile(relays.iter().map(|relay| relay.cpu_s), 100),
+            relay_worker_cpu_s: compute_percentile(
                 list_processes(Role::Relay).map(|process| process.cpu_s),
                 100,
             ),
@@ -238,135 +290,16 @@ impl Report {
             ),
             device_wire_bytes: device_bytes.iter().sum::<u64>() / divisor,
             counters: record.counters.clone(),
+            warnings: record.warnings.clone(),
             device_count,
             relay_count: plan.topology.relays.len(),
             checked_entry_count: record.checked_entry_count,
             set_up_s: round_seconds(run.set_up_s),
             run_s: round_seconds(run.stop_s),
+            relays,
+            backhaul_links: resources::summarize_backhaul(plan, record),
+            hosts: resources::summarize_hosts(record),
             scenario: plan.scenario.clone(),
         }
     }
-}
-
-impl fmt::Display for Report {
-    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        for violation in &self.violations {
-            writeln!(formatter, "{violation}")?;
-        }
-        for RejoinReport {
-            device_count,
-            unfinished_count,
-            p50_s,
-            p99_s,
-            max_s,
-            relay_floor_s,
-            ..
-        } in &self.rejoins
-        {
-            writeln!(
-                formatter,
-                "rejoin: {device_count} devices, {unfinished_count} unfinished, p50 {p50_s:.1} \
-                 s, p99 {p99_s:.1} s, max {max_s:.1} s, relay floor {relay_floor_s:.1} s"
-            )?;
-        }
-        if let InviteReport {
-            count: count @ 1..,
-            first_message_p99_s,
-            all_announcements_p99_s,
-            ..
-        } = self.invites
-        {
-            writeln!(
-                formatter,
-                "invites: {count} joins, first message p99 {first_message_p99_s:.2} s, all \
-                 announcements p99 {all_announcements_p99_s:.2} s"
-            )?;
-        }
-        let LatencyReport {
-            count,
-            p50_s,
-            p99_s,
-            ..
-        } = self.live;
-        writeln!(
-            formatter,
-            "live: {count} deliveries, p50 {p50_s:.2} s, p99 {p99_s:.2} s"
-        )?;
-        write!(
-            formatter,
-            "{}: {} entries checked, {} violations",
-            self.name, self.checked_entry_count, self.violation_count
-        )
-    }
-}
-
-/// Builds the report of `run`, writes the files that `options` names and prints a summary. Fails if
-/// there is a violation.
-pub fn publish_report(
-    plan: &Plan,
-    run: &HostRecord,
-    options: &ReportOptions,
-) -> anyhow::Result<()> {
-    let report = Report::build(plan, run, options.allow_late_delivery);
-    println!("{report}");
-    if let Some(path) = &options.html {
-        write_file(path, html::render_page(&report)?.as_bytes())?;
-    }
-    if let Some(path) = &options.report {
-        write_file(
-            path,
-            (serde_json::to_string_pretty(&report)? + "\n").as_bytes(),
-        )?;
-    }
-    ensure!(
-        report.violation_count == 0,
-        "the run has {} violations",
-        report.violation_count
-    );
-    Ok(())
-}
-
-/// The arguments of `shardfeed-lab merge`.
-#[derive(Debug, clap::Args)]
-pub struct MergeArguments {
-    /// The files that the hosts wrote with --record.
-    #[arg(required = true)]
-    pub records: Vec<PathBuf>,
-    /// Where the report goes.
-    #[command(flatten)]
-    pub output: ReportOptions,
-}
-
-/// Joins the records of one multi-host run and publishes its report.
-pub fn merge_records(arguments: &MergeArguments) -> anyhow::Result<()> {
-    let (first_path, other_paths) = arguments
-        .records
-        .split_first()
-        .context("no record was given")?;
-    let mut run = HostRecord::read_file(first_path)?;
-    for path in other_paths {
-        let host = HostRecord::read_file(path)?;
-        ensure!(
-            (&host.scenario, host.start_unix_ms) == (&run.scenario, run.start_unix_ms),
-            "{} and {} are records of different runs",
-            first_path.display(),
-            path.display()
-        );
-        run.set_up_s = run.set_up_s.max(host.set_up_s);
-        run.stop_s = run.stop_s.max(host.stop_s);
-        run.record.merge(host.record);
-    }
-    publish_report(
-        &Plan::generate(Scenario::parse(&run.scenario, &[])?)?,
-        &run,
-        &arguments.output,
-    )
-}
-
-/// Writes `bytes` to `path`, creating its parent directories.
-pub(crate) fn write_file(path: &Path, bytes: &[u8]) -> anyhow::Result<()> {
-    path.parent()
-        .map_or(Ok(()), std::fs::create_dir_all)
-        .and_then(|()| std::fs::write(path, bytes))
-        .with_context(|| format!("cannot write {}", path.display()))
 }

@@ -9,10 +9,10 @@ use anyhow::Context;
 use serde::{Deserialize, Serialize};
 use shardfeed_core::codec::{decode_value, encode_value};
 
-use super::Histogram;
+use super::{Histogram, HostUsage, LiveRecord, RelayRecord};
 use crate::plan::{EntryIndex, LinkClass, NodeIndex, Role};
 
-const FILE_HEADER: &[u8] = b"shardfeed-lab record 1\n";
+const FILE_HEADER: &[u8] = b"shardfeed-lab record 2\n";
 /// Further violations of one check are counted but not listed.
 const MAX_LISTED_VIOLATIONS: usize = 20;
 
@@ -127,7 +127,7 @@ pub struct LateDelivery {
     pub arrival_s: f64,
 }
 
-/// The resources that one process used until its nodes were audited.
+/// The resources that one worker used until its nodes were audited.
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub struct ProcessRecord {
     /// The nodes of the process.
@@ -153,12 +153,35 @@ pub enum Receiver {
     Other,
 }
 
+/// Named counts, summed over the nodes of each role.
+#[derive(Debug, Clone, Default, Serialize, Deserialize)]
+pub struct RoleCounts(pub BTreeMap<Role, BTreeMap<String, u64>>);
+
+impl RoleCounts {
+    /// Adds `counts` to those of `role`.
+    pub fn add_counts(&mut self, role: Role, counts: impl IntoIterator<Item = (String, u64)>) {
+        for (name, count) in counts {
+            *self.0.entry(role).or_default().entry(name).or_default() += count;
+        }
+    }
+
+    fn merge(&mut self, other: Self) {
+        for (role, counts) in other.0 {
+            self.add_counts(role, counts);
+        }
+    }
+}
+
 /// The measurements of a node, a process, a host or a whole run.
 #[derive(Debug, Clone, Default, Serialize, Deserialize)]
 pub struct Record {
     /// Failed checks.
     pub violations: Violations,
-    /// One element per process.
+    /// One element per host.
+    pub hosts: Vec<HostUsage>,
+    /// The process of each relay.
+    pub relays: BTreeMap<NodeIndex, RelayRecord>,
+    /// One element per worker.
     pub processes: Vec<ProcessRecord>,
     /// One element per rejoining device.
     pub catch_ups: Vec<CatchUpRecord>,
@@ -175,11 +198,13 @@ pub struct Record {
     pub live_across_valleys: Histogram,
     /// Live latency of all other deliveries.
     pub live_during_recovery: Histogram,
+    /// Live latency by the time of the write.
+    pub live_by_time: LiveRecord,
     /// The time to fetch and verify an attached file.
     pub blob_fetches: Histogram,
     /// Fetches that had not finished when the run stopped.
     pub unfinished_blob_count: u64,
-    /// Per node, the late delivery that arrived last.
+    /// Late deliveries, without those whose wait lies within another's on the same node.
     pub late_deliveries: Vec<LateDelivery>,
     /// Conditional entries that a subscriber shows, each with the subscriber's final component.
     pub conditional_held: BTreeSet<(EntryIndex, NodeIndex)>,
@@ -188,7 +213,11 @@ pub struct Record {
     /// TCP payload bytes received in each second.
     pub received_bytes: BTreeMap<(Receiver, LinkClass), Vec<u64>>,
     /// Sums of the nodes' own traffic counters, by role.
-    pub counters: BTreeMap<Role, BTreeMap<String, u64>>,
+    pub counters: RoleCounts,
+    /// The warnings that the nodes logged.
+    pub warnings: RoleCounts,
+    /// The part of `received_bytes` between relays, by sender and receiver.
+    pub backhaul_bytes: BTreeMap<(NodeIndex, NodeIndex), Vec<u64>>,
     /// Entries that the final audit compared with the generator.
     pub checked_entry_count: u64,
 }
@@ -200,6 +229,10 @@ impl Record {
         for violation in other.violations.listed {
             self.violations.add(violation.check, violation.message);
         }
+        self.hosts.extend(other.hosts);
+        self.relays.extend(other.relays);
+        self.live_by_time.merge(other.live_by_time);
+        self.backhaul_bytes.extend(other.backhaul_bytes);
         self.processes.extend(other.processes);
         self.catch_ups.extend(other.catch_ups);
         for (entry, time_ms) in other.upload_times_ms {
@@ -218,22 +251,23 @@ impl Record {
         for (key, series) in other.received_bytes {
             add_series(self.received_bytes.entry(key).or_default(), 0, &series);
         }
-        for (role, counters) in other.counters {
-            counters
-                .into_iter()
-                .for_each(|(name, value)| self.add_counter(role, name, value));
-        }
+        self.counters.merge(other.counters);
+        self.warnings.merge(other.warnings);
         self.checked_entry_count += other.checked_entry_count;
     }
 
-    /// Adds `value` to the counter `name` of `role`.
-    pub fn add_counter(&mut self, role: Role, name: String, value: u64) {
-        *self
-            .counters
-            .entry(role)
-            .or_default()
-            .entry(name)
-            .or_default() += value;
+    /// Counts `byte_count` bytes on the backhaul `link`, a sender and a receiver, in `second`.
+    pub fn add_backhaul_bytes(
+        &mut self,
+        link: (NodeIndex, NodeIndex),
+        second: usize,
+        byte_count: u64,
+    ) {
+        add_series(
+            self.backhaul_bytes.entry(link).or_default(),
+            second,
+            &[byte_count],
+        );
     }
 
     /// Notes that a subscriber stored the backlog entry `entry` at `time_ms`.
@@ -273,7 +307,7 @@ impl Record {
     }
 }
 
-fn add_series(total: &mut Vec<u64>, offset: usize, series: &[u64]) {
+pub(super) fn add_series(total: &mut Vec<u64>, offset: usize, series: &[u64]) {
     total.resize(total.len().max(offset + series.len()), 0);
     total[offset..]
         .iter_mut()
@@ -286,6 +320,8 @@ fn add_series(total: &mut Vec<u64>, offset: usize, series: &[u64]) {
 pub struct HostRecord {
     /// The scenario, with overrides applied, as TOML.
     pub scenario: String,
+    /// The number of hosts in the run.
+    pub host_count: usize,
     /// Time 0, which identifies the run.
     pub start_unix_ms: u64,
     /// The seconds from the start of the command to time 0.
@@ -309,7 +345,7 @@ impl HostRecord {
             anyhow::Ok(decode_value(
                 bytes
                     .strip_prefix(FILE_HEADER)
-                    .context("not a record of format version 1")?,
+                    .context("not a record of format version 2")?,
             )?)
         };
         read().with_context(|| format!("cannot read record {}", path.display()))

@@ -1,6 +1,7 @@
 //! `shardfeed-lab run`: prepares this host's stores, starts its worker processes and collects
 //! their records.
 
+mod host_meter;
 mod hosts;
 mod placement;
 pub(crate) mod process;
@@ -14,15 +15,16 @@ use anyhow::{Context, bail, ensure};
 use shardfeed_core::Hash;
 use tokio_util::sync::CancellationToken;
 
+use self::host_meter::HostMeter;
 pub use self::hosts::HostOptions;
 use self::hosts::{Exchange, Hosts};
-use self::placement::{Placement, place_nodes};
+use self::placement::{Placement, count_dedicated_hosts, place_nodes};
 use self::process::{WorkerConfig, WorkerInput, WorkerProcess};
 use self::timeline::{Progress, Stage, StageRules, Timeline, read_unix_ms};
 use crate::corpus::{Corpus, Layer};
 use crate::plan::{NodeIndex, Plan};
 use crate::progress_bar::ProgressBar;
-use crate::report::{HostRecord, Record, ReportOptions, publish_report};
+use crate::report::{HostRecord, Phase, Record, ReportOptions, publish_report};
 use crate::scenario::Scenario;
 
 /// The interval at which progress is collected, on one host and on several.
@@ -64,7 +66,8 @@ pub struct RunArguments {
 }
 
 /// Runs this host's part of a scenario. Worker processes are started from the current executable,
-/// whose `worker` subcommand must call [`run_worker`](crate::worker::run_worker).
+/// whose `worker` subcommand must call [`run_worker`](crate::worker::run_worker), and whose `relay`
+/// subcommand must call [`run_relay`](crate::relay::run_relay).
 pub fn run_scenario(arguments: &RunArguments) -> anyhow::Result<()> {
     let command_start_ms = read_unix_ms();
     let plan = Arc::new(generate_plan(arguments)?);
@@ -80,7 +83,7 @@ pub fn run_scenario(arguments: &RunArguments) -> anyhow::Result<()> {
         .build()?;
     let result = runtime.block_on(async {
         let run = async {
-            HostRun::prepare(plan.clone(), arguments, data_directory)
+            HostRun::prepare(plan.clone(), arguments, data_directory, command_start_ms)
                 .await?
                 .execute(command_start_ms)
                 .await
@@ -117,7 +120,11 @@ fn generate_plan(arguments: &RunArguments) -> anyhow::Result<Plan> {
     };
     let population = &scenario.population;
     let relay_count = (population.valleys * scenario.topology.relays_per_valley) as usize;
-    let log_count = relay_count.div_ceil(relay_host_count)
+    let dedicated_count =
+        count_dedicated_hosts(scenario.topology.relays_per_valley as usize, *relay_hosts);
+    let log_count = (relay_count - dedicated_count)
+        .div_ceil(relay_host_count - dedicated_count)
+        .max(dedicated_count.min(1))
         * population.members as usize
         * population.public_logs_per_member as usize;
     scenario
@@ -143,6 +150,7 @@ struct HostRun<'a> {
     hosts: Hosts,
     placements: Vec<Placement>,
     exchange: Arc<Exchange>,
+    meter: HostMeter,
 }
 
 impl<'a> HostRun<'a> {
@@ -150,18 +158,16 @@ impl<'a> HostRun<'a> {
         plan: Arc<Plan>,
         arguments: &'a RunArguments,
         data_directory: &'a Path,
+        command_start_ms: u64,
     ) -> anyhow::Result<Self> {
         let hosts = Hosts::resolve(&arguments.host)?;
-        let placements = place_nodes(
-            &plan.topology,
-            hosts.count_hosts(),
-            arguments.host.relay_hosts,
-        )?;
+        let placements = place_nodes(&plan, hosts.count_hosts(), arguments.host.relay_hosts)?;
         let scenario = toml::to_string(&plan.scenario)?;
         let run_id =
             blake3::hash(format!("{scenario}{placements:?}{}", arguments.no_warm_up).as_bytes());
         let exchange = Exchange::start(&hosts, Hash(run_id.into())).await?;
         let run = Self {
+            meter: HostMeter::new(hosts.index, command_start_ms),
             plan,
             scenario,
             arguments,
@@ -174,12 +180,8 @@ impl<'a> HostRun<'a> {
             .and_then(|()| data_directory.read_dir())
             .with_context(|| format!("cannot use --data-dir {}", data_directory.display()))?;
         if arguments.host.resume {
-            let has_only_relays = run
-                .list_local_nodes()
-                .iter()
-                .all(|node| run.plan.topology.relays.contains(node));
             ensure!(
-                has_only_relays && run.hosts.index != 0,
+                run.is_resumable(),
                 "--resume needs a host that runs only relays; see --relay-hosts"
             );
         } else {
@@ -204,6 +206,11 @@ impl<'a> HostRun<'a> {
             .collect()
     }
 
+    fn is_resumable(&self) -> bool {
+        let mut nodes = self.list_local_nodes().into_iter();
+        self.hosts.index != 0 && nodes.all(|node| self.plan.topology.relays.contains(&node))
+    }
+
     fn get_tick(&self) -> Duration {
         if self.hosts.count_hosts() > 1 {
             MULTI_HOST_TICK
@@ -212,17 +219,22 @@ impl<'a> HostRun<'a> {
         }
     }
 
-    async fn execute(self, command_start_ms: u64) -> anyhow::Result<HostRecord> {
+    async fn execute(mut self, command_start_ms: u64) -> anyhow::Result<HostRecord> {
         if !self.arguments.host.resume {
             self.prepare_stores().await?;
         }
-        let (timeline, record) = self.run_stage(Stage::Measurement).await?;
+        let (timeline, mut record) = self.run_stage(Stage::Measurement).await?;
+        self.meter.finish_phase(Phase::Audit);
+        let audit_duration = Duration::from_secs_f64(self.meter.usage.phases_s[&Phase::Audit]);
+        record.hosts.push(self.meter.usage);
         if self.hosts.index == 0 && self.hosts.count_hosts() > 1 {
             // Other hosts learn the stop time from replies to their progress.
-            tokio::time::sleep(MULTI_HOST_TICK * NOTICE_TICKS).await;
+            tokio::time::sleep((MULTI_HOST_TICK * NOTICE_TICKS).saturating_sub(audit_duration))
+                .await;
         }
         Ok(HostRecord {
             scenario: self.scenario,
+            host_count: self.hosts.count_hosts(),
             start_unix_ms: timeline.start_unix_ms.unwrap_or_default(),
             set_up_s: -timeline
                 .compute_elapsed_s(command_start_ms)
@@ -233,7 +245,7 @@ impl<'a> HostRun<'a> {
     }
 
     /// Loads the history, lets the nodes meet their peers, and then loads the backlog.
-    async fn prepare_stores(&self) -> anyhow::Result<()> {
+    async fn prepare_stores(&mut self) -> anyhow::Result<()> {
         let (plan, nodes) = (self.plan.clone(), self.list_local_nodes());
         let cancellation = CancellationToken::new();
         let _guard = cancellation.clone().drop_guard();
@@ -241,13 +253,17 @@ impl<'a> HostRun<'a> {
             tokio::task::spawn_blocking(move || Corpus::sign_records(plan, nodes, cancellation))
                 .await??;
         let corpus = self.load_layer(corpus, Layer::History).await?;
+        self.meter.finish_phase(Phase::History);
         if !self.arguments.no_warm_up {
             let (_, record) = self.run_stage(Stage::WarmUp).await?;
             if let Some(violation) = record.violations.listed.first() {
                 bail!("the warm-up failed: {}", violation.message);
             }
+            self.meter.finish_phase(Phase::WarmUp);
         }
-        self.load_layer(corpus, Layer::Backlog).await.map(drop)
+        self.load_layer(corpus, Layer::Backlog).await?;
+        self.meter.finish_phase(Phase::Backlog);
+        Ok(())
     }
 
     async fn load_layer(&self, corpus: Corpus, layer: Layer) -> anyhow::Result<Corpus> {
@@ -258,7 +274,7 @@ impl<'a> HostRun<'a> {
         .await?
     }
 
-    async fn run_stage(&self, stage: Stage) -> anyhow::Result<(Timeline, Record)> {
+    async fn run_stage(&mut self, stage: Stage) -> anyhow::Result<(Timeline, Record)> {
         let mut workers = Vec::new();
         for placement in self.list_local_placements() {
             workers.push(
@@ -270,12 +286,16 @@ impl<'a> HostRun<'a> {
                     listen_address: self
                         .hosts
                         .get_listen_address(self.hosts.get_process_address(placement)),
+                    is_resumable: self.is_resumable(),
                     is_resumed: self.arguments.host.resume,
                 })
                 .await?,
             );
         }
         let timeline = self.follow_timeline(stage, &mut workers).await?;
+        if stage == Stage::Measurement {
+            self.meter.finish_phase(Phase::Measurement);
+        }
         let mut record = Record::default();
         for worker in workers {
             record.merge(worker.collect_record().await?);
@@ -286,7 +306,7 @@ impl<'a> HostRun<'a> {
     /// Passes progress from `workers` to the exchange, and the timeline back, until the stage
     /// stops.
     async fn follow_timeline(
-        &self,
+        &mut self,
         stage: Stage,
         workers: &mut [WorkerProcess],
     ) -> anyhow::Result<Timeline> {
@@ -326,6 +346,12 @@ impl<'a> HostRun<'a> {
                 bar.set_state(total.ready_count.into(), "nodes started".into());
                 continue;
             };
+            if stage == Stage::Measurement {
+                self.meter.sample_cpu(now_s);
+                if let (None, Some(start_ms)) = (previous.start_unix_ms, timeline.start_unix_ms) {
+                    println!("time 0 is Unix time {:.3}", start_ms as f64 / 1000.0);
+                }
+            }
             bar.set_state(
                 total.idle_count.into(),
                 format!(

@@ -6,6 +6,7 @@ use std::path::PathBuf;
 use std::process::Stdio;
 
 use anyhow::{Context, bail, ensure};
+use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use shardfeed_core::codec::decode_value;
 use tokio::io::{AsyncBufReadExt, AsyncWriteExt, BufReader};
@@ -25,6 +26,8 @@ pub(crate) struct WorkerConfig {
     pub(crate) nodes: Range<NodeIndex>,
     pub(crate) data_directory: PathBuf,
     pub(crate) listen_address: SocketAddr,
+    /// Whether the host can be restarted with `--resume`.
+    pub(crate) is_resumable: bool,
     /// Whether the run began before this process.
     pub(crate) is_resumed: bool,
 }
@@ -35,6 +38,14 @@ impl WorkerConfig {
         self.data_directory
             .join(format!("process-{}.record", self.nodes.start))
     }
+}
+
+/// Reads the first input line of this process.
+pub(crate) fn read_config_line<T: DeserializeOwned>() -> anyhow::Result<T> {
+    let line = std::io::stdin().lines().next();
+    Ok(serde_json::from_str(&line.context(
+        "expected a configuration on standard input",
+    )??)?)
 }
 
 /// A further input line. The worker exits when its input ends.

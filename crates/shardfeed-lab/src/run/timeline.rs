@@ -29,6 +29,8 @@ pub(crate) enum Stage {
 pub(crate) struct Progress {
     /// Nodes that have started and wait for time 0 or have passed it.
     pub(crate) ready_count: u32,
+    /// Nodes that are in no rejoin or have finished its download.
+    pub(crate) caught_up_count: u32,
     /// Nodes whose catch-ups, joins and refills are over; in the warm-up, nodes in sync.
     pub(crate) idle_count: u32,
     /// Nodes that show everything that was written before the end of the traffic.
@@ -41,6 +43,7 @@ impl Sum for Progress {
     fn sum<I: Iterator<Item = Self>>(parts: I) -> Self {
         parts.fold(Self::default(), |total, part| Self {
             ready_count: total.ready_count.saturating_add(part.ready_count),
+            caught_up_count: total.caught_up_count.saturating_add(part.caught_up_count),
             idle_count: total.idle_count.saturating_add(part.idle_count),
             settled_count: total.settled_count.saturating_add(part.settled_count),
             missing_entry_count: total
@@ -55,6 +58,8 @@ impl Sum for Progress {
 pub(crate) struct Timeline {
     /// Time 0.
     pub(crate) start_unix_ms: Option<u64>,
+    /// Whether every rejoin is over.
+    pub(crate) is_catch_up_over: bool,
     /// Entries planned for this time or later are not written.
     pub(crate) traffic_end_s: Option<f64>,
     /// The time of the audit.
@@ -104,6 +109,7 @@ impl Timeline {
     /// Takes over the times that `other` has set.
     pub(super) fn adopt(&mut self, other: Self) {
         self.start_unix_ms = other.start_unix_ms.or(self.start_unix_ms);
+        self.is_catch_up_over |= other.is_catch_up_over;
         self.traffic_end_s = other.traffic_end_s.or(self.traffic_end_s);
         self.stop_s = other.stop_s.or(self.stop_s);
     }
@@ -122,6 +128,7 @@ impl Timeline {
                 .then_some(unix_ms + (rules.notice_s * 1000.0) as u64);
             return;
         };
+        self.is_catch_up_over |= total.caught_up_count >= rules.node_count;
         let is_idle = total.idle_count >= rules.node_count;
         let is_over = match (stage, self.traffic_end_s) {
             (Stage::WarmUp, _) => {
@@ -184,7 +191,7 @@ mod tests {
             Timeline {
                 start_unix_ms: Some(1000),
                 traffic_end_s: Some(30.0),
-                stop_s: None
+                ..Timeline::default()
             }
         );
         total.settled_count = 2;

@@ -130,6 +130,19 @@ pub enum EventKind {
 }
 
 impl Event {
+    /// Whether the event interrupts running nodes or links.
+    pub fn is_fault(&self) -> bool {
+        matches!(
+            self.kind,
+            EventKind::Partition { .. }
+                | EventKind::Flap { .. }
+                | EventKind::Pause { .. }
+                | EventKind::Crash { .. }
+                | EventKind::Wipe { .. }
+                | EventKind::RestoreBackup { .. }
+        )
+    }
+
     /// Returns the time at which the event's last scheduled change happens.
     pub fn get_end_s(&self) -> f64 {
         match self.kind {

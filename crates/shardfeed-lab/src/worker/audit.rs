@@ -2,16 +2,17 @@
 
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 
-use shardfeed_core::replica::TopicChange;
-use shardfeed_core::tree::KEYRING_PURPOSE;
+use anyhow::Result;
+use parking_lot::Mutex;
 use shardfeed_core::{BlobId, LogId, Topic};
-use shardfeed_node::app::feed::{Entry, EntryOrder, EntryQuery, MAX_PAGE_LIMIT, PageRequest};
-use shardfeed_node::{App, Result};
-use shardfeed_store::LogKind;
 
 use super::Worker;
+use crate::node_view::{LogRange, NodeView, ShownEntry};
 use crate::plan::{Delivery, EntryIndex, MemberIndex, NodeIndex, Target, format_purpose};
 use crate::report::Check;
+
+/// The number of logs in one query, which bounds the time and memory that it takes on a relay.
+const LOGS_PER_QUERY: usize = 1024;
 
 /// Committed entries that have not been read back yet.
 #[derive(Debug, Default)]
@@ -24,21 +25,26 @@ pub(super) struct Commits {
 type Commit = (u64, Option<f64>);
 
 impl Commits {
-    /// Notes that `changes` became durable at `time_s`.
-    pub(super) fn add_changes(&mut self, changes: &[TopicChange], time_s: f64) {
-        for (topic, change) in changes
-            .iter()
-            .flat_map(|changes| changes.heads.iter().map(|change| (changes.topic, change)))
-        {
-            let previous_sequence = change.previous_sequence.unwrap_or(0);
-            if change.head.sequence > previous_sequence {
-                let (_, commits) = self
-                    .logs
-                    .entry((topic, change.head.log_id))
-                    .or_insert((previous_sequence, Vec::with_capacity(1)));
-                commits.push((change.head.sequence, Some(time_s)));
-            }
+    /// Notes that `ranges` became durable at `time_s`.
+    pub(super) fn add_ranges(&mut self, ranges: impl IntoIterator<Item = LogRange>, time_s: f64) {
+        for range in ranges {
+            self.get_log(&range)
+                .1
+                .push((range.last_sequence, Some(time_s)));
         }
+    }
+
+    /// Puts `range`, which was read but is hidden, before the commits that were added since.
+    fn restore_hidden_range(&mut self, range: LogRange) {
+        let (previous_sequence, commits) = self.get_log(&range);
+        *previous_sequence = range.previous_sequence;
+        commits.insert(0, (range.last_sequence, None));
+    }
+
+    fn get_log(&mut self, range: &LogRange) -> &mut (u64, Vec<Commit>) {
+        self.logs
+            .entry((range.topic, range.log_id))
+            .or_insert_with(|| (range.previous_sequence, Vec::with_capacity(1)))
     }
 
     /// Makes the next read of each pending log start at its first entry.
@@ -70,44 +76,25 @@ pub(super) struct Arrival {
     pub(super) time_s: f64,
 }
 
-/// Calls `read_page` with each page request until it returns no further cursor.
-pub(super) fn read_pages(
-    page_length: usize,
-    mut read_page: impl FnMut(&PageRequest) -> Result<Option<String>>,
-) -> Result<()> {
-    let mut page = PageRequest {
-        limit: Some(page_length.clamp(1, MAX_PAGE_LIMIT)),
-        after: None,
-    };
-    loop {
-        page.after = read_page(&page)?;
-        if page.after.is_none() {
-            return Ok(());
-        }
-    }
-}
-
 /// Read access to one node for the length of a call.
 pub(super) struct Auditor<'a> {
     pub(super) worker: &'a Worker,
     pub(super) node: NodeIndex,
-    pub(super) app: &'a mut App,
+    pub(super) view: &'a mut dyn NodeView,
 }
 
 impl Auditor<'_> {
     /// Returns the planned entry that equals `entry` in content, author and target, and its file.
-    fn identify_entry(&self, entry: &Entry) -> Option<(EntryIndex, Option<BlobId>)> {
+    fn identify_entry(&self, entry: &ShownEntry) -> Option<(EntryIndex, Option<BlobId>)> {
         let Worker { plan, author, .. } = self.worker;
-        let identified = plan
-            .identify_content(entry.content.get())
-            .filter(|&(index, _)| {
-                let planned = plan.traffic.get_entry(index);
-                entry.author == author.get_user_id(planned.author)
-                    && match planned.target {
-                        Target::Public(purpose) => entry.purpose == Some(format_purpose(purpose)),
-                        Target::Group(group) => entry.group_id == Some(author.get_group(group).id),
-                    }
-            });
+        let identified = plan.identify_content(&entry.content).filter(|&(index, _)| {
+            let planned = plan.traffic.get_entry(index);
+            entry.author == author.get_user_id(planned.author)
+                && match planned.target {
+                    Target::Public(purpose) => entry.purpose == Some(format_purpose(purpose)),
+                    Target::Group(group) => entry.group_id == Some(author.get_group(group).id),
+                }
+        });
         if identified.is_none() {
             self.worker.add_violation(
                 Check::Integrity,
@@ -123,92 +110,90 @@ impl Auditor<'_> {
 
     /// Returns the entries of `commits` that are shown, each with its arrival time. Entries that
     /// are still hidden stay in `commits`.
-    pub(super) fn read_commits(&mut self, commits: &mut Commits) -> Result<Vec<Arrival>> {
-        let (now_s, mut arrivals) = (self.worker.clock.read_time_s(), Vec::new());
-        for ((topic, log_id), (previous_sequence, log_commits)) in std::mem::take(&mut commits.logs)
-        {
-            let last_sequence = log_commits.last().map_or(0, |commit| commit.0);
-            let (author, group_id) = match topic {
-                Topic::User(user_id) => (Some(user_id), None),
-                Topic::Group(group_id) => (None, Some(group_id)),
-                _ => continue,
-            };
-            let query = EntryQuery {
-                author,
-                group_id,
-                log_id: Some(log_id),
-                order: EntryOrder::Newest,
-                ..EntryQuery::default()
-            };
-            let mut shown_sequence = previous_sequence;
-            read_pages(
-                last_sequence.saturating_sub(previous_sequence) as usize,
-                |page| {
-                    let list = self.app.list_entries(&query, page)?;
-                    for entry in list
-                        .entries
+    pub(super) fn read_commits(&mut self, commits: &Mutex<Commits>) -> Result<Vec<Arrival>> {
+        let logs: Vec<_> = std::mem::take(&mut commits.lock().logs)
+            .into_iter()
+            .collect();
+        let mut arrivals = Vec::new();
+        for logs in logs.chunks(LOGS_PER_QUERY) {
+            let ranges =
+                logs.iter()
+                    .map(
+                        |&((topic, log_id), (previous_sequence, ref log_commits))| LogRange {
+                            topic,
+                            log_id,
+                            previous_sequence,
+                            last_sequence: log_commits.last().map_or(0, |commit| commit.0),
+                        },
+                    );
+            let ranges: Vec<LogRange> = ranges.collect();
+            let tails = self.view.read_log_tails(&ranges)?;
+            let now_s = self.worker.clock.read_time_s();
+            for ((range, tail), (_, (_, log_commits))) in ranges.into_iter().zip(tails).zip(logs) {
+                for entry in &tail.entries {
+                    let commit = log_commits
                         .iter()
-                        .filter(|entry| entry.sequence > previous_sequence)
-                    {
-                        shown_sequence = shown_sequence.max(entry.sequence);
-                        let commit = log_commits
-                            .iter()
-                            .find(|(sequence, _)| *sequence >= entry.sequence);
-                        let time_s = commit.and_then(|commit| commit.1).unwrap_or(now_s);
-                        arrivals.extend(self.identify_entry(entry).map(|(entry, blob_id)| {
-                            Arrival {
-                                entry,
-                                blob_id,
-                                time_s,
-                            }
-                        }));
-                    }
-                    Ok(list.next.filter(|_| {
-                        list.entries
-                            .last()
-                            .is_some_and(|entry| entry.sequence > previous_sequence + 1)
-                    }))
-                },
-            )?;
-            if shown_sequence < last_sequence && self.is_generated_log(topic, log_id)? {
-                commits.logs.insert(
-                    (topic, log_id),
-                    (shown_sequence, vec![(last_sequence, None)]),
-                );
+                        .find(|(sequence, _)| *sequence >= entry.sequence);
+                    let time_s = commit.and_then(|commit| commit.1).unwrap_or(now_s);
+                    arrivals.extend(self.identify_entry(entry).map(|(entry, blob_id)| Arrival {
+                        entry,
+                        blob_id,
+                        time_s,
+                    }));
+                }
+                // The node also has groups that the plan lacks, such as that of its user's devices.
+                if tail.is_incomplete
+                    && (range.topic.is_public() || self.list_group_topics().contains(&range.topic))
+                {
+                    commits.lock().restore_hidden_range(LogRange {
+                        previous_sequence: tail.get_last_sequence(&range),
+                        ..range
+                    });
+                }
             }
         }
         Ok(arrivals)
     }
 
-    /// Whether the log can hold generated entries, unlike a metafeed or one of the node's own logs.
-    fn is_generated_log(&mut self, topic: Topic, log_id: LogId) -> Result<bool> {
-        let Some(log) = self.app.get_store().get_log(&topic, &log_id)? else {
-            return Ok(false);
-        };
-        let is_planned_group =
-            |group| Topic::Group(self.worker.author.get_group(group).id) == topic;
-        Ok(match log.kind {
-            LogKind::Public => log
-                .scope
-                .as_purpose()
-                .is_some_and(|purpose| purpose != KEYRING_PURPOSE),
-            LogKind::Group => self
-                .worker
-                .plan
-                .list_subscribed_groups(self.node)
-                .into_iter()
-                .any(is_planned_group),
-            _ => false,
-        })
+    /// Checks that nothing is left in `commits` after [`Self::read_commits`]. Only a fork hides an
+    /// entry on a relay.
+    pub(super) fn check_relay_commits(&self, commits: &Commits) {
+        let Worker { plan, author, .. } = self.worker;
+        for (&(topic, log_id), (sequence, _)) in &commits.logs {
+            let mut forks = plan.operations.forks.iter();
+            if forks.all(|fork| Topic::User(author.get_user_id(fork.author)) != topic) {
+                self.worker.add_violation(
+                    Check::Durability,
+                    self.node,
+                    format_args!(
+                        "lost committed entries of log {log_id} after sequence {sequence}"
+                    ),
+                );
+            }
+        }
+    }
+
+    /// Lists the topics of the planned groups of which the node is a member at any time.
+    fn list_group_topics(&self) -> Vec<Topic> {
+        let groups = self
+            .worker
+            .plan
+            .list_subscribed_groups(self.node)
+            .into_iter();
+        groups
+            .map(|group| Topic::Group(self.worker.author.get_group(group).id))
+            .collect()
     }
 
     /// Returns every entry that the node shows, sorted. Checks that each log is a gapless prefix in
     /// the order of writing, and that no entry appears twice.
     pub(super) fn read_all_entries(&mut self) -> Result<Vec<EntryIndex>> {
         let (mut shown, mut heads) = (Vec::new(), HashMap::<LogId, (u64, EntryIndex)>::new());
-        read_pages(MAX_PAGE_LIMIT, |page| {
-            let list = self.app.list_entries(&EntryQuery::default(), page)?;
-            for entry in &list.entries {
+        let mut next_page = Some(None);
+        while let Some(after) = next_page {
+            let (entries, cursor) = self.view.read_entry_page(after)?;
+            next_page = cursor.map(Some);
+            for entry in &entries {
                 let Some((index, _)) = self.identify_entry(entry) else {
                     continue;
                 };
@@ -226,8 +211,7 @@ impl Auditor<'_> {
                 }
                 shown.push(index);
             }
-            Ok(list.next)
-        })?;
+        }
         shown.sort_unstable();
         if let Some(pair) = shown.windows(2).find(|pair| pair[0] == pair[1]) {
             self.worker.add_violation(
@@ -244,25 +228,17 @@ impl Auditor<'_> {
     pub(super) fn read_forks(&mut self) -> Result<BTreeSet<MemberIndex>> {
         let Worker { plan, author, .. } = self.worker;
         let mut authors = BTreeSet::new();
-        read_pages(MAX_PAGE_LIMIT, |page| {
-            let list = self.app.list_forks(page)?;
-            for fork in list.forks {
-                match plan
-                    .operations
-                    .forks
-                    .iter()
-                    .find(|planned| author.get_user_id(planned.author) == fork.author)
-                {
-                    Some(planned) => drop(authors.insert(planned.author)),
-                    None => self.worker.add_violation(
-                        Check::Integrity,
-                        self.node,
-                        format_args!("flags a fork of log {} that no event caused", fork.log_id),
-                    ),
-                }
+        for (user_id, log_id) in self.view.list_forked_logs()? {
+            let mut forks = plan.operations.forks.iter();
+            match forks.find(|planned| author.get_user_id(planned.author) == user_id) {
+                Some(planned) => drop(authors.insert(planned.author)),
+                None => self.worker.add_violation(
+                    Check::Integrity,
+                    self.node,
+                    format_args!("flags a fork of log {log_id} that no event caused"),
+                ),
             }
-            Ok(list.next)
-        })?;
+        }
         Ok(authors)
     }
 
@@ -296,28 +272,13 @@ impl Auditor<'_> {
 
     /// Checks that the store, below the API, has no private topic of other users.
     pub(super) fn check_stored_topics(&mut self) -> Result<()> {
-        let Worker { plan, author, .. } = self.worker;
-        let groups = plan
-            .list_subscribed_groups(self.node)
-            .into_iter()
-            .map(|group| author.get_group(group).id);
-        let allowed: BTreeSet<Topic> = groups.map(Topic::Group).collect();
-        let user_id = self.app.get_user_id();
-        let store = self.app.get_store();
-        for (topic, _) in store.read_changed_topics(0)? {
-            if !topic.is_public()
-                && !allowed.contains(&topic)
-                && store
-                    .list_topic_logs(&topic)?
-                    .iter()
-                    .any(|log| log.author != user_id)
-            {
-                self.worker.add_violation(
-                    Check::Privacy,
-                    self.node,
-                    format_args!("stores {topic:?} without being a member"),
-                );
-            }
+        let allowed = self.list_group_topics();
+        for topic in self.view.list_foreign_topics(&allowed)? {
+            self.worker.add_violation(
+                Check::Privacy,
+                self.node,
+                format_args!("stores {topic:?} without being a member"),
+            );
         }
         Ok(())
     }

@@ -33,6 +33,11 @@ impl RunClock {
             })
     }
 
+    /// Returns the scenario's time at the recent system time `unix_ms`.
+    pub(super) fn convert_unix_ms(&self, unix_ms: u64) -> f64 {
+        self.read_time_s() - read_unix_ms().saturating_sub(unix_ms) as f64 / 1000.0
+    }
+
     /// Converts the finite or past `time_s`. Time 0 must be known.
     pub(super) fn to_instant(&self, time_s: f64) -> Instant {
         let (instant, reference_s) = self.reference.get().expect("nodes wait for time 0");
@@ -44,6 +49,10 @@ impl RunClock {
             .borrow()
             .traffic_end_s
             .unwrap_or(f64::INFINITY)
+    }
+
+    pub(super) fn is_catch_up_over(&self) -> bool {
+        self.timeline.borrow().is_catch_up_over
     }
 
     pub(super) fn is_stopped(&self) -> bool {

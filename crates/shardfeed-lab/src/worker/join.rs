@@ -10,7 +10,7 @@ use shardfeed_node::app::feed::{EntryQuery, LogKind, LogQuery, MAX_PAGE_LIMIT, P
 use shardfeed_node::{App, Event, Result};
 
 use super::Worker;
-use super::audit::read_pages;
+use crate::node_view::read_pages;
 use crate::plan::{MembershipChange, NodeIndex};
 use crate::report::{Check, JoinRecord};
 

@@ -5,13 +5,22 @@ use std::sync::Arc;
 
 use anyhow::Context;
 use shardfeed_node::app::identity::IdentitySource;
+use shardfeed_node::runtime::Transport;
 use shardfeed_node::{Node, NodeConfig};
+use tokio_util::task::AbortOnDropHandle;
 
 use super::Worker;
+use super::commit_log::{CommitLog, read_commit_log};
 use super::network::{ShapedTransport, list_peers};
 use super::runner::NodeRunner;
+use super::running_node::RunningNode;
 use crate::corpus::{START_WALL_CLOCK_MS, copy_directory, get_node_directory};
+use crate::node_view::list_appended_ranges;
 use crate::plan::Role;
+use crate::relay::{
+    LoopbackListener, Notification, RelayConfig, RelayProcess, Request, proxy_connections,
+};
+use crate::report::Check;
 use crate::run::timeline::read_unix_ms;
 
 impl NodeRunner {
@@ -26,6 +35,27 @@ impl NodeRunner {
 
     /// Starts the node. It has no links until [`Self::connect_node`].
     pub(super) async fn open_node(&mut self) -> anyhow::Result<()> {
+        let node = match self.get_role() {
+            Role::Relay => self.start_relay().await,
+            _ => self.start_local_node().await.map(RunningNode::Local),
+        };
+        self.node = Some(node.context("cannot start")?);
+        Ok(())
+    }
+
+    fn create_transport(&self) -> Arc<dyn Transport> {
+        Arc::new(ShapedTransport {
+            worker: self.worker.clone(),
+            node: self.index,
+        })
+    }
+
+    fn compute_wall_clock_offset_ms(&self) -> i64 {
+        let wall_clock_ms = START_WALL_CLOCK_MS + (self.worker.clock.read_time_s() * 1000.0) as u64;
+        wall_clock_ms as i64 - read_unix_ms() as i64
+    }
+
+    async fn start_local_node(&mut self) -> anyhow::Result<Node> {
         let (worker, commits) = (self.worker.clone(), self.commits.clone());
         let identity = match self.identity.take() {
             Some(identity) => identity,
@@ -39,24 +69,108 @@ impl NodeRunner {
             }
         };
         let mut config = NodeConfig::new(self.get_directory());
-        config.engine.app.is_relay = self.get_role() == Role::Relay;
         config.engine.app.identity = self.identity.insert(identity).clone();
         config.engine.peers = list_peers(&worker, self.index);
-        config.transport = Some(Arc::new(ShapedTransport {
-            worker: worker.clone(),
-            node: self.index,
-        }));
-        let wall_clock_ms = START_WALL_CLOCK_MS + (worker.clock.read_time_s() * 1000.0) as u64;
-        config.wall_clock_offset_ms = wall_clock_ms as i64 - read_unix_ms() as i64;
+        config.transport = Some(self.create_transport());
+        config.wall_clock_offset_ms = self.compute_wall_clock_offset_ms();
         if self.is_checked() {
             config.commit_observer = Some(Arc::new(move |changes| {
                 commits
                     .lock()
-                    .add_changes(changes, worker.clock.read_time_s())
+                    .add_ranges(list_appended_ranges(changes), worker.clock.read_time_s())
             }));
         }
-        self.node = Some(Node::start(config).await.context("cannot start")?);
-        Ok(())
+        Ok(Node::start(config).await?)
+    }
+
+    async fn start_relay(&self) -> anyhow::Result<RunningNode> {
+        let (plan, listener) = (&self.worker.plan, LoopbackListener::bind().await?);
+        let peers = list_peers(&self.worker, self.index).into_iter();
+        let config = RelayConfig {
+            node: self.index,
+            seed: plan.scenario.seed,
+            member: plan.topology.get_node(self.index).member,
+            data_directory: self.get_directory(),
+            peers: peers.map(|peer| (peer.key, peer.address)).collect(),
+            wall_clock_offset_ms: self.compute_wall_clock_offset_ms(),
+            proxy_address: listener.get_address(),
+        };
+        let process = RelayProcess::spawn(&config, self.create_notification_handler()?)?;
+        let relay_address = process.send_request(Request::GetListenAddress).await?;
+        let proxy = proxy_connections(listener, relay_address, self.create_transport());
+        Ok(RunningNode::Relay {
+            process,
+            _proxy: AbortOnDropHandle::new(tokio::spawn(proxy)),
+        })
+    }
+
+    fn create_notification_handler(&self) -> anyhow::Result<impl FnMut(Notification) + use<>> {
+        let (worker, commits, node) = (self.worker.clone(), self.commits.clone(), self.index);
+        let has_commit_log = worker.config.is_resumable && self.is_checked();
+        let mut commit_log = has_commit_log
+            .then(|| CommitLog::open(&self.get_directory()))
+            .transpose()?;
+        let mut previous_cpu_ms = 0;
+        Ok(move |notification| {
+            let log_result = match notification {
+                Notification::Commit { unix_ms, ranges } => {
+                    let time_s = worker.clock.convert_unix_ms(unix_ms).max(0.0);
+                    commits.lock().add_ranges(ranges.iter().copied(), time_s);
+                    commit_log
+                        .as_mut()
+                        .map(|log| log.append_commit(time_s, &ranges))
+                }
+                Notification::Sample { .. } if worker.clock.is_stopped() => None,
+                Notification::Sample {
+                    usage,
+                    warning_counts,
+                } => {
+                    let cpu_ms =
+                        usage.cpu_ms - std::mem::replace(&mut previous_cpu_ms, usage.cpu_ms);
+                    let (time_s, mut record) = (worker.clock.read_time_s(), worker.record.lock());
+                    record.warnings.add_counts(Role::Relay, warning_counts);
+                    record
+                        .relays
+                        .entry(node)
+                        .or_default()
+                        .add_sample(time_s, usage, cpu_ms);
+                    drop(record);
+                    commit_log.as_ref().map(CommitLog::sync_data)
+                }
+            };
+            if let Some(Err(error)) = log_result {
+                worker.add_violation(
+                    Check::Operation,
+                    node,
+                    format_args!("cannot write its commit log: {error}"),
+                );
+            }
+        })
+    }
+
+    /// Reads the commits that the node reported before its host stopped. Without them the disk is
+    /// a new one.
+    pub(super) fn restore_commits(&mut self) {
+        let commits = read_commit_log(&self.get_directory());
+        self.needs_refill = commits.is_none();
+        for (time_s, ranges) in commits.into_iter().flatten() {
+            self.commits.lock().add_ranges(ranges, time_s);
+        }
+    }
+
+    /// Checks that a node that restarted on its disk, and has no link yet, shows everything that
+    /// it had committed.
+    pub(super) async fn audit_restart(&mut self) -> anyhow::Result<()> {
+        self.read_commits().await?;
+        if self.get_role() == Role::Relay {
+            let commits = self.commits.clone();
+            self.call_auditor(move |auditor| {
+                auditor.check_relay_commits(&commits.lock());
+                Ok(())
+            })
+            .await?;
+        }
+        self.audit_entries().await.map(drop)
     }
 
     pub(super) async fn connect_node(&mut self) -> anyhow::Result<()> {
@@ -66,32 +180,38 @@ impl NodeRunner {
             self.unflagged_forks = self.worker.plan.list_expected_forks(self.index);
             self.tracker.start_refill(self.worker.clock.read_time_s());
         }
-        self.worker
-            .get_slot(self.index)
-            .handle
-            .send_replace(self.node.clone());
+        self.publish_node_state();
         Ok(())
+    }
+
+    /// Tells the worker's other tasks whether the node runs.
+    fn publish_node_state(&self) {
+        let slot = self.worker.get_slot(self.index);
+        slot.handle
+            .send_replace(self.get_local_node().ok().cloned());
+        slot.is_running.send_replace(self.node.is_some());
     }
 
     /// Stops the node without a flush, then checks that its disk has everything that it had shown.
     pub(super) async fn crash_node(&mut self) -> anyhow::Result<()> {
-        self.read_commits().await?;
+        // Reading a relay's commits takes seconds, so they are checked after the restart.
+        if self.get_role() != Role::Relay {
+            self.read_commits().await?;
+        }
         self.record_counters().await?;
-        self.abort_node().await;
+        self.abort_node().await?;
         self.open_node().await?;
-        self.read_commits().await?;
-        self.audit_entries().await?;
-        self.abort_node().await;
+        self.audit_restart().await?;
+        self.abort_node().await?;
         // Hidden entries are read again from the start of their log if a disk loss follows.
         self.commits.lock().rewind_logs();
         Ok(())
     }
 
-    async fn abort_node(&mut self) {
-        self.worker.get_slot(self.index).handle.send_replace(None);
-        if let Some(node) = self.node.take() {
-            node.abort().await;
-        }
+    async fn abort_node(&mut self) -> anyhow::Result<()> {
+        let node = self.node.take().context("the node is not running")?;
+        self.publish_node_state();
+        node.abort().await
     }
 
     pub(super) async fn back_up_directory(&self, disk_loss: usize) -> anyhow::Result<()> {
@@ -99,7 +219,8 @@ impl NodeRunner {
         match &self.node {
             // The node writes nothing while it executes the call.
             Some(node) => {
-                node.call(move |_| Ok(copy_directory(&source, &destination)))
+                node.get_local()?
+                    .call(move |_| Ok(copy_directory(&source, &destination)))
                     .await?
             }
             None => copy_directory(&source, &destination),

@@ -1,12 +1,15 @@
 //! The process that runs a range of a scenario's nodes and checks what they store.
 
+mod actions;
 mod audit;
 mod blob;
 mod clock;
+mod commit_log;
 mod join;
 mod lifecycle;
 mod network;
 mod runner;
+mod running_node;
 mod steps;
 mod tracker;
 
@@ -15,8 +18,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::Context;
-use nix::sys::resource::{Resource, UsageWho, getrlimit, getrusage, setrlimit};
-use nix::sys::time::TimeValLike;
+use nix::sys::resource::{Resource, getrlimit, setrlimit};
 use parking_lot::Mutex;
 use shardfeed_core::codec::encode_value;
 use shardfeed_node::{App, Error, Node};
@@ -31,9 +33,11 @@ use self::runner::NodeRunner;
 use crate::corpus::{Author, Injections};
 use crate::plan::{NodeIndex, Plan};
 use crate::report::{Check, ProcessRecord, Record};
-use crate::run::process::{WorkerConfig, WorkerInput, WorkerStatus};
+use crate::resource_usage::{ProcessUsage, read_process_usage};
+use crate::run::process::{WorkerConfig, WorkerInput, WorkerStatus, read_config_line};
 use crate::run::timeline::{Progress, Stage};
 use crate::scenario::Scenario;
+use crate::warnings::take_warning_counts;
 
 const STATUS_INTERVAL: Duration = Duration::from_millis(200);
 const LISTEN_BACKLOG: u32 = 4096;
@@ -57,7 +61,9 @@ struct Worker {
 /// The state of one node that other tasks read.
 #[derive(Default)]
 struct NodeSlot {
-    /// Set while the node runs and may use its links.
+    /// Whether the node runs and may use its links.
+    is_running: watch::Sender<bool>,
+    /// Set while `is_running` holds, unless the node is a relay.
     handle: watch::Sender<Option<Node>>,
     progress: Mutex<Progress>,
 }
@@ -67,7 +73,12 @@ impl Worker {
         &self.slots[(node - self.config.nodes.start) as usize]
     }
 
-    /// Waits until `node` runs and returns its handle.
+    async fn wait_until_running(&self, node: NodeIndex) {
+        let mut receiver = self.get_slot(node).is_running.subscribe();
+        receiver.wait_for(|is_running| *is_running).await.ok();
+    }
+
+    /// Waits until `node`, which is no relay, runs and returns its handle.
     async fn wait_for_node(&self, node: NodeIndex) -> Node {
         let mut receiver = self.get_slot(node).handle.subscribe();
         let handle = receiver
@@ -103,11 +114,7 @@ impl Worker {
 /// Runs the nodes named on standard input until the stage stops. Only `shardfeed-lab run` starts
 /// it.
 pub fn run_worker() -> anyhow::Result<()> {
-    let line = std::io::stdin()
-        .lines()
-        .next()
-        .context("expected a configuration on standard input")??;
-    let config: WorkerConfig = serde_json::from_str(&line)?;
+    let config: WorkerConfig = read_config_line()?;
     let (_, descriptor_limit) = getrlimit(Resource::RLIMIT_NOFILE)?;
     if let Err(error) = setrlimit(Resource::RLIMIT_NOFILE, descriptor_limit, descriptor_limit) {
         tracing::warn!(%error, "cannot raise the limit on open files");
@@ -115,20 +122,12 @@ pub fn run_worker() -> anyhow::Result<()> {
     // The allocator hands the freed memory of a finished thread to later threads.
     let plan = std::thread::scope(|scope| scope.spawn(|| generate_plan(&config)).join());
     let plan = Arc::new(plan.unwrap_or_else(|panic| std::panic::resume_unwind(panic))?);
-    let core_count = std::thread::available_parallelism().map_or(1, usize::from);
-    // A paused node occupies its thread.
     let paused_count = config
         .nodes
         .clone()
         .filter(|&node| plan.faults.get_node(node).paused.find_next(0.0).is_some())
         .count();
-    let runtime = tokio::runtime::Builder::new_multi_thread()
-        .worker_threads(core_count.min(MAX_IO_THREADS))
-        .max_blocking_threads(
-            core_count.min(config.nodes.len()) + EXTRA_NODE_THREADS + paused_count,
-        )
-        .enable_all()
-        .build()?;
+    let runtime = build_node_runtime(config.nodes.len(), paused_count)?;
     let author = Author::new(plan.clone());
     let worker = Arc::new(Worker {
         injections: match config.stage {
@@ -154,11 +153,20 @@ pub fn run_worker() -> anyhow::Result<()> {
 }
 
 fn generate_plan(config: &WorkerConfig) -> anyhow::Result<Plan> {
-    let mut plan = Plan::generate(Scenario::parse(&config.scenario, &[])?)?;
-    if plan.topology.relays.contains(&config.nodes.start) {
-        plan.discard_groups();
-    }
-    Ok(plan)
+    Ok(Plan::generate(Scenario::parse(&config.scenario, &[])?)?)
+}
+
+/// Builds the runtime of `node_count` nodes. Each of `paused_count` nodes occupies a thread.
+pub(crate) fn build_node_runtime(
+    node_count: usize,
+    paused_count: usize,
+) -> std::io::Result<tokio::runtime::Runtime> {
+    let core_count = std::thread::available_parallelism().map_or(1, usize::from);
+    tokio::runtime::Builder::new_multi_thread()
+        .worker_threads(core_count.min(MAX_IO_THREADS))
+        .max_blocking_threads(core_count.min(node_count) + EXTRA_NODE_THREADS + paused_count)
+        .enable_all()
+        .build()
 }
 
 /// Applies input lines, and ends the process when the input ends because its parent is gone.
@@ -199,7 +207,7 @@ async fn run_nodes(worker: &Arc<Worker>) -> anyhow::Result<()> {
         .zip(steps::list_steps(worker))
         .map(|(node, steps)| NodeRunner::new(worker.clone(), node, steps))
         .collect();
-    let (baseline_rss_bytes, baseline_cpu_s) = read_resource_usage("VmRSS:")?;
+    let baseline = read_process_usage()?;
     let mut tasks = JoinSet::new();
     for (node, runner) in worker.config.nodes.clone().zip(runners) {
         tasks.spawn(
@@ -217,14 +225,7 @@ async fn run_nodes(worker: &Arc<Worker>) -> anyhow::Result<()> {
         )?;
         tokio::time::sleep(STATUS_INTERVAL).await;
     }
-    let (peak_rss_bytes, cpu_s) = read_resource_usage("VmHWM:")?;
-    let nodes = worker.config.nodes.clone();
-    worker.record.lock().processes.push(ProcessRecord {
-        nodes,
-        baseline_rss_bytes,
-        peak_rss_bytes,
-        cpu_s: cpu_s - baseline_cpu_s,
-    });
+    record_usage(worker, baseline)?;
     let audits: JoinSet<()> = tasks
         .join_all()
         .await
@@ -235,21 +236,19 @@ async fn run_nodes(worker: &Arc<Worker>) -> anyhow::Result<()> {
     Ok(())
 }
 
-/// Returns `memory_field` of the process's status in bytes, and its CPU time in seconds.
-fn read_resource_usage(memory_field: &str) -> anyhow::Result<(u64, f64)> {
-    let usage = getrusage(UsageWho::RUSAGE_SELF)?;
-    // On Linux, max_rss survives exec and so includes the parent's memory. On macOS it is in bytes.
-    let status = std::fs::read_to_string("/proc/self/status").unwrap_or_default();
-    let size_kib = status.lines().find_map(|line| {
-        line.strip_prefix(memory_field)?
-            .split_whitespace()
-            .next()?
-            .parse::<u64>()
-            .ok()
+/// Records the warnings of this process, and the resources that it has used since `baseline`.
+fn record_usage(worker: &Worker, baseline: ProcessUsage) -> anyhow::Result<()> {
+    let (usage, nodes) = (read_process_usage()?, worker.config.nodes.clone());
+    let mut record = worker.record.lock();
+    record.warnings.add_counts(
+        worker.plan.topology.get_node(nodes.start).role,
+        take_warning_counts(),
+    );
+    record.processes.push(ProcessRecord {
+        nodes,
+        baseline_rss_bytes: baseline.rss_bytes,
+        peak_rss_bytes: usage.peak_rss_bytes,
+        cpu_s: (usage.cpu_ms - baseline.cpu_ms) as f64 / 1000.0,
     });
-    let cpu_s = (usage.user_time() + usage.system_time()).num_milliseconds() as f64 / 1000.0;
-    Ok((
-        size_kib.map_or(usage.max_rss() as u64, |kib| kib * 1024),
-        cpu_s,
-    ))
+    Ok(())
 }

@@ -35,7 +35,7 @@ pub(super) struct Network {
     addresses: OnceLock<Vec<(NodeIndex, SocketAddr)>>,
     /// The accept queue of each local node.
     queues: Vec<(mpsc::Sender<Incoming>, Mutex<mpsc::Receiver<Incoming>>)>,
-    /// In a relay's process, the shared uplink: egress and ingress.
+    /// In a relay's worker, the shared uplink: egress and ingress.
     uplink: [Option<Arc<Pacer>>; 2],
 }
 
@@ -141,7 +141,7 @@ async fn route_connection(worker: Arc<Worker>, mut socket: TcpStream) -> io::Res
     {
         return Err(ErrorKind::InvalidData.into());
     }
-    tokio::time::timeout(NODE_START_TIMEOUT, worker.wait_for_node(local)).await?;
+    tokio::time::timeout(NODE_START_TIMEOUT, worker.wait_until_running(local)).await?;
     socket.set_nodelay(true)?;
     let stream = shape_stream(socket, create_shaping(&worker, local, remote));
     let (sender, _) = &worker.network.queues[(local - worker.config.nodes.start) as usize];
@@ -194,11 +194,11 @@ fn create_shaping(worker: &Arc<Worker>, local: NodeIndex, remote: NodeIndex) -> 
         reset_at: next_offline.map(|period| clock.to_instant(period.start)),
         rng,
         count_received: Box::new(move |byte_count| {
-            worker.record.lock().add_received_bytes(
-                key,
-                worker.clock.read_time_s() as usize,
-                byte_count as u64,
-            )
+            let (second, mut record) = (worker.clock.read_time_s() as usize, worker.record.lock());
+            record.add_received_bytes(key, second, byte_count as u64);
+            if class == LinkClass::Backhaul {
+                record.add_backhaul_bytes((remote, local), second, byte_count as u64);
+            }
         }),
     }
 }
@@ -244,7 +244,7 @@ impl Transport for ShapedTransport {
                 .next()
                 .and_then(|index| index.parse().ok())
                 .ok_or(ErrorKind::InvalidInput)?;
-            self.worker.wait_for_node(self.node).await;
+            self.worker.wait_until_running(self.node).await;
             let shaping = create_shaping(&self.worker, self.node, remote);
             // The TCP handshake completes one round trip after the link is up.
             wait_for_outage_end(&shaping.outages).await;

@@ -12,6 +12,7 @@ use tokio::task::JoinSet;
 use tokio::time::Instant;
 
 use super::audit::{Arrival, Auditor, Commits};
+use super::running_node::RunningNode;
 use super::steps::{Action, Steps};
 use super::tracker::Tracker;
 use super::{Worker, blob, join};
@@ -28,6 +29,7 @@ const RELAY_READ_DELAY_S: f64 = 2.0;
 /// The progress of a node for which nothing waits.
 const FINISHED: Progress = Progress {
     ready_count: 1,
+    caught_up_count: 1,
     idle_count: 1,
     settled_count: 1,
     missing_entry_count: 0,
@@ -36,7 +38,7 @@ const FINISHED: Progress = Progress {
 pub(super) struct NodeRunner {
     pub(super) worker: Arc<Worker>,
     pub(super) index: NodeIndex,
-    pub(super) node: Option<Node>,
+    pub(super) node: Option<RunningNode>,
     /// `None` for a new device until it has a link code.
     pub(super) identity: Option<IdentitySource>,
     /// Whether the node's next start is on an empty or old disk.
@@ -58,7 +60,7 @@ impl NodeRunner {
             node: None,
             identity: (!is_new)
                 .then(|| IdentitySource::Provisioned(worker.author.derive_identity(index).into())),
-            needs_refill: is_new || worker.config.is_resumed,
+            needs_refill: is_new,
             commits: Arc::default(),
             tracker: Tracker::new(worker.plan.clone(), index),
             unflagged_forks: worker.plan.list_expected_forks(index),
@@ -92,8 +94,8 @@ impl NodeRunner {
                 &mut self.worker.record.lock(),
             );
         }
-        if let Some(node) = self.node {
-            node.shut_down().await;
+        if let Some(node) = self.node.take() {
+            self.record_failure(node.shut_down().await);
         }
     }
 
@@ -116,7 +118,11 @@ impl NodeRunner {
         self.worker.plan.topology.get_node(self.index).role
     }
 
-    fn get_node(&self) -> anyhow::Result<&Node> {
+    pub(super) fn get_local_node(&self) -> anyhow::Result<&Node> {
+        self.get_node()?.get_local()
+    }
+
+    pub(super) fn get_node(&self) -> anyhow::Result<&RunningNode> {
         self.node.as_ref().context("the node is not running")
     }
 
@@ -140,13 +146,7 @@ impl NodeRunner {
         self.prepare_for_start().await?;
         while !self.worker.clock.is_stopped() {
             tokio::time::sleep(POLL_INTERVAL).await;
-            let synced_count = self
-                .get_node()?
-                .list_peers()
-                .await?
-                .iter()
-                .filter(|peer| peer.synced)
-                .count();
+            let synced_count = self.get_node()?.count_synced_peers().await?;
             self.set_progress(Progress {
                 idle_count: (synced_count >= neighbor_count).into(),
                 ..FINISHED
@@ -157,6 +157,11 @@ impl NodeRunner {
 
     /// Opens the node unless an event adds it, writes its backlog and waits for time 0.
     async fn prepare_for_start(&mut self) -> anyhow::Result<()> {
+        let is_resumed = self.worker.config.is_resumed;
+        if is_resumed {
+            self.worker.clock.wait_for_start().await;
+            self.restore_commits();
+        }
         if self
             .worker
             .plan
@@ -166,6 +171,9 @@ impl NodeRunner {
             .is_none()
         {
             self.open_node().await?;
+        }
+        if is_resumed && !self.needs_refill {
+            self.audit_restart().await?;
         }
         while let Some((_, action)) = self.steps.pop_front_if(|(at_s, _)| *at_s < 0.0) {
             self.execute_action(action).await?;
@@ -222,75 +230,20 @@ impl NodeRunner {
         Ok(())
     }
 
-    async fn execute_action(&mut self, action: Action) -> anyhow::Result<()> {
-        let (worker, index) = (self.worker.clone(), self.index);
-        match action {
-            Action::BackUp(disk_loss) => self.back_up_directory(disk_loss).await?,
-            Action::Crash => self.crash_node().await?,
-            Action::LoseDisk(disk_loss) => self.replace_directory(disk_loss)?,
-            Action::Start => {
-                self.open_node().await?;
-                self.connect_node().await?;
-            }
-            Action::Pause { until_s } => {
-                let resume_at = worker.clock.to_instant(until_s);
-                self.get_node()?
-                    .call(move |_| {
-                        std::thread::sleep(resume_at - Instant::now());
-                        Ok(())
-                    })
-                    .await?;
-            }
-            Action::NotifyNetworkChange => self.get_node()?.notify_network_change().await?,
-            Action::ForgeEntries => {
-                self.get_node()?
-                    .call(move |app| Ok(worker.author.forge_entries(app.get_store(), index)))
-                    .await??
-            }
-            Action::Invite(change) | Action::Exclude(change) => {
-                let (group_id, user_id) = (
-                    worker.author.get_group(change.group).id,
-                    worker.author.get_user_id(change.member),
-                );
-                self.get_node()?
-                    .call(move |app| match action {
-                        Action::Invite(_) => app.invite_member(group_id, user_id).map(drop),
-                        _ => app.exclude_member(group_id, user_id),
-                    })
-                    .await?;
-            }
-            Action::Write(entry)
-                if worker.plan.traffic.get_entry(entry).time_s
-                    >= worker.clock.get_traffic_end_s() => {}
-            Action::Write(entry) => {
-                let blob_id = blob::upload_blob(&worker, self.get_node()?, entry).await?;
-                self.get_node()?
-                    .call(move |app| {
-                        Ok(worker
-                            .author
-                            .write_entry(app, entry, blob_id, &worker.injections))
-                    })
-                    .await??;
-            }
-        }
-        Ok(())
-    }
-
-    async fn call_auditor<T: Send + 'static>(
+    pub(super) async fn call_auditor<T: Send + 'static>(
         &self,
-        operation: impl FnOnce(&mut Auditor<'_>) -> shardfeed_node::Result<T> + Send + 'static,
+        operation: impl FnOnce(&mut Auditor<'_>) -> anyhow::Result<T> + Send + 'static,
     ) -> anyhow::Result<T> {
         let (worker, node) = (self.worker.clone(), self.index);
-        Ok(self
-            .get_node()?
-            .call(move |app| {
+        self.get_node()?
+            .read_view(move |view| {
                 operation(&mut Auditor {
                     worker: &worker,
                     node,
-                    app,
+                    view,
                 })
             })
-            .await?)
+            .await
     }
 
     pub(super) async fn read_commits(&mut self) -> anyhow::Result<()> {
@@ -303,7 +256,7 @@ impl NodeRunner {
             blob_id,
             time_s,
         } in self
-            .call_auditor(move |auditor| auditor.read_commits(&mut commits.lock()))
+            .call_auditor(move |auditor| auditor.read_commits(&commits))
             .await?
         {
             self.tracker
@@ -321,16 +274,20 @@ impl NodeRunner {
         Ok(())
     }
 
+    /// Whether the node's commits stay unread for now, so that the lab takes no time from a relay's
+    /// engine. The run waits for a refill, so one is read as soon as no device is catching up.
+    fn defers_reading(&self) -> bool {
+        let clock = &self.worker.clock;
+        self.get_role() == Role::Relay
+            && !(self.tracker.is_refilling() && clock.is_catch_up_over())
+            && clock.read_time_s() < clock.get_traffic_end_s() + RELAY_READ_DELAY_S
+    }
+
     async fn update_progress(&mut self) -> anyhow::Result<()> {
         while self.joins.try_join_next().transpose()?.is_some() {}
         while self.blob_fetches.try_join_next().transpose()?.is_some() {}
-        // A relay's engine is the contended resource, so its entries are read after the events.
-        let defers_reading = self.get_role() == Role::Relay
-            && !self.tracker.is_refilling()
-            && self.worker.clock.read_time_s()
-                < self.worker.clock.get_traffic_end_s() + RELAY_READ_DELAY_S;
         if self.node.is_some() {
-            if !defers_reading {
+            if !self.defers_reading() {
                 self.read_commits().await?;
             }
             if !self.unflagged_forks.is_empty() {
@@ -345,12 +302,12 @@ impl NodeRunner {
             ..
         } = &*self.worker;
         let (now_s, traffic_end_s) = (clock.read_time_s(), clock.get_traffic_end_s());
-        let is_caught_up = self.tracker.update_transfers(now_s, &mut record.lock());
+        let has_no_transfer = self.tracker.update_transfers(now_s, &mut record.lock());
         let has_only_writes = self
             .steps
             .iter()
             .all(|(_, action)| matches!(action, Action::Write(_)));
-        let is_idle = is_caught_up
+        let is_idle = has_no_transfer
             && self.joins.is_empty()
             && has_only_writes
             && self.unflagged_forks.is_empty();
@@ -376,6 +333,7 @@ impl NodeRunner {
             && self.blob_fetches.is_empty();
         self.set_progress(Progress {
             ready_count: 1,
+            caught_up_count: self.tracker.is_caught_up().into(),
             idle_count: is_idle.into(),
             settled_count: is_settled.into(),
             missing_entry_count: missing_entry_count
@@ -415,10 +373,13 @@ impl NodeRunner {
 
     pub(super) async fn record_counters(&self) -> anyhow::Result<()> {
         let counters = serde_json::to_value(self.get_node()?.get_traffic().await?)?;
-        let mut record = self.worker.record.lock();
-        for (name, value) in counters.as_object().into_iter().flatten() {
-            record.add_counter(self.get_role(), name.clone(), value.as_u64().unwrap_or(0));
-        }
+        let values = counters.as_object().into_iter().flatten();
+        let counts = values.map(|(name, value)| (name.clone(), value.as_u64().unwrap_or(0)));
+        self.worker
+            .record
+            .lock()
+            .counters
+            .add_counts(self.get_role(), counts);
         Ok(())
     }
 }

@@ -41,7 +41,7 @@ pub(super) struct Tracker {
     caught_up_at_s: Option<f64>,
     /// The start of a refill in progress.
     refill_start_s: Option<f64>,
-    late_delivery: Option<LateDelivery>,
+    late_deliveries: Vec<LateDelivery>,
     /// The time allowed for the history of the groups that the node joins during the run.
     joined_history_s: f64,
 }
@@ -99,7 +99,7 @@ impl Tracker {
             node,
             caught_up_at_s: rejoin.is_none().then_some(START_UP_S),
             refill_start_s: None,
-            late_delivery: None,
+            late_deliveries: Vec::new(),
         }
     }
 
@@ -154,7 +154,7 @@ impl Tracker {
             if self.is_reachable_backlog(&planned) {
                 record.add_upload(entry, (arrival_s * 1000.0) as u32);
             }
-            self.record_latency(&planned, source, arrival_s, record);
+            self.record_latency(entry, source, arrival_s, record);
         }
     }
 
@@ -167,6 +167,24 @@ impl Tracker {
                     && rejoin.is_some_and(|rejoin| entry.time_s < rejoin.at_s)
                     && self.plan.is_reachable_at_rejoin(source, self.node)
             })
+    }
+
+    /// Checks the entries that arrived after a refill's `end_s` but were read before it was known.
+    fn check_deadlines_after(&mut self, end_s: f64) {
+        for position in 0..self.expected.len() {
+            let Expected {
+                entry,
+                requirement,
+                arrival_s,
+                ..
+            } = self.expected[position];
+            if requirement == Requirement::Required
+                && f64::from(arrival_s) > end_s
+                && let Some(source) = self.plan.traffic.get_entry(entry).source
+            {
+                self.check_deadline(entry, source, arrival_s.into());
+            }
+        }
     }
 
     fn check_deadline(&mut self, entry: EntryIndex, source: NodeIndex, arrival_s: f64) {
@@ -186,7 +204,7 @@ impl Tracker {
                     .find_lasting_path(source, self.node, available_s)
             && arrival_s > path_start_s + DELIVERY_DEADLINE_S.max(remaining_history_s)
         {
-            self.late_delivery = Some(LateDelivery {
+            self.add_late_delivery(LateDelivery {
                 node: self.node,
                 entry,
                 path_start_s,
@@ -195,13 +213,27 @@ impl Tracker {
         }
     }
 
+    /// Keeps only the deliveries whose wait lies within no other's, since those are late whenever
+    /// the others are.
+    fn add_late_delivery(&mut self, delivery: LateDelivery) {
+        let contains_wait = |outer: &LateDelivery, inner: &LateDelivery| {
+            outer.path_start_s <= inner.path_start_s && inner.arrival_s <= outer.arrival_s
+        };
+        let deliveries = &mut self.late_deliveries;
+        if !deliveries.iter().any(|kept| contains_wait(kept, &delivery)) {
+            deliveries.retain(|kept| !contains_wait(&delivery, kept));
+            deliveries.push(delivery);
+        }
+    }
+
     fn record_latency(
         &self,
-        entry: &PlannedEntry,
+        index: EntryIndex,
         source: NodeIndex,
         arrival_s: f64,
         record: &mut Record,
     ) {
+        let entry = self.plan.traffic.get_entry(index);
         let Plan {
             topology,
             reachability,
@@ -212,7 +244,7 @@ impl Tracker {
             return;
         }
         let path_start_s = entry.time_s - PATH_WARM_UP_S;
-        let is_steady = self.refill_start_s.is_none()
+        let was_steady = self.refill_start_s.is_none()
             && self
                 .caught_up_at_s
                 .is_some_and(|time_s| time_s <= entry.time_s)
@@ -220,9 +252,14 @@ impl Tracker {
                 .plan
                 .find_subscription_time(self.node, entry)
                 .is_none_or(|time_s| time_s <= path_start_s)
-            && reachability.is_connected(source, self.node, path_start_s, arrival_s);
+            && reachability.is_connected(source, self.node, path_start_s, entry.time_s);
+        if was_steady {
+            record
+                .live_by_time
+                .add_delivery(&self.plan, index, source, self.node, arrival_s);
+        }
         let latency_s = arrival_s - entry.time_s;
-        if !is_steady {
+        if !was_steady || !reachability.is_connected(source, self.node, entry.time_s, arrival_s) {
             return record.live_during_recovery.add_sample(latency_s);
         }
         record.live.add_sample(latency_s);
@@ -267,6 +304,10 @@ impl Tracker {
             .for_each(|&entry| self.add_arrival(entry, now_s, record));
     }
 
+    pub(super) fn is_caught_up(&self) -> bool {
+        self.caught_up_at_s.is_some()
+    }
+
     pub(super) fn is_refilling(&self) -> bool {
         self.refill_start_s.is_some()
     }
@@ -307,6 +348,7 @@ impl Tracker {
                     all_entries_s: all_s - start_s,
                 });
                 self.refill_start_s = None;
+                self.check_deadlines_after(all_s);
             }
         }
         self.caught_up_at_s.is_some() && self.refill_start_s.is_none()
@@ -364,7 +406,7 @@ impl Tracker {
                     .insert((expected.entry, component), self.node);
             }
         }
-        record.late_deliveries.extend(self.late_delivery.take());
+        record.late_deliveries.append(&mut self.late_deliveries);
         if self.plan.faults.get_node(self.node).rejoin.is_some() {
             let entries = self
                 .expected

@@ -3,10 +3,12 @@
 use std::net::UdpSocket;
 use std::path::Path;
 use std::process::{Child, Command, Output, Stdio};
+use std::time::{Duration, Instant};
 
 use serde_json::Value;
 
 const SCENARIO: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/lab/small.toml");
+const COMMIT_LOG_NAME: &str = "lab-commits.jsonl";
 
 fn spawn_lab(directory: &Path, arguments: &str) -> Child {
     let arguments = arguments
@@ -52,7 +54,7 @@ fn run_checks_every_entry_and_writes_both_reports() {
     assert_complete_run(&output, &read_report(directory.path()));
     let page = std::fs::read_to_string(directory.path().join("report.html")).unwrap();
     assert!(page.contains("<h1>&lt;small&gt;</h1>"));
-    assert_eq!(page.matches("<svg").count(), 2);
+    assert_eq!(page.matches("<svg").count(), 3);
 }
 
 #[test]
@@ -69,9 +71,8 @@ fn unfinished_devices_fail_the_run_and_stay_in_the_percentiles() {
     assert!(report["rejoins"][0]["p50_s"].as_f64() > Some(1.0));
 }
 
-#[test]
-fn hosts_merge_into_one_report_that_requires_every_record() {
-    let directory = tempfile::tempdir().unwrap();
+/// Returns a reservation of ports and the `--hosts` value of three hosts.
+fn reserve_hosts() -> (UdpSocket, String) {
     // Ports below the ephemeral range, in a block that no other run of this test has reserved.
     let reservation = (12_000..16_000)
         .step_by(40)
@@ -81,6 +82,13 @@ fn hosts_merge_into_one_report_that_requires_every_record() {
     let hosts = [10, 20, 30]
         .map(|offset| format!("127.0.0.1:{}", first_port + offset))
         .join(",");
+    (reservation, hosts)
+}
+
+#[test]
+fn hosts_merge_into_one_report_that_requires_every_record() {
+    let directory = tempfile::tempdir().unwrap();
+    let (_reservation, hosts) = reserve_hosts();
     let children = [0, 1, 2].map(|index| {
         spawn_lab(
             directory.path(),
@@ -98,6 +106,81 @@ fn hosts_merge_into_one_report_that_requires_every_record() {
     let output = run_lab(directory.path(), "merge 0 2");
     assert!(!output.status.success());
     assert!(String::from_utf8_lossy(&output.stdout).contains("is in 0 records"));
+    let expected = "the run is invalid: the records of hosts [1] are missing";
+    assert!(String::from_utf8_lossy(&output.stderr).contains(expected));
+}
+
+/// Polls `find_value` until it returns a value.
+fn wait_for_value<T>(mut find_value: impl FnMut() -> Option<T>) -> T {
+    let deadline = Instant::now() + Duration::from_secs(120);
+    loop {
+        if let Some(value) = find_value() {
+            return value;
+        }
+        assert!(Instant::now() < deadline, "timed out");
+        std::thread::sleep(Duration::from_millis(50));
+    }
+}
+
+/// Kills the relay host once a relay has logged a commit, applies `change_disk` to that relay's data
+/// directory, resumes the host, and returns the output and the report of the merge.
+fn run_with_relay_restart(change_disk: impl FnOnce(&Path)) -> (Output, Value) {
+    let directory = tempfile::tempdir().unwrap();
+    let (_reservation, hosts) = reserve_hosts();
+    let spawn_host = |index: usize, option: &str| {
+        let arguments = format!(
+            "run SCENARIO --hosts {hosts} --index {index} --relay-hosts 1 --record {index} \
+             --data-dir data-{index} {option}"
+        );
+        spawn_lab(directory.path(), &arguments)
+    };
+    let mut children = [0, 1, 2].map(|index| spawn_host(index, ""));
+    let relay_directory = wait_for_value(|| {
+        let stores = directory.path().join("data-2").read_dir().ok()?;
+        stores.map(|store| store.unwrap().path()).find(|store| {
+            std::fs::read_to_string(store.join(COMMIT_LOG_NAME))
+                .is_ok_and(|text| text.matches("log_id").count() > 10)
+        })
+    });
+    children[2].kill().unwrap();
+    // The host's workers and relays share its standard error, so it ends when all have exited.
+    std::io::read_to_string(children[2].stderr.take().unwrap()).unwrap();
+    children[2].wait().unwrap();
+    change_disk(&relay_directory);
+    children[2] = spawn_host(2, "--resume");
+    for child in children {
+        eprintln!("{:?}", child.wait_with_output().unwrap());
+    }
+    let output = run_lab(directory.path(), "merge 0 1 2 --report report.json");
+    (output, read_report(directory.path()))
+}
+
+#[test]
+fn killed_relay_host_resumes_from_its_disk() {
+    let (output, report) = run_with_relay_restart(|_| {});
+    assert_complete_run(&output, &report);
+    assert_eq!(report["refills"]["count"], 0);
+}
+
+#[test]
+fn empty_replacement_relay_refills() {
+    let (output, report) = run_with_relay_restart(|store| std::fs::remove_dir_all(store).unwrap());
+    assert_complete_run(&output, &report);
+    assert_eq!(report["refills"]["count"], 1);
+}
+
+#[test]
+fn resumed_relay_that_lacks_a_logged_commit_breaks_durability() {
+    let (output, report) = run_with_relay_restart(|store| {
+        let path = store.join(COMMIT_LOG_NAME);
+        // The added digits make the log name entries that the store lacks.
+        let commit_log = std::fs::read_to_string(&path)
+            .unwrap()
+            .replace(r#""last_sequence":"#, r#""last_sequence":100"#);
+        std::fs::write(path, commit_log).unwrap();
+    });
+    assert!(!output.status.success());
+    assert_eq!(report["violations"][0]["check"], "P1");
 }
 
 #[test]

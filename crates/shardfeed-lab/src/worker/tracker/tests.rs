@@ -1,7 +1,7 @@
 //! Shows that each check fails when its promise is broken.
 
 use super::*;
-use crate::report::{HostRecord, ProcessRecord, Report};
+use crate::report::{HostRecord, ProcessRecord, Report, ReportOptions};
 use crate::scenario::Scenario;
 
 const DEVICE: NodeIndex = 0;
@@ -10,6 +10,14 @@ const TRAFFIC_END_S: f64 = 20.0;
 /// Reports a run in which every entry arrives after 3 s, or when `get_arrival_s` says otherwise,
 /// and `audit` is then applied to `DEVICE`.
 fn build_report(
+    get_arrival_s: impl Fn(NodeIndex, &PlannedEntry) -> Option<f64>,
+    audit: impl Fn(&mut Tracker, &mut Record),
+) -> Report {
+    build_report_with_faults(&[], get_arrival_s, audit)
+}
+
+fn build_report_with_faults(
+    external_faults: &[&str],
     get_arrival_s: impl Fn(NodeIndex, &PlannedEntry) -> Option<f64>,
     audit: impl Fn(&mut Tracker, &mut Record),
 ) -> Report {
@@ -24,6 +32,7 @@ fn build_report(
             let arrival_s = get_arrival_s(node, entry).unwrap_or(entry.time_s.max(0.0) + 3.0);
             if arrival_s.is_finite() {
                 tracker.add_arrival(index, arrival_s, &mut record);
+                tracker.update_transfers(arrival_s, &mut record);
             }
         }
         if node == DEVICE {
@@ -39,12 +48,20 @@ fn build_report(
     });
     let run = HostRecord {
         scenario: String::new(),
+        host_count: 1,
         start_unix_ms: 0,
         set_up_s: 0.0,
         stop_s: 100.0,
         record,
     };
-    Report::build(&plan, &run, false)
+    let options = ReportOptions {
+        external_faults: external_faults
+            .iter()
+            .map(|text| text.parse().unwrap())
+            .collect(),
+        ..ReportOptions::default()
+    };
+    Report::build(&plan, &run, &options)
 }
 
 fn list_checks(report: &Report) -> Vec<Check> {
@@ -120,4 +137,49 @@ fn entry_of_another_group_breaks_privacy() {
         },
     );
     assert_eq!(list_checks(&report), [Check::Privacy]);
+}
+
+#[test]
+fn external_fault_only_restarts_a_deadline_that_it_interrupts() {
+    for (windows, is_late) in [
+        (&["20..31"][..], false),
+        (&["20..29"], true),
+        (&["80..85"], true),
+        (&["20..29", "80..85"], false),
+    ] {
+        let report = build_report_with_faults(
+            windows,
+            |node, entry| {
+                (node == DEVICE && (10.0..TRAFFIC_END_S).contains(&entry.time_s)).then_some(90.0)
+            },
+            |_, _| {},
+        );
+        assert_eq!(
+            list_checks(&report) == [Check::Delivery],
+            is_late,
+            "{windows:?}"
+        );
+    }
+}
+
+#[test]
+fn latency_outside_faults_keeps_deliveries_that_were_slow_before_the_fault() {
+    for (slow_from_s, is_counted) in [(28.0, false), (10.0, true)] {
+        let report = build_report_with_faults(
+            &["30..40"],
+            |_, entry| {
+                Some(if (slow_from_s..40.0).contains(&entry.time_s) {
+                    45.0
+                } else {
+                    entry.time_s.max(1.0) + 0.5
+                })
+            },
+            |_, _| {},
+        );
+        let live = report.live_by_time;
+        assert_eq!(live.outside_faults_s, 28);
+        assert!(report.live.max_s > 5.0 && live.live_series[3].p50_s > 5.0);
+        assert_eq!(live.live_outside_faults.max_s > 1.0, is_counted);
+        assert_eq!(live.slowest_deliveries.is_empty(), !is_counted);
+    }
 }

@@ -1,0 +1,71 @@
+//! The JSON lines between a worker and its relay's process.
+
+use std::collections::BTreeMap;
+use std::io::Write;
+use std::net::SocketAddr;
+use std::path::PathBuf;
+
+use serde::{Deserialize, Serialize};
+use serde_json::value::RawValue;
+use shardfeed_core::{PeerKey, Topic};
+
+use crate::corpus::PublicRecord;
+use crate::node_view::LogRange;
+use crate::plan::{MemberIndex, NodeIndex};
+use crate::resource_usage::ProcessUsage;
+
+/// The first input line.
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct RelayConfig {
+    pub(crate) node: NodeIndex,
+    /// With `member`, it determines the relay's keys.
+    pub(crate) seed: u64,
+    pub(crate) member: MemberIndex,
+    pub(crate) data_directory: PathBuf,
+    /// The pinned key and the address of each peer.
+    pub(crate) peers: Vec<(Option<PeerKey>, String)>,
+    pub(crate) wall_clock_offset_ms: i64,
+    /// Where the worker accepts the connections that the relay dials.
+    pub(crate) proxy_address: SocketAddr,
+}
+
+/// A further input line. Each gets one [`Output::Reply`].
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) enum Request {
+    GetListenAddress,
+    CountSyncedPeers,
+    GetTraffic,
+    InsertRecords(Vec<PublicRecord>),
+    ReadLogTails(Vec<LogRange>),
+    ReadEntryPage(Option<String>),
+    ListForkedLogs,
+    ListForeignTopics(Vec<Topic>),
+    ShutDown,
+}
+
+/// An output line.
+#[derive(Debug, Serialize, Deserialize)]
+pub(super) enum Output {
+    Reply(Reply),
+    Notification(Notification),
+}
+
+/// The result of a request, or its error message.
+pub(super) type Reply = Result<Box<RawValue>, String>;
+
+/// What a relay reports without a request.
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) enum Notification {
+    /// `ranges` became durable at `unix_ms`.
+    Commit { unix_ms: u64, ranges: Vec<LogRange> },
+    /// Sent before the node starts and then periodically, with the warnings since the last one.
+    Sample {
+        usage: ProcessUsage,
+        warning_counts: BTreeMap<String, u64>,
+    },
+}
+
+/// Writes `value` as one line.
+pub(super) fn write_line(output: &mut impl Write, value: &impl Serialize) -> anyhow::Result<()> {
+    Ok(output.write_all((serde_json::to_string(value)? + "\n").as_bytes())?)
+}

@@ -1,0 +1,169 @@
+//! The load on relays, backhaul links and hosts.
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+
+use super::Record;
+use super::record::add_series;
+use crate::plan::{NodeIndex, Plan};
+use crate::resource_usage::ProcessUsage;
+
+/// A host counts as saturated in a second in which its cores are at least this busy.
+const SATURATED_PERCENT: u8 = 95;
+
+/// The samples of one relay's process, across its restarts.
+#[derive(Debug, Clone, Default, Serialize, Deserialize)]
+pub struct RelayRecord {
+    baseline_rss_bytes: Option<u64>,
+    peak_rss_bytes: u64,
+    /// By second of the run.
+    cpu_ms: Vec<u64>,
+    rss_mib: Vec<u64>,
+}
+
+impl RelayRecord {
+    /// Adds the `usage` at `time_s`, with the `cpu_ms` used since the previous sample.
+    pub(crate) fn add_sample(&mut self, time_s: f64, usage: ProcessUsage, cpu_ms: u64) {
+        self.baseline_rss_bytes.get_or_insert(usage.rss_bytes);
+        self.peak_rss_bytes = self.peak_rss_bytes.max(usage.peak_rss_bytes);
+        if time_s >= 0.0 {
+            add_series(&mut self.cpu_ms, time_s as usize, &[cpu_ms]);
+            self.rss_mib
+                .resize(self.cpu_ms.len(), usage.rss_bytes >> 20);
+        }
+    }
+}
+
+/// The resources of one relay's process.
+#[derive(Debug, Clone, Serialize)]
+pub struct RelayReport {
+    /// The relay.
+    pub node: NodeIndex,
+    /// Its valley.
+    pub valley: u32,
+    /// Its planned links.
+    pub link_count: usize,
+    /// The resident set before the node started.
+    #[serde(skip)]
+    pub baseline_rss_bytes: u64,
+    /// The peak resident set.
+    pub peak_rss_bytes: u64,
+    /// User and system time from time 0 on.
+    pub cpu_s: f64,
+    /// In a valley with a rejoin, the CPU time in each second.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub cpu_ms_series: Option<Vec<u64>>,
+    /// In a valley with a rejoin, the resident set at each second.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub rss_mib_series: Option<Vec<u64>>,
+}
+
+pub(super) fn summarize_relays(plan: &Plan, record: &Record) -> Vec<RelayReport> {
+    let relays = record.relays.iter().map(|(&node, relay)| {
+        let (planned, has_series) = (plan.topology.get_node(node), plan.starts_behind(node));
+        RelayReport {
+            node,
+            valley: planned.valley,
+            link_count: planned.neighbors.len(),
+            baseline_rss_bytes: relay.baseline_rss_bytes.unwrap_or(0),
+            peak_rss_bytes: relay.peak_rss_bytes,
+            cpu_s: relay.cpu_ms.iter().sum::<u64>() as f64 / 1000.0,
+            cpu_ms_series: has_series.then(|| relay.cpu_ms.clone()),
+            rss_mib_series: has_series.then(|| relay.rss_mib.clone()),
+        }
+    });
+    relays.collect()
+}
+
+/// One direction of a link between relays.
+#[derive(Debug, Clone, Serialize)]
+pub struct BackhaulReport {
+    /// The sending relay.
+    pub sender: NodeIndex,
+    /// The receiving relay.
+    pub receiver: NodeIndex,
+    /// Bytes received over the whole run.
+    pub total_bytes: u64,
+    /// Bytes received in the busiest second.
+    pub peak_bytes: u64,
+    /// If the receiver's valley has a rejoin, the bytes received in each second.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub series: Option<Vec<u64>>,
+}
+
+pub(super) fn summarize_backhaul(plan: &Plan, record: &Record) -> Vec<BackhaulReport> {
+    let links = record
+        .backhaul_bytes
+        .iter()
+        .map(|(&(sender, receiver), series)| BackhaulReport {
+            sender,
+            receiver,
+            total_bytes: series.iter().sum(),
+            peak_bytes: series.iter().copied().max().unwrap_or(0),
+            series: plan.starts_behind(receiver).then(|| series.clone()),
+        });
+    links.collect()
+}
+
+/// The load on one host.
+#[derive(Debug, Clone, Default, Serialize, Deserialize)]
+pub struct HostUsage {
+    /// The host's index in `--hosts`.
+    pub index: usize,
+    /// The cores that the lab may use.
+    pub core_count: usize,
+    /// How busy all cores were in each second of the run.
+    pub busy_percent: Vec<u8>,
+    /// The wall time of each phase of the command.
+    pub phases_s: BTreeMap<Phase, f64>,
+}
+
+/// A part of the `run` command.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Phase {
+    /// Generating the plan, signing, and loading the history.
+    History,
+    /// The warm-up, with the wait for other hosts.
+    WarmUp,
+    /// Loading the backlog.
+    Backlog,
+    /// From the start of the workers to the stop, with the wait for other hosts.
+    Measurement,
+    /// From the stop until the last worker has written its record.
+    Audit,
+}
+
+/// Whether a host, and not the product, limited a run.
+#[derive(Debug, Clone, Serialize)]
+pub struct HostReport {
+    /// The host's index in `--hosts`.
+    pub index: usize,
+    /// The cores that the lab may use.
+    pub core_count: usize,
+    /// How busy its cores were from time 0 to the stop.
+    pub busy_percent: usize,
+    /// The seconds in which its cores were at least 95% busy.
+    pub saturated_s: usize,
+    /// The wall time of each phase of the command.
+    pub phases_s: BTreeMap<Phase, f64>,
+}
+
+pub(super) fn summarize_hosts(record: &Record) -> Vec<HostReport> {
+    let hosts = record.hosts.iter().map(|host| {
+        let samples = || host.busy_percent.iter().copied();
+        HostReport {
+            index: host.index,
+            core_count: host.core_count,
+            busy_percent: samples().map(usize::from).sum::<usize>() / samples().len().max(1),
+            saturated_s: samples()
+                .filter(|&percent| percent >= SATURATED_PERCENT)
+                .count(),
+            phases_s: host.phases_s.clone(),
+        }
+    });
+    let mut hosts: Vec<HostReport> = hosts.collect();
+    hosts.sort_by_key(|host| host.index);
+    hosts
+}
