@@ -71,5 +71,11 @@ impl Transport for TcpTransport {
 
 fn configure_stream(stream: TcpStream) -> io::Result<BoxedStream> {
     stream.set_nodelay(true)?;
+    // CUBIC, the usual default, takes the random loss of radio links for congestion
+    // (journal/transport.md). A kernel may lack BBR or reserve it for privileged processes.
+    #[cfg(target_os = "linux")]
+    if let Err(error) = socket2::SockRef::from(&stream).set_tcp_congestion(b"bbr") {
+        tracing::debug!(%error, "cannot select the BBR congestion control");
+    }
     Ok(Box::new(stream))
 }
