@@ -16,8 +16,11 @@ const RELAY_MEMORY_BUDGET_BYTES: usize = 1 << 30;
 /// The same budget for any other node.
 pub const DEVICE_MEMORY_BUDGET_BYTES: usize = 128 << 20;
 
-/// A check visits every link, so the input between two checks grows with their number.
-const CHECK_INTERVAL_BYTES_PER_LINK: usize = 256;
+/// A check visits every link, so the input between two checks grows with their number. Within this
+/// range, it is the unused budget divided by [`MEMORY_BYTES_PER_INPUT_BYTE`].
+const MIN_CHECK_INTERVAL_BYTES_PER_LINK: usize = 256;
+const MAX_CHECK_INTERVAL_BYTES_PER_LINK: usize = 1024;
+const MEMORY_BYTES_PER_INPUT_BYTE: usize = 256;
 const MIN_CHECK_INTERVAL_BYTES: usize = 128 * 1024;
 /// The input that a new link counts as, because it may restore a large saved table.
 pub(super) const NEW_LINK_INPUT_BYTES: usize = 64 * 1024;
@@ -25,19 +28,26 @@ pub(super) const NEW_LINK_INPUT_BYTES: usize = 64 * 1024;
 impl Engine {
     /// Accounts for input, and closes the links that are over a limit if a check is due.
     pub(super) fn enforce_memory_limits(&mut self, input_bytes: usize) {
-        self.unchecked_input_bytes += input_bytes;
-        let interval_bytes = MIN_CHECK_INTERVAL_BYTES
-            + self.connections.by_link.len() * CHECK_INTERVAL_BYTES_PER_LINK;
-        if self.unchecked_input_bytes < interval_bytes {
+        self.input_bytes_until_check = self.input_bytes_until_check.saturating_sub(input_bytes);
+        if self.input_bytes_until_check > 0 {
             return;
         }
-        self.unchecked_input_bytes = 0;
-        while let Some((link, reason)) = self.find_link_over_limit() {
-            self.reject_link(link, &reason);
-        }
+        let unused_bytes = loop {
+            match self.check_memory_limits() {
+                Ok(unused_bytes) => break unused_bytes,
+                Err((link, reason)) => self.reject_link(link, &reason),
+            }
+        };
+        let link_count = self.connections.by_link.len();
+        self.input_bytes_until_check = MIN_CHECK_INTERVAL_BYTES
+            + (unused_bytes / MEMORY_BYTES_PER_INPUT_BYTE).clamp(
+                link_count * MIN_CHECK_INTERVAL_BYTES_PER_LINK,
+                link_count * MAX_CHECK_INTERVAL_BYTES_PER_LINK,
+            );
     }
 
-    fn find_link_over_limit(&self) -> Option<(LinkId, String)> {
+    /// Returns the unused bytes of the budget, or a link to close and the reason.
+    fn check_memory_limits(&self) -> Result<usize, (LinkId, String)> {
         let item_count =
             self.replicator.count_shared_topics() + self.router.get_status().channel_count;
         let (mut total, mut largest) = (MemoryUsage::default(), None);
@@ -53,7 +63,7 @@ impl Engine {
                 MAX_LINK_MEMORY_BYTES
             };
             if link_bytes > limit {
-                return Some((
+                return Err((
                     link,
                     format!("over the limit of {limit} bytes of memory for one link"),
                 ));
@@ -68,8 +78,11 @@ impl Engine {
         } else {
             DEVICE_MEMORY_BUDGET_BYTES
         };
-        let (link_bytes, link) = largest.filter(|_| total.compute_bytes(item_count) > budget)?;
-        Some((
+        let total_bytes = total.compute_bytes(item_count);
+        let Some((link_bytes, link)) = largest.filter(|_| total_bytes > budget) else {
+            return Ok(budget - total_bytes);
+        };
+        Err((
             link,
             format!(
                 "over the limit of {budget} bytes of memory for all links; this one is the largest, with {link_bytes}"

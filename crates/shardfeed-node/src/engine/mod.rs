@@ -98,8 +98,8 @@ pub struct Engine {
     ready_sessions: BTreeSet<SessionId>,
     outputs: VecDeque<Output>,
     traffic: TrafficCounters,
-    /// The input since the memory limits were last checked.
-    unchecked_input_bytes: usize,
+    /// The input after which the memory limits are checked again.
+    input_bytes_until_check: usize,
     max_forward_bytes_per_hour: Option<u64>,
     message_filter: Option<MessageFilter>,
     /// Set while the state in memory is older or newer than the store.
@@ -123,7 +123,7 @@ impl Engine {
             ready_sessions: BTreeSet::new(),
             outputs: VecDeque::new(),
             traffic: TrafficCounters::default(),
-            unchecked_input_bytes: 0,
+            input_bytes_until_check: 0,
             max_forward_bytes_per_hour: None,
             message_filter: None,
             reload_at: None,
