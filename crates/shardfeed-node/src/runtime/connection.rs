@@ -2,33 +2,29 @@
 
 use std::collections::BTreeSet;
 use std::convert::Infallible;
+use std::future::poll_fn;
 use std::io;
+use std::mem::MaybeUninit;
+use std::pin::Pin;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use shardfeed_sync::LinkId;
-use shardfeed_sync::link::MAX_QUEUED_BYTES;
-use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
+use tokio::io::{AsyncRead, ReadBuf};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
 use tokio::task::JoinHandle;
 
+use super::write_queue::WriteQueue;
 use super::{BoxedStream, Transport};
 
-/// An idle connection holds a small read buffer; it grows while reads fill it.
-const MIN_READ_BYTES: usize = 2 * 1024;
 const MAX_READ_BYTES: usize = 32 * 1024;
 /// How many bytes of read buffers may wait for the engine, per connection and in total.
 const MAX_CONNECTION_INPUT_BYTES: usize = 2 << 20;
 const MAX_TOTAL_INPUT_BYTES: usize = 32 << 20;
 /// What a queued read occupies besides its bytes.
 const READ_OVERHEAD_BYTES: usize = 256;
-/// What a queued write occupies besides its bytes.
-const WRITE_OVERHEAD_BYTES: usize = 64;
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
-
-/// Bytes, and their share of a queue's capacity.
-type Chunk = (Vec<u8>, OwnedSemaphorePermit);
 
 pub(super) enum Input {
     Accepted(BoxedStream, String),
@@ -42,6 +38,16 @@ pub(super) enum Input {
     Disconnected(LinkId, io::Error),
     /// The addresses to dial on the local network.
     Discovered(BTreeSet<String>),
+}
+
+impl Input {
+    /// Returns the memory that the input occupies in a queue.
+    pub(super) fn count_bytes(&self) -> usize {
+        match self {
+            Self::Bytes { bytes, .. } => bytes.len() + READ_OVERHEAD_BYTES,
+            _ => READ_OVERHEAD_BYTES,
+        }
+    }
 }
 
 /// The queue to the driver. It is bounded in bytes instead of items, so that thousands of connections
@@ -73,8 +79,7 @@ impl InputSender {
 
 /// Dropping it closes the stream.
 pub(super) struct Connection {
-    chunks: mpsc::UnboundedSender<Chunk>,
-    capacity: Arc<Semaphore>,
+    pub(super) write_queue: Arc<WriteQueue>,
     is_backhaul: Arc<AtomicBool>,
     task: JoinHandle<()>,
 }
@@ -85,7 +90,8 @@ impl Connection {
         stream: impl Future<Output = io::Result<BoxedStream>> + Send + 'static,
         inputs: InputSender,
     ) -> Self {
-        let (chunks, chunk_receiver) = mpsc::unbounded_channel();
+        let write_queue = Arc::new(WriteQueue::default());
+        let task_write_queue = write_queue.clone();
         let is_backhaul = Arc::new(AtomicBool::new(false));
         let is_reader_backhaul = is_backhaul.clone();
         let task = tokio::spawn(async move {
@@ -93,15 +99,14 @@ impl Connection {
                 let (reader, writer) = tokio::io::split(stream.await?);
                 tokio::try_join!(
                     read_stream(link, reader, &inputs, &is_reader_backhaul),
-                    write_stream(writer, chunk_receiver)
+                    task_write_queue.write_stream(writer)
                 )
             };
             let Err(error) = transfer.await;
             drop(inputs.send_input(Input::Disconnected(link, error)));
         });
         Self {
-            chunks,
-            capacity: Arc::new(Semaphore::new(MAX_QUEUED_BYTES)),
+            write_queue,
             is_backhaul,
             task,
         }
@@ -110,21 +115,6 @@ impl Connection {
     /// Exempts the stream from the total input limit, where it would wait behind thousands of phones.
     pub(super) fn mark_backhaul(&self) {
         self.is_backhaul.store(true, Ordering::Relaxed);
-    }
-
-    pub(super) fn get_unwritten_bytes(&self) -> usize {
-        MAX_QUEUED_BYTES - self.capacity.available_permits()
-    }
-
-    /// Queues `bytes`. It fails only for a peer that acknowledges bytes without reading them.
-    pub(super) fn write_bytes(&self, bytes: Vec<u8>) -> Result<(), &'static str> {
-        let permit = self
-            .capacity
-            .clone()
-            .try_acquire_many_owned((bytes.len() + WRITE_OVERHEAD_BYTES) as u32)
-            .map_err(|_| "the peer does not read its stream")?;
-        drop(self.chunks.send((bytes, permit)));
-        Ok(())
     }
 }
 
@@ -167,22 +157,18 @@ async fn read_stream(
     is_backhaul: &AtomicBool,
 ) -> io::Result<Infallible> {
     let capacity = Arc::new(Semaphore::new(MAX_CONNECTION_INPUT_BYTES));
-    let mut buffer_bytes = MIN_READ_BYTES;
     loop {
-        let mut bytes = Vec::with_capacity(buffer_bytes);
-        let length = reader.read_buf(&mut bytes).await?;
-        if length == 0 {
+        let bytes = read_chunk(&mut reader).await?;
+        if bytes.is_empty() {
             return Err(io::Error::new(
                 io::ErrorKind::UnexpectedEof,
                 "the peer closed the connection",
             ));
         }
-        buffer_bytes = (length * 2).clamp(MIN_READ_BYTES, MAX_READ_BYTES);
-        bytes.shrink_to_fit();
         let received_at = tokio::time::Instant::now();
         let acquire_permit = async |capacity: Arc<Semaphore>| {
             capacity
-                .acquire_many_owned((bytes.capacity() + READ_OVERHEAD_BYTES) as u32)
+                .acquire_many_owned((bytes.len() + READ_OVERHEAD_BYTES) as u32)
                 .await
                 .map_err(io::Error::other)
         };
@@ -201,17 +187,17 @@ async fn read_stream(
     }
 }
 
-async fn write_stream(
-    mut writer: impl AsyncWrite + Unpin,
-    mut chunks: mpsc::UnboundedReceiver<Chunk>,
-) -> io::Result<()> {
-    while let Some((bytes, _permit)) = chunks.recv().await {
-        writer.write_all(&bytes).await?;
-        if chunks.is_empty() {
-            writer.flush().await?;
-        }
-    }
-    Ok(())
+/// Reads through the stack, so that an idle connection holds no buffer. The result is empty at the end
+/// of the stream.
+async fn read_chunk(reader: &mut (impl AsyncRead + Unpin)) -> io::Result<Vec<u8>> {
+    poll_fn(|context| {
+        let mut storage = [MaybeUninit::uninit(); MAX_READ_BYTES];
+        let mut buffer = ReadBuf::uninit(&mut storage);
+        Pin::new(&mut *reader)
+            .poll_read(context, &mut buffer)
+            .map_ok(|()| buffer.filled().to_vec())
+    })
+    .await
 }
 
 #[cfg(test)]

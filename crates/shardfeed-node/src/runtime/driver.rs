@@ -225,7 +225,8 @@ impl Driver {
                     if is_backhaul && let Some(connection) = self.connections.get(&link) {
                         connection.mark_backhaul();
                     }
-                    self.backlog.push_item(link, input, is_backhaul)
+                    self.backlog
+                        .push_item(link, input.count_bytes(), input, is_backhaul)
                 }
                 _ => self.handle_input(input),
             }
@@ -260,7 +261,7 @@ impl Driver {
     fn transmit_bytes(&mut self, link: LinkId, bytes: Vec<u8>) {
         self.unchecked_output_bytes += bytes.len();
         if let Some(connection) = self.connections.get(&link)
-            && let Err(reason) = connection.write_bytes(bytes)
+            && let Err(reason) = connection.write_queue.push_bytes(bytes)
         {
             self.engine.reject_link(link, &reason);
         }
@@ -274,7 +275,7 @@ impl Driver {
         let mut sizes: BinaryHeap<_> = self
             .connections
             .iter()
-            .map(|(link, connection)| (connection.get_unwritten_bytes(), *link))
+            .map(|(link, connection)| (connection.write_queue.get_unwritten_bytes(), *link))
             .collect();
         let mut total_bytes: usize = sizes.iter().map(|(byte_count, _)| byte_count).sum();
         while total_bytes > MAX_UNWRITTEN_BYTES

@@ -4,11 +4,21 @@ use std::collections::{HashMap, VecDeque};
 
 use shardfeed_sync::LinkId;
 
-/// One FIFO queue per link, so that a link's backlog delays another link by at most one item.
+/// A link's turn ends with the item that reaches this size.
+const TURN_BYTES: usize = 4096;
+
+/// One FIFO queue per link, so that a link's backlog delays another link by at most one turn. Turns
+/// are measured in bytes: a link's small reads do not each wait for a round over all links.
 pub(super) struct FairQueue<T> {
-    queues: HashMap<LinkId, VecDeque<T>>,
+    queues: HashMap<LinkId, LinkQueue<T>>,
     /// The links with items: first those without priority, then those with it.
     turns: [VecDeque<LinkId>; 2],
+}
+
+struct LinkQueue<T> {
+    items: VecDeque<(usize, T)>,
+    /// The bytes served in the current turn.
+    served_bytes: usize,
 }
 
 impl<T> FairQueue<T> {
@@ -23,25 +33,37 @@ impl<T> FairQueue<T> {
         self.queues.is_empty()
     }
 
-    pub(super) fn push_item(&mut self, link: LinkId, item: T, has_priority: bool) {
+    pub(super) fn push_item(
+        &mut self,
+        link: LinkId,
+        byte_count: usize,
+        item: T,
+        has_priority: bool,
+    ) {
         let queue = self.queues.entry(link).or_insert_with(|| {
             self.turns[usize::from(has_priority)].push_back(link);
-            VecDeque::new()
+            LinkQueue {
+                items: VecDeque::new(),
+                served_bytes: 0,
+            }
         });
-        queue.push_back(item);
+        queue.items.push_back((byte_count, item));
     }
 
     pub(super) fn pop_item(&mut self, has_priority: bool) -> Option<T> {
         let turns = &mut self.turns[usize::from(has_priority)];
-        let link = turns.pop_front()?;
+        let link = *turns.front()?;
         let queue = self.queues.get_mut(&link)?;
-        let item = queue.pop_front();
-        if queue.is_empty() {
+        let (byte_count, item) = queue.items.pop_front()?;
+        queue.served_bytes += byte_count;
+        if queue.items.is_empty() {
             self.queues.remove(&link);
-        } else {
-            turns.push_back(link);
+            turns.pop_front();
+        } else if queue.served_bytes >= TURN_BYTES {
+            queue.served_bytes = 0;
+            turns.rotate_left(1);
         }
-        item
+        Some(item)
     }
 }
 
@@ -53,7 +75,7 @@ mod tests {
     fn links_alternate_within_each_priority() {
         let mut queue = FairQueue::new();
         for item in [10, 11, 12, 20, 21, 30, 31] {
-            queue.push_item(LinkId(item / 10), item, item >= 30);
+            queue.push_item(LinkId(item / 10), TURN_BYTES, item, item >= 30);
         }
         assert_eq!(
             Vec::from_iter(std::iter::from_fn(|| queue.pop_item(true))),
@@ -64,5 +86,17 @@ mod tests {
             [10, 20, 11, 21, 12]
         );
         assert!(queue.is_empty());
+    }
+
+    #[test]
+    fn small_items_share_a_turn() {
+        let mut queue = FairQueue::new();
+        for item in [10, 11, 12, 20, 21, 22] {
+            queue.push_item(LinkId(item / 10), TURN_BYTES / 2, item, false);
+        }
+        assert_eq!(
+            Vec::from_iter(std::iter::from_fn(|| queue.pop_item(false))),
+            [10, 11, 20, 21, 12, 22]
+        );
     }
 }

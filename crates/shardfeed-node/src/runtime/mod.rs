@@ -7,6 +7,7 @@ mod discovery;
 mod driver;
 mod fair_queue;
 mod transport;
+mod write_queue;
 
 use std::net::SocketAddr;
 use std::path::PathBuf;
