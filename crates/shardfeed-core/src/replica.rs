@@ -182,6 +182,12 @@ pub trait Replica {
     /// Returns the position of the topic's last change, or 0 if it is empty.
     fn get_topic_position(&mut self, topic: &Topic) -> Result<u64, ReplicaError>;
 
+    /// Returns the topic's index in the storage layout, or `None` if it is not stored. Topics with
+    /// close indexes share pages, so a commit that changes them together writes less.
+    fn get_storage_index(&mut self, _topic: &Topic) -> Result<Option<u64>, ReplicaError> {
+        Ok(None)
+    }
+
     /// Returns the time of the topic's newest entry in Unix milliseconds, or 0 if it has none.
     fn get_latest_activity(&mut self, topic: &Topic) -> Result<u64, ReplicaError>;
 

@@ -15,7 +15,7 @@ use shardfeed_core::tree::{
     DeviceKeys, LeafSpec, RootState, TreeWriter, UserKeys, VerifiedRootEntry, VerifiedShardEntry,
 };
 use shardfeed_core::{SeededRng, Subscription, Topic};
-use shardfeed_store::Store;
+use shardfeed_store::{DATABASE_FILE_NAME, Store};
 
 const USER_COUNT: u64 = 60_000;
 const LOGS_PER_USER: usize = 15;
@@ -90,11 +90,11 @@ fn fill_store(directory: &Path, users: &[User]) -> Result<()> {
         }
         store.commit()?;
     }
-    Ok(std::fs::File::open(directory.join(shardfeed_store::DATABASE_FILE_NAME))?.sync_all()?)
+    Ok(())
 }
 
 /// Imports the backlog of `users` and reads their fingerprints, as a session does.
-fn import_message(store: &mut Store, users: &[User]) -> Result<()> {
+fn import_message(store: &mut Store, users: &[&User]) -> Result<()> {
     let batches: Vec<_> = users
         .iter()
         .map(|user| (&user.subscription, user.backlog.as_slice()))
@@ -106,11 +106,16 @@ fn import_message(store: &mut Store, users: &[User]) -> Result<()> {
     Ok(())
 }
 
-fn main() -> Result<()> {
+/// Imports into a copy of the store in `template_directory`. Blocks of `block_size` users keep the
+/// order of the store.
+fn measure_import(template_directory: &Path, users: &[User], block_size: usize) -> Result<()> {
     let directory = tempfile::tempdir()?;
-    let mut users: Vec<_> = (0..USER_COUNT).into_par_iter().map(generate_user).collect();
-    fill_store(directory.path(), &users)?;
-    users.shuffle(&mut SeededRng::seed_from_u64(0));
+    let path = directory.path().join(DATABASE_FILE_NAME);
+    std::fs::copy(template_directory.join(DATABASE_FILE_NAME), &path)?;
+    std::fs::File::open(path)?.sync_all()?;
+    let mut blocks: Vec<_> = users.chunks(block_size).collect();
+    blocks.shuffle(&mut SeededRng::seed_from_u64(0));
+    let users: Vec<_> = blocks.into_iter().flatten().collect();
 
     let mut store = open_store(directory.path())?;
     store.set_cache_size(RELAY_CACHE_BYTES)?;
@@ -127,10 +132,19 @@ fn main() -> Result<()> {
     let run_count = store.count_entries() - initial_count;
     assert_eq!(run_count, USER_COUNT * 3 / 2);
     println!(
-        "import {run_count} runs of {USER_COUNT} users: {:.2?}; commits {:.2?}; longest commit {:.0?}",
+        "import {run_count} runs of {USER_COUNT} users in blocks of {block_size}: \
+         {:.2?}; commits {:.2?}; longest commit {:.0?}",
         start.elapsed(),
         commit_durations.iter().sum::<Duration>(),
         commit_durations.iter().max().unwrap_or(&Duration::ZERO),
     );
     Ok(())
+}
+
+fn main() -> Result<()> {
+    let directory = tempfile::tempdir()?;
+    let users: Vec<_> = (0..USER_COUNT).into_par_iter().map(generate_user).collect();
+    fill_store(directory.path(), &users)?;
+    measure_import(directory.path(), &users, 1)?;
+    measure_import(directory.path(), &users, 1024)
 }

@@ -1,4 +1,4 @@
-//! Online backup.
+//! Checkpoints and online backup.
 //!
 //! In WAL mode only a checkpoint writes to the database file. A snapshot suspends checkpoints, so
 //! another thread can copy that file while the store keeps committing.
@@ -11,10 +11,12 @@ use std::sync::Arc;
 use rusqlite::config::DbConfig;
 
 use crate::directory::{LockedDirectory, replace_file};
+use crate::open::PAGE_BYTES;
 use crate::{DATABASE_FILE_NAME, Store, StoreError};
 
-/// The WAL length at which a commit runs a checkpoint: the default of SQLite.
-const CHECKPOINT_PAGE_COUNT: u32 = 1_000;
+const WAL_BYTES_MIN: u64 = 4 << 20;
+/// A checkpoint blocks the store for a time proportional to the WAL's size.
+const WAL_BYTES_MAX: u64 = 32 << 20;
 
 /// The committed state of a store at one instant. The WAL grows until it is dropped.
 #[derive(Debug)]
@@ -79,6 +81,20 @@ impl Store {
         }
     }
 
+    /// Sets the size of the WAL at which a commit runs a checkpoint, within fixed bounds.
+    pub(crate) fn set_wal_size(&mut self, size_bytes: u64) -> Result<(), StoreError> {
+        let size_bytes = size_bytes.clamp(WAL_BYTES_MIN, WAL_BYTES_MAX);
+        self.checkpoint_page_count = size_bytes / PAGE_BYTES;
+        // The file keeps its blocks, because syncing an overwrite is cheaper than syncing an append.
+        self.database
+            .connection
+            .pragma_update(None::<&str>, "journal_size_limit", size_bytes)?;
+        let needs_checkpoint = self.needs_checkpoint;
+        self.suspend_checkpoints(self.has_snapshot())?;
+        self.needs_checkpoint |= needs_checkpoint;
+        Ok(())
+    }
+
     fn has_snapshot(&self) -> bool {
         self.directory
             .as_ref()
@@ -99,7 +115,7 @@ impl Store {
         let page_count = if is_suspended {
             0
         } else {
-            CHECKPOINT_PAGE_COUNT
+            self.checkpoint_page_count
         };
         Ok(connection.pragma_update(None::<&str>, "wal_autocheckpoint", page_count)?)
     }

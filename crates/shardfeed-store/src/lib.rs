@@ -57,6 +57,8 @@ pub struct Store {
     is_salvage_source: bool,
     /// Whether the WAL holds deleted bytes, or a snapshot has suspended checkpoints.
     needs_checkpoint: bool,
+    /// The WAL length at which a commit runs a checkpoint.
+    checkpoint_page_count: u64,
     /// Entries as they were before a tombstone erased them.
     erased_entries: Vec<ContentEntry>,
     new_forks: Vec<shardfeed_core::LogId>,

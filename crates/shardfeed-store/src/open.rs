@@ -18,13 +18,12 @@ const CHECKED_ON_OPEN_BYTES_MAX: u64 = 8 << 20;
 pub(crate) const SCHEMA: &str = include_str!("schema.sql");
 const SCHEMA_VERSION: u32 = 1;
 /// The default page size of SQLite.
-const PAGE_BYTES: u64 = 4096;
+pub(crate) const PAGE_BYTES: u64 = 4096;
 
 const PRAGMAS: &str = "
     PRAGMA journal_mode = WAL;
     PRAGMA synchronous = FULL;
     PRAGMA fullfsync = ON;
-    PRAGMA journal_size_limit = 4194304;
     PRAGMA cache_size = -2048;
     PRAGMA secure_delete = ON;
     PRAGMA temp_store = MEMORY;
@@ -109,13 +108,14 @@ impl Store {
             .map(|directory| directory.path.as_path())
     }
 
-    /// Sets the page cache size. The default is 2 MiB.
+    /// Sets the page cache size. The default is 2 MiB. The WAL grows to half this size, but to at
+    /// least 4 MiB, before a checkpoint, which writes a page once however often it changed.
     pub fn set_cache_size(&mut self, size_bytes: u64) -> Result<(), StoreError> {
         let size_kib = (size_bytes / 1024).cast_signed();
-        Ok(self
-            .database
+        self.database
             .connection
-            .pragma_update(None::<&str>, "cache_size", -size_kib)?)
+            .pragma_update(None::<&str>, "cache_size", -size_kib)?;
+        self.set_wal_size(size_bytes / 2)
     }
 
     /// Disables fsync and the WAL until the store is reopened, for loading data that can be
@@ -155,8 +155,9 @@ impl Store {
         new_incarnation: u64,
     ) -> Result<Self, StoreError> {
         let mut store = Self::from_database(database);
+        configure_connection(&store.database)?;
+        store.set_wal_size(0)?;
         let database = &store.database;
-        configure_connection(database)?;
         let identity = (new_incarnation.cast_signed(), file_identity);
         let version = database
             .query_value("PRAGMA user_version", [])?
@@ -216,6 +217,7 @@ impl Store {
             is_salvage_source: false,
             key_copy: KeyCopyState::Stale,
             needs_checkpoint: false,
+            checkpoint_page_count: 0,
             erased_entries: Vec::new(),
             new_forks: Vec::new(),
             policy: Default::default(),

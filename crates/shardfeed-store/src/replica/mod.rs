@@ -108,6 +108,10 @@ impl Replica for Store {
         Ok(self.read_topic_position(topic)?)
     }
 
+    fn get_storage_index(&mut self, topic: &Topic) -> Result<Option<u64>, ReplicaError> {
+        Ok(self.find_topic_key(topic)?.map(i64::cast_unsigned))
+    }
+
     fn get_latest_activity(&mut self, topic: &Topic) -> Result<u64, ReplicaError> {
         Ok(self.read_cached_activity(topic)?)
     }

@@ -83,6 +83,38 @@ fn forged_explicit_run_proves_misbehaviour() {
 }
 
 #[test]
+fn altered_compact_run_does_not_affect_the_batches_imported_with_it() {
+    const ALTERED_INDEX: usize = 21;
+    let mut authors: Vec<_> = (0..40).map(Author::create_user).collect();
+    let subscriptions: Vec<_> = authors.iter().map(Author::select_all_purposes).collect();
+    let (mut store, mut batches) = (create_store(), Vec::new());
+    for (author, subscription) in authors.iter_mut().zip(&subscriptions) {
+        author.write_public("posts", &["text"]);
+        let sender = &mut author.store;
+        batches.extend(export_batches(
+            &mut store,
+            sender,
+            subscription,
+            false,
+            TARGET_BYTES,
+        ));
+    }
+    let last_payload_index = batches[ALTERED_INDEX].len() - 65;
+    batches[ALTERED_INDEX][last_payload_index] ^= 1;
+    let inputs: Vec<_> = subscriptions
+        .iter()
+        .zip(batches.iter().map(Vec::as_slice))
+        .collect();
+    let outcomes = store.import_batches(&inputs, Origin::Link(1)).unwrap();
+    for (index, subscription) in subscriptions.iter().enumerate() {
+        let expected_count = usize::from(index == ALTERED_INDEX);
+        let missing_logs = list_requests(&mut store, &mut authors[index].store, subscription);
+        assert_eq!(outcomes[index].unlinked_count, expected_count);
+        assert_eq!(missing_logs.len(), expected_count);
+    }
+}
+
+#[test]
 fn records_of_another_topic_are_rejected() {
     let (mut author, other) = (Author::create_user(1), Author::create_user(2));
     author.write_public("posts", &["text"]);

@@ -29,6 +29,9 @@ const MAX_CLAIMED_PULLS: usize = 8;
 const MAX_CIRCUIT_PULLS: usize = 6;
 /// Backlog leaves this much of the peer's limit on concurrent pulls to interactive ones.
 const RESERVED_PULLS: usize = 4;
+/// A relay pulls this many adjacent topics of its store in sequence. In random order, each commit
+/// would write about five pages per topic.
+const STORAGE_BLOCK_TOPICS: u64 = 1024;
 const INTERACTIVE_ORDER: u32 = 0;
 const LOW_PRIORITY_BIT: u32 = 1 << 31;
 
@@ -199,6 +202,10 @@ impl Session {
             && self.read_state(replica, &shared.subscription)?.weight == 0;
         let order = if is_first_fetch {
             self.advertisements.received_count as u32
+        } else if self.kind == SessionKind::Mesh
+            && let Some(index) = replica.get_storage_index(&shared.subscription.topic)?
+        {
+            self.shuffle_storage_index(index)
         } else {
             remote.digest as u32
         };
@@ -207,6 +214,12 @@ impl Session {
         } else {
             order | LOW_PRIORITY_BIT
         })
+    }
+
+    /// Permutes blocks of [`STORAGE_BLOCK_TOPICS`] topics per session, and keeps the order in each.
+    fn shuffle_storage_index(&self, index: u64) -> u32 {
+        let block_order = self.compute_digest(&(index / STORAGE_BLOCK_TOPICS).to_le_bytes());
+        (block_order * STORAGE_BLOCK_TOPICS + index % STORAGE_BLOCK_TOPICS) as u32
     }
 
     /// Accounts for a change from another origin. Returns whether a pull was pending.

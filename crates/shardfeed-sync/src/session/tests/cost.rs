@@ -1,5 +1,6 @@
 //! Bytes on the wire. They are exact for a seed, so the limits do not depend on the machine.
 
+use shardfeed_core::replica::Replica;
 use shardfeed_core::{Hash, Topic};
 
 use super::network::{Network, create_group_topic, create_key};
@@ -45,6 +46,21 @@ fn a_known_peer_pulls_from_the_cursor() {
     let overhead_bytes = network.run_seconds(1);
     network.assert_converged(&[0, 1], &topics);
     assert!(overhead_bytes <= 100 * 18, "{overhead_bytes} bytes");
+}
+
+#[test]
+fn a_relay_pulls_topics_in_the_order_of_its_store() {
+    let mut topics = create_user_topics(200);
+    topics.sort();
+    let mut network = Network::new(1);
+    let [sender, receiver] = [(); 2].map(|()| network.add_relay());
+    network.fill_topics(sender, &topics, 1, 2);
+    network.fill_topics(receiver, &topics, 1, 1);
+    network.open_link(sender, receiver);
+    network.run_seconds(2);
+    network.assert_converged(&[sender, receiver], &topics);
+    let replica = &mut network.nodes[receiver].replica;
+    assert!(topics.is_sorted_by_key(|topic| replica.get_topic_position(topic).unwrap()));
 }
 
 #[test]

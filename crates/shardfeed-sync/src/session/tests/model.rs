@@ -167,6 +167,10 @@ impl Replica for ModelReplica {
             .unwrap_or(0))
     }
 
+    fn get_storage_index(&mut self, topic: &Topic) -> Result<Option<u64>, ReplicaError> {
+        Ok(Some(self.topics.range(..topic).count() as u64))
+    }
+
     fn get_latest_activity(&mut self, topic: &Topic) -> Result<u64, ReplicaError> {
         self.get_topic_position(topic)
     }
