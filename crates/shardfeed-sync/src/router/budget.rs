@@ -7,6 +7,8 @@ use std::time::Duration;
 
 /// Covers the queues of both directions, and the phone's processing time.
 const TARGET_QUEUEING_DELAY: Duration = Duration::from_millis(250);
+/// Also covers the time that a small batch waits in this node for its link's turn.
+const TARGET_RESPONSE_DELAY: Duration = Duration::from_secs(1);
 const MIN_LIMIT_BYTES: usize = 256 * 1024;
 /// A busy processor also causes delay, and fewer repairs would not relieve it.
 const MIN_LIMIT_BYTES_PER_LINK: usize = 1024;
@@ -98,6 +100,16 @@ impl Budget {
             Charge::Exempt | Charge::SmallUrgent => {}
             Charge::LargeUrgent => self.urgent_count -= 1,
             Charge::Bytes(byte_count) => self.charged_bytes -= byte_count,
+        }
+    }
+
+    /// Lowers the limit if `delay` is above its target. Handshakes overtake queued batches, so the
+    /// first round trip does not show that queue.
+    pub(super) fn record_response_delay(&mut self, charge: Charge, delay: Duration) {
+        if let Charge::Bytes(byte_count) = charge
+            && delay > TARGET_RESPONSE_DELAY
+        {
+            self.limit_bytes = (self.limit_bytes - byte_count).max(self.min_limit_bytes);
         }
     }
 

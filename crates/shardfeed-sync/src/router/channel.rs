@@ -73,6 +73,33 @@ pub(super) struct Port {
     pub(super) due_at: Instant,
 }
 
+impl Port {
+    /// Whether the port takes part in gathering. All others are repaired by spreading.
+    pub(super) fn is_mergeable(&self) -> bool {
+        !self.is_behind
+            && self.failure_count == 0
+            && !self.report.is_deferred
+            && !self.report.is_urgent
+    }
+}
+
+/// Sums over the ports' reports, so that a report takes constant time in a large channel.
+#[derive(Default)]
+struct ReportTotals {
+    subscriber_count: i64,
+    deferred_count: i32,
+    urgent_count: i32,
+}
+
+impl ReportTotals {
+    /// Adds `report` if `sign` is 1 and removes it if `sign` is -1.
+    fn count_report(&mut self, report: Report, sign: i32) {
+        self.subscriber_count += i64::from(sign) << report.weight;
+        self.deferred_count += sign * i32::from(report.is_deferred);
+        self.urgent_count += sign * i32::from(report.is_urgent);
+    }
+}
+
 /// This node's own subscription.
 pub(super) struct LocalSubscription {
     pub(super) key: ChannelKey,
@@ -84,10 +111,15 @@ pub(super) struct Channel {
     pub(super) local: Option<Box<LocalSubscription>>,
     /// Ordered by id.
     pub(super) ports: Vec<Port>,
+    totals: ReportTotals,
     /// The number of aliases that children hold for this channel.
     pub(super) alias_count: u32,
     /// The most advanced digest known. It is reported to the parent and spread to the other ports.
     pub(super) reference: Digest,
+    /// The index of the port that last determined `reference`. It is only a hint.
+    reference_index: u32,
+    /// Whether a port may be waiting for [`PERSISTENT_FAILURE_BACKOFF`].
+    has_persistent_failure: bool,
     pub(super) created_at: Instant,
     /// Until when repairs of ports that are merely behind wait for more data to appear.
     pub(super) settled_at: Instant,
@@ -108,7 +140,10 @@ impl Channel {
             name,
             local: None,
             ports: Vec::new(),
+            totals: ReportTotals::default(),
             alias_count: 0,
+            reference_index: 0,
+            has_persistent_failure: false,
             reference: Digest::default(),
             created_at: now,
             settled_at: now,
@@ -149,18 +184,21 @@ impl Channel {
             .any(|port| port.report.digest != self.reference)
     }
 
+    pub(super) fn has_urgent_port(&self) -> bool {
+        self.totals.urgent_count > 0
+    }
+
     /// Returns what to tell the parent, or `None` without subscribers.
     pub(super) fn summarize_ports(&self) -> Option<Report> {
         let first = self.ports.first()?;
         if first.id == PortId::Local {
             return Some(first.report);
         }
-        let subscriber_count: u64 = self.ports.iter().map(|port| 1 << port.report.weight).sum();
         Some(Report {
             digest: self.reference,
-            weight: subscriber_count.ilog2().min(31) as u8,
-            is_deferred: self.ports.iter().all(|port| port.report.is_deferred),
-            is_urgent: self.ports.iter().any(|port| port.report.is_urgent),
+            weight: self.totals.subscriber_count.ilog2().min(31) as u8,
+            is_deferred: self.totals.deferred_count as usize == self.ports.len(),
+            is_urgent: self.has_urgent_port(),
         })
     }
 
@@ -189,8 +227,10 @@ impl Channel {
     }
 
     pub(super) fn set_report(&mut self, now: Instant, id: PortId, alias: Alias, report: Report) {
+        self.totals.count_report(report, 1);
         match self.find_port(id) {
             Ok(index) => {
+                self.totals.count_report(self.ports[index].report, -1);
                 if self.ports[index].report.digest != report.digest {
                     self.change_digest(now, index, report.digest);
                 }
@@ -217,11 +257,12 @@ impl Channel {
                         now + DEFAULT_GRACE
                     },
                 };
-                // Most channels have one or two ports for their whole life.
-                if self.ports.len() < 2 {
-                    self.ports.reserve_exact(1);
+                // Ports are most of a relay's routing state, so doubling would waste too much.
+                if self.ports.len() == self.ports.capacity() {
+                    self.ports.reserve_exact(1 + self.ports.len() / 4);
                 }
                 self.ports.insert(index, port);
+                self.reference_index += u32::from(index as u32 <= self.reference_index);
                 self.settled_at = now + ARRIVAL_SETTLE_TIME;
             }
         }
@@ -230,7 +271,8 @@ impl Channel {
 
     pub(super) fn remove_port(&mut self, id: PortId) {
         if let Ok(index) = self.find_port(id) {
-            self.ports.remove(index);
+            self.totals
+                .count_report(self.ports.remove(index).report, -1);
             self.update_reference();
         }
     }
@@ -276,19 +318,38 @@ impl Channel {
                 }
                 _ => PERSISTENT_FAILURE_BACKOFF,
             };
+        let digest = port.report.digest;
+        self.has_persistent_failure |= port.failure_count >= PERSISTENT_FAILURE_COUNT;
         if role == RepairRole::Merger && outcome == RepairOutcome::Progressed {
-            self.reference = port.report.digest;
+            self.reference = digest;
         }
         self.update_reference();
     }
 
     /// Whether the ports that have `digest` are behind; `None` if no port has it.
     fn is_digest_behind(&self, digest: Digest) -> Option<bool> {
-        self.ports
+        if digest == self.reference && self.is_reference_mergeable() {
+            return Some(false);
+        }
+        let mut ports = self
+            .ports
             .iter()
-            .filter(|port| port.report.digest == digest)
-            .map(|port| port.is_behind)
-            .min()
+            .filter(|port| port.report.digest == digest);
+        // A merging port is not marked as behind, because its digest is about to change.
+        let first = ports.clone().next()?;
+        Some(
+            ports
+                .find(|port| !port.is_merging)
+                .unwrap_or(first)
+                .is_behind,
+        )
+    }
+
+    /// Whether the port that determined the reference is unchanged, so that no link can outrank it.
+    fn is_reference_mergeable(&self) -> bool {
+        self.ports
+            .get(self.reference_index as usize)
+            .is_some_and(|port| port.report.digest == self.reference && port.is_mergeable())
     }
 
     fn change_digest(&mut self, now: Instant, index: usize, digest: Digest) {
@@ -314,11 +375,15 @@ impl Channel {
                 .due_at
                 .max((now + grace).min(port.mismatch_since + MAX_POSTPONEMENT));
         }
-        for port in &mut self.ports {
-            port.due_at = port.due_at.min(now + MAX_ACTIVE_BACKOFF);
-            if was_behind {
-                continue;
+        if std::mem::take(&mut self.has_persistent_failure) {
+            for port in &mut self.ports {
+                port.due_at = port.due_at.min(now + MAX_ACTIVE_BACKOFF);
             }
+        }
+        if was_behind {
+            return;
+        }
+        for port in &mut self.ports {
             if port.report.digest == digest {
                 port.is_behind = false;
             } else if port.report.digest == previous_digest && !port.is_behind && !port.is_merging {
@@ -332,6 +397,9 @@ impl Channel {
     }
 
     fn update_reference(&mut self) {
+        if self.local.is_none() && self.is_reference_mergeable() {
+            return;
+        }
         if self
             .ports
             .iter()
@@ -342,7 +410,7 @@ impl Channel {
                 .iter_mut()
                 .for_each(|port| port.is_behind = false);
         }
-        let best = self.ports.iter().min_by_key(|port| {
+        let best = self.ports.iter().zip(0..).min_by_key(|(port, _)| {
             let Report {
                 digest,
                 is_urgent,
@@ -358,7 +426,9 @@ impl Channel {
                 digest != self.reference,
             )
         });
-        self.reference = best.map_or(self.reference, |port| port.report.digest);
+        if let Some((port, index)) = best {
+            (self.reference, self.reference_index) = (port.report.digest, index);
+        }
     }
 }
 

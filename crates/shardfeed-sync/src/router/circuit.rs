@@ -61,17 +61,21 @@ impl Circuit {
         })
     }
 
+    fn admit_record(&mut self, sender: usize, length: usize) -> bool {
+        let is_allowed = !self.is_finished[sender]
+            && self.uncredited_bytes[sender] < WINDOW_BYTES
+            && length <= MAX_RECORD_BYTES;
+        self.uncredited_bytes[sender] += length;
+        self.byte_count += length;
+        is_allowed
+    }
+
     /// Accounts for a signal from side `sender` and returns whether the protocol allows it.
     fn admit_signal(&mut self, sender: usize, signal: Signal<'_>) -> bool {
         match signal {
-            Signal::Data(record) => {
-                let is_allowed = !self.is_finished[sender]
-                    && self.uncredited_bytes[sender] < WINDOW_BYTES
-                    && record.len() <= MAX_RECORD_BYTES;
-                self.uncredited_bytes[sender] += record.len();
-                self.byte_count += record.len();
-                is_allowed
-            }
+            Signal::Data(record) => self.admit_record(sender, record.len()),
+            Signal::Marker { length } => self.admit_record(sender, length.into()),
+            Signal::OfferDetour(_) => true,
             Signal::Credit => {
                 let remaining = self.uncredited_bytes[1 - sender].checked_sub(CREDIT_BYTES);
                 remaining
@@ -147,10 +151,16 @@ impl Router {
         };
         let circuit = &self.circuits[&id];
         let is_second = matches!(&circuit.sides[1], Side::Link(leg) if (leg.link, leg.number) == (link, number));
-        if circuit.byte_count == 0 && matches!(signal, Signal::Data([_, ..])) {
-            self.record_first_round_trip(id, link, self.now - circuit.active_at);
+        let sender = usize::from(is_second);
+        if matches!(signal, Signal::Data([_, ..])) && circuit.uncredited_bytes[sender] == 0 {
+            if circuit.byte_count == 0 {
+                self.record_first_round_trip(id, link, self.now - circuit.active_at);
+            }
+            self.offer_detour(id, sender);
+        } else if circuit.byte_count <= MAX_RECORD_BYTES {
+            self.record_response_time(id, link, self.now - circuit.active_at);
         }
-        self.pass_signal(id, usize::from(is_second), signal);
+        self.route_signal(id, sender, signal);
     }
 
     /// Passes a signal from side `sender` to the other side.
@@ -194,14 +204,14 @@ impl Router {
             return false;
         };
         let Leg { link, number, .. } = *leg;
-        if signal == Signal::Credit {
-            self.outbox
-                .send_control(link, &Frame::Circuit { number, signal });
-            return true;
-        }
         if let Some(request) = leg.unsent_request.take() {
             self.outbox
                 .send_control(link, &Frame::Open { number, request });
+        }
+        if matches!(signal, Signal::Credit | Signal::OfferDetour(_)) {
+            self.outbox
+                .send_control(link, &Frame::Circuit { number, signal });
+            return true;
         }
         if signal == Signal::Finish
             && let Some(uplink) = self.uplink.as_mut().filter(|uplink| uplink.link == link)
@@ -268,6 +278,7 @@ impl Router {
         if let Some(repair) = circuit.repair.take() {
             self.end_repair(repair, circuit.byte_count, is_finished);
         }
+        self.detours.remove_circuit(id);
         self.handle_tunnel_removed(id);
         self.handle_lan_circuit_removed(id, is_finished);
         Some(circuit)

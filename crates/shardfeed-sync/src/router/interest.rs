@@ -11,7 +11,6 @@ use super::limits::{
     MAX_CHANNEL_COUNT, MAX_CHANNELS_PER_LINK, MAX_CHANNELS_PER_TRUSTED_LINK,
     MAX_SUBSCRIPTION_BYTES, SUBSCRIPTION_BYTES_PER_CHANNEL,
 };
-use super::repair::EVALUATION_DELAY;
 use super::wire::{Alias, Report};
 use super::{ChannelId, ChannelSpec, Router, RouterError};
 use crate::LinkId;
@@ -304,8 +303,7 @@ impl Router {
             .get_mut(&id)
             .filter(|channel| channel.ports.len() > 1)
         {
-            self.scheduler
-                .schedule_evaluation(id, channel, self.now + EVALUATION_DELAY);
+            self.scheduler.request_evaluation(self.now, id, channel);
         }
         self.queue_report(id);
     }

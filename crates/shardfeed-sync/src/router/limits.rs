@@ -31,6 +31,8 @@ pub(super) const MAX_CIRCUITS_PER_UPLINK: usize = 8192;
 pub(super) const OPENS_PER_SECOND: u64 = 64;
 /// The circuit bytes queued over all links. A circuit that exceeds it is reset.
 pub(super) const MAX_QUEUED_BYTES: usize = 96 << 20;
+/// The most beacons whose paths a relay keeps. Further ones are dropped.
+pub(super) const MAX_BEACON_COUNT: usize = 32 * 1024;
 
 /// The multicast rate accepted from a child that is not a pinned relay. The excess is dropped.
 pub(super) const MULTICAST_BYTES_PER_SECOND: u64 = 32 * 1024;

@@ -210,7 +210,9 @@ impl Router {
                     });
                 }
             }
-            Signal::Finish | Signal::Reset => return false,
+            Signal::Finish | Signal::Reset | Signal::OfferDetour(_) | Signal::Marker { .. } => {
+                return false;
+            }
         }
         true
     }

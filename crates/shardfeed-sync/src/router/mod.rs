@@ -8,6 +8,7 @@
 mod budget;
 mod channel;
 mod circuit;
+mod detour;
 mod endpoint;
 mod interest;
 mod keys;
@@ -91,6 +92,7 @@ pub struct Router {
     /// When local subscriptions stop being urgent, in order.
     urgency_expiries: VecDeque<(Instant, ChannelId)>,
     lan: lan::LanSharing,
+    detours: detour::Detours,
     scheduler: Scheduler,
     circuits: BTreeMap<CircuitId, Circuit>,
     next_circuit_id: u64,
@@ -132,6 +134,7 @@ impl Router {
             receipts: PendingReceipts::default(),
             urgency_expiries: VecDeque::new(),
             lan: lan::LanSharing::default(),
+            detours: detour::Detours::default(),
             scheduler: Scheduler::default(),
             circuits: BTreeMap::new(),
             next_circuit_id: 0,
@@ -180,6 +183,9 @@ impl Router {
         let neighbour = Neighbour::new(peer, SavedTables::decode(saved_state));
         self.outbox
             .add_link(link, self.config.is_relay && peer.is_relay);
+        if self.config.is_relay && neighbour.is_trusted() {
+            self.detours.add_link(link);
+        }
         self.saves.add_link(now, link);
         self.tree.add_edge(now, link, neighbour.kind);
         self.neighbours.insert(link, neighbour);
@@ -205,6 +211,7 @@ impl Router {
         for circuit in circuits {
             self.reset_circuit(circuit, None);
         }
+        self.remove_detour_link(link);
         self.cancel_lan_claims(link);
         self.scheduler.release_link(link);
         self.tree.remove_edge(now, link);
@@ -351,6 +358,12 @@ impl Router {
                 hop_count,
             } => self.handle_lan_claim(link, id, token, hop_count),
             Frame::LanRelease { id, has_data } => self.handle_lan_release(link, id, has_data),
+            Frame::Beacon { id, hop_count } => self.handle_beacon(link, id, hop_count),
+            Frame::Detoured {
+                address,
+                hop_count,
+                record,
+            } => self.handle_detoured_record(link, address, hop_count, record),
             Frame::Open { number, request } => self.handle_open(link, number, request)?,
             Frame::Circuit { number, signal } => self.handle_signal(link, number, signal),
         }

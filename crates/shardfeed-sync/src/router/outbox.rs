@@ -27,6 +27,8 @@ struct LinkQueues {
     streams: BTreeMap<CircuitNumber, Stream>,
     /// The streams in round-robin order.
     turns: VecDeque<CircuitNumber>,
+    /// The frames of other relays' circuits, in order of arrival.
+    detoured: VecDeque<Vec<u8>>,
 }
 
 impl LinkQueues {
@@ -64,6 +66,7 @@ impl Outbox {
             interactive_tokens: TokenBucket::new(rate, INTERACTIVE_BURST_BYTES),
             streams: BTreeMap::new(),
             turns: VecDeque::new(),
+            detoured: VecDeque::new(),
         };
         self.links.insert(link, queues);
     }
@@ -75,6 +78,7 @@ impl Outbox {
                 .streams
                 .values()
                 .map(|stream| stream.byte_count)
+                .chain(queues.detoured.iter().map(Vec::len))
                 .sum::<usize>();
         }
     }
@@ -142,6 +146,15 @@ impl Outbox {
         stream.byte_count
     }
 
+    /// Queues an encoded [`Frame::Detoured`].
+    pub(super) fn send_detoured(&mut self, link: LinkId, frame: Vec<u8>) {
+        if let Some(queues) = self.links.get_mut(&link) {
+            self.bulk_bytes += frame.len();
+            queues.detoured.push_back(frame);
+            self.ready_links.insert(link);
+        }
+    }
+
     pub(super) fn has_stream(&self, link: LinkId, number: CircuitNumber) -> bool {
         self.links
             .get(&link)
@@ -176,14 +189,26 @@ impl Outbox {
         if !bulk_allowed {
             return None;
         }
-        let mut message = queues.pop_bulk_frame()?;
-        while message.len() < TARGET_MESSAGE_BYTES
-            && let Some(frame) = queues.pop_bulk_frame()
-        {
+        // Each message serves both queues, so neither starves.
+        let mut message = Vec::new();
+        fill_message(&mut message, || queues.pop_bulk_frame());
+        fill_message(&mut message, || queues.detoured.pop_front());
+        self.bulk_bytes -= message.len();
+        (!message.is_empty()).then_some((Priority::CatchUp, message))
+    }
+}
+
+/// Appends about [`TARGET_MESSAGE_BYTES`] of frames.
+fn fill_message(message: &mut Vec<u8>, mut pop_frame: impl FnMut() -> Option<Vec<u8>>) {
+    let target_length = message.len() + TARGET_MESSAGE_BYTES;
+    while message.len() < target_length
+        && let Some(frame) = pop_frame()
+    {
+        if message.is_empty() {
+            *message = frame;
+        } else {
             message.extend(frame);
         }
-        self.bulk_bytes -= message.len();
-        Some((Priority::CatchUp, message))
     }
 }
 

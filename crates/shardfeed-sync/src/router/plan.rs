@@ -26,7 +26,7 @@ const MAX_BUSY_GATHERING: Duration = Duration::from_secs(90);
 const LOAD_RECHECK_INTERVAL: Duration = Duration::from_secs(4);
 /// A busy node spreads a small change to one in this many ports at once. Each repair may serve a
 /// whole LAN, and concurrent ones to the same LAN are wasted.
-const PORTS_PER_CONCURRENT_TARGET: usize = 32;
+const PORTS_PER_CONCURRENT_TARGET: usize = 128;
 /// In a channel of this age, the reference digest is assumed to be ahead of new subscribers.
 const ESTABLISHED_AGE: Duration = Duration::from_secs(60);
 /// How many repairs of one channel a phone serves at once.
@@ -49,7 +49,8 @@ pub(super) trait Capacity {
     fn is_busy(&self) -> bool;
 }
 
-/// A repair to start. The first port sends the first handshake message.
+/// A repair to start. The second port, which is expected to be behind, starts the handshake, so
+/// that the answer already carries the other's advertisement.
 #[derive(Debug, PartialEq, Eq)]
 pub(super) struct Pairing {
     pub(super) ports: [(PortId, RepairRole); 2],
@@ -109,7 +110,7 @@ impl Planner<'_> {
             .ports
             .iter()
             .enumerate()
-            .filter(|(_, port)| is_mergeable(port))
+            .filter(|(_, port)| port.is_mergeable())
         {
             classes.entry(port.report.digest).or_default().push(index);
         }
@@ -243,7 +244,7 @@ impl Planner<'_> {
         if !self.capacity.is_busy() {
             return usize::MAX;
         }
-        (2 + self.channel.ports.len() / PORTS_PER_CONCURRENT_TARGET)
+        (1 + self.channel.ports.len() / PORTS_PER_CONCURRENT_TARGET)
             * compute_charge_bytes(self.channel.repair_bytes / 4)
             / MIN_CHARGE_BYTES
     }
@@ -260,7 +261,7 @@ impl Planner<'_> {
                 .id
                 .as_link()
                 .is_some_and(|link| self.capacity.is_shared(link)),
-            None => is_mergeable(port),
+            None => port.is_mergeable(),
         };
         if is_handled_elsewhere || port.repair_count > 0 {
             return false;
@@ -400,9 +401,4 @@ impl Planner<'_> {
         });
         true
     }
-}
-
-/// Whether a port takes part in gathering. All others are repaired by spreading.
-fn is_mergeable(port: &Port) -> bool {
-    !port.is_behind && port.failure_count == 0 && !port.report.is_deferred && !port.report.is_urgent
 }

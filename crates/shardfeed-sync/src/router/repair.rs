@@ -16,11 +16,14 @@ use super::{ChannelId, Router};
 use crate::{CircuitId, LinkId};
 
 /// Reports that arrive within this time share one evaluation.
-pub(super) const EVALUATION_DELAY: Duration = Duration::from_millis(100);
+const EVALUATION_DELAY: Duration = Duration::from_millis(100);
+/// An evaluation visits every port, so a large channel is evaluated less often.
+const EVALUATION_DELAY_PER_PORT: Duration = Duration::from_millis(1);
+const MAX_EVALUATION_DELAY: Duration = Duration::from_secs(1);
 /// A link runs this many repairs at once, and one more for every `CHANNELS_PER_REPAIR` channels.
 const MIN_REPAIRS_PER_LINK: usize = 4;
 const CHANNELS_PER_REPAIR: usize = 16;
-const MAX_REPAIRS_PER_LINK: usize = 512;
+const MAX_REPAIRS_PER_LINK: usize = 1024;
 /// Urgent repairs may exceed twice a link's limit by this many.
 const URGENT_REPAIRS_PER_LINK: usize = 16;
 const LARGE_URGENT_BYTES: usize = 24 * 1024;
@@ -80,6 +83,23 @@ impl Scheduler {
         if self.awaiting_link.contains_key(&link) {
             self.released_links.insert(link);
         }
+    }
+
+    /// Evaluates `channel` shortly, after a change of its ports.
+    pub(super) fn request_evaluation(
+        &mut self,
+        now: Instant,
+        id: ChannelId,
+        channel: &mut Channel,
+    ) {
+        let port_count = if channel.has_urgent_port() {
+            0
+        } else {
+            channel.ports.len() as u32
+        };
+        let delay =
+            (EVALUATION_DELAY_PER_PORT * port_count).clamp(EVALUATION_DELAY, MAX_EVALUATION_DELAY);
+        self.schedule_evaluation(id, channel, now + delay);
     }
 
     /// Evaluates `channel` at `deadline` at the latest.
@@ -245,8 +265,7 @@ impl Router {
             self.scheduler.schedule_evaluation(id, channel, deadline);
             return false;
         }
-        let is_urgent = || channel.ports.iter().any(|port| port.report.is_urgent);
-        if self.scheduler.awaiting_budget.members.contains(&id) && !is_urgent() {
+        if self.scheduler.awaiting_budget.members.contains(&id) && !channel.has_urgent_port() {
             return true;
         }
         let capacity = NodeCapacity {
@@ -340,6 +359,26 @@ impl Router {
         }
     }
 
+    /// Takes the time for which a circuit was silent before a record arrived on `link`.
+    pub(super) fn record_response_time(
+        &mut self,
+        circuit: CircuitId,
+        link: LinkId,
+        elapsed: Duration,
+    ) {
+        let neighbour = &self.neighbours[&link];
+        if let Some(repair) = self.circuits[&circuit]
+            .repair
+            .as_ref()
+            .filter(|_| !neighbour.is_trusted())
+        {
+            self.scheduler.budget.record_response_delay(
+                repair.charge,
+                elapsed.saturating_sub(neighbour.round_trip_time),
+            );
+        }
+    }
+
     /// Releases what a circuit reserved, after it carried `byte_count` bytes.
     pub(super) fn end_repair(&mut self, repair: Repair, byte_count: usize, is_finished: bool) {
         self.scheduler.budget.remove_charge(repair.charge);
@@ -376,7 +415,7 @@ impl Router {
                 .max(channel.repair_bytes / 4 * 3);
         }
         self.scheduler
-            .schedule_evaluation(repair.channel, channel, self.now + EVALUATION_DELAY);
+            .request_evaluation(self.now, repair.channel, channel);
         self.queue_report(repair.channel);
     }
 }

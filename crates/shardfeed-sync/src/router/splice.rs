@@ -82,7 +82,7 @@ impl Router {
         let [first, second] = pairing.ports.map(|(port, _)| port);
         let hop = Hop {
             hop_count: 0,
-            starts_handshake: true,
+            starts_handshake: false,
             is_urgent: pairing.is_urgent,
             is_retry: pairing.is_retry,
         };
@@ -91,7 +91,7 @@ impl Router {
                 channel,
                 second,
                 Hop {
-                    starts_handshake: false,
+                    starts_handshake: true,
                     ..hop
                 },
             )

@@ -45,7 +45,7 @@ pub enum RouterEvent {
         circuit: CircuitId,
         /// The local subscription.
         channel: ChannelId,
-        /// This node's end. The initiator is the end that is expected to be behind.
+        /// This node's end. The initiator is the end that is expected to be ahead.
         role: Role,
         /// Unique to the circuit and equal at both ends.
         handshake_hash: Hash,
@@ -140,6 +140,8 @@ pub struct RouterStatus {
     pub queued_bytes: usize,
     /// The bytes forwarded on behalf of other nodes so far.
     pub forwarded_bytes: u64,
+    /// The circuit bytes that this relay has received on paths outside the tree.
+    pub detoured_bytes: u64,
     /// The repairs that have ended so far.
     pub repair_count: u64,
     /// How many of those were reset or stalled.

@@ -4,6 +4,7 @@ use serde::{Deserialize, Serialize};
 use shardfeed_core::codec::DecodeError;
 use shardfeed_core::{Hash, Selection, Subscription};
 
+use super::detour::{BeaconId, DetourAddress};
 use super::keys::{Possession, Tag};
 use super::lan::ClaimId;
 use super::limits::MAX_CHANNELS_PER_FRAME;
@@ -87,6 +88,10 @@ pub(super) enum Signal<'a> {
     Finish,
     /// The circuit failed.
     Reset,
+    /// The relay at one edge of the backhaul accepts the other edge's records at this address.
+    OfferDetour(DetourAddress),
+    /// Stands for a record of `length` bytes that takes the detour.
+    Marker { length: u16 },
 }
 
 /// A sealed message for all subscribers of a channel.
@@ -170,6 +175,17 @@ pub(super) enum Frame<'a> {
     LanRelease {
         id: ClaimId,
         has_data: bool,
+    },
+    /// Flooded between pinned relays. Its reverse path leads to the link on which it started.
+    Beacon {
+        id: BeaconId,
+        hop_count: u8,
+    },
+    /// A circuit's record on the reverse path of a beacon.
+    Detoured {
+        address: DetourAddress,
+        hop_count: u8,
+        record: &'a [u8],
     },
 }
 

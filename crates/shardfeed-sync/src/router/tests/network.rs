@@ -24,6 +24,8 @@ pub(super) struct Network {
     pub(super) links: BTreeMap<LinkId, [NodeIndex; 2]>,
     /// Nodes that take part in the tree but ignore all channel traffic.
     pub(super) black_holes: BTreeSet<NodeIndex>,
+    /// Links that lose every message and stay open.
+    pub(super) silent_links: BTreeSet<LinkId>,
     pub(super) unpinned_relays: BTreeSet<NodeIndex>,
     pub(super) sent_bytes: BTreeMap<LinkId, usize>,
     saved_states: BTreeMap<[NodeIndex; 2], Vec<u8>>,
@@ -172,14 +174,12 @@ impl Network {
                 break;
             };
             self.now = self.now.max(time);
-            let started_at = std::time::Instant::now();
             let node = if is_timer {
                 timers.pop_first().unwrap().1
             } else {
                 self.deliver_message()
             };
             timers.extend(self.run_node(node).map(|deadline| (deadline, node)));
-            self.nodes[node].busy_time += started_at.elapsed();
         }
         self.now = end;
     }
@@ -187,7 +187,7 @@ impl Network {
     fn deliver_message(&mut self) -> NodeIndex {
         let (_, (link, node, message)) = self.in_flight.pop_first().unwrap();
         let mut remaining = &message[..];
-        while !remaining.is_empty() {
+        while !remaining.is_empty() && !self.silent_links.contains(&link) {
             let (frame, rest) = Frame::decode(remaining).unwrap();
             let is_tree_frame = matches!(
                 frame,

@@ -1,7 +1,6 @@
 //! A router with a minimal owner.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::time::Duration;
 
 use rand::SeedableRng;
 use shardfeed_core::codec::{decode_value, encode_value};
@@ -37,8 +36,6 @@ pub(super) struct Node {
     pub(super) opened_circuit_count: usize,
     /// The lowest rank that other nodes have claimed.
     pub(super) claimed_rank: Option<u32>,
-    /// The real time spent in this node.
-    pub(super) busy_time: Duration,
     pub(super) tunnels: BTreeSet<CircuitId>,
     replicas: BTreeMap<ChannelId, BTreeSet<u32>>,
     circuits: BTreeMap<CircuitId, ChannelId>,
@@ -57,7 +54,6 @@ impl Node {
             channels: BTreeMap::new(),
             opened_circuit_count: 0,
             claimed_rank: None,
-            busy_time: Duration::ZERO,
             tunnels: BTreeSet::new(),
             replicas: BTreeMap::new(),
             circuits: BTreeMap::new(),

@@ -1,9 +1,5 @@
 //! The cost and order of repairs.
 
-use rand::seq::IteratorRandom;
-use rand::{RngExt, SeedableRng};
-use shardfeed_core::SeededRng;
-
 use super::network::{Network, NodeIndex};
 use super::seconds;
 
@@ -225,29 +221,4 @@ fn the_forwarding_limit_stops_transit_but_not_the_phones_own_channels() {
         .set_forwarding_limit(Some(1 << 20));
     network.run_for(seconds(20));
     assert_eq!(network.count_entries(leaf), 2);
-}
-
-#[test]
-#[ignore = "a benchmark; run it with --release and --nocapture"]
-fn measure_a_relay_with_4000_returning_phones() {
-    const GROUP_COUNT: u32 = 1000;
-    let (mut network, mut rng) = (Network::new(1), SeededRng::seed_from_u64(1));
-    let relay = network.add_relay(&[]);
-    for index in 0..4000 {
-        let phone = network.add_phone(&[relay]);
-        for group in (0..GROUP_COUNT).sample(&mut rng, 80) {
-            // Odd groups stand for control channels, which do not change.
-            let has_backlog = group % 2 == 0 && rng.random_bool(0.03);
-            network.add_entries(phone, group, &Vec::from_iter(has_backlog.then_some(index)));
-        }
-    }
-    network.run_for(seconds(1));
-    let declaration_time = network.nodes[relay].busy_time;
-    network.run_for(seconds(60));
-    assert!((0..GROUP_COUNT).all(|group| network.is_converged(group)));
-    let repair_time = network.nodes[relay].busy_time - declaration_time;
-    println!(
-        "320,000 declarations: {declaration_time:?}; {} repairs: {repair_time:?}",
-        network.count_circuits()
-    );
 }
