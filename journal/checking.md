@@ -23,7 +23,9 @@ from 0. With no defect selected, both passed every run.
 
 - SIGKILL keeps the page cache, so only a power loss detects a missing fsync.
 - Omitting the comparison of the previous hash changed nothing that either check observed. The defect
-  in the next row was added to produce actual gaps.
+  in the next row was added to produce actual gaps. Honest sessions compare hashes before they request
+  a run, so only a crafted request reaches that comparison. The store test
+  `run_that_continues_another_branch_is_not_appended` makes one, and fails with the defect.
 - The simulation sees neither messages nor ciphertext on an excluded node. Only the history checker
   covers that part of P3.
 - With the second P3 defect, one earlier run ended because a node exited without a log message. The

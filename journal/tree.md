@@ -51,3 +51,20 @@ The first limits (`e0cdad4`) allowed 256 KiB payloads and 32,768 cut-offs. Neith
 certificate for a revocation holds the cut-offs twice. They are now 128 KiB and 3,000. Revoking a device with more
 non-empty public logs hides the newer ones. Refusing the revocation instead would let a thief prevent it by opening logs.
 A Merkle tree of cut-offs would lift the limit and was not built.
+
+## Root forks between followers
+
+Release 0.1.0 sent a head's predecessors only for roots of up to 33 entries. With a longer root, a follower that got a later head
+from another follower dropped its own unchecked, and with it possibly the only evidence of a fork.
+
+| Option | Cost for a root of 5,000 entries | Outcome |
+|---|---|---|
+| Followers hold every hash | 160 kB (calculated) | 40 times the budget |
+| Refuse a head without a proof | None | A revocation could not pass between followers, against P4 |
+| The last 32 hashes and the peaks before them | 1,216 B (calculated) | Chosen. It decides heads up to 32 entries apart. |
+| Keep an unchecked head as a replicated marker | One root entry per occurrence | Chosen for the rest. Any holder of the whole root decides. |
+
+Two followers cannot do better alone: the earlier head lies inside a peak of the later one, and neither has the path.
+With both changes a new follower of that root exchanges 6,255 B, against 2,786 B for a root of one entry
+(`long_root_costs_a_new_follower_at_most_4_kib_more`). A peer can replay genuine root entries as displaced heads, at most one per rank.
+Capping their number was rejected, because the same replay could then evict the evidence.

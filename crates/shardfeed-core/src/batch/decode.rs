@@ -3,13 +3,14 @@
 use super::encode::write_run;
 use super::{
     BatchRecord, CompactRun, Context, Envelope, MAX_BATCH_BYTES, MAX_ENVELOPE_BYTES,
-    MAX_ENVELOPE_PRIORITY, MAX_HISTORY_HASHES, PREFIX_LENGTHS, RootHistory, SEQUENCE_MODULUS,
-    SequenceHint, tag,
+    MAX_ENVELOPE_PRIORITY, PREFIX_LENGTHS, RootHistory, SEQUENCE_MODULUS, SequenceHint, tag,
 };
 use crate::codec::{DecodeError, Reader};
 use crate::crypto::Signature;
 use crate::log::{MAX_PAYLOAD_BYTES, MAX_RUN_ENTRIES, PayloadDigest, Run, RunEntry};
-use crate::tree::{DeviceCertificate, Record, ShardDescriptor, ShardEntry};
+use crate::tree::{
+    DeviceCertificate, MAX_HISTORY_HASHES, RecentHistory, Record, ShardDescriptor, ShardEntry,
+};
 use crate::{Hash, LogId};
 
 /// Parses `batch`. It checks sizes and counts, but no signature.
@@ -40,10 +41,12 @@ fn read_record(reader: &mut Reader<'_>, context: &mut Context) -> Result<BatchRe
             BatchRecord::Certificate(Box::new(certificate))
         }
         tag::DEVICE_PROOF => BatchRecord::DeviceProof(Record::decode(reader)?),
-        tag::COMPLETE_HISTORY => {
+        tag::RECENT_HISTORY => {
             let hash_count = reader.read_count("history length", MAX_HISTORY_HASHES)?;
             let hashes = (0..hash_count).map(|_| Hash::decode(reader));
-            BatchRecord::RootHistory(RootHistory::Complete(hashes.collect::<Result<_, _>>()?))
+            BatchRecord::RootHistory(RootHistory::Recent(RecentHistory(
+                hashes.collect::<Result<_, _>>()?,
+            )))
         }
         tag::ANCESTOR => BatchRecord::RootHistory(RootHistory::Ancestor {
             sequence: reader.read_varint()?,
@@ -55,6 +58,7 @@ fn read_record(reader: &mut Reader<'_>, context: &mut Context) -> Result<BatchRe
             context.set_shard(shard);
             BatchRecord::ShardEntry(ShardEntry::decode_body(reader, shard)?)
         }
+        tag::DISPLACED_HEAD => BatchRecord::DisplacedHead(Box::new(Record::decode(reader)?)),
         tag::FORK_PROOF => BatchRecord::ForkProof(Record::decode(reader)?),
         tag::TOMBSTONE => BatchRecord::Tombstone(Record::decode(reader)?),
         tag::ENVELOPE => BatchRecord::Envelope(read_envelope(reader)?),

@@ -3,7 +3,7 @@
 use super::{Context, Envelope, PREFIX_LENGTHS, RootHistory, SEQUENCE_MODULUS, tag};
 use crate::codec::{write_bytes, write_varint};
 use crate::log::{Run, RunEntry};
-use crate::tree::{DeviceCertificate, ForkProof, Record, RootEntry, ShardEntry};
+use crate::tree::{DeviceCertificate, ForkProof, RecentHistory, Record, RootEntry, ShardEntry};
 
 /// Builds one batch. The caller keeps it within [`MAX_BATCH_BYTES`](super::MAX_BATCH_BYTES).
 #[derive(Debug, Default)]
@@ -48,8 +48,8 @@ impl BatchWriter {
     /// Appends predecessors of the root entry of the last certificate.
     pub fn write_root_history(&mut self, history: &RootHistory) {
         match history {
-            RootHistory::Complete(hashes) => {
-                self.output.push(tag::COMPLETE_HISTORY);
+            RootHistory::Recent(RecentHistory(hashes)) => {
+                self.output.push(tag::RECENT_HISTORY);
                 write_varint(&mut self.output, hashes.len() as u64);
                 self.output.extend(hashes.iter().flat_map(|hash| hash.0));
             }
@@ -64,6 +64,11 @@ impl BatchWriter {
                 path.encode(&mut self.output);
             }
         }
+    }
+
+    /// Appends a former root head that is not known to precede the current one.
+    pub fn write_displaced_head(&mut self, entry: &RootEntry) {
+        self.write_record(tag::DISPLACED_HEAD, entry);
     }
 
     /// Appends the announcement of a leaf log.

@@ -15,8 +15,8 @@ pub use encode::BatchWriter;
 use crate::crypto::Signature;
 use crate::log::{Run, RunEntry};
 use crate::tree::{
-    AncestryProof, DeviceCertificate, DeviceProof, ForkProof, RootEntry, ShardDescriptor,
-    ShardEntry,
+    AncestryProof, DeviceCertificate, DeviceProof, ForkProof, RecentHistory, RootEntry,
+    ShardDescriptor, ShardEntry,
 };
 use crate::{DeviceId, Hash, UserId};
 
@@ -26,8 +26,6 @@ pub const MAX_BATCH_BYTES: usize = 240 * 1024;
 pub const MAX_ENVELOPE_BYTES: usize = 8 * 1024;
 /// The largest [`Envelope::priority`].
 pub const MAX_ENVELOPE_PRIORITY: u64 = 1 << 48;
-/// The largest number of hashes in [`RootHistory::Complete`].
-pub const MAX_HISTORY_HASHES: usize = 32;
 /// The lengths that a log id prefix can have.
 const PREFIX_LENGTHS: [usize; 4] = [2, 3, 4, 8];
 /// A compact run of one entry carries its sequence modulo this value.
@@ -38,7 +36,7 @@ mod tag {
     pub(super) const ROOT_ENTRY: u8 = 1;
     pub(super) const CERTIFICATE: u8 = 2;
     pub(super) const DEVICE_PROOF: u8 = 3;
-    pub(super) const COMPLETE_HISTORY: u8 = 4;
+    pub(super) const RECENT_HISTORY: u8 = 4;
     pub(super) const ANCESTOR: u8 = 5;
     pub(super) const SHARD_ENTRY: u8 = 6;
     pub(super) const SHARD_ENTRY_SAME_DEVICE: u8 = 7;
@@ -47,6 +45,7 @@ mod tag {
     pub(super) const TOMBSTONE: u8 = 10;
     pub(super) const ENVELOPE: u8 = 11;
     pub(super) const EXPLICIT_RUN: u8 = 12;
+    pub(super) const DISPLACED_HEAD: u8 = 0x3f;
     /// Bits 0 and 1 select the prefix length.
     pub(super) const COMPACT_RUN: u8 = 0x40;
     pub(super) const COMPACT_RUN_LAST: u8 = 0x43;
@@ -66,6 +65,8 @@ pub enum BatchRecord {
     DeviceProof(DeviceProof),
     /// Predecessors of the root entry of the last certificate.
     RootHistory(RootHistory),
+    /// A former root head that is not known to precede the current one.
+    DisplacedHead(Box<RootEntry>),
     /// The announcement of a leaf log.
     ShardEntry(ShardEntry),
     /// The proof that a log has forked.
@@ -83,8 +84,8 @@ pub enum BatchRecord {
 /// Lets the holder of an earlier root entry check that a later one is on the same chain.
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub enum RootHistory {
-    /// The hashes of all earlier entries.
-    Complete(Vec<Hash>),
+    /// The hashes of the last entries.
+    Recent(RecentHistory),
     /// The hash of one earlier entry.
     Ancestor {
         /// The sequence of that entry.

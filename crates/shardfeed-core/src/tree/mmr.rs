@@ -26,8 +26,8 @@ fn fold_peaks(peaks: impl Iterator<Item = Hash>) -> Hash {
 /// The peaks of a range: enough to append and to compute the root.
 #[derive(Debug, Clone, Default, PartialEq, Eq)]
 pub struct Mmr {
-    leaf_count: u64,
-    peaks: Vec<Hash>,
+    pub(super) leaf_count: u64,
+    pub(super) peaks: Vec<Hash>,
 }
 
 impl Mmr {
@@ -64,10 +64,16 @@ impl Mmr {
     }
 }
 
+impl Extend<Hash> for Mmr {
+    fn extend<I: IntoIterator<Item = Hash>>(&mut self, hashes: I) {
+        hashes.into_iter().for_each(|hash| self.push(hash));
+    }
+}
+
 impl FromIterator<Hash> for Mmr {
     fn from_iter<I: IntoIterator<Item = Hash>>(hashes: I) -> Self {
         let mut range = Self::default();
-        hashes.into_iter().for_each(|hash| range.push(hash));
+        range.extend(hashes);
         range
     }
 }
@@ -98,23 +104,28 @@ impl AncestryProof {
     /// Builds the path of the entry at `sequence`. `history` holds the hashes of all entries before
     /// the descendant. Returns `None` if `sequence` is outside it.
     pub fn build(history: &[Hash], sequence: u64) -> Option<Self> {
-        let mut index = usize::try_from(sequence)
+        let index = usize::try_from(sequence)
             .ok()?
             .checked_sub(1)
             .filter(|index| *index < history.len())?;
-        let mut subtree = history;
+        Some(Self::build_after(Mmr::default(), history, index))
+    }
+
+    /// Builds the path of `hashes[index]` in the history that consists of `range`, then `hashes`.
+    pub(super) fn build_after(mut range: Mmr, hashes: &[Hash], index: usize) -> Self {
+        range.extend(hashes[..index].iter().copied());
+        let mut later = &hashes[index + 1..];
         let mut siblings = Vec::new();
-        while subtree.len() > 1 {
-            let (mut selected, mut sibling) = subtree.split_at(1 << (subtree.len() - 1).ilog2());
-            if index >= selected.len() {
-                index -= selected.len();
-                std::mem::swap(&mut selected, &mut sibling);
+        for level in 0..MAX_PATH_LENGTH {
+            if range.leaf_count >> level & 1 == 1 {
+                siblings.extend(range.peaks.pop());
+            } else if !later.is_empty() {
+                let (subtree, rest) = later.split_at(later.len().min(1 << level));
+                siblings.push(Mmr::from_iter(subtree.iter().copied()).compute_root());
+                later = rest;
             }
-            siblings.push(Mmr::from_iter(sibling.iter().copied()).compute_root());
-            subtree = selected;
         }
-        siblings.reverse();
-        Some(Self { siblings })
+        Self { siblings }
     }
 
     /// Checks that `ancestor` and `descendant` lie on one chain.

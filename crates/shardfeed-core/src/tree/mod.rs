@@ -17,6 +17,7 @@ mod fork;
 mod keys;
 mod leaf;
 mod mmr;
+mod recent_history;
 mod record;
 mod root_entry;
 mod root_state;
@@ -34,6 +35,7 @@ pub use leaf::{
     KEYRING_PURPOSE, LeafDescriptor, LeafKind, LeafSpec, MAX_PURPOSE_BYTES, validate_purpose,
 };
 pub use mmr::{AncestryProof, Mmr};
+pub use recent_history::{MAX_HISTORY_HASHES, RECENT_ENTRY_COUNT, RecentHistory};
 pub use record::{MAX_METAFEED_ENTRIES, MetafeedEntry, Record, Verified, verify_records};
 pub use root_entry::{
     Delegation, MAX_OPERATION_BYTES, MAX_SETTLED_DEVICES, RootEntry, RootOperation, compute_root_id,

@@ -177,6 +177,7 @@ impl Exporter<'_> {
             }
             // The receiver derives it from the root entries.
             Marker::ChainDelegation => {}
+            Marker::DisplacedHead(entry) => self.writer.write_displaced_head(&entry),
             Marker::Fork(proof) => self.export_fork_proof(&proof)?,
             Marker::Branch(log_id) => {
                 if let Some(log) = self.find_log(&log_id)? {
@@ -207,7 +208,7 @@ impl Exporter<'_> {
             self.write_certificate(DeviceCertificate::from(certificate));
         }
         let remote_sequence = remote_rank.map(|rank| split_rank(rank).1);
-        if let Some(history) = self.store.build_root_history(&head, remote_sequence)? {
+        for history in self.store.build_root_histories(&head, remote_sequence)? {
             self.writer.write_root_history(&history);
         }
         Ok(())

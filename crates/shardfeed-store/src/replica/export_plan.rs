@@ -103,7 +103,7 @@ impl Store {
             LogKind::Marker => match self.read_marker(log)? {
                 Marker::RootHead(_) => Stage::RootHead,
                 Marker::DeviceStatus(_) | Marker::SupersededRemoval(_) => Stage::DeviceStatus,
-                Marker::Fork(_) => Stage::Fork,
+                Marker::Fork(_) | Marker::DisplacedHead(_) => Stage::Fork,
                 Marker::Branch(_) => Stage::Branch,
                 Marker::ChainDelegation => Stage::WholeRoot,
             },

@@ -6,13 +6,13 @@
 use std::collections::BTreeMap;
 use std::iter::Peekable;
 
-use shardfeed_core::batch::{Envelope, RootHistory};
+use shardfeed_core::batch::Envelope;
 use shardfeed_core::codec::DecodeError;
 use shardfeed_core::log::{LogError, Run};
 use shardfeed_core::replica::{ImportOutcome, Origin, ReplicaError};
 use shardfeed_core::tree::{
-    DeviceProof, ForkProof, ShardDescriptor, TreeError, VerifiedCertificate, VerifiedRootEntry,
-    VerifiedShardEntry,
+    DeviceProof, ForkProof, MetafeedEntry, RootEntry, ShardDescriptor, TreeError,
+    VerifiedCertificate, VerifiedRootEntry, VerifiedShardEntry,
 };
 use shardfeed_core::{DeviceId, GroupId, LogId, Subscription, Topic, UserId};
 
@@ -151,6 +151,7 @@ impl Importer<'_, '_> {
                 _ => self.import_shard(&entries)?,
             }
         }
+        self.import_each(&dependencies.displaced_heads, Self::import_displaced_head)?;
         self.import_each(&dependencies.fork_proofs, Self::import_fork_proof)?;
         self.import_each(&dependencies.tombstones, Self::import_tombstone)?;
         self.import_each(&dependencies.envelopes, Self::import_envelope)
@@ -249,11 +250,11 @@ impl Importer<'_, '_> {
             }
             _ => return Err(ImportError::WrongTopic("device certificate").into()),
         }
-        if let Some(history) = &proofs.history {
+        for history in &proofs.histories {
             verify_history(entry, history).map_err(ImportError::from)?;
-            self.store
-                .detect_root_fork(entry, Some(history), self.batch.origin)?;
         }
+        self.store
+            .compare_root_head(entry, &proofs.histories, self.batch.origin)?;
         for proof in &proofs.devices {
             let certificate = verify_certificate(entry, proof)?;
             // A full quota must not keep out the revocation of the device that filled it.
@@ -267,10 +268,18 @@ impl Importer<'_, '_> {
             };
             self.count_insertion(insertion);
         }
-        if let Some(RootHistory::Complete(hashes)) = &proofs.history {
-            self.store.save_root_history(entry, hashes)?;
+        Ok(self.store.save_root_history(entry, &proofs.histories)?)
+    }
+
+    fn import_displaced_head(&mut self, entry: &RootEntry) -> Result<Insertion, ReplicaError> {
+        self.check_topic(Topic::User(entry.user_id), "displaced head")?;
+        if !self.is_admitted(entry.user_id, true)? {
+            return Ok(Insertion::Refused);
         }
-        Ok(())
+        let entry = entry.clone().verify().map_err(ImportError::from)?;
+        Ok(self
+            .store
+            .insert_displaced_head(&entry, self.batch.origin)?)
     }
 
     fn import_root_entry(&mut self, entry: &VerifiedRootEntry) -> Result<Insertion, ReplicaError> {

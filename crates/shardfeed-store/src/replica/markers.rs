@@ -4,7 +4,7 @@ use serde::{Deserialize, Serialize};
 use shardfeed_core::codec::{decode_value, encode_value};
 use shardfeed_core::crypto::compute_hash;
 use shardfeed_core::replica::{Head, Origin};
-use shardfeed_core::tree::{DeviceCertificate, ForkProof};
+use shardfeed_core::tree::{DeviceCertificate, ForkProof, RootEntry};
 use shardfeed_core::{DeviceId, Hash, LogId, Topic, UserId};
 
 use crate::{LogKind, LogRow, NewLog, Scope, Store, StoreError};
@@ -25,6 +25,8 @@ pub(super) enum Marker {
     ChainDelegation,
     /// A device's removal by a former primary, kept in the topic's record with this name.
     SupersededRemoval(Vec<u8>),
+    /// A former root head that some subscriber could not link to its successor.
+    DisplacedHead(Box<RootEntry>),
 }
 
 /// The topic, scope and author of a marker row.

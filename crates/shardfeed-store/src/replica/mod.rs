@@ -19,6 +19,7 @@ mod markers;
 mod parse;
 mod removal;
 mod root_chain;
+mod root_displaced;
 mod root_head;
 mod runs;
 mod shards;

@@ -32,7 +32,7 @@ impl Default for MetafeedQueues {
 /// The proofs that refer to one root entry.
 pub(super) struct RootProofs {
     pub(super) devices: Vec<DeviceProof>,
-    pub(super) history: Option<RootHistory>,
+    pub(super) histories: Vec<RootHistory>,
 }
 
 pub(super) enum ReceivedRun {
@@ -47,6 +47,7 @@ pub(super) struct Dependencies {
     pub(super) root_proofs: Vec<RootProofs>,
     pub(super) root_entry_count: usize,
     pub(super) shard_entry_count: usize,
+    pub(super) displaced_heads: Vec<RootEntry>,
     pub(super) fork_proofs: Vec<ForkProof>,
     pub(super) tombstones: Vec<Run>,
     pub(super) envelopes: Vec<Envelope>,
@@ -70,15 +71,18 @@ pub(super) fn parse_batch(
                 queues.certified_entries.push_item(certificate.root_entry);
                 proofs.push(RootProofs {
                     devices: vec![certificate.proof],
-                    history: None,
+                    histories: Vec::new(),
                 });
             }
             BatchRecord::DeviceProof(proof) => {
                 proofs.last_mut().ok_or(NO_CERTIFICATE)?.devices.push(proof)
             }
-            BatchRecord::RootHistory(history) => {
-                proofs.last_mut().ok_or(NO_CERTIFICATE)?.history = Some(history)
-            }
+            BatchRecord::RootHistory(history) => proofs
+                .last_mut()
+                .ok_or(NO_CERTIFICATE)?
+                .histories
+                .push(history),
+            BatchRecord::DisplacedHead(entry) => dependencies.displaced_heads.push(*entry),
             BatchRecord::ShardEntry(entry) => {
                 queues.shard_entries.push_item(entry);
                 dependencies.shard_entry_count += 1;

@@ -218,7 +218,7 @@ impl Store {
         Ok(hashes)
     }
 
-    fn read_root_entry(
+    pub(super) fn read_root_entry(
         &self,
         log: Option<&LogRow>,
         sequence: u64,

@@ -1,18 +1,18 @@
 //! The head of a user's root, which every subscriber holds, and fork detection from it alone.
 
-use shardfeed_core::batch::{MAX_HISTORY_HASHES, RootHistory};
+use shardfeed_core::batch::RootHistory;
 use shardfeed_core::codec::{decode_value, encode_value};
 use shardfeed_core::replica::{Head, Origin};
 use shardfeed_core::tree::{
-    AncestryProof, DeviceCertificate, ForkProof, MetafeedWitness, Mmr, RootEntry, TreeError,
-    Verified, VerifiedRootEntry,
+    AncestryProof, DeviceCertificate, ForkProof, MetafeedWitness, RECENT_ENTRY_COUNT,
+    RecentHistory, RootEntry, TreeError, Verified, VerifiedRootEntry,
 };
 use shardfeed_core::{Hash, Topic, UserId};
 
 use super::markers::{Marker, MarkerOwner, compute_root_head_id};
 use crate::{LogRow, RecordOwner, Store, StoreError};
 
-/// Holds the head's hash and the hashes of its predecessors.
+/// Holds the head's hash and its [`RecentHistory`].
 const HISTORY_RECORD: &[u8] = b"history";
 
 /// Splits a [`RootEntry::rank`] into the delegation number and the sequence.
@@ -26,9 +26,7 @@ pub(super) fn verify_history(
     history: &RootHistory,
 ) -> Result<(), TreeError> {
     match history {
-        RootHistory::Complete(hashes) => {
-            Mmr::from_iter(hashes.iter().copied()).check_successor(&**entry)
-        }
+        RootHistory::Recent(recent) => recent.verify(&**entry),
         RootHistory::Ancestor {
             sequence,
             hash,
@@ -37,25 +35,32 @@ pub(super) fn verify_history(
     }
 }
 
-/// Returns the proof of a fork if `earlier` contradicts `later` or its verified `history`.
+/// Returns the hash and path at `sequence`, if the verified `history` of `entry` has them.
+pub(super) fn find_ancestor(
+    entry: &RootEntry,
+    history: &RootHistory,
+    sequence: u64,
+) -> Option<(Hash, AncestryProof)> {
+    match history {
+        RootHistory::Recent(recent) => recent.prove_ancestor(entry, sequence),
+        RootHistory::Ancestor {
+            sequence: proven_sequence,
+            hash,
+            path,
+        } => (*proven_sequence == sequence).then(|| (*hash, path.clone())),
+    }
+}
+
+/// Returns the proof of a fork if `earlier` contradicts `later`, or the `ancestor` that `later` has
+/// at the same sequence.
 pub(super) fn find_root_conflict(
     earlier: &VerifiedRootEntry,
     later: &VerifiedRootEntry,
-    history: Option<&RootHistory>,
+    ancestor: Option<(Hash, AncestryProof)>,
 ) -> Option<ForkProof> {
-    let ancestor = match history {
-        _ if earlier.sequence == later.sequence => None,
-        Some(RootHistory::Complete(hashes)) => {
-            let path = AncestryProof::build(hashes, earlier.sequence)?;
-            Some((hashes[earlier.sequence as usize - 1], path))
-        }
-        Some(RootHistory::Ancestor {
-            sequence,
-            hash,
-            path,
-        }) if *sequence == earlier.sequence => Some((*hash, path.clone())),
-        _ => return None,
-    };
+    if ancestor.is_none() && earlier.sequence != later.sequence {
+        return None;
+    }
     let later_hash = ancestor.as_ref().map_or(later.hash(), |(hash, _)| *hash);
     (earlier.delegation == later.delegation && earlier.hash() != later_hash).then(|| {
         let witness = MetafeedWitness {
@@ -112,7 +117,7 @@ impl Store {
         let entry = Verified::from_trusted(certificate.root_entry.clone());
         let user_id = entry.user_id;
         let previous_number = self.get_delegation_number(&user_id)?;
-        self.detect_root_fork(&entry, None, origin)?;
+        self.detect_root_fork(&entry, origin)?;
         let head = Head {
             log_id: compute_root_head_id(&user_id),
             sequence: entry.rank(),
@@ -127,38 +132,46 @@ impl Store {
         Ok(is_advanced)
     }
 
-    /// Compares `entry`, which commits to `history`, with the head and records a contradiction.
+    /// Compares `entry` with what the store knows of its sequence, and records a contradiction.
     pub(super) fn detect_root_fork(
         &mut self,
         entry: &VerifiedRootEntry,
-        history: Option<&RootHistory>,
         origin: Origin,
     ) -> Result<(), StoreError> {
-        let proof = match self.get_root_head(&entry.user_id)? {
-            Some(head) if head.sequence <= entry.sequence => {
-                find_root_conflict(&head, entry, history)
-            }
-            Some(_) if self.find_root_hash(&entry.user_id, entry.rank())? == Some(entry.hash()) => {
-                None
-            }
-            Some(head) => {
-                let history = self.build_root_history(&head, Some(entry.sequence))?;
-                find_root_conflict(entry, &head, history.as_ref())
-            }
-            None => None,
+        let head = self.get_root_head(&entry.user_id)?;
+        let Some(head) = head.filter(|head| head.rank() >= entry.rank() && head != entry) else {
+            return Ok(());
         };
-        proof.map_or(Ok(()), |proof| {
-            self.record_root_fork(&entry.user_id, &proof, origin)
-                .map(drop)
-        })
+        let root = self.get_root_row(&entry.user_id)?;
+        let stored = self.read_root_entry(root.as_ref(), entry.sequence)?;
+        let recent = self.read_saved_history(&head)?;
+        let ancestor = recent.and_then(|recent| recent.prove_ancestor(&*head, entry.sequence));
+        let proof = find_root_conflict(entry, &head, ancestor)
+            .or_else(|| find_root_conflict(&stored?, entry, None));
+        self.record_root_conflict(proof, origin)
     }
 
-    /// Keeps the verified `hashes` of the predecessors of `entry` if it is the head.
+    /// Records a result of [`find_root_conflict`].
+    pub(super) fn record_root_conflict(
+        &mut self,
+        proof: Option<ForkProof>,
+        origin: Origin,
+    ) -> Result<(), StoreError> {
+        if let Some(proof @ ForkProof::Root(_, witnesses)) = &proof {
+            self.record_root_fork(&witnesses[0].entry.user_id, proof, origin)?;
+        }
+        Ok(())
+    }
+
+    /// Keeps the recent history among the verified `histories` of `entry` if it is the head.
     pub(super) fn save_root_history(
         &mut self,
         entry: &VerifiedRootEntry,
-        hashes: &[Hash],
+        histories: &[RootHistory],
     ) -> Result<(), StoreError> {
+        let Some(RootHistory::Recent(recent)) = histories.first() else {
+            return Ok(());
+        };
         let head_hash = self
             .get_root_head_row(&entry.user_id)?
             .map(|row| row.head.hash);
@@ -169,14 +182,14 @@ impl Store {
         self.put_record(
             owner,
             HISTORY_RECORD,
-            &encode_value(&(entry.hash(), hashes)),
+            &encode_value(&(entry.hash(), recent)),
         )
     }
 
     fn read_saved_history(
         &self,
         head: &VerifiedRootEntry,
-    ) -> Result<Option<Vec<Hash>>, StoreError> {
+    ) -> Result<Option<RecentHistory>, StoreError> {
         let Some(bytes) = self.get_record(
             RecordOwner::Topic(Topic::User(head.user_id)),
             HISTORY_RECORD,
@@ -184,35 +197,40 @@ impl Store {
         else {
             return Ok(None);
         };
-        let (head_hash, hashes): (Hash, Vec<Hash>) = decode_value(&bytes)?;
-        Ok((head_hash == head.hash()).then_some(hashes))
+        let (head_hash, recent): (Hash, RecentHistory) = decode_value(&bytes)?;
+        Ok((head_hash == head.hash()).then_some(recent))
     }
 
-    /// Returns all predecessors of `head` if the root is short, or else the one at `sequence`.
-    pub(super) fn build_root_history(
+    /// Returns the recent history of `head`, and then its ancestor at `sequence` if that is older,
+    /// as far as the store knows them.
+    pub(super) fn build_root_histories(
         &self,
         head: &VerifiedRootEntry,
         sequence: Option<u64>,
-    ) -> Result<Option<RootHistory>, StoreError> {
-        if head.sequence <= MAX_HISTORY_HASHES as u64 + 1 {
-            let hashes = match self.read_saved_history(head)? {
-                None => self.list_predecessor_hashes(head)?,
-                saved => saved,
-            };
-            return Ok(hashes
-                .filter(|hashes| !hashes.is_empty())
-                .map(RootHistory::Complete));
+    ) -> Result<Vec<RootHistory>, StoreError> {
+        if head.sequence == 1 {
+            return Ok(Vec::new());
         }
-        let Some(sequence) = sequence else {
-            return Ok(None);
+        let old_sequence =
+            sequence.filter(|sequence| sequence + RECENT_ENTRY_COUNT < head.sequence);
+        let saved = self.read_saved_history(head)?;
+        let hashes = match (&saved, old_sequence) {
+            (Some(_), None) => None,
+            _ => self.list_predecessor_hashes(head)?,
         };
-        Ok(self.list_predecessor_hashes(head)?.and_then(|hashes| {
+        let recent = saved.or_else(|| hashes.as_deref().map(RecentHistory::from_hashes));
+        let ancestor = hashes.zip(old_sequence).and_then(|(hashes, sequence)| {
             let path = AncestryProof::build(&hashes, sequence)?;
             Some(RootHistory::Ancestor {
                 sequence,
                 hash: hashes[sequence as usize - 1],
                 path,
             })
-        }))
+        });
+        Ok(recent
+            .map(RootHistory::Recent)
+            .into_iter()
+            .chain(ancestor)
+            .collect())
     }
 }

@@ -53,3 +53,34 @@ fn links_and_revocations_of_both_branches_hold() {
         }
     }
 }
+
+#[test]
+fn fork_whose_shorter_branch_only_a_follower_holds_is_flagged() {
+    for (seed, new_link_count) in [(1, 3), (2, 40), (3, 40)] {
+        let mut fixture = Fixture::new(seed);
+        let link_devices = |fixture: &mut Fixture, seeds: std::ops::Range<u64>| {
+            for seed in seeds {
+                fixture.link_keys(PRIMARY, seed).unwrap();
+            }
+            fixture.run_sync();
+        };
+        link_devices(&mut fixture, 0..50);
+        let snapshot = fixture.copy_store(PRIMARY);
+        let user_id = fixture.call(PRIMARY, |app| Ok(app.get_user_id()));
+        let witness = fixture.network.add_device();
+        fixture.call(witness, |app| app.follow_user(user_id, None));
+        fixture.network.disconnect(PRIMARY, RELAY);
+        fixture.network.connect(witness, PRIMARY);
+        link_devices(&mut fixture, 50..51);
+        fixture.network.disconnect(witness, PRIMARY);
+
+        fixture.replace_store(PRIMARY, snapshot);
+        fixture.network.connect(PRIMARY, RELAY);
+        link_devices(&mut fixture, 100..100 + new_link_count);
+        fixture.network.disconnect(FOLLOWER, RELAY);
+        fixture.connect_and_sync(witness, FOLLOWER);
+        fixture.network.disconnect(witness, FOLLOWER);
+        fixture.connect_and_sync(FOLLOWER, RELAY);
+        fixture.assert_view(&[PRIMARY, RELAY, FOLLOWER], &[], &[LogKind::Root]);
+    }
+}

@@ -39,6 +39,38 @@ fn fork_of_equal_length_reaches_a_new_subscriber_with_both_branches() {
 }
 
 #[test]
+fn run_that_continues_another_branch_is_not_appended() {
+    let mut original = Author::create_user(1);
+    let log_id = original.write_public("posts", &["shared"]);
+    let mut copy = original.copy_device();
+    original.write_public("posts", &["a"]);
+    copy.write_public("posts", &["b"]);
+    copy.write_public("posts", &["after b"]);
+    let subscription = original.select_all_purposes();
+    let request = LogRequest {
+        log_id,
+        remote_sequence: Some(2),
+    };
+    for explicit in [false, true] {
+        let mut export = copy
+            .store
+            .start_export(&subscription, vec![request], explicit)
+            .unwrap();
+        let batch = copy
+            .store
+            .export_batch(&mut export, TARGET_BYTES)
+            .unwrap()
+            .unwrap();
+        let outcome = import_batches(&mut original.store, &subscription, &[batch]);
+        assert_eq!(
+            read_visible_texts(&original.store, subscription.topic, log_id),
+            ["shared", "a"]
+        );
+        assert_eq!(outcome.unlinked_count, 1);
+    }
+}
+
+#[test]
 fn earlier_fork_supersedes_a_later_one_inside_a_run() {
     let mut first = Author::create_user(1);
     let (mut second, mut third) = (first.copy_device(), first.copy_device());

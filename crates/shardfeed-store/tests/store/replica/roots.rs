@@ -191,30 +191,65 @@ fn revocation_on_the_losing_branch_of_a_forked_root_holds() {
     assert!(read_visible_texts(&follower, winning.topic(), log_id).is_empty());
 }
 
+/// Returns a follower that got the head of `shorter`, and then that of `longer` from another follower.
+fn follow_both_heads(shorter: &mut Author, longer: &mut Author) -> Store {
+    let subscription = shorter.select_all_purposes();
+    let (mut follower, mut forwarder) = (create_store(), create_store());
+    pull_compact(&mut follower, &mut shorter.store, &subscription);
+    pull_compact(&mut forwarder, &mut longer.store, &subscription);
+    sync_stores(&mut follower, &mut forwarder, &subscription);
+    follower
+}
+
+/// Returns two copies of a root of `shared_count` entries. The second has `added_count` more.
+fn create_branches(shared_count: u64, added_count: u64) -> [Author; 2] {
+    let mut shorter = Author::create_user(1);
+    link_devices(&mut shorter, 2..shared_count + 1);
+    let mut longer = shorter.copy_device();
+    link_devices(&mut longer, 2000..2000 + added_count);
+    [shorter, longer]
+}
+
 #[test]
-fn follower_detects_a_root_fork_of_unequal_length() {
-    for (shared_count, is_forwarded) in [(2, true), (50, false)] {
-        let mut shorter = Author::create_user(1);
-        link_devices(&mut shorter, 2..shared_count + 1);
-        let mut longer = shorter.copy_device();
-        link_devices(&mut shorter, 100..101);
-        link_devices(&mut longer, 200..203);
-        let (subscription, mut follower, mut forwarder) = (
-            shorter.select_all_purposes(),
-            create_store(),
-            create_store(),
-        );
-        pull_compact(&mut follower, &mut shorter.store, &subscription);
-        pull_compact(&mut forwarder, &mut longer.store, &subscription);
-        pull_compact(
-            &mut follower,
-            if is_forwarded {
-                &mut forwarder
-            } else {
-                &mut longer.store
-            },
-            &subscription,
-        );
+fn followers_alone_detect_a_root_fork_whose_lengths_differ_by_up_to_32() {
+    for (shared_count, difference) in [(2, 2), (31, 2), (50, 1), (63, 32), (64, 32), (300, 17)] {
+        let [mut shorter, mut longer] = create_branches(shared_count, difference + 1);
+        link_devices(&mut shorter, 1000..1001);
+        let follower = follow_both_heads(&mut shorter, &mut longer);
         assert_eq!(get_root_fork(&follower, &shorter), Some(shared_count + 1));
+    }
+}
+
+#[test]
+fn head_that_a_follower_cannot_link_is_checked_by_a_holder_of_the_whole_root() {
+    for (is_forked, replaces_primary) in [(true, false), (true, true), (false, false)] {
+        let [mut shorter, mut longer] = create_branches(50, 34);
+        if is_forked {
+            link_devices(&mut shorter, 1000..1001);
+        }
+        let mut follower = follow_both_heads(&mut shorter, &mut longer);
+        if replaces_primary {
+            longer = longer.link_device(3000);
+            assert!(longer.become_primary());
+        }
+        sync_stores(
+            &mut follower,
+            &mut longer.store,
+            &shorter.select_all_purposes(),
+        );
+        for store in [&follower, &longer.store] {
+            assert_eq!(get_root_fork(store, &shorter), is_forked.then_some(51));
+        }
+    }
+}
+
+#[test]
+fn head_with_a_proven_successor_leaves_no_marker() {
+    for added_count in [1, 32, 33, 100] {
+        let [mut shorter, mut longer] = create_branches(50, added_count);
+        let (subscription, mut follower) = (shorter.select_all_purposes(), create_store());
+        pull_compact(&mut follower, &mut shorter.store, &subscription);
+        pull_compact(&mut follower, &mut longer.store, &subscription);
+        assert_eq!(follower.list_heads(&subscription).unwrap().len(), 1);
     }
 }
