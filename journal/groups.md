@@ -86,6 +86,13 @@ None of these appeared in random histories, whose users had one device and an un
 
 Simulation seed 16142 showed that a member on the other branch of a fork hid the whole log until the fork proof arrived. It now hides from the cut-off on.
 
+## A flooded inbox
+
+In release 0.1.0, one flood at the greatest priority blocked an inbox for good: after 10,240 envelopes, an invitation had a 2.5% chance
+(calculated) of outranking one by its id. Any fixed order has such a maximum. Expiry needs a clock, evicting by arrival makes holders
+disagree, and proof of work costs a phone more than an attacker. The owner now signs a higher maximum when the inbox is full at the present one.
+An attacker who keeps flooding still blocks it, because an envelope must not identify its sender.
+
 ## Join time
 
 `scenarios/year-of-history.toml` has one join of a 500-member group with a year of messages, through a relay at 1 Mbit/s and 100 ms. The machine was a heavily loaded 32-core VM.

@@ -3,7 +3,7 @@
 use super::encode::write_run;
 use super::{
     BatchRecord, CompactRun, Context, Envelope, MAX_BATCH_BYTES, MAX_ENVELOPE_BYTES,
-    MAX_ENVELOPE_PRIORITY, PREFIX_LENGTHS, RootHistory, SEQUENCE_MODULUS, SequenceHint, tag,
+    PREFIX_LENGTHS, RootHistory, SEQUENCE_MODULUS, SequenceHint, tag,
 };
 use crate::codec::{DecodeError, Reader};
 use crate::crypto::Signature;
@@ -62,6 +62,7 @@ fn read_record(reader: &mut Reader<'_>, context: &mut Context) -> Result<BatchRe
         tag::FORK_PROOF => BatchRecord::ForkProof(Record::decode(reader)?),
         tag::TOMBSTONE => BatchRecord::Tombstone(Record::decode(reader)?),
         tag::ENVELOPE => BatchRecord::Envelope(read_envelope(reader)?),
+        tag::INBOX_CEILING => BatchRecord::InboxCeiling(Box::new(Record::decode(reader)?)),
         tag::EXPLICIT_RUN => BatchRecord::ExplicitRun(Record::decode(reader)?),
         tag::COMPACT_RUN..=tag::COMPACT_RUN_LAST | tag::COMPACT_ENTRY..=tag::COMPACT_ENTRY_LAST => {
             BatchRecord::CompactRun(read_compact_run(reader, tag)?)
@@ -89,15 +90,12 @@ fn read_shard(
 }
 
 fn read_envelope(reader: &mut Reader<'_>) -> Result<Envelope, DecodeError> {
-    match reader.read_varint()? {
-        priority @ ..=MAX_ENVELOPE_PRIORITY => Ok(Envelope {
-            priority,
-            sealed: reader
-                .read_bytes("envelope length", MAX_ENVELOPE_BYTES)?
-                .to_vec(),
-        }),
-        _ => Err(DecodeError::Invalid("envelope priority")),
-    }
+    Ok(Envelope {
+        priority: reader.read_varint()?,
+        sealed: reader
+            .read_bytes("envelope length", MAX_ENVELOPE_BYTES)?
+            .to_vec(),
+    })
 }
 
 fn read_compact_run(reader: &mut Reader<'_>, tag: u8) -> Result<CompactRun, DecodeError> {

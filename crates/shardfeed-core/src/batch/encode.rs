@@ -1,6 +1,6 @@
 //! Encoding batches.
 
-use super::{Context, Envelope, PREFIX_LENGTHS, RootHistory, SEQUENCE_MODULUS, tag};
+use super::{Context, Envelope, InboxCeiling, PREFIX_LENGTHS, RootHistory, SEQUENCE_MODULUS, tag};
 use crate::codec::{write_bytes, write_varint};
 use crate::log::{Run, RunEntry};
 use crate::tree::{DeviceCertificate, ForkProof, RecentHistory, Record, RootEntry, ShardEntry};
@@ -95,6 +95,11 @@ impl BatchWriter {
     /// Appends a run that starts with a tombstone, as the proof of a deletion.
     pub fn write_tombstone(&mut self, run: &Run) {
         self.write_record(tag::TOMBSTONE, run);
+    }
+
+    /// Appends the ceiling of an inbox.
+    pub fn write_inbox_ceiling(&mut self, ceiling: &InboxCeiling) {
+        self.write_record(tag::INBOX_CEILING, ceiling);
     }
 
     /// Appends an element of an inbox.

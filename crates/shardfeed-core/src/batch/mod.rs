@@ -4,11 +4,13 @@
 //! entry hashes, most of a log id, and fields that repeat those of an earlier record.
 //! [`BatchWriter`] encodes a batch and [`decode_batch`] parses one. Neither verifies anything.
 
+mod ceiling;
 mod decode;
 mod encode;
 #[cfg(test)]
 mod tests;
 
+pub use ceiling::{INITIAL_PRIORITY_CEILING, InboxCeiling};
 pub use decode::decode_batch;
 pub use encode::BatchWriter;
 
@@ -24,8 +26,6 @@ use crate::{DeviceId, Hash, UserId};
 pub const MAX_BATCH_BYTES: usize = 240 * 1024;
 /// The largest sealed envelope.
 pub const MAX_ENVELOPE_BYTES: usize = 8 * 1024;
-/// The largest [`Envelope::priority`].
-pub const MAX_ENVELOPE_PRIORITY: u64 = 1 << 48;
 /// The lengths that a log id prefix can have.
 const PREFIX_LENGTHS: [usize; 4] = [2, 3, 4, 8];
 /// A compact run of one entry carries its sequence modulo this value.
@@ -45,6 +45,7 @@ mod tag {
     pub(super) const TOMBSTONE: u8 = 10;
     pub(super) const ENVELOPE: u8 = 11;
     pub(super) const EXPLICIT_RUN: u8 = 12;
+    pub(super) const INBOX_CEILING: u8 = 0x3e;
     pub(super) const DISPLACED_HEAD: u8 = 0x3f;
     /// Bits 0 and 1 select the prefix length.
     pub(super) const COMPACT_RUN: u8 = 0x40;
@@ -75,6 +76,8 @@ pub enum BatchRecord {
     Tombstone(Run),
     /// An element of an inbox.
     Envelope(Envelope),
+    /// The greatest priority that an inbox accepts.
+    InboxCeiling(Box<InboxCeiling>),
     /// A run that can be verified with the log's key alone.
     ExplicitRun(Run),
     /// A run that the receiver completes from its copy of the log.

@@ -178,6 +178,7 @@ impl Exporter<'_> {
             // The receiver derives it from the root entries.
             Marker::ChainDelegation => {}
             Marker::DisplacedHead(entry) => self.writer.write_displaced_head(&entry),
+            Marker::InboxCeiling(ceiling) => self.writer.write_inbox_ceiling(&ceiling),
             Marker::Fork(proof) => self.export_fork_proof(&proof)?,
             Marker::Branch(log_id) => {
                 if let Some(log) = self.find_log(&log_id)? {

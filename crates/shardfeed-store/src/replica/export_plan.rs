@@ -101,7 +101,7 @@ impl Store {
             LogKind::Membership => Stage::Membership,
             LogKind::Public | LogKind::Group | LogKind::Envelope => Stage::Content,
             LogKind::Marker => match self.read_marker(log)? {
-                Marker::RootHead(_) => Stage::RootHead,
+                Marker::RootHead(_) | Marker::InboxCeiling(_) => Stage::RootHead,
                 Marker::DeviceStatus(_) | Marker::SupersededRemoval(_) => Stage::DeviceStatus,
                 Marker::Fork(_) | Marker::DisplacedHead(_) => Stage::Fork,
                 Marker::Branch(_) => Stage::Branch,

@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 use std::iter::Peekable;
 
-use shardfeed_core::batch::Envelope;
+use shardfeed_core::batch::{Envelope, InboxCeiling};
 use shardfeed_core::codec::DecodeError;
 use shardfeed_core::log::{LogError, Run};
 use shardfeed_core::replica::{ImportOutcome, Origin, ReplicaError};
@@ -154,6 +154,10 @@ impl Importer<'_, '_> {
         self.import_each(&dependencies.displaced_heads, Self::import_displaced_head)?;
         self.import_each(&dependencies.fork_proofs, Self::import_fork_proof)?;
         self.import_each(&dependencies.tombstones, Self::import_tombstone)?;
+        self.import_each(
+            dependencies.inbox_ceiling.as_slice(),
+            Self::import_inbox_ceiling,
+        )?;
         self.import_each(&dependencies.envelopes, Self::import_envelope)
     }
 
@@ -430,6 +434,17 @@ impl Importer<'_, '_> {
             .verify(self.store.read_leaf_key(&log)?)
             .map_err(ImportError::from)?;
         Ok(self.store.insert_deletion_proof(&log, &proof)?)
+    }
+
+    fn import_inbox_ceiling(&mut self, ceiling: &InboxCeiling) -> Result<Insertion, ReplicaError> {
+        let owner = ceiling.verify_owner().map_err(ImportError::from)?;
+        self.check_topic(Topic::Inbox(owner), "inbox ceiling")?;
+        if !self.is_admitted(owner, true)? {
+            return Ok(Insertion::Refused);
+        }
+        Ok(self
+            .store
+            .insert_inbox_ceiling(&owner, ceiling, self.batch.origin)?)
     }
 
     fn import_envelope(&mut self, envelope: &Envelope) -> Result<Insertion, ReplicaError> {

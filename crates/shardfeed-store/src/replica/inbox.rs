@@ -3,11 +3,12 @@
 //! An envelope is a head whose id is the hash of its bytes and whose sequence is its priority. A
 //! full inbox keeps the greatest (priority, id) pairs, so all holders evict the same envelopes.
 
-use shardfeed_core::batch::{Envelope, MAX_ENVELOPE_BYTES, MAX_ENVELOPE_PRIORITY};
+use shardfeed_core::batch::{Envelope, INITIAL_PRIORITY_CEILING, InboxCeiling, MAX_ENVELOPE_BYTES};
 use shardfeed_core::crypto::compute_hash;
 use shardfeed_core::replica::{Head, Origin};
 use shardfeed_core::{LogId, Topic, UserId};
 
+use super::markers::{Marker, MarkerOwner};
 use super::{Insertion, build_empty_head};
 use crate::{LogKind, LogRow, NewLog, Scope, Store, StoreError};
 
@@ -22,6 +23,10 @@ fn compute_envelope_id(recipient: &UserId, sealed: &[u8]) -> LogId {
     LogId(compute_hash("shardfeed v1 envelope id", &[&recipient.0, sealed]).0)
 }
 
+fn compute_ceiling_id(recipient: &UserId) -> LogId {
+    LogId(compute_hash("shardfeed v1 inbox ceiling id", &[&recipient.0]).0)
+}
+
 impl Store {
     /// Adds `sealed` to the inbox of `recipient`, above every stored envelope, and returns its id.
     /// It changes nothing if the inbox holds it, so a sender repeats the call after an eviction.
@@ -34,7 +39,7 @@ impl Store {
             return Err(StoreError::EnvelopeTooLarge(sealed.len()));
         }
         let envelope_id = compute_envelope_id(recipient, sealed);
-        let rows = self.list_topic_logs(&Topic::Inbox(*recipient))?;
+        let rows = self.list_envelope_rows(recipient)?;
         if rows.iter().all(|row| row.head.log_id != envelope_id) {
             // The clock only helps to outrank envelopes that this store has not received yet.
             let clock_priority = self.wall_clock_ms / PRIORITY_STEP_MS * PRIORITIES_PER_STEP;
@@ -43,7 +48,7 @@ impl Store {
                 .map(|row| row.head.sequence)
                 .fold(clock_priority, u64::max);
             let envelope = Envelope {
-                priority: MAX_ENVELOPE_PRIORITY.min(stored_priority + 1),
+                priority: self.get_max_priority(recipient)?.min(stored_priority + 1),
                 sealed: sealed.to_vec(),
             };
             self.merge_envelope(recipient, &envelope, Origin::Local)?;
@@ -53,7 +58,7 @@ impl Store {
 
     /// Lists the ids and bytes of the envelopes of `recipient`, in order of arrival.
     pub fn list_envelopes(&self, recipient: &UserId) -> Result<Vec<(LogId, Vec<u8>)>, StoreError> {
-        self.list_topic_logs(&Topic::Inbox(*recipient))?
+        self.list_envelope_rows(recipient)?
             .iter()
             .map(|row| Ok((row.head.log_id, self.get_certificate(row.key)?)))
             .collect()
@@ -66,8 +71,61 @@ impl Store {
         envelope_id: &LogId,
     ) -> Result<Option<Vec<u8>>, StoreError> {
         self.get_log(&Topic::Inbox(*recipient), envelope_id)?
+            .filter(|row| row.kind == LogKind::Envelope)
             .map(|row| self.get_certificate(row.key))
             .transpose()
+    }
+
+    /// Returns the next [`InboxCeiling::level`] if no further envelope can outrank a stored one.
+    pub fn find_required_inbox_level(&self, recipient: &UserId) -> Result<Option<u32>, StoreError> {
+        let (rows, max_priority) = (
+            self.list_envelope_rows(recipient)?,
+            self.get_max_priority(recipient)?,
+        );
+        if rows.len() < MAX_INBOX_ENVELOPES
+            || rows.iter().any(|row| row.head.sequence < max_priority)
+        {
+            return Ok(None);
+        }
+        let level = self
+            .read_inbox_ceiling(recipient)?
+            .map_or(0, |ceiling| ceiling.level);
+        Ok(level.checked_add(1))
+    }
+
+    /// Stores the `ceiling` that `recipient` signed, unless a higher one is stored.
+    pub fn insert_inbox_ceiling(
+        &mut self,
+        recipient: &UserId,
+        ceiling: &InboxCeiling,
+        origin: Origin,
+    ) -> Result<Insertion, StoreError> {
+        let head = Head {
+            sequence: ceiling.level.into(),
+            ..build_empty_head(compute_ceiling_id(recipient))
+        };
+        let marker = Marker::InboxCeiling(Box::new(ceiling.clone()));
+        self.advance_marker(MarkerOwner::for_inbox(*recipient), head, &marker, origin)
+            .map(Insertion::from_changed)
+    }
+
+    fn read_inbox_ceiling(&self, recipient: &UserId) -> Result<Option<InboxCeiling>, StoreError> {
+        let row = self.get_log(&Topic::Inbox(*recipient), &compute_ceiling_id(recipient))?;
+        Ok(match row.map(|row| self.read_marker(&row)).transpose()? {
+            Some(Marker::InboxCeiling(ceiling)) => Some(*ceiling),
+            _ => None,
+        })
+    }
+
+    fn get_max_priority(&self, recipient: &UserId) -> Result<u64, StoreError> {
+        let ceiling = self.read_inbox_ceiling(recipient)?;
+        Ok(ceiling.map_or(INITIAL_PRIORITY_CEILING, |ceiling| {
+            ceiling.get_max_priority()
+        }))
+    }
+
+    fn list_envelope_rows(&self, recipient: &UserId) -> Result<Vec<LogRow>, StoreError> {
+        self.list_logs_of_kind(&Topic::Inbox(*recipient), LogKind::Envelope)
     }
 
     pub(super) fn read_envelope(&self, row: &LogRow) -> Result<Envelope, StoreError> {
@@ -83,6 +141,9 @@ impl Store {
         envelope: &Envelope,
         origin: Origin,
     ) -> Result<Insertion, StoreError> {
+        if envelope.priority > self.get_max_priority(recipient)? {
+            return Ok(Insertion::Unlinked);
+        }
         let topic = Topic::Inbox(*recipient);
         let head = Head {
             sequence: envelope.priority,
@@ -95,7 +156,7 @@ impl Store {
             self.set_head(&mut row, head.sequence, head.hash, origin)?;
             return Ok(Insertion::Stored);
         }
-        let rows = self.list_topic_logs(&topic)?;
+        let rows = self.list_envelope_rows(recipient)?;
         let compute_rank = |head: &Head| (head.sequence, head.log_id);
         if rows.len() >= MAX_INBOX_ENVELOPES
             && let Some(lowest) = rows.iter().min_by_key(|row| compute_rank(&row.head))

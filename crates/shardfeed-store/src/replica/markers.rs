@@ -1,6 +1,7 @@
 //! Heads with derived ids. They put state that is not a log into the fingerprint.
 
 use serde::{Deserialize, Serialize};
+use shardfeed_core::batch::InboxCeiling;
 use shardfeed_core::codec::{decode_value, encode_value};
 use shardfeed_core::crypto::compute_hash;
 use shardfeed_core::replica::{Head, Origin};
@@ -27,6 +28,8 @@ pub(super) enum Marker {
     SupersededRemoval(Vec<u8>),
     /// A former root head that some subscriber could not link to its successor.
     DisplacedHead(Box<RootEntry>),
+    /// The highest ceiling of an inbox.
+    InboxCeiling(Box<InboxCeiling>),
 }
 
 /// The topic, scope and author of a marker row.
@@ -50,6 +53,14 @@ impl MarkerOwner {
     pub(super) fn for_whole_root(user_id: UserId) -> Self {
         Self {
             scope: Scope::Complete,
+            ..Self::for_user(user_id)
+        }
+    }
+
+    /// For a marker in the inbox of `user_id`.
+    pub(super) fn for_inbox(user_id: UserId) -> Self {
+        Self {
+            topic: Topic::Inbox(user_id),
             ..Self::for_user(user_id)
         }
     }

@@ -1,6 +1,8 @@
 //! Sorting the records of received batches by kind, and starting to verify their metafeed entries.
 
-use shardfeed_core::batch::{BatchRecord, CompactRun, Envelope, RootHistory, decode_batch};
+use shardfeed_core::batch::{
+    BatchRecord, CompactRun, Envelope, InboxCeiling, RootHistory, decode_batch,
+};
 use shardfeed_core::codec::DecodeError;
 use shardfeed_core::log::Run;
 use shardfeed_core::tree::{
@@ -50,6 +52,7 @@ pub(super) struct Dependencies {
     pub(super) displaced_heads: Vec<RootEntry>,
     pub(super) fork_proofs: Vec<ForkProof>,
     pub(super) tombstones: Vec<Run>,
+    pub(super) inbox_ceiling: Option<InboxCeiling>,
     pub(super) envelopes: Vec<Envelope>,
 }
 
@@ -89,6 +92,7 @@ pub(super) fn parse_batch(
             }
             BatchRecord::ForkProof(proof) => dependencies.fork_proofs.push(proof),
             BatchRecord::Tombstone(run) => dependencies.tombstones.push(run),
+            BatchRecord::InboxCeiling(ceiling) => dependencies.inbox_ceiling = Some(*ceiling),
             BatchRecord::Envelope(envelope) => dependencies.envelopes.push(envelope),
             BatchRecord::ExplicitRun(run) => runs.push(ReceivedRun::Explicit(run)),
             BatchRecord::CompactRun(run) => runs.push(ReceivedRun::Compact(run)),

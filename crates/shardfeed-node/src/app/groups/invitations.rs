@@ -187,7 +187,9 @@ impl App {
                     && self.store.get_envelope(&user_id, envelope_id)?.is_none()
                 {
                     self.store.insert_envelope(&user_id, sealed)?;
-                    offer.repeat_count += 1;
+                    // An inbox that is full up to its ceiling takes nothing until that is raised.
+                    let stored = self.store.get_envelope(&user_id, envelope_id)?;
+                    offer.repeat_count += u32::from(stored.is_some());
                 }
             }
             if offer.repeat_count > previous_count {

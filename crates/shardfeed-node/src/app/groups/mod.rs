@@ -30,7 +30,8 @@ mod visibility;
 
 use std::collections::BTreeMap;
 
-use shardfeed_core::replica::TopicChange;
+use shardfeed_core::batch::InboxCeiling;
+use shardfeed_core::replica::{Origin, TopicChange};
 use shardfeed_core::{GroupId, Instant, Topic, UserId};
 use shardfeed_sync::CircuitId;
 
@@ -75,12 +76,30 @@ impl App {
         for change in changes {
             result = result.and(match change.topic {
                 Topic::Group(group_id) => self.review_group_heads(group_id, &change.heads),
-                Topic::Inbox(user_id) => self.review_inbox_heads(user_id, &change.heads),
+                Topic::Inbox(user_id) => self
+                    .raise_inbox_ceiling(user_id)
+                    .and(self.review_inbox_heads(user_id, &change.heads)),
                 Topic::User(user_id) => self.review_user_root(user_id, &change.heads),
                 Topic::PrivateShards(_) => Ok(()),
             });
         }
         result
+    }
+
+    /// Makes room for new envelopes if the inbox of `user_id` is this user's and a flood filled it.
+    fn raise_inbox_ceiling(&mut self, user_id: UserId) -> Result<()> {
+        if user_id == self.get_user_id()
+            && self.is_device_linked()
+            && let Some(level) = self.store.find_required_inbox_level(&user_id)?
+        {
+            let proof = self.prove_authority(&InboxCeiling::compute_challenge(level))?;
+            self.store.insert_inbox_ceiling(
+                &user_id,
+                &InboxCeiling { level, proof },
+                Origin::Local,
+            )?;
+        }
+        Ok(())
     }
 
     pub(super) fn handle_groups_topic_synced(&mut self, topic: Topic) -> Result<()> {
@@ -95,6 +114,7 @@ impl App {
                 self.update_record(group_id, |record| record.has_synced = true)?;
                 self.append_deferred_cut_offs(group_id)
             }
+            Topic::Inbox(user_id) => self.raise_inbox_ceiling(user_id),
             // Writing before this sync could fork a log after an undetected rollback.
             Topic::User(user_id) if user_id == self.get_user_id() => self.mark_unshared_groups(),
             _ => Ok(()),

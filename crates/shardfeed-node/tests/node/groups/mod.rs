@@ -4,6 +4,7 @@ mod control;
 mod departures;
 mod devices;
 mod fixture;
+mod inboxes;
 mod lan_sharing;
 mod membership;
 mod mirrors;

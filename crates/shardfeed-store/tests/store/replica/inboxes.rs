@@ -1,9 +1,13 @@
 //! Bounded inboxes.
 
 use shardfeed_core::UserId;
-use shardfeed_core::batch::MAX_ENVELOPE_BYTES;
+use shardfeed_core::batch::{
+    BatchWriter, Envelope, INITIAL_PRIORITY_CEILING, InboxCeiling, MAX_ENVELOPE_BYTES,
+};
+use shardfeed_core::tree::AuthorityProof;
 use shardfeed_store::{MAX_INBOX_ENVELOPES, StoreError};
 
+use super::author::Author;
 use super::*;
 use crate::fixtures::create_store;
 
@@ -42,4 +46,45 @@ fn full_inboxes_converge_and_admit_a_new_envelope() {
 fn oversized_envelope_is_refused() {
     let result = create_store().insert_envelope(&RECIPIENT, &[0; MAX_ENVELOPE_BYTES + 1]);
     assert!(matches!(result, Err(StoreError::EnvelopeTooLarge(_))));
+}
+
+#[test]
+fn only_the_owner_raises_the_ceiling() {
+    let mut authors = [1, 2].map(Author::create_user);
+    let subscription = Topic::Inbox(authors[0].user_id).into();
+    let [valid, foreign] = authors.each_mut().map(|author| {
+        let certificate = author
+            .store
+            .certify_device(&author.user_id, author.device.device_id());
+        let certificate = (&certificate.unwrap().unwrap()).into();
+        let proof = AuthorityProof::new(
+            certificate,
+            &author.device,
+            &InboxCeiling::compute_challenge(1),
+        );
+        InboxCeiling { level: 1, proof }
+    });
+    let count_stored = |ceiling: Option<&InboxCeiling>, priority| {
+        let mut writer = BatchWriter::default();
+        ceiling.inspect(|ceiling| writer.write_inbox_ceiling(ceiling));
+        writer.write_envelope(&Envelope {
+            priority,
+            sealed: vec![1],
+        });
+        let result =
+            create_store().import_batch(&subscription, &writer.into_bytes(), Origin::Link(1));
+        result.ok().map(|outcome| outcome.stored_count)
+    };
+    assert_eq!(count_stored(None, INITIAL_PRIORITY_CEILING), Some(1));
+    assert_eq!(count_stored(None, INITIAL_PRIORITY_CEILING + 1), Some(0));
+    assert_eq!(
+        count_stored(Some(&valid), valid.get_max_priority()),
+        Some(2)
+    );
+    assert_eq!(count_stored(Some(&valid), u64::MAX), Some(1));
+    assert_eq!(count_stored(Some(&foreign), 1), None);
+    assert_eq!(
+        count_stored(Some(&InboxCeiling { level: 2, ..valid }), 1),
+        None
+    );
 }
