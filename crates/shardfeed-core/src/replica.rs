@@ -118,6 +118,8 @@ pub struct Export {
     /// Whether batches carry full log ids, previous hashes and all certificates, so that a
     /// verification failure proves misbehaviour.
     pub explicit: bool,
+    /// Whether a group's batches omit what a holder of the read key can compute. It starts as `false`.
+    pub is_packed: bool,
     /// Identifies the certificates that the receiver holds or that an earlier batch carried.
     pub known_certificates: std::collections::BTreeSet<Hash>,
 }
@@ -245,6 +247,11 @@ pub trait Replica {
                 _ => self.import_batch(subscription, batch, origin),
             })
             .collect()
+    }
+
+    /// Whether `topic` is a group whose [packed](Export::is_packed) batches this replica can import.
+    fn has_read_key(&self, _topic: &Topic) -> bool {
+        false
     }
 
     /// Loads the record last saved for `peer`.

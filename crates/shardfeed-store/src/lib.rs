@@ -73,6 +73,9 @@ pub struct Store {
     pending_usage: authors::PendingUsage,
     peer_states: peer_state::PendingPeerStates,
     root_states: replica::RootStateCache,
+    /// The current epoch of each group that this device replicates.
+    epoch_keys:
+        std::collections::BTreeMap<shardfeed_core::GroupId, shardfeed_core::group::EpochKey>,
 }
 
 impl std::fmt::Debug for Store {

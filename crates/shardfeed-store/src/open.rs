@@ -229,6 +229,7 @@ impl Store {
             pending_usage: Default::default(),
             peer_states: Default::default(),
             root_states: Default::default(),
+            epoch_keys: Default::default(),
         }
     }
 }

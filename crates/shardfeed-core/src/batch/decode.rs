@@ -1,5 +1,6 @@
 //! Parsing untrusted batches.
 
+use super::content::ContentReader;
 use super::encode::write_run;
 use super::{
     BatchRecord, CompactRun, Context, Envelope, MAX_BATCH_BYTES, MAX_ENVELOPE_BYTES,
@@ -7,6 +8,7 @@ use super::{
 };
 use crate::codec::{DecodeError, Reader};
 use crate::crypto::Signature;
+use crate::group::EpochKey;
 use crate::log::{MAX_PAYLOAD_BYTES, MAX_RUN_ENTRIES, PayloadDigest, Run, RunEntry};
 use crate::tree::{
     DeviceCertificate, MAX_HISTORY_HASHES, RecentHistory, Record, ShardDescriptor, ShardEntry,
@@ -15,6 +17,14 @@ use crate::{Hash, LogId};
 
 /// Parses `batch`. It checks sizes and counts, but no signature.
 pub fn decode_batch(batch: &[u8]) -> Result<Vec<BatchRecord>, DecodeError> {
+    decode_batch_with_key(batch, None)
+}
+
+/// Like [`decode_batch`], for a group's batch that may be packed under `epoch_key`.
+pub fn decode_batch_with_key(
+    batch: &[u8],
+    epoch_key: Option<&EpochKey>,
+) -> Result<Vec<BatchRecord>, DecodeError> {
     if batch.len() > MAX_BATCH_BYTES {
         return Err(DecodeError::LimitExceeded {
             field: "batch length",
@@ -23,15 +33,26 @@ pub fn decode_batch(batch: &[u8]) -> Result<Vec<BatchRecord>, DecodeError> {
         });
     }
     let mut reader = Reader::new(batch);
+    let mut content = None;
+    if let [tag::CONTENT_BLOCK, ..] = batch {
+        content = ContentReader::read_block(&mut reader, epoch_key)?;
+        if content.is_none() {
+            return Ok(vec![BatchRecord::Unreadable]);
+        }
+    }
     let mut context = Context::default();
     let mut records = Vec::new();
     while !reader.is_empty() {
-        records.push(read_record(&mut reader, &mut context)?);
+        records.push(read_record(&mut reader, &mut context, content.as_mut())?);
     }
     Ok(records)
 }
 
-fn read_record(reader: &mut Reader<'_>, context: &mut Context) -> Result<BatchRecord, DecodeError> {
+fn read_record(
+    reader: &mut Reader<'_>,
+    context: &mut Context,
+    content: Option<&mut ContentReader>,
+) -> Result<BatchRecord, DecodeError> {
     let tag = reader.read_u8()?;
     Ok(match tag {
         tag::ROOT_ENTRY => BatchRecord::RootEntry(Box::new(Record::decode(reader)?)),
@@ -65,7 +86,10 @@ fn read_record(reader: &mut Reader<'_>, context: &mut Context) -> Result<BatchRe
         tag::INBOX_CEILING => BatchRecord::InboxCeiling(Box::new(Record::decode(reader)?)),
         tag::EXPLICIT_RUN => BatchRecord::ExplicitRun(Record::decode(reader)?),
         tag::COMPACT_RUN..=tag::COMPACT_RUN_LAST | tag::COMPACT_ENTRY..=tag::COMPACT_ENTRY_LAST => {
-            BatchRecord::CompactRun(read_compact_run(reader, tag)?)
+            BatchRecord::CompactRun(read_compact_run(reader, tag, None)?)
+        }
+        tag::PACKED_RUN..=tag::PACKED_RUN_LAST | tag::PACKED_ENTRY.. if content.is_some() => {
+            BatchRecord::CompactRun(read_compact_run(reader, tag, content)?)
         }
         _ => return Err(DecodeError::Invalid("record tag")),
     })
@@ -98,7 +122,16 @@ fn read_envelope(reader: &mut Reader<'_>) -> Result<Envelope, DecodeError> {
     })
 }
 
-fn read_compact_run(reader: &mut Reader<'_>, tag: u8) -> Result<CompactRun, DecodeError> {
+fn read_compact_run(
+    reader: &mut Reader<'_>,
+    tag: u8,
+    mut content: Option<&mut ContentReader>,
+) -> Result<CompactRun, DecodeError> {
+    let epoch_key = content.as_ref().map(|content| content.epoch_key.clone());
+    let mut read_entry = |reader: &mut Reader<'_>| match &mut content {
+        Some(content) => content.read_entry(reader),
+        None => read_entry(reader),
+    };
     let log_prefix = reader
         .read_slice(PREFIX_LENGTHS[usize::from(tag & 3)])?
         .to_vec();
@@ -110,7 +143,7 @@ fn read_compact_run(reader: &mut Reader<'_>, tag: u8) -> Result<CompactRun, Deco
     } else {
         (
             SequenceHint::Exact(reader.read_varint()?),
-            read_entries(reader)?,
+            read_entries(reader, read_entry)?,
         )
     };
     Ok(CompactRun {
@@ -118,10 +151,14 @@ fn read_compact_run(reader: &mut Reader<'_>, tag: u8) -> Result<CompactRun, Deco
         first_sequence,
         entries,
         signature: Signature(reader.read_array()?),
+        epoch_key,
     })
 }
 
-fn read_entries(reader: &mut Reader<'_>) -> Result<Vec<RunEntry>, DecodeError> {
+fn read_entries(
+    reader: &mut Reader<'_>,
+    mut read_entry: impl FnMut(&mut Reader<'_>) -> Result<RunEntry, DecodeError>,
+) -> Result<Vec<RunEntry>, DecodeError> {
     match reader.read_count("run entry count", MAX_RUN_ENTRIES)? {
         0 => Err(DecodeError::Invalid("run entry count")),
         entry_count => (0..entry_count).map(|_| read_entry(reader)).collect(),
@@ -153,7 +190,7 @@ impl Record for Run {
             log_id,
             first_sequence,
             previous_hash,
-            entries: read_entries(reader)?,
+            entries: read_entries(reader, read_entry)?,
             signature: Signature(reader.read_array()?),
         })
     }

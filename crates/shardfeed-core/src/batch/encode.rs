@@ -1,7 +1,10 @@
 //! Encoding batches.
 
+use super::content::ContentWriter;
 use super::{Context, Envelope, InboxCeiling, PREFIX_LENGTHS, RootHistory, SEQUENCE_MODULUS, tag};
+use crate::UserId;
 use crate::codec::{write_bytes, write_varint};
+use crate::group::EpochKey;
 use crate::log::{Run, RunEntry};
 use crate::tree::{DeviceCertificate, ForkProof, RecentHistory, Record, RootEntry, ShardEntry};
 
@@ -12,12 +15,45 @@ pub struct BatchWriter {
     context: Context,
     /// The root entry of the last certificate.
     root_entry: Option<RootEntry>,
+    /// `None` unless the batch is packed.
+    content: Option<ContentWriter>,
+}
+
+/// The length of a [`BatchWriter`] between two records.
+#[derive(Debug, Clone, Copy)]
+pub struct BatchLength {
+    record_bytes: usize,
+    content_bytes: usize,
 }
 
 impl BatchWriter {
-    /// Returns the number of bytes written.
+    /// Starts a group's batch in which [`Self::write_packed_run`] omits the seal of each entry.
+    /// Only holders of the epoch's secret can decode it. A sync-only key gives an ordinary batch.
+    pub fn new_packed(epoch_key: &EpochKey) -> Self {
+        Self {
+            content: ContentWriter::new(epoch_key),
+            ..Self::default()
+        }
+    }
+
+    /// Returns the length of the batch so far, rounded up by at most 2 bytes.
     pub fn len(&self) -> usize {
         self.output.len()
+            + self
+                .content
+                .as_ref()
+                .map_or(0, ContentWriter::get_max_length)
+    }
+
+    /// Returns the argument with which [`Self::into_truncated_bytes`] drops all later records.
+    pub fn get_length(&self) -> BatchLength {
+        BatchLength {
+            record_bytes: self.output.len(),
+            content_bytes: self
+                .content
+                .as_ref()
+                .map_or(0, |content| content.contents.len()),
+        }
     }
 
     /// Whether no record has been written.
@@ -27,7 +63,19 @@ impl BatchWriter {
 
     /// Returns the batch.
     pub fn into_bytes(self) -> Vec<u8> {
-        self.output
+        match self.content {
+            Some(content) => [content.into_block(), self.output].concat(),
+            None => self.output,
+        }
+    }
+
+    /// Returns the batch as it was at `length`.
+    pub fn into_truncated_bytes(mut self, length: BatchLength) -> Vec<u8> {
+        self.output.truncate(length.record_bytes);
+        if let Some(content) = &mut self.content {
+            content.contents.truncate(length.content_bytes);
+        }
+        self.into_bytes()
     }
 
     /// Appends an entry of a root that is replicated whole.
@@ -117,25 +165,44 @@ impl BatchWriter {
     /// Appends `run` without its previous hash and with at least `prefix_length` bytes of its log
     /// id. It takes the explicit form if the format has no prefix of that length.
     pub fn write_compact_run(&mut self, run: &Run, prefix_length: usize) {
+        self.write_prefixed_run(run, prefix_length, None);
+    }
+
+    /// Like [`Self::write_compact_run`], but a packed batch moves the contents that `author`
+    /// wrote into its content block.
+    pub fn write_packed_run(&mut self, run: &Run, prefix_length: usize, author: &UserId) {
+        self.write_prefixed_run(run, prefix_length, Some(author));
+    }
+
+    fn write_prefixed_run(&mut self, run: &Run, prefix_length: usize, author: Option<&UserId>) {
         let Some(length_code) = PREFIX_LENGTHS
             .iter()
             .position(|length| *length >= prefix_length)
         else {
             return self.write_explicit_run(run);
         };
+        let headers = (self.content.as_mut())
+            .and_then(|content| content.separate_entries(&run.entries, author?));
+        let (entry_tag, run_tag) = match headers {
+            Some(_) => (tag::PACKED_ENTRY, tag::PACKED_RUN),
+            None => (tag::COMPACT_ENTRY, tag::COMPACT_RUN),
+        };
         let prefix = &run.log_id.0[..PREFIX_LENGTHS[length_code]];
         if run.entries.len() == 1 {
             let remainder = (run.first_sequence % SEQUENCE_MODULUS) as u8;
             self.output
-                .push(tag::COMPACT_ENTRY | remainder << 2 | length_code as u8);
+                .push(entry_tag | remainder << 2 | length_code as u8);
             self.output.extend(prefix);
         } else {
-            self.output.push(tag::COMPACT_RUN | length_code as u8);
+            self.output.push(run_tag | length_code as u8);
             self.output.extend(prefix);
             write_varint(&mut self.output, run.first_sequence);
             write_varint(&mut self.output, run.entries.len() as u64);
         }
-        write_signed_entries(&mut self.output, run);
+        match headers {
+            Some(headers) => self.output.extend(headers.iter().chain(&run.signature.0)),
+            None => write_signed_entries(&mut self.output, run),
+        }
     }
 
     fn write_record(&mut self, tag: u8, record: &impl Record) {

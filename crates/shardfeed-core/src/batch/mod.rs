@@ -5,16 +5,18 @@
 //! [`BatchWriter`] encodes a batch and [`decode_batch`] parses one. Neither verifies anything.
 
 mod ceiling;
+mod content;
 mod decode;
 mod encode;
 #[cfg(test)]
 mod tests;
 
 pub use ceiling::{INITIAL_PRIORITY_CEILING, InboxCeiling};
-pub use decode::decode_batch;
-pub use encode::BatchWriter;
+pub use decode::{decode_batch, decode_batch_with_key};
+pub use encode::{BatchLength, BatchWriter};
 
 use crate::crypto::Signature;
+use crate::group::EpochKey;
 use crate::log::{Run, RunEntry};
 use crate::tree::{
     AncestryProof, DeviceCertificate, DeviceProof, ForkProof, RecentHistory, RootEntry,
@@ -45,6 +47,8 @@ mod tag {
     pub(super) const TOMBSTONE: u8 = 10;
     pub(super) const ENVELOPE: u8 = 11;
     pub(super) const EXPLICIT_RUN: u8 = 12;
+    /// It can only start a batch.
+    pub(super) const CONTENT_BLOCK: u8 = 13;
     pub(super) const INBOX_CEILING: u8 = 0x3e;
     pub(super) const DISPLACED_HEAD: u8 = 0x3f;
     /// Bits 0 and 1 select the prefix length.
@@ -53,6 +57,10 @@ mod tag {
     /// Bits 0 and 1 select the prefix length; bits 2 to 5 hold the sequence's remainder.
     pub(super) const COMPACT_ENTRY: u8 = 0x80;
     pub(super) const COMPACT_ENTRY_LAST: u8 = 0xbf;
+    /// Like the compact forms, with the contents in the content block.
+    pub(super) const PACKED_RUN: u8 = 0x44;
+    pub(super) const PACKED_RUN_LAST: u8 = 0x47;
+    pub(super) const PACKED_ENTRY: u8 = 0xc0;
 }
 
 /// One decoded, unverified record.
@@ -82,6 +90,8 @@ pub enum BatchRecord {
     ExplicitRun(Run),
     /// A run that the receiver completes from its copy of the log.
     CompactRun(CompactRun),
+    /// Stands for a whole batch whose content block is sealed under another epoch's key.
+    Unreadable,
 }
 
 /// Lets the holder of an earlier root entry check that a later one is on the same chain.
@@ -120,6 +130,19 @@ pub struct CompactRun {
     pub entries: Vec<RunEntry>,
     /// The signature over the hash of the last entry.
     pub signature: Signature,
+    /// The key under which the author sealed `entries`, if the sender opened them.
+    epoch_key: Option<EpochKey>,
+}
+
+impl CompactRun {
+    /// Returns the entries as `author` signed them.
+    pub fn into_signed_entries(self, author: &UserId) -> Vec<RunEntry> {
+        let Some(epoch_key) = &self.epoch_key else {
+            return self.entries;
+        };
+        let seal = |entry| content::seal_entry(&entry, epoch_key, author).unwrap_or(entry);
+        self.entries.into_iter().map(seal).collect()
+    }
 }
 
 /// A sequence, or its low bits.

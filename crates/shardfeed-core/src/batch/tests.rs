@@ -3,7 +3,8 @@ use rand::SeedableRng;
 
 use super::*;
 use crate::codec::DecodeError;
-use crate::log::PayloadDigest;
+use crate::group::SEALED_OVERHEAD_BYTES;
+use crate::log::{EntryKind, PayloadDigest, PayloadHeader};
 use crate::tree::{DeviceKeys, LeafSpec, RootState, TreeWriter, UserKeys};
 use crate::{LogId, SeededRng};
 
@@ -126,4 +127,112 @@ fn malformed_batches_name_the_cause() {
             ..
         })
     ));
+}
+
+const AUTHOR: UserId = UserId([3; 32]);
+
+/// Returns a run with one entry per content. Its timestamps alternately fall and rise.
+fn create_group_run(contents: &[&[u8]], epoch_key: &EpochKey) -> Run {
+    let entries = (0..).zip(contents).map(|(index, content)| {
+        let timestamp_ms = 1_800_000_000_000 - index % 2 * 70_000;
+        let header = PayloadHeader::new(EntryKind::Content, timestamp_ms, 1_799_999_999_000);
+        RunEntry::Payload(header.build_payload(&epoch_key.seal_content(&AUTHOR, content).unwrap()))
+    });
+    Run {
+        log_id: LogId([0xab; 32]),
+        first_sequence: 1,
+        previous_hash: Hash::default(),
+        entries: entries.collect(),
+        signature: Signature([9; 64]),
+    }
+}
+
+fn pack_runs(runs: &[Run], epoch_key: &EpochKey) -> Vec<u8> {
+    let mut writer = BatchWriter::new_packed(epoch_key);
+    for run in runs {
+        writer.write_packed_run(run, 2, &AUTHOR);
+    }
+    let max_length = writer.len();
+    let batch = writer.into_bytes();
+    assert!(batch.len() <= max_length);
+    batch
+}
+
+fn generate_epoch_keys() -> [EpochKey; 2] {
+    [1, 2].map(|seed| EpochKey::generate(&mut SeededRng::seed_from_u64(seed)))
+}
+
+#[test]
+fn packed_runs_round_trip_beside_entries_that_do_not_open() {
+    let [key, other_key] = generate_epoch_keys();
+    let mut runs = [
+        create_group_run(&[&b"text"[..]; 20], &key),
+        create_group_run(&[b"earlier epoch"], &other_key),
+        create_group_run(&[b"1", b"2"], &key),
+        create_group_run(&[b""], &key),
+        create_group_run(&[b"3"], &key),
+    ];
+    runs[2].entries[0] = RunEntry::Deleted(PayloadDigest::from_payload(b"deleted"));
+    for runs in runs.chunks(1).chain([&runs[..]]) {
+        let records = decode_batch_with_key(&pack_runs(runs, &key), Some(&key)).unwrap();
+        assert_eq!(records.len(), runs.len());
+        for (record, expected) in records.into_iter().zip(runs) {
+            let BatchRecord::CompactRun(run) = record else {
+                panic!("unexpected record {record:?}");
+            };
+            assert_eq!(run.into_signed_entries(&AUTHOR), expected.entries);
+        }
+    }
+}
+
+#[test]
+fn a_packed_batch_has_one_seal() {
+    let [key, _] = generate_epoch_keys();
+    let runs = [create_group_run(&[&b"text"[..]; 20], &key)];
+    let saved_bytes = pack_runs(&runs, &key.to_sync_only()).len() - pack_runs(&runs, &key).len();
+    assert!(
+        saved_bytes >= 19 * SEALED_OVERHEAD_BYTES,
+        "{saved_bytes} bytes"
+    );
+}
+
+#[test]
+fn only_the_epoch_secret_opens_a_packed_batch() {
+    let [key, other_key] = generate_epoch_keys();
+    let batch = pack_runs(&[create_group_run(&[b"secret"], &key)], &key);
+    assert!(!batch.windows(6).any(|window| window == b"secret"));
+    for wrong_key in [None, Some(&other_key), Some(&key.to_sync_only())] {
+        assert_eq!(
+            decode_batch_with_key(&batch, wrong_key),
+            Ok(vec![BatchRecord::Unreadable])
+        );
+    }
+}
+
+#[test]
+fn a_packed_entry_cannot_exceed_the_content_block() {
+    let [key, _] = generate_epoch_keys();
+    let mut batch = pack_runs(&[create_group_run(&[b"text"], &key)], &key);
+    batch.extend([tag::PACKED_ENTRY, 0, 0, 1, 0]);
+    assert!(matches!(
+        decode_batch_with_key(&batch, Some(&key)),
+        Err(DecodeError::LimitExceeded {
+            field: "entry length",
+            ..
+        })
+    ));
+}
+
+#[test]
+fn a_truncated_batch_omits_the_contents_of_later_runs() {
+    let [key, _] = generate_epoch_keys();
+    let runs = [b"first", b"later"].map(|content| create_group_run(&[content], &key));
+    let mut writer = BatchWriter::new_packed(&key);
+    writer.write_packed_run(&runs[0], 2, &AUTHOR);
+    let length = writer.get_length();
+    writer.write_packed_run(&runs[1], 2, &AUTHOR);
+    assert_eq!(
+        writer.into_truncated_bytes(length),
+        pack_runs(&runs[..1], &key)
+    );
 }

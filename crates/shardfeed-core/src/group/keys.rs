@@ -60,6 +60,20 @@ impl EpochKey {
         Some([&self.compute_epoch_id().0[..EPOCH_PREFIX_BYTES], &sealed].concat())
     }
 
+    /// Reverses [`Self::seal_content`]. Returns `None` unless `author` sealed `body` under this key.
+    pub fn open_content(&self, author: &UserId, body: &[u8]) -> Option<Vec<u8>> {
+        let sealed = body.strip_prefix(&self.compute_epoch_id().0[..EPOCH_PREFIX_BYTES])?;
+        open_deterministic(&self.derive_read_key()?, &author.0, sealed).ok()
+    }
+
+    /// Derives the key of the epoch's packed batches. Returns `None` for a sync-only key.
+    pub fn derive_batch_key(&self) -> Option<Secret> {
+        Some(
+            self.derive_read_key()?
+                .derive_secret("epoch batch key", &[]),
+        )
+    }
+
     /// Derives the key of the epoch's file transfers. Returns `None` for a sync-only key.
     pub fn derive_file_key(&self) -> Option<Secret> {
         Some(self.derive_read_key()?.derive_secret("epoch file key", &[]))
@@ -107,15 +121,13 @@ impl EpochKeys {
 
     /// Decrypts a message by `author`. Returns `None` if no held secret authenticates it.
     pub fn open_content(&self, author: &UserId, body: &[u8]) -> Option<Vec<u8>> {
-        let (prefix, sealed) = body.split_at_checked(EPOCH_PREFIX_BYTES)?;
+        let prefix = body.get(..EPOCH_PREFIX_BYTES)?;
         let mut lower_bound = EpochId::default();
         lower_bound.0[..EPOCH_PREFIX_BYTES].copy_from_slice(prefix);
         self.0
             .range(lower_bound..)
             .take_while(|(epoch_id, _)| epoch_id.0.starts_with(prefix))
-            .find_map(|(_, key)| {
-                open_deterministic(&key.derive_read_key()?, &author.0, sealed).ok()
-            })
+            .find_map(|(_, key)| key.open_content(author, body))
     }
 }
 

@@ -201,6 +201,7 @@ impl Replica for SnapshotReplica<'_> {
             subscription: subscription.clone(),
             pending: VecDeque::from_iter(requests.into_iter().cycle().take(batch_count)),
             explicit,
+            is_packed: false,
             known_certificates: Default::default(),
         })
     }

@@ -2,7 +2,7 @@
 
 use std::ops::ControlFlow;
 
-use shardfeed_core::batch::{BatchWriter, MAX_BATCH_BYTES};
+use shardfeed_core::batch::{BatchLength, BatchWriter, MAX_BATCH_BYTES};
 use shardfeed_core::log::SIGNATURE_INTERVAL_BYTES;
 use shardfeed_core::replica::{Export, LogRequest};
 use shardfeed_core::tree::{
@@ -48,10 +48,13 @@ pub(super) fn export_batch(
     target_bytes: usize,
 ) -> Result<Option<Vec<u8>>, StoreError> {
     let target_bytes = target_bytes.clamp(1, SIGNATURE_INTERVAL_BYTES);
+    let epoch_key = store.get_epoch_key(&export.subscription.topic);
+    let writer = (epoch_key.filter(|_| export.is_packed))
+        .map_or_else(BatchWriter::default, BatchWriter::new_packed);
     let mut exporter = Exporter {
         store,
         export,
-        writer: BatchWriter::default(),
+        writer,
         target_bytes,
         last_run_log: None,
         new_keys: Vec::new(),
@@ -59,10 +62,11 @@ pub(super) fn export_batch(
     while exporter.get_remaining_bytes() > 0
         && let Some(request) = exporter.export.pending.front().copied()
     {
-        let initial_length = exporter.writer.len();
+        let (initial_length, is_first_step) =
+            (exporter.writer.get_length(), exporter.writer.is_empty());
         exporter.new_keys.clear();
         let progress = exporter.export_request(request)?;
-        if initial_length > 0 && exporter.writer.len() > MAX_BATCH_BYTES {
+        if !is_first_step && exporter.writer.len() > MAX_BATCH_BYTES {
             return Ok(Some(exporter.undo_step(initial_length)));
         }
         match progress {
@@ -96,13 +100,11 @@ impl Exporter<'_> {
     }
 
     /// Returns the batch without the current step, which the next batch repeats.
-    fn undo_step(self, initial_length: usize) -> Vec<u8> {
+    fn undo_step(self, initial_length: BatchLength) -> Vec<u8> {
         for key in &self.new_keys {
             self.export.known_certificates.remove(key);
         }
-        let mut batch = self.writer.into_bytes();
-        batch.truncate(initial_length);
-        batch
+        self.writer.into_truncated_bytes(initial_length)
     }
 
     pub(super) fn find_log(&self, log_id: &LogId) -> Result<Option<LogRow>, StoreError> {

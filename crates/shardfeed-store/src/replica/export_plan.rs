@@ -90,6 +90,7 @@ impl Store {
             subscription: subscription.clone(),
             pending: planned.into_iter().map(|(_, request)| request).collect(),
             explicit,
+            is_packed: false,
             known_certificates,
         })
     }

@@ -38,8 +38,9 @@ impl Exporter<'_> {
         if self.export.explicit || follows_run_in_batch || log.fork_sequence.is_some() {
             self.writer.write_explicit_run(&run);
         } else {
+            let prefix_length = self.store.find_unique_prefix_length(log)?;
             self.writer
-                .write_compact_run(&run, self.store.find_unique_prefix_length(log)?);
+                .write_packed_run(&run, prefix_length, &log.author);
         }
         Ok(match remote_sequence + run.entries.len() as u64 {
             last_sequence if last_sequence < head_sequence => Progress::Partial(last_sequence),

@@ -59,7 +59,9 @@ pub(super) fn import_batches(
     let mut queues = MetafeedQueues::default();
     let (dependencies, runs): (Vec<_>, Vec<_>) = batches
         .iter()
-        .map(|(_, bytes)| parse_batch(bytes, &mut queues))
+        .map(|(subscription, bytes)| {
+            parse_batch(bytes, store.get_epoch_key(&subscription.topic), &mut queues)
+        })
         .collect::<Result<_, _>>()
         .map_err(ImportError::from)?;
     let mut states: Vec<_> = batches
@@ -128,6 +130,7 @@ impl Importer<'_, '_> {
         dependencies: &Dependencies,
         queues: &mut MetafeedQueues,
     ) -> Result<(), ReplicaError> {
+        self.batch.outcome.unlinked_count += usize::from(dependencies.is_unreadable);
         let certified_entries = (&mut queues.certified_entries)
             .take(dependencies.root_proofs.len())
             .collect::<Result<Vec<_>, _>>()

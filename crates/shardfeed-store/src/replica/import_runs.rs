@@ -124,8 +124,8 @@ impl Importer<'_, '_> {
             log_id: log.head.log_id,
             first_sequence,
             previous_hash,
-            entries: run.entries,
             signature: run.signature,
+            entries: run.into_signed_entries(&log.author),
         };
         Ok(Ok((log, run)))
     }

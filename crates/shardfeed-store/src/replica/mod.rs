@@ -33,11 +33,12 @@ pub use import::ImportError;
 pub use inbox::MAX_INBOX_ENVELOPES;
 pub(crate) use root_chain::RootStateCache;
 
+use shardfeed_core::group::EpochKey;
 use shardfeed_core::replica::{
     Cursor, Export, Head, HeadChange, ImportOutcome, LogRequest, Origin, PeerStateKind, Replica,
     ReplicaError,
 };
-use shardfeed_core::{Hash, LogId, PeerKey, Subscription, Topic};
+use shardfeed_core::{GroupId, Hash, LogId, PeerKey, Subscription, Topic};
 
 use crate::{LogRow, Store, StoreError};
 
@@ -74,6 +75,21 @@ fn build_empty_head(log_id: LogId) -> Head {
 }
 
 impl Store {
+    /// Sets the key under which the batches of `group_id` can be packed. It is not saved.
+    pub fn set_epoch_key(&mut self, group_id: GroupId, epoch_key: Option<EpochKey>) {
+        match epoch_key {
+            Some(epoch_key) => self.epoch_keys.insert(group_id, epoch_key),
+            None => self.epoch_keys.remove(&group_id),
+        };
+    }
+
+    fn get_epoch_key(&self, topic: &Topic) -> Option<&EpochKey> {
+        match topic {
+            Topic::Group(group_id) => self.epoch_keys.get(group_id),
+            _ => None,
+        }
+    }
+
     /// Returns the hash of the stored entry of `log` at `sequence`; all zeros for sequence 0.
     fn find_entry_hash(&self, log: &LogRow, sequence: u64) -> Result<Option<Hash>, StoreError> {
         Ok(match sequence {
@@ -175,6 +191,10 @@ impl Replica for Store {
         origin: Origin,
     ) -> Result<Vec<ImportOutcome>, ReplicaError> {
         import::import_batches(self, batches, origin)
+    }
+
+    fn has_read_key(&self, topic: &Topic) -> bool {
+        self.get_epoch_key(topic).is_some_and(EpochKey::can_read)
     }
 
     fn load_peer_state(

@@ -1,9 +1,10 @@
 //! Sorting the records of received batches by kind, and starting to verify their metafeed entries.
 
 use shardfeed_core::batch::{
-    BatchRecord, CompactRun, Envelope, InboxCeiling, RootHistory, decode_batch,
+    BatchRecord, CompactRun, Envelope, InboxCeiling, RootHistory, decode_batch_with_key,
 };
 use shardfeed_core::codec::DecodeError;
+use shardfeed_core::group::EpochKey;
 use shardfeed_core::log::Run;
 use shardfeed_core::tree::{
     DeviceProof, ForkProof, RootEntry, ShardEntry, TreeError, Verified, verify_records,
@@ -54,17 +55,20 @@ pub(super) struct Dependencies {
     pub(super) tombstones: Vec<Run>,
     pub(super) inbox_ceiling: Option<InboxCeiling>,
     pub(super) envelopes: Vec<Envelope>,
+    /// Whether the batch is packed under a key that the store lacks.
+    pub(super) is_unreadable: bool,
 }
 
 /// Parses `bytes` and pushes its metafeed entries to `queues`.
 pub(super) fn parse_batch(
     bytes: &[u8],
+    epoch_key: Option<&EpochKey>,
     queues: &mut MetafeedQueues,
 ) -> Result<(Dependencies, Vec<ReceivedRun>), DecodeError> {
     const NO_CERTIFICATE: DecodeError = DecodeError::Invalid("reference to an earlier certificate");
     let (mut dependencies, mut runs) = (Dependencies::default(), Vec::new());
     let proofs = &mut dependencies.root_proofs;
-    for record in decode_batch(bytes)? {
+    for record in decode_batch_with_key(bytes, epoch_key)? {
         match record {
             BatchRecord::RootEntry(entry) => {
                 queues.root_entries.push_item(*entry);
@@ -94,6 +98,7 @@ pub(super) fn parse_batch(
             BatchRecord::Tombstone(run) => dependencies.tombstones.push(run),
             BatchRecord::InboxCeiling(ceiling) => dependencies.inbox_ceiling = Some(*ceiling),
             BatchRecord::Envelope(envelope) => dependencies.envelopes.push(envelope),
+            BatchRecord::Unreadable => dependencies.is_unreadable = true,
             BatchRecord::ExplicitRun(run) => runs.push(ReceivedRun::Explicit(run)),
             BatchRecord::CompactRun(run) => runs.push(ReceivedRun::Compact(run)),
         }

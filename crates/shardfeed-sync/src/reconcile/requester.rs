@@ -21,6 +21,8 @@ const KEYS_PER_SYMBOL: usize = 2;
 const SYMBOL_BYTES: usize = 8;
 /// For fewer keys a list is short too, and it cannot fail.
 const MIN_VECTOR_KEYS: usize = 5;
+/// With more, a list costs under 0.5% of the response, and a vector probably lacks too many logs.
+const MAX_MISSING_ENTRIES_PER_VECTOR_KEY: usize = 4;
 
 /// Produces ever longer descriptions of one snapshot of a topic's heads.
 #[derive(Debug)]
@@ -50,7 +52,10 @@ impl Requester {
         keys.dedup();
         Self {
             precision,
-            may_send_vector: precision == Precision::Short && keys.len() >= MIN_VECTOR_KEYS,
+            may_send_vector: precision == Precision::Short
+                && keys.len()
+                    >= MIN_VECTOR_KEYS
+                        .max(missing_entry_count / MAX_MISSING_ENTRIES_PER_VECTOR_KEY),
             keys,
             expected_symbol_count: missing_entry_count.min(MAX_SYMBOLS) * SYMBOLS_PER_CHANGE
                 + MIN_SYMBOLS,

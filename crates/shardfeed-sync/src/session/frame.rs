@@ -90,6 +90,8 @@ pub(super) enum TopicFrame<'a> {
     /// `digest_hint` is the low byte of the advertised digest that the requester expects to reach.
     Pull {
         digest_hint: u8,
+        /// Whether the requester can import packed batches of the group.
+        has_read_key: bool,
         basis: PullBasis,
     },
     /// The pull's basis was not sufficient.
@@ -230,13 +232,21 @@ impl<'a> TopicFrame<'a> {
                 state.encode(output);
                 write_bytes(output, batch);
             }
-            Self::Pull { digest_hint, basis } => {
+            Self::Pull {
+                digest_hint,
+                has_read_key,
+                basis,
+            } => {
                 output.push(*digest_hint);
                 match basis {
-                    PullBasis::Cursor { weight_difference } => {
-                        write_varint(output, u64::from(*weight_difference))
+                    PullBasis::Cursor { weight_difference } => write_varint(
+                        output,
+                        u64::from(*weight_difference) << 1 | u64::from(*has_read_key),
+                    ),
+                    PullBasis::Summary(summary) => {
+                        output.push(u8::from(*has_read_key));
+                        summary.encode(output);
                     }
-                    PullBasis::Summary(summary) => summary.encode(output),
                 }
             }
             Self::Batch(batch) => write_bytes(output, batch),
@@ -273,16 +283,20 @@ impl<'a> TopicFrame<'a> {
                 state: TopicState::decode(reader)?,
                 batch: read_batch(reader)?,
             },
-            7 => Self::Pull {
-                digest_hint: reader.read_u8()?,
-                basis: PullBasis::Cursor {
-                    weight_difference: convert_u32("weight difference", reader.read_varint()?)?,
-                },
-            },
-            8 => Self::Pull {
-                digest_hint: reader.read_u8()?,
-                basis: PullBasis::Summary(Summary::decode(reader)?),
-            },
+            7 | 8 => {
+                let (digest_hint, header) = (reader.read_u8()?, reader.read_varint()?);
+                let basis = match kind {
+                    7 => PullBasis::Cursor {
+                        weight_difference: convert_u32("weight difference", header >> 1)?,
+                    },
+                    _ => PullBasis::Summary(Summary::decode(reader)?),
+                };
+                Self::Pull {
+                    digest_hint,
+                    has_read_key: header & 1 != 0,
+                    basis,
+                }
+            }
             9 => Self::Retry,
             10 => Self::Batch(read_batch(reader)?),
             11 => {

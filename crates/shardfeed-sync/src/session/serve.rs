@@ -195,6 +195,7 @@ impl Session {
         replica: &mut dyn Replica,
         shared: &SharedTopic,
         digest_hint: u8,
+        has_read_key: bool,
         basis: PullBasis,
     ) -> Result {
         let topic = shared.subscription.topic;
@@ -255,7 +256,8 @@ impl Session {
             return Ok(());
         };
         transfer.is_requester_ahead = is_requester_ahead;
-        let export = replica.start_export(&shared.subscription, requests, is_exact)?;
+        let mut export = replica.start_export(&shared.subscription, requests, is_exact)?;
+        export.is_packed = has_read_key;
         if export.pending.is_empty() {
             self.outbox.queue_frame(&transfer.create_done_frame(&[]));
         } else if shared.is_interactive()

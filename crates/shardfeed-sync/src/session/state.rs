@@ -308,9 +308,14 @@ impl Session {
             (TopicFrame::Push { state, batch }, Some(shared)) => {
                 self.handle_push(node, replica, &shared, state, batch)?
             }
-            (TopicFrame::Pull { digest_hint, basis }, Some(shared)) => {
-                self.handle_pull(node, replica, &shared, digest_hint, basis)?
-            }
+            (
+                TopicFrame::Pull {
+                    digest_hint,
+                    has_read_key,
+                    basis,
+                },
+                Some(shared),
+            ) => self.handle_pull(node, replica, &shared, digest_hint, has_read_key, basis)?,
             (TopicFrame::Retry, Some(shared)) => self.handle_retry(node, replica, &shared)?,
             (frame @ (TopicFrame::Batch(_) | TopicFrame::Done { .. }), Some(shared)) => {
                 self.handle_responses(node, replica, (shared, frame), reader)?

@@ -139,6 +139,8 @@ impl App {
             });
         }
         let needs_epoch = sync_key.is_none() && record.require_role(Role::Member).is_ok();
+        let epoch_key = record.get_current_key().cloned();
+        self.store.set_epoch_key(group_id, epoch_key);
         actions
             .into_iter()
             .for_each(|action| self.push_action(action));

@@ -1,9 +1,10 @@
 //! Transfers between honest stores: content, size, order and selections.
 
-use shardfeed_core::Selection;
 use shardfeed_core::batch::MAX_BATCH_BYTES;
+use shardfeed_core::group::EpochKey;
 use shardfeed_core::log::MAX_PAYLOAD_BYTES;
 use shardfeed_core::tree::{KEYRING_PURPOSE, LeafSpec};
+use shardfeed_core::{Secret, Selection};
 use shardfeed_store::{LogKind, StoragePolicy};
 
 use super::author::{Author, GROUP, GROUP_ID, create_member_store, get_announcement_key};
@@ -332,4 +333,28 @@ fn data_over_the_quota_is_refused_and_not_unlinked() {
         }
     );
     assert_eq!(relay.list_heads(&subscription).unwrap(), []);
+}
+
+#[test]
+fn packed_batches_restore_the_signed_ciphertexts_under_the_same_epoch_key() {
+    let [key, other_key] = [1, 2].map(|byte| EpochKey::Secret(Secret::from_bytes([byte; 32])));
+    let (mut author, mut member) = (Author::create_user(1), create_member_store());
+    let bodies = [b"a", b"b", b"c"].map(|text| key.seal_content(&author.user_id, text).unwrap());
+    let spec = LeafSpec::for_group(GROUP_ID, &get_announcement_key());
+    author.write_entries(&spec, EntryKind::Content, &bodies);
+    let (sender, subscription) = (&mut author.store, &GROUP.into());
+    sender.set_epoch_key(GROUP_ID, Some(key.clone()));
+    let compact = export_batches(&mut member, sender, subscription, false, TARGET_BYTES);
+    let requests = list_requests(&mut member, sender, subscription);
+    let mut export = sender.start_export(subscription, requests, false).unwrap();
+    export.is_packed = true;
+    let packed = Vec::from_iter(sender.export_batch(&mut export, TARGET_BYTES).unwrap());
+    assert!(packed[0].len() < compact[0].len());
+
+    member.set_epoch_key(GROUP_ID, Some(other_key));
+    let outcome = import_batches(&mut member, subscription, &packed);
+    assert_eq!((outcome.stored_count, outcome.unlinked_count), (0, 1));
+    member.set_epoch_key(GROUP_ID, Some(key));
+    import_batches(&mut member, subscription, &packed);
+    assert_eq!(list_requests(&mut member, sender, subscription), []);
 }

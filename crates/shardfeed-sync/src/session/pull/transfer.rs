@@ -73,6 +73,7 @@ impl Session {
                 shared.target,
                 TopicFrame::Pull {
                     digest_hint: remote.digest as u8,
+                    has_read_key: replica.has_read_key(&topic),
                     basis,
                 },
             );
@@ -149,6 +150,7 @@ impl Session {
             ))?;
         let frame = TopicFrame::Pull {
             digest_hint: active.expected_digest as u8,
+            has_read_key: replica.has_read_key(&shared.subscription.topic),
             basis: PullBasis::Summary(summary),
         };
         self.outbox.queue_topic_frame(shared.target, frame);

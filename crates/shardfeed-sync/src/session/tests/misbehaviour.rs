@@ -120,6 +120,7 @@ fn create_pull_of_everything() -> TopicFrame<'static> {
         .unwrap();
     TopicFrame::Pull {
         digest_hint: 0,
+        has_read_key: false,
         basis: PullBasis::Summary(summary),
     }
 }

@@ -218,6 +218,7 @@ impl Replica for ModelReplica {
             subscription: subscription.clone(),
             pending,
             explicit,
+            is_packed: false,
             known_certificates: Default::default(),
         })
     }
