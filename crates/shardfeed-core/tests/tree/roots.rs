@@ -312,3 +312,34 @@ fn certificate_size_grows_logarithmically() {
         assert!(max_size <= size_limit);
     }
 }
+
+#[test]
+fn root_entry_beyond_a_format_limit_is_malformed() {
+    let author = Author::new(1);
+    let entry = author.root_entries[0].clone().into_inner();
+    let record = author.root.list_devices().next().unwrap().clone();
+    let revoked = DeviceRecord {
+        status: DeviceStatus::Revoked(build_cutoffs(&[(1, 1); MAX_CUTOFFS])),
+        ..record.clone()
+    };
+    let is_within_limits = |sequence: usize, records| {
+        let entry = RootEntry {
+            sequence: sequence as u64,
+            operation: RootOperation::SettleFork {
+                branch_hash: Default::default(),
+                records,
+            },
+            ..entry.clone()
+        };
+        // The signature is invalid in every case, and is checked after the limits.
+        !matches!(entry.verify(), Err(TreeError::Decode(_)))
+    };
+    assert!(is_within_limits(
+        MAX_METAFEED_ENTRIES,
+        vec![record.clone(); MAX_SETTLED_DEVICES]
+    ));
+    assert!(!is_within_limits(MAX_METAFEED_ENTRIES + 1, Vec::new()));
+    assert!(!is_within_limits(2, vec![record; MAX_SETTLED_DEVICES + 1]));
+    assert!(is_within_limits(2, vec![revoked.clone()]));
+    assert!(!is_within_limits(2, vec![revoked; 2]));
+}

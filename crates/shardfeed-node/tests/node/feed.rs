@@ -94,3 +94,93 @@ fn post_dated_in_the_future_does_not_stay_on_top() {
         .collect();
     assert_eq!(texts, ["later", "future"]);
 }
+
+#[test]
+fn reaction_counts_saturate_and_keep_the_own_like() {
+    let mut network = Network::new(1);
+    let (author, reader) = (network.add_device(), network.add_device());
+    network.connect(reader, author);
+    let reader_id = network.call(reader, |app| Ok(app.get_user_id())).unwrap();
+    let post = network
+        .call(author, |app| app.publish_entry(&create_post("text")))
+        .unwrap();
+    let [reply, like] =
+        [(POSTS_PURPOSE, "reply_to"), (LIKES_PURPOSE, "target")].map(|(purpose, field)| {
+            NewEntry::new(
+                Audience::Public(purpose.into()),
+                &json!({field: post.entry_id}),
+            )
+        });
+    let own_like = network
+        .call(author, |app| app.publish_entry(&like))
+        .unwrap();
+    for entry in [reply, like] {
+        network
+            .call(reader, |app| {
+                app.publish_entries(&vec![entry; MAX_REACTION_COUNT + 1])
+            })
+            .unwrap();
+    }
+    network
+        .call(author, |app| app.follow_user(reader_id, None))
+        .unwrap();
+    network.run_for(Duration::from_secs(60));
+    let item = network
+        .call(author, |app| {
+            while !app.update_search_index()? {}
+            app.get_entry(post.entry_id)
+        })
+        .unwrap();
+    assert_eq!(
+        (item.reply_count, item.own_like_id),
+        (MAX_REACTION_COUNT, Some(own_like.entry_id))
+    );
+}
+
+#[test]
+fn pages_end_at_8_mib_and_continue_without_a_gap() {
+    let mut network = Network::new(1);
+    let node = network.add_device();
+    let posts = vec![create_post(&" ".repeat(100_000)); 100];
+    network
+        .call(node, |app| app.publish_entries(&posts))
+        .unwrap();
+    let mut request = PageRequest::default();
+    let page_lengths = [(); 2].map(|()| {
+        let page = network
+            .call(node, |app| {
+                app.list_entries(&EntryQuery::default(), &request)
+            })
+            .unwrap();
+        request.after = page.next;
+        page.entries.len()
+    });
+    assert_eq!((page_lengths, request.after), ([84, 16], None));
+}
+
+#[test]
+fn search_page_ends_after_2500_candidates() {
+    let mut network = Network::new(1);
+    let node = network.add_device();
+    // Each has every n-gram of the query without matching it.
+    let candidates = vec![create_post("abc bcd"); 500];
+    for _ in 0..5 {
+        network
+            .call(node, |app| app.publish_entries(&candidates))
+            .unwrap();
+    }
+    network
+        .call(node, |app| app.publish_entry(&create_post("abcd")))
+        .unwrap();
+    let mut request = PageRequest::default();
+    let page_lengths = [(); 2].map(|()| {
+        let page = network
+            .call(node, |app| {
+                app.search_entries("abcd", &EntryQuery::default(), &request)
+            })
+            .unwrap();
+        request.after = page.next;
+        page.entries.len()
+    });
+    assert_eq!((page_lengths, request.after), ([0, 1], None));
+}

@@ -3,6 +3,7 @@
 mod durability;
 mod fixtures;
 mod heads;
+mod peer_states;
 mod policy;
 mod queries;
 mod replica;

@@ -123,3 +123,50 @@ fn truncated_and_oversized_messages_are_errors() {
     assert!((0..message.len()).all(|length| decode_message(&message[..length]).is_err()));
     assert!(decode_message(&encode_message(ROUTE, Kind::Request, &[0; 129])).is_err());
 }
+
+/// Sends `query_count` new queries on `link` and returns how many became routes.
+fn send_queries(router: &mut FileRouter, now: Instant, link: LinkId, query_count: usize) -> usize {
+    let initial_count = router.routes.len();
+    for index in initial_count..initial_count + query_count {
+        let message = encode_message(RouteId((index as u128).to_le_bytes()), create_query(0), &[]);
+        router.handle_message(now, link, &message).unwrap();
+    }
+    router.routes.len() - initial_count
+}
+
+#[test]
+fn routes_of_pinned_relays_are_limited_per_link_and_per_node() {
+    let mut router = FileRouter::default();
+    let route_counts = [REQUESTER, HOLDER, OTHER].map(|link| {
+        router.handle_link_up(link, true);
+        send_queries(&mut router, NOW, link, MAX_ROUTES)
+    });
+    assert_eq!(route_counts[0], MAX_ROUTES_PER_LINK * TRUSTED_LINK_FACTOR);
+    assert_eq!(router.routes.len(), MAX_ROUTES);
+}
+
+#[test]
+fn queries_after_a_burst_are_limited_by_rate() {
+    let mut router = FileRouter::default();
+    router.handle_link_up(REQUESTER, false);
+    send_queries(&mut router, NOW, REQUESTER, MAX_ROUTES_PER_LINK);
+    router.close_matching_routes(|_| true);
+    let route_count = send_queries(
+        &mut router,
+        NOW + Duration::from_secs(1),
+        REQUESTER,
+        MAX_ROUTES_PER_LINK,
+    );
+    assert!(QUERIES_PER_SECOND_PER_LINK.abs_diff(route_count as u64) <= 1);
+}
+
+#[test]
+fn a_query_beyond_the_hop_limit_is_dropped() {
+    let route_counts = [MAX_HOP_COUNT - 1, MAX_HOP_COUNT].map(|hop_count| {
+        let mut router = FileRouter::default();
+        router.handle_link_up(REQUESTER, false);
+        deliver_message(&mut router, REQUESTER, create_query(hop_count));
+        router.routes.len()
+    });
+    assert_eq!(route_counts, [1, 0]);
+}

@@ -193,6 +193,20 @@ impl App {
             )
         };
         let likes = list_reactions(Relation::Like, LIKES_PURPOSE)?;
+        let mut own_like = likes
+            .iter()
+            .find(|like| like.log.author == self.get_user_id())
+            .cloned();
+        if own_like.is_none() && likes.len() == MAX_REACTION_COUNT {
+            let filter = EntryFilter {
+                author: Some(self.get_user_id()),
+                ..self.create_audience_filter(entry.group_id, LIKES_PURPOSE)
+            };
+            own_like = self
+                .list_related(Relation::Like, entry.entry_id, &filter)?
+                .into_iter()
+                .next();
+        }
         Ok(TimelineEntry {
             author_name,
             reply_count: list_reactions(Relation::Reply, POSTS_PURPOSE)?.len(),
@@ -201,10 +215,7 @@ impl App {
                 .map(|like| like.log.author)
                 .collect::<BTreeSet<_>>()
                 .len(),
-            own_like_id: likes
-                .iter()
-                .find(|like| like.log.author == self.get_user_id())
-                .map(|like| like.entry.hash),
+            own_like_id: own_like.map(|like| like.entry.hash),
             stored_elsewhere: self.is_stored_elsewhere(item),
             forked: item.log.fork_sequence.is_some(),
             entry,

@@ -4,6 +4,7 @@ use rand::{RngExt, SeedableRng, seq::IndexedRandom};
 use shardfeed_core::SeededRng;
 use shardfeed_core::group::{EpochKey, Invitation};
 use shardfeed_node::App;
+use shardfeed_node::app::feed::MAX_UNREAD_COUNT;
 use shardfeed_node::app::groups::{GroupState, NewGroup};
 use shardfeed_node::app::identity::IdentitySource;
 use shardfeed_node::testing::NodeIndex;
@@ -320,4 +321,18 @@ fn random_membership_changes_converge() {
     for seed in first.parse().unwrap()..end.parse().unwrap() {
         run_random_changes(seed);
     }
+}
+
+#[test]
+fn unread_count_saturates() {
+    let mut fixture = Fixture::new(1);
+    let member = fixture.add_member(LEFT_RELAY);
+    for _ in 0..=MAX_UNREAD_COUNT {
+        fixture.send_message(FOUNDER, "text");
+    }
+    fixture.wait_for_value(MAX_UNREAD_COUNT + 1, |fixture| {
+        fixture.count_ciphertexts(member)
+    });
+    let unread = fixture.call(member, |app, _| app.list_unread(&Default::default()));
+    assert_eq!(unread.groups[0].unread_count, MAX_UNREAD_COUNT);
 }

@@ -2,6 +2,7 @@
 
 mod detours;
 mod lan;
+mod limits;
 mod misbehaviour;
 mod network;
 mod node;
