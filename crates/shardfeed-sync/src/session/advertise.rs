@@ -36,8 +36,9 @@ pub(super) struct Advertisements {
     activity_order: BTreeSet<(Reverse<u64>, Target)>,
     /// The topics that wait for [`Timer::Advertise`]; `None` if that timer is not set.
     delayed: Option<TargetMap<()>>,
-    /// Claims and releases. A release must follow the advertisement of the fetched data.
-    claims: BTreeMap<Topic, Option<Claim>>,
+    /// A release must follow the advertisement of the fetched data, and precede the next claim.
+    releases: BTreeSet<Topic>,
+    claims: BTreeMap<Topic, Claim>,
     /// For each advertised topic, the ack count that confirms it and the position it described.
     receipts: BTreeMap<Topic, (u64, u64)>,
     acknowledged_count: u64,
@@ -68,8 +69,13 @@ impl Advertisements {
             .or_else(|| self.queued.pop_first())
     }
 
-    pub(super) fn queue_claim(&mut self, topic: Topic, claim: Option<Claim>) {
+    pub(super) fn queue_claim(&mut self, topic: Topic, claim: Claim) {
         self.claims.insert(topic, claim);
+    }
+
+    pub(super) fn queue_release(&mut self, topic: Topic) {
+        self.claims.remove(&topic);
+        self.releases.insert(topic);
     }
 
     pub(super) fn cancel_receipt(&mut self, topic: &Topic) {
@@ -231,12 +237,13 @@ impl Session {
         if !self.advertisements.queued.is_empty() {
             return Ok(false);
         }
-        for (topic, claim) in std::mem::take(&mut self.advertisements.claims) {
+        let releases = std::mem::take(&mut self.advertisements.releases).into_iter();
+        let claims = std::mem::take(&mut self.advertisements.claims).into_iter();
+        let frames = (releases.map(|topic| (topic, TopicFrame::Release)))
+            .chain(claims.map(|(topic, claim)| (topic, TopicFrame::Claim(claim))));
+        for (topic, frame) in frames {
             if let Some(shared) = self.find_topic(node, &topic) {
-                self.outbox.queue_topic_frame(
-                    shared.target,
-                    claim.map_or(TopicFrame::Release, TopicFrame::Claim),
-                );
+                self.outbox.queue_topic_frame(shared.target, frame);
             }
         }
         let count = self.advertisements.received_count;

@@ -26,11 +26,11 @@ const MAX_CLAIM_HOPS: u8 = 16;
 pub(super) enum FetchAction {
     /// The session's blocked pull may try again.
     Wake(SessionId),
-    /// Send a claim, or its release, to the LAN neighbours except `source`.
-    Flood {
-        claim: Option<Claim>,
-        source: SessionId,
-    },
+    /// Send a claim to the LAN neighbours except `source`.
+    FloodClaim { claim: Claim, source: SessionId },
+    /// Send a release to all LAN neighbours. The claim's source needs it too, because it may have
+    /// adopted an earlier claim that this node sent.
+    FloodRelease,
     /// A neighbour's claim started or ended.
     Defer,
     /// This node's own claim ended.
@@ -166,13 +166,13 @@ impl FetchCoordinator {
             is_own: true,
             has_data: false,
         });
-        let claim = Some(Claim {
+        let claim = Claim {
             rank,
             hop_limit: MAX_CLAIM_HOPS,
-        });
+        };
         self.actions.push_back((
             topic,
-            FetchAction::Flood {
+            FetchAction::FloodClaim {
                 claim,
                 source: session,
             },
@@ -222,9 +222,9 @@ impl FetchCoordinator {
             self.actions.push_back((topic, FetchAction::Defer));
         }
         if let Some(hop_limit) = claim.hop_limit.min(MAX_CLAIM_HOPS).checked_sub(1) {
-            let claim = Some(Claim { hop_limit, ..claim });
+            let claim = Claim { hop_limit, ..claim };
             self.actions
-                .push_back((topic, FetchAction::Flood { claim, source }));
+                .push_back((topic, FetchAction::FloodClaim { claim, source }));
         }
     }
 
@@ -245,13 +245,7 @@ impl FetchCoordinator {
             FetchAction::Defer
         };
         self.actions.push_back((topic, action));
-        self.actions.push_back((
-            topic,
-            FetchAction::Flood {
-                claim: None,
-                source,
-            },
-        ));
+        self.actions.push_back((topic, FetchAction::FloodRelease));
         self.wake_waiters(topic);
     }
 

@@ -378,16 +378,16 @@ impl Replicator {
                 FetchAction::Wake(id) => {
                     self.update_session(id, |session| session.pulls.wake_topic(topic))
                 }
-                FetchAction::Flood { claim, source } => {
-                    for link in self.list_links(&topic) {
-                        let id = SessionId::Link(link);
-                        if id != source && self.node.lan_links.contains(&link) {
-                            self.update_session(id, |session| {
-                                session.advertisements.queue_claim(topic, claim)
-                            });
+                FetchAction::FloodClaim { claim, source } => {
+                    self.update_lan_sessions(&topic, |session| {
+                        if session.id != source {
+                            session.advertisements.queue_claim(topic, claim);
                         }
-                    }
+                    })
                 }
+                FetchAction::FloodRelease => self.update_lan_sessions(&topic, |session| {
+                    session.advertisements.queue_release(topic)
+                }),
             }
         }
         for topic in std::mem::take(&mut self.node.newly_followed_topics) {
@@ -395,6 +395,14 @@ impl Replicator {
                 if let Some(session) = self.sessions.get_mut(&SessionId::Link(*link)) {
                     session.pulls.prioritize_topic(topic);
                 }
+            }
+        }
+    }
+
+    fn update_lan_sessions(&mut self, topic: &Topic, update: impl Fn(&mut Session)) {
+        for link in self.list_links(topic) {
+            if self.node.lan_links.contains(&link) {
+                self.update_session(SessionId::Link(link), &update);
             }
         }
     }

@@ -183,6 +183,11 @@ impl Network {
         );
     }
 
+    /// Sets the one-way delay of an idle session.
+    pub(super) fn set_delay(&mut self, session: SessionId, delay: Duration) {
+        self.connections.get_mut(&session).unwrap().delay = delay;
+    }
+
     pub(super) fn close_session(&mut self, session: SessionId) {
         for end in self.connections[&session].ends {
             let node = &mut self.nodes[end];

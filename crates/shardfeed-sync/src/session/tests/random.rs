@@ -114,3 +114,43 @@ fn apply_random_event(network: &mut Network, topics: &[Topic], links: &mut [Sess
         _ => node.replica.append_entries(topic, log_index, count),
     }
 }
+
+#[test]
+fn crossing_claims_end_without_a_review() {
+    let topic = create_group_topic(1);
+    let has_stuck_claim = |seed: &u64| {
+        let mut network = Network::new(*seed);
+        let devices = [(); DEVICE_COUNT].map(|()| network.add_device(&[topic]));
+        let provider = network.add_device(&[topic]);
+        for (left, right) in &EDGES[..5] {
+            let link = network.open_link(*left, *right);
+            let delay_ms = network.rng.random_range(5..300);
+            network.set_delay(link, Duration::from_millis(delay_ms));
+        }
+        network.run_seconds(3);
+        for _ in 0..12 {
+            network.fill_topics(provider, &[topic], 1, 1);
+            let device = network.rng.random_range(0..DEVICE_COUNT);
+            network.open_circuit(provider, device, topic);
+            let delay_ms = network.rng.random_range(0..200);
+            network.run_for(Duration::from_millis(delay_ms));
+        }
+        network.run_seconds(7);
+        devices.iter().any(|device| {
+            let mut events = network.nodes[*device].events.iter().rev();
+            let last_deferral =
+                events.find(|event| matches!(event, ReplicatorEvent::Deferred { .. }));
+            matches!(
+                last_deferral,
+                Some(ReplicatorEvent::Deferred {
+                    is_deferred: true,
+                    ..
+                })
+            )
+        })
+    };
+    assert_eq!(
+        Vec::from_iter((0..SEED_COUNT).filter(has_stuck_claim)),
+        [0; 0]
+    );
+}
