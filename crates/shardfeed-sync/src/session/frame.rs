@@ -70,6 +70,8 @@ pub(super) enum Frame<'a> {
     Ack {
         count: u64,
     },
+    /// The sender no longer needs the rest of its pull's response. A `Done` still ends the pull.
+    Cancel(Target),
     Topic(Target, TopicFrame<'a>),
 }
 
@@ -133,6 +135,14 @@ impl<'a> Frame<'a> {
                 output.push(0x30);
                 write_varint(output, *count);
             }
+            Self::Cancel(Target::Slot(slot)) => {
+                output.push(0x40);
+                write_varint(output, u64::from(*slot));
+            }
+            Self::Cancel(Target::Topic(topic)) => {
+                output.push(0x50);
+                write_public_topic(output, topic);
+            }
             Self::Topic(Target::Slot(slot), frame) => {
                 write_varint(
                     output,
@@ -174,6 +184,8 @@ impl<'a> Frame<'a> {
             0x30 => Self::Ack {
                 count: reader.read_varint()?,
             },
+            0x40 => Self::Cancel(Target::Slot(convert_u32("slot", reader.read_varint()?)?)),
+            0x50 => Self::Cancel(Target::Topic(read_public_topic(reader)?)),
             header => {
                 let target = match (header >> 4).checked_sub(1) {
                     Some(slot) => Target::Slot(convert_u32("slot", slot)?),
@@ -381,7 +393,7 @@ mod tests {
 
         #[test]
         fn decoded_frames_round_trip(body in prop::collection::vec(0_u8..8, 256)) {
-            for header in 0..0x40 {
+            for header in 0..0x60 {
                 let input = [&[header], &body[..]].concat();
                 if let Ok(frame) = Frame::decode(&mut Reader::new(&input)) {
                     let mut encoded = Vec::new();

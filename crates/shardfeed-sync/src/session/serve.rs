@@ -43,6 +43,8 @@ struct Transfer {
     encoded: (EncodedBatches, usize),
     /// What follows `encoded`.
     export: Option<Box<Export>>,
+    /// The rows that were read to plan the response.
+    read_row_count: usize,
     is_requester_ahead: bool,
     digest: Option<Digest>,
 }
@@ -148,6 +150,21 @@ impl Responses {
         self.undecoded.is_empty() && self.transfers.is_empty() && self.overflow.is_empty()
     }
 
+    /// Leaves only the transfer's `Done`, which must not overtake the batches that were sent.
+    /// Returns the number of rows that were read to plan it.
+    pub(super) fn cancel_transfer(&mut self, target: Target) -> usize {
+        let Some(transfer) = self
+            .transfers
+            .iter_mut()
+            .find(|transfer| transfer.target == target)
+        else {
+            return 0;
+        };
+        transfer.encoded = (Arc::new([]), 0);
+        transfer.export = None;
+        std::mem::take(&mut transfer.read_row_count)
+    }
+
     pub(super) fn remove_topic(&mut self, topic: &Topic) {
         self.undecoded.remove(topic);
         self.transfers.retain(|transfer| transfer.topic != *topic);
@@ -225,6 +242,7 @@ impl Session {
             topic,
             encoded: (Arc::new([]), 0),
             export: None,
+            read_row_count: 0,
             is_requester_ahead: false,
             digest: (is_exact || digest as u8 != digest_hint).then_some(digest),
         };
@@ -248,6 +266,7 @@ impl Session {
             return Ok(());
         }
 
+        let initial_row_count = replica.get_read_row_count();
         let Some((requests, is_requester_ahead)) =
             self.plan_response(node, replica, shared, responder, basis)?
         else {
@@ -272,6 +291,7 @@ impl Session {
             {
                 node.response_cache.insert_response(key, batches);
             }
+            transfer.read_row_count = replica.get_read_row_count().wrapping_sub(initial_row_count);
             self.responses.transfers.push_back(transfer);
         }
         Ok(())

@@ -259,6 +259,10 @@ impl Session {
                     buckets,
                 } => self.handle_audit(node, service_digest, &buckets)?,
                 Frame::Ack { count } => self.handle_ack(node, count)?,
+                Frame::Cancel(target) => {
+                    let row_count = self.responses.cancel_transfer(target);
+                    self.request_budget.charge_request(node.now, row_count);
+                }
                 Frame::Topic(target, frame) => {
                     self.handle_topic_frame(node, replica, target, frame, &mut reader)?
                 }

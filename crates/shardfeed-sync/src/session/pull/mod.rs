@@ -229,14 +229,9 @@ impl Session {
         replica: &mut dyn Replica,
         shared: &SharedTopic,
     ) -> Result<bool> {
-        match self
-            .pulls
-            .pending
-            .get_mut(&shared.subscription.topic)
-            .map(|pull| &mut pull.phase)
-        {
+        match self.pulls.get_phase(&shared.subscription.topic) {
             None => return Ok(false),
-            Some(Phase::Active(active)) => active.is_local_changed = true,
+            Some(Phase::Active(_)) => self.review_active_pull(replica, shared)?,
             Some(_) => _ = self.check_pull(node, replica, shared)?,
         }
         Ok(true)

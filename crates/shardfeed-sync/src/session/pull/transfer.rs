@@ -25,7 +25,8 @@ pub(super) struct ActivePull {
     has_unlinked_records: bool,
     has_refused_records: bool,
     /// Whether another origin changed the topic during the pull.
-    pub(super) is_local_changed: bool,
+    is_local_changed: bool,
+    is_cancelled: bool,
 }
 
 impl Pulls {
@@ -113,8 +114,29 @@ impl Session {
             has_unlinked_records: false,
             has_refused_records: false,
             is_local_changed: false,
+            is_cancelled: false,
         };
         self.pulls.set_phase(topic, Phase::Active(Box::new(active)));
+    }
+
+    /// Cancels the response once other origins have delivered as much as the peer advertised.
+    pub(super) fn review_active_pull(
+        &mut self,
+        replica: &mut dyn Replica,
+        shared: &SharedTopic,
+    ) -> Result {
+        let local = self.read_state(replica, &shared.subscription)?;
+        let remote = self.pulls.pending[&shared.subscription.topic].remote;
+        let active = self.pulls.get_active(shared)?;
+        active.is_local_changed = true;
+        // A pull that did not start for a difference in weight runs to its end, so pulls terminate.
+        if active.missing_entry_count > 0
+            && local.weight >= remote.weight
+            && !std::mem::replace(&mut active.is_cancelled, true)
+        {
+            self.outbox.queue_frame(&Frame::Cancel(shared.target));
+        }
+        Ok(())
     }
 
     pub(in crate::session) fn handle_retry(
@@ -310,6 +332,7 @@ impl Session {
             has_unlinked_records,
             has_refused_records,
             is_local_changed,
+            is_cancelled,
             ..
         } = self.pulls.get_active(shared)?;
         self.pulls
@@ -325,6 +348,10 @@ impl Session {
         };
         if local_digest == remote_digest {
             self.complete_pull(node, replica, shared);
+            return Ok(());
+        }
+        if is_cancelled {
+            self.requeue_pull(node, topic);
             return Ok(());
         }
 

@@ -134,3 +134,27 @@ fn simultaneous_circuits_to_lan_neighbours_carry_one_copy() {
             == 0
     }));
 }
+
+#[test]
+fn a_slow_response_is_cancelled_once_another_peer_has_delivered() {
+    let topics = create_user_topics(1);
+    let mut network = Network::new(1);
+    let relay = network.add_relay();
+    let [slow, fast] = [(); 2].map(|()| network.add_device(&topics));
+    network.nodes[slow].sends_batches = false;
+    let links = [slow, fast].map(|device| {
+        network.fill_topics(device, &topics, 5, 100);
+        let link = network.open_link(device, relay);
+        network.run_seconds(1);
+        link
+    });
+    network.run_seconds(12);
+    network.assert_converged(&[relay, fast], &topics);
+
+    network.nodes[slow].sends_batches = true;
+    // An empty message makes the session ready, as a drained transport does.
+    network.deliver_message(slow, links[0], &[]).unwrap();
+    network.run_seconds(2);
+    assert!(network.is_synced(links[0]));
+    assert_eq!(network.nodes[slow].replica.exported_bytes, 0);
+}
