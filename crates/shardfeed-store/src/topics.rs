@@ -35,9 +35,20 @@ impl Store {
     pub fn read_changed_topics(&mut self, position: u64) -> Result<Vec<(Topic, u64)>, StoreError> {
         self.flush_topics()?;
         self.database.query_rows(
-            "SELECT topic, position FROM topics WHERE position > ? ORDER BY position",
+            "SELECT key, position, topic FROM topics WHERE position > ? ORDER BY position",
             [position.min(INTEGER_MAX)],
-            |row| Ok((decode_topic(row, 0)?, row.get(1)?)),
+            |row| {
+                // The caller reads their fingerprints next, which would look up each row again.
+                let topic = decode_topic(row, 2)?;
+                Ok((
+                    topic,
+                    self.topics
+                        .states
+                        .entry(topic)
+                        .or_insert(decode_state(row)?)
+                        .position,
+                ))
+            },
         )
     }
 
@@ -83,14 +94,7 @@ impl Store {
         };
         let state = self
             .database
-            .query_row(SELECT_TOPIC, [encode_value(topic)], |row| {
-                Ok(TopicState {
-                    key: row.get(0)?,
-                    position: row.get(1)?,
-                    fingerprints: Default::default(),
-                    latest_activity_ms: None,
-                })
-            })?;
+            .query_row(SELECT_TOPIC, [encode_value(topic)], decode_state)?;
         Ok(state.map(|state| vacant.insert(state)))
     }
 
@@ -143,6 +147,16 @@ impl Store {
 }
 
 const SELECT_TOPIC: &str = "SELECT key, position FROM topics WHERE topic = ?";
+
+/// Decodes a row that starts like [`SELECT_TOPIC`].
+fn decode_state(row: &rusqlite::Row<'_>) -> Result<TopicState, StoreError> {
+    Ok(TopicState {
+        key: row.get(0)?,
+        position: row.get(1)?,
+        fingerprints: Default::default(),
+        latest_activity_ms: None,
+    })
+}
 
 pub(crate) fn decode_topic(row: &rusqlite::Row<'_>, column: usize) -> Result<Topic, StoreError> {
     Ok(decode_value(&row.get::<_, Vec<u8>>(column)?)?)

@@ -76,7 +76,7 @@ pub fn measure_relay_load(arguments: &RelayLoadArguments) -> anyhow::Result<()> 
         };
         let relay_time =
             network.run_until_synced(Duration::from_secs_f64(plan.scenario.run.duration_s))?;
-        print_load(phase, &network, network.now - now, relay_time);
+        print_load(phase, &network, now, relay_time);
         if has_backlog {
             workload.check_backlog(&snapshot, &mut network)?;
         }
@@ -111,14 +111,16 @@ fn open_store(directory: &Path) -> anyhow::Result<Store> {
     Ok(store)
 }
 
-fn print_load(phase: &str, network: &Network<'_>, duration: Duration, relay_time: Duration) {
+fn print_load(phase: &str, network: &Network<'_>, started_at: Instant, relay_time: Duration) {
     let relay = &network.relay;
     let counters = relay.replicator.get_counters();
     println!(
-        "{phase}: {:.2} CPU-seconds in {:.1} simulated seconds; sent {:.1} MB; received {:.1} MB in {} messages; stored {} records and got {} duplicates",
+        "{phase}: {:.2} CPU-seconds in {:.1} simulated seconds; sent {:.1} MB after a mean of {:.1} s; received {:.1} MB in {} messages; stored {} records and got {} duplicates",
         relay_time.as_secs_f64(),
-        duration.as_secs_f64(),
+        (network.now - started_at).as_secs_f64(),
         relay.sent_bytes as f64 / 1e6,
+        relay.sent_byte_seconds / relay.sent_bytes as f64
+            - (started_at - Instant::ZERO).as_secs_f64(),
         relay.received_bytes as f64 / 1e6,
         relay.received_message_count,
         counters.stored_record_count,

@@ -44,6 +44,8 @@ pub(super) struct Endpoint {
     congested: BTreeSet<NodeIndex>,
     inbox: BTreeMap<Instant, Vec<Message>>,
     pub(super) sent_bytes: u64,
+    /// The sum over all sent bytes of the time in seconds at which each was sent.
+    pub(super) sent_byte_seconds: f64,
     pub(super) received_bytes: u64,
     pub(super) received_message_count: u64,
 }
@@ -69,6 +71,7 @@ impl Endpoint {
             congested: BTreeSet::new(),
             inbox: BTreeMap::new(),
             sent_bytes: 0,
+            sent_byte_seconds: 0.0,
             received_bytes: 0,
             received_message_count: 0,
         }
@@ -154,6 +157,7 @@ impl Endpoint {
                 let bit_rate = end.profile.kbit_s.unwrap_or(f64::INFINITY) * 1e3;
                 end.idle_at = end.idle_at.max(now)
                     + Duration::from_secs_f64(bytes.len() as f64 * 8.0 / bit_rate);
+                self.sent_byte_seconds += bytes.len() as f64 * (now - Instant::ZERO).as_secs_f64();
                 self.sent_bytes += bytes.len() as u64;
                 messages.push(Message {
                     sender: self.index,

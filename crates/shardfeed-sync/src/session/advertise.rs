@@ -152,12 +152,20 @@ impl Session {
         committed: &mut CommittedChange<'_>,
     ) -> Result<bool> {
         let topic = committed.change.topic;
-        let is_relevant =
-            committed.change.origin != self.id.into() && !self.opening.is_awaiting_hello();
-        let Some(shared) = self.resolve_target(target).filter(|_| is_relevant) else {
+        if committed.change.origin == self.id.into() || self.opening.is_awaiting_hello() {
+            return Ok(false);
+        }
+        self.update_cursor(node);
+        let is_public_backlog = !committed.is_live && matches!(topic, Topic::User(_));
+        if is_public_backlog
+            && self.kind != SessionKind::Circuit
+            && !self.pulls.contains_topic(&topic)
+        {
+            return Ok(self.advertise_backlog(node, target));
+        }
+        let Some(shared) = self.resolve_target(target) else {
             return Ok(false);
         };
-        self.update_cursor(node);
         // A pending pull ends in an advertisement if the peer lacks anything.
         let was_pending = self.review_pull(node, replica, &shared)?;
         if self.kind == SessionKind::Circuit || (was_pending && !self.pulls.contains_topic(&topic))
@@ -173,9 +181,6 @@ impl Session {
                 .queue_topic_frame(target, TopicFrame::Push { state, batch });
             self.record_advertisement(node, replica, &shared);
         } else if !was_pending {
-            if !committed.is_live && matches!(topic, Topic::User(_)) {
-                return Ok(self.advertise_backlog(node, target));
-            }
             self.advertisements.queue_topic(target, false);
         }
         Ok(true)

@@ -13,6 +13,7 @@ use shardfeed_core::{GroupId, Hash, Selection, Subscription, Topic};
 
 use super::frame::{Target, TopicFrame};
 use super::node::{NodeState, ServiceId};
+use super::pull::POPULAR_FOLLOWER_COUNT;
 use super::service::SharedService;
 use super::state::{Session, SessionKind};
 use super::table::{Answer, Offer, Slot, SlotId, Tag};
@@ -353,8 +354,11 @@ impl Session {
                     .index
                     .insert_slot(&mut subscription, link, id)
                     .ok_or(SessionError::ProtocolViolation("two slots for one topic"))?;
-                if self.kind == SessionKind::Downlink && link_count == 1 {
-                    node.newly_followed_topics.push(subscription.topic);
+                if self.kind == SessionKind::Downlink
+                    && matches!(link_count, 1 | POPULAR_FOLLOWER_COUNT)
+                {
+                    node.newly_followed_topics
+                        .push((subscription.topic, link_count));
                 }
                 if node.is_covered_by(&subscription) {
                     node.events.push_back(ReplicatorEvent::Shared {

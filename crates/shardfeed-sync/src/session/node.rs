@@ -45,8 +45,8 @@ pub(super) struct NodeState {
     pub(super) index: TopicIndex,
     /// The links on which neither end is a relay.
     pub(super) lan_links: BTreeSet<LinkId>,
-    /// On a relay, the topics that have just got their first subscribing device.
-    pub(super) newly_followed_topics: Vec<Topic>,
+    /// On a relay, the topics whose number of subscribing devices has just raised their priority.
+    pub(super) newly_followed_topics: Vec<(Topic, usize)>,
     /// On a relay, the number of sessions with devices.
     pub(super) downlink_count: u32,
     pub(super) fetches: FetchCoordinator,

@@ -34,6 +34,10 @@ const RESERVED_PULLS: usize = 4;
 const STORAGE_BLOCK_TOPICS: u64 = 1024;
 const INTERACTIVE_ORDER: u32 = 0;
 const LOW_PRIORITY_BIT: u32 = 1 << 31;
+/// Set between relays for a topic with fewer than [`POPULAR_FOLLOWER_COUNT`] followers.
+const UNPOPULAR_BIT: u32 = 1 << 30;
+/// A relay pulls a topic that this many of its devices follow before the others.
+pub(super) const POPULAR_FOLLOWER_COUNT: usize = 16;
 
 enum Phase {
     /// Waits for its turn in this session.
@@ -110,12 +114,12 @@ impl Pulls {
         }
     }
 
-    /// Moves the topic's queued pull ahead of those of low priority.
-    pub(super) fn prioritize_topic(&mut self, topic: Topic) {
+    /// Moves a relay's queued pull of the topic ahead of those with fewer followers.
+    pub(super) fn prioritize_topic(&mut self, topic: Topic, follower_count: usize) {
         if let Some(pull) = self.pending.get_mut(&topic)
             && self.queue.remove(&(pull.order, topic))
         {
-            pull.order &= !LOW_PRIORITY_BIT;
+            pull.order = order_by_followers(pull.order, follower_count);
             self.queue.insert((pull.order, topic));
         }
     }
@@ -140,6 +144,15 @@ impl Pulls {
             Phase::Claiming | Phase::Active(_) => self.started_count += 1,
         }
     }
+}
+
+fn order_by_followers(order: u32, follower_count: usize) -> u32 {
+    let priority_bits = match follower_count {
+        0 => LOW_PRIORITY_BIT,
+        1..POPULAR_FOLLOWER_COUNT => UNPOPULAR_BIT,
+        _ => 0,
+    };
+    order & !(LOW_PRIORITY_BIT | UNPOPULAR_BIT) | priority_bits
 }
 
 impl Session {
@@ -181,7 +194,7 @@ impl Session {
         self.check_pull(node, replica, shared).map(drop)
     }
 
-    /// A relay first pulls what its devices follow, and a device its own topics and its groups.
+    /// A relay first pulls what most of its devices follow, and a device its own topics and its groups.
     /// Topics that a device lacks entirely follow its relay's advertisements, which are newest first.
     /// The rest is in an order that differs per session, so peers rarely contend for a topic.
     fn choose_order(
@@ -194,10 +207,6 @@ impl Session {
         if shared.is_interactive() {
             return Ok(INTERACTIVE_ORDER);
         }
-        let is_urgent = match self.kind {
-            SessionKind::Mesh => !node.index.list_slots(&shared.subscription.topic).is_empty(),
-            _ => shared.subscription.selection == Selection::Complete,
-        };
         let is_first_fetch = self.kind == SessionKind::Uplink
             && self.read_state(replica, &shared.subscription)?.weight == 0;
         let order = if is_first_fetch {
@@ -209,10 +218,13 @@ impl Session {
         } else {
             remote.digest as u32
         };
-        Ok(if is_urgent {
-            order & !LOW_PRIORITY_BIT
-        } else {
-            order | LOW_PRIORITY_BIT
+        Ok(match (self.kind, &shared.subscription.selection) {
+            (SessionKind::Mesh, _) => order_by_followers(
+                order,
+                node.index.list_slots(&shared.subscription.topic).len(),
+            ),
+            (_, Selection::Complete) => order & !LOW_PRIORITY_BIT,
+            _ => order | LOW_PRIORITY_BIT,
         })
     }
 

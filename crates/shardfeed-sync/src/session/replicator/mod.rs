@@ -390,10 +390,10 @@ impl Replicator {
                 }),
             }
         }
-        for topic in std::mem::take(&mut self.node.newly_followed_topics) {
+        for (topic, follower_count) in std::mem::take(&mut self.node.newly_followed_topics) {
             for link in &self.mesh_links {
                 if let Some(session) = self.sessions.get_mut(&SessionId::Link(*link)) {
-                    session.pulls.prioritize_topic(topic);
+                    session.pulls.prioritize_topic(topic, follower_count);
                 }
             }
         }

@@ -5,6 +5,7 @@ use shardfeed_core::{Hash, Topic};
 
 use super::network::{Network, create_group_topic, create_key};
 use super::{create_pair, create_user_topics};
+use crate::session::pull::POPULAR_FOLLOWER_COUNT;
 
 /// Returns two synced, disconnected devices with 300 follows and 40 groups, and the bytes that
 /// their first connection took.
@@ -157,4 +158,24 @@ fn a_slow_response_is_cancelled_once_another_peer_has_delivered() {
     network.run_seconds(2);
     assert!(network.is_synced(links[0]));
     assert_eq!(network.nodes[slow].replica.exported_bytes, 0);
+}
+
+#[test]
+fn a_relay_pulls_the_most_followed_topics_first() {
+    let topics = create_user_topics(100);
+    let mut network = Network::new(1);
+    let [source, relay] = [(); 2].map(|()| network.add_relay());
+    network.fill_topics(source, &topics, 1, 1);
+    for index in 0..POPULAR_FOLLOWER_COUNT {
+        let device = network.add_device(&topics[..if index == 0 { 50 } else { 5 }]);
+        network.open_link(device, relay);
+    }
+    network.run_seconds(1);
+    network.open_link(source, relay);
+    network.run_seconds(2);
+    let replica = &mut network.nodes[relay].replica;
+    let mut indexes = Vec::from_iter(0..topics.len());
+    indexes.sort_by_key(|index| replica.get_topic_position(&topics[*index]).unwrap());
+    assert!(indexes.is_sorted_by_key(|index| (*index >= 5, *index >= 50)));
+    network.assert_converged(&[source, relay], &topics);
 }
