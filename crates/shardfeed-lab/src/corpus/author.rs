@@ -1,6 +1,6 @@
 //! Derives every key from the seed, and signs the trees and entries of any member.
 
-use std::collections::{BTreeSet, HashMap};
+use std::collections::HashMap;
 use std::sync::{Arc, OnceLock};
 
 use anyhow::Context;
@@ -138,12 +138,14 @@ impl Author {
             })
             .collect();
         // An announcement commits to the earlier entries of its shard, selected or not.
-        let shards: BTreeSet<_> = outlines
-            .iter()
-            .filter(|(outline, ..)| is_selected(outline.target))
-            .map(|(.., shard)| *shard)
+        let last_selected: HashMap<_, _> = (outlines.iter().enumerate())
+            .filter(|(_, (outline, ..))| is_selected(outline.target))
+            .map(|(index, (.., shard))| (shard, index))
             .collect();
-        for (outline, spec, _) in outlines.iter().filter(|(.., shard)| shards.contains(shard)) {
+        for (index, (outline, spec, shard)) in outlines.iter().enumerate() {
+            if last_selected.get(shard).is_none_or(|&last| last < index) {
+                continue;
+            }
             let (announcement, leaf, writer) =
                 writers[outline.device as usize].announce_log(spec)?;
             if is_selected(outline.target) {
@@ -153,7 +155,6 @@ impl Author {
                     .copied()
                     .filter(|_| !outline.is_initial);
                 let mut log = SignedLog {
-                    target: outline.target,
                     device: outline.device,
                     opening_entry,
                     announcement,
@@ -162,6 +163,7 @@ impl Author {
                     branches: Vec::new(),
                 };
                 self.sign_runs(outline, writer, &mut log)?;
+                tree.log_groups.push(outline.target.as_group());
                 tree.logs.push(log);
             }
         }
@@ -170,10 +172,9 @@ impl Author {
     }
 
     fn sign_root(&self, member: MemberIndex, devices: &[DeviceKeys]) -> anyhow::Result<SignedTree> {
-        let (mut state, first_entry) = RootState::create_user(
-            &UserKeys::from_phrase(&self.derive_phrase(member)),
-            &devices[0],
-        );
+        let user = UserKeys::from_phrase(&self.derive_phrase(member));
+        self.user_ids[member as usize].get_or_init(|| user.user_id());
+        let (mut state, first_entry) = RootState::create_user(&user, &devices[0]);
         let unused_devices = (devices.len() as u32..self.plan.population.get_root_length(member))
             .map(|device| self.derive_device_keys(member, device));
         let mut root = vec![first_entry];
@@ -192,7 +193,7 @@ impl Author {
             certificates: certificates
                 .collect::<Option<_>>()
                 .context("the root lacks a device")?,
-            logs: Vec::new(),
+            ..SignedTree::default()
         })
     }
 

@@ -7,9 +7,9 @@ mod writer;
 
 use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
-use anyhow::{Context, ensure};
+use anyhow::{Context, anyhow, ensure};
 use rand::SeedableRng;
 use rayon::prelude::*;
 use shardfeed_core::{Instant, SeededRng};
@@ -43,19 +43,25 @@ pub(crate) enum Layer {
 pub(crate) struct Corpus {
     author: Author,
     nodes: Vec<NodeIndex>,
-    /// By member; empty for a member of whom these nodes hold nothing.
-    trees: Vec<SignedTree>,
+    /// The members of `nodes`.
+    owners: BTreeSet<MemberIndex>,
+    /// The members whose public logs `nodes` hold.
+    followed: BTreeSet<MemberIndex>,
+    groups: BTreeSet<GroupIndex>,
+    has_relay: bool,
+    /// By member. Each is signed on first use.
+    trees: Vec<OnceLock<anyhow::Result<SignedTree>>>,
     /// Ends the work early with an error.
     cancellation: CancellationToken,
 }
 
 impl Corpus {
-    /// Signs everything that `nodes` hold at time 0.
-    pub(crate) fn sign_records(
+    /// Creates the corpus of everything that `nodes` hold at time 0.
+    pub(crate) fn new(
         plan: Arc<Plan>,
         mut nodes: Vec<NodeIndex>,
         cancellation: CancellationToken,
-    ) -> anyhow::Result<Self> {
+    ) -> Self {
         nodes.retain(|&node| !plan.topology.get_node(node).is_new_device());
         let owners: BTreeSet<MemberIndex> = nodes
             .iter()
@@ -75,40 +81,81 @@ impl Corpus {
             .map_or(0, |last| last + 1)
             .max(plan.population.count_members());
 
-        let author = Author::new(plan.clone());
-        let bar = ProgressBar::start("signing trees", member_count as usize);
-        let trees = (0..member_count).into_par_iter().map(|member| {
-            ensure!(!cancellation.is_cancelled());
-            let is_selected = |target| match target {
-                Target::Public(_) => followed.contains(&member),
-                Target::Group(group) => groups.contains(&group),
-            };
-            let is_needed = followed.contains(&member)
-                || plan
-                    .population
-                    .list_initial_targets(member)
-                    .any(is_selected);
-            let mut tree = if is_needed {
-                author.sign_tree(member, is_selected)?
-            } else {
-                SignedTree::default()
-            };
-            if !has_relay && !owners.contains(&member) {
+        Self {
+            author: Author::new(plan),
+            nodes,
+            owners,
+            followed,
+            groups,
+            has_relay,
+            trees: (0..member_count).map(|_| OnceLock::new()).collect(),
+            cancellation,
+        }
+    }
+
+    fn is_selected(&self, member: MemberIndex, target: Target) -> bool {
+        match target {
+            Target::Public(_) => self.followed.contains(&member),
+            Target::Group(group) => self.groups.contains(&group),
+        }
+    }
+
+    fn get_tree(&self, member: MemberIndex) -> anyhow::Result<&SignedTree> {
+        let result = self.trees[member as usize].get_or_init(|| {
+            let mut tree = self
+                .author
+                .sign_tree(member, |target| self.is_selected(member, target))?;
+            if !self.has_relay && !self.owners.contains(&member) {
                 tree.root = Vec::new();
             }
-            bar.add_step();
             Ok(tree)
         });
-        Ok(Self {
-            trees: trees.collect::<anyhow::Result<_>>()?,
-            author,
-            nodes,
-            cancellation,
+        result
+            .as_ref()
+            .map_err(|error| anyhow!("cannot sign for member {member}: {error:#}"))
+    }
+
+    /// Signs every needed tree, in the order in which a relay's store is loaded.
+    fn sign_trees(&self) -> anyhow::Result<()> {
+        let bar = ProgressBar::start("signing trees", self.trees.len());
+        let sign_member = |member| {
+            ensure!(!self.cancellation.is_cancelled());
+            let mut targets = self.author.plan.population.list_initial_targets(member);
+            if self.followed.contains(&member)
+                || targets.any(|target| self.is_selected(member, target))
+            {
+                self.get_tree(member)?;
+            }
+            bar.add_step();
+            Ok(())
+        };
+        // A pool of its own, because a load on the global pool may wait for these trees.
+        let pool = rayon::ThreadPoolBuilder::new().build()?;
+        pool.install(|| {
+            (0..self.trees.len() as MemberIndex)
+                .par_bridge()
+                .try_for_each(sign_member)
         })
     }
 
     /// Loads `layer` into the stores under `data_directory`.
     pub(crate) fn load_stores(&self, data_directory: &Path, layer: Layer) -> anyhow::Result<()> {
+        if layer == Layer::Backlog {
+            return self.load_layer(data_directory, layer);
+        }
+        if group_equal_stores(&self.author.plan, &self.nodes).count() > 1 {
+            self.sign_trees()?;
+            return self.load_layer(data_directory, layer);
+        }
+        // One thread loads the only distinct store, so the other cores sign meanwhile.
+        std::thread::scope(|scope| {
+            // The load gets the error of any tree that it needs.
+            scope.spawn(|| self.sign_trees());
+            self.load_layer(data_directory, layer)
+        })
+    }
+
+    fn load_layer(&self, data_directory: &Path, layer: Layer) -> anyhow::Result<()> {
         let bar = ProgressBar::start(
             if layer == Layer::History {
                 "loading history"
@@ -155,8 +202,8 @@ impl Corpus {
         )
     }
 
-    /// Lists the topics of `node` as pairs of an author's tree and a target in the topic.
-    fn list_topics(&self, node: NodeIndex) -> impl Iterator<Item = (&SignedTree, Target)> {
+    /// Lists the topics of `node` as pairs of an author and a target in the topic.
+    fn list_topics(&self, node: NodeIndex) -> impl Iterator<Item = (MemberIndex, Target)> {
         let plan = &self.author.plan;
         let public = plan
             .list_subscribed_members(node)
@@ -171,9 +218,7 @@ impl Corpus {
                     .iter()
                     .map(move |&member| (member, Target::Group(group)))
             });
-        public
-            .chain(private)
-            .map(|(member, target)| (&self.trees[member as usize], target))
+        public.chain(private)
     }
 
     /// Creates a store with the history of `node` and no identity, so that it can be copied.
@@ -181,8 +226,9 @@ impl Corpus {
         let (plan, mut store) = (&self.author.plan, open_store(directory)?);
         let planned = plan.topology.get_node(node);
         if planned.role != Role::Relay {
-            self.trees[planned.member as usize].insert_root(&mut store)?;
-            self.trees[planned.member as usize].insert_private_shards(&mut store)?;
+            self.get_tree(planned.member)?.insert_root(&mut store)?;
+            self.get_tree(planned.member)?
+                .insert_private_shards(&mut store)?;
         }
         for keys in plan
             .list_initial_groups(node)
@@ -192,7 +238,8 @@ impl Corpus {
             store.register_group(keys.id, &keys.announcement_key)?;
         }
         let positions = None..self.find_position(plan.history_end_s);
-        for (count, (tree, target)) in (1..).zip(self.list_topics(node)) {
+        for (count, (member, target)) in (1..).zip(self.list_topics(node)) {
+            let tree = self.get_tree(member)?;
             ensure!(!self.cancellation.is_cancelled());
             if planned.role == Role::Relay {
                 tree.insert_root(&mut store)?;
@@ -211,7 +258,7 @@ impl Corpus {
         let planned = plan.topology.get_node(node);
         self.modify_app(node, directory, |app| {
             if planned.role == Role::Relay {
-                return self.trees[planned.member as usize].insert_root(app.get_store());
+                return self.get_tree(planned.member)?.insert_root(app.get_store());
             }
             let follows = plan
                 .list_subscribed_members(node)
@@ -254,8 +301,9 @@ impl Corpus {
             return Ok(());
         }
         self.modify_app(node, directory, |app| {
-            self.list_topics(node).try_for_each(|(tree, target)| {
-                tree.insert_topic(app.get_store(), target, &positions)
+            self.list_topics(node).try_for_each(|(member, target)| {
+                self.get_tree(member)?
+                    .insert_topic(app.get_store(), target, &positions)
             })
         })
     }

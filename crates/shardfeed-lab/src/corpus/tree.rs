@@ -10,7 +10,7 @@ use shardfeed_core::tree::{
 use shardfeed_store::Store;
 
 use super::record::{TreeRecord, check_insertion};
-use crate::plan::{EntryIndex, Target};
+use crate::plan::{EntryIndex, GroupIndex, Target};
 
 /// When a record is written: with an entry, or before all entries if `None`.
 pub(super) type Position = Option<EntryIndex>;
@@ -23,11 +23,12 @@ pub(super) struct SignedTree {
     pub(super) certificates: Vec<VerifiedCertificate>,
     /// In the order of their announcement.
     pub(super) logs: Vec<SignedLog>,
+    /// The group of each log, apart from `logs` so that a search reads few cache lines.
+    pub(super) log_groups: Vec<Option<GroupIndex>>,
 }
 
 #[derive(Debug)]
 pub(super) struct SignedLog {
-    pub(super) target: Target,
     pub(super) device: u32,
     pub(super) opening_entry: Position,
     pub(super) announcement: VerifiedShardEntry,
@@ -38,6 +39,14 @@ pub(super) struct SignedLog {
 }
 
 impl SignedTree {
+    fn select_logs(
+        &self,
+        is_selected: impl Fn(Option<GroupIndex>) -> bool,
+    ) -> impl Iterator<Item = &SignedLog> {
+        let logs = self.log_groups.iter().zip(&self.logs);
+        logs.filter_map(move |(&group, log)| is_selected(group).then_some(log))
+    }
+
     /// Inserts the whole root, as relays and the member's own devices hold it.
     pub(super) fn insert_root(&self, store: &mut Store) -> anyhow::Result<()> {
         self.root.iter().try_for_each(|entry| {
@@ -47,10 +56,7 @@ impl SignedTree {
 
     /// Inserts the private shards, which only the member's own devices hold.
     pub(super) fn insert_private_shards(&self, store: &mut Store) -> anyhow::Result<()> {
-        let mut logs = self
-            .logs
-            .iter()
-            .filter(|log| matches!(log.target, Target::Group(_)));
+        let mut logs = self.select_logs(|group| group.is_some());
         logs.try_for_each(|log| TreeRecord::Announcement(&log.announcement).insert_into(store))
     }
 
@@ -72,11 +78,7 @@ impl SignedTree {
         positions: &Range<Position>,
     ) -> Vec<TreeRecord<'_>> {
         let (mut records, mut certified_devices) = (Vec::new(), Vec::new());
-        for log in self
-            .logs
-            .iter()
-            .filter(|log| log.target.as_group() == target.as_group())
-        {
+        for log in self.select_logs(|group| group == target.as_group()) {
             if positions.contains(&log.opening_entry) {
                 let certificate = &self.certificates[log.device as usize];
                 if target.as_group().is_some() {

@@ -75,6 +75,8 @@ pub struct Topology {
     /// The indexes of relays.
     pub relays: Range<NodeIndex>,
     group_stand_ins: Vec<Vec<NodeIndex>>,
+    /// The nodes of each member, up to the last member who runs.
+    member_nodes: Vec<Range<NodeIndex>>,
 }
 
 impl Topology {
@@ -123,16 +125,24 @@ impl Topology {
 
     /// Returns the nodes of `member`; the range is empty if the member does not run.
     pub fn get_member_nodes(&self, member: MemberIndex) -> Range<NodeIndex> {
-        let find_first =
-            |member| self.nodes.partition_point(|node| node.member < member) as NodeIndex;
-        find_first(member)..find_first(member + 1)
+        self.member_nodes
+            .get(member as usize)
+            .cloned()
+            .unwrap_or_default()
+    }
+
+    /// Appends `node`, whose member is the last one so far or a later one.
+    fn push_node(&mut self, node: PlannedNode) {
+        let index = self.nodes.len() as NodeIndex;
+        self.member_nodes
+            .resize(node.member as usize + 1, index..index);
+        self.member_nodes[node.member as usize].end += 1;
+        self.nodes.push(node);
     }
 
     /// Whether the devices of `member` run as nodes.
     pub fn is_running(&self, member: MemberIndex) -> bool {
-        self.nodes
-            .binary_search_by_key(&member, |node| node.member)
-            .is_ok()
+        !self.get_member_nodes(member).is_empty()
     }
 
     /// Lists the running members of the population, sorted.
@@ -197,18 +207,16 @@ impl Topology {
         }
         devices.sort_by_key(|(member, _)| *member);
         for member_devices in devices.chunk_by(|left, right| left.0 == right.0) {
-            self.nodes.extend(
-                (0..)
-                    .zip(member_devices)
-                    .map(|(device, &(member, added_at_s))| PlannedNode {
-                        role: Role::Device,
-                        member,
-                        device,
-                        valley: population.get_valley(member),
-                        added_at_s,
-                        neighbors: Vec::new(),
-                    }),
-            );
+            for (device, &(member, added_at_s)) in (0..).zip(member_devices) {
+                self.push_node(PlannedNode {
+                    role: Role::Device,
+                    member,
+                    device,
+                    valley: population.get_valley(member),
+                    added_at_s,
+                    neighbors: Vec::new(),
+                });
+            }
         }
         self.devices = 0..self.nodes.len() as NodeIndex;
         Ok(())
@@ -223,15 +231,16 @@ impl Topology {
     ) -> Range<NodeIndex> {
         let start = self.nodes.len() as NodeIndex;
         let members = population.count_members() + start - self.devices.end..;
-        self.nodes
-            .extend(members.zip(valleys).map(|(member, valley)| PlannedNode {
+        for (member, valley) in members.zip(valleys) {
+            self.push_node(PlannedNode {
                 role,
                 member,
                 device: 0,
                 valley,
                 added_at_s: None,
                 neighbors: Vec::new(),
-            }));
+            });
+        }
         start..self.nodes.len() as NodeIndex
     }
 

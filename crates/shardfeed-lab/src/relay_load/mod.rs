@@ -97,7 +97,7 @@ fn generate_stores(
     if !directory.exists() {
         std::fs::create_dir_all(data_directory)?;
         let partial_directory = tempfile::tempdir_in(data_directory)?;
-        let corpus = Corpus::sign_records(plan.clone(), relays.into(), Default::default())?;
+        let corpus = Corpus::new(plan.clone(), relays.into(), Default::default());
         corpus.load_stores(partial_directory.path(), Layer::History)?;
         corpus.load_stores(partial_directory.path(), Layer::Backlog)?;
         std::fs::rename(partial_directory.keep(), &directory)?;

@@ -29,7 +29,7 @@ use crate::scenario::Scenario;
 
 /// The interval at which progress is collected, on one host and on several.
 const LOCAL_TICK: Duration = Duration::from_millis(100);
-const MULTI_HOST_TICK: Duration = Duration::from_millis(500);
+const MULTI_HOST_TICK: Duration = Duration::from_millis(250);
 /// Ticks from the decision to start until time 0.
 const NOTICE_TICKS: u32 = 10;
 /// Above this many public logs on the relays of one host, about 7 GB, idle logs are left out.
@@ -249,9 +249,7 @@ impl<'a> HostRun<'a> {
         let (plan, nodes) = (self.plan.clone(), self.list_local_nodes());
         let cancellation = CancellationToken::new();
         let _guard = cancellation.clone().drop_guard();
-        let corpus =
-            tokio::task::spawn_blocking(move || Corpus::sign_records(plan, nodes, cancellation))
-                .await??;
+        let corpus = Corpus::new(plan, nodes, cancellation);
         let corpus = self.load_layer(corpus, Layer::History).await?;
         self.meter.finish_phase(Phase::History);
         if !self.arguments.no_warm_up {

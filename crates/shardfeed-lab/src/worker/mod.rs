@@ -41,7 +41,8 @@ use crate::warnings::take_warning_counts;
 
 const STATUS_INTERVAL: Duration = Duration::from_millis(200);
 const LISTEN_BACKLOG: u32 = 4096;
-/// Threads that move bytes. Nodes execute on the blocking pool.
+/// Threads that move bytes. Nodes execute on the blocking pool. A single node gets two, because
+/// further threads mostly add wake-ups.
 const MAX_IO_THREADS: usize = 4;
 /// Blocking threads beyond the number of cores, so that nodes run while others wait for fsync.
 const EXTRA_NODE_THREADS: usize = 8;
@@ -163,7 +164,7 @@ pub(crate) fn build_node_runtime(
 ) -> std::io::Result<tokio::runtime::Runtime> {
     let core_count = std::thread::available_parallelism().map_or(1, usize::from);
     tokio::runtime::Builder::new_multi_thread()
-        .worker_threads(core_count.min(MAX_IO_THREADS))
+        .worker_threads(core_count.min(MAX_IO_THREADS).min(node_count + 1))
         .max_blocking_threads(core_count.min(node_count) + EXTRA_NODE_THREADS + paused_count)
         .enable_all()
         .build()
