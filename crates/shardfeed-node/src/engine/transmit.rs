@@ -11,6 +11,8 @@ use super::{Engine, Output};
 const TURN_BYTES: usize = 12 * 1024;
 /// Above this, urgent messages also wait for a turn.
 const MAX_URGENT_QUEUE_BYTES: usize = 64 * 1024;
+/// An interactive router message of this size holds a full record of an urgent circuit.
+const MIN_TRANSFER_MESSAGE_BYTES: usize = 8 * 1024;
 const PROTOCOLS: [Protocol; 2] = [Protocol::Router, Protocol::Session];
 
 /// Replaces an outgoing link message with any number of messages.
@@ -45,6 +47,9 @@ impl Engine {
                     Some(EgressEvent::Transmit(link, bytes)) => self.emit_bytes(link, bytes),
                     Some(EgressEvent::Turn(link)) => self.queue_bulk_messages(link),
                     Some(EgressEvent::Failed(link, error)) => self.close_link(link, &error),
+                    Some(EgressEvent::Stalled(link, is_stalled)) => {
+                        self.router.set_link_stalled(self.app.now, link, is_stalled)
+                    }
                     None => return,
                 }
             }
@@ -100,6 +105,11 @@ impl Engine {
             Protocol::File => None,
         }?;
         let length = message.len();
+        if (protocol, priority) == (Protocol::Router, Priority::Interactive)
+            && length >= MIN_TRANSFER_MESSAGE_BYTES
+        {
+            self.links.prioritize_transfer(self.app.now, link);
+        }
         let state = self.links.get_link_mut(link)?;
         let mut send_message = |message| state.send_message(priority, protocol, message);
         let result = match &mut self.message_filter {

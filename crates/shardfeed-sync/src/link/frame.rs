@@ -1,7 +1,8 @@
 //! The frames inside a record.
 //!
 //! A frame starts with one varint: `length << 5 | protocol << 3 | priority << 1 | is_last`.
-//! Protocol 0 is an acknowledgement of `length` plaintext bytes and has no body.
+//! Protocol 0 is an acknowledgement of `length` plaintext bytes or, with `is_last`, a request for one.
+//! It has no body.
 
 use shardfeed_core::codec::{DecodeError, Reader, write_varint};
 
@@ -14,6 +15,7 @@ pub(super) const PRIORITIES: [Priority; 4] = [
     Priority::File,
 ];
 pub(super) const MAX_FRAGMENT_HEADER_BYTES: usize = 3;
+const ACKNOWLEDGEMENT_REQUEST: u8 = 1;
 
 /// The state machine that a message is for.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -37,6 +39,7 @@ pub(super) struct Fragment<'a> {
 #[derive(Debug)]
 pub(super) enum Frame<'a> {
     Acknowledgement(u64),
+    AcknowledgementRequest,
     Fragment(Fragment<'a>),
 }
 
@@ -44,6 +47,7 @@ impl<'a> Frame<'a> {
     pub(super) fn encode(&self, output: &mut Vec<u8>) {
         match self {
             Self::Acknowledgement(byte_count) => write_varint(output, byte_count << 5),
+            Self::AcknowledgementRequest => output.push(ACKNOWLEDGEMENT_REQUEST),
             Self::Fragment(Fragment {
                 protocol,
                 priority,
@@ -61,6 +65,9 @@ impl<'a> Frame<'a> {
         let header = reader.read_varint()?;
         let length = header >> 5;
         let protocol = match header >> 3 & 3 {
+            0 if header == u64::from(ACKNOWLEDGEMENT_REQUEST) => {
+                return Ok(Self::AcknowledgementRequest);
+            }
             0 => return Ok(Self::Acknowledgement(length)),
             1 => Protocol::Session,
             2 => Protocol::Router,

@@ -19,7 +19,14 @@ pub(super) struct SendLanes([Lane; PRIORITIES.len()]);
 
 impl SendLanes {
     pub(super) fn count_bytes(&self) -> usize {
-        self.0.iter().map(|lane| lane.queued_bytes).sum()
+        self.count_bytes_down_to(Priority::File)
+    }
+
+    pub(super) fn count_bytes_down_to(&self, lowest_priority: Priority) -> usize {
+        self.0[..=lowest_priority as usize]
+            .iter()
+            .map(|lane| lane.queued_bytes)
+            .sum()
     }
 
     pub(super) fn push_message(

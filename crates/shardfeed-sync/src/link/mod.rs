@@ -7,7 +7,10 @@
 mod error;
 mod frame;
 mod handshake;
+mod heartbeat;
 mod lanes;
+mod pacer;
+mod scheduled_link;
 mod scheduler;
 #[cfg(test)]
 mod tests;
@@ -45,7 +48,9 @@ const MAX_RECORD_PLAINTEXT_BYTES: usize = 16 * 1024;
 const RECORD_LENGTH_BYTES: usize = 2;
 /// One record can hold thousands of messages, so the event queue shrinks to this once drained.
 const RETAINED_EVENT_CAPACITY: usize = 8;
-/// Records without bulk data are acknowledged once they add up to this many bytes.
+/// Room for an acknowledgement and a few fragment headers.
+const RECORD_SLACK_BYTES: usize = 32;
+/// Records are acknowledged once they add up to this many bytes, or on request.
 const ACKNOWLEDGEMENT_THRESHOLD_BYTES: u64 = 4096;
 
 /// The local parameters of a link.
@@ -94,7 +99,8 @@ pub struct Link {
     acknowledgement_due: bool,
     keepalive_due: bool,
     last_sent_at: Instant,
-    receive_deadline: Instant,
+    /// During the handshake, the time of its start.
+    last_received_at: Instant,
 }
 
 impl Link {
@@ -114,23 +120,27 @@ impl Link {
             acknowledgement_due: false,
             keepalive_due: false,
             last_sent_at: now,
-            receive_deadline: now + HANDSHAKE_TIMEOUT,
+            last_received_at: now,
         })
     }
 
     /// Consumes bytes read from the stream, split at any boundary.
     pub fn handle_bytes(&mut self, now: Instant, bytes: &[u8]) -> Result<(), LinkError> {
         let mut input = std::mem::take(&mut self.input);
-        input.extend_from_slice(bytes);
-        let mut unread = input.as_slice();
+        let is_buffered = !input.is_empty();
+        let mut unread = bytes;
+        if is_buffered {
+            input.extend_from_slice(bytes);
+            unread = &input;
+        }
         self.advance_handshake(now, &mut unread)?;
         while let Some(plaintext) = self.open_record(&mut unread)? {
             self.handle_record(now, &plaintext)?;
         }
         if matches!(self.state, State::Established(_)) {
-            self.receive_deadline = now + IDLE_TIMEOUT;
+            self.last_received_at = now;
         }
-        self.input = if unread.len() == input.len() {
+        self.input = if is_buffered && unread.len() == input.len() {
             input
         } else {
             unread.to_vec()
@@ -171,6 +181,7 @@ impl Link {
     pub fn seal_record(&mut self, plaintext: &[u8], output: &mut Vec<u8>) -> Result<(), LinkError> {
         if let State::Established(transport) = &mut self.state {
             let ciphertext_length = plaintext.len() + TAG_BYTES;
+            output.reserve(RECORD_LENGTH_BYTES + ciphertext_length);
             output.extend_from_slice(&(ciphertext_length as u16).to_be_bytes());
             let start = output.len();
             output.resize(start + ciphertext_length, 0);
@@ -186,14 +197,14 @@ impl Link {
 
     /// Returns when [`handle_timeout`](Self::handle_timeout) must be called next.
     pub fn poll_timeout(&self) -> Instant {
-        self.receive_deadline
+        self.get_receive_deadline()
             .min(self.last_sent_at + KEEPALIVE_INTERVAL)
     }
 
     /// Schedules a keepalive, or fails if the peer has been silent for too long.
     pub fn handle_timeout(&mut self, now: Instant) -> Result<(), LinkError> {
         let is_established = matches!(self.state, State::Established(_));
-        if now >= self.receive_deadline {
+        if now >= self.get_receive_deadline() {
             return Err(if is_established {
                 LinkError::IdleTimeout
             } else {
@@ -207,13 +218,21 @@ impl Link {
         Ok(())
     }
 
-    /// Appends at most one record of `max_bytes`, with messages down to `lowest_priority`, to `output`. Returns
+    fn get_receive_deadline(&self) -> Instant {
+        self.last_received_at
+            + match self.state {
+                State::Established(_) => IDLE_TIMEOUT,
+                _ => HANDSHAKE_TIMEOUT,
+            }
+    }
+
+    /// Appends at most one record, with messages down to `lowest_priority`, to `output`. Returns
     /// whether it appended anything.
     fn write_record(
         &mut self,
         now: Instant,
         lowest_priority: Priority,
-        max_bytes: usize,
+        requests_acknowledgement: bool,
         output: &mut Vec<u8>,
     ) -> Result<bool, LinkError> {
         if !self.handshake_output.is_empty() {
@@ -223,22 +242,51 @@ impl Link {
         if !matches!(self.state, State::Established(_)) {
             return Ok(false);
         }
-        let mut plaintext = Vec::new();
+        let queued_bytes = self.lanes.count_bytes_down_to(lowest_priority);
+        if queued_bytes == 0 && !self.acknowledgement_due && !self.keepalive_due {
+            return Ok(false);
+        }
+        let mut plaintext =
+            Vec::with_capacity((queued_bytes + RECORD_SLACK_BYTES).min(MAX_RECORD_PLAINTEXT_BYTES));
         if std::mem::take(&mut self.acknowledgement_due) {
             Frame::Acknowledgement(std::mem::take(&mut self.unacknowledged_received_bytes))
                 .encode(&mut plaintext);
         }
         if let Some(allowed) = self.window.get_lowest_allowed_priority(now) {
+            let max_bytes = MAX_RECORD_PLAINTEXT_BYTES - usize::from(requests_acknowledgement);
             self.lanes
                 .fill_record(allowed.min(lowest_priority), max_bytes, &mut plaintext);
         }
         if !std::mem::take(&mut self.keepalive_due) && plaintext.is_empty() {
             return Ok(false);
         }
-        self.seal_record(&plaintext, output)?;
+        if requests_acknowledgement {
+            Frame::AcknowledgementRequest.encode(&mut plaintext);
+        }
+        self.send_record(now, &plaintext, output)?;
+        Ok(true)
+    }
+
+    /// Appends a record that the peer acknowledges at once.
+    fn write_acknowledgement_request(
+        &mut self,
+        now: Instant,
+        output: &mut Vec<u8>,
+    ) -> Result<(), LinkError> {
+        let mut plaintext = Vec::new();
+        Frame::AcknowledgementRequest.encode(&mut plaintext);
+        self.send_record(now, &plaintext, output)
+    }
+
+    fn send_record(
+        &mut self,
+        now: Instant,
+        plaintext: &[u8],
+        output: &mut Vec<u8>,
+    ) -> Result<(), LinkError> {
         self.window.record_sent(now, plaintext.len() as u64);
         self.last_sent_at = now;
-        Ok(true)
+        self.seal_record(plaintext, output)
     }
 
     fn advance_handshake(&mut self, now: Instant, unread: &mut &[u8]) -> Result<(), LinkError> {
@@ -288,8 +336,8 @@ impl Link {
                 Frame::Acknowledgement(byte_count) => {
                     self.window.record_acknowledged(now, byte_count)?
                 }
+                Frame::AcknowledgementRequest => self.acknowledgement_due = true,
                 Frame::Fragment(fragment) => {
-                    self.acknowledgement_due |= fragment.priority >= Priority::CatchUp;
                     if let Some(message) = self.reassembler.push_fragment(&fragment)? {
                         self.events
                             .push_back(LinkEvent::Message(fragment.protocol, message));

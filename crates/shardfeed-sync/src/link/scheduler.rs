@@ -1,22 +1,17 @@
 //! All links of a node: their timers, and which of them sends next.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
-use std::time::Duration;
 
 use shardfeed_core::Instant;
 
-use super::uplink::{PROBE_BYTES, UplinkWindow};
+use super::scheduled_link::{MAX_TURN_BYTES, Queue, ScheduledLink};
+use super::uplink::UplinkWindow;
 use super::window::MIN_BACKHAUL_WINDOW_BYTES;
-use super::{Link, LinkError, MAX_RECORD_PLAINTEXT_BYTES};
-use crate::{LinkId, Priority, TokenBucket};
+use super::{Link, LinkError};
+use crate::{LinkId, TokenBucket};
 
-/// Interactive bytes above this rate wait for their turn like bulk bytes.
-const INTERACTIVE_BYTES_PER_SECOND: u64 = 32 * 1024;
-const INTERACTIVE_BURST_BYTES: u64 = 2 << 20;
-/// Unacknowledged bytes stop counting against the uplink after this time, so that stalled peers
-/// cannot hold the shared window.
-const IN_FLIGHT_EXPIRY: Duration = Duration::from_millis(1500);
-const MAX_TURN_BYTES: usize = 256 * 1024;
+/// A node with no more links than this has no uplink window. The links' own windows bound its queue.
+const MAX_UNMANAGED_LINK_COUNT: usize = 16;
 /// The share of `Queue::Backlogged`, which holds forwarded data, relative to `Queue::Requesting`.
 const BACKLOGGED_WEIGHT: i64 = 6;
 
@@ -27,87 +22,10 @@ pub enum EgressEvent {
     Transmit(LinkId, Vec<u8>),
     /// The turn asked for with [`EgressScheduler::request_turn`] has come: queue bulk messages now.
     Turn(LinkId),
+    /// Whether a backhaul link has stopped answering. It is reported on change.
+    Stalled(LinkId, bool),
     /// The link failed and must be removed.
     Failed(LinkId, LinkError),
-}
-
-/// Where a link waits for its turn.
-#[derive(Clone, Copy, PartialEq, Eq)]
-enum Queue {
-    /// Relay-to-relay links, which do not count against the uplink.
-    Backhaul,
-    /// Links with queued bulk messages.
-    Backlogged,
-    /// Links whose bulk messages are produced when their turn comes.
-    Requesting,
-}
-
-struct ScheduledLink {
-    link: Link,
-    is_backhaul: bool,
-    is_turn_requested: bool,
-    is_waiting: [bool; 3],
-    deadline: Instant,
-    interactive_tokens: TokenBucket,
-    /// Bulk bytes that count against the uplink, the stream offset of their end, and their expiry.
-    in_flight_bytes: u64,
-    in_flight_end: u64,
-    in_flight_expiry: Instant,
-    /// The stream offset of the end of the outstanding probe, and its send time.
-    probe: Option<(u64, Instant)>,
-}
-
-impl ScheduledLink {
-    fn write_records(
-        &mut self,
-        now: Instant,
-        lowest_priority: Priority,
-        output: &mut Vec<u8>,
-    ) -> Result<(), LinkError> {
-        while output.len() < MAX_TURN_BYTES
-            && self
-                .link
-                .write_record(now, lowest_priority, MAX_RECORD_PLAINTEXT_BYTES, output)?
-        {}
-        Ok(())
-    }
-
-    fn select_queue(&self, now: Instant) -> Option<Queue> {
-        let is_backlogged = [Priority::Interactive, Priority::CatchUp, Priority::File]
-            .iter()
-            .any(|priority| self.link.get_queued_bytes(*priority) > 0);
-        if !(is_backlogged || self.is_turn_requested)
-            || self.link.window.get_lowest_allowed_priority(now) != Some(Priority::File)
-        {
-            None
-        } else if self.is_backhaul {
-            Some(Queue::Backhaul)
-        } else if is_backlogged {
-            Some(Queue::Backlogged)
-        } else {
-            Some(Queue::Requesting)
-        }
-    }
-
-    /// Reports acknowledged and expired bytes to `uplink`.
-    fn release_in_flight_bytes(&mut self, now: Instant, uplink: &mut UplinkWindow) {
-        let window = &self.link.window;
-        let unacknowledged_bytes = self.in_flight_end.saturating_sub(window.acknowledged_bytes);
-        let remaining_bytes = if now < self.in_flight_expiry {
-            self.in_flight_bytes.min(unacknowledged_bytes)
-        } else {
-            0
-        };
-        uplink.set_link_bytes(&mut self.in_flight_bytes, remaining_bytes);
-        if let Some((_, sent_at)) = self
-            .probe
-            .take_if(|(end, _)| *end <= window.acknowledged_bytes)
-        {
-            uplink.record_queueing_delay(
-                (window.acknowledged_at - sent_at).saturating_sub(window.round_trip_time),
-            );
-        }
-    }
 }
 
 /// Owns a node's links. Urgent messages leave at once; bulk messages take turns within one window
@@ -115,7 +33,7 @@ impl ScheduledLink {
 pub struct EgressScheduler {
     links: BTreeMap<LinkId, Box<ScheduledLink>>,
     /// Links whose state may have changed since they were last examined.
-    modified: BTreeSet<LinkId>,
+    modified: VecDeque<LinkId>,
     deadlines: BTreeSet<(Instant, LinkId)>,
     queues: [VecDeque<LinkId>; 3],
     /// Weighted bytes sent for `Queue::Backlogged` minus bytes sent for `Queue::Requesting`.
@@ -123,7 +41,9 @@ pub struct EgressScheduler {
     current_turn: Option<(LinkId, Queue)>,
     uplink: UplinkWindow,
     bandwidth_limit: Option<TokenBucket>,
+    /// When the links that wait for a rate limit may continue.
     bandwidth_deadline: Option<Instant>,
+    pending_event: Option<EgressEvent>,
 }
 
 impl EgressScheduler {
@@ -131,7 +51,7 @@ impl EgressScheduler {
     pub fn new(max_bytes_per_second: Option<u64>) -> Self {
         Self {
             links: BTreeMap::new(),
-            modified: BTreeSet::new(),
+            modified: VecDeque::new(),
             deadlines: BTreeSet::new(),
             queues: Default::default(),
             balance_bytes: 0,
@@ -139,34 +59,22 @@ impl EgressScheduler {
             uplink: UplinkWindow::default(),
             bandwidth_limit: max_bytes_per_second.map(|rate| TokenBucket::new(rate, rate / 10)),
             bandwidth_deadline: None,
+            pending_event: None,
         }
     }
 
     /// Adds a link.
     pub fn insert_link(&mut self, id: LinkId, link: Link) {
-        let scheduled = ScheduledLink {
-            link,
-            is_backhaul: false,
-            is_turn_requested: false,
-            is_waiting: [false; 3],
-            deadline: Instant::ZERO,
-            interactive_tokens: TokenBucket::new(
-                INTERACTIVE_BYTES_PER_SECOND,
-                INTERACTIVE_BURST_BYTES,
-            ),
-            in_flight_bytes: 0,
-            in_flight_end: 0,
-            in_flight_expiry: Instant::ZERO,
-            probe: None,
-        };
-        self.links.insert(id, Box::new(scheduled));
-        self.modified.insert(id);
+        self.links.insert(id, Box::new(ScheduledLink::new(link)));
+        self.modify_link(id);
     }
 
     /// Removes a link and drops its queued messages.
     pub fn remove_link(&mut self, id: LinkId) {
         if let Some(mut scheduled) = self.links.remove(&id) {
-            self.deadlines.remove(&(scheduled.deadline, id));
+            if let Some(deadline) = scheduled.deadline {
+                self.deadlines.remove(&(deadline, id));
+            }
             self.uplink
                 .set_link_bytes(&mut scheduled.in_flight_bytes, 0);
         }
@@ -204,6 +112,13 @@ impl EgressScheduler {
         }
     }
 
+    /// Holds back other links' bulk data for a moment if it would slow a large interactive transfer on `id`.
+    pub fn prioritize_transfer(&mut self, now: Instant, id: LinkId) {
+        if !self.is_backhaul(id) {
+            self.uplink.yield_to_transfer(now);
+        }
+    }
+
     /// Returns when [`poll_event`](Self::poll_event) must be called even without new input.
     pub fn poll_timeout(&self) -> Option<Instant> {
         self.deadlines
@@ -217,10 +132,14 @@ impl EgressScheduler {
     /// Runs expired timers and returns the next output.
     pub fn poll_event(&mut self, now: Instant) -> Option<EgressEvent> {
         loop {
+            if self.pending_event.is_some() {
+                return self.pending_event.take();
+            }
             let mut output = Vec::new();
+            let is_bulk = self.current_turn.is_some();
             let (id, result) = if let Some((id, queue)) = self.current_turn.take() {
                 (id, self.write_bulk(now, id, queue, &mut output))
-            } else if let Some(id) = self.modified.pop_first().or_else(|| self.pop_expired(now)) {
+            } else if let Some(id) = self.modified.pop_front().or_else(|| self.pop_expired(now)) {
                 (id, self.write_urgent(now, id, &mut output))
             } else {
                 let (id, queue) = self.pop_waiting(now)?;
@@ -240,7 +159,14 @@ impl EgressScheduler {
                 return Some(EgressEvent::Failed(id, error));
             }
             if !output.is_empty() {
-                self.modified.insert(id);
+                if output.len() >= MAX_TURN_BYTES {
+                    self.modify_link(id);
+                }
+                if self.uplink.pacer.is_pacing(now) && !self.is_backhaul(id) {
+                    self.uplink
+                        .pacer
+                        .record_sent(now, output.len() as u64, is_bulk);
+                }
                 if let Some(limit) = &mut self.bandwidth_limit {
                     limit.consume_tokens(now, output.len() as u64);
                 }
@@ -251,7 +177,9 @@ impl EgressScheduler {
 
     fn modify_link(&mut self, id: LinkId) -> Option<&mut ScheduledLink> {
         let scheduled = self.links.get_mut(&id)?;
-        self.modified.insert(id);
+        if !std::mem::replace(&mut scheduled.is_modified, true) {
+            self.modified.push_back(id);
+        }
         Some(scheduled)
     }
 
@@ -259,7 +187,13 @@ impl EgressScheduler {
         self.deadlines
             .first()
             .filter(|(deadline, _)| *deadline <= now)?;
-        self.deadlines.pop_first().map(|(_, id)| id)
+        let (_, id) = self.deadlines.pop_first()?;
+        self.links.get_mut(&id)?.deadline = None;
+        Some(id)
+    }
+
+    fn has_uplink_window(&self) -> bool {
+        self.links.len() > MAX_UNMANAGED_LINK_COUNT
     }
 
     fn pop_waiting(&mut self, now: Instant) -> Option<(LinkId, Queue)> {
@@ -268,67 +202,72 @@ impl EgressScheduler {
             .as_ref()
             .filter(|limit| !limit.has_tokens(now))
             .map(TokenBucket::get_refill_deadline);
-        let order: &[Queue] = match (
-            self.bandwidth_deadline,
-            self.uplink.is_open(),
-            self.balance_bytes > 0,
-        ) {
-            (Some(_), ..) => &[],
-            (None, false, _) => &[Queue::Backhaul],
-            (None, true, false) => &[Queue::Backhaul, Queue::Backlogged, Queue::Requesting],
-            (None, true, true) => &[Queue::Backhaul, Queue::Requesting, Queue::Backlogged],
+        if self.bandwidth_deadline.is_some() {
+            return None;
+        }
+        let order = if self.balance_bytes > 0 {
+            [Queue::Backhaul, Queue::Requesting, Queue::Backlogged]
+        } else {
+            [Queue::Backhaul, Queue::Backlogged, Queue::Requesting]
         };
-        order
-            .iter()
-            .find_map(|queue| Some((self.queues[*queue as usize].pop_front()?, *queue)))
+        let queue = order
+            .into_iter()
+            .find(|queue| !self.queues[*queue as usize].is_empty())?;
+        if queue != Queue::Backhaul {
+            self.bandwidth_deadline = self.uplink.pacer.get_blocked_until(now);
+            if self.bandwidth_deadline.is_some() || !self.uplink.admit_flight(now, self.links.len())
+            {
+                return None;
+            }
+        }
+        Some((self.queues[queue as usize].pop_front()?, queue))
     }
 
-    /// Sends what need not wait for a turn, then updates the link's queue and deadline.
+    /// Sends what need not wait for a turn, then updates the link's queues and deadline.
     fn write_urgent(
         &mut self,
         now: Instant,
         id: LinkId,
         output: &mut Vec<u8>,
     ) -> Result<(), LinkError> {
+        let has_uplink_window = self.has_uplink_window();
         let Some(scheduled) = self.links.get_mut(&id) else {
             return Ok(());
         };
+        scheduled.is_modified = false;
         scheduled.link.handle_timeout(now)?;
         scheduled.release_in_flight_bytes(now, &mut self.uplink);
 
-        let is_interactive_allowed = (scheduled.is_backhaul
-            || scheduled.interactive_tokens.has_tokens(now))
-            && self
-                .bandwidth_limit
-                .as_ref()
-                .is_none_or(|limit| limit.has_tokens(now));
-        if is_interactive_allowed {
-            scheduled.write_records(now, Priority::Interactive, output)?;
-            scheduled
-                .interactive_tokens
-                .consume_tokens(now, output.len() as u64);
-        } else {
-            scheduled.write_records(now, Priority::Control, output)?;
+        let has_bandwidth = self
+            .bandwidth_limit
+            .as_ref()
+            .is_none_or(|limit| limit.has_tokens(now));
+        let was_stalled = scheduled.heartbeat.is_stalled;
+        scheduled.write_urgent(now, has_bandwidth, output)?;
+        if scheduled.heartbeat.is_stalled != was_stalled {
+            self.pending_event = Some(EgressEvent::Stalled(id, !was_stalled));
+        }
+        if has_uplink_window && !scheduled.is_backhaul {
+            scheduled.write_probe(now, &mut self.uplink, output)?;
         }
 
-        let queue = scheduled.select_queue(now);
-        let request_queue = (queue == Some(Queue::Backlogged)
-            && scheduled.is_turn_requested
-            && scheduled.link.get_queued_bytes(Priority::CatchUp) < MAX_TURN_BYTES)
-            .then_some(Queue::Requesting);
-        for queue in queue.into_iter().chain(request_queue) {
-            if !std::mem::replace(&mut scheduled.is_waiting[queue as usize], true) {
-                self.queues[queue as usize].push_back(id);
+        for queue in scheduled.select_queues(now) {
+            if !std::mem::replace(&mut scheduled.is_waiting[*queue as usize], true) {
+                self.queues[*queue as usize].push_back(id);
             }
         }
 
-        let mut deadline = scheduled.link.poll_timeout();
-        if scheduled.in_flight_bytes > 0 {
-            deadline = deadline.min(scheduled.in_flight_expiry);
+        // Nearly every record postpones the deadline. An early timer costs less than moving it each time.
+        let deadline = scheduled.poll_timeout();
+        if scheduled
+            .deadline
+            .is_none_or(|previous| deadline < previous)
+        {
+            if let Some(previous) = scheduled.deadline.replace(deadline) {
+                self.deadlines.remove(&(previous, id));
+            }
+            self.deadlines.insert((deadline, id));
         }
-        self.deadlines.remove(&(scheduled.deadline, id));
-        self.deadlines.insert((deadline, id));
-        scheduled.deadline = deadline;
         Ok(())
     }
 
@@ -339,41 +278,18 @@ impl EgressScheduler {
         queue: Queue,
         output: &mut Vec<u8>,
     ) -> Result<(), LinkError> {
+        let is_counted = self.has_uplink_window() && queue != Queue::Backhaul;
         let Some(scheduled) = self.links.get_mut(&id) else {
             return Ok(());
         };
-        if queue == Queue::Backhaul {
-            return scheduled.write_records(now, Priority::File, output);
-        }
-        let start = scheduled.link.window.sent_bytes;
-        let can_probe = scheduled.in_flight_end <= scheduled.link.window.acknowledged_bytes
-            && scheduled.link.get_queued_bytes(Priority::CatchUp)
-                + scheduled.link.get_queued_bytes(Priority::File)
-                > 0;
-        if can_probe
-            && self.uplink.start_probe(now)
-            && scheduled
-                .link
-                .write_record(now, Priority::File, PROBE_BYTES, output)?
-        {
-            scheduled.probe = Some((scheduled.link.window.sent_bytes, now));
-        }
-        scheduled.write_records(now, Priority::File, output)?;
-        let sent_bytes = scheduled.link.window.sent_bytes - start;
-        if sent_bytes > 0 {
-            let in_flight_bytes = scheduled.in_flight_bytes + sent_bytes;
-            self.uplink
-                .set_link_bytes(&mut scheduled.in_flight_bytes, in_flight_bytes);
-            scheduled.in_flight_end = start + sent_bytes;
-            scheduled.in_flight_expiry = now + IN_FLIGHT_EXPIRY;
-            let change = if queue == Queue::Backlogged {
-                sent_bytes as i64 / BACKLOGGED_WEIGHT
-            } else {
-                -(sent_bytes as i64)
-            };
-            self.balance_bytes = (self.balance_bytes + change)
-                .clamp(-(MAX_TURN_BYTES as i64), MAX_TURN_BYTES as i64);
-        }
+        scheduled.write_bulk(now, is_counted.then_some(&mut self.uplink), output)?;
+        let change = match queue {
+            Queue::Backhaul => 0,
+            Queue::Backlogged => output.len() as i64 / BACKLOGGED_WEIGHT,
+            Queue::Requesting => -(output.len() as i64),
+        };
+        self.balance_bytes =
+            (self.balance_bytes + change).clamp(-(MAX_TURN_BYTES as i64), MAX_TURN_BYTES as i64);
         Ok(())
     }
 }

@@ -68,6 +68,9 @@ impl SendWindow {
     }
 
     pub(super) fn get_lowest_allowed_priority(&self, now: Instant) -> Option<Priority> {
+        if self.sent_bytes - self.acknowledged_bytes < self.min_window_bytes {
+            return Some(Priority::File);
+        }
         let delivered_bytes = self
             .delivered
             .get_bytes(now, compute_target_delay(self.round_trip_time));
@@ -81,6 +84,14 @@ impl SendWindow {
             Some(1) => Some(Priority::Control),
             Some(_) => None,
         }
+    }
+
+    /// Takes a round-trip sample from bytes sent at `sent_at` that the latest acknowledgement
+    /// covered. Returns its excess over the smallest sample.
+    pub(super) fn measure_delay(&mut self, sent_at: Instant) -> Duration {
+        let elapsed = self.acknowledged_at - sent_at;
+        self.round_trip_time = self.round_trip_time.min(elapsed);
+        elapsed - self.round_trip_time
     }
 
     pub(super) fn record_sent(&mut self, now: Instant, byte_count: u64) {
@@ -104,7 +115,7 @@ impl SendWindow {
             .timed_record
             .take_if(|(end, _)| *end <= self.acknowledged_bytes)
         {
-            self.round_trip_time = self.round_trip_time.min(now - sent_at);
+            self.measure_delay(sent_at);
         }
         self.delivered.record_delivered(
             now,

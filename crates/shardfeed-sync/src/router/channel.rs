@@ -188,17 +188,31 @@ impl Channel {
         self.totals.urgent_count > 0
     }
 
+    /// Whether two ports that are not urgent agree. A joining device's digest is unique, so those are
+    /// members, and they can serve a joiner without any other repair.
+    pub(super) fn has_established_members(&self) -> bool {
+        let mut digests = BTreeSet::new();
+        self.ports
+            .iter()
+            .filter(|port| !port.report.is_urgent && port.failure_count == 0)
+            .any(|port| !digests.insert(port.report.digest))
+    }
+
     /// Returns what to tell the parent, or `None` without subscribers.
     pub(super) fn summarize_ports(&self) -> Option<Report> {
         let first = self.ports.first()?;
         if first.id == PortId::Local {
-            return Some(first.report);
+            // A joiner's parent may be the same user's device, which is joining too.
+            return Some(Report {
+                is_urgent: self.has_urgent_port(),
+                ..first.report
+            });
         }
         Some(Report {
             digest: self.reference,
             weight: self.totals.subscriber_count.ilog2().min(31) as u8,
             is_deferred: self.totals.deferred_count as usize == self.ports.len(),
-            is_urgent: self.has_urgent_port(),
+            is_urgent: self.has_urgent_port() && !self.has_established_members(),
         })
     }
 

@@ -221,6 +221,11 @@ impl Router {
         state
     }
 
+    /// Makes the tree prefer other relays to the one on `link` while that does not answer.
+    pub fn set_link_stalled(&mut self, now: Instant, link: LinkId, is_stalled: bool) {
+        self.tree.set_stalled(now, link, is_stalled);
+    }
+
     /// Handles a router message from a neighbour. After an error the link must be closed.
     pub fn handle_message(
         &mut self,

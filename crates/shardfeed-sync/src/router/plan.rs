@@ -137,7 +137,8 @@ impl Planner<'_> {
         let is_urgent = channel
             .ports
             .iter()
-            .any(|port| port.report.is_urgent && port.failure_count == 0);
+            .any(|port| port.report.is_urgent && port.failure_count == 0)
+            && !channel.has_established_members();
         while let Some(challenger) = challengers.pop()
             && let Some(partner) = anchors.pop().or_else(|| challengers.pop())
         {

@@ -26,7 +26,8 @@ const CHANNELS_PER_REPAIR: usize = 16;
 const MAX_REPAIRS_PER_LINK: usize = 1024;
 /// Urgent repairs may exceed twice a link's limit by this many.
 const URGENT_REPAIRS_PER_LINK: usize = 16;
-const LARGE_URGENT_BYTES: usize = 24 * 1024;
+/// The first messages of a join exceed this, so the other repairs yield before its data starts.
+const LARGE_URGENT_BYTES: usize = 1024;
 /// With this many circuits, a slow repair is more likely queued than stalled, and the links stay
 /// full while single channels wait.
 const BUSY_CIRCUIT_COUNT: usize = 256;

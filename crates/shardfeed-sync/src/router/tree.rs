@@ -24,6 +24,8 @@ const SEQUENCE_REQUEST_INTERVAL: Duration = Duration::from_secs(1);
 /// How long the feasibility distance of an abandoned root is remembered.
 const DISTANCE_LIFETIME: Duration = Duration::from_secs(8);
 const MAX_DISTANCE_COUNT: usize = 256;
+/// Exceeds the cost of a detour over relays, but not that of transit through a phone.
+const STALLED_EDGE_COST: u64 = 32;
 /// Keeps a lying neighbour from exhausting the root's sequence numbers.
 const MAX_SEQUENCE_STEP: u64 = 1 << 24;
 
@@ -70,6 +72,7 @@ pub(super) enum EdgeKind {
 struct Edge {
     kind: EdgeKind,
     sent_route: Option<Route>,
+    is_stalled: bool,
 }
 
 #[derive(Clone, Copy)]
@@ -167,6 +170,7 @@ impl Tree {
             Edge {
                 kind,
                 sent_route: None,
+                is_stalled: false,
             },
         );
         if kind <= EdgeKind::Relay {
@@ -189,6 +193,13 @@ impl Tree {
             .filter(|edge| edge.kind > EdgeKind::Relay && edge.kind != kind)
         {
             edge.kind = kind;
+            self.deadline = Some(now);
+        }
+    }
+
+    pub(super) fn set_stalled(&mut self, now: Instant, link: LinkId, is_stalled: bool) {
+        if let Some(edge) = self.edges.get_mut(&link) {
+            edge.is_stalled = is_stalled;
             self.deadline = Some(now);
         }
     }
@@ -307,7 +318,9 @@ impl Tree {
     }
 
     fn evaluate_offer(&self, link: LinkId, offer: &Route) -> Candidate {
-        let kind = self.edges[&link].kind;
+        let Edge {
+            kind, is_stalled, ..
+        } = self.edges[&link];
         // A bridge is a worse kind of parent than this node could have.
         let best_kind = if self.is_relay {
             Some(EdgeKind::Relay)
@@ -316,6 +329,7 @@ impl Tree {
         };
         let is_bridge = best_kind.is_some_and(|best_kind| kind > best_kind);
         let edge_cost = kind as u64
+            + u64::from(is_stalled) * STALLED_EDGE_COST
             + u64::from(is_bridge) * self.bridge_cost
             + (u64::from(self.avoided.contains_key(&link)) << 52);
         let is_current = Some(link) == self.get_parent() && offer.root == self.route.root;

@@ -1,5 +1,6 @@
 //! Private groups on a simulated network.
 
+mod backhaul;
 mod control;
 mod departures;
 mod devices;

@@ -1,3 +1,5 @@
+mod shared_uplink;
+
 use proptest::prelude::*;
 use proptest::test_runner::RngSeed;
 use rand::SeedableRng;
@@ -54,7 +56,7 @@ impl Pair {
             match event {
                 EgressEvent::Transmit(_, bytes) => output.extend(bytes),
                 EgressEvent::Failed(_, error) => return Err(error),
-                EgressEvent::Turn(_) => {}
+                EgressEvent::Turn(_) | EgressEvent::Stalled(..) => {}
             }
         }
         self.wire_bytes += output.len();
