@@ -120,6 +120,7 @@ impl FetchCoordinator {
     }
 
     pub(super) fn set_distant_claim(&mut self, topic: Topic, rank: Option<u32>) {
+        tracing::debug!(?topic, rank, "the lowest distant claim changed");
         match rank {
             Some(rank) => self.distant_claims.insert(topic, rank),
             None => self.distant_claims.remove(&topic),
@@ -218,6 +219,11 @@ impl FetchCoordinator {
         });
         fetch.is_claim_unfulfilled = true;
         fetch.set_provider(provider);
+        if previous.is_some_and(|previous| previous.is_own) {
+            // Subscribers beyond the neighbours would otherwise wait for the lost claim.
+            self.actions
+                .push_back((topic, FetchAction::EndOwnClaim { has_data: false }));
+        }
         if previous.is_none_or(|previous| previous.is_own) {
             self.actions.push_back((topic, FetchAction::Defer));
         }

@@ -338,6 +338,7 @@ impl Session {
         {
             // An idle circuit would occupy one of the relay's repair slots.
             Admission::Claimed if is_circuit => {
+                tracing::debug!(?topic, "declining a circuit because of a claim");
                 node.counters.deferred_circuit_count += 1;
                 self.decline_pull(node, shared);
             }
@@ -380,6 +381,7 @@ impl Session {
             node.events
                 .push_back(ReplicatorEvent::ClaimStarted { topic, rank });
         }
+        tracing::debug!(?topic, rank, is_distant, "claiming a topic");
         self.pulls.set_phase(topic, Phase::Claiming);
         let delay = if is_distant {
             DISTANT_CLAIM_DELAY

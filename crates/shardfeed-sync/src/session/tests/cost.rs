@@ -5,6 +5,7 @@ use shardfeed_core::{Hash, Topic};
 
 use super::network::{Network, create_group_topic, create_key};
 use super::{create_pair, create_user_topics};
+use crate::session::ReplicatorEvent;
 use crate::session::pull::POPULAR_FOLLOWER_COUNT;
 
 /// Returns two synced, disconnected devices with 300 follows and 40 groups, and the bytes that
@@ -127,6 +128,19 @@ fn simultaneous_circuits_to_lan_neighbours_carry_one_copy() {
     network.open_circuit(1, provider, topic);
     network.run_seconds(2);
     network.assert_converged(&[0, 1, provider], &[topic]);
+    for node in [0, 1] {
+        let started_count = network.count_events(node, |event| {
+            matches!(event, ReplicatorEvent::ClaimStarted { .. })
+        });
+        let ended_count = network.count_events(node, |event| {
+            matches!(event, ReplicatorEvent::ClaimEnded { .. })
+        });
+        assert_eq!(
+            (started_count, ended_count),
+            (1, 1),
+            "claims of node {node}"
+        );
+    }
     assert!([0, 1].iter().any(|node| {
         network.nodes[*node]
             .replicator
