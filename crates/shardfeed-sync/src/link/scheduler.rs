@@ -39,6 +39,7 @@ pub struct EgressScheduler {
     /// Weighted bytes sent for `Queue::Backlogged` minus bytes sent for `Queue::Requesting`.
     balance_bytes: i64,
     current_turn: Option<(LinkId, Queue)>,
+    are_turns_paused: bool,
     uplink: UplinkWindow,
     bandwidth_limit: Option<TokenBucket>,
     /// When the links that wait for a rate limit may continue.
@@ -56,6 +57,7 @@ impl EgressScheduler {
             queues: Default::default(),
             balance_bytes: 0,
             current_turn: None,
+            are_turns_paused: false,
             uplink: UplinkWindow::default(),
             bandwidth_limit: max_bytes_per_second.map(|rate| TokenBucket::new(rate, rate / 10)),
             bandwidth_deadline: None,
@@ -110,6 +112,11 @@ impl EgressScheduler {
         if let Some(scheduled) = self.modify_link(id) {
             scheduled.is_turn_requested = true;
         }
+    }
+
+    /// While set, links other than backhaul get no [`EgressEvent::Turn`]. Queued messages still leave.
+    pub fn set_turns_paused(&mut self, is_paused: bool) {
+        self.are_turns_paused = is_paused;
     }
 
     /// Holds back other links' bulk data for a moment if it would slow a large interactive transfer on `id`.
@@ -212,6 +219,7 @@ impl EgressScheduler {
         };
         let queue = order
             .into_iter()
+            .filter(|queue| !(self.are_turns_paused && *queue == Queue::Requesting))
             .find(|queue| !self.queues[*queue as usize].is_empty())?;
         if queue != Queue::Backhaul {
             self.bandwidth_deadline = self.uplink.pacer.get_blocked_until(now);

@@ -207,6 +207,32 @@ fn bandwidth_limit_paces_bulk_messages() {
     );
 }
 
+#[test]
+fn a_small_bulk_message_is_not_acknowledged_by_itself() {
+    let mut pair = Pair::connect(None);
+    pair.send_message(Priority::CatchUp, vec![0; 1000]).unwrap();
+    let bytes = pair.take_output(0).unwrap();
+    pair.deliver_bytes(1, &bytes).unwrap();
+    assert_eq!(pair.events[1].len(), 1);
+    assert_eq!(pair.take_output(1), Ok(Vec::new()));
+}
+
+#[test]
+fn a_paused_turn_waits_while_queued_messages_leave() {
+    let mut pair = Pair::connect(None);
+    pair.ends[0].set_turns_paused(true);
+    pair.ends[0].request_turn(ID);
+    pair.send_message(Priority::CatchUp, vec![0; 100_000])
+        .unwrap();
+    pair.exchange_bytes().unwrap();
+    assert_eq!(pair.events[1].len(), 1);
+    pair.ends[0].set_turns_paused(false);
+    assert_eq!(
+        pair.ends[0].poll_event(pair.now),
+        Some(EgressEvent::Turn(ID))
+    );
+}
+
 proptest! {
     #![proptest_config(ProptestConfig { rng_seed: RngSeed::Fixed(1), cases: 32, ..Default::default() })]
 
