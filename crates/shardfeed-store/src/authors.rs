@@ -15,6 +15,14 @@ pub struct AuthorUsage {
     pub log_count: u64,
 }
 
+#[derive(Default)]
+pub(crate) struct AuthorRow {
+    /// Includes the changes that are not written yet.
+    pub(crate) usage: AuthorUsage,
+    pub(crate) is_blocked: bool,
+    pub(crate) is_admitted: bool,
+}
+
 #[derive(Clone, Copy, Default)]
 pub(crate) struct UsageChange {
     stored_bytes: i64,
@@ -30,23 +38,32 @@ pub(crate) const ROW_OVERHEAD_BYTES: i64 = 160;
 impl Store {
     /// Returns what `author`'s logs occupy.
     pub fn get_author_usage(&self, author: &UserId) -> Result<AuthorUsage, StoreError> {
-        let sql = "SELECT key, stored_bytes, log_count FROM authors WHERE user_id = ?";
-        let usage = self.database.query_row(sql, [author.0], |row| {
+        Ok(self.read_author(author)?.unwrap_or_default().usage)
+    }
+
+    pub(crate) fn read_author(&self, author: &UserId) -> Result<Option<AuthorRow>, StoreError> {
+        let sql = "SELECT key, stored_bytes, log_count, is_blocked, is_admitted FROM authors
+                   WHERE user_id = ?";
+        self.database.query_row(sql, [author.0], |row| {
             let change = self
                 .pending_usage
                 .get(&row.get(0)?)
                 .copied()
                 .unwrap_or_default();
-            Ok(AuthorUsage {
+            let usage = AuthorUsage {
                 stored_bytes: row
                     .get::<_, u64>(1)?
                     .saturating_add_signed(change.stored_bytes),
                 log_count: row
                     .get::<_, u64>(2)?
                     .saturating_add_signed(change.log_count),
+            };
+            Ok(AuthorRow {
+                usage,
+                is_blocked: row.get(3)?,
+                is_admitted: row.get(4)?,
             })
-        })?;
-        Ok(usage.unwrap_or_default())
+        })
     }
 
     pub(crate) fn find_author_key(&self, author: &UserId) -> Result<Option<i64>, StoreError> {

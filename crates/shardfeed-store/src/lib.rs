@@ -70,6 +70,9 @@ pub struct Store {
     /// The number of leading `changes` that `take_unreviewed_changes` has returned.
     reviewed_change_count: usize,
     topics: topics::TopicCache,
+    last_insertion: Option<logs::LastInsertion>,
+    /// The last topic that was found to have no tombstone that waits for its target.
+    topic_without_pending_tombstones: Option<shardfeed_core::Topic>,
     pending_usage: authors::PendingUsage,
     peer_states: peer_state::PendingPeerStates,
     root_states: replica::RootStateCache,

@@ -120,7 +120,7 @@ pub struct NewLog<'a> {
     pub kind: LogKind,
     /// The selections that cover it.
     pub scope: Scope,
-    /// The author; for an envelope, the recipient.
+    /// The author. Outside a group it must be the user that `topic` names.
     pub author: UserId,
     /// Opaque bytes stored apart from the row, or empty for none.
     pub certificate: &'a [u8],
@@ -153,13 +153,24 @@ pub struct LogRow {
     pub(crate) author_key: i64,
 }
 
+/// Builds a query for the columns that [`decode_log_of_topic`] reads, followed by `$rest`.
+macro_rules! select_log_columns {
+    ($($rest:expr),+) => {
+        concat!(
+            "SELECT log_id, logs.sequence, logs.hash, logs.checksum, scope, purpose, logs.key, kind, \
+             logs.position, activity_ms, visible_limit, fork_sequence, author, \
+             visible_limit IS ~visible_limit_check AND fork_sequence IS ~fork_sequence_check",
+            $($rest),+
+        )
+    };
+}
+pub(crate) use select_log_columns;
+
 /// Selects the columns that [`decode_log`] reads.
-pub(crate) const SELECT_LOGS: &str = "
-    SELECT log_id, logs.sequence, logs.hash, logs.checksum, scope, purpose, logs.key, topic, kind,
-        user_id, logs.position, activity_ms, visible_limit, fork_sequence, author,
-        visible_limit IS ~visible_limit_check AND fork_sequence IS ~fork_sequence_check
-    FROM logs CROSS JOIN topics ON topics.key = +(logs.key >> 32)
-        CROSS JOIN authors ON authors.key = +author";
+pub(crate) const SELECT_LOGS: &str = select_log_columns!(
+    ", user_id, topic FROM logs CROSS JOIN topics ON topics.key = +(logs.key >> 32) \
+     CROSS JOIN authors ON authors.key = +author"
+);
 
 impl LogRow {
     /// Returns the length of the prefix that may be shown: up to the cut-off and before any fork.
@@ -196,7 +207,22 @@ impl LogRow {
 }
 
 pub(crate) fn decode_log(row: &Row<'_>) -> Result<LogRow, StoreError> {
-    if !row.get::<_, bool>(15)? {
+    decode_log_of_topic(row, decode_topic(row, 15)?)
+}
+
+/// Returns the author of all rows of `topic`. Only a group has several.
+pub(crate) fn get_sole_author(topic: &Topic) -> Option<UserId> {
+    match *topic {
+        Topic::User(user_id) | Topic::Inbox(user_id) | Topic::PrivateShards(user_id) => {
+            Some(user_id)
+        }
+        Topic::Group(_) => None,
+    }
+}
+
+/// Decodes the columns of [`select_log_columns`]. For a group, `user_id` must follow them.
+pub(crate) fn decode_log_of_topic(row: &Row<'_>, topic: Topic) -> Result<LogRow, StoreError> {
+    if !row.get::<_, bool>(13)? {
         return Err(StoreError::Damaged(
             "a cut-off or fork sequence in logs fails its check".into(),
         ));
@@ -205,14 +231,14 @@ pub(crate) fn decode_log(row: &Row<'_>) -> Result<LogRow, StoreError> {
         head: decode_head(row)?,
         scope: Scope::from_columns(row.get(4)?, row.get(5)?)?,
         key: LogKey(row.get(6)?),
-        topic: decode_topic(row, 7)?,
-        kind: LogKind::from_code(row.get(8)?)?,
-        author: UserId(row.get(9)?),
-        position: row.get(10)?,
-        activity_ms: row.get(11)?,
-        visible_limit: row.get(12)?,
-        fork_sequence: row.get(13)?,
-        author_key: row.get(14)?,
+        topic,
+        kind: LogKind::from_code(row.get(7)?)?,
+        author: get_sole_author(&topic).map_or_else(|| row.get(14).map(UserId), Ok)?,
+        position: row.get(8)?,
+        activity_ms: row.get(9)?,
+        visible_limit: row.get(10)?,
+        fork_sequence: row.get(11)?,
+        author_key: row.get(12)?,
     })
 }
 

@@ -1,17 +1,55 @@
 //! Reading and writing log rows.
 
+use std::ops::ControlFlow;
+
 use rusqlite::Params;
 use shardfeed_core::replica::{Head, HeadChange, Origin};
 use shardfeed_core::{Hash, LogId, Topic, UserId};
 
 use crate::authors::ROW_OVERHEAD_BYTES;
 use crate::database::INTEGER_MAX;
-use crate::log_row::{SELECT_LOGS, decode_log, encode_head};
+use crate::log_row::{
+    SELECT_LOGS, decode_log, decode_log_of_topic, encode_head, get_sole_author, select_log_columns,
+};
 use crate::transaction::PendingChange;
 use crate::{LogKey, LogKind, LogRow, NewLog, Scope, Store, StoreError};
 
 /// The length of the log id prefix in the index `logs_by_id`.
 const INDEXED_PREFIX_BYTES: usize = 6;
+
+/// A query for rows of a known topic, which needs fewer joins than [`SELECT_LOGS`].
+struct TopicQuery {
+    sole_author_sql: &'static str,
+    group_sql: &'static str,
+}
+
+macro_rules! build_topic_query {
+    ($condition:literal) => {
+        TopicQuery {
+            sole_author_sql: select_log_columns!(" FROM logs WHERE ", $condition),
+            group_sql: select_log_columns!(
+                ", user_id FROM logs CROSS JOIN authors ON authors.key = +author WHERE ",
+                $condition
+            ),
+        }
+    };
+}
+
+const ALL_TOPIC_LOGS: TopicQuery =
+    build_topic_query!("logs.key > ?1 << 32 AND logs.key < (?1 + 1) << 32 ORDER BY logs.key");
+
+/// A lookup by log id costs about as much as scanning this many rows.
+const SCANNED_ROWS_PER_LOOKUP: usize = 3;
+/// Fewer lookups are not worth the query for the size of their topic.
+const SCAN_LOG_ID_COUNT_MIN: usize = 8;
+
+/// The keys of the last inserted row. The next one usually has the same topic and author.
+#[derive(Clone, Copy)]
+pub(crate) struct LastInsertion {
+    key: LogKey,
+    author: UserId,
+    author_key: i64,
+}
 
 impl Store {
     /// Inserts a row. The caller has checked that the topic has no row with this log id.
@@ -28,13 +66,12 @@ impl Store {
             author,
             certificate,
         } = new_log;
-        let topic_key = self.intern_topic(&topic)?;
-        let last_key = self.database.query_value(
-            "SELECT max(key) FROM logs WHERE key > ?1 << 32 AND key < (?1 + 1) << 32",
-            [topic_key],
-        )?;
+        debug_assert!(get_sole_author(&topic).is_none_or(|user_id| user_id == author));
+        let LastInsertion {
+            key, author_key, ..
+        } = self.allocate_keys(&topic, author)?;
         let log = LogRow {
-            key: LogKey(last_key.unwrap_or(topic_key << 32) + 1),
+            key,
             topic,
             head,
             kind,
@@ -44,7 +81,7 @@ impl Store {
             activity_ms: 0,
             visible_limit: (kind == LogKind::Group).then_some(0),
             fork_sequence: None,
-            author_key: self.intern_author(&author)?,
+            author_key,
         };
         let (sequence, hash, checksum) = encode_head(&head);
         self.database.execute(
@@ -72,6 +109,36 @@ impl Store {
         self.add_usage(log.author_key, ROW_OVERHEAD_BYTES, 1);
         self.record_head_change(&log, None, origin)?;
         Ok(log)
+    }
+
+    fn allocate_keys(
+        &mut self,
+        topic: &Topic,
+        author: UserId,
+    ) -> Result<LastInsertion, StoreError> {
+        let topic_key = self.intern_topic(topic)?;
+        let last_key = match self.last_insertion {
+            Some(last) if last.key.0 >> 32 == topic_key => last.key.0,
+            _ => self.read_last_log_key(topic_key)?,
+        };
+        let author_key = match self.last_insertion {
+            Some(last) if last.author == author => last.author_key,
+            _ => self.intern_author(&author)?,
+        };
+        Ok(*self.last_insertion.insert(LastInsertion {
+            key: LogKey(last_key + 1),
+            author,
+            author_key,
+        }))
+    }
+
+    /// Returns the greatest row key of the topic, or the key before its first if it has no rows.
+    fn read_last_log_key(&self, topic_key: i64) -> Result<i64, StoreError> {
+        let sql = "SELECT max(key) FROM logs WHERE key > ?1 << 32 AND key < (?1 + 1) << 32";
+        Ok(self
+            .database
+            .query_value(sql, [topic_key])?
+            .unwrap_or(topic_key << 32))
     }
 
     /// Moves the head of `log`.
@@ -216,6 +283,32 @@ impl Store {
         Ok(self.find_logs_by_prefix(topic, &log_id.0)?.pop())
     }
 
+    /// Calls `visit`, in any order, with each of `sorted_ids` that `topic` has: its index and row.
+    pub(crate) fn visit_logs_by_id(
+        &self,
+        topic: &Topic,
+        sorted_ids: &[LogId],
+        mut visit: impl FnMut(usize, LogRow) -> Result<(), StoreError>,
+    ) -> Result<(), StoreError> {
+        if sorted_ids.len() >= SCAN_LOG_ID_COUNT_MIN
+            && let Some(topic_key) = self.find_topic_key(topic)?
+            && let row_count_max = self.read_last_log_key(topic_key)? as u32
+            && row_count_max as usize <= sorted_ids.len() * SCANNED_ROWS_PER_LOOKUP
+        {
+            return self.visit_topic_logs(topic, ALL_TOPIC_LOGS, [topic_key], |log| {
+                sorted_ids
+                    .binary_search(&log.head.log_id)
+                    .map_or(Ok(()), |index| visit(index, log))
+            });
+        }
+        for (index, log_id) in sorted_ids.iter().enumerate() {
+            if let Some(log) = self.get_log(topic, log_id)? {
+                visit(index, log)?;
+            }
+        }
+        Ok(())
+    }
+
     /// Returns the row with the local `key`.
     pub fn get_log_by_key(&self, key: LogKey) -> Result<Option<LogRow>, StoreError> {
         Ok(self.select_logs("logs.key = ?", [key.0])?.pop())
@@ -228,8 +321,9 @@ impl Store {
         prefix: &[u8],
     ) -> Result<Vec<LogRow>, StoreError> {
         let (first, last) = compute_prefix_range(prefix);
-        let mut logs = self.select_logs(
-            "logs.key >> 32 = ? AND substr(log_id, 1, 6) BETWEEN ? AND ?",
+        let mut logs = self.select_topic_logs(
+            topic,
+            build_topic_query!("logs.key >> 32 = ? AND substr(log_id, 1, 6) BETWEEN ? AND ?"),
             (self.find_topic_key(topic)?, first, last),
         )?;
         logs.retain(|log| log.head.log_id.0.starts_with(prefix));
@@ -238,10 +332,7 @@ impl Store {
 
     /// Lists every row of `topic`, in insertion order.
     pub fn list_topic_logs(&self, topic: &Topic) -> Result<Vec<LogRow>, StoreError> {
-        self.select_logs(
-            "logs.key > ?1 << 32 AND logs.key < (?1 + 1) << 32 ORDER BY logs.key",
-            [self.find_topic_key(topic)?],
-        )
+        self.select_topic_logs(topic, ALL_TOPIC_LOGS, [self.find_topic_key(topic)?])
     }
 
     /// Lists the rows of `kind` in `topic`, in insertion order.
@@ -250,8 +341,11 @@ impl Store {
         topic: &Topic,
         kind: LogKind,
     ) -> Result<Vec<LogRow>, StoreError> {
-        self.select_logs(
-            "logs.key > ?1 << 32 AND logs.key < (?1 + 1) << 32 AND kind = ?2 ORDER BY logs.key",
+        self.select_topic_logs(
+            topic,
+            build_topic_query!(
+                "logs.key > ?1 << 32 AND logs.key < (?1 + 1) << 32 AND kind = ?2 ORDER BY logs.key"
+            ),
             (self.find_topic_key(topic)?, kind as u8),
         )
     }
@@ -262,8 +356,8 @@ impl Store {
         topic: &Topic,
         author: &UserId,
     ) -> Result<Vec<LogRow>, StoreError> {
-        self.select_logs(
-            "logs.key > ?1 << 32 AND logs.key < (?1 + 1) << 32 AND author = ?2 ORDER BY logs.key",
+        self.select_topic_logs(topic,
+            build_topic_query!("logs.key > ?1 << 32 AND logs.key < (?1 + 1) << 32 AND author = ?2 ORDER BY logs.key"),
             [self.find_topic_key(topic)?, self.find_author_key(author)?],
         )
     }
@@ -271,6 +365,36 @@ impl Store {
     /// Returns the number of metafeeds and leaf logs.
     pub fn count_logs(&self) -> u64 {
         self.counters.log_count
+    }
+
+    fn select_topic_logs(
+        &self,
+        topic: &Topic,
+        query: TopicQuery,
+        parameters: impl Params,
+    ) -> Result<Vec<LogRow>, StoreError> {
+        let mut logs = Vec::new();
+        self.visit_topic_logs(topic, query, parameters, |log| {
+            logs.push(log);
+            Ok(())
+        })?;
+        Ok(logs)
+    }
+
+    fn visit_topic_logs(
+        &self,
+        topic: &Topic,
+        query: TopicQuery,
+        parameters: impl Params,
+        mut visit: impl FnMut(LogRow) -> Result<(), StoreError>,
+    ) -> Result<(), StoreError> {
+        let sql = match get_sole_author(topic) {
+            Some(_) => query.sole_author_sql,
+            None => query.group_sql,
+        };
+        self.database.visit_rows(sql, parameters, |row| {
+            visit(decode_log_of_topic(row, *topic)?).map(ControlFlow::Continue)
+        })
     }
 
     pub(crate) fn select_logs(

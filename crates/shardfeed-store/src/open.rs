@@ -226,6 +226,8 @@ impl Store {
             changes: Vec::new(),
             reviewed_change_count: 0,
             topics: Default::default(),
+            last_insertion: None,
+            topic_without_pending_tombstones: None,
             pending_usage: Default::default(),
             peer_states: Default::default(),
             root_states: Default::default(),

@@ -2,7 +2,8 @@
 
 use shardfeed_core::UserId;
 
-use crate::{Store, StoreError};
+use crate::authors::AuthorRow;
+use crate::{AuthorUsage, Store, StoreError};
 
 /// The number of authors from which a new one must be admitted. Each author's topics take memory
 /// in the topic cache and in sessions between relays.
@@ -40,6 +41,16 @@ impl StoragePolicy {
     /// that free identities cannot use the last quarter of the cap.
     fn get_reserve_start(&self) -> u64 {
         self.store_bytes_max / 4 * 3
+    }
+
+    fn check_usage(&self, usage: AuthorUsage, adds_log: bool) -> Option<Refusal> {
+        if usage.stored_bytes >= self.author_bytes_max {
+            Some(Refusal::AuthorBytes(self.author_bytes_max))
+        } else if adds_log && usage.log_count >= self.author_log_count_max {
+            Some(Refusal::AuthorLogCount(self.author_log_count_max))
+        } else {
+            None
+        }
     }
 }
 
@@ -116,7 +127,13 @@ impl Store {
             return Ok(None);
         }
         let policy = &self.policy;
-        let (is_blocked, is_admitted) = self.read_list_flags(author)?;
+        let row = self.read_author(author)?;
+        let is_new = row.is_none();
+        let AuthorRow {
+            usage,
+            is_blocked,
+            is_admitted,
+        } = row.unwrap_or_default();
         let used_bytes = self.get_used_bytes()?;
         Ok(if is_blocked {
             Some(Refusal::Blocked)
@@ -126,10 +143,10 @@ impl Store {
             Some(Refusal::StoreBytes(policy.store_bytes_max))
         } else if used_bytes >= policy.get_reserve_start() && !is_admitted {
             Some(Refusal::Reserved(policy.store_bytes_max))
-        } else if self.is_beyond_author_limit(author)? {
+        } else if is_new && self.has_reached_author_limit()? {
             Some(Refusal::AuthorCount)
         } else {
-            self.check_quota(author, adds_log)?
+            policy.check_usage(usage, adds_log)
         })
     }
 
@@ -140,21 +157,17 @@ impl Store {
         author: &UserId,
         adds_log: bool,
     ) -> Result<Option<Refusal>, StoreError> {
-        let (policy, usage) = (&self.policy, self.get_author_usage(author)?);
-        Ok(if self.owner == Some(*author) {
-            None
-        } else if usage.stored_bytes >= policy.author_bytes_max {
-            Some(Refusal::AuthorBytes(policy.author_bytes_max))
-        } else if adds_log && usage.log_count >= policy.author_log_count_max {
-            Some(Refusal::AuthorLogCount(policy.author_log_count_max))
-        } else {
-            None
-        })
+        if self.owner == Some(*author) {
+            return Ok(None);
+        }
+        Ok(self
+            .policy
+            .check_usage(self.get_author_usage(author)?, adds_log))
     }
 
     /// Whether `user_id` is on the block list.
     pub fn is_blocked(&self, user_id: &UserId) -> Result<bool, StoreError> {
-        Ok(self.read_list_flags(user_id)?.0)
+        Ok(self.read_author(user_id)?.is_some_and(|row| row.is_blocked))
     }
 
     /// Adds `user_id` to `list` or removes it.
@@ -181,20 +194,10 @@ impl Store {
             .query_rows(&sql, [], |row| Ok(UserId(row.get(0)?)))
     }
 
-    /// Author keys are consecutive, and an admitted user already has one.
-    fn is_beyond_author_limit(&self, author: &UserId) -> Result<bool, StoreError> {
-        let author_count = self
-            .database
-            .query_value("SELECT max(key) FROM authors", [])?;
-        Ok(author_count >= Some(MAX_AUTHOR_COUNT) && self.find_author_key(author)?.is_none())
-    }
-
-    fn read_list_flags(&self, user_id: &UserId) -> Result<(bool, bool), StoreError> {
-        let sql = "SELECT is_blocked, is_admitted FROM authors WHERE user_id = ?";
-        Ok(self
-            .database
-            .query_row(sql, [user_id.0], |row| Ok(row.try_into()?))?
-            .unwrap_or_default())
+    /// Author keys are consecutive.
+    fn has_reached_author_limit(&self) -> Result<bool, StoreError> {
+        let sql = "SELECT max(key) FROM authors";
+        Ok(self.database.query_value(sql, [])? >= Some(MAX_AUTHOR_COUNT))
     }
 }
 

@@ -175,6 +175,19 @@ impl Store {
         self.scan_prefix(sql, self.find_owner_key(owner)?, prefix)
     }
 
+    /// Whether `owner` has a record whose name starts with `prefix`.
+    pub(crate) fn has_record_with_prefix(
+        &self,
+        owner: RecordOwner,
+        prefix: &[u8],
+    ) -> Result<bool, StoreError> {
+        let sql = "SELECT name FROM records WHERE owner = ? AND name >= ? ORDER BY name";
+        let name: Option<Vec<u8>> = self
+            .database
+            .query_value(sql, (self.find_owner_key(owner)?, prefix))?;
+        Ok(name.is_some_and(|name| name.starts_with(prefix)))
+    }
+
     fn find_owner_key(&self, owner: RecordOwner) -> Result<Option<i64>, StoreError> {
         match owner {
             RecordOwner::Author(author) => self.find_author_key(&author),

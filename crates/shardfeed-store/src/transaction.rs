@@ -178,6 +178,8 @@ impl Store {
     /// Drops everything in memory that was derived from the database.
     pub(crate) fn reload_state(&mut self) -> Result<(), StoreError> {
         self.topics = Default::default();
+        self.last_insertion = None;
+        self.topic_without_pending_tombstones = None;
         self.pending_usage.clear();
         let metadata = self.database.query_row(
             "SELECT incarnation, position, entry_count, log_count, timeline_position, search_position

@@ -61,11 +61,12 @@ impl Store {
         let filter = ScopeFilter::new(subscription);
         let mut planned = Vec::with_capacity(requests.len());
         let (mut unknown_logs, mut announcing_authors) = (BTreeSet::new(), BTreeSet::new());
-        for mut request in requests {
-            let log = self.get_log(&subscription.topic, &request.log_id)?;
-            let Some(log) = log.filter(|log| filter.covers_scope(&log.scope)) else {
-                continue;
-            };
+        let log_ids: Vec<_> = requests.iter().map(|request| request.log_id).collect();
+        self.visit_logs_by_id(&subscription.topic, &log_ids, |index, log| {
+            if !filter.covers_scope(&log.scope) {
+                return Ok(());
+            }
+            let mut request = requests[index];
             let stage = self.find_stage(&log)?;
             if stage == Stage::Branch {
                 // The id names the tip, so a receiver that lacks the tip lacks this head entirely.
@@ -76,7 +77,8 @@ impl Store {
                 announcing_authors.insert(log.author);
             }
             planned.push(((stage, Reverse(log.activity_ms), log.key), request));
-        }
+            Ok(())
+        })?;
         planned.sort_unstable_by_key(|(order, _)| *order);
         let mut known_certificates = BTreeSet::new();
         for author in announcing_authors.iter().filter(|_| !explicit) {

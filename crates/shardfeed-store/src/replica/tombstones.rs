@@ -132,6 +132,12 @@ impl Store {
             self.insert_deletion_proof(log, &proof)?;
         }
         let owner = RecordOwner::Topic(log.topic);
+        if self.topic_without_pending_tombstones == Some(log.topic)
+            || !self.has_record_with_prefix(owner, &[PENDING_PREFIX])?
+        {
+            self.topic_without_pending_tombstones = Some(log.topic);
+            return Ok(());
+        }
         for (name, bytes) in self.list_records(
             owner,
             &build_name_prefix(PENDING_PREFIX, log, &log.head.log_id),
@@ -199,7 +205,10 @@ impl Store {
             Some(target) if target.head.sequence >= tombstone.sequence => {
                 self.erase_content(&target, tombstone.sequence)
             }
-            _ => self.put_record(RecordOwner::Topic(log.topic), &name, &tombstone.to_bytes()),
+            _ => {
+                self.topic_without_pending_tombstones = None;
+                self.put_record(RecordOwner::Topic(log.topic), &name, &tombstone.to_bytes())
+            }
         }
     }
 
