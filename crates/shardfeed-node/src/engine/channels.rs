@@ -1,9 +1,10 @@
 //! Maps the application's subscriptions and services to the replicator and to router channels.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
 use shardfeed_core::replica::{LogRequest, Origin, Replica, ReplicaError, TopicChange};
-use shardfeed_core::{Hash, Secret, Subscription, Topic};
+use shardfeed_core::{Hash, Instant, Secret, Subscription, Topic};
 use shardfeed_sync::router::{ChannelId, ChannelSpec, CloseReason, MAX_MULTICAST_BYTES};
 use shardfeed_sync::{CircuitId, LinkId};
 
@@ -13,6 +14,10 @@ use crate::app::{Action, Service};
 
 /// A change of more logs than this is left to repairs.
 const MAX_MULTICAST_LOG_COUNT: usize = 64;
+/// After a commit that changed this many heads in an unfinished transfer, the router gets the
+/// fingerprint when the transfer ends, but no later than [`MAX_FINGERPRINT_DELAY`].
+const MIN_DEFERRED_HEAD_COUNT: usize = 128;
+const MAX_FINGERPRINT_DELAY: Duration = Duration::from_secs(1);
 /// Once the fingerprints of served channels have read this many rows, the others wait for the next
 /// step. A neighbour chooses the selections, and each one scans its topic.
 const MAX_FINGERPRINT_ROWS: usize = 250_000;
@@ -44,10 +49,29 @@ pub(super) struct Channels {
     pub(super) awaiting_writable: BTreeSet<CircuitId>,
     /// Served channels whose fingerprint the router has not been given yet.
     pub(super) unread_fingerprints: BTreeSet<ChannelId>,
+    /// Channels whose topic is in a large transfer. Every commit of it would rehash all heads.
+    deferred_fingerprints: BTreeMap<ChannelId, DeferredFingerprint>,
     pub(super) tunnels: Tunnels,
 }
 
+struct DeferredFingerprint {
+    topic: Topic,
+    source: LinkId,
+    deadline: Instant,
+}
+
 impl Channels {
+    /// Returns when [`Engine::read_pending_fingerprints`] next has work.
+    pub(super) fn poll_timeout(&self, now: Instant) -> Option<Instant> {
+        let deadlines = self
+            .deferred_fingerprints
+            .values()
+            .map(|deferred| deferred.deadline);
+        deadlines
+            .chain(self.unread_fingerprints.first().map(|_| now))
+            .min()
+    }
+
     pub(super) fn is_circuit_open(&self, circuit: CircuitId) -> bool {
         self.circuits.contains_key(&circuit) || self.tunnels.contains_circuit(circuit)
     }
@@ -164,7 +188,7 @@ impl Engine {
                 let Some(Content::Topic(subscription)) = self.channels.get_content(*channel) else {
                     continue;
                 };
-                changed_channels.insert(*channel, subscription);
+                changed_channels.insert(*channel, change);
                 // Only its author multicasts a private entry. Each subscriber passes on a public one.
                 let (is_multicast, source) = match change.origin {
                     Origin::Local | Origin::Bundle => (true, None),
@@ -184,9 +208,23 @@ impl Engine {
                 }
             }
         }
-        for (channel, subscription) in changed_channels {
-            self.router
-                .set_fingerprint(now, channel, store.get_fingerprint(subscription)?);
+        for (channel, change) in changed_channels {
+            if let Origin::Link(link) = change.origin
+                && change.heads.len() >= MIN_DEFERRED_HEAD_COUNT
+                && self.replicator.is_pulling(LinkId(link), &change.topic)
+            {
+                let deferred = DeferredFingerprint {
+                    topic: change.topic,
+                    source: LinkId(link),
+                    deadline: now + MAX_FINGERPRINT_DELAY,
+                };
+                self.channels
+                    .deferred_fingerprints
+                    .entry(channel)
+                    .or_insert(deferred);
+            } else {
+                self.read_fingerprint(channel);
+            }
         }
         Ok(())
     }
@@ -256,7 +294,18 @@ impl Engine {
         channel
     }
 
-    pub(super) fn read_served_fingerprints(&mut self) {
+    pub(super) fn read_pending_fingerprints(&mut self) {
+        let due_channels: Vec<_> = self
+            .channels
+            .deferred_fingerprints
+            .extract_if(.., |_, deferred| {
+                deferred.deadline <= self.app.now
+                    || !self.replicator.is_pulling(deferred.source, &deferred.topic)
+            })
+            .collect();
+        for (channel, _) in due_channels {
+            self.read_fingerprint(channel);
+        }
         let initial_row_count = self.app.store.get_read_row_count();
         while self
             .app

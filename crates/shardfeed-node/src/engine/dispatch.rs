@@ -29,7 +29,7 @@ impl Engine {
             } else if let Some((link, state)) = self.router.poll_peer_state() {
                 self.save_router_state(link, &state);
             } else {
-                self.read_served_fingerprints();
+                self.read_pending_fingerprints();
                 return has_progressed;
             }
             has_progressed = true;

@@ -190,10 +190,7 @@ impl Engine {
     pub fn poll_timeout(&self) -> Option<Instant> {
         [
             self.reload_at,
-            self.channels
-                .unread_fingerprints
-                .first()
-                .map(|_| self.app.now),
+            self.channels.poll_timeout(self.app.now),
             self.app.poll_timeout(),
             self.links.poll_timeout(),
             self.replicator.poll_timeout(),

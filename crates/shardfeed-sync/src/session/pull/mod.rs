@@ -94,6 +94,10 @@ impl Pulls {
         self.pending.contains_key(topic)
     }
 
+    pub(super) fn is_active(&self, topic: &Topic) -> bool {
+        matches!(self.get_phase(topic), Some(Phase::Active(_)))
+    }
+
     pub(super) fn list_topics(&self) -> Vec<Topic> {
         self.pending.keys().copied().collect()
     }

@@ -207,6 +207,13 @@ impl Replicator {
         }
     }
 
+    /// Whether a transfer of `topic` from the peer of `link` is in progress.
+    pub fn is_pulling(&self, link: LinkId, topic: &Topic) -> bool {
+        self.sessions
+            .get(&SessionId::Link(link))
+            .is_some_and(|session| session.pulls.is_active(topic))
+    }
+
     /// Returns when [`handle_timeout`](Self::handle_timeout) is next due.
     pub fn poll_timeout(&self) -> Option<Instant> {
         let timer = self.node.timers.first().map(|(deadline, ..)| *deadline);
