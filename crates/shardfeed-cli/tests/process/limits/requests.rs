@@ -18,7 +18,7 @@ use super::raw_peer::RawPeer;
 use super::*;
 
 /// A pull of slot 0 from a cursor, which a new session does not have.
-const CURSOR_PULL: [u8; 3] = [0x17, 0, 1];
+const CURSOR_PULL: [u8; 3] = [0x17, 0, 2];
 
 fn create_user_id(index: u64) -> UserId {
     let mut user_id = UserId([1; 32]);
@@ -205,7 +205,7 @@ fn peers_that_stop_reading_hold_no_backlog_and_block_nobody() {
     let entry = json!({"purpose": "archive", "content": {"text": " ".repeat(100_000)}});
     relay.post("/v1/entries/batch", json!({"entries": vec![entry; 50]}));
     let topic = Topic::User(relay.get_user_id().parse().unwrap());
-    let mut request = [&[0x11, 1][..], &encode_value(&topic), &[0x18, 0]].concat();
+    let mut request = [&[0x11, 1][..], &encode_value(&topic), &[0x18, 0, 0]].concat();
     Requester::new(&[], &Hash::default(), Precision::Short, 0)
         .create_summary()
         .unwrap()

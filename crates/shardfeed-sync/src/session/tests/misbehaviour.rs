@@ -230,7 +230,7 @@ proptest! {
     #![proptest_config(ProptestConfig { rng_seed: proptest::test_runner::RngSeed::Fixed(1), cases: 1_000, ..ProptestConfig::default() })]
 
     #[test]
-    fn a_session_survives_a_message_exactly_if_it_accepts_it(header in 0_u8..0x40, body in prop::collection::vec(0_u8..8, 0..16), receiver in 0_usize..2) {
+    fn a_session_survives_a_message_exactly_if_it_accepts_it(header in 0_u8..0x60, body in prop::collection::vec(0_u8..8, 0..16), receiver in 0_usize..2) {
         let (mut network, link) = connect_device_to_relay(&create_user_topics(2));
         let is_accepted = network.deliver_message(receiver, link, &[&[header], &body[..]].concat()).is_ok();
         // A removed session ignores messages; a live one rejects this truncated frame.
