@@ -18,6 +18,8 @@ impl Simulation {
     pub(super) fn set_up(&mut self) -> Result<()> {
         for _ in 0..self.rng.random_range(0..=3) {
             let relay = self.network.add_relay();
+            let store_delay = Duration::from_millis(40 * self.rng.random_range(0..=3));
+            self.network.set_store_delay(relay, store_delay);
             self.register_node(relay, None);
         }
         let primaries = (0..self.rng.random_range(2..=6))

@@ -5,10 +5,11 @@ use std::fmt::Display;
 
 use shardfeed_core::replica::{PeerStateKind, Replica};
 use shardfeed_core::{Instant, PeerKey};
-use shardfeed_sync::link::{Link, LinkConfig, LinkEvent, Protocol};
+use shardfeed_sync::link::{Link, LinkConfig};
 use shardfeed_sync::session::SessionId;
 use shardfeed_sync::{LinkId, PeerInfo, Role};
 
+use super::forwarder::LinkNotice;
 use super::memory::NEW_LINK_INPUT_BYTES;
 use super::{Engine, Output, log_failure};
 use crate::Event;
@@ -171,46 +172,32 @@ impl Engine {
         }
     }
 
-    /// Whether the link joins this relay to a pinned relay. Its input should be handled first.
-    pub fn is_backhaul(&self, link: LinkId) -> bool {
-        self.links.is_backhaul(link)
-    }
-
-    /// Consumes bytes read from the link's stream.
-    pub fn handle_bytes(&mut self, link: LinkId, bytes: &[u8]) {
-        self.handle_delayed_bytes(link, bytes, self.app.now);
-    }
-
-    /// Consumes bytes that were read at `received_at`, so that their wait does not count as network delay.
-    pub(crate) fn handle_delayed_bytes(
-        &mut self,
-        link: LinkId,
-        bytes: &[u8],
-        received_at: Instant,
-    ) {
-        let (Some(connection), Some(state)) = (
-            self.connections.by_link.get_mut(&link),
-            self.links.get_link_mut(link),
-        ) else {
-            return;
-        };
-        connection.bytes_received += bytes.len() as u64;
-        self.traffic.bytes_received += bytes.len() as u64;
-        if let Err(error) = state.handle_bytes(received_at, bytes) {
-            return self.reject_link(link, &error);
-        }
-        while let Some(event) = self.links.get_link_mut(link).and_then(Link::poll_event) {
-            match event {
-                LinkEvent::Established(peer) => {
+    /// Handles what a [`Forwarder`](super::Forwarder) could not, and checks the memory limits if due.
+    pub(crate) fn handle_link_notices(&mut self) {
+        while let Some((link, notice)) = self.deferred.notices.pop_front() {
+            match notice {
+                LinkNotice::Failed(reason) => self.close_link(link, &reason),
+                LinkNotice::Rejected(reason) => self.reject_link(link, &reason),
+                _ if self.links.get_link(link).is_none() => {}
+                LinkNotice::Established(peer) => {
                     self.handle_established(link, peer);
                     self.enforce_memory_limits(NEW_LINK_INPUT_BYTES);
                 }
-                LinkEvent::Message(protocol, message) => {
-                    self.handle_link_message(link, protocol, &message)
+                LinkNotice::RouterMessage(message) => {
+                    self.split().0.handle_router_message(link, &message)
+                }
+                LinkNotice::FileMessage(message) => {
+                    if let Err(error) =
+                        self.files
+                            .router
+                            .handle_message(self.app.now, link, &message)
+                    {
+                        self.reject_link(link, &error);
+                    }
                 }
             }
         }
-        self.enforce_memory_limits(bytes.len());
+        self.enforce_memory_limits(0);
     }
 
     /// Reports that the link's stream ended or its dial failed.
@@ -275,30 +262,8 @@ impl Engine {
         self.outputs.push_back(Output::Event(Event::Peers));
     }
 
-    fn handle_link_message(&mut self, link: LinkId, protocol: Protocol, message: &[u8]) {
-        tracing::trace!(target: "shardfeed_wire", link = link.0, ?protocol, bytes = %data_encoding::HEXLOWER.encode_display(message), "message received");
-        let now = self.app.now;
-        match protocol {
-            Protocol::Session => {
-                self.traffic.session_bytes_received += message.len() as u64;
-                self.handle_session_message(SessionId::Link(link), message);
-            }
-            Protocol::Router => {
-                self.traffic.router_bytes_received += message.len() as u64;
-                if let Err(error) = self.router.handle_message(now, link, message) {
-                    self.reject_link(link, &error);
-                }
-            }
-            Protocol::File => {
-                if let Err(error) = self.files.router.handle_message(now, link, message) {
-                    self.reject_link(link, &error);
-                }
-            }
-        }
-    }
-
     /// Closes the link of a peer that broke the protocol or a limit.
-    pub(crate) fn reject_link(&mut self, link: LinkId, reason: &dyn Display) {
+    pub(super) fn reject_link(&mut self, link: LinkId, reason: &dyn Display) {
         if let Some(connection) = self.connections.by_link.get(&link) {
             tracing::warn!(address = connection.address, %reason, "disconnecting peer");
             self.traffic.rejected_link_count += 1;

@@ -203,7 +203,7 @@ impl Engine {
         }
     }
 
-    fn handle_session_failure(&mut self, session: SessionId, error: &SessionError) {
+    pub(super) fn handle_session_failure(&mut self, session: SessionId, error: &SessionError) {
         match self.channels.tunnels.get_transport(session) {
             SessionId::Link(link) if error.is_storage_failure() => self.close_link(link, error),
             SessionId::Link(link) => self.reject_link(link, error),

@@ -39,11 +39,12 @@ impl Engine {
             }
         };
         let link_count = self.connections.by_link.len();
-        self.input_bytes_until_check = MIN_CHECK_INTERVAL_BYTES
+        self.check_interval_bytes = MIN_CHECK_INTERVAL_BYTES
             + (unused_bytes / MEMORY_BYTES_PER_INPUT_BYTE).clamp(
                 link_count * MIN_CHECK_INTERVAL_BYTES_PER_LINK,
                 link_count * MAX_CHECK_INTERVAL_BYTES_PER_LINK,
             );
+        self.input_bytes_until_check = self.check_interval_bytes;
     }
 
     /// Returns the unused bytes of the budget, or a link to close and the reason.

@@ -8,10 +8,12 @@ mod channels;
 mod connections;
 mod dispatch;
 mod files;
+mod forwarder;
 mod identity;
 mod memory;
 mod peers;
 mod status;
+mod storer;
 mod transmit;
 mod tunnels;
 
@@ -33,10 +35,13 @@ use self::connections::Connections;
 pub use self::connections::{MAX_DEVICE_LINKS, MAX_PENDING_HANDSHAKES, MAX_RELAY_LINKS};
 use self::files::Files;
 pub(crate) use self::files::RouteCommand;
+use self::forwarder::DeferredWork;
+pub(crate) use self::forwarder::Forwarder;
 pub use self::memory::{DEVICE_MEMORY_BUDGET_BYTES, MAX_LINK_MEMORY_BYTES};
 use self::peers::Peer;
 pub use self::peers::{MAX_PEERS, PeerAddress, PeerSource};
 pub use self::status::{PeerStatus, TrafficCounters};
+pub(crate) use self::storer::{SessionMessages, Storer};
 pub use self::transmit::MessageFilter;
 use crate::app::AppConfig;
 use crate::{App, Event, Result};
@@ -100,6 +105,9 @@ pub struct Engine {
     traffic: TrafficCounters,
     /// The input after which the memory limits are checked again.
     input_bytes_until_check: usize,
+    /// The value of `input_bytes_until_check` after the last check.
+    check_interval_bytes: usize,
+    deferred: DeferredWork,
     max_forward_bytes_per_hour: Option<u64>,
     message_filter: Option<MessageFilter>,
     /// Set while the state in memory is older or newer than the store.
@@ -124,6 +132,8 @@ impl Engine {
             outputs: VecDeque::new(),
             traffic: TrafficCounters::default(),
             input_bytes_until_check: 0,
+            check_interval_bytes: 0,
+            deferred: DeferredWork::default(),
             max_forward_bytes_per_hour: None,
             message_filter: None,
             reload_at: None,
@@ -228,20 +238,26 @@ impl Engine {
         if is_due(self.replicator.poll_timeout()) {
             self.replicator.handle_timeout(now, &mut self.app.store);
         }
-        if is_due(self.router.poll_timeout()) {
-            self.router.handle_timeout(now);
-        }
+        self.split().0.handle_timeout(now);
         self.files.router.handle_timeout(now);
         self.dial_due_peers();
     }
 
     fn commit_and_transmit(&mut self) -> Result<(), StoreError> {
-        log_failure("prepare a commit", self.app.prepare_commit());
-        let changes = self
-            .app
-            .store
-            .commit()
-            .inspect_err(|error| self.reset_after_rollback(error))?;
+        let result = self.split().1.commit_writes();
+        self.handle_commit_result(result)?;
+        // An action may have caused a write; then transmission waits for the next commit.
+        if !self.app.store.has_uncommitted_writes() {
+            self.transmit_messages();
+        }
+        Ok(())
+    }
+
+    fn handle_commit_result(
+        &mut self,
+        result: Result<Vec<TopicChange>, StoreError>,
+    ) -> Result<(), StoreError> {
+        let changes = result.inspect_err(|error| self.reset_after_rollback(error))?;
         // Actions come first: a new epoch's key must replace the old one before its entries leave.
         self.apply_actions();
         if !changes.is_empty() {
@@ -249,10 +265,6 @@ impl Engine {
                 .handle_commit(self.app.now, &mut self.app.store, &changes);
             log_failure("update channels", self.update_channels(&changes));
             self.outputs.push_back(Output::Committed(changes));
-        }
-        // An action may have caused a write; then transmission waits for the next commit.
-        if !self.app.store.has_uncommitted_writes() {
-            self.transmit_messages();
         }
         Ok(())
     }

@@ -5,7 +5,8 @@ use shardfeed_sync::link::{EgressEvent, Link, Protocol};
 use shardfeed_sync::session::SessionId;
 use shardfeed_sync::{CircuitId, LinkId, Priority};
 
-use super::{Engine, Output};
+use super::forwarder::LinkNotice;
+use super::{Engine, Forwarder, Output, Storer};
 
 /// How many bytes each protocol may queue in one turn.
 const TURN_BYTES: usize = 12 * 1024;
@@ -13,7 +14,9 @@ const TURN_BYTES: usize = 12 * 1024;
 const MAX_URGENT_QUEUE_BYTES: usize = 64 * 1024;
 /// An interactive router message of this size holds a full record of an urgent circuit.
 const MIN_TRANSFER_MESSAGE_BYTES: usize = 8 * 1024;
-const PROTOCOLS: [Protocol; 2] = [Protocol::Router, Protocol::Session];
+/// How many turns are kept for sessions while the store is busy. Without them, forwarded data would
+/// take the whole uplink; without a limit, every link would queue a turn's bytes at once.
+const MAX_DEFERRED_TURNS: usize = 64;
 
 /// Replaces an outgoing link message with any number of messages.
 pub type MessageFilter = Box<dyn FnMut(Protocol, Vec<u8>) -> Vec<Vec<u8>> + Send>;
@@ -26,6 +29,10 @@ impl Engine {
 
     pub(super) fn transmit_messages(&mut self) {
         self.flush_file_outputs();
+        let (mut forwarder, mut storer) = self.split();
+        while let Some(link) = forwarder.deferred.session_turns.pop_first() {
+            forwarder.queue_bulk_messages(link, Source::Session(&mut storer));
+        }
         loop {
             if let Some(session) = self
                 .replicator
@@ -33,82 +40,135 @@ impl Engine {
                 .or_else(|| self.ready_sessions.pop_first())
             {
                 self.ready_sessions.remove(&session);
-                match self.channels.tunnels.get_transport(session) {
-                    SessionId::Link(link) => {
-                        self.queue_urgent_messages(link, Protocol::Session);
-                        self.refresh_sync_state(link);
-                    }
-                    SessionId::Circuit(circuit) => self.queue_circuit_messages(circuit),
-                }
-            } else if let Some(link) = self.router.poll_ready() {
-                self.queue_urgent_messages(link, Protocol::Router);
+                self.queue_session_messages(session);
+                continue;
+            }
+            let (mut forwarder, mut storer) = self.split();
+            if let Some((link, bytes)) = forwarder.poll_transmit(Some(&mut storer)) {
+                self.outputs.push_back(Output::Transmit(link, bytes));
+            } else if !self.deferred.notices.is_empty() {
+                self.handle_link_notices();
+            } else if let Some(session) = self.replicator.poll_ready() {
+                self.queue_session_messages(session);
             } else {
-                match self.links.poll_event(self.app.now) {
-                    Some(EgressEvent::Transmit(link, bytes)) => self.emit_bytes(link, bytes),
-                    Some(EgressEvent::Turn(link)) => self.queue_bulk_messages(link),
-                    Some(EgressEvent::Failed(link, error)) => self.close_link(link, &error),
-                    Some(EgressEvent::Stalled(link, is_stalled)) => {
-                        self.router.set_link_stalled(self.app.now, link, is_stalled)
+                return;
+            }
+        }
+    }
+
+    fn queue_session_messages(&mut self, session: SessionId) {
+        match self.channels.tunnels.get_transport(session) {
+            SessionId::Link(link) => {
+                let (mut forwarder, mut storer) = self.split();
+                forwarder.queue_urgent_messages(link, Source::Session(&mut storer));
+                self.refresh_sync_state(link);
+            }
+            SessionId::Circuit(circuit) => self.queue_circuit_messages(circuit),
+        }
+    }
+
+    fn queue_circuit_messages(&mut self, circuit: CircuitId) {
+        let now = self.app.now;
+        while let Some((_, message)) = self.replicator.poll_transmit(
+            now,
+            &mut self.app.store,
+            self.channels.tunnels.get_session(circuit),
+            self.router.is_circuit_writable(circuit),
+        ) {
+            self.router.send_circuit(now, circuit, &message);
+        }
+    }
+}
+
+/// Where a link's messages come from.
+enum Source<'a, 'b> {
+    Router,
+    Session(&'a mut Storer<'b>),
+}
+
+impl Forwarder<'_> {
+    /// Returns the next bytes to write to a link's stream. Without `storer`, sessions send nothing new.
+    pub(crate) fn poll_transmit(
+        &mut self,
+        mut storer: Option<&mut Storer<'_>>,
+    ) -> Option<(LinkId, Vec<u8>)> {
+        loop {
+            while let Some(link) = self.router.poll_ready() {
+                self.queue_urgent_messages(link, Source::Router);
+            }
+            self.links
+                .set_turns_paused(self.deferred.session_turns.len() >= MAX_DEFERRED_TURNS);
+            match self.links.poll_event(self.now)? {
+                EgressEvent::Transmit(link, bytes) => {
+                    self.count_sent_bytes(link, bytes.len() as u64);
+                    return Some((link, bytes));
+                }
+                EgressEvent::Turn(link) => {
+                    self.queue_bulk_messages(link, Source::Router);
+                    match &mut storer {
+                        Some(storer) => self.queue_bulk_messages(link, Source::Session(storer)),
+                        None => drop(self.deferred.session_turns.insert(link)),
                     }
-                    None => return,
+                }
+                EgressEvent::Stalled(link, is_stalled) => {
+                    self.router.set_link_stalled(self.now, link, is_stalled)
+                }
+                EgressEvent::Failed(link, error) => {
+                    self.push_notice(link, LinkNotice::Failed(error.to_string()))
                 }
             }
         }
     }
 
-    fn queue_urgent_messages(&mut self, link: LinkId, protocol: Protocol) {
+    fn queue_urgent_messages(&mut self, link: LinkId, mut source: Source<'_, '_>) {
         let has_room = |link: &Link| {
             link.get_queued_bytes(Priority::Control) + link.get_queued_bytes(Priority::Interactive)
                 < MAX_URGENT_QUEUE_BYTES
         };
         while self.links.get_link(link).is_some_and(has_room)
-            && self.queue_message(link, protocol, false).is_some()
+            && self.queue_message(link, &mut source, false).is_some()
         {}
         // Circuit data is already in memory and holds up a remote sender, so it does not wait for a turn.
         let has_bulk_room =
             |link: &Link| link.get_queued_bytes(Priority::CatchUp) < TURN_BYTES && has_room(link);
-        while protocol == Protocol::Router
+        while matches!(source, Source::Router)
             && self.links.get_link(link).is_some_and(has_bulk_room)
-            && self.queue_message(link, protocol, true).is_some()
+            && self.queue_message(link, &mut source, true).is_some()
         {}
         self.links.request_turn(link);
     }
 
-    fn queue_bulk_messages(&mut self, link: LinkId) {
-        for protocol in PROTOCOLS {
-            let mut queued_bytes = 0;
-            while let Some(length) = self.queue_message(link, protocol, true) {
-                queued_bytes += length;
-                if queued_bytes >= TURN_BYTES {
-                    self.links.request_turn(link);
-                    break;
-                }
+    fn queue_bulk_messages(&mut self, link: LinkId, mut source: Source<'_, '_>) {
+        let mut queued_bytes = 0;
+        while let Some(length) = self.queue_message(link, &mut source, true) {
+            queued_bytes += length;
+            if queued_bytes >= TURN_BYTES {
+                return self.links.request_turn(link);
             }
         }
     }
 
-    /// Queues the protocol's next message for `link` and returns its length.
+    /// Queues the next message of `source` for `link` and returns its length.
     fn queue_message(
         &mut self,
         link: LinkId,
-        protocol: Protocol,
+        source: &mut Source<'_, '_>,
         bulk_allowed: bool,
     ) -> Option<usize> {
-        let (priority, message) = match protocol {
-            Protocol::Session => self.replicator.poll_transmit(
-                self.app.now,
-                &mut self.app.store,
-                SessionId::Link(link),
-                bulk_allowed,
+        let (protocol, (priority, message)) = match source {
+            Source::Router => (
+                Protocol::Router,
+                self.router.poll_transmit(link, bulk_allowed)?,
             ),
-            Protocol::Router => self.router.poll_transmit(link, bulk_allowed),
-            Protocol::File => None,
-        }?;
+            Source::Session(storer) => {
+                (Protocol::Session, storer.poll_transmit(link, bulk_allowed)?)
+            }
+        };
         let length = message.len();
         if (protocol, priority) == (Protocol::Router, Priority::Interactive)
             && length >= MIN_TRANSFER_MESSAGE_BYTES
         {
-            self.links.prioritize_transfer(self.app.now, link);
+            self.links.prioritize_transfer(self.now, link);
         }
         let state = self.links.get_link_mut(link)?;
         let mut send_message = |message| state.send_message(priority, protocol, message);
@@ -124,23 +184,10 @@ impl Engine {
             .ok()
     }
 
-    fn queue_circuit_messages(&mut self, circuit: CircuitId) {
-        let now = self.app.now;
-        while let Some((_, message)) = self.replicator.poll_transmit(
-            now,
-            &mut self.app.store,
-            self.channels.tunnels.get_session(circuit),
-            self.router.is_circuit_writable(circuit),
-        ) {
-            self.router.send_circuit(now, circuit, &message);
-        }
-    }
-
-    fn emit_bytes(&mut self, link: LinkId, bytes: Vec<u8>) {
+    fn count_sent_bytes(&mut self, link: LinkId, byte_count: u64) {
         if let Some(connection) = self.connections.by_link.get_mut(&link) {
-            connection.bytes_sent += bytes.len() as u64;
+            connection.bytes_sent += byte_count;
         }
-        self.traffic.bytes_sent += bytes.len() as u64;
-        self.outputs.push_back(Output::Transmit(link, bytes));
+        self.traffic.bytes_sent += byte_count;
     }
 }

@@ -27,25 +27,36 @@ const READ_OVERHEAD_BYTES: usize = 256;
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
 
 pub(super) enum Input {
+    Stream(LinkId, StreamEvent<Vec<u8>>),
+    Peer(PeerEvent),
+}
+
+/// What a stream delivers, in order.
+pub(super) enum StreamEvent<T> {
+    Read(T, Receipt),
+    Disconnected(io::Error),
+}
+
+/// A read's time and its share of the input limits, which it holds until it is fully handled.
+pub(super) struct Receipt {
+    pub(super) received_at: tokio::time::Instant,
+    own_permit: OwnedSemaphorePermit,
+    _shared_permit: Option<OwnedSemaphorePermit>,
+}
+
+pub(super) enum PeerEvent {
     Accepted(BoxedStream, String),
     Connected(LinkId),
-    Bytes {
-        link: LinkId,
-        bytes: Vec<u8>,
-        received_at: tokio::time::Instant,
-        _permits: (OwnedSemaphorePermit, Option<OwnedSemaphorePermit>),
-    },
-    Disconnected(LinkId, io::Error),
     /// The addresses to dial on the local network.
     Discovered(BTreeSet<String>),
 }
 
-impl Input {
-    /// Returns the memory that the input occupies in a queue.
+impl<T> StreamEvent<T> {
+    /// Returns the memory that the event occupies in a queue.
     pub(super) fn count_bytes(&self) -> usize {
         match self {
-            Self::Bytes { bytes, .. } => bytes.len() + READ_OVERHEAD_BYTES,
-            _ => READ_OVERHEAD_BYTES,
+            Self::Read(_, receipt) => receipt.own_permit.num_permits(),
+            Self::Disconnected(_) => READ_OVERHEAD_BYTES,
         }
     }
 }
@@ -103,7 +114,7 @@ impl Connection {
                 )
             };
             let Err(error) = transfer.await;
-            drop(inputs.send_input(Input::Disconnected(link, error)));
+            drop(inputs.send_input(Input::Stream(link, StreamEvent::Disconnected(error))));
         });
         Self {
             write_queue,
@@ -131,7 +142,7 @@ pub(super) async fn dial_stream(
     inputs: InputSender,
 ) -> io::Result<BoxedStream> {
     let stream = transport.dial(&address).await?;
-    inputs.send_input(Input::Connected(link))?;
+    inputs.send_input(Input::Peer(PeerEvent::Connected(link)))?;
     Ok(stream)
 }
 
@@ -141,7 +152,9 @@ pub(super) async fn accept_streams(
 ) -> io::Result<Infallible> {
     loop {
         match transport.accept().await {
-            Ok((stream, address)) => inputs.send_input(Input::Accepted(stream, address))?,
+            Ok((stream, address)) => {
+                inputs.send_input(Input::Peer(PeerEvent::Accepted(stream, address)))?
+            }
             Err(error) => {
                 tracing::warn!(%error, "cannot accept a connection");
                 tokio::time::sleep(ACCEPT_RETRY_DELAY).await;
@@ -178,12 +191,12 @@ async fn read_stream(
         } else {
             Some(acquire_permit(inputs.capacity.clone()).await?)
         };
-        inputs.send_input(Input::Bytes {
-            link,
-            bytes,
+        let receipt = Receipt {
             received_at,
-            _permits: (own_permit, shared_permit),
-        })?;
+            own_permit,
+            _shared_permit: shared_permit,
+        };
+        inputs.send_input(Input::Stream(link, StreamEvent::Read(bytes, receipt)))?;
     }
 }
 
@@ -216,10 +229,7 @@ mod tests {
         }
         assert!(matches!(
             receiver.try_recv(),
-            Ok(Input::Bytes {
-                link: LinkId(2),
-                ..
-            })
+            Ok(Input::Stream(LinkId(2), StreamEvent::Read(..)))
         ));
         assert!(receiver.is_empty());
     }

@@ -1,36 +1,34 @@
 //! The task that owns the engine. Everything that arrives during one step forms the next step's
 //! batch, so the busier the node, the more writes share an fsync.
 
-use std::collections::{BinaryHeap, HashMap};
 use std::future::ready;
+use std::mem::take;
 use std::sync::Arc;
-use std::time::{Duration, SystemTime};
+use std::sync::mpsc::RecvTimeoutError;
+use std::time::{Duration, Instant};
 
 use rand::SeedableRng;
-use shardfeed_core::{Instant, PeerKey, SeededRng};
+use shardfeed_core::{PeerKey, SeededRng};
 use shardfeed_store::{BlobStore, Store, StoreError};
-use shardfeed_sync::LinkId;
 use tokio::sync::{broadcast, mpsc, oneshot};
 
 use super::blobs::BlobService;
-use super::connection::{Connection, Input, InputSender, accept_streams, dial_stream};
+use super::clock::SystemClock;
+use super::connection::{PeerEvent, accept_streams, dial_stream};
 use super::discovery::Discovery;
-use super::fair_queue::FairQueue;
+use super::session_backlog::SessionBacklog;
+use super::streams::Streams;
 use super::{CommitObserver, NodeConfig, REQUEST_QUEUE_LENGTH, Transport};
-use crate::engine::{Clock, Engine, Output};
+use crate::engine::{Engine, Output};
 use crate::{Error, Event, Result};
 
-/// Input that a step has not reached after this time waits for the next one, so that a flood delays
-/// neither calls nor transmission.
-const MAX_INPUT_DURATION: Duration = Duration::from_millis(200);
-/// A node with this many connections mostly forwards. Its steps are shorter, because every forwarded
-/// message waits for one, and spaced, so that each one serves many links.
+/// Input that the forwarder or the storer has not reached after this time waits for the next step, so
+/// that a flood delays neither calls nor transmission.
+const MAX_INPUT_DURATION: Duration = Duration::from_millis(40);
+/// A node with this many connections spaces its steps, so that each one serves many links.
 const BUSY_CONNECTION_COUNT: usize = 256;
-const BUSY_MAX_INPUT_DURATION: Duration = Duration::from_millis(40);
+/// The time between such steps, and between rounds of forwarding while a relay stores.
 const BUSY_STEP_INTERVAL: Duration = Duration::from_millis(8);
-/// The most bytes that wait for all streams together. The stream with the most is closed first.
-const MAX_UNWRITTEN_BYTES: usize = 64 << 20;
-const UNWRITTEN_CHECK_INTERVAL_BYTES: usize = 1 << 20;
 const RELAY_CACHE_SIZE_BYTES: u64 = 64 << 20;
 const MAX_SLEEP: Duration = Duration::from_secs(3600);
 
@@ -43,33 +41,14 @@ pub(super) enum Request {
     Abort,
 }
 
-struct SystemClock {
-    origin: tokio::time::Instant,
-    wall_clock_offset_ms: i64,
-}
-
-impl SystemClock {
-    fn read_clock(&self) -> Clock {
-        let since_epoch = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
-        Clock {
-            now: Instant::ZERO + self.origin.elapsed(),
-            wall_clock_ms: (since_epoch.as_millis() as u64)
-                .saturating_add_signed(self.wall_clock_offset_ms),
-        }
-    }
-}
-
 pub(super) struct Driver {
     engine: Engine,
+    is_relay: bool,
     clock: SystemClock,
     transport: Arc<dyn Transport>,
-    connections: HashMap<LinkId, Connection>,
-    input_sender: InputSender,
-    input_receiver: mpsc::UnboundedReceiver<Input>,
+    streams: Streams,
+    session_backlog: SessionBacklog,
     step_started_at: tokio::time::Instant,
-    backlog: FairQueue<Input>,
-    /// The output since [`MAX_UNWRITTEN_BYTES`] was last checked.
-    unchecked_output_bytes: usize,
     events: broadcast::Sender<Event>,
     commit_observer: Option<CommitObserver>,
     pub(super) blobs: Arc<BlobService>,
@@ -82,33 +61,27 @@ impl Driver {
         events: broadcast::Sender<Event>,
         requests: mpsc::WeakSender<Request>,
     ) -> Result<Box<Self>> {
+        let is_relay = config.engine.app.is_relay;
         let mut rng = SeededRng::from_rng(&mut rand::rng());
         let mut store = Store::open(&config.data_directory, &mut rng)?;
-        if let Some(size_bytes) =
-            config
-                .cache_size_bytes
-                .or(config.engine.app.is_relay.then_some(RELAY_CACHE_SIZE_BYTES))
+        if let Some(size_bytes) = config
+            .cache_size_bytes
+            .or(is_relay.then_some(RELAY_CACHE_SIZE_BYTES))
         {
             store.set_cache_size(size_bytes)?;
         }
-        let clock = SystemClock {
-            origin: tokio::time::Instant::now(),
-            wall_clock_offset_ms: config.wall_clock_offset_ms,
-        };
+        let clock = SystemClock::new(config.wall_clock_offset_ms);
         let blob_store = BlobStore::open(&config.data_directory, config.blob_cache_bytes);
-        let blobs = BlobService::new(blob_store, config.engine.app.is_relay, requests);
+        let blobs = BlobService::new(blob_store, is_relay, requests);
         let engine = Engine::open(config.engine, store, rng, clock.read_clock())?;
-        let (input_sender, input_receiver) = InputSender::create_channel();
         Ok(Box::new(Self {
             engine,
+            is_relay,
             clock,
             transport,
-            connections: HashMap::new(),
-            input_sender,
-            input_receiver,
-            backlog: FairQueue::new(),
+            streams: Streams::new(clock),
+            session_backlog: SessionBacklog::new(),
             step_started_at: tokio::time::Instant::now(),
-            unchecked_output_bytes: 0,
             events,
             commit_observer: config.commit_observer,
             blobs,
@@ -125,8 +98,8 @@ impl Driver {
         mut request_receiver: mpsc::Receiver<Request>,
         discovery: Option<Discovery>,
     ) {
-        let listener = accept_streams(self.transport.clone(), self.input_sender.clone());
-        let input_sender = self.input_sender.clone();
+        let listener = accept_streams(self.transport.clone(), self.streams.input_sender.clone());
+        let input_sender = self.streams.input_sender.clone();
         let blobs = self.blobs.clone();
         let browser = async {
             if let Some(discovery) = discovery {
@@ -134,12 +107,12 @@ impl Driver {
             }
         };
         let steps = async {
-            let (mut driver, mut inputs, mut requests) = (self, Vec::new(), Vec::new());
+            let (mut driver, mut requests) = (self, Vec::new());
             while let Some(Some(next)) =
-                run_blocking(move || driver.run_step(inputs, requests).then_some(driver)).await
+                run_blocking(move || driver.run_step(requests).then_some(driver)).await
             {
                 driver = next;
-                (inputs, requests) = driver.wait_for_work(&mut request_receiver).await;
+                requests = driver.wait_for_work(&mut request_receiver).await;
             }
         };
         tokio::select! {
@@ -152,37 +125,30 @@ impl Driver {
     async fn wait_for_work(
         &mut self,
         request_receiver: &mut mpsc::Receiver<Request>,
-    ) -> (Vec<Input>, Vec<Request>) {
+    ) -> Vec<Request> {
         let is_early = self.step_started_at.elapsed() < BUSY_STEP_INTERVAL;
-        if is_early && self.is_busy() {
+        if is_early && self.streams.count_connections() >= BUSY_CONNECTION_COUNT {
             tokio::time::sleep_until(self.step_started_at + BUSY_STEP_INTERVAL).await;
         }
         let delay = self
             .engine
             .poll_timeout()
             .map_or(MAX_SLEEP, |deadline| deadline - self.clock.read_clock().now);
-        let (mut inputs, mut requests) = (Vec::new(), Vec::new());
-
+        let mut requests = Vec::new();
         tokio::select! {
-            () = ready(()), if !self.backlog.is_empty() => {}
-            input = self.input_receiver.recv() => inputs.extend(input),
+            () = ready(()), if !self.session_backlog.is_empty() => {}
+            () = self.streams.wait_for_input() => {}
             request = request_receiver.recv() => requests.push(request.unwrap_or(Request::ShutDown)),
             () = tokio::time::sleep(delay) => {}
         }
-        let input_count = self.input_receiver.len();
-        inputs.extend(std::iter::from_fn(|| self.input_receiver.try_recv().ok()).take(input_count));
         requests.extend(
             std::iter::from_fn(|| request_receiver.try_recv().ok()).take(REQUEST_QUEUE_LENGTH),
         );
-        (inputs, requests)
-    }
-
-    fn is_busy(&self) -> bool {
-        self.connections.len() >= BUSY_CONNECTION_COUNT
+        requests
     }
 
     /// Returns whether the node keeps running.
-    fn run_step(&mut self, inputs: Vec<Input>, requests: Vec<Request>) -> bool {
+    fn run_step(&mut self, requests: Vec<Request>) -> bool {
         self.engine.set_clock(self.clock.read_clock());
         self.step_started_at = tokio::time::Instant::now();
         let (mut replies, mut is_running) = (Vec::new(), true);
@@ -201,7 +167,12 @@ impl Driver {
                 Request::Abort => return false,
             }
         }
-        self.handle_inputs(inputs);
+        self.streams.collect_input(&self.engine.split().0);
+        for event in take(&mut self.streams.peer_events) {
+            self.handle_peer_event(event);
+        }
+        self.forward_input();
+        self.store_input();
         self.engine.set_clock(self.clock.read_clock());
         let result = if is_running {
             self.engine.run_step()
@@ -217,101 +188,85 @@ impl Driver {
         is_running
     }
 
-    fn handle_inputs(&mut self, inputs: Vec<Input>) {
-        for input in inputs {
-            match input {
-                Input::Bytes { link, .. } | Input::Disconnected(link, _) => {
-                    let is_backhaul = self.engine.is_backhaul(link);
-                    if is_backhaul && let Some(connection) = self.connections.get(&link) {
-                        connection.mark_backhaul();
-                    }
-                    self.backlog
-                        .push_item(link, input.count_bytes(), input, is_backhaul)
-                }
-                _ => self.handle_input(input),
-            }
+    fn forward_input(&mut self) {
+        repeat_until_timeout(|max_duration| {
+            let has_more = self
+                .streams
+                .forward_input(&mut self.engine.split().0, max_duration);
+            self.finish_forwarding();
+            has_more
+        });
+    }
+
+    /// A link's session opens before its messages are queued.
+    fn finish_forwarding(&mut self) {
+        self.engine.handle_link_notices();
+        self.session_backlog
+            .push_inputs(take(&mut self.streams.session_inputs));
+    }
+
+    fn store_input(&mut self) {
+        if self.session_backlog.is_empty() {
+            return;
         }
-        let max_duration = if self.is_busy() {
-            BUSY_MAX_INPUT_DURATION
+        // The writes of a call need the result of the step's own commit.
+        if self.is_relay && !self.engine.has_uncommitted_writes() {
+            self.store_while_forwarding();
         } else {
-            MAX_INPUT_DURATION
-        };
-        // Backhaul comes first, but must not starve the other links until they time out.
-        let started_at = std::time::Instant::now();
-        self.handle_backlog(true, max_duration);
-        let backhaul_duration = started_at.elapsed();
-        self.handle_backlog(
-            false,
-            max_duration
-                .saturating_sub(backhaul_duration)
-                .max(backhaul_duration / 2),
-        );
+            repeat_until_timeout(|max_duration| {
+                let mut storer = self.engine.split().1;
+                let has_more = self.session_backlog.store_input(&mut storer, max_duration);
+                let outcome = storer.into_outcome();
+                self.engine.handle_storer_outcome(outcome);
+                has_more
+            });
+        }
+        for (link, error) in take(&mut self.session_backlog.disconnections) {
+            self.engine.handle_disconnected(link, &error);
+        }
     }
 
-    fn handle_backlog(&mut self, is_backhaul: bool, max_duration: Duration) {
-        let started_at = std::time::Instant::now();
-        while let Some(input) = self.backlog.pop_item(is_backhaul) {
-            self.handle_input(input);
-            if started_at.elapsed() >= max_duration {
-                break;
+    /// Imports and commits on a scoped thread, so that forwarded traffic never waits for the disk.
+    fn store_while_forwarding(&mut self) {
+        let (mut forwarder, mut storer) = self.engine.split();
+        let (backlog, streams) = (&mut self.session_backlog, &mut self.streams);
+        let span = tracing::Span::current();
+        let outcome = std::thread::scope(|scope| {
+            let (running, completion) = std::sync::mpsc::channel::<()>();
+            let thread = scope.spawn(move || {
+                let _guards = (running, span.enter());
+                backlog.store_input(&mut storer, MAX_INPUT_DURATION);
+                storer.into_committed_outcome()
+            });
+            loop {
+                forwarder.handle_timeout(self.clock.read_clock().now);
+                while let Some((link, bytes)) = forwarder.poll_transmit(None) {
+                    streams.transmit_bytes(&mut forwarder, link, bytes);
+                }
+                if completion.recv_timeout(BUSY_STEP_INTERVAL) != Err(RecvTimeoutError::Timeout) {
+                    return thread.join();
+                }
+                if forwarder.accepts_input() {
+                    forwarder.handle_timeout(self.clock.read_clock().now);
+                    streams.collect_input(&forwarder);
+                    streams.forward_input(&mut forwarder, MAX_INPUT_DURATION);
+                }
             }
-        }
+        });
+        let outcome = outcome.unwrap_or_else(|panic| std::panic::resume_unwind(panic));
+        self.engine.set_clock(self.clock.read_clock());
+        self.engine.handle_storer_outcome(outcome);
+        self.finish_forwarding();
     }
 
-    fn transmit_bytes(&mut self, link: LinkId, bytes: Vec<u8>) {
-        self.unchecked_output_bytes += bytes.len();
-        if let Some(connection) = self.connections.get(&link)
-            && let Err(reason) = connection.write_queue.push_bytes(bytes)
-        {
-            self.engine.reject_link(link, &reason);
-        }
-        if self.unchecked_output_bytes >= UNWRITTEN_CHECK_INTERVAL_BYTES {
-            self.unchecked_output_bytes = 0;
-            self.enforce_unwritten_limit();
-        }
-    }
-
-    fn enforce_unwritten_limit(&mut self) {
-        let mut sizes: BinaryHeap<_> = self
-            .connections
-            .iter()
-            .map(|(link, connection)| (connection.write_queue.get_unwritten_bytes(), *link))
-            .collect();
-        let mut total_bytes: usize = sizes.iter().map(|(byte_count, _)| byte_count).sum();
-        while total_bytes > MAX_UNWRITTEN_BYTES
-            && let Some((byte_count, link)) = sizes.pop()
-        {
-            total_bytes -= byte_count;
-            self.connections.remove(&link);
-            self.engine.reject_link(
-                link,
-                &format_args!("over the limit of {MAX_UNWRITTEN_BYTES} unread bytes for all links"),
-            );
-        }
-    }
-
-    fn handle_input(&mut self, input: Input) {
-        match input {
-            Input::Accepted(stream, address) => {
+    fn handle_peer_event(&mut self, event: PeerEvent) {
+        match event {
+            PeerEvent::Accepted(stream, address) => {
                 let link = self.engine.accept_link(address);
-                self.connections.insert(
-                    link,
-                    Connection::spawn(link, ready(Ok(stream)), self.input_sender.clone()),
-                );
+                self.streams.open_connection(link, ready(Ok(stream)));
             }
-            Input::Discovered(addresses) => self.engine.set_discovered_peers(addresses),
-            Input::Connected(link) => self.engine.handle_connected(link),
-            Input::Bytes {
-                link,
-                bytes,
-                received_at,
-                ..
-            } => self.engine.handle_delayed_bytes(
-                link,
-                &bytes,
-                Instant::ZERO + (received_at - self.clock.origin),
-            ),
-            Input::Disconnected(link, error) => self.engine.handle_disconnected(link, &error),
+            PeerEvent::Discovered(addresses) => self.engine.set_discovered_peers(addresses),
+            PeerEvent::Connected(link) => self.engine.handle_connected(link),
         }
     }
 
@@ -322,15 +277,16 @@ impl Driver {
                     self.transport.clone(),
                     link,
                     address,
-                    self.input_sender.clone(),
+                    self.streams.input_sender.clone(),
                 );
-                self.connections.insert(
-                    link,
-                    Connection::spawn(link, stream, self.input_sender.clone()),
-                );
+                self.streams.open_connection(link, stream);
             }
-            Output::Transmit(link, bytes) => self.transmit_bytes(link, bytes),
-            Output::Close(link) => drop(self.connections.remove(&link)),
+            Output::Transmit(link, bytes) => {
+                self.streams
+                    .transmit_bytes(&mut self.engine.split().0, link, bytes);
+                self.engine.handle_link_notices();
+            }
+            Output::Close(link) => self.streams.close_connection(link),
             Output::Committed(changes) => {
                 if let Some(observer) = &self.commit_observer {
                     observer(&changes);
@@ -355,6 +311,12 @@ impl Driver {
             Output::Route(route, event) => self.blobs.handle_route_event(route, event),
         }
     }
+}
+
+/// Calls `handle_input` with the rest of [`MAX_INPUT_DURATION`] until it returns false or none is left.
+fn repeat_until_timeout(mut handle_input: impl FnMut(Duration) -> bool) {
+    let deadline = Instant::now() + MAX_INPUT_DURATION;
+    while handle_input(deadline - Instant::now()) && Instant::now() < deadline {}
 }
 
 /// Runs `operation` in the engine's next step and returns once its writes are durable.

@@ -1,6 +1,7 @@
-//! Received bytes that wait for the engine, served round-robin by link.
+//! Input that waits for the engine, served round-robin by link.
 
 use std::collections::{HashMap, VecDeque};
+use std::time::{Duration, Instant};
 
 use shardfeed_sync::LinkId;
 
@@ -50,7 +51,35 @@ impl<T> FairQueue<T> {
         queue.items.push_back((byte_count, item));
     }
 
-    pub(super) fn pop_item(&mut self, has_priority: bool) -> Option<T> {
+    pub(super) fn has_items(&self, link: LinkId) -> bool {
+        self.queues.contains_key(&link)
+    }
+
+    /// Passes items to `handle_item` for about `max_duration`, or until it returns false. Links with
+    /// priority come first, but the others get half as much time again, so that they do not time out.
+    pub(super) fn serve_items(
+        &mut self,
+        max_duration: Duration,
+        mut handle_item: impl FnMut(LinkId, T) -> bool,
+    ) {
+        let mut serve_class = |has_priority, max_duration| {
+            let started_at = Instant::now();
+            while let Some((link, item)) = self.pop_item(has_priority)
+                && handle_item(link, item)
+                && started_at.elapsed() < max_duration
+            {}
+            started_at.elapsed()
+        };
+        let priority_duration = serve_class(true, max_duration);
+        serve_class(
+            false,
+            max_duration
+                .saturating_sub(priority_duration)
+                .max(priority_duration / 2),
+        );
+    }
+
+    fn pop_item(&mut self, has_priority: bool) -> Option<(LinkId, T)> {
         let turns = &mut self.turns[usize::from(has_priority)];
         let link = *turns.front()?;
         let queue = self.queues.get_mut(&link)?;
@@ -63,7 +92,7 @@ impl<T> FairQueue<T> {
             queue.served_bytes = 0;
             turns.rotate_left(1);
         }
-        Some(item)
+        Some((link, item))
     }
 }
 
@@ -78,11 +107,11 @@ mod tests {
             queue.push_item(LinkId(item / 10), TURN_BYTES, item, item >= 30);
         }
         assert_eq!(
-            Vec::from_iter(std::iter::from_fn(|| queue.pop_item(true))),
+            Vec::from_iter(std::iter::from_fn(|| Some(queue.pop_item(true)?.1))),
             [30, 31]
         );
         assert_eq!(
-            Vec::from_iter(std::iter::from_fn(|| queue.pop_item(false))),
+            Vec::from_iter(std::iter::from_fn(|| Some(queue.pop_item(false)?.1))),
             [10, 20, 11, 21, 12]
         );
         assert!(queue.is_empty());
@@ -95,7 +124,7 @@ mod tests {
             queue.push_item(LinkId(item / 10), TURN_BYTES / 2, item, false);
         }
         assert_eq!(
-            Vec::from_iter(std::iter::from_fn(|| queue.pop_item(false))),
+            Vec::from_iter(std::iter::from_fn(|| Some(queue.pop_item(false)?.1))),
             [10, 11, 20, 21, 12, 22]
         );
     }

@@ -2,10 +2,13 @@
 //! tasks, and its steps run on the runtime's blocking pool.
 
 mod blobs;
+mod clock;
 mod connection;
 mod discovery;
 mod driver;
 mod fair_queue;
+mod session_backlog;
+mod streams;
 mod transport;
 mod write_queue;
 
@@ -98,6 +101,9 @@ impl Node {
                                 operation: format!("listen on {address}"),
                                 source,
                             })?;
+                    if config.engine.app.is_relay {
+                        transport.warn_without_bbr();
+                    }
                     let listen_address = transport.get_listen_address();
                     (Arc::new(transport), listen_address)
                 }

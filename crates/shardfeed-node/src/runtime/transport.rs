@@ -5,6 +5,7 @@ use std::io;
 use std::net::SocketAddr;
 use std::pin::Pin;
 
+use socket2::SockRef;
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::{TcpListener, TcpStream};
 
@@ -41,10 +42,18 @@ impl TcpTransport {
     /// Listens on `address`.
     pub async fn bind(address: &str) -> io::Result<Self> {
         let listener = TcpListener::bind(address.trim()).await?;
-        socket2::SockRef::from(&listener).listen(LISTEN_BACKLOG)?;
+        SockRef::from(&listener).listen(LISTEN_BACKLOG)?;
         Ok(Self {
             listener: Some(listener),
         })
+    }
+
+    pub(super) fn warn_without_bbr(&self) {
+        if let Some(listener) = &self.listener
+            && let Err(error) = select_bbr(&SockRef::from(listener))
+        {
+            tracing::warn!(%error, "cannot select the BBR congestion control, so lossy links will be slow; run `sudo modprobe tcp_bbr`");
+        }
     }
 
     /// Returns the bound address.
@@ -71,11 +80,15 @@ impl Transport for TcpTransport {
 
 fn configure_stream(stream: TcpStream) -> io::Result<BoxedStream> {
     stream.set_nodelay(true)?;
-    // CUBIC, the usual default, takes the random loss of radio links for congestion
-    // (journal/transport.md). A kernel may lack BBR or reserve it for privileged processes.
-    #[cfg(target_os = "linux")]
-    if let Err(error) = socket2::SockRef::from(&stream).set_tcp_congestion(b"bbr") {
-        tracing::debug!(%error, "cannot select the BBR congestion control");
-    }
+    // Without BBR the stream still works. A relay reports the cause once, when it starts.
+    drop(select_bbr(&SockRef::from(&stream)));
     Ok(Box::new(stream))
+}
+
+/// CUBIC, the usual default, takes the random loss of radio links for congestion: at 2% loss it fills
+/// a tenth of a backhaul link (journal/transport.md). Only Linux offers the choice.
+fn select_bbr(_socket: &SockRef<'_>) -> io::Result<()> {
+    #[cfg(target_os = "linux")]
+    _socket.set_tcp_congestion(b"bbr")?;
+    Ok(())
 }

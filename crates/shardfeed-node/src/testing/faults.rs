@@ -50,6 +50,7 @@ impl Network {
     /// Cuts the power of `node` and returns its store. Peers notice only when they next send.
     pub fn crash_node(&mut self, node: NodeIndex) -> Store {
         let engine = self.nodes[node.0].engine.take().expect("the node is up");
+        self.nodes[node.0].slow_store.backlog.clear();
         self.streams.remove_node_streams(node);
         self.set_paused(node, false);
         engine.into_store().expect("a store in memory rolls back")

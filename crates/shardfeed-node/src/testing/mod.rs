@@ -14,6 +14,7 @@
 mod bundles;
 mod faults;
 mod services;
+mod slow_store;
 mod streams;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -24,6 +25,7 @@ use shardfeed_core::{Instant, SeededRng};
 use shardfeed_store::StoreError;
 
 pub use self::services::ServiceEnd;
+use self::slow_store::SlowStore;
 pub use self::streams::PathConditions;
 use self::streams::{Delivery, Streams};
 use crate::app::AppConfig;
@@ -44,6 +46,7 @@ struct SimulatedNode {
     /// `None` while the node is down.
     engine: Option<Engine>,
     is_paused: bool,
+    slow_store: SlowStore,
     wall_clock_origin_ms: u64,
     deadline: Option<Instant>,
     events: Vec<Event>,
@@ -98,6 +101,7 @@ impl Network {
             config,
             engine: None,
             is_paused: false,
+            slow_store: SlowStore::default(),
             wall_clock_origin_ms: INITIAL_WALL_CLOCK_MS,
             deadline: None,
             events: Vec::new(),
@@ -148,6 +152,9 @@ impl Network {
         node: NodeIndex,
         operation: impl FnOnce(&mut Engine) -> Result<T>,
     ) -> Result<T> {
+        if self.nodes[node.0].slow_store.busy_until.is_some() {
+            drop(self.run_step(node, |_| ()));
+        }
         let ((result, has_written), commit_result) = self.run_step(node, |engine| {
             (operation(engine), engine.has_uncommitted_writes())
         });
@@ -224,6 +231,11 @@ impl Network {
             }
             return;
         }
+        if let Delivery::Bytes(link, bytes) = &delivery
+            && !self.nodes[node.0].slow_store.delay.is_zero()
+        {
+            return self.forward_bytes(node, *link, bytes);
+        }
         if let Delivery::Incoming(remote) = delivery {
             let link = self
                 .prepare_engine(node)
@@ -262,6 +274,7 @@ impl Network {
     ) -> (T, Result<(), StoreError>) {
         let _span =
             tracing::error_span!("node", index = node.0, time = ?self.get_elapsed_time()).entered();
+        self.store_backlog(node);
         let engine = self.prepare_engine(node);
         let value = input(engine);
         let result = engine.run_step();
@@ -293,7 +306,7 @@ impl Network {
             .engine
             .as_ref()
             .filter(|_| !simulated.is_paused)
-            .and_then(Engine::poll_timeout);
+            .and_then(|engine| simulated.slow_store.busy_until.or(engine.poll_timeout()));
         simulated.deadline = deadline.map(|deadline| deadline.max(self.now + MIN_STEP_INTERVAL));
         self.deadlines
             .extend(simulated.deadline.map(|deadline| (deadline, node)));

@@ -10,3 +10,4 @@ mod lan_sharing;
 mod membership;
 mod mirrors;
 mod restarts;
+mod slow_relay;
