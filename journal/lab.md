@@ -61,3 +61,69 @@ Commit `e2fbaef` made three changes:
   lowers the bound for 3,600 links from 236 to 21 MB; it was not measured.
 - A relay's entries are read back after the traffic ends, since their times come from the commits.
   The gain was not measured by itself.
+
+That left about 100 MiB of lab data in the figure. In a profile at 3,600 links the shaper and the
+runtime's wake-ups took about as much CPU time as the engine. Pruning the plan further was estimated
+to leave 45 MB of it and as much in shaper buffers, so it was not built. Instead the relay became a
+process of its own (`4542a4c`), which is 9 MiB before its node starts. It reports commits over a pipe
+and answers the audit's queries in batches of 1,024 logs, since a busy relay takes a step per call.
+
+The price is a loopback hop. With 800 devices fetching 1.2 million entries from one relay, the worker
+used 17.2, 15.2 and 12.5 CPU-seconds with 4, 2 and 1 I/O threads, and the relay about 15 each time. It
+gets two, because one would be close to saturation at 3,600 links.
+
+## Set-up and audit time
+
+A profile of a whole run with 150 full-size devices and 3 relays, 169 CPU-seconds in all:
+
+| Work | CPU-seconds |
+|---|--:|
+| Loading the history | 44 |
+| Signing | 36 |
+| Provisioning groups and loading the backlog, with the engine steps around them | 40 |
+| The final audit, of which 80% is the node's own entry listing | 13 |
+
+On many hosts everyone waits for a relay's store, which one thread loads. The figures below are to the
+start of the warm-up, with four threads, before and after at the same time:
+
+| Change | Host | Before | After |
+|---|---|--:|--:|
+| Signing runs beside the load | One relay of `valley-rejoin` | 111 s | 79 s |
+| No announcement is signed after a shard's last needed one; logs and members are found by index (not measured apart) | 190 devices of `cooperative` | 147 CPU-seconds | 134 |
+
+Hosts also exchange progress twice as often, which halves each of the two 5 s notices before a start.
+
+What remains is the product's own insertion, signing and listing code. These were considered and not built:
+
+- Signing with precomputed nonces would save about a third of the signing, but needs a second,
+  insecure writer of the tree format.
+- Copying rows between stores with SQL would tie the lab to the schema.
+- Sharing signatures between hosts would send more than the product's traffic and measurements.
+- Auditing a sample of a relay's entries would shorten its 20 to 25 s, and weaken the check.
+
+## Latency outside the faults
+
+Leaving out every delivery that overlaps a fault would flatter the result: the slower a delivery, the
+likelier it runs into one. The write time alone decides instead. Hosts record a histogram per second of
+write time, so `merge` can apply faults that are known only afterwards.
+
+`year-of-history` had a live p99 of about 20 s from a few deliveries to a joiner that was still fetching
+the group's history. A log is shown only as a prefix, so that device is catching up, and these now count
+in `live_during_recovery`. This changes the measure and not the product.
+
+## Rehearsing real faults
+
+Two checks were too weak for faults outside the scenario. `--allow-late-delivery` dropped P4's deadline
+for the whole run, and `--resume` treated every disk as a new one, so a power loss could not break P1.
+Declared windows and the relay's commit log replace them. Each node also kept only its last late
+delivery, which a window could have excused while hiding an earlier one.
+
+The rehearsal ran 300 devices and 6 relays as six hosts in network namespaces, without delay or loss on
+access and backhaul links: a partition from 20 to 50 s, a device host suspended from 30 to 50 s, one of
+the valley's relays killed at 65 s and resumed at 70 s, and the other replaced by an empty one from 85 to 100 s.
+
+| Build | Violations | Catch-up p50 | p99 | Bytes from devices to relays |
+|---|--:|--:|--:|--:|
+| The nodes of `4d5fa1b` | 0 | 135 s | 258 s | 56 MB |
+
+The empty relay showed every entry after 51 s, yet its devices kept its uplink full for 140 s more.
