@@ -2,7 +2,7 @@ use proptest::prelude::*;
 use rand::SeedableRng;
 
 use super::*;
-use crate::codec::DecodeError;
+use crate::codec::{DecodeError, write_varint};
 use crate::group::SEALED_OVERHEAD_BYTES;
 use crate::log::{EntryKind, PayloadDigest, PayloadHeader};
 use crate::tree::{DeviceKeys, LeafSpec, RootState, TreeWriter, UserKeys};
@@ -36,6 +36,23 @@ fn generate_run() -> impl Strategy<Value = Run> {
 
 proptest! {
     #![proptest_config(ProptestConfig { rng_seed: proptest::test_runner::RngSeed::Fixed(1), ..ProptestConfig::default() })]
+
+    #[test]
+    fn a_decoded_packed_entry_has_a_valid_header(difference: u64, offset: u64, shifts in [0..64_u32, 0..64]) {
+        let [key, _] = generate_epoch_keys();
+        let mut batch = pack_runs(&[create_group_run(&[b"text"], &key)], &key);
+        batch.extend([tag::PACKED_ENTRY, 0, 0, 0]);
+        write_varint(&mut batch, difference >> shifts[0] | 1);
+        write_varint(&mut batch, offset >> shifts[1]);
+        batch.extend([0; 64]);
+        match decode_batch_with_key(&batch, Some(&key)).as_deref() {
+            Ok([_, BatchRecord::CompactRun(run)]) => {
+                let (header, _) = PayloadHeader::split_payload(run.entries[0].payload().unwrap())?;
+                prop_assert_eq!(header.logical_clock - header.timestamp_ms, offset >> shifts[1]);
+            }
+            result => prop_assert_eq!(result, Err(&DecodeError::Invalid("logical clock"))),
+        }
+    }
 
     #[test]
     fn runs_round_trip(run in generate_run(), prefix_length in 1..=8usize, receiver_lead in 0..16u64) {

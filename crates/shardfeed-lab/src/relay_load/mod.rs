@@ -79,6 +79,10 @@ pub fn measure_relay_load(arguments: &RelayLoadArguments) -> anyhow::Result<()> 
         print_load(phase, &network, now, relay_time);
         if has_backlog {
             workload.check_backlog(&snapshot, &mut network)?;
+            println!(
+                "device pulls per changed topic: {:.3}",
+                workload.compute_pulls_per_topic(&network)
+            );
         }
         now = network.now;
         let peers = network.peers.into_iter();
@@ -188,6 +192,17 @@ impl Workload {
             replicator.set_service(Instant::ZERO, derive_key("control"), Hash::default());
         }
         endpoint
+    }
+
+    fn compute_pulls_per_topic(&self, network: &Network<'_>) -> f64 {
+        let devices = || self.follows.keys().map(|device| &network.peers[device]);
+        let pull_count: u64 = devices()
+            .map(|(device, _)| device.replicator.get_counters().pull_count)
+            .sum();
+        let topic_count: usize = devices()
+            .map(|(_, replica)| replica.count_updated_topics())
+            .sum();
+        pull_count as f64 / topic_count as f64
     }
 
     fn check_backlog(&self, snapshot: &Snapshot, network: &mut Network<'_>) -> anyhow::Result<()> {

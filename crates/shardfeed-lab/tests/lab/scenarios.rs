@@ -191,3 +191,16 @@ fn data_directory_with_files_is_refused() {
     assert!(String::from_utf8_lossy(&output.stderr).contains("is not empty"));
     assert_eq!(directory.path().read_dir().unwrap().count(), 1);
 }
+
+#[test]
+fn relay_load_fetches_each_entry_once() {
+    let directory = tempfile::tempdir().unwrap();
+    let output = run_lab(directory.path(), "relay-load SCENARIO --data-dir stores");
+    assert!(output.status.success(), "{output:?}");
+    let stdout = String::from_utf8(output.stdout).unwrap();
+    let rejoin = stdout.lines().find(|line| line.starts_with("rejoin"));
+    assert!(
+        rejoin.is_some_and(|line| line.ends_with("got 0 duplicates") && !line.contains("stored 0")),
+        "{stdout}"
+    );
+}

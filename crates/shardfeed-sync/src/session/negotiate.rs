@@ -13,7 +13,7 @@ use shardfeed_core::{GroupId, Hash, Selection, Subscription, Topic};
 
 use super::frame::{Target, TopicFrame};
 use super::node::{NodeState, ServiceId};
-use super::pull::POPULAR_FOLLOWER_COUNT;
+use super::pull::order::POPULAR_FOLLOWER_COUNT;
 use super::service::SharedService;
 use super::state::{Session, SessionKind};
 use super::table::{Answer, Offer, Slot, SlotId, Tag};

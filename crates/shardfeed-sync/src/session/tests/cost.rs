@@ -6,7 +6,7 @@ use shardfeed_core::{Hash, Topic};
 use super::network::{Network, create_group_topic, create_key};
 use super::{create_pair, create_user_topics};
 use crate::session::ReplicatorEvent;
-use crate::session::pull::POPULAR_FOLLOWER_COUNT;
+use crate::session::pull::order::POPULAR_FOLLOWER_COUNT;
 
 /// Returns two synced, disconnected devices with 300 follows and 40 groups, and the bytes that
 /// their first connection took.
@@ -192,4 +192,29 @@ fn a_relay_pulls_the_most_followed_topics_first() {
     indexes.sort_by_key(|index| replica.get_topic_position(&topics[*index]).unwrap());
     assert!(indexes.is_sorted_by_key(|index| (*index >= 5, *index >= 50)));
     network.assert_converged(&[source, relay], &topics);
+}
+
+#[test]
+fn a_relay_encodes_a_backlog_once_for_all_followers() {
+    let topics = create_user_topics(1);
+    let mut network = Network::new(1);
+    let relay = network.add_relay();
+    let devices = [(); 3].map(|()| network.add_device(&topics));
+    let reconnect_device = |network: &mut Network, device| {
+        let link = network.open_link(device, relay);
+        network.run_seconds(2);
+        network.close_session(link);
+        network.assert_converged(&[relay, device], &topics);
+        network.nodes[relay].replica.exported_bytes
+    };
+    network.fill_topics(relay, &topics, 2, 1);
+    for device in devices {
+        reconnect_device(&mut network, device);
+    }
+    // Both outages have the same weight, and several batches.
+    for _ in 0..2 {
+        network.fill_topics(relay, &topics, 2, 60);
+        let has_exported = devices.map(|device| reconnect_device(&mut network, device) > 0);
+        assert_eq!(has_exported, [true, false, false]);
+    }
 }

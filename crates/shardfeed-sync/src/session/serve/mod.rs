@@ -1,5 +1,7 @@
 //! Answers the peer's pulls. Batches are encoded only when the transport can take them.
 
+mod transfer;
+
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
@@ -8,12 +10,13 @@ use shardfeed_core::Topic;
 use shardfeed_core::replica::{Export, Head, HeadChange, LogRequest, Replica};
 use shardfeed_core::tree::compute_root_id;
 
-use super::frame::{Digest, Frame, PullBasis, Target, TopicFrame};
+use self::transfer::Transfer;
+use super::frame::{PullBasis, Target, TopicFrame};
 use super::limits::{
     MAX_BUFFERED_SYMBOLS, MAX_CONCURRENT_PULLS, MAX_CONCURRENT_RELAY_PULLS, check_limit,
 };
 use super::node::NodeState;
-use super::response_cache::{EncodedBatches, ResponseKey, compute_size};
+use super::response_cache::ResponseKey;
 use super::state::{Session, SessionKind, SharedTopic};
 use super::{Result, SessionError};
 use crate::MAX_MESSAGE_BYTES;
@@ -32,96 +35,6 @@ const CURSOR_PULL_COST: usize = 64;
 
 /// The largest batch that is sent at interactive priority.
 const MAX_INTERACTIVE_BATCH_BYTES: usize = 16 * 1024;
-/// A response of more batches is not cached.
-const MAX_CACHED_BATCHES: usize = 16;
-
-/// The response to one pull.
-struct Transfer {
-    target: Target,
-    topic: Topic,
-    /// The batches that are already encoded, and how many of them have been sent.
-    encoded: (EncodedBatches, usize),
-    /// What follows `encoded`.
-    export: Option<Box<Export>>,
-    /// The rows that were read to plan the response.
-    read_row_count: usize,
-    is_requester_ahead: bool,
-    digest: Option<Digest>,
-}
-
-impl Transfer {
-    fn is_complete(&self) -> bool {
-        let (batches, sent_count) = &self.encoded;
-        *sent_count == batches.len()
-            && self
-                .export
-                .as_ref()
-                .is_none_or(|export| export.pending.is_empty())
-    }
-
-    /// Encoded batches count in equal parts for all that share them.
-    fn estimate_bytes(&self) -> usize {
-        let (batches, _) = &self.encoded;
-        let request_count = self
-            .export
-            .as_ref()
-            .map_or(0, |export| export.pending.len());
-        compute_size(batches) / Arc::strong_count(batches) + request_count * size_of::<LogRequest>()
-    }
-
-    /// Encodes up to [`MAX_CACHED_BATCHES`] ahead of their transmission. Returns them if they are
-    /// the whole response.
-    fn encode_batches(&mut self, replica: &mut dyn Replica) -> Result<Option<EncodedBatches>> {
-        let mut batches = Vec::new();
-        while batches.len() < MAX_CACHED_BATCHES
-            && let Some(export) = &mut self.export
-            && let Some(batch) = replica.export_batch(export, SLOW_PATH_MESSAGE_BYTES)?
-        {
-            batches.push(batch.into());
-        }
-        self.export.take_if(|export| export.pending.is_empty());
-        let is_cacheable = self.export.is_none() && !batches.is_empty();
-        self.encoded = (batches.into(), 0);
-        Ok(is_cacheable.then(|| self.encoded.0.clone()))
-    }
-
-    /// Appends the next `Batch` or `Done` frame, of about `target_bytes` unless it is already encoded.
-    fn write_next_frame(
-        &mut self,
-        replica: &mut dyn Replica,
-        target_bytes: usize,
-        message: &mut Vec<u8>,
-    ) -> Result {
-        let batch: &[u8] = if let Some(batch) = self.encoded.0.get(self.encoded.1) {
-            self.encoded.1 += 1;
-            &batch[..]
-        } else if let Some(export) = &mut self.export {
-            &replica
-                .export_batch(export, target_bytes)?
-                .unwrap_or_default()
-        } else {
-            &[]
-        };
-        if self.is_complete() {
-            self.create_done_frame(batch).encode(message);
-        } else {
-            Frame::Topic(self.target, TopicFrame::Batch(batch)).encode(message);
-        }
-        Ok(())
-    }
-
-    fn create_done_frame<'a>(&self, batch: &'a [u8]) -> Frame<'a> {
-        Frame::Topic(
-            self.target,
-            TopicFrame::Done {
-                is_requester_ahead: self.is_requester_ahead,
-                digest: self.digest,
-                batch,
-            },
-        )
-    }
-}
-
 #[derive(Default)]
 pub(super) struct Responses {
     /// The pulls that wait for a longer summary.

@@ -1,0 +1,103 @@
+//! The response to one pull: batches that are already encoded, then those of an export.
+
+use std::sync::Arc;
+
+use shardfeed_core::Topic;
+use shardfeed_core::replica::{Export, LogRequest, Replica};
+
+use super::SLOW_PATH_MESSAGE_BYTES;
+use crate::session::Result;
+use crate::session::frame::{Digest, Frame, Target, TopicFrame};
+use crate::session::response_cache::{EncodedBatches, compute_size};
+
+/// A response of more batches is not cached.
+const MAX_CACHED_BATCHES: usize = 16;
+
+pub(super) struct Transfer {
+    pub(super) target: Target,
+    pub(super) topic: Topic,
+    /// The batches that are already encoded, and how many of them have been sent.
+    pub(super) encoded: (EncodedBatches, usize),
+    /// What follows `encoded`.
+    pub(super) export: Option<Box<Export>>,
+    /// The rows that were read to plan the response.
+    pub(super) read_row_count: usize,
+    pub(super) is_requester_ahead: bool,
+    pub(super) digest: Option<Digest>,
+}
+
+impl Transfer {
+    pub(super) fn is_complete(&self) -> bool {
+        let (batches, sent_count) = &self.encoded;
+        *sent_count == batches.len()
+            && self
+                .export
+                .as_ref()
+                .is_none_or(|export| export.pending.is_empty())
+    }
+
+    /// Encoded batches count in equal parts for all that share them.
+    pub(super) fn estimate_bytes(&self) -> usize {
+        let (batches, _) = &self.encoded;
+        let request_count = self
+            .export
+            .as_ref()
+            .map_or(0, |export| export.pending.len());
+        compute_size(batches) / Arc::strong_count(batches) + request_count * size_of::<LogRequest>()
+    }
+
+    /// Encodes up to [`MAX_CACHED_BATCHES`] ahead of their transmission. Returns them if they are
+    /// the whole response.
+    pub(super) fn encode_batches(
+        &mut self,
+        replica: &mut dyn Replica,
+    ) -> Result<Option<EncodedBatches>> {
+        let mut batches = Vec::new();
+        while batches.len() < MAX_CACHED_BATCHES
+            && let Some(export) = &mut self.export
+            && let Some(batch) = replica.export_batch(export, SLOW_PATH_MESSAGE_BYTES)?
+        {
+            batches.push(batch.into());
+        }
+        self.export.take_if(|export| export.pending.is_empty());
+        let is_cacheable = self.export.is_none() && !batches.is_empty();
+        self.encoded = (batches.into(), 0);
+        Ok(is_cacheable.then(|| self.encoded.0.clone()))
+    }
+
+    /// Appends the next `Batch` or `Done` frame, of about `target_bytes` unless it is already encoded.
+    pub(super) fn write_next_frame(
+        &mut self,
+        replica: &mut dyn Replica,
+        target_bytes: usize,
+        message: &mut Vec<u8>,
+    ) -> Result {
+        let batch: &[u8] = if let Some(batch) = self.encoded.0.get(self.encoded.1) {
+            self.encoded.1 += 1;
+            &batch[..]
+        } else if let Some(export) = &mut self.export {
+            &replica
+                .export_batch(export, target_bytes)?
+                .unwrap_or_default()
+        } else {
+            &[]
+        };
+        if self.is_complete() {
+            self.create_done_frame(batch).encode(message);
+        } else {
+            Frame::Topic(self.target, TopicFrame::Batch(batch)).encode(message);
+        }
+        Ok(())
+    }
+
+    pub(super) fn create_done_frame<'a>(&self, batch: &'a [u8]) -> Frame<'a> {
+        Frame::Topic(
+            self.target,
+            TopicFrame::Done {
+                is_requester_ahead: self.is_requester_ahead,
+                digest: self.digest,
+                batch,
+            },
+        )
+    }
+}
