@@ -61,11 +61,13 @@ impl Node {
         self.is_relay.then(read_clock).unwrap_or_default()
     }
 
-    /// Runs `operation` and counts its time and allocations.
+    /// Runs `operation` and counts its allocations and its time, less that of reading the clock.
     fn call_router<T>(&mut self, operation: impl FnOnce(&mut Router) -> T) -> T {
+        let calibrated_at = self.read_cpu_time();
         let (started_at, initial_bytes) = (self.read_cpu_time(), ALLOCATOR.allocated());
         let result = operation(&mut self.router);
-        self.busy_time += self.read_cpu_time() - started_at;
+        self.busy_time +=
+            (self.read_cpu_time() - started_at).saturating_sub(started_at - calibrated_at);
         self.heap_bytes += ALLOCATOR.allocated() as isize - initial_bytes as isize;
         self.peak_heap_bytes = self.peak_heap_bytes.max(self.heap_bytes);
         result

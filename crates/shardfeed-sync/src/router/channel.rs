@@ -123,6 +123,8 @@ pub(super) struct Channel {
     pub(super) created_at: Instant,
     /// Until when repairs of ports that are merely behind wait for more data to appear.
     pub(super) settled_at: Instant,
+    /// When a port last gained data that no other port is known to hold, except by multicast.
+    pub(super) advanced_at: Instant,
     /// Until when a multicast frame may be in flight.
     multicast_until: Instant,
     /// The expected size of the next repair; 0 if unknown.
@@ -147,6 +149,7 @@ impl Channel {
             reference: Digest::default(),
             created_at: now,
             settled_at: now,
+            advanced_at: now,
             multicast_until: now,
             repair_bytes: 0,
             retry_count: 0,
@@ -184,6 +187,11 @@ impl Channel {
             .any(|port| port.report.digest != self.reference)
     }
 
+    /// Returns the number of subscribers that the ports report.
+    pub(super) fn count_subscribers(&self) -> u64 {
+        self.totals.subscriber_count.unsigned_abs()
+    }
+
     pub(super) fn has_urgent_port(&self) -> bool {
         self.totals.urgent_count > 0
     }
@@ -210,7 +218,7 @@ impl Channel {
         }
         Some(Report {
             digest: self.reference,
-            weight: self.totals.subscriber_count.ilog2().min(31) as u8,
+            weight: self.count_subscribers().ilog2().min(31) as u8,
             is_deferred: self.totals.deferred_count as usize == self.ports.len(),
             is_urgent: self.has_urgent_port() && !self.has_established_members(),
         })
@@ -378,8 +386,9 @@ impl Channel {
         let previous_digest = std::mem::replace(&mut port.report.digest, digest);
         let was_behind = port.is_behind;
         if was_behind {
-            // A change that neither a repair nor a multicast frame explains may be new data.
-            port.is_behind = known_state.unwrap_or(port.repair_count > 0 || is_multicast_recent);
+            // A change that no repair, LAN claim or multicast frame explains may be new data.
+            port.is_behind = known_state
+                .unwrap_or(port.repair_count > 0 || port.report.is_deferred || is_multicast_recent);
         } else if previous_digest == self.reference {
             self.reference = digest;
             port.mismatch_since = now;
@@ -396,6 +405,9 @@ impl Channel {
         }
         if was_behind {
             return;
+        }
+        if known_state.is_none() && !is_multicast_recent {
+            self.advanced_at = now;
         }
         for port in &mut self.ports {
             if port.report.digest == digest {
@@ -452,7 +464,7 @@ pub(super) enum RepairOutcome {
     /// The port's digest changed or equals its partner's.
     Progressed,
     Unchanged,
-    /// The partner left the channel.
+    /// The partner left the channel, or a LAN claim interrupted the merge.
     Abandoned,
     Failed,
 }

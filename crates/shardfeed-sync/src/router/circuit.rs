@@ -39,6 +39,10 @@ pub(super) enum Side {
     Link(Leg),
 }
 
+fn ends_locally(sides: &[Side; 2]) -> bool {
+    !matches!(sides, [Side::Link(_), Side::Link(_)])
+}
+
 pub(super) struct Circuit {
     pub(super) sides: [Side; 2],
     pub(super) repair: Option<Repair>,
@@ -97,6 +101,7 @@ impl Router {
     ) -> CircuitId {
         let id = CircuitId(self.next_circuit_id);
         self.next_circuit_id += 1;
+        let is_local = ends_locally(&sides);
         for side in &mut sides {
             match side {
                 Side::Local(end) => {
@@ -104,9 +109,9 @@ impl Router {
                     self.unflushed_circuits.insert(id);
                 }
                 Side::Link(leg) => {
-                    self.get_neighbour_mut(leg.link)
-                        .circuits
-                        .insert(leg.number, id);
+                    let neighbour = self.get_neighbour_mut(leg.link);
+                    neighbour.circuits.insert(leg.number, id);
+                    neighbour.local_circuit_count += usize::from(is_local);
                     if let Some(request) = leg
                         .unsent_request
                         .take_if(|request| request.starts_handshake)
@@ -271,9 +276,9 @@ impl Router {
             self.opening_keys.remove(&key);
         }
         for leg in circuit.iter_legs() {
-            self.get_neighbour_mut(leg.link)
-                .circuits
-                .remove(&leg.number);
+            let neighbour = self.get_neighbour_mut(leg.link);
+            neighbour.circuits.remove(&leg.number);
+            neighbour.local_circuit_count -= usize::from(ends_locally(&circuit.sides));
         }
         if let Some(repair) = circuit.repair.take() {
             self.end_repair(repair, circuit.byte_count, is_finished);

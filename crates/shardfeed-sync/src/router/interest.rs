@@ -11,6 +11,7 @@ use super::limits::{
     MAX_CHANNEL_COUNT, MAX_CHANNELS_PER_LINK, MAX_CHANNELS_PER_TRUSTED_LINK,
     MAX_SUBSCRIPTION_BYTES, SUBSCRIPTION_BYTES_PER_CHANNEL,
 };
+use super::resume::TableChange;
 use super::wire::{Alias, Report};
 use super::{ChannelId, ChannelSpec, Router, RouterError};
 use crate::LinkId;
@@ -165,6 +166,7 @@ impl Router {
                 return Err(RouterError::InvalidProof);
             }
         }
+        self.schedule_save(link, TableChange::Aliases);
         for (alias, tag) in channels {
             if let Some(alias) = alias {
                 self.add_alias(link, alias, ChannelName::Private(tag))?;
@@ -182,6 +184,7 @@ impl Router {
         if !is_forwardable(&subscription) {
             return Err(RouterError::InvalidSubscription);
         }
+        self.schedule_save(link, TableChange::Aliases);
         self.add_alias(link, alias, ChannelName::Public(Box::new(subscription)))
     }
 
@@ -229,8 +232,9 @@ impl Router {
         let Some(channel) = self.channels.get_mut(&id) else {
             return;
         };
-        let is_new = channel.get_port(PortId::Link(link)).is_none();
+        let port_count = channel.ports.len();
         channel.set_report(self.now, PortId::Link(link), alias, report);
+        let is_new = channel.ports.len() > port_count;
         if is_new && let Some(port) = channel.get_port_mut(PortId::Link(link)) {
             port.is_backhaul = self.neighbours[&link].is_relay();
         }
@@ -242,7 +246,7 @@ impl Router {
         } else {
             self.handle_channel_change(id);
         }
-        self.schedule_save(link);
+        self.schedule_save(link, TableChange::Reports);
     }
 
     pub(super) fn remove_alias(&mut self, link: LinkId, alias: Alias) {

@@ -26,12 +26,15 @@ impl Router {
         let mut usage = MemoryUsage {
             exclusive_bytes: self.outbox.count_link_bytes(link)
                 + alias_count * ALIAS_BYTES
+                + neighbour.circuits.len() * 2 * SIDE_BYTES
                 + neighbour.channel_charge.saturating_sub(alias_count) * SELECTION_UNIT_BYTES,
             shared_item_count: alias_count,
         };
+        if neighbour.local_circuit_count == 0 {
+            return usage;
+        }
         for id in neighbour.circuits.values() {
             for side in &self.circuits[id].sides {
-                usage.exclusive_bytes += SIDE_BYTES;
                 if let Side::Local(end) = side {
                     usage = usage
                         + end.endpoint.get_buffered_bytes().into()

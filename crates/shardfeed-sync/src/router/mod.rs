@@ -54,7 +54,7 @@ use outbox::Outbox;
 use probe::Prober;
 use receipt::PendingReceipts;
 use repair::Scheduler;
-use resume::{SaveSchedule, SavedTables};
+use resume::{SaveSchedule, SavedTables, TableChange};
 use tree::Tree;
 use tunnel::Tunnel;
 pub use types::{
@@ -336,7 +336,7 @@ impl Router {
             Frame::Report { alias, report } => self.handle_report(link, alias, report),
             Frame::Withdraw(alias) => {
                 self.remove_alias(link, alias);
-                self.schedule_save(link);
+                self.schedule_save(link, TableChange::Aliases);
             }
 
             Frame::Detach => self.remove_all_aliases(link),

@@ -34,6 +34,8 @@ pub(super) struct Neighbour {
     /// The local subscriptions that the direct session on this link covers.
     pub(super) shared_channels: BTreeSet<ChannelId>,
     pub(super) circuits: BTreeMap<CircuitNumber, CircuitId>,
+    /// How many of `circuits` end at this node.
+    pub(super) local_circuit_count: usize,
     /// The running repairs that involve subscribers behind this child.
     pub(super) repair_count: usize,
     pub(super) next_circuit_number: CircuitNumber,
@@ -61,6 +63,7 @@ impl Neighbour {
             expected_proof_count: 0,
             shared_channels: BTreeSet::new(),
             circuits: BTreeMap::new(),
+            local_circuit_count: 0,
             repair_count: 0,
             claim_tokens: TokenBucket::new(LAN_CLAIMS_PER_SECOND, LAN_CLAIM_BURST),
             open_tokens: TokenBucket::new(OPENS_PER_SECOND, 2 * MAX_CIRCUITS_PER_LINK as u64),

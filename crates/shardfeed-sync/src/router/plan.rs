@@ -18,10 +18,16 @@ use crate::LinkId;
 
 /// How long a deferred port may differ before it is repaired with spare capacity.
 const DEFERRAL_TIMEOUT: Duration = Duration::from_secs(20);
+/// The pause after a repair that it declined.
+const DEFERRED_RETRY_INTERVAL: Duration = Duration::from_secs(3);
 /// How long it may differ before it competes with the other ports.
 const MAX_DEFERRAL: Duration = Duration::from_secs(300);
 /// How long spreading waits for gathering on a busy node.
 const MAX_BUSY_GATHERING: Duration = Duration::from_secs(90);
+/// A busy node spreads a channel with many ports only this long after it last advanced. Other
+/// relays gather at the same time, and each of their additions would cost another repair per port.
+const BUSY_SETTLE_TIME: Duration = Duration::from_secs(8);
+const MIN_SETTLING_PORT_COUNT: usize = 16;
 /// How often a repair that depends on the node's load is reconsidered.
 const LOAD_RECHECK_INTERVAL: Duration = Duration::from_secs(4);
 /// A busy node spreads a small change to one in this many ports at once. Each repair may serve a
@@ -31,6 +37,9 @@ const PORTS_PER_CONCURRENT_TARGET: usize = 128;
 const ESTABLISHED_AGE: Duration = Duration::from_secs(60);
 /// How many repairs of one channel a phone serves at once.
 const MAX_REPAIRS_PER_SOURCE: u16 = 3;
+
+/// The bytes that a circuit could carry in the time of its round trips.
+const ROUND_TRIP_BYTES: u64 = 32 * 1024;
 
 const FIBONACCI_MULTIPLIER: u64 = 0x9e37_79b9_7f4a_7c15;
 
@@ -59,6 +68,16 @@ pub(super) struct Pairing {
     pub(super) is_retry: bool,
 }
 
+/// Orders the channels that wait for capacity; greater is served first.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) struct RepairPriority {
+    /// The subscribers that wait for a merge or for a repair of another relay, which each enable
+    /// many more repairs.
+    dependent_count: u64,
+    /// The length of the chain of repairs that is left.
+    chain_bytes: u64,
+}
+
 #[derive(Debug, Default)]
 pub(super) struct Plan {
     pub(super) pairings: Vec<Pairing>,
@@ -68,6 +87,7 @@ pub(super) struct Plan {
     pub(super) blocking_links: Vec<LinkId>,
     /// Whether a repair is due but exceeds the node's budget.
     pub(super) needs_budget: bool,
+    pub(super) priority: RepairPriority,
 }
 
 /// Plans the repairs of `channel` that can start at `now`: all urgent ones and `budget` others.
@@ -83,6 +103,7 @@ pub(super) fn plan_repairs(
         budget,
         capacity,
         planned_counts: vec![0; channel.ports.len()],
+        shuffle_seed: u64::from_le_bytes(channel.reference) ^ (now - Instant::ZERO).as_secs(),
         plan: Plan::default(),
     };
     // A subscriber syncs with each child itself, so it has nothing to gather.
@@ -98,6 +119,7 @@ struct Planner<'a> {
     capacity: &'a dyn Capacity,
     /// The repairs that this plan adds to each port.
     planned_counts: Vec<u16>,
+    shuffle_seed: u64,
     plan: Plan,
 }
 
@@ -179,12 +201,22 @@ impl Planner<'_> {
             .iter()
             .filter(|index| channel.ports[**index].repair_count > 0)
             .count();
-        let max_start_count = self.compute_target_limit().saturating_sub(running_count);
+        self.plan.priority = self.compute_priority(&targets, is_gathering);
+        let max_start_count = if self.capacity.is_busy() {
+            self.compute_busy_target_limit()
+                .saturating_sub(running_count)
+        } else {
+            usize::MAX
+        };
+        if max_start_count == 0 && !channel.has_urgent_port() {
+            self.has_passed(self.now + LOAD_RECHECK_INTERVAL);
+            return;
+        }
         targets.retain(|index| self.is_target_due(*index, is_gathering));
         if targets.is_empty() {
             return;
         }
-        targets.sort_unstable_by_key(|index| {
+        targets.sort_by_cached_key(|index| {
             let report = channel.ports[*index].report;
             (
                 Reverse((report.is_urgent, report.weight)),
@@ -195,7 +227,7 @@ impl Planner<'_> {
         // Waiting for a nearby source is cheaper than a second crossing of a backhaul link.
         let best_tier = sources.iter().map(|index| self.rank_source(*index).0).min();
         sources.retain(|index| Some(self.rank_source(*index).0) == best_tier);
-        sources.sort_unstable_by_key(|index| self.rank_source(*index));
+        sources.sort_by_cached_key(|index| self.rank_source(*index));
         if channel.ports[targets[0]].report.is_urgent {
             sources.sort_by_cached_key(|index| {
                 channel.ports[*index]
@@ -240,14 +272,21 @@ impl Planner<'_> {
         }
     }
 
-    /// Returns how many ports may be targets at once.
-    fn compute_target_limit(&self) -> usize {
-        if !self.capacity.is_busy() {
-            return usize::MAX;
-        }
+    /// Returns how many ports of a busy node may be targets at once.
+    fn compute_busy_target_limit(&self) -> usize {
         (1 + self.channel.ports.len() / PORTS_PER_CONCURRENT_TARGET)
             * compute_charge_bytes(self.channel.repair_bytes / 4)
             / MIN_CHARGE_BYTES
+    }
+
+    fn compute_priority(&self, targets: &[usize], is_gathering: bool) -> RepairPriority {
+        let targets = targets.iter().map(|index| &self.channel.ports[*index]);
+        let has_dependents = is_gathering || targets.clone().any(|port| port.is_backhaul);
+        let round_count = targets.len().div_ceil(self.compute_busy_target_limit()) as u64;
+        RepairPriority {
+            dependent_count: u64::from(has_dependents) * self.channel.count_subscribers(),
+            chain_bytes: round_count * (u64::from(self.channel.repair_bytes) + ROUND_TRIP_BYTES),
+        }
     }
 
     fn get_local_port(&self) -> Option<&Port> {
@@ -270,7 +309,9 @@ impl Planner<'_> {
         let postponement_limit = port.mismatch_since + MAX_POSTPONEMENT;
         let earliest = match local_port {
             _ if port.report.is_urgent => port.due_at,
-            _ if port.report.is_deferred => port.mismatch_since + DEFERRAL_TIMEOUT,
+            _ if port.report.is_deferred => {
+                (port.mismatch_since + DEFERRAL_TIMEOUT).max(port.due_at + DEFERRED_RETRY_INTERVAL)
+            }
             // One child at a time brings the local copy up to date.
             Some(local) if local.is_behind && local.repair_count > 0 && !port.is_behind => {
                 postponement_limit
@@ -286,7 +327,10 @@ impl Planner<'_> {
             && !port.report.is_urgent
             && !self.capacity.is_idle()
             && self.now - port.mismatch_since < MAX_DEFERRAL;
-        let awaits_gathering = is_gathering
+        let is_settling = self.channel.local.is_none()
+            && self.channel.ports.len() >= MIN_SETTLING_PORT_COUNT
+            && self.now - self.channel.advanced_at < BUSY_SETTLE_TIME;
+        let awaits_gathering = (is_gathering || is_settling)
             && !port.report.is_urgent
             && !port.is_backhaul
             && self.capacity.is_busy()
@@ -351,10 +395,7 @@ impl Planner<'_> {
     /// Returns a pseudo-random sort key. Links that came up together are often LAN neighbours, which
     /// one repair serves together.
     fn shuffle_index(&self, index: usize) -> u64 {
-        (index as u64
-            ^ u64::from_le_bytes(self.channel.reference)
-            ^ (self.now - Instant::ZERO).as_secs())
-        .wrapping_mul(FIBONACCI_MULTIPLIER)
+        (index as u64 ^ self.shuffle_seed).wrapping_mul(FIBONACCI_MULTIPLIER)
     }
 
     /// Whether `deadline` has passed. If not, the channel is evaluated again then.

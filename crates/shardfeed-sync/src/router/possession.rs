@@ -11,6 +11,7 @@ use shardfeed_core::Hash;
 
 use super::keys::{ChannelName, Possession, Tag};
 use super::limits::{MAX_CHANNELS_PER_FRAME, MAX_HOP_COUNT};
+use super::resume::TableChange;
 use super::wire::{Alias, Frame};
 use super::{ChannelId, Router};
 use crate::LinkId;
@@ -159,8 +160,10 @@ impl Router {
         };
         let channels: Vec<_> = tags.into_iter().map(assign_alias).collect();
         if channels.iter().any(|(alias, _)| alias.is_some()) {
+            let link = uplink.link;
             self.outbox
-                .send_control(uplink.link, &Frame::DeclarePrivate { channels, proof });
+                .send_control(link, &Frame::DeclarePrivate { channels, proof });
+            self.schedule_save(link, TableChange::Aliases);
         }
     }
 }

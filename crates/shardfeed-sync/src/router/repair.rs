@@ -10,7 +10,7 @@ use super::budget::{Budget, Charge, compute_charge_bytes};
 use super::channel::{Channel, PortId, RepairOutcome, RepairRole};
 use super::limits::MAX_QUEUED_BYTES;
 use super::neighbour::Neighbour;
-use super::plan::{Capacity, plan_repairs};
+use super::plan::{Capacity, RepairPriority, plan_repairs};
 use super::wire::Digest;
 use super::{ChannelId, Router};
 use crate::{CircuitId, LinkId};
@@ -34,8 +34,7 @@ const BUSY_CIRCUIT_COUNT: usize = 256;
 /// With fewer circuits than this, the node has capacity to spare.
 const IDLE_CIRCUIT_COUNT: usize = 16;
 
-/// Orders waiting channels: the one with the most work left comes first.
-type QueueEntry = (Reverse<u64>, ChannelId);
+type QueueEntry = (Reverse<RepairPriority>, ChannelId);
 
 #[derive(Default)]
 pub(super) struct Scheduler {
@@ -51,19 +50,22 @@ pub(super) struct Scheduler {
 #[derive(Default)]
 struct WaitQueue {
     entries: BTreeSet<QueueEntry>,
-    members: BTreeSet<ChannelId>,
+    priorities: BTreeMap<ChannelId, Reverse<RepairPriority>>,
 }
 
 impl WaitQueue {
-    fn push(&mut self, entry: QueueEntry) {
-        if self.members.insert(entry.1) {
-            self.entries.insert(entry);
+    /// Adds a channel, or updates its priority.
+    fn push(&mut self, (priority, id): QueueEntry) {
+        if let Some(previous) = self.priorities.insert(id, priority) {
+            self.entries.remove(&(previous, id));
         }
+        self.entries.insert((priority, id));
     }
 
     fn pop(&mut self) -> Option<ChannelId> {
         let (_, id) = self.entries.pop_first()?;
-        self.members.take(&id)
+        self.priorities.remove(&id);
+        Some(id)
     }
 }
 
@@ -266,7 +268,8 @@ impl Router {
             self.scheduler.schedule_evaluation(id, channel, deadline);
             return false;
         }
-        if self.scheduler.awaiting_budget.members.contains(&id) && !channel.has_urgent_port() {
+        if self.scheduler.awaiting_budget.priorities.contains_key(&id) && !channel.has_urgent_port()
+        {
             return true;
         }
         let capacity = NodeCapacity {
@@ -284,7 +287,7 @@ impl Router {
         if let Some(deadline) = plan.next_evaluation {
             self.scheduler.schedule_evaluation(id, channel, deadline);
         }
-        let entry = (Reverse(estimate_remaining_work(channel)), id);
+        let entry = (Reverse(plan.priority), id);
         for link in plan.blocking_links {
             self.scheduler
                 .awaiting_link
@@ -399,7 +402,14 @@ impl Router {
             .map(|(port, ..)| channel.get_port(*port).map(|port| port.report.digest))
             .collect();
         let is_matched = digests.first() == digests.last();
-        let is_abandoned = digests.contains(&None);
+        let is_declined_merge = repair.ports.iter().any(|(port, role, _)| {
+            *role == RepairRole::Merger
+                && channel
+                    .get_port(*port)
+                    .is_some_and(|port| port.report.is_deferred)
+        });
+        let is_abandoned =
+            digests.contains(&None) || (is_finished && is_declined_merge && !is_matched);
         tracing::debug!(channel = repair.channel.0, ports = ?repair.ports, byte_count, is_finished, is_matched, is_urgent = matches!(repair.charge, Charge::SmallUrgent | Charge::LargeUrgent), budget_bytes = self.scheduler.budget.get_limit_bytes(), circuit_count = self.circuits.len(), "repair ended");
         for ((port, role, initial_digest), digest) in repair.ports.into_iter().zip(digests) {
             let outcome = match is_finished {
@@ -430,21 +440,4 @@ fn has_capacity(neighbour: &Neighbour, planned_count: usize, is_urgent: bool) ->
         } else {
             limit
         }
-}
-
-/// Estimates the length of the chain of repairs that the channel still needs. Channels of unknown
-/// size come first, because their first repair reveals it.
-fn estimate_remaining_work(channel: &Channel) -> u64 {
-    let waiting_count: u64 = channel
-        .ports
-        .iter()
-        .filter(|port| !port.report.is_deferred)
-        .map(|port| 1 << port.report.weight)
-        .sum();
-    let repair_bytes = if channel.repair_bytes == 0 {
-        u32::MAX
-    } else {
-        channel.repair_bytes
-    };
-    u64::from(repair_bytes) * u64::from((waiting_count + 1).ilog2())
 }

@@ -19,6 +19,8 @@ const STATE_VERSION: u8 = 1;
 const MAX_SAVED_CHANNELS: usize = 4096;
 /// A change is saved after half the link's age, within these bounds.
 const MIN_SAVE_DELAY: Duration = Duration::from_secs(1);
+/// Reports change constantly during a catch-up, and losing them costs only their retransmission.
+const MIN_REPORT_SAVE_DELAY: Duration = Duration::from_secs(60);
 const MAX_SAVE_DELAY: Duration = Duration::from_secs(600);
 
 type Table = Vec<(Alias, ChannelName, Option<Report>)>;
@@ -45,22 +47,31 @@ impl SavedTables {
     }
 }
 
+/// What changed in a link's tables.
+#[derive(Clone, Copy)]
+pub(super) enum TableChange {
+    Aliases,
+    Reports,
+}
+
 /// Decides when the tables of live links are saved.
 #[derive(Default)]
 pub(super) struct SaveSchedule {
-    /// When each link came up, and whether a save is scheduled.
-    links: BTreeMap<LinkId, (Instant, bool)>,
+    /// When each link came up, and when its next save is due.
+    links: BTreeMap<LinkId, (Instant, Option<Instant>)>,
     deadlines: BTreeSet<(Instant, LinkId)>,
     due_links: VecDeque<LinkId>,
 }
 
 impl SaveSchedule {
     pub(super) fn add_link(&mut self, now: Instant, link: LinkId) {
-        self.links.insert(link, (now, false));
+        self.links.insert(link, (now, None));
     }
 
     pub(super) fn remove_link(&mut self, link: LinkId) {
-        self.links.remove(&link);
+        if let Some((_, Some(deadline))) = self.links.remove(&link) {
+            self.deadlines.remove(&(deadline, link));
+        }
     }
 
     pub(super) fn poll_timeout(&self) -> Option<Instant> {
@@ -72,8 +83,8 @@ impl SaveSchedule {
             .deadlines
             .extract_if(..=(now, LinkId(u64::MAX)), |_| true)
         {
-            if let Some((_, is_scheduled)) = self.links.get_mut(&link) {
-                *is_scheduled = false;
+            if let Some((_, deadline)) = self.links.get_mut(&link) {
+                *deadline = None;
                 self.due_links.push_back(link);
             }
         }
@@ -91,12 +102,20 @@ impl Router {
         }
     }
 
-    pub(super) fn schedule_save(&mut self, link: LinkId) {
-        if let Some((up_since, is_scheduled)) = self.saves.links.get_mut(&link)
-            && !std::mem::replace(is_scheduled, true)
-        {
-            let delay = ((self.now - *up_since) / 2).clamp(MIN_SAVE_DELAY, MAX_SAVE_DELAY);
-            self.saves.deadlines.insert((self.now + delay, link));
+    pub(super) fn schedule_save(&mut self, link: LinkId, change: TableChange) {
+        let Some((up_since, scheduled)) = self.saves.links.get_mut(&link) else {
+            return;
+        };
+        let min_delay = match change {
+            TableChange::Aliases => MIN_SAVE_DELAY,
+            TableChange::Reports => MIN_REPORT_SAVE_DELAY,
+        };
+        let deadline = self.now + ((self.now - *up_since) / 2).clamp(min_delay, MAX_SAVE_DELAY);
+        if scheduled.is_none_or(|scheduled| deadline < scheduled) {
+            if let Some(previous) = scheduled.replace(deadline) {
+                self.saves.deadlines.remove(&(previous, link));
+            }
+            self.saves.deadlines.insert((deadline, link));
         }
     }
 

@@ -7,6 +7,7 @@ use shardfeed_core::Instant;
 
 use super::interest::is_forwardable;
 use super::keys::{ChannelName, Tag};
+use super::resume::TableChange;
 use super::wire::{Alias, Frame, Report};
 use super::{ChannelId, Router};
 use crate::LinkId;
@@ -207,14 +208,12 @@ impl Router {
                 uplink.modified.append(&mut uplink.awaiting_proof);
             }
             uplink.flush_at = None;
-            let link = uplink.link;
             let modified = std::mem::take(&mut uplink.modified);
             let undeclared: Vec<_> = modified
                 .into_iter()
                 .filter_map(|id| Some((id, self.flush_channel(id)?)))
                 .collect();
             self.declare_private_channels(&undeclared);
-            self.schedule_save(link);
         }
     }
 
@@ -246,7 +245,11 @@ impl Router {
                 }
             }
         };
-        self.outbox.send_control(uplink.link, &frame);
+        let link = uplink.link;
+        self.outbox.send_control(link, &frame);
+        if !matches!(frame, Frame::Report { .. }) {
+            self.schedule_save(link, TableChange::Aliases);
+        }
         None
     }
 }
