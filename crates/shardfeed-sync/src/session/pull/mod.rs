@@ -259,9 +259,12 @@ impl Session {
         Ok(())
     }
 
-    /// Whether this is a device's session whose data may cross a relay.
+    /// Whether this is a device's session whose data may cross a relay, and to which claims apply.
     fn is_remote(&self, node: &NodeState) -> bool {
-        !node.config.is_relay && self.kind != SessionKind::Lan && !self.is_lan_circuit
+        !node.config.is_relay
+            && self.kind != SessionKind::Lan
+            && !self.is_lan_circuit
+            && !self.ignores_claims
     }
 
     fn admit_pull(
