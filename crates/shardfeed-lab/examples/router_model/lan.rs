@@ -90,11 +90,6 @@ impl Model<'_> {
         }
     }
 
-    pub(crate) fn share_with_neighbours(&mut self, node: NodeIndex, group: GroupIndex) {
-        let receivers = self.list_lan_receivers(node, group, false);
-        self.share_entries(node, group, receivers, false);
-    }
-
     /// A LAN session is mutual, so what `node` already held also reaches its neighbours.
     pub(crate) fn handle_lan_delivery(
         &mut self,
@@ -105,7 +100,12 @@ impl Model<'_> {
     ) {
         let new_count = self.import_entries(node, group, entries);
         if new_count > 0 && self.get_replica(node, group).entries.len() > entries.len() {
-            self.share_with_neighbours(node, group);
+            self.share_entries(
+                node,
+                group,
+                self.list_lan_receivers(node, group, false),
+                false,
+            );
         }
         if releases_claim {
             self.change_claim_count(node, group, -1);

@@ -160,7 +160,12 @@ impl Model<'_> {
                 }
             }
             if self.import_entries(node, group, &held) > 0 {
-                self.share_with_neighbours(node, group);
+                self.share_entries(
+                    node,
+                    group,
+                    self.list_lan_receivers(node, group, false),
+                    false,
+                );
             }
             self.schedule_event(self.now, node, Event::Timeout);
         }
@@ -251,7 +256,6 @@ impl Model<'_> {
             return;
         };
         let plan = self.plan;
-        let obeys_claims = !self.nodes[node as usize].router.ignores_lan_claims(circuit);
         let replica = self.get_replica(node, group);
         match message {
             Message::Advertise { digest, .. } if digest == replica.compute_digest() => {
@@ -262,7 +266,7 @@ impl Model<'_> {
                 is_ahead: false,
                 ..
             } if weight < replica.entries.len() => self.send_advertisement(node, circuit, false),
-            Message::Advertise { .. } if replica.claim_count > 0 && obeys_claims => {
+            Message::Advertise { .. } if replica.claim_count > 0 => {
                 self.finish_session(node, circuit, "sessions declined")
             }
             Message::Advertise { .. } if replica.pull.is_some() => self.schedule_event(
@@ -342,10 +346,7 @@ impl Model<'_> {
     ) {
         let is_distant =
             remote_weight >= self.get_replica(node, group).entries.len() + MIN_DISTANT_CLAIM_WEIGHT;
-        let mut receivers = self.list_lan_receivers(node, group, is_distant);
-        if self.nodes[node as usize].router.ignores_lan_claims(circuit) {
-            receivers.clear();
-        }
+        let receivers = self.list_lan_receivers(node, group, is_distant);
         for (device, _) in &receivers {
             self.change_claim_count(*device, group, 1);
         }
@@ -372,9 +373,6 @@ impl Model<'_> {
             .pull
             .take_if(|(holder, _)| *holder == circuit)
         {
-            if receivers.is_empty() {
-                self.share_with_neighbours(node, group);
-            }
             self.share_entries(node, group, receivers, true);
         }
     }

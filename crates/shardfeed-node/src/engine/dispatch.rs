@@ -155,8 +155,6 @@ impl Engine {
                 }
                 if self.router.is_lan_circuit(circuit) {
                     self.replicator.mark_lan_circuit(circuit);
-                } else if self.router.ignores_lan_claims(circuit) {
-                    self.replicator.ignore_claims(circuit);
                 }
             }
             RouterEvent::LanClaim { channel, rank } => {

@@ -27,7 +27,6 @@ const MAX_ACTIVE_BACKOFF: Duration = Duration::from_secs(8);
 /// After this many failures in a row the mismatch is taken to be permanent, as with a local block.
 const PERSISTENT_FAILURE_COUNT: u8 = 10;
 const PERSISTENT_FAILURE_BACKOFF: Duration = Duration::from_secs(40);
-const MIN_LARGE_PORT_COUNT: usize = 96;
 
 /// Where subscribers are: on this node, or behind a child link.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -191,11 +190,6 @@ impl Channel {
     /// Returns the number of subscribers that the ports report.
     pub(super) fn count_subscribers(&self) -> u64 {
         self.totals.subscriber_count.unsigned_abs()
-    }
-
-    /// Whether the ports span so many LANs that a few more copies of the data hardly matter.
-    pub(super) fn is_large(&self) -> bool {
-        self.ports.len() >= MIN_LARGE_PORT_COUNT
     }
 
     pub(super) fn has_urgent_port(&self) -> bool {

@@ -24,7 +24,6 @@ pub(super) struct LocalEnd {
     pub(super) endpoint: Endpoint,
     /// Set if this end starts the handshake.
     pub(super) opening_key: Option<EphemeralKey>,
-    pub(super) ignores_lan_claims: bool,
     purpose: Purpose,
     role: Role,
     /// Whether the owner has closed the circuit or been told that it is closed.
@@ -81,13 +80,6 @@ impl Router {
         })
     }
 
-    /// Whether the circuit's session must neither make nor obey LAN claims.
-    pub fn ignores_lan_claims(&self, circuit: CircuitId) -> bool {
-        self.circuits
-            .get(&circuit)
-            .is_some_and(|circuit| circuit.has_local_end(|end| end.ignores_lan_claims))
-    }
-
     /// Closes a circuit. Events that are already queued may still name it.
     pub fn close_circuit(&mut self, now: Instant, circuit: CircuitId, reason: CloseReason) {
         self.now = now;
@@ -140,7 +132,6 @@ impl Router {
             } else {
                 Role::Initiator
             },
-            ignores_lan_claims: false,
             is_closed: false,
             has_sent_finish: false,
         })))

@@ -13,7 +13,7 @@ use shardfeed_core::Instant;
 
 use super::budget::{MIN_CHARGE_BYTES, compute_charge_bytes};
 use super::channel::{Channel, MAX_POSTPONEMENT, Port, PortId, RepairRole};
-use super::wire::{Digest, RepairMode};
+use super::wire::Digest;
 use crate::LinkId;
 
 /// How long a deferred port may differ before it is repaired with spare capacity.
@@ -64,7 +64,8 @@ pub(super) trait Capacity {
 pub(super) struct Pairing {
     pub(super) ports: [(PortId, RepairRole); 2],
     pub(super) is_urgent: bool,
-    pub(super) mode: RepairMode,
+    /// Whether the last repair of either port failed.
+    pub(super) is_retry: bool,
 }
 
 /// Orders the channels that wait for capacity; greater is served first.
@@ -102,7 +103,6 @@ pub(super) fn plan_repairs(
         budget,
         capacity,
         planned_counts: vec![0; channel.ports.len()],
-        has_majority: false,
         shuffle_seed: u64::from_le_bytes(channel.reference) ^ (now - Instant::ZERO).as_secs(),
         plan: Plan::default(),
     };
@@ -119,8 +119,6 @@ struct Planner<'a> {
     capacity: &'a dyn Capacity,
     /// The repairs that this plan adds to each port.
     planned_counts: Vec<u16>,
-    /// Whether most ports of an established channel have the reference digest.
-    has_majority: bool,
     shuffle_seed: u64,
     plan: Plan,
 }
@@ -145,9 +143,8 @@ impl Planner<'_> {
         let mut challengers = Vec::new();
         for (digest, members) in classes {
             if digest == channel.reference {
-                self.has_majority =
-                    self.is_established() && members.len() * 2 > channel.ports.len();
-                anchors = self.select_mergers(members, self.is_established());
+                anchors =
+                    self.select_mergers(members, self.now - channel.created_at >= ESTABLISHED_AGE);
             } else {
                 let members = members
                     .into_iter()
@@ -290,15 +287,6 @@ impl Planner<'_> {
             dependent_count: u64::from(has_dependents) * self.channel.count_subscribers(),
             chain_bytes: round_count * (u64::from(self.channel.repair_bytes) + ROUND_TRIP_BYTES),
         }
-    }
-
-    fn is_established(&self) -> bool {
-        self.now - self.channel.created_at >= ESTABLISHED_AGE
-    }
-
-    /// Whether the port has the digest of most ports, so that its partner fetches a complete copy.
-    fn is_established_anchor(&self, index: usize) -> bool {
-        self.has_majority && self.channel.ports[index].report.digest == self.channel.reference
     }
 
     fn get_local_port(&self) -> Option<&Port> {
@@ -451,15 +439,7 @@ impl Planner<'_> {
         self.plan.pairings.push(Pairing {
             ports,
             is_urgent,
-            mode: match ends[0] {
-                _ if is_retry => RepairMode::Retry,
-                (first, RepairRole::Merger)
-                    if self.channel.is_large() && !self.is_established_anchor(first) =>
-                {
-                    RepairMode::Unshared
-                }
-                _ => RepairMode::Ordinary,
-            },
+            is_retry,
         });
         true
     }

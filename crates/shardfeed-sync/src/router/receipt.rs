@@ -12,7 +12,7 @@ use super::channel::PortId;
 use super::circuit::Side;
 use super::local_end::Purpose;
 use super::splice::Hop;
-use super::wire::{Alias, Destination, OpenRequest, RepairMode};
+use super::wire::{Alias, Destination, OpenRequest};
 use super::{ChannelId, Router};
 use crate::LinkId;
 
@@ -116,7 +116,7 @@ impl Router {
                 hop_count,
                 starts_handshake: false,
                 is_urgent: false,
-                mode: RepairMode::Ordinary,
+                is_retry: false,
             },
         )
     }

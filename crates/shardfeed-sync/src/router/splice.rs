@@ -9,7 +9,7 @@ use super::limits::{MAX_CIRCUITS_PER_UPLINK, MAX_HOP_COUNT};
 use super::local_end::Purpose;
 use super::plan::Pairing;
 use super::repair::Repair;
-use super::wire::{Alias, CircuitNumber, Destination, Frame, OpenRequest, RepairMode, Signal};
+use super::wire::{Alias, CircuitNumber, Destination, Frame, OpenRequest, Signal};
 use super::{ChannelId, Router, RouterError};
 use crate::{CircuitId, LinkId};
 
@@ -19,7 +19,7 @@ pub(super) struct Hop {
     pub(super) hop_count: u8,
     pub(super) starts_handshake: bool,
     pub(super) is_urgent: bool,
-    pub(super) mode: RepairMode,
+    pub(super) is_retry: bool,
 }
 
 impl Router {
@@ -84,7 +84,7 @@ impl Router {
             hop_count: 0,
             starts_handshake: false,
             is_urgent: pairing.is_urgent,
-            mode: pairing.mode,
+            is_retry: pairing.is_retry,
         };
         if let Some(first_side) = self.create_port_side(channel, first, hop)
             && let Some(second_side) = self.create_port_side(
@@ -118,12 +118,12 @@ impl Router {
             neighbour.admit_circuit(now, is_parent) && request.hop_count < MAX_HOP_COUNT;
         let next_hop = match request.destination {
             _ if !is_within_limits => None,
-            Destination::Subtree { alias, mode } => {
+            Destination::Subtree { alias, is_retry } => {
                 let hop = Hop {
                     hop_count: request.hop_count + 1,
                     starts_handshake: request.starts_handshake,
                     is_urgent: request.is_urgent,
-                    mode,
+                    is_retry,
                 };
                 self.extend_to_subtree(link, alias, hop)
             }
@@ -170,16 +170,14 @@ impl Router {
         &mut self,
         link: LinkId,
         alias: Alias,
-        mut hop: Hop,
+        hop: Hop,
     ) -> Option<(Side, Option<Repair>)> {
         let channel = self.resolve_uplink_alias(link, alias)?;
-        let state = self.channels.get_mut(&channel)?;
-        let port = state
-            .select_representative(hop.mode == RepairMode::Retry)?
+        let port = self
+            .channels
+            .get_mut(&channel)?
+            .select_representative(hop.is_retry)?
             .id;
-        if hop.mode == RepairMode::Ordinary && state.is_large() {
-            hop.mode = RepairMode::Unshared;
-        }
         if port != PortId::Local && self.meter.get_blocked_until(self.now).is_some() {
             return None;
         }
@@ -212,18 +210,14 @@ impl Router {
             hop_count,
             starts_handshake,
             is_urgent,
-            mode,
+            is_retry,
         } = hop;
         let PortId::Link(link) = port else {
-            let mut side = self.create_local_side(Purpose::Channel(channel), starts_handshake)?;
-            if let Side::Local(end) = &mut side {
-                end.ignores_lan_claims = mode == RepairMode::Unshared;
-            }
-            return Some(side);
+            return self.create_local_side(Purpose::Channel(channel), starts_handshake);
         };
         let destination = Destination::Subtree {
             alias: self.channels.get(&channel)?.get_port(port)?.alias,
-            mode,
+            is_retry,
         };
         Some(self.create_link_side(
             link,

@@ -59,23 +59,12 @@ pub(super) enum Resumption {
     AliasesAndReports,
 }
 
-/// How the ends of a repair are chosen and how they fetch.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
-pub(super) enum RepairMode {
-    Ordinary,
-    /// The last repair of either port failed.
-    Retry,
-    /// One of many concurrent merges. Its ends neither make nor obey LAN claims: sharing a partial
-    /// result would give a whole LAN new digests to merge.
-    Unshared,
-}
-
 /// Where a new circuit leads.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) enum Destination {
     /// A subscriber in the receiver's subtree that has the reported digest or, after a failed
     /// repair, each subscriber in turn.
-    Subtree { alias: Alias, mode: RepairMode },
+    Subtree { alias: Alias, is_retry: bool },
     /// The receiver itself. `token` shows that the sender holds the channel's key.
     Neighbour { tag: Tag, token: [u8; 16] },
     /// The first relay toward the root.

@@ -64,8 +64,6 @@ pub(super) struct Session {
     pub(super) kind: SessionKind,
     /// Whether this is a circuit that is known to cross no relay.
     pub(super) is_lan_circuit: bool,
-    /// Whether pulls neither make nor obey claims, although they cross a relay.
-    pub(super) ignores_claims: bool,
     /// `None` on a circuit.
     pub(super) peer: Option<PeerInfo>,
     /// Salts every truncated hash.
@@ -133,7 +131,6 @@ impl Session {
             id,
             kind,
             is_lan_circuit: false,
-            ignores_claims: false,
             peer: None,
             salt,
             table: SlotTable::new(salt),

@@ -14,7 +14,7 @@ use crate::router::endpoint::{MAX_RECORD_BYTES, WINDOW_BYTES};
 use crate::router::keys::{ChannelKey, ChannelName, Possession, Tag};
 use crate::router::limits::{MAX_CHANNELS_PER_LINK, MAX_CIRCUITS_PER_LINK, MULTICAST_BURST_BYTES};
 use crate::router::local_end::Purpose;
-use crate::router::wire::{Destination, Frame, Multicast, OpenRequest, RepairMode, Signal};
+use crate::router::wire::{Destination, Frame, Multicast, OpenRequest, Signal};
 use crate::router::{Router, RouterError};
 
 /// A relay with one honest member, and a link on which the test plays a second member.
@@ -294,7 +294,7 @@ fn a_circuit_that_returns_to_its_origin_is_refused() {
         .unwrap();
     let destination = Destination::Subtree {
         alias,
-        mode: RepairMode::Ordinary,
+        is_retry: false,
     };
     node.router
         .open_local_circuit(link, Purpose::Channel(channel), destination);

@@ -259,12 +259,9 @@ impl Session {
         Ok(())
     }
 
-    /// Whether this is a device's session whose data may cross a relay, and to which claims apply.
+    /// Whether this is a device's session whose data may cross a relay.
     fn is_remote(&self, node: &NodeState) -> bool {
-        !node.config.is_relay
-            && self.kind != SessionKind::Lan
-            && !self.is_lan_circuit
-            && !self.ignores_claims
+        !node.config.is_relay && self.kind != SessionKind::Lan && !self.is_lan_circuit
     }
 
     fn admit_pull(

@@ -122,13 +122,6 @@ impl Replicator {
         });
     }
 
-    /// Exempts the pulls of an open circuit from claims, although it crosses a relay.
-    pub fn ignore_claims(&mut self, circuit: CircuitId) {
-        self.update_session(SessionId::Circuit(circuit), |session| {
-            session.ignores_claims = true
-        });
-    }
-
     /// Sets the lowest rank with which nodes beyond the neighbours have claimed `topic`. Pulls of
     /// the topic through relays wait, so the caller must pass `None` within a bounded time.
     pub fn set_distant_claim(&mut self, now: Instant, topic: Topic, rank: Option<u32>) {
