@@ -142,6 +142,6 @@ impl Router {
         };
         // The digests repair a frame that the rate limit drops.
         self.outbox
-            .try_send_interactive(self.now, link, &encode_value(&frame));
+            .try_send_multicast(self.now, link, &encode_value(&frame));
     }
 }

@@ -20,10 +20,18 @@ struct Stream {
     byte_count: usize,
 }
 
+/// Each kind has its own rate limit, so a rejoin's handshakes and joins cannot displace live entries.
+#[derive(Clone, Copy)]
+enum InteractiveKind {
+    Circuit,
+    Multicast,
+}
+
 struct LinkQueues {
     control: VecDeque<Vec<u8>>,
     interactive: VecDeque<Vec<u8>>,
-    interactive_tokens: TokenBucket,
+    /// By [`InteractiveKind`].
+    interactive_tokens: [TokenBucket; 2],
     streams: BTreeMap<CircuitNumber, Stream>,
     /// The streams in round-robin order.
     turns: VecDeque<CircuitNumber>,
@@ -63,7 +71,9 @@ impl Outbox {
         let queues = LinkQueues {
             control: VecDeque::new(),
             interactive: VecDeque::new(),
-            interactive_tokens: TokenBucket::new(rate, INTERACTIVE_BURST_BYTES),
+            interactive_tokens: std::array::from_fn(|_| {
+                TokenBucket::new(rate, INTERACTIVE_BURST_BYTES)
+            }),
             streams: BTreeMap::new(),
             turns: VecDeque::new(),
             detoured: VecDeque::new(),
@@ -103,23 +113,36 @@ impl Outbox {
         }
     }
 
-    /// Queues an encoded frame, unless the link's interactive rate is exhausted.
+    /// Queues an encoded frame of a circuit, unless the link's interactive rate is exhausted.
     pub(super) fn try_send_interactive(
         &mut self,
         now: Instant,
         link: LinkId,
         frame: &[u8],
     ) -> bool {
+        self.try_send_limited(now, link, InteractiveKind::Circuit, frame)
+    }
+
+    /// Queues an encoded multicast frame, unless the link's multicast rate is exhausted.
+    pub(super) fn try_send_multicast(&mut self, now: Instant, link: LinkId, frame: &[u8]) -> bool {
+        self.try_send_limited(now, link, InteractiveKind::Multicast, frame)
+    }
+
+    fn try_send_limited(
+        &mut self,
+        now: Instant,
+        link: LinkId,
+        kind: InteractiveKind,
+        frame: &[u8],
+    ) -> bool {
         let Some(queues) = self
             .links
             .get_mut(&link)
-            .filter(|queues| queues.interactive_tokens.has_tokens(now))
+            .filter(|queues| queues.interactive_tokens[kind as usize].has_tokens(now))
         else {
             return false;
         };
-        queues
-            .interactive_tokens
-            .consume_tokens(now, frame.len() as u64);
+        queues.interactive_tokens[kind as usize].consume_tokens(now, frame.len() as u64);
         append_frame(&mut queues.interactive, frame);
         self.ready_links.insert(link);
         true
@@ -216,5 +239,22 @@ fn append_frame(messages: &mut VecDeque<Vec<u8>>, frame: &[u8]) {
     match messages.back_mut() {
         Some(message) if message.len() < TARGET_MESSAGE_BYTES => message.extend_from_slice(frame),
         _ => messages.push_back(frame.to_vec()),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn circuits_and_multicast_have_separate_rate_limits() {
+        let (mut outbox, link, frame) = (Outbox::default(), LinkId(0), [0; 1024]);
+        outbox.add_link(link, false);
+        for try_send in [Outbox::try_send_interactive, Outbox::try_send_multicast] {
+            let frame_count = (0..10_000)
+                .take_while(|_| try_send(&mut outbox, Instant::ZERO, link, &frame))
+                .count();
+            assert_eq!((frame_count * frame.len()) as u64, INTERACTIVE_BURST_BYTES);
+        }
     }
 }
