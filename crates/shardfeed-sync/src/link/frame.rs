@@ -2,7 +2,7 @@
 //!
 //! A frame starts with one varint: `length << 5 | protocol << 3 | priority << 1 | is_last`.
 //! Protocol 0 is an acknowledgement of `length` plaintext bytes or, with `is_last`, a request for one.
-//! It has no body.
+//! An acknowledgement is followed by its [`Timestamp`].
 
 use shardfeed_core::codec::{DecodeError, Reader, write_varint};
 
@@ -16,6 +16,9 @@ pub(super) const PRIORITIES: [Priority; 4] = [
 ];
 pub(super) const MAX_FRAGMENT_HEADER_BYTES: usize = 3;
 const ACKNOWLEDGEMENT_REQUEST: u8 = 1;
+
+/// Milliseconds since one end created the link, modulo 2^16.
+pub(super) type Timestamp = u16;
 
 /// The state machine that a message is for.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -38,7 +41,8 @@ pub(super) struct Fragment<'a> {
 
 #[derive(Debug)]
 pub(super) enum Frame<'a> {
-    Acknowledgement(u64),
+    /// The byte count, and when the last of those bytes arrived.
+    Acknowledgement(u64, Timestamp),
     AcknowledgementRequest,
     Fragment(Fragment<'a>),
 }
@@ -46,7 +50,10 @@ pub(super) enum Frame<'a> {
 impl<'a> Frame<'a> {
     pub(super) fn encode(&self, output: &mut Vec<u8>) {
         match self {
-            Self::Acknowledgement(byte_count) => write_varint(output, byte_count << 5),
+            Self::Acknowledgement(byte_count, timestamp) => {
+                write_varint(output, byte_count << 5);
+                output.extend(timestamp.to_le_bytes());
+            }
             Self::AcknowledgementRequest => output.push(ACKNOWLEDGEMENT_REQUEST),
             Self::Fragment(Fragment {
                 protocol,
@@ -68,7 +75,10 @@ impl<'a> Frame<'a> {
             0 if header == u64::from(ACKNOWLEDGEMENT_REQUEST) => {
                 return Ok(Self::AcknowledgementRequest);
             }
-            0 => return Ok(Self::Acknowledgement(length)),
+            0 => {
+                let timestamp = Timestamp::from_le_bytes(reader.read_array()?);
+                return Ok(Self::Acknowledgement(length, timestamp));
+            }
             1 => Protocol::Session,
             2 => Protocol::Router,
             _ => Protocol::File,

@@ -24,8 +24,8 @@ use shardfeed_core::codec::Reader;
 use shardfeed_core::{Instant, PeerKey, Secret, SeededRng};
 
 pub use self::error::LinkError;
-use self::frame::Frame;
 pub use self::frame::Protocol;
+use self::frame::{Frame, Timestamp};
 use self::handshake::Handshake;
 use self::lanes::{Reassembler, SendLanes};
 pub use self::scheduler::{EgressEvent, EgressScheduler};
@@ -98,7 +98,10 @@ pub struct Link {
     unacknowledged_received_bytes: u64,
     acknowledgement_due: bool,
     keepalive_due: bool,
+    created_at: Instant,
     last_sent_at: Instant,
+    /// When the last complete record arrived.
+    last_record_at: Instant,
     /// During the handshake, the time of its start.
     last_received_at: Instant,
 }
@@ -119,7 +122,9 @@ impl Link {
             unacknowledged_received_bytes: 0,
             acknowledgement_due: false,
             keepalive_due: false,
+            created_at: now,
             last_sent_at: now,
+            last_record_at: now,
             last_received_at: now,
         })
     }
@@ -249,8 +254,9 @@ impl Link {
         let mut plaintext =
             Vec::with_capacity((queued_bytes + RECORD_SLACK_BYTES).min(MAX_RECORD_PLAINTEXT_BYTES));
         if std::mem::take(&mut self.acknowledgement_due) {
-            Frame::Acknowledgement(std::mem::take(&mut self.unacknowledged_received_bytes))
-                .encode(&mut plaintext);
+            let byte_count = std::mem::take(&mut self.unacknowledged_received_bytes);
+            let timestamp = (self.last_record_at - self.created_at).as_millis() as Timestamp;
+            Frame::Acknowledgement(byte_count, timestamp).encode(&mut plaintext);
         }
         if let Some(allowed) = self.window.get_lowest_allowed_priority(now) {
             let max_bytes = MAX_RECORD_PLAINTEXT_BYTES - usize::from(requests_acknowledgement);
@@ -327,15 +333,16 @@ impl Link {
     }
 
     fn handle_record(&mut self, now: Instant, plaintext: &[u8]) -> Result<(), LinkError> {
+        self.last_record_at = now;
         self.unacknowledged_received_bytes += plaintext.len() as u64;
         self.acknowledgement_due |=
             self.unacknowledged_received_bytes >= ACKNOWLEDGEMENT_THRESHOLD_BYTES;
         let mut reader = Reader::new(plaintext);
         while !reader.is_empty() {
             match Frame::decode(&mut reader)? {
-                Frame::Acknowledgement(byte_count) => {
-                    self.window.record_acknowledged(now, byte_count)?
-                }
+                Frame::Acknowledgement(byte_count, timestamp) => self
+                    .window
+                    .record_acknowledged(now, byte_count, timestamp)?,
                 Frame::AcknowledgementRequest => self.acknowledgement_due = true,
                 Frame::Fragment(fragment) => {
                     if let Some(message) = self.reassembler.push_fragment(&fragment)? {

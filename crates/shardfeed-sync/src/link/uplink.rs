@@ -23,7 +23,7 @@ const INITIAL_WINDOW_BYTES: u64 = 96 * 1024;
 const MAX_WINDOW_BYTES: u64 = 64 << 20;
 /// A flight changes the window by this fraction of its size.
 const STEERING_DIVISOR: u64 = 4;
-/// The median time of a flight, beyond its link's round trip, when the uplink has a queue.
+/// The median one-way delay of a flight when the uplink has a queue.
 const TARGET_FLIGHT_DELAY: Duration = Duration::from_millis(350);
 
 const PROBE_INTERVAL: Duration = Duration::from_millis(40);
@@ -108,7 +108,7 @@ impl UplinkWindow {
         is_due
     }
 
-    /// Takes the time of a probe beyond its link's round trip.
+    /// Takes the one-way queueing delay of a probe.
     pub(super) fn record_probe(&mut self, delay: Duration) {
         self.probe_delays.rotate_right(1);
         self.probe_delays[0] = delay;
@@ -116,7 +116,7 @@ impl UplinkWindow {
         self.queueing_delay = *delays.select_nth_unstable(PROBE_HISTORY_LENGTH / 2).1;
     }
 
-    /// Steers the window by a flight that took `delay` beyond its link's round trip. The window grows
+    /// Steers the window by a flight that arrived with a one-way `delay`. The window grows
     /// only if it made a link wait meanwhile.
     pub(super) fn record_flight(&mut self, sent_at: Instant, byte_count: u64, delay: Duration) {
         if self.pacer.is_pacing(sent_at) {

@@ -5,6 +5,7 @@ use std::time::Duration;
 use shardfeed_core::Instant;
 use shardfeed_core::codec::DecodeError;
 
+use super::frame::Timestamp;
 use crate::Priority;
 
 const MIN_WINDOW_BYTES: u64 = 16 * 1024;
@@ -47,7 +48,10 @@ pub(super) struct SendWindow {
     pub(super) sent_bytes: u64,
     pub(super) acknowledged_bytes: u64,
     pub(super) round_trip_time: Duration,
-    pub(super) acknowledged_at: Instant,
+    /// When the latest acknowledgement arrived, and its timestamp.
+    acknowledged_at: (Instant, Timestamp),
+    /// The peer's timestamp minus the local send time, on a path without a queue.
+    clock_offset_ms: Option<Timestamp>,
     pub(super) min_window_bytes: u64,
     delivered: DeliveryEstimator,
     /// The value of `sent_bytes` after the record being timed, and its send time.
@@ -60,7 +64,8 @@ impl SendWindow {
             sent_bytes: 0,
             acknowledged_bytes: 0,
             round_trip_time,
-            acknowledged_at: Instant::ZERO,
+            acknowledged_at: (Instant::ZERO, 0),
+            clock_offset_ms: None,
             min_window_bytes: MIN_WINDOW_BYTES,
             delivered: DeliveryEstimator::default(),
             timed_record: None,
@@ -86,12 +91,27 @@ impl SendWindow {
         }
     }
 
-    /// Takes a round-trip sample from bytes sent at `sent_at` that the latest acknowledgement
-    /// covered. Returns its excess over the smallest sample.
+    /// Returns the queueing delay on the way to the peer of bytes that were sent at `sent_at` and that
+    /// the latest acknowledgement covered. It omits the peer's processing and the way back.
     pub(super) fn measure_delay(&mut self, sent_at: Instant) -> Duration {
-        let elapsed = self.acknowledged_at - sent_at;
+        let (acknowledged_at, timestamp) = self.acknowledged_at;
+        let elapsed = acknowledged_at - sent_at;
         self.round_trip_time = self.round_trip_time.min(elapsed);
-        elapsed - self.round_trip_time
+        // The delay of the round trip is an upper bound, which also corrects for clock drift.
+        let max_delay_ms =
+            i16::try_from((elapsed - self.round_trip_time).as_millis()).unwrap_or(i16::MAX);
+        let offset_ms = timestamp.wrapping_sub((sent_at - Instant::ZERO).as_millis() as Timestamp);
+        let delay_ms = self
+            .clock_offset_ms
+            .map_or(max_delay_ms, |clock_offset_ms| {
+                offset_ms
+                    .wrapping_sub(clock_offset_ms)
+                    .cast_signed()
+                    .clamp(0, max_delay_ms)
+            })
+            .cast_unsigned();
+        self.clock_offset_ms = Some(offset_ms.wrapping_sub(delay_ms));
+        Duration::from_millis(delay_ms.into())
     }
 
     pub(super) fn record_sent(&mut self, now: Instant, byte_count: u64) {
@@ -105,12 +125,13 @@ impl SendWindow {
         &mut self,
         now: Instant,
         byte_count: u64,
+        timestamp: Timestamp,
     ) -> Result<(), DecodeError> {
         if byte_count > self.sent_bytes - self.acknowledged_bytes {
             return Err(DecodeError::Invalid("acknowledgement of unsent bytes"));
         }
         self.acknowledged_bytes += byte_count;
-        self.acknowledged_at = now;
+        self.acknowledged_at = (now, timestamp);
         if let Some((_, sent_at)) = self
             .timed_record
             .take_if(|(end, _)| *end <= self.acknowledged_bytes)
@@ -123,5 +144,37 @@ impl SendWindow {
             byte_count,
         );
         Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_measured_delay_ignores_the_way_back_and_clock_drift() {
+        let mut window = SendWindow::new(Duration::from_millis(100));
+        // Send time, the peer's clock lead, and the queueing delays there and back, in milliseconds.
+        let samples = [
+            (0, 65_000, 0, 0),
+            (1000, 65_000, 0, 400),
+            (2000, 65_000, 70, 400),
+            (3_600_000, 65_300, 0, 0),
+            (3_601_000, 65_300, 20, 400),
+            (7_200_000, 64_000, 0, 400),
+        ];
+        for (sent_ms, lead_ms, forward_ms, reverse_ms) in samples {
+            let sent_at = Instant::ZERO + Duration::from_millis(sent_ms);
+            window.record_sent(sent_at, 1);
+            let acknowledged_at = sent_at + Duration::from_millis(100 + forward_ms + reverse_ms);
+            let timestamp = (sent_ms + 50 + forward_ms + lead_ms) as Timestamp;
+            window
+                .record_acknowledged(acknowledged_at, 1, timestamp)
+                .unwrap();
+            assert_eq!(
+                window.measure_delay(sent_at),
+                Duration::from_millis(forward_ms)
+            );
+        }
     }
 }
