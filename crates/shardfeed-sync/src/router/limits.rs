@@ -25,8 +25,10 @@ pub(super) const MAX_SELECTIONS_PER_TOPIC: usize = 32;
 
 /// The most circuits that a neighbour may hold open on one link. Further ones are reset.
 pub(super) const MAX_CIRCUITS_PER_LINK: usize = 256;
-/// The same limit for the parent and for pinned relays, which act for many nodes.
+/// The same limit for pinned relays, which act for many nodes.
 pub(super) const MAX_CIRCUITS_PER_UPLINK: usize = 8192;
+/// The same limit for any other parent. Its circuits leave room on the links of pinned relays below.
+pub(super) const MAX_CIRCUITS_PER_UNTRUSTED_PARENT: usize = 4096;
 /// The rate at which a neighbour other than the parent or a pinned relay may open circuits.
 pub(super) const OPENS_PER_SECOND: u64 = 64;
 /// The circuit bytes queued over all links. A circuit that exceeds it is reset.

@@ -11,6 +11,7 @@ mod circuit;
 mod detour;
 mod endpoint;
 mod interest;
+mod island;
 mod keys;
 mod lan;
 mod limits;
@@ -28,6 +29,7 @@ mod public;
 mod receipt;
 mod repair;
 mod resume;
+mod route;
 mod splice;
 #[cfg(test)]
 mod tests;
@@ -45,6 +47,7 @@ use shardfeed_core::{Instant, Secret, SeededRng, Subscription};
 use crate::{CircuitId, LinkId, PeerInfo, Priority};
 use channel::Channel;
 use circuit::Circuit;
+use island::Island;
 use keys::ChannelName;
 pub use limits::MAX_MULTICAST_BYTES;
 use meter::ForwardingMeter;
@@ -77,6 +80,7 @@ pub struct Router {
     /// The links that have had a shared channel.
     sharing_links: BTreeSet<LinkId>,
     tree: Tree,
+    island: Island,
     uplink: Option<Uplink>,
     /// When the uplink moves to the tree parent, while the two differ.
     pending_attachment: Option<Instant>,
@@ -123,6 +127,7 @@ impl Router {
             neighbours: BTreeMap::new(),
             sharing_links: BTreeSet::new(),
             tree: Tree::new(&root_key.verifying_key(), config.is_relay),
+            island: Island::new(&root_key.verifying_key(), config.is_relay),
             uplink: None,
             pending_attachment: None,
             channels: BTreeMap::new(),
@@ -188,6 +193,7 @@ impl Router {
         }
         self.saves.add_link(now, link);
         self.tree.add_edge(now, link, neighbour.kind);
+        self.island.add_edge(now, link, neighbour.kind);
         self.neighbours.insert(link, neighbour);
     }
 
@@ -215,6 +221,7 @@ impl Router {
         self.cancel_lan_claims(link);
         self.scheduler.release_link(link);
         self.tree.remove_edge(now, link);
+        self.island.remove_edge(now, link);
         self.saves.remove_link(link);
         self.sharing_links.remove(&link);
         self.neighbours.remove(&link);
@@ -224,6 +231,7 @@ impl Router {
     /// Makes the tree prefer other relays to the one on `link` while that does not answer.
     pub fn set_link_stalled(&mut self, now: Instant, link: LinkId, is_stalled: bool) {
         self.tree.set_stalled(now, link, is_stalled);
+        self.island.tree.set_stalled(now, link, is_stalled);
     }
 
     /// Handles a router message from a neighbour. After an error the link must be closed.
@@ -268,6 +276,7 @@ impl Router {
     pub fn poll_timeout(&self) -> Option<Instant> {
         let deadlines = [
             self.tree.poll_timeout(),
+            self.island.poll_timeout(),
             self.pending_attachment,
             self.tunnel.poll_timeout(),
             self.sweep_at,
@@ -285,7 +294,7 @@ impl Router {
 
     /// Returns a link that has gained something to transmit.
     pub fn poll_ready(&mut self) -> Option<LinkId> {
-        for (link, frame) in self.tree.output.drain(..) {
+        for (link, frame) in self.island.drain_output().chain(self.tree.output.drain(..)) {
             self.outbox.send_control(link, &frame);
         }
         self.flush_local_ends();
@@ -316,6 +325,10 @@ impl Router {
             } => {
                 self.get_neighbour_mut(link).accepts_vouching = accepts_vouching;
                 self.tree.handle_offer(self.now, link, Some(route));
+            }
+            Frame::Island(frame) => {
+                self.island
+                    .handle_frame(self.now, link, self.neighbours[&link].kind, frame)
             }
             Frame::Retract => self.tree.handle_offer(self.now, link, None),
             Frame::SequenceRequest { root, sequence } => self
@@ -376,7 +389,8 @@ impl Router {
     }
 
     fn update_tree(&mut self) {
-        if self.is_due(self.tree.poll_timeout()) {
+        if self.is_due(self.tree.poll_timeout()) || self.is_due(self.island.poll_timeout()) {
+            self.island.handle_timeout(self.now, &mut self.tree);
             self.tree.handle_timeout(self.now);
         }
         self.follow_tree_parent();

@@ -8,11 +8,12 @@ use shardfeed_core::{Hash, Instant};
 
 use super::ChannelId;
 use super::limits::{
-    LAN_CLAIM_BURST, LAN_CLAIMS_PER_SECOND, MAX_CIRCUITS_PER_LINK, MAX_CIRCUITS_PER_UPLINK,
-    MULTICAST_BURST_BYTES, MULTICAST_BYTES_PER_SECOND, OPENS_PER_SECOND,
+    LAN_CLAIM_BURST, LAN_CLAIMS_PER_SECOND, MAX_CIRCUITS_PER_LINK,
+    MAX_CIRCUITS_PER_UNTRUSTED_PARENT, MAX_CIRCUITS_PER_UPLINK, MULTICAST_BURST_BYTES,
+    MULTICAST_BYTES_PER_SECOND, OPENS_PER_SECOND,
 };
 use super::resume::SavedTables;
-use super::tree::EdgeKind;
+use super::route::EdgeKind;
 use super::wire::{Alias, CircuitNumber};
 use crate::{CircuitId, PeerInfo, Role, TokenBucket};
 
@@ -75,8 +76,11 @@ impl Neighbour {
 
     /// Whether the neighbour may open another circuit; if so, counts it against the rate limit.
     pub(super) fn admit_circuit(&mut self, now: Instant, is_parent: bool) -> bool {
-        if is_parent || self.is_trusted() {
+        if self.is_trusted() {
             return self.circuits.len() < MAX_CIRCUITS_PER_UPLINK;
+        }
+        if is_parent {
+            return self.circuits.len() < MAX_CIRCUITS_PER_UNTRUSTED_PARENT;
         }
         let is_admitted = self.circuits.len() < self.repair_count + MAX_CIRCUITS_PER_LINK
             && self.open_tokens.has_tokens(now);

@@ -13,7 +13,7 @@ use shardfeed_core::{Hash, Instant};
 use super::Router;
 use super::circuit::Side;
 use super::local_end::Purpose;
-use super::tree::{RootId, compute_root_id};
+use super::route::{RootId, compute_root_id};
 use super::wire::{Destination, OpenRequest};
 use crate::LinkId;
 
@@ -60,7 +60,9 @@ impl Router {
                 self.tree
                     .avoid_edge(self.now, parent, self.now + AVOIDANCE_DURATION);
             }
-            _ if self.tree.has_alternative_parent() => self.send_probe(parent),
+            _ if self.tree.has_alternative_parent() || self.island.has_alternative_exit() => {
+                self.send_probe(parent)
+            }
             _ => {}
         }
     }

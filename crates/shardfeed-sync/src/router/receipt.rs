@@ -117,6 +117,7 @@ impl Router {
                 starts_handshake: false,
                 is_urgent: false,
                 is_retry: false,
+                is_untrusted: false,
             },
         )
     }

@@ -20,6 +20,7 @@ pub(super) struct Hop {
     pub(super) starts_handshake: bool,
     pub(super) is_urgent: bool,
     pub(super) is_retry: bool,
+    pub(super) is_untrusted: bool,
 }
 
 impl Router {
@@ -85,6 +86,7 @@ impl Router {
             starts_handshake: false,
             is_urgent: pairing.is_urgent,
             is_retry: pairing.is_retry,
+            is_untrusted: false,
         };
         if let Some(first_side) = self.create_port_side(channel, first, hop)
             && let Some(second_side) = self.create_port_side(
@@ -118,12 +120,17 @@ impl Router {
             neighbour.admit_circuit(now, is_parent) && request.hop_count < MAX_HOP_COUNT;
         let next_hop = match request.destination {
             _ if !is_within_limits => None,
-            Destination::Subtree { alias, is_retry } => {
+            Destination::Subtree {
+                alias,
+                is_retry,
+                is_untrusted,
+            } => {
                 let hop = Hop {
                     hop_count: request.hop_count + 1,
                     starts_handshake: request.starts_handshake,
                     is_urgent: request.is_urgent,
                     is_retry,
+                    is_untrusted: is_untrusted || !self.neighbours[&link].is_trusted(),
                 };
                 self.extend_to_subtree(link, alias, hop)
             }
@@ -182,6 +189,10 @@ impl Router {
             return None;
         }
         let side = self.create_port_side(channel, port, hop)?;
+        // A stranger could otherwise occupy every port, or make each one fail and back off.
+        if hop.is_untrusted {
+            return Some((side, None));
+        }
         Some((
             side,
             self.begin_repair(channel, &[(port, RepairRole::Merger)], hop.is_urgent),
@@ -211,6 +222,7 @@ impl Router {
             starts_handshake,
             is_urgent,
             is_retry,
+            is_untrusted,
         } = hop;
         let PortId::Link(link) = port else {
             return self.create_local_side(Purpose::Channel(channel), starts_handshake);
@@ -218,6 +230,7 @@ impl Router {
         let destination = Destination::Subtree {
             alias: self.channels.get(&channel)?.get_port(port)?.alias,
             is_retry,
+            is_untrusted,
         };
         Some(self.create_link_side(
             link,

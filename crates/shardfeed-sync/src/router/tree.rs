@@ -9,12 +9,12 @@ use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use serde::{Deserialize, Serialize};
 use shardfeed_core::Instant;
-use shardfeed_core::crypto::{VerifyingKey, compute_hash};
+use shardfeed_core::crypto::VerifyingKey;
 
 use super::limits::MAX_TREE_DEPTH;
-use super::wire::{Frame, truncate_hash};
+use super::route::{Distance, EdgeKind, RootId, Route, compute_root_id};
+use super::wire::Frame;
 use crate::LinkId;
 
 /// How long a route over a bridge must be the best before it is used. Relays agree on a new root
@@ -29,44 +29,12 @@ const STALLED_EDGE_COST: u64 = 32;
 /// Keeps a lying neighbour from exhausting the root's sequence numbers.
 const MAX_SEQUENCE_STEP: u64 = 1 << 24;
 
-/// A candidate root. The first bit is 0 for a relay, so relays sort first.
-pub(super) type RootId = [u8; 8];
-
-pub(super) fn compute_root_id(key: &VerifyingKey, is_relay: bool) -> RootId {
-    let mut root: RootId = truncate_hash(compute_hash("tree root id", &[&key.0]));
-    root[0] = root[0] & 0x7f | u8::from(!is_relay) << 7;
-    root
-}
-
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
-pub(super) struct Route {
-    pub(super) root: RootId,
-    pub(super) sequence: u64,
-    pub(super) cost: u64,
-    pub(super) depth: u8,
-}
-
-/// Orders the routes to one root: newer is less, then cheaper is less.
-type Distance = (Reverse<u64>, u64);
-
-impl Route {
-    fn get_distance(&self) -> Distance {
-        (Reverse(self.sequence), self.cost)
-    }
-
-    fn is_same_path(&self, other: &Self) -> bool {
-        (self.root, self.cost, self.depth) == (other.root, other.cost, other.depth)
-    }
-}
-
-/// The kinds of neighbour, with the cost of transit through each.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-pub(super) enum EdgeKind {
-    PinnedRelay = 2,
-    Relay = 3,
-    /// A phone that replicates most of this node's topics, such as the same user's other device.
-    SimilarPhone = 192,
-    Phone = 256,
+/// What the node's [island](super::island) allows as its parent.
+#[derive(Clone, Copy)]
+pub(super) enum Constraint {
+    Parent(LinkId),
+    /// Any neighbour with a route to a lower root.
+    RootBelow(RootId),
 }
 
 struct Edge {
@@ -90,6 +58,7 @@ pub(super) struct Tree {
     bridge_cost: u64,
     route: Route,
     parent: Option<Candidate>,
+    pub(super) constraint: Constraint,
     edges: BTreeMap<LinkId, Edge>,
     relay_edges: BTreeSet<(EdgeKind, LinkId)>,
     offers: BTreeMap<LinkId, Route>,
@@ -109,9 +78,9 @@ pub(super) struct Tree {
 impl Tree {
     pub(super) fn new(key: &VerifyingKey, is_relay: bool) -> Self {
         let root = compute_root_id(key, is_relay);
-        // Bridge costs differ between nodes by more than any path inside an island of relays and
-        // their phones, so the whole island leaves through one bridge and stays one subtree.
-        let rank = 1 + u64::from_be_bytes(root) % (1 << 16);
+        // Bridge costs differ between nodes by more than any path among relays and their phones, so
+        // these all prefer the same bridge. Two bridges cost more than any one.
+        let rank = (1 << 16) + u64::from_be_bytes(root) % (1 << 16);
         let own_route = Route {
             root,
             sequence: 0,
@@ -124,6 +93,7 @@ impl Tree {
             bridge_cost: rank << if is_relay { 14 } else { 32 },
             route: own_route,
             parent: None,
+            constraint: Constraint::RootBelow(root),
             edges: BTreeMap::new(),
             relay_edges: BTreeSet::new(),
             offers: BTreeMap::new(),
@@ -158,6 +128,19 @@ impl Tree {
         self.offers
             .iter()
             .any(|(link, offer)| offer.root == self.route.root && Some(*link) != self.get_parent())
+    }
+
+    /// Returns the best route over the links that satisfy `is_allowed`, whether feasible or not.
+    pub(super) fn find_best_route(&self, is_allowed: impl Fn(LinkId) -> bool) -> Option<Route> {
+        self.offers
+            .iter()
+            .filter(|(link, _)| is_allowed(**link))
+            .map(|(link, offer)| self.evaluate_offer(*link, offer).route)
+            .min_by_key(|route| (route.root, route.cost))
+    }
+
+    pub(super) fn get_avoidance_cost(&self, link: LinkId) -> u64 {
+        u64::from(self.avoided.contains_key(&link)) << 52
     }
 
     pub(super) fn poll_timeout(&self) -> Option<Instant> {
@@ -287,9 +270,26 @@ impl Tree {
     }
 
     fn select_parent(&mut self, now: Instant) -> Option<Candidate> {
+        let root_limit = match self.constraint {
+            Constraint::RootBelow(root) => root,
+            Constraint::Parent(link) => {
+                self.bridge_deadline = None;
+                let offer = self.offers.get(&link);
+                let route = offer.map_or(self.own_route, |offer| {
+                    self.evaluate_offer(link, offer).route
+                });
+                return Some(Candidate {
+                    link,
+                    route,
+                    is_bridge: false,
+                    is_feasible: true,
+                });
+            }
+        };
         let mut candidates: Vec<Candidate> = self
             .offers
             .iter()
+            .filter(|(_, offer)| offer.root < root_limit)
             .map(|(link, offer)| self.evaluate_offer(*link, offer))
             .collect();
         candidates.sort_by_key(|candidate| {
@@ -331,7 +331,7 @@ impl Tree {
         let edge_cost = kind as u64
             + u64::from(is_stalled) * STALLED_EDGE_COST
             + u64::from(is_bridge) * self.bridge_cost
-            + (u64::from(self.avoided.contains_key(&link)) << 52);
+            + self.get_avoidance_cost(link);
         let is_current = Some(link) == self.get_parent() && offer.root == self.route.root;
         Candidate {
             link,

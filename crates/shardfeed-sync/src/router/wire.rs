@@ -5,11 +5,12 @@ use shardfeed_core::codec::DecodeError;
 use shardfeed_core::{Hash, Selection, Subscription};
 
 use super::detour::{BeaconId, DetourAddress};
+use super::island::IslandFrame;
 use super::keys::{Possession, Tag};
 use super::lan::ClaimId;
 use super::limits::MAX_CHANNELS_PER_FRAME;
 use super::probe::Nonce;
-use super::tree::{RootId, Route};
+use super::route::{RootId, Route};
 
 /// The short name that a child gives a channel on the link to its parent.
 pub(super) type Alias = u32;
@@ -63,8 +64,13 @@ pub(super) enum Resumption {
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) enum Destination {
     /// A subscriber in the receiver's subtree that has the reported digest or, after a failed
-    /// repair, each subscriber in turn.
-    Subtree { alias: Alias, is_retry: bool },
+    /// repair, each subscriber in turn. With `is_untrusted`, the circuit came down from a node that
+    /// its child has not pinned.
+    Subtree {
+        alias: Alias,
+        is_retry: bool,
+        is_untrusted: bool,
+    },
     /// The receiver itself. `token` shows that the sender holds the channel's key.
     Neighbour { tag: Tag, token: [u8; 16] },
     /// The first relay toward the root.
@@ -187,6 +193,7 @@ pub(super) enum Frame<'a> {
         hop_count: u8,
         record: &'a [u8],
     },
+    Island(IslandFrame),
 }
 
 /// The parameters of a new circuit.

@@ -266,7 +266,7 @@ proptest! {
     #![proptest_config(ProptestConfig { rng_seed: proptest::test_runner::RngSeed::Fixed(1), ..ProptestConfig::default() })]
 
     #[test]
-    fn arbitrary_messages_never_panic(messages in prop::collection::vec(prop::collection::vec(prop_oneof![0..3_u8, 0..20_u8], 0..80), 0..100)) {
+    fn arbitrary_messages_never_panic(messages in prop::collection::vec(prop::collection::vec(prop_oneof![0..3_u8, 0..23_u8], 0..80), 0..100)) {
         let mut fixture = Fixture::new();
         for message in messages {
             fixture.inject_bytes(&message).ok();
@@ -295,6 +295,7 @@ fn a_circuit_that_returns_to_its_origin_is_refused() {
     let destination = Destination::Subtree {
         alias,
         is_retry: false,
+        is_untrusted: false,
     };
     node.router
         .open_local_circuit(link, Purpose::Channel(channel), destination);

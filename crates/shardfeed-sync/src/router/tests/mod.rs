@@ -1,6 +1,7 @@
 //! Tests of routers joined in memory. A replica is a set of numbers, and a session swaps two sets.
 
 mod detours;
+mod islands;
 mod lan;
 mod limits;
 mod misbehaviour;

@@ -191,7 +191,10 @@ impl Network {
             let (frame, rest) = Frame::decode(remaining).unwrap();
             let is_tree_frame = matches!(
                 frame,
-                Frame::Route { .. } | Frame::Retract | Frame::SequenceRequest { .. }
+                Frame::Route { .. }
+                    | Frame::Retract
+                    | Frame::Island(_)
+                    | Frame::SequenceRequest { .. }
             );
             if is_tree_frame || !self.black_holes.contains(&node) {
                 self.nodes[node]
