@@ -45,7 +45,9 @@ impl SessionBacklog {
             let is_empty = matches!(&event, StreamEvent::Read(messages, _) if messages.is_empty());
             if !is_empty || self.queue.has_items(link) {
                 let cost_bytes = if is_empty { 0 } else { event.count_bytes() };
-                self.queue.push_item(link, cost_bytes, event, is_backhaul);
+                // Devices come first: their requests are cheap and fill the uplink, and their
+                // subscriptions tell a relay what to import first.
+                self.queue.push_item(link, cost_bytes, event, !is_backhaul);
             }
         }
     }
