@@ -5,12 +5,13 @@ use std::time::Duration;
 use shardfeed_core::codec::encode_value;
 use shardfeed_core::{Hash, Instant, Subscription};
 
-use super::channel::{Channel, LocalSubscription, PortId};
+use super::channel::{Channel, LocalSubscription};
 use super::keys::{ChannelKey, ChannelName, Possession, Tag};
 use super::limits::{
     MAX_CHANNEL_COUNT, MAX_CHANNELS_PER_LINK, MAX_CHANNELS_PER_TRUSTED_LINK,
     MAX_SUBSCRIPTION_BYTES, SUBSCRIPTION_BYTES_PER_CHANNEL,
 };
+use super::port::PortId;
 use super::resume::TableChange;
 use super::wire::{Alias, Report};
 use super::{ChannelId, ChannelSpec, Router, RouterError};

@@ -12,10 +12,10 @@ use rand::Rng;
 use serde::{Deserialize, Serialize};
 use shardfeed_core::Instant;
 
-use super::channel::PortId;
 use super::circuit::Side;
 use super::keys::ChannelName;
 use super::local_end::Purpose;
+use super::port::PortId;
 use super::wire::{Destination, Frame, OpenRequest};
 use super::{ChannelId, Router, RouterEvent};
 use crate::{CircuitId, LinkId};

@@ -23,6 +23,7 @@ mod multicast;
 mod neighbour;
 mod outbox;
 mod plan;
+mod port;
 mod possession;
 mod probe;
 mod public;
@@ -37,6 +38,7 @@ mod tree;
 mod tunnel;
 mod types;
 mod uplink;
+mod wait_queue;
 mod wire;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};

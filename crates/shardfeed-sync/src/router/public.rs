@@ -8,10 +8,10 @@ use std::collections::BTreeSet;
 
 use shardfeed_core::{Selection, Subscription, Topic};
 
-use super::channel::PortId;
 use super::interest::is_forwardable;
 use super::keys::ChannelName;
 use super::limits::MAX_SELECTIONS_PER_TOPIC;
+use super::port::PortId;
 use super::wire::{Alias, Frame};
 use super::{ChannelId, Router, RouterEvent};
 use crate::LinkId;

@@ -8,9 +8,9 @@ use std::time::Duration;
 
 use shardfeed_core::Instant;
 
-use super::channel::PortId;
 use super::circuit::Side;
 use super::local_end::Purpose;
+use super::port::PortId;
 use super::splice::Hop;
 use super::wire::{Alias, Destination, OpenRequest};
 use super::{ChannelId, Router};

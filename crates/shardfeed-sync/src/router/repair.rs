@@ -1,16 +1,17 @@
 //! Admission of repairs: when channels are evaluated, and how many circuits run at once.
 
-use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use shardfeed_core::Instant;
 
 use super::budget::{Budget, Charge, compute_charge_bytes};
-use super::channel::{Channel, PortId, RepairOutcome, RepairRole};
+use super::channel::Channel;
 use super::limits::MAX_QUEUED_BYTES;
 use super::neighbour::Neighbour;
-use super::plan::{Capacity, RepairPriority, plan_repairs};
+use super::plan::{Capacity, plan_repairs};
+use super::port::{PortId, RepairOutcome, RepairRole};
+use super::wait_queue::WaitQueue;
 use super::wire::Digest;
 use super::{ChannelId, Router};
 use crate::{CircuitId, LinkId};
@@ -34,8 +35,6 @@ const BUSY_CIRCUIT_COUNT: usize = 256;
 /// With fewer circuits than this, the node has capacity to spare.
 const IDLE_CIRCUIT_COUNT: usize = 16;
 
-type QueueEntry = (Reverse<RepairPriority>, ChannelId);
-
 #[derive(Default)]
 pub(super) struct Scheduler {
     evaluations: BTreeSet<(Instant, ChannelId)>,
@@ -47,28 +46,6 @@ pub(super) struct Scheduler {
     budget: Budget,
 }
 
-#[derive(Default)]
-struct WaitQueue {
-    entries: BTreeSet<QueueEntry>,
-    priorities: BTreeMap<ChannelId, Reverse<RepairPriority>>,
-}
-
-impl WaitQueue {
-    /// Adds a channel, or updates its priority.
-    fn push(&mut self, (priority, id): QueueEntry) {
-        if let Some(previous) = self.priorities.insert(id, priority) {
-            self.entries.remove(&(previous, id));
-        }
-        self.entries.insert((priority, id));
-    }
-
-    fn pop(&mut self) -> Option<ChannelId> {
-        let (_, id) = self.entries.pop_first()?;
-        self.priorities.remove(&id);
-        Some(id)
-    }
-}
-
 impl Scheduler {
     pub(super) fn poll_timeout(&self) -> Option<Instant> {
         if self.is_budget_released || !self.released_links.is_empty() {
@@ -78,7 +55,7 @@ impl Scheduler {
     }
 
     pub(super) fn count_waiting_channels(&self) -> usize {
-        self.awaiting_budget.entries.len()
+        self.awaiting_budget.len()
     }
 
     /// Wakes the channels that wait for `link`.
@@ -226,10 +203,7 @@ impl Router {
             .awaiting_link
             .remove(&link)
             .unwrap_or_default();
-        added
-            .entries
-            .into_iter()
-            .for_each(|entry| waiters.push(entry));
+        waiters.append(added);
         self.scheduler.awaiting_link.insert(link, waiters);
     }
 
@@ -244,7 +218,7 @@ impl Router {
     /// channels wait, it gets budget only if `has_turn`.
     fn evaluate_channel(&mut self, id: ChannelId, has_turn: bool) -> bool {
         let is_busy = self.is_busy();
-        let is_queue_empty = self.scheduler.awaiting_budget.entries.is_empty();
+        let is_queue_empty = self.scheduler.awaiting_budget.is_empty();
         let free_bytes = if has_turn || is_queue_empty {
             self.get_free_budget_bytes()
         } else {
@@ -268,8 +242,7 @@ impl Router {
             self.scheduler.schedule_evaluation(id, channel, deadline);
             return false;
         }
-        if self.scheduler.awaiting_budget.priorities.contains_key(&id) && !channel.has_urgent_port()
-        {
+        if self.scheduler.awaiting_budget.contains(id) && !channel.has_urgent_port() {
             return true;
         }
         let capacity = NodeCapacity {
@@ -287,16 +260,15 @@ impl Router {
         if let Some(deadline) = plan.next_evaluation {
             self.scheduler.schedule_evaluation(id, channel, deadline);
         }
-        let entry = (Reverse(plan.priority), id);
         for link in plan.blocking_links {
             self.scheduler
                 .awaiting_link
                 .entry(link)
                 .or_default()
-                .push(entry);
+                .push(id, plan.priority);
         }
         if plan.needs_budget {
-            self.scheduler.awaiting_budget.push(entry);
+            self.scheduler.awaiting_budget.push(id, plan.priority);
         }
         for pairing in plan.pairings {
             self.splice_circuit(id, &pairing);

@@ -8,8 +8,8 @@ use shardfeed_core::Instant;
 use shardfeed_core::codec::{decode_value, encode_value};
 use shardfeed_core::crypto::compute_hash;
 
-use super::channel::PortId;
 use super::keys::ChannelName;
+use super::port::PortId;
 use super::wire::{Alias, Digest, Frame, Report, Resumption, truncate_hash};
 use super::{Router, RouterError};
 use crate::LinkId;

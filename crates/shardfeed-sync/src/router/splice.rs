@@ -2,12 +2,12 @@
 
 use shardfeed_core::Instant;
 
-use super::channel::{PortId, RepairRole};
 use super::circuit::{INITIAL_INTERACTIVE_BYTES, Leg, Side};
 use super::keys::{ChannelName, Tag};
 use super::limits::{MAX_CIRCUITS_PER_UPLINK, MAX_HOP_COUNT};
 use super::local_end::Purpose;
 use super::plan::Pairing;
+use super::port::{PortId, RepairRole};
 use super::repair::Repair;
 use super::wire::{Alias, CircuitNumber, Destination, Frame, OpenRequest, Signal};
 use super::{ChannelId, Router, RouterError};

@@ -5,15 +5,16 @@
 //! port that has this digest, and each repaired port becomes a source. With `n` subscribers of
 //! which `k` bring new data, that takes about `n + k log k` circuits and `log n + log k` rounds.
 
+mod gather;
+
 use std::cmp::Reverse;
-use std::collections::BTreeMap;
 use std::time::Duration;
 
 use shardfeed_core::Instant;
 
 use super::budget::{MIN_CHARGE_BYTES, compute_charge_bytes};
-use super::channel::{Channel, MAX_POSTPONEMENT, Port, PortId, RepairRole};
-use super::wire::Digest;
+use super::channel::{Channel, MAX_POSTPONEMENT};
+use super::port::{Port, PortId, RepairRole};
 use crate::LinkId;
 
 /// How long a deferred port may differ before it is repaired with spare capacity.
@@ -33,8 +34,6 @@ const LOAD_RECHECK_INTERVAL: Duration = Duration::from_secs(4);
 /// A busy node spreads a small change to one in this many ports at once. Each repair may serve a
 /// whole LAN, and concurrent ones to the same LAN are wasted.
 const PORTS_PER_CONCURRENT_TARGET: usize = 128;
-/// In a channel of this age, the reference digest is assumed to be ahead of new subscribers.
-const ESTABLISHED_AGE: Duration = Duration::from_secs(60);
 /// How many repairs of one channel a phone serves at once.
 const MAX_REPAIRS_PER_SOURCE: u16 = 3;
 
@@ -124,75 +123,6 @@ struct Planner<'a> {
 }
 
 impl Planner<'_> {
-    /// Pairs the digests that may hold new data. Returns whether gathering is incomplete.
-    fn plan_merges(&mut self) -> bool {
-        let channel = self.channel;
-        let mut classes: BTreeMap<Digest, Vec<usize>> = BTreeMap::new();
-        for (index, port) in channel
-            .ports
-            .iter()
-            .enumerate()
-            .filter(|(_, port)| port.is_mergeable())
-        {
-            classes.entry(port.report.digest).or_default().push(index);
-        }
-        if classes.len() < 2 {
-            return channel.ports.iter().any(|port| port.is_merging);
-        }
-        let mut anchors = Vec::new();
-        let mut challengers = Vec::new();
-        for (digest, members) in classes {
-            if digest == channel.reference {
-                anchors =
-                    self.select_mergers(members, self.now - channel.created_at >= ESTABLISHED_AGE);
-            } else {
-                let members = members
-                    .into_iter()
-                    .filter(|index| {
-                        self.has_passed(channel.ports[*index].due_at)
-                            || channel.ports[*index].is_merging
-                    })
-                    .collect();
-                challengers.extend(self.select_mergers(members, false));
-            }
-        }
-        let is_urgent = channel
-            .ports
-            .iter()
-            .any(|port| port.report.is_urgent && port.failure_count == 0)
-            && !channel.has_established_members();
-        while let Some(challenger) = challengers.pop()
-            && let Some(partner) = anchors.pop().or_else(|| challengers.pop())
-        {
-            self.add_pairing(
-                [
-                    (partner, RepairRole::Merger),
-                    (challenger, RepairRole::Merger),
-                ],
-                is_urgent,
-            );
-        }
-        true
-    }
-
-    /// Selects the members of one digest class that may start a merge, the best one last.
-    fn select_mergers(&mut self, mut members: Vec<usize>, allows_several: bool) -> Vec<usize> {
-        let ports = &self.channel.ports;
-        if !allows_several && members.iter().any(|index| ports[*index].is_merging) {
-            return Vec::new();
-        }
-        members.retain(|index| !ports[*index].is_merging);
-        members.sort_unstable_by_key(|index| self.rank_source(*index));
-        let limit = if allows_several { members.len() } else { 1 };
-        let mut mergers: Vec<usize> = members
-            .into_iter()
-            .filter(|index| self.check_link_capacity(*index, false))
-            .take(limit)
-            .collect();
-        mergers.reverse();
-        mergers
-    }
-
     fn plan_spreading(&mut self, is_gathering: bool) {
         let channel = self.channel;
         let (mut sources, mut targets): (Vec<usize>, Vec<usize>) = (0..channel.ports.len())
