@@ -109,18 +109,26 @@ impl Budget {
         if let Charge::Bytes(byte_count) = charge
             && delay > TARGET_RESPONSE_DELAY
         {
+            self.lower_limit(byte_count);
+        }
+    }
+
+    /// Ignores the delays that arrive before an earlier reduction has taken effect.
+    fn lower_limit(&mut self, byte_count: usize) {
+        if self.charged_bytes <= self.get_effective_limit() / 8 * 9 + MAX_CHARGE_BYTES {
             self.limit_bytes = (self.limit_bytes - byte_count).max(self.min_limit_bytes);
         }
     }
 
-    /// Steers the median of `delay` to the target. The limit changes by at most half while each
-    /// running repair is replaced once, and it grows only while it is in use.
+    /// Keeps a third of the delays below the target: a queue delays all circuits, whereas packet loss
+    /// or a busy phone delays only some. The limit changes by at most half while each running repair
+    /// is replaced once, and it grows only while it is in use.
     pub(super) fn record_queueing_delay(&mut self, charge: Charge, delay: Duration) {
         let Charge::Bytes(byte_count) = charge else {
             return;
         };
         if delay > TARGET_QUEUEING_DELAY {
-            self.limit_bytes = (self.limit_bytes - byte_count / 2).max(self.min_limit_bytes);
+            self.lower_limit(byte_count / 4);
         } else if self.charged_bytes >= self.get_effective_limit() / 4 * 3 {
             // Slow growth lets a join finish first, and still recovers from one that never ends.
             self.limit_bytes =
@@ -154,6 +162,19 @@ mod tests {
                 .abs_diff(TARGET_QUEUEING_DELAY.as_millis() as usize)
                 <= 2
         );
+    }
+
+    #[test]
+    fn one_stall_that_delays_every_repair_lowers_the_limit_by_a_fraction() {
+        let mut budget = Budget {
+            limit_bytes: MAX_LIMIT_BYTES,
+            ..Budget::default()
+        };
+        let repair_count = MAX_LIMIT_BYTES / MIN_CHARGE_BYTES;
+        (0..repair_count).for_each(|_| budget.add_charge(CHARGE));
+        (0..repair_count)
+            .for_each(|_| budget.record_response_delay(CHARGE, TARGET_RESPONSE_DELAY * 2));
+        assert!((MAX_LIMIT_BYTES / 8 * 7..MAX_LIMIT_BYTES).contains(&budget.limit_bytes));
     }
 
     #[test]

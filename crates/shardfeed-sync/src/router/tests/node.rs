@@ -24,6 +24,8 @@ pub(super) enum Behaviour {
     Honest,
     /// Never sends anything.
     Stalling,
+    /// Ends each session without storing anything.
+    Declining,
     /// Sends an empty set and then reports a new, meaningless digest.
     Lying,
 }
@@ -107,7 +109,9 @@ impl Node {
             }
             RouterEvent::CircuitMessage { circuit, bytes } => {
                 let channel = self.circuits.remove(&circuit).unwrap();
-                self.import_entries(now, channel, &bytes);
+                if self.behaviour != Behaviour::Declining {
+                    self.import_entries(now, channel, &bytes);
+                }
                 if self.behaviour == Behaviour::Lying {
                     self.router.set_fingerprint(
                         now,

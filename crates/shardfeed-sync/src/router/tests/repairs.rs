@@ -1,6 +1,9 @@
 //! The cost and order of repairs.
 
+use shardfeed_core::Instant;
+
 use super::network::{Network, NodeIndex};
+use super::node::Behaviour;
 use super::seconds;
 
 fn create_star(member_count: usize) -> (Network, NodeIndex, Vec<NodeIndex>) {
@@ -129,6 +132,69 @@ fn a_deferred_subscriber_is_repaired_after_the_timeout() {
     assert_eq!(network.count_circuits(), 0);
     network.run_for(seconds(10));
     assert!(network.is_converged(0));
+}
+
+#[test]
+fn a_deferred_subscriber_that_gains_nothing_is_retried_every_few_seconds() {
+    let (mut network, _, members) = create_star(2);
+    let node = &mut network.nodes[members[1]];
+    node.behaviour = Behaviour::Declining;
+    node.router
+        .set_deferred(network.now, node.channels[&0], true);
+    network.add_entries(members[0], 0, &[1]);
+    network.run_for(seconds(50));
+    assert!(
+        (2..=10).contains(&network.count_circuits()),
+        "{} circuits",
+        network.count_circuits()
+    );
+}
+
+#[test]
+fn changed_reports_are_saved_later_than_changed_aliases() {
+    let (mut network, relay, members) = create_star(1);
+    let count_saves = |network: &mut Network, duration| {
+        network.run_for(duration);
+        std::iter::from_fn(|| network.nodes[relay].router.poll_peer_state()).count()
+    };
+    assert_eq!(count_saves(&mut network, seconds(1)), 1);
+    for entry in 0..50 {
+        network.add_entries(members[0], 0, &[entry]);
+        assert_eq!(count_saves(&mut network, seconds(1)), 0);
+    }
+    assert_eq!(count_saves(&mut network, seconds(15)), 1);
+    network.add_entries(members[0], 1, &[]);
+    assert_eq!(count_saves(&mut network, seconds(40)), 1);
+}
+
+#[test]
+fn a_loaded_backhaul_first_repairs_the_channel_with_most_subscribers() {
+    const GROUP_COUNT: u32 = 300;
+    for seed in 0..4 {
+        let mut network = Network::new(seed);
+        let remote_relay = network.add_relay(&[]);
+        let relay = network.add_relay(&[remote_relay]);
+        let [author, reader] = [remote_relay, relay].map(|relay| network.add_phone(&[relay]));
+        for group in (0..GROUP_COUNT).rev() {
+            network.add_entries(author, group, &[]);
+            network.add_entries(reader, group, &[]);
+        }
+        network.run_for(seconds(5));
+        (0..8).for_each(|_| _ = network.add_member(&[relay], &[]));
+        network.run_for(seconds(5));
+        (0..GROUP_COUNT).for_each(|group| network.add_entries(author, group, &[1]));
+        while network.count_entries(reader) == 0 {
+            assert!(network.now < Instant::ZERO + seconds(70), "seed {seed}");
+            network.run_for(seconds(1) / 4);
+        }
+        let waiting_count = (0..GROUP_COUNT)
+            .filter(|group| !network.is_converged(*group))
+            .count();
+        assert!(
+            waiting_count > GROUP_COUNT as usize / 2,
+            "seed {seed}: {waiting_count} channels waited"
+        );
+    }
 }
 
 #[test]
