@@ -4,8 +4,9 @@ Relays may not store group entries, and phones must carry topics that they do no
 digests, yet it has to decide who syncs with whom. The reference rejoin gives one relay 320,000 (device, channel) pairs at once.
 Admission and pacing are in [repair-admission.md](repair-admission.md).
 
-Times are single runs on a shared 32-core AMD EPYC VM under a load average of about 30. The benchmark is
-`cargo test --release -p shardfeed-sync --lib -- --ignored --nocapture measure_a_relay`: 4,000 phones with 80 of 1,000 channels each.
+Times are single runs on a shared 32-core AMD EPYC VM under a load average of about 30, of a benchmark that 4d5fa1b holds as
+`measure_a_relay_with_4000_returning_phones`: 4,000 phones with 80 of 1,000 channels each. [router-model.md](router-model.md) has
+its successor, and [islands.md](islands.md) the defence against a false root.
 
 ## Who pairs with whom
 
@@ -58,7 +59,3 @@ circuit to the root, which signs a nonce, penalises only the nodes below the fau
 A relay replicates every public topic and cannot list the channels that it lacks. It runs its ordinary link session through a circuit
 instead. The simulation found two faults there: the session was never polled for output (7819fc2), and both ends could take the same
 role (a1bdf83).
-
-## Not built
-
-Circuits use only the tree's backhaul links. One tree per hash range of the channels would use all of them and divide the root's table.

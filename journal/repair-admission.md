@@ -55,3 +55,18 @@ the shape of the tree, which differs between runs, caused it. No variant met the
 
 The likely cause of the idle backhaul was the shared input limit: each small read counted as 2 KiB, so the phones filled it and backhaul
 reads waited behind all of them. e6d5e42 exempts backhaul and counts real sizes. None of the runs above includes it.
+
+## A budget that collapsed
+
+Without LAN links, on 300 devices, the budgets that the relays logged ranged from 0.26 MB, the minimum, to 1.8 MB within 20 s. Every running repair
+reports the same queue, so one burst or join was counted hundreds of times. Since 3d86319 a reduction waits until the previous one has taken
+effect, and a third of the delays must meet the target instead of half.
+
+| `valley-rejoin-1k` cut to 300 devices, seed 7, local | p99 | Joins |
+|---|--:|--:|
+| Before | 87.1 s | 5.7 s, 10.0 s |
+| After, with other commits between | 86.4 s | 4.1 s, 8.2 s |
+
+Up to a third of the repairs that cross the backhaul into a relay with a 1,875 kbit/s uplink reach the 12 s stall timeout, because such a relay never
+has the 256 circuits that make it busy. They stay open and finish, and duplicates were 0.6% of the records. A longer timeout for every loaded
+node was not built, since a stalling member could then cause it.
