@@ -217,6 +217,11 @@ pub trait Replica {
         explicit: bool,
     ) -> Result<Export, ReplicaError>;
 
+    /// Returns the time of the log's newest entry in Unix milliseconds, or 0 if it has none.
+    fn get_log_activity(&mut self, _topic: &Topic, _log_id: &LogId) -> Result<u64, ReplicaError> {
+        Ok(0)
+    }
+
     /// Encodes the next batch of about `target_bytes`, or returns `None` when `export` is complete.
     /// Batches must be imported in order.
     fn export_batch(

@@ -36,7 +36,7 @@ impl SessionMessages {
 /// Handles session messages and commits. It sends nothing by itself.
 pub(crate) struct Storer<'a> {
     app: &'a mut App,
-    replicator: &'a mut Replicator,
+    pub(super) replicator: &'a mut Replicator,
     /// The input after which the memory limits must be checked.
     max_input_bytes: usize,
     outcome: StorerOutcome,

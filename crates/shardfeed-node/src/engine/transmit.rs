@@ -139,6 +139,13 @@ impl Forwarder<'_> {
     }
 
     fn queue_bulk_messages(&mut self, link: LinkId, mut source: Source<'_, '_>) {
+        let is_saturated = |link: &Link| link.is_saturated(self.now);
+        if let Source::Session(storer) = &source
+            && self.links.get_link(link).is_some_and(is_saturated)
+            && storer.replicator.is_yielding(self.now, link)
+        {
+            return self.links.request_spare_turn(link);
+        }
         let mut queued_bytes = 0;
         while let Some(length) = self.queue_message(link, &mut source, true) {
             queued_bytes += length;

@@ -133,6 +133,12 @@ impl Replica for Store {
         Ok(self.read_cached_activity(topic)?)
     }
 
+    fn get_log_activity(&mut self, topic: &Topic, log_id: &LogId) -> Result<u64, ReplicaError> {
+        Ok(self
+            .get_log(topic, log_id)?
+            .map_or(0, |log| log.activity_ms))
+    }
+
     fn list_changed_heads(
         &mut self,
         subscription: &Subscription,

@@ -176,6 +176,11 @@ impl Link {
         self.lanes.get_queued_bytes(priority)
     }
 
+    /// Whether the path stays busy without another bulk message.
+    pub fn is_saturated(&self, now: Instant) -> bool {
+        self.get_queued_bytes(Priority::CatchUp) > 0 || self.window.is_half_full(now)
+    }
+
     /// Returns the size of the unsent messages and of the partly received ones.
     pub fn get_buffered_bytes(&self) -> usize {
         self.lanes.count_bytes() + self.reassembler.count_bytes() + self.input.capacity()

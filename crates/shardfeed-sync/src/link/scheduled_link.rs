@@ -43,6 +43,8 @@ pub(super) struct ScheduledLink {
     pub(super) link: Link,
     pub(super) is_backhaul: bool,
     pub(super) is_turn_requested: bool,
+    /// Whether a turn is requested for when the link is not saturated.
+    pub(super) is_spare_turn_requested: bool,
     /// Whether the link is in the scheduler's list of links to examine.
     pub(super) is_modified: bool,
     /// Whether it is in each [`Queue`].
@@ -68,6 +70,7 @@ impl ScheduledLink {
             link,
             is_backhaul: false,
             is_turn_requested: false,
+            is_spare_turn_requested: false,
             is_modified: false,
             is_waiting: [false; 3],
             deadline: None,

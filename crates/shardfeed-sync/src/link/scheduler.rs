@@ -114,6 +114,13 @@ impl EgressScheduler {
         }
     }
 
+    /// Like [`request_turn`](Self::request_turn), but waits while [`Link::is_saturated`].
+    pub fn request_spare_turn(&mut self, id: LinkId) {
+        if let Some(scheduled) = self.modify_link(id) {
+            scheduled.is_spare_turn_requested = true;
+        }
+    }
+
     /// While set, links other than backhaul get no [`EgressEvent::Turn`]. Queued messages still leave.
     pub fn set_turns_paused(&mut self, is_paused: bool) {
         self.are_turns_paused = is_paused;
@@ -259,6 +266,10 @@ impl EgressScheduler {
             scheduled.write_probe(now, &mut self.uplink, output)?;
         }
 
+        if scheduled.is_spare_turn_requested && !scheduled.link.is_saturated(now) {
+            scheduled.is_spare_turn_requested = false;
+            scheduled.is_turn_requested = true;
+        }
         for queue in scheduled.select_queues(now) {
             if !std::mem::replace(&mut scheduled.is_waiting[*queue as usize], true) {
                 self.queues[*queue as usize].push_back(id);

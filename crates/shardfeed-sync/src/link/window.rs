@@ -72,16 +72,24 @@ impl SendWindow {
         }
     }
 
+    fn compute_size(&self, now: Instant) -> u64 {
+        let delivered_bytes = self
+            .delivered
+            .get_bytes(now, compute_target_delay(self.round_trip_time));
+        (self.min_window_bytes + delivered_bytes).min(MAX_WINDOW_BYTES)
+    }
+
+    /// Half of the window covers more than a round trip, so it keeps the path busy.
+    pub(super) fn is_half_full(&self, now: Instant) -> bool {
+        self.sent_bytes - self.acknowledged_bytes >= self.compute_size(now) / 2
+    }
+
     pub(super) fn get_lowest_allowed_priority(&self, now: Instant) -> Option<Priority> {
         if self.sent_bytes - self.acknowledged_bytes < self.min_window_bytes {
             return Some(Priority::File);
         }
-        let delivered_bytes = self
-            .delivered
-            .get_bytes(now, compute_target_delay(self.round_trip_time));
-        let window_bytes = (self.min_window_bytes + delivered_bytes).min(MAX_WINDOW_BYTES);
         match (self.sent_bytes - self.acknowledged_bytes)
-            .checked_sub(window_bytes)
+            .checked_sub(self.compute_size(now))
             .map(|excess| excess / URGENT_ALLOWANCE_BYTES)
         {
             None => Some(Priority::File),

@@ -356,7 +356,7 @@ impl Session {
         if let Some(message) = self.outbox.pop_message() {
             return Ok(Some((Priority::Interactive, message)));
         }
-        if bulk_allowed && let Some(message) = self.create_response_message(replica)? {
+        if bulk_allowed && let Some(message) = self.create_response_message(node.now, replica)? {
             if self.kind == SessionKind::Circuit {
                 self.progressed_at = node.now;
             }

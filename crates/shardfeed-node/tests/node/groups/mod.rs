@@ -9,5 +9,6 @@ mod inboxes;
 mod lan_sharing;
 mod membership;
 mod mirrors;
+mod new_device;
 mod restarts;
 mod slow_relay;

@@ -1,15 +1,17 @@
 //! Answers the peer's pulls. Batches are encoded only when the transport can take them.
 
+mod history;
 mod transfer;
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
-use shardfeed_core::Topic;
 use shardfeed_core::replica::{Export, Head, HeadChange, LogRequest, Replica};
 use shardfeed_core::tree::compute_root_id;
+use shardfeed_core::{Instant, Selection, Topic};
 
+use self::history::HistoryProgress;
 use self::transfer::Transfer;
 use super::frame::{PullBasis, Target, TopicFrame};
 use super::limits::{
@@ -35,17 +37,35 @@ const CURSOR_PULL_COST: usize = 64;
 
 /// The largest batch that is sent at interactive priority.
 const MAX_INTERACTIVE_BATCH_BYTES: usize = 16 * 1024;
+
 #[derive(Default)]
 pub(super) struct Responses {
     /// The pulls that wait for a longer summary.
     undecoded: BTreeMap<Topic, Responder>,
     /// Served round-robin, so a long backlog does not delay other topics' recent entries.
     transfers: VecDeque<Transfer>,
+    history: HistoryProgress,
     /// An encoded frame that did not fit the previous message.
     overflow: Vec<u8>,
 }
 
 impl Responses {
+    /// Whether only older logs of first fetches are left, and other bulk data should go first.
+    pub(super) fn is_yielding(&self, now: Instant) -> bool {
+        let is_first_fetch = |transfer: &Transfer| transfer.activity_ms.is_some();
+        self.history.is_yielding(now) && self.transfers.iter().all(is_first_fetch)
+    }
+
+    /// The turn of any first fetch goes to the one whose next log is newest.
+    fn pop_transfer(&mut self) -> Option<Transfer> {
+        if self.transfers.front()?.activity_ms.is_some() {
+            let newest_index =
+                (0..self.transfers.len()).max_by_key(|index| self.transfers[*index].activity_ms)?;
+            self.transfers.swap(0, newest_index);
+        }
+        self.transfers.pop_front()
+    }
+
     fn count_symbols(&self) -> usize {
         self.undecoded
             .values()
@@ -158,6 +178,7 @@ impl Session {
             read_row_count: 0,
             is_requester_ahead: false,
             digest: (is_exact || digest as u8 != digest_hint).then_some(digest),
+            activity_ms: None,
         };
         let cache_key = match basis {
             PullBasis::Cursor { weight_difference }
@@ -198,6 +219,10 @@ impl Session {
         {
             self.outbox.queue_frame(&transfer.create_done_frame(&batch));
         } else {
+            if cache_key.is_none() && self.is_first_fetch(&export) {
+                transfer.activity_ms =
+                    Some(replica.get_latest_activity(&topic)?).filter(|time_ms| *time_ms > 0);
+            }
             transfer.export = Some(Box::new(export));
             if let Some(key) = cache_key
                 && let Some(batches) = transfer.encode_batches(replica)?
@@ -208,6 +233,17 @@ impl Session {
             self.responses.transfers.push_back(transfer);
         }
         Ok(())
+    }
+
+    /// Whether a device lacks all requested logs of a user whom it follows.
+    fn is_first_fetch(&self, export: &Export) -> bool {
+        self.kind == SessionKind::Downlink
+            && matches!(export.subscription.topic, Topic::User(_))
+            && export.subscription.selection != Selection::Complete
+            && export
+                .pending
+                .iter()
+                .all(|request| request.remote_sequence.is_none())
     }
 
     /// Returns what to send and whether the requester is ahead, or `None` if `basis` is not sufficient.
@@ -287,6 +323,7 @@ impl Session {
     /// Encodes the next batches of the open transfers as one message.
     pub(super) fn create_response_message(
         &mut self,
+        now: Instant,
         replica: &mut dyn Replica,
     ) -> Result<Option<Vec<u8>>> {
         let is_fast = self
@@ -301,10 +338,19 @@ impl Session {
         let mut message = std::mem::take(&mut self.responses.overflow);
         let mut last_frame_offset = 0;
         while message.len() + MIN_BATCH_BYTES <= target_bytes
-            && let Some(mut transfer) = self.responses.transfers.pop_front()
+            && let Some(mut transfer) = self.responses.pop_transfer()
         {
             last_frame_offset = message.len();
-            transfer.write_next_frame(replica, target_bytes - message.len(), &mut message)?;
+            let history = &mut self.responses.history;
+            let batch_bytes = match transfer.activity_ms {
+                // A large batch would continue with the older logs of its topic.
+                Some(_) if history.is_sending_recent_logs() && !is_fast => MIN_BATCH_BYTES,
+                _ => target_bytes - message.len(),
+            };
+            transfer.write_next_frame(replica, batch_bytes, &mut message)?;
+            if transfer.activity_ms.is_some() && transfer.update_activity(replica)? && !is_fast {
+                history.record_sent_log(now);
+            }
             if !transfer.is_complete() {
                 self.responses.transfers.push_back(transfer);
             }
@@ -314,6 +360,7 @@ impl Session {
         }
         if self.responses.transfers.is_empty() {
             self.responses.transfers.shrink_to_fit();
+            self.responses.history = HistoryProgress::default();
         }
         Ok((!message.is_empty()).then_some(message))
     }

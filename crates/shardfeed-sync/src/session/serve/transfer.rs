@@ -24,6 +24,8 @@ pub(super) struct Transfer {
     pub(super) read_row_count: usize,
     pub(super) is_requester_ahead: bool,
     pub(super) digest: Option<Digest>,
+    /// For a first fetch, the time of the newest entry of the next log.
+    pub(super) activity_ms: Option<u64>,
 }
 
 impl Transfer {
@@ -88,6 +90,20 @@ impl Transfer {
             Frame::Topic(self.target, TopicFrame::Batch(batch)).encode(message);
         }
         Ok(())
+    }
+
+    /// Updates `activity_ms` of a first fetch, and returns whether the last batch completed a log.
+    pub(super) fn update_activity(&mut self, replica: &mut dyn Replica) -> Result<bool> {
+        let Some(request) = self
+            .export
+            .as_ref()
+            .and_then(|export| export.pending.front())
+        else {
+            return Ok(true);
+        };
+        // A metafeed has no activity, and keeps that of the logs that wait for it.
+        let activity_ms = replica.get_log_activity(&self.topic, &request.log_id)?;
+        Ok(activity_ms > 0 && self.activity_ms.replace(activity_ms) != Some(activity_ms))
     }
 
     pub(super) fn create_done_frame<'a>(&self, batch: &'a [u8]) -> Frame<'a> {

@@ -1,0 +1,95 @@
+//! The order in which a new device fetches history over a slow link.
+
+use std::time::Duration;
+
+use serde_json::json;
+use shardfeed_core::Topic;
+use shardfeed_node::App;
+use shardfeed_node::app::feed::{Audience, NewEntry};
+use shardfeed_node::app::identity::IdentitySource;
+use shardfeed_node::testing::{NodeIndex, PathConditions};
+
+use super::fixture::{DELIVERY_TIMEOUT, FOUNDER, Fixture, LEFT_RELAY};
+
+const SLOW_PATH: PathConditions = PathConditions {
+    delay: Duration::from_millis(50),
+    jitter: Duration::from_millis(1),
+    bytes_per_second: 125_000,
+};
+
+/// Publishes `entry_count` entries of about 1 kB that do not compress well.
+fn publish_entries(fixture: &mut Fixture, node: NodeIndex, audience: Audience, entry_count: u64) {
+    let mut random = blake3::Hasher::new().finalize_xof();
+    let create_entry = |_| {
+        let mut bytes = [0; 750];
+        random.fill(&mut bytes);
+        NewEntry::new(
+            audience.clone(),
+            &json!({"text": data_encoding::BASE64.encode(&bytes)}),
+        )
+    };
+    let entries: Vec<_> = (0..entry_count).map(create_entry).collect();
+    fixture.call(node, |app, _| app.publish_entries(&entries));
+    fixture.network.run_for(Duration::from_secs(1));
+}
+
+fn add_followed_author(fixture: &mut Fixture) -> NodeIndex {
+    let author = fixture.add_device(LEFT_RELAY, IdentitySource::NewUser);
+    let follow_user = |app: &mut App, _, user_id| app.follow_user(user_id, None);
+    fixture.call_with_user(FOUNDER, follow_user, author);
+    author
+}
+
+fn link_slow_device(fixture: &mut Fixture) -> NodeIndex {
+    fixture.network.run_for(DELIVERY_TIMEOUT);
+    let code = fixture.call(FOUNDER, |app, _| app.create_link_code());
+    let device = fixture.add_device(LEFT_RELAY, IdentitySource::Link(code));
+    fixture
+        .network
+        .set_conditions(device, LEFT_RELAY, SLOW_PATH);
+    device
+}
+
+fn count_entries(fixture: &mut Fixture, node: NodeIndex, topic: Topic) -> u64 {
+    fixture
+        .network
+        .get_store(node)
+        .count_topic_entries(&topic)
+        .unwrap()
+}
+
+#[test]
+fn the_newest_log_precedes_older_logs_of_other_users() {
+    let mut fixture = Fixture::new(1);
+    let [older, newer] = [(); 2].map(|()| {
+        let author = add_followed_author(&mut fixture);
+        publish_entries(&mut fixture, author, Audience::Public("posts".into()), 300);
+        Topic::User(fixture.get_user_id(author))
+    });
+    let device = link_slow_device(&mut fixture);
+    fixture.wait_for_value(300, |fixture| count_entries(fixture, device, newer));
+    let older_count = count_entries(&mut fixture, device, older);
+    assert!(older_count < 50, "{older_count} older entries");
+    fixture.wait_for_value(300, |fixture| count_entries(fixture, device, older));
+}
+
+#[test]
+fn older_public_logs_yield_to_a_group() {
+    let mut fixture = Fixture::new(1);
+    let author = add_followed_author(&mut fixture);
+    for _ in 0..3 {
+        publish_entries(&mut fixture, author, Audience::Public("posts".into()), 900);
+    }
+    for index in 0..20 {
+        publish_entries(&mut fixture, author, Audience::Public(index.to_string()), 1);
+    }
+    let (public, group_id) = (Topic::User(fixture.get_user_id(author)), fixture.group_id);
+    publish_entries(&mut fixture, FOUNDER, Audience::Group(group_id), 900);
+    let device = link_slow_device(&mut fixture);
+    fixture.wait_for_value(true, |fixture| fixture.count_ciphertexts(device) > 0);
+    let initial_count = count_entries(&mut fixture, device, public);
+    fixture.wait_for_value(900, |fixture| fixture.count_ciphertexts(device));
+    let public_count = count_entries(&mut fixture, device, public) - initial_count;
+    assert!(public_count < 300, "{public_count} public entries");
+    fixture.wait_for_value(2_720, |fixture| count_entries(fixture, device, public));
+}
