@@ -104,6 +104,17 @@ fn populate_store(directory: &Path, texts: &[String]) -> Result<()> {
             Ok(app.get_store().commit().map(drop)?)
         })
     })?;
+    print_time("search without a match before indexing", || {
+        let mut page = PAGE;
+        loop {
+            let found = app.search_entries("0123", &EntryQuery::default(), &page)?;
+            assert!(found.entries.is_empty());
+            page.after = found.next;
+            if page.after.is_none() {
+                return Ok(());
+            }
+        }
+    })?;
     let store = app.get_store();
     println!(
         "size without indexes: {} MB",

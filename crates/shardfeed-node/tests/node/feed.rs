@@ -67,6 +67,39 @@ fn counts_above_their_limits_are_refused() {
 }
 
 #[test]
+fn many_logs_fetched_over_a_link_reach_a_follower_behind_a_forwarder() {
+    const LOG_COUNT: u64 = 1_000;
+    let mut network = Network::new(1);
+    let [author, follower, forwarder, distant] = [(); 4].map(|()| network.add_device());
+    let entries: Vec<_> = (0..LOG_COUNT)
+        .map(|index| NewEntry::new(Audience::Public(index.to_string()), &json!({})))
+        .collect();
+    network
+        .call(author, |app| app.publish_entries(&entries))
+        .unwrap();
+    let author_id = network.call(author, |app| Ok(app.get_user_id())).unwrap();
+    for node in [follower, distant] {
+        network
+            .call(node, |app| app.follow_user(author_id, None))
+            .unwrap();
+        network.connect(node, forwarder);
+    }
+    network.run_for(Duration::from_secs(30));
+    network.connect(follower, author);
+    let timeout = Duration::from_secs(60);
+    assert!(network.run_until(
+        timeout,
+        |network| network.get_store(follower).count_entries() > 0
+    ));
+    // The unfinished transfer must not keep the follower's digest from the router.
+    network.set_paused(author, true);
+    network.run_for(Duration::from_secs(15));
+    let fetched_count = network.get_store(follower).count_entries();
+    assert!(fetched_count < LOG_COUNT);
+    assert_eq!(network.get_store(distant).count_entries(), fetched_count);
+}
+
+#[test]
 fn post_dated_in_the_future_does_not_stay_on_top() {
     let mut network = Network::new(1);
     let (author, reader) = (network.add_device(), network.add_device());

@@ -9,6 +9,9 @@ use super::{ContentEntry, EntryFilter, EntryPage, EntryRange, Order};
 use crate::database::INTEGER_MAX;
 use crate::{Store, StoreError};
 
+/// About ten times the pages that a slice adds, because each is merged once per level of the index.
+const MERGED_PAGE_COUNT: u32 = 64;
+
 impl Store {
     /// Returns the number of arrival positions that the term index does not cover yet.
     pub fn get_term_backlog(&self) -> u64 {
@@ -46,6 +49,19 @@ impl Store {
         )?;
         self.counters.search_position = self.counters.search_position.max(position);
         Ok(())
+    }
+
+    /// Merges a bounded part of the term index. Call it after each slice of insertions.
+    pub fn merge_term_segments(&mut self) -> Result<(), StoreError> {
+        // Automatic merging accumulates work, and then writes hundreds of pages in one commit.
+        let sql = "INSERT INTO entry_terms (entry_terms, rank) VALUES (?, ?)";
+        let automerge_sql = "SELECT v FROM entry_terms_config WHERE k = 'automerge'";
+        if self.database.query_value(automerge_sql, [])? != Some(0) {
+            self.database.execute(sql, ("automerge", 0))?;
+        }
+        self.database
+            .execute(sql, ("merge", MERGED_PAGE_COUNT))
+            .map(drop)
     }
 
     /// Lists the visible, indexed entries that match `filter` and have all of `terms`, in arrival

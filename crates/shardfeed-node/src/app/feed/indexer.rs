@@ -10,8 +10,9 @@ use crate::{App, Event, Result};
 
 /// Indexing starts this long after the last change, so it does not compete with a catch-up.
 const IDLE_DELAY: Duration = Duration::from_secs(2);
-/// The delay while the timeline backlog is long enough to slow down the next query.
-const TIMELINE_IDLE_DELAY: Duration = Duration::from_millis(100);
+/// The delay while the timeline backlog is long enough to slow down the next query. It outlasts
+/// one step of a catch-up, with its checkpoint.
+const TIMELINE_IDLE_DELAY: Duration = Duration::from_millis(300);
 /// Terms cost more CPU than verifying and storing an entry. Until a timeline or search is requested,
 /// they are indexed only after this delay, which outlasts a catch-up on a slow link.
 const UNATTENDED_DELAY: Duration = Duration::from_secs(600);
@@ -46,6 +47,9 @@ impl App {
                 item.cursor.position,
                 terms.as_deref().unwrap_or(SEALED_TERM),
             )?;
+        }
+        if payload_bytes > 0 {
+            self.store.merge_term_segments()?;
         }
         Ok(self.store.list_unindexed_entries(1)?.is_empty())
     }
@@ -102,6 +106,13 @@ impl App {
             self.set_timer(Timer::Feed, TIMELINE_IDLE_DELAY);
         } else if self.now - pending_since < POSTPONEMENT_MAX {
             self.set_timer(Timer::Feed, IDLE_DELAY);
+        }
+    }
+
+    /// Keeps slices from running between the steps of a search that scans unindexed entries.
+    pub(super) fn postpone_indexing(&mut self) {
+        if self.store.get_term_backlog() > 0 {
+            self.set_timer(Timer::Feed, TIMELINE_IDLE_DELAY);
         }
     }
 

@@ -52,6 +52,9 @@ impl App {
             |store, range| store.list_search_candidates(&terms, &filter, range),
             |entry| contains_words(entry, &words),
         )?;
+        if matches.next.is_some() {
+            self.postpone_indexing();
+        }
         self.annotate_page(matches)
     }
 }
