@@ -30,6 +30,9 @@ impl Default for PathConditions {
     }
 }
 
+/// A long write arrives in parts, as on a real stream.
+const SEGMENTS_PER_SECOND: u64 = 32;
+
 pub(super) type Endpoint = (NodeIndex, LinkId);
 type Direction = (NodeIndex, NodeIndex);
 type StreamId = u64;
@@ -113,11 +116,18 @@ impl Streams {
     }
 
     pub(super) fn send_bytes(&mut self, now: Instant, endpoint: Endpoint, bytes: Vec<u8>) {
-        if let Some(remote) = self.remotes.get(&endpoint) {
+        if let Some(&remote) = self.remotes.get(&endpoint) {
             self.trace
                 .update(&(now - Instant::ZERO).as_micros().to_le_bytes())
                 .update(&bytes);
-            self.send_segment(now, endpoint.0, *remote, Segment::Bytes(bytes));
+            let path = self.paths.entry((endpoint.0, remote.0)).or_default();
+            let segment_bytes = path
+                .conditions
+                .bytes_per_second
+                .div_ceil(SEGMENTS_PER_SECOND);
+            for segment in bytes.chunks(segment_bytes as usize) {
+                self.send_segment(now, endpoint.0, remote, Segment::Bytes(segment.to_vec()));
+            }
         }
     }
 

@@ -7,7 +7,9 @@ use shardfeed_core::Topic;
 use shardfeed_node::App;
 use shardfeed_node::app::feed::{Audience, NewEntry};
 use shardfeed_node::app::identity::IdentitySource;
+use shardfeed_node::engine::{Engine, MessageFilter};
 use shardfeed_node::testing::{NodeIndex, PathConditions};
+use shardfeed_store::LogKind;
 
 use super::fixture::{DELIVERY_TIMEOUT, FOUNDER, Fixture, LEFT_RELAY};
 
@@ -17,26 +19,20 @@ const SLOW_PATH: PathConditions = PathConditions {
     bytes_per_second: 125_000,
 };
 
-/// Publishes `entry_count` entries of about 1 kB that do not compress well.
+/// Publishes entries of about 1 kB one at a time, so that the relay stores each with a signature.
 fn publish_entries(fixture: &mut Fixture, node: NodeIndex, audience: Audience, entry_count: u64) {
-    let mut random = blake3::Hasher::new().finalize_xof();
-    let create_entry = |_| {
-        let mut bytes = [0; 750];
-        random.fill(&mut bytes);
-        NewEntry::new(
-            audience.clone(),
-            &json!({"text": data_encoding::BASE64.encode(&bytes)}),
-        )
-    };
-    let entries: Vec<_> = (0..entry_count).map(create_entry).collect();
-    fixture.call(node, |app, _| app.publish_entries(&entries));
-    fixture.network.run_for(Duration::from_secs(1));
+    let entry = NewEntry::new(audience, &json!({"text": "x".repeat(1_000)}));
+    for _ in 0..entry_count {
+        fixture.call(node, |app, _| app.publish_entry(&entry));
+        fixture.network.run_for(Duration::from_millis(20));
+    }
 }
 
 fn add_followed_author(fixture: &mut Fixture) -> NodeIndex {
     let author = fixture.add_device(LEFT_RELAY, IdentitySource::NewUser);
     let follow_user = |app: &mut App, _, user_id| app.follow_user(user_id, None);
     fixture.call_with_user(FOUNDER, follow_user, author);
+    fixture.network.run_for(DELIVERY_TIMEOUT);
     author
 }
 
@@ -44,10 +40,18 @@ fn link_slow_device(fixture: &mut Fixture) -> NodeIndex {
     fixture.network.run_for(DELIVERY_TIMEOUT);
     let code = fixture.call(FOUNDER, |app, _| app.create_link_code());
     let device = fixture.add_device(LEFT_RELAY, IdentitySource::Link(code));
-    fixture
-        .network
-        .set_conditions(device, LEFT_RELAY, SLOW_PATH);
+    for node in [FOUNDER, device] {
+        fixture.network.set_conditions(node, LEFT_RELAY, SLOW_PATH);
+    }
     device
+}
+
+fn set_founder_filter(fixture: &mut Fixture, filter: Option<MessageFilter>) {
+    let set_filter = |engine: &mut Engine| {
+        engine.set_message_filter(filter);
+        Ok(())
+    };
+    fixture.network.call_engine(FOUNDER, set_filter).unwrap();
 }
 
 fn count_entries(fixture: &mut Fixture, node: NodeIndex, topic: Topic) -> u64 {
@@ -77,11 +81,14 @@ fn the_newest_log_precedes_older_logs_of_other_users() {
 fn older_public_logs_yield_to_a_group() {
     let mut fixture = Fixture::new(1);
     let author = add_followed_author(&mut fixture);
-    for _ in 0..3 {
-        publish_entries(&mut fixture, author, Audience::Public("posts".into()), 900);
-    }
+    publish_entries(
+        &mut fixture,
+        author,
+        Audience::Public("posts".into()),
+        2_000,
+    );
     for index in 0..20 {
-        publish_entries(&mut fixture, author, Audience::Public(index.to_string()), 1);
+        publish_entries(&mut fixture, author, Audience::Public(index.to_string()), 5);
     }
     let (public, group_id) = (Topic::User(fixture.get_user_id(author)), fixture.group_id);
     publish_entries(&mut fixture, FOUNDER, Audience::Group(group_id), 900);
@@ -91,5 +98,33 @@ fn older_public_logs_yield_to_a_group() {
     fixture.wait_for_value(900, |fixture| fixture.count_ciphertexts(device));
     let public_count = count_entries(&mut fixture, device, public) - initial_count;
     assert!(public_count < 300, "{public_count} public entries");
-    fixture.wait_for_value(2_720, |fixture| count_entries(fixture, device, public));
+    fixture.wait_for_value(2_100, |fixture| count_entries(fixture, device, public));
+}
+
+#[test]
+fn a_lost_multicast_does_not_wait_for_all_history() {
+    let mut fixture = Fixture::new(1);
+    let (member, audience) = (
+        fixture.add_member(LEFT_RELAY),
+        Audience::Group(fixture.group_id),
+    );
+    publish_entries(&mut fixture, member, audience.clone(), 4_000);
+    publish_entries(&mut fixture, FOUNDER, audience, 1);
+    fixture.network.run_for(DELIVERY_TIMEOUT);
+    fixture.network.stop_node(member);
+    let device = link_slow_device(&mut fixture);
+    fixture.wait_for_value(true, |fixture| fixture.count_ciphertexts(device) > 0);
+    set_founder_filter(&mut fixture, Some(Box::new(|_, _| Vec::new())));
+    fixture.send_message(FOUNDER, "live");
+    set_founder_filter(&mut fixture, None);
+    fixture.network.run_for(Duration::from_secs(25));
+    assert!(fixture.count_ciphertexts(device) < 4_000);
+    let (topic, user_id) = (Topic::Group(fixture.group_id), fixture.get_user_id(FOUNDER));
+    let logs = fixture
+        .network
+        .get_store(device)
+        .list_author_logs(&topic, &user_id)
+        .unwrap();
+    let message_logs = logs.iter().filter(|log| log.kind == LogKind::Group);
+    assert_eq!(message_logs.map(|log| log.head.sequence).sum::<u64>(), 2);
 }

@@ -179,6 +179,7 @@ impl Session {
             is_requester_ahead: false,
             digest: (is_exact || digest as u8 != digest_hint).then_some(digest),
             activity_ms: None,
+            planned_at: (node.now, replica.get_cursor().position),
         };
         let cache_key = match basis {
             PullBasis::Cursor { weight_difference }
@@ -341,6 +342,7 @@ impl Session {
             && let Some(mut transfer) = self.responses.pop_transfer()
         {
             last_frame_offset = message.len();
+            transfer.add_live_entries(now, replica)?;
             let history = &mut self.responses.history;
             let batch_bytes = match transfer.activity_ms {
                 // A large batch would continue with the older logs of its topic.

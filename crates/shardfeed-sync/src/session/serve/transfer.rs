@@ -1,9 +1,10 @@
 //! The response to one pull: batches that are already encoded, then those of an export.
 
 use std::sync::Arc;
+use std::time::Duration;
 
-use shardfeed_core::Topic;
 use shardfeed_core::replica::{Export, LogRequest, Replica};
+use shardfeed_core::{Instant, Topic};
 
 use super::SLOW_PATH_MESSAGE_BYTES;
 use crate::session::Result;
@@ -12,6 +13,10 @@ use crate::session::response_cache::{EncodedBatches, compute_size};
 
 /// A response of more batches is not cached.
 const MAX_CACHED_BATCHES: usize = 16;
+/// How often a long transfer looks for new entries in the logs that it has no request for.
+const REPLANNING_INTERVAL: Duration = Duration::from_secs(20);
+/// More changed logs than this are a backlog, which the next pull fetches.
+const MAX_REPLANNED_LOGS: usize = 64;
 
 pub(super) struct Transfer {
     pub(super) target: Target,
@@ -26,6 +31,8 @@ pub(super) struct Transfer {
     pub(super) digest: Option<Digest>,
     /// For a first fetch, the time of the newest entry of the next log.
     pub(super) activity_ms: Option<u64>,
+    /// When `export` was last compared with the topic, and the arrival position at that time.
+    pub(super) planned_at: (Instant, u64),
 }
 
 impl Transfer {
@@ -88,6 +95,33 @@ impl Transfer {
             self.create_done_frame(batch).encode(message);
         } else {
             Frame::Topic(self.target, TopicFrame::Batch(batch)).encode(message);
+        }
+        Ok(())
+    }
+
+    /// Puts live entries ahead of a long export. One whose multicast was lost, or overtook the last
+    /// batch of its log, would otherwise wait for the end of the transfer.
+    pub(super) fn add_live_entries(&mut self, now: Instant, replica: &mut dyn Replica) -> Result {
+        let (planned_at, position) = self.planned_at;
+        let is_due = now - planned_at >= REPLANNING_INTERVAL;
+        let Some(export) = self.export.as_mut().filter(|_| is_due) else {
+            return Ok(());
+        };
+        self.planned_at = (now, replica.get_cursor().position);
+        let changes = replica.list_changed_heads(&export.subscription, position)?;
+        if changes.len() > MAX_REPLANNED_LOGS {
+            return Ok(());
+        }
+        let mut requests: Vec<_> = changes.iter().map(LogRequest::from).collect();
+        requests.retain(|request| {
+            export
+                .pending
+                .iter()
+                .all(|pending| pending.log_id != request.log_id)
+        });
+        let live = replica.start_export(&export.subscription, requests, export.explicit)?;
+        for request in live.pending.into_iter().rev() {
+            export.pending.push_front(request);
         }
         Ok(())
     }
