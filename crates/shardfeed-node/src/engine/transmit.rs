@@ -12,8 +12,6 @@ use super::{Engine, Forwarder, Output, Storer};
 const TURN_BYTES: usize = 12 * 1024;
 /// Above this, urgent messages also wait for a turn.
 const MAX_URGENT_QUEUE_BYTES: usize = 64 * 1024;
-/// An interactive router message of this size holds a full record of an urgent circuit.
-const MIN_TRANSFER_MESSAGE_BYTES: usize = 8 * 1024;
 /// How many turns are kept for sessions while the store is busy. Without them, forwarded data would
 /// take the whole uplink; without a limit, every link would queue a turn's bytes at once.
 const MAX_DEFERRED_TURNS: usize = 64;
@@ -173,7 +171,7 @@ impl Forwarder<'_> {
         };
         let length = message.len();
         if (protocol, priority) == (Protocol::Router, Priority::Interactive)
-            && length >= MIN_TRANSFER_MESSAGE_BYTES
+            && self.router.has_large_urgent_repair()
         {
             self.links.prioritize_transfer(self.now, link);
         }

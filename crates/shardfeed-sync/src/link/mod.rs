@@ -142,7 +142,7 @@ impl Link {
         while let Some(plaintext) = self.open_record(&mut unread)? {
             self.handle_record(now, &plaintext)?;
         }
-        if matches!(self.state, State::Established(_)) {
+        if self.is_established() {
             self.last_received_at = now;
         }
         self.input = if is_buffered && unread.len() == input.len() {
@@ -213,7 +213,7 @@ impl Link {
 
     /// Schedules a keepalive, or fails if the peer has been silent for too long.
     pub fn handle_timeout(&mut self, now: Instant) -> Result<(), LinkError> {
-        let is_established = matches!(self.state, State::Established(_));
+        let is_established = self.is_established();
         if now >= self.get_receive_deadline() {
             return Err(if is_established {
                 LinkError::IdleTimeout
@@ -226,6 +226,10 @@ impl Link {
             self.last_sent_at = now;
         }
         Ok(())
+    }
+
+    fn is_established(&self) -> bool {
+        matches!(self.state, State::Established(_))
     }
 
     fn get_receive_deadline(&self) -> Instant {
@@ -249,7 +253,7 @@ impl Link {
             output.extend(std::mem::take(&mut self.handshake_output));
             return Ok(true);
         }
-        if !matches!(self.state, State::Established(_)) {
+        if !self.is_established() {
             return Ok(false);
         }
         let queued_bytes = self.lanes.count_bytes_down_to(lowest_priority);

@@ -18,6 +18,8 @@ const PACED_PERCENT: u64 = 90;
 const URGENT_CHARGE_PERCENT: u64 = 140;
 /// The paced bytes that may leave at once, in time at the paced rate. It covers a busy engine's step.
 const BURST_MS: u64 = 100;
+/// Bulk data waits at most this long for bytes that were already sent.
+const MAX_DEBT: Duration = Duration::from_secs(1);
 /// How long pacing outlasts a transfer. It spans the gap between the two circuits of a join.
 const PACING_DURATION: Duration = Duration::from_millis(1200);
 /// Any peer can label its traffic interactive, so the time with pacing is limited.
@@ -91,7 +93,7 @@ impl TransferPacer {
 
     /// Counts bytes that enter the uplink.
     pub(super) fn record_sent(&mut self, now: Instant, byte_count: u64, is_bulk: bool) {
-        if self.is_pacing(now) {
+        if self.is_pacing(now) && self.byte_tokens.get_refill_deadline() < now + MAX_DEBT {
             let percent = if is_bulk { 100 } else { URGENT_CHARGE_PERCENT };
             self.byte_tokens
                 .consume_tokens(now, byte_count * percent / 100);

@@ -62,6 +62,7 @@ pub(super) struct ScheduledLink {
     reported_bytes: u64,
     flight: Option<TimedRange>,
     probe: Option<TimedRange>,
+    is_calibrated: bool,
 }
 
 impl ScheduledLink {
@@ -85,6 +86,7 @@ impl ScheduledLink {
             reported_bytes: 0,
             flight: None,
             probe: None,
+            is_calibrated: false,
         }
     }
 
@@ -142,6 +144,10 @@ impl ScheduledLink {
         uplink: &mut UplinkWindow,
         output: &mut Vec<u8>,
     ) -> Result<(), LinkError> {
+        // Delays are measured against the fastest sample, so the first one precedes any bulk.
+        if self.link.is_established() && !std::mem::replace(&mut self.is_calibrated, true) {
+            return self.link.write_acknowledgement_request(now, output);
+        }
         let is_idle = (1..=self.link.window.acknowledged_bytes).contains(&self.in_flight_end);
         if is_idle && self.probe.is_none() && uplink.start_probe(now) {
             self.link.write_acknowledgement_request(now, output)?;

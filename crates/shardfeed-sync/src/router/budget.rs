@@ -18,7 +18,9 @@ pub(super) const MIN_CHARGE_BYTES: usize = 4 * 1024;
 const MAX_CHARGE_BYTES: usize = 32 * 1024;
 /// While a large urgent repair runs, the others get only this fraction of the limit. Phones share the
 /// access link equally, so that is the only way to speed up one of them.
-const URGENT_DIVISOR: usize = 8;
+const URGENT_DIVISOR: usize = 4;
+/// Each large urgent repair takes this much of that fraction, and all together at most half.
+const URGENT_CHARGE_BYTES: usize = 32 * 1024;
 const BATCH_DIVISOR: usize = 32;
 
 /// What one repair holds of the budget.
@@ -76,11 +78,16 @@ impl Budget {
     }
 
     fn get_effective_limit(&self) -> usize {
-        self.limit_bytes / self.get_divisor()
+        let share_bytes = self.limit_bytes / self.get_divisor();
+        share_bytes - (self.urgent_count * URGENT_CHARGE_BYTES).min(share_bytes / 2)
+    }
+
+    pub(super) fn has_large_urgent_charge(&self) -> bool {
+        self.urgent_count > 0
     }
 
     fn get_divisor(&self) -> usize {
-        if self.urgent_count > 0 {
+        if self.has_large_urgent_charge() {
             URGENT_DIVISOR
         } else {
             1
@@ -104,10 +111,11 @@ impl Budget {
     }
 
     /// Lowers the limit if `delay` is above its target. Handshakes overtake queued batches, so the
-    /// first round trip does not show that queue.
+    /// first round trip does not show that queue. During a join, batches wait by design.
     pub(super) fn record_response_delay(&mut self, charge: Charge, delay: Duration) {
         if let Charge::Bytes(byte_count) = charge
             && delay > TARGET_RESPONSE_DELAY
+            && !self.has_large_urgent_charge()
         {
             self.lower_limit(byte_count);
         }
@@ -184,6 +192,9 @@ mod tests {
             budget.record_queueing_delay(CHARGE, Duration::ZERO);
             budget.add_charge(Charge::LargeUrgent);
         }
-        assert_eq!(budget.get_free_bytes(), MIN_LIMIT_BYTES / URGENT_DIVISOR);
+        assert_eq!(
+            budget.get_free_bytes(),
+            MIN_LIMIT_BYTES / URGENT_DIVISOR / 2
+        );
     }
 }

@@ -215,6 +215,7 @@ impl Channel {
                     report,
                     is_behind: self.is_digest_behind(report.digest).unwrap_or(false),
                     is_merging: false,
+                    is_new: true,
                     is_backhaul: false,
                     repair_count: 0,
                     failure_count: 0,
@@ -252,6 +253,7 @@ impl Channel {
         };
         port.repair_count = port.repair_count.saturating_add(1);
         port.is_merging |= role == RepairRole::Merger;
+        port.is_new = false;
         port.report.digest
     }
 

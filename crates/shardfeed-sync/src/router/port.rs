@@ -39,6 +39,8 @@ pub(super) struct Port {
     /// Whether another port is known to hold more.
     pub(super) is_behind: bool,
     pub(super) is_merging: bool,
+    /// Whether the port has yet to take part in a repair.
+    pub(super) is_new: bool,
     /// Whether the link leads to another relay.
     pub(super) is_backhaul: bool,
     pub(super) repair_count: u16,

@@ -27,8 +27,7 @@ const CHANNELS_PER_REPAIR: usize = 16;
 const MAX_REPAIRS_PER_LINK: usize = 1024;
 /// Urgent repairs may exceed twice a link's limit by this many.
 const URGENT_REPAIRS_PER_LINK: usize = 16;
-/// The first messages of a join exceed this, so the other repairs yield before its data starts.
-const LARGE_URGENT_BYTES: usize = 1024;
+const LARGE_URGENT_BYTES: usize = 8 * 1024;
 /// With this many circuits, a slow repair is more likely queued than stalled, and the links stay
 /// full while single channels wait.
 const BUSY_CIRCUIT_COUNT: usize = 256;
@@ -182,6 +181,11 @@ impl Router {
         }
     }
 
+    /// Whether a repair runs that a user waits for and that needs much of a link's rate.
+    pub fn has_large_urgent_repair(&self) -> bool {
+        self.scheduler.budget.has_large_urgent_charge()
+    }
+
     pub(super) fn is_busy(&self) -> bool {
         self.circuits.len() >= BUSY_CIRCUIT_COUNT
     }
@@ -288,7 +292,15 @@ impl Router {
             .iter()
             .filter_map(|(port, _)| port.as_link())
             .any(|link| !self.neighbours[&link].is_trusted());
+        // A joiner's first repair is large, and the others take seconds to make room for it.
+        let has_joiner = || {
+            ports
+                .iter()
+                .filter_map(|(port, _)| channel.get_port(*port))
+                .any(|port| port.is_new && port.report.is_urgent)
+        };
         let charge = match (has_phone, is_urgent) {
+            (true, true) if has_joiner() => Charge::LargeUrgent,
             (true, true) => Charge::SmallUrgent,
             (true, false) if ports.len() > 1 => {
                 Charge::Bytes(compute_charge_bytes(channel.repair_bytes))

@@ -166,7 +166,8 @@ impl Session {
         let Some(shared) = self.resolve_target(target) else {
             return Ok(false);
         };
-        // A pending pull ends in an advertisement if the peer lacks anything.
+        // A pending pull ends in an advertisement if the peer lacks anything. A blocked one may
+        // wait for the very transfer whose entries the peer needs.
         let was_pending = self.review_pull(node, replica, &shared)?;
         if self.kind == SessionKind::Circuit || (was_pending && !self.pulls.contains_topic(&topic))
         {
@@ -180,7 +181,7 @@ impl Session {
             self.outbox
                 .queue_topic_frame(target, TopicFrame::Push { state, batch });
             self.record_advertisement(node, replica, &shared);
-        } else if !was_pending {
+        } else if !was_pending || self.pulls.is_blocked(&topic) {
             self.advertisements.queue_topic(target, false);
         }
         Ok(true)

@@ -181,6 +181,15 @@ impl FetchCoordinator {
         true
     }
 
+    /// Returns this node's claim of `topic`, for a neighbour that has just begun to share the topic.
+    pub(super) fn get_own_claim(&self, topic: &Topic) -> Option<Claim> {
+        let claim = self.fetches.get(topic)?.claim?;
+        claim.is_own.then_some(Claim {
+            rank: claim.rank,
+            hop_limit: MAX_CLAIM_HOPS,
+        })
+    }
+
     /// Returns `false` if a neighbour's claim won. Otherwise no later claim can win.
     pub(super) fn confirm_claim(&mut self, topic: Topic) -> bool {
         let distant_rank = self.distant_claims.get(&topic);

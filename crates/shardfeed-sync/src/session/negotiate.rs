@@ -360,6 +360,12 @@ impl Session {
                     node.newly_followed_topics
                         .push((subscription.topic, link_count));
                 }
+                // A user's devices join a group moments apart, and each would fetch all of it.
+                if self.kind == SessionKind::Lan
+                    && let Some(claim) = node.fetches.get_own_claim(&subscription.topic)
+                {
+                    self.advertisements.queue_claim(subscription.topic, claim);
+                }
                 if node.is_covered_by(&subscription) {
                     node.events.push_back(ReplicatorEvent::Shared {
                         link,

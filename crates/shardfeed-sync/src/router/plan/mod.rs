@@ -160,10 +160,10 @@ impl Planner<'_> {
         sources.sort_by_cached_key(|index| self.rank_source(*index));
         if channel.ports[targets[0]].report.is_urgent {
             sources.sort_by_cached_key(|index| {
-                channel.ports[*index]
-                    .id
-                    .as_link()
-                    .map(|link| self.capacity.count_circuits(link))
+                (
+                    channel.ports[*index].repair_count,
+                    self.count_circuits(*index),
+                )
             });
         }
 
@@ -188,6 +188,11 @@ impl Planner<'_> {
                 Some(0)
             } else if port.failure_count > 0 {
                 self.select_alternative_source(target, is_urgent)
+            } else if port.is_new
+                && is_urgent
+                && let Some(source) = self.select_idle_member()
+            {
+                Some(source)
             } else {
                 self.take_source(&mut sources, is_urgent)
             };
@@ -200,6 +205,33 @@ impl Planner<'_> {
                 return;
             }
         }
+    }
+
+    /// Selects the source of a joiner's first repair. Two joins from one phone would each get half of
+    /// its rate, and a joiner lacks so much that a member which is behind will do.
+    fn select_idle_member(&mut self) -> Option<usize> {
+        let Channel {
+            ports, reference, ..
+        } = self.channel;
+        let members = ports.iter().enumerate().filter(|(index, port)| {
+            (port.is_behind || port.report.digest == *reference)
+                && !(port.report.is_urgent || port.is_backhaul)
+                && port.repair_count + self.planned_counts[*index] == 0
+                && port.failure_count == 0
+        });
+        let (index, _) = members.min_by_key(|(index, port)| {
+            (
+                port.is_behind,
+                self.count_circuits(*index),
+                self.shuffle_index(*index),
+            )
+        })?;
+        self.check_link_capacity(index, true).then_some(index)
+    }
+
+    fn count_circuits(&self, index: usize) -> usize {
+        let link = self.channel.ports[index].id.as_link();
+        link.map_or(0, |link| self.capacity.count_circuits(link))
     }
 
     /// Returns how many ports of a busy node may be targets at once.
@@ -238,6 +270,9 @@ impl Planner<'_> {
         }
         let postponement_limit = port.mismatch_since + MAX_POSTPONEMENT;
         let earliest = match local_port {
+            _ if port.report.is_urgent && port.report.is_deferred => {
+                port.due_at + DEFERRED_RETRY_INTERVAL
+            }
             _ if port.report.is_urgent => port.due_at,
             _ if port.report.is_deferred => {
                 (port.mismatch_since + DEFERRAL_TIMEOUT).max(port.due_at + DEFERRED_RETRY_INTERVAL)

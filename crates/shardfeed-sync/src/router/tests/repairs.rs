@@ -106,6 +106,33 @@ fn an_urgent_subscriber_is_repaired_without_delay() {
 }
 
 #[test]
+fn concurrent_joiners_get_different_sources_even_if_only_one_is_current() {
+    let (mut network, relay, members) = create_star(3);
+    members
+        .iter()
+        .for_each(|member| network.add_entries(*member, 0, &[1]));
+    network.run_for(seconds(5));
+    network.add_entries(members[0], 0, &[2]);
+    network.run_for(seconds(1) / 2);
+    for _ in &members {
+        let joiner = network.add_member(&[relay], &[]);
+        let node = &mut network.nodes[joiner];
+        node.router.set_urgent(network.now, node.channels[&0], true);
+    }
+    let are_all_serving = (0..100).any(|_| {
+        network.run_for(seconds(1) / 200);
+        members
+            .iter()
+            .all(|member| network.nodes[*member].router.get_status().circuit_count == 1)
+    });
+    assert!(are_all_serving);
+    assert!(network.nodes[relay].router.has_large_urgent_repair());
+    network.run_for(seconds(15));
+    assert!(network.is_converged(0));
+    assert!(!network.nodes[relay].router.has_large_urgent_repair());
+}
+
+#[test]
 fn urgency_outlasts_the_first_sync_and_then_expires() {
     let (mut network, _, members) = create_star(2);
     let node = &mut network.nodes[members[1]];

@@ -91,6 +91,10 @@ impl Pulls {
         matches!(self.get_phase(topic), Some(Phase::Active(_)))
     }
 
+    pub(super) fn is_blocked(&self, topic: &Topic) -> bool {
+        matches!(self.get_phase(topic), Some(Phase::Blocked))
+    }
+
     pub(super) fn list_topics(&self) -> Vec<Topic> {
         self.pending.keys().copied().collect()
     }

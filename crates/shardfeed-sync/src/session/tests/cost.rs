@@ -151,6 +151,30 @@ fn simultaneous_circuits_to_lan_neighbours_carry_one_copy() {
 }
 
 #[test]
+fn a_neighbour_that_subscribes_during_a_fetch_waits_for_it() {
+    let topic = create_group_topic(1);
+    let mut network = Network::new(1);
+    let [first, provider] = [(); 2].map(|()| network.add_device(&[topic]));
+    let second = network.add_device(&[]);
+    network.fill_topics(provider, &[topic], 20, 10);
+    network.nodes[provider].sends_batches = false;
+    network.open_link(first, second);
+    network.run_seconds(1);
+    network.open_circuit(first, provider, topic);
+    network.run_seconds(1);
+    network.subscribe(second, topic.into());
+    network.open_circuit(second, provider, topic);
+    network.run_seconds(2);
+    assert_eq!(
+        network.nodes[second]
+            .replicator
+            .get_counters()
+            .deferred_circuit_count,
+        1
+    );
+}
+
+#[test]
 fn a_slow_response_is_cancelled_once_another_peer_has_delivered() {
     let topics = create_user_topics(1);
     let mut network = Network::new(1);
