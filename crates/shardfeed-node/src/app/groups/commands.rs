@@ -118,6 +118,7 @@ impl App {
         self.get_listed_record(group_id)?
             .require_role(Role::Member)?;
         self.validate_invitee(user_id)?;
+        self.confirm_restart(group_id)?;
         let ledger = self.load_ledger(group_id)?;
         let existing = match ledger.roster.get_user_standing(&user_id) {
             Standing::Active(membership, held_role) if held_role.min(Role::Member) == role => {

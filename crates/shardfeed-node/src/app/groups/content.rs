@@ -18,6 +18,7 @@ impl App {
     ) -> Result<(LeafSpec, Vec<u8>)> {
         // A removal may have been imported since the last commit.
         self.review_changed_roster(group_id)?;
+        self.confirm_restart(group_id)?;
         let seal_content = |record: &GroupRecord| -> Result<_> {
             record.require_role(Role::Member)?;
             Ok(record

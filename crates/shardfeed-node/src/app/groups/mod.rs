@@ -111,8 +111,7 @@ impl App {
                     .get(&group_id)
                     .is_some_and(|group| !group.record.has_synced) =>
             {
-                self.update_record(group_id, |record| record.has_synced = true)?;
-                self.append_deferred_cut_offs(group_id)
+                self.mark_group_synced(group_id)
             }
             Topic::Inbox(user_id) => self.raise_inbox_ceiling(user_id),
             // Writing before this sync could fork a log after an undetected rollback.

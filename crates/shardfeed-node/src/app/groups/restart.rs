@@ -85,11 +85,20 @@ impl App {
         self.store
             .put_value(RESTARTED_NAMESPACE, &group_id.0, &())?;
         self.update_record(group_id, |record| {
-            (record.state, record.has_synced) = (GroupState::Member, true);
+            record.state = GroupState::Member;
             record.uncopied_revocations.extend(removals);
         })?;
         self.start_epoch(group_id)?;
         self.announce_message_log(group_id)
+    }
+
+    /// Names the revoked devices' cut-offs before the first message or invitation in a restarted
+    /// group. Until then, a member whose addition never reached the keyring can bring the history.
+    pub(super) fn confirm_restart(&mut self, group_id: GroupId) -> Result<()> {
+        if !self.get_record(group_id)?.has_synced && self.is_group_restarted(group_id)? {
+            self.mark_group_synced(group_id)?;
+        }
+        Ok(())
     }
 
     fn is_restart_candidate(&self, group_id: GroupId) -> Result<bool> {

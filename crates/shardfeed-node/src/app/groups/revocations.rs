@@ -210,9 +210,14 @@ impl App {
         })
     }
 
+    pub(super) fn mark_group_synced(&mut self, group_id: GroupId) -> Result<()> {
+        self.update_record(group_id, |record| record.has_synced = true)?;
+        self.append_deferred_cut_offs(group_id)
+    }
+
     /// Names the cut-offs that were deferred until this device had synced the group. A device that
     /// was just recovered would otherwise cut the logs of the lost one at zero.
-    pub(super) fn append_deferred_cut_offs(&mut self, group_id: GroupId) -> Result<()> {
+    fn append_deferred_cut_offs(&mut self, group_id: GroupId) -> Result<()> {
         let user_id = self.get_user_id();
         let ledger = self.load_ledger(group_id)?;
         let iter_revocations = || ledger.roster.iter_revocations(&user_id);

@@ -66,6 +66,26 @@ fn restarted_group_bars_the_revoked_device_and_its_invitee() {
 }
 
 #[test]
+fn unused_restarted_group_keeps_a_member_that_the_keyring_missed() {
+    let mut fixture = Fixture::new(5);
+    fixture.network.run_for(DELIVERY_TIMEOUT);
+    fixture.network.disconnect(FOUNDER, LEFT_RELAY);
+    let member = fixture.add_invitee(FOUNDER, FOUNDER);
+    fixture.send_message(FOUNDER, "founder");
+    fixture.send_message(member, "member");
+    fixture.wait_for_texts(member, &["founder", "member"]);
+    fixture.network.disconnect(member, FOUNDER);
+
+    let phrase = fixture.call(FOUNDER, |app, _| app.get_recovery_phrase());
+    let recovered = fixture.add_device(LEFT_RELAY, IdentitySource::Recover(phrase));
+    fixture.wait_for_state(recovered, GroupState::Member);
+    revoke_device(&mut fixture, recovered, FOUNDER);
+    fixture.network.connect(member, LEFT_RELAY);
+    fixture.assert_agreement(&[recovered, member]);
+    fixture.wait_for_texts(recovered, &["founder", "member"]);
+}
+
+#[test]
 fn group_with_a_withdrawn_invitation_is_not_restarted() {
     let mut fixture = Fixture::new(3);
     let invitee = fixture.add_device(LEFT_RELAY, IdentitySource::NewUser);
