@@ -4,8 +4,10 @@ use anyhow::{Context, Result};
 use serde::Deserialize;
 use serde_json::{Value, json};
 use shardfeed_cli::{Client, ClientError, append_query};
+use shardfeed_core::crypto::SigningKey;
+use shardfeed_core::{Secret, SeededRng, UserId};
 
-use super::layout::{Feed, Node};
+use super::layout::{Feed, Group, Node};
 use super::record::{Entry, EntryIndex, History, Receipt, Record};
 use super::setup::Manifest;
 
@@ -106,6 +108,45 @@ impl RecordingClient<'_> {
                 });
             }
         }
+    }
+
+    /// Records whether the guest has left this node's roster. If not, the admin excludes it.
+    pub(super) fn exclude_guest(&self) -> Result<()> {
+        let (path, guest_id) = (
+            self.get_members_path(),
+            &self.manifest.user_ids[&Node::Guest],
+        );
+        let members = self.client.list_all(&path, "members")?;
+        if members.iter().all(|member| member["user_id"] != *guest_id) {
+            return self
+                .history
+                .append_record(Record::GuestExcluded { node: self.node });
+        }
+        if self.node == Node::Admin {
+            self.client.delete(&format!("{path}/{guest_id}"))?;
+        }
+        Ok(())
+    }
+
+    /// Starts an epoch of the large group, by inviting and excluding a user who has no device.
+    pub(super) fn start_epoch(&self, rng: &mut SeededRng) -> Result<()> {
+        let path = self.get_members_path();
+        let user_id = UserId(
+            SigningKey::from_secret(&Secret::generate(rng))
+                .verifying_key()
+                .0,
+        );
+        self.client
+            .post(&path, &json!({"user_id": user_id.to_string()}))?;
+        self.client.delete(&format!("{path}/{user_id}"))?;
+        Ok(())
+    }
+
+    fn get_members_path(&self) -> String {
+        format!(
+            "/v1/groups/{}/members",
+            self.manifest.groups[&Group::Large].group_id
+        )
     }
 
     fn create_body(&self, feed: Feed, padding_length: usize) -> Value {

@@ -1,13 +1,14 @@
-//! Checks a history against P1, P2 and P4. It uses nothing of the product but API responses.
+//! Checks a history against the promises. It uses only API responses and the mirror's log heads.
 
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 
 use anyhow::{Result, ensure};
 use serde::Serialize;
 
-use super::layout::{Feed, Node};
+use super::layout::{Feed, Group, Node};
 use super::record::{Entry, EntryIndex, Record};
 
+const LARGE_FEED: Feed = Feed::Group(Group::Large);
 const REPORTED_VIOLATION_COUNT_MAX: usize = 10;
 
 /// How much a history covers.
@@ -21,6 +22,9 @@ pub(super) struct Coverage {
     pub stored_elsewhere_count: usize,
     /// Restarts of all nodes that followed at least one new acknowledged write.
     pub interruption_count: usize,
+    pub restore_count: usize,
+    /// Messages to the large group from nodes that knew of the guest's exclusion.
+    pub post_exclusion_count: usize,
     pub delivery_check_count: usize,
     pub delivery_ms_max: u64,
 }
@@ -29,6 +33,7 @@ struct Write {
     feed: Feed,
     entry: Option<EntryIndex>,
     is_refused: bool,
+    is_hidden_from_guest: bool,
 }
 
 #[derive(Default)]
@@ -38,6 +43,7 @@ struct NodeView {
     last_list: BTreeSet<EntryIndex>,
     stored_elsewhere: BTreeSet<EntryIndex>,
     batches: Vec<Vec<String>>,
+    is_guest_excluded: bool,
 }
 
 /// Consumes records in order and collects violations.
@@ -48,6 +54,8 @@ pub(super) struct Checker {
     by_sequence: HashMap<(String, u64), EntryIndex>,
     writes: HashMap<String, Write>,
     views: BTreeMap<Node, NodeView>,
+    /// The length of each log on the mirror.
+    mirrored_lengths: HashMap<String, u64>,
     has_new_writes: bool,
     violations: Vec<String>,
 }
@@ -75,6 +83,7 @@ impl Checker {
     }
 
     /// Checks that each of `nodes` last listed every entry of its feeds that any of them listed.
+    /// Members accept nothing from the guest after its exclusion.
     pub(super) fn check_delivery(&self, nodes: &[Node]) -> Result<(), String> {
         let views = || self.views.iter().filter(|(node, _)| nodes.contains(node));
         for ((node, view), (holder, holder_view)) in
@@ -83,6 +92,7 @@ impl Checker {
             for &index in holder_view.last_list.difference(&view.last_list) {
                 if let Some(write) = self.writes.get(&self.get_entry(index)?.digest)
                     && node.is_subscribed(write.feed)
+                    && *holder != Node::Guest
                 {
                     return Err(format!(
                         "P4: {node:?} lacks {} in {:?}, which {holder:?} holds; connected nodes: {nodes:?}",
@@ -101,14 +111,18 @@ impl Checker {
             Record::Submitted { node, writes } => {
                 self.coverage.submitted_count += writes.len();
                 let digests = writes.iter().map(|(digest, _)| digest.clone()).collect();
-                self.views.entry(node).or_default().batches.push(digests);
+                let view = self.views.entry(node).or_default();
+                view.batches.push(digests);
                 for (digest, feed) in writes {
+                    self.coverage.post_exclusion_count +=
+                        usize::from(feed == LARGE_FEED && view.is_guest_excluded);
                     self.writes.insert(
                         digest,
                         Write {
                             feed,
                             entry: None,
                             is_refused: false,
+                            is_hidden_from_guest: feed != LARGE_FEED || view.is_guest_excluded,
                         },
                     );
                 }
@@ -145,6 +159,19 @@ impl Checker {
                 self.check_order(node, entries.iter(), Some(1))?;
                 self.check_durability(node, start_index)?;
                 self.check_atomicity(node)
+            }
+            Record::Mirrored { logs } => {
+                self.mirrored_lengths = HashMap::from_iter(logs);
+                Ok(())
+            }
+            Record::GuestExcluded { node } => {
+                self.views.entry(node).or_default().is_guest_excluded = true;
+                Ok(())
+            }
+            Record::Restored { node } => {
+                self.coverage.restore_count += 1;
+                self.views.remove(&node);
+                Ok(())
             }
             Record::Isolated => {
                 self.coverage.interruption_count +=
@@ -207,6 +234,7 @@ impl Checker {
             if let Some(write) = self.writes.get(&self.get_entry(index)?.digest)
                 && matches!(write.feed, Feed::Group(_))
                 && !node.is_subscribed(write.feed)
+                && (node != Node::Guest || write.is_hidden_from_guest)
             {
                 return Err(format!(
                     "P3: {node:?} shows {} in {:?}",
@@ -279,10 +307,11 @@ impl Checker {
     fn check_stored_elsewhere(&self) -> Result<(), String> {
         for (node, view) in &self.views {
             for index in &view.stored_elsewhere {
-                if !self
-                    .views
-                    .iter()
-                    .any(|(other, view)| other != node && view.last_list.contains(index))
+                if !self.is_mirrored(*index)
+                    && !self
+                        .views
+                        .iter()
+                        .any(|(other, view)| other != node && view.last_list.contains(index))
                 {
                     return Err(format!(
                         "P1: {node:?} reported {} as stored elsewhere, but no other node holds it",
@@ -292,6 +321,14 @@ impl Checker {
             }
         }
         Ok(())
+    }
+
+    fn is_mirrored(&self, index: EntryIndex) -> bool {
+        self.entries
+            .get(index)
+            .is_some_and(|Entry { receipt, .. }| {
+                self.mirrored_lengths.get(&receipt.log_id) >= Some(&receipt.sequence)
+            })
     }
 
     fn get_entry(&self, index: EntryIndex) -> Result<&Entry, String> {

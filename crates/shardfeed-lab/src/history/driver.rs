@@ -7,17 +7,20 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result};
 use rand::{RngExt, SeedableRng};
 use shardfeed_cli::{Direction, LinkState, MAX_PAGE_SIZE};
-use shardfeed_core::SeededRng;
+use shardfeed_core::{SeededRng, Topic};
+use shardfeed_store::Store;
 
 use super::calls::RecordingClient;
-use super::layout::{NODES, Node};
+use super::layout::{Group, MIRROR, NODES, Node};
 use super::network::Network;
 use super::record::{History, Record};
 use super::setup::Manifest;
 use super::workload::Workload;
+use crate::corpus::copy_directory;
 
 const ACTIVE_FAULT_COUNT_MAX: usize = 5;
 const FAULT_INTERVAL_MS_MAX: u64 = 800;
+const ROSTER_CHANGE_DELAY: Duration = Duration::from_secs(3);
 const DELIVERY_POLL_INTERVAL: Duration = Duration::from_millis(500);
 const LINK_FAULTS: [LinkState; 4] = [
     LinkState::Disconnected,
@@ -29,6 +32,10 @@ const LINK_FAULTS: [LinkState; 4] = [
 #[derive(Debug, Clone, Copy)]
 enum Fault {
     Kill(Node),
+    /// A kill that is followed by a backup.
+    Backup(Node),
+    /// A kill that is followed by the restore of the last backup.
+    Restore(Node),
     Pause(Node),
     Link((Node, Node), LinkState),
 }
@@ -41,6 +48,9 @@ pub(super) struct Driver<'a> {
     pub rng: SeededRng,
     pub delivery_timeout: Duration,
     pub fault_count: usize,
+    /// Whether faults include restores. A restore may destroy the only other copy of an entry that
+    /// is stored elsewhere, so delivery must complete before [`Self::verify_restart`].
+    pub restores_backups: bool,
 }
 
 impl Driver<'_> {
@@ -63,6 +73,7 @@ impl Driver<'_> {
 
     /// Starts every node without links and checks what is on its own disk, then checks delivery.
     pub(super) fn verify_restart(&mut self) -> Result<()> {
+        self.record_mirrored_logs()?;
         for node in NODES {
             self.restart_isolated(node)?;
         }
@@ -77,6 +88,21 @@ impl Driver<'_> {
         self.check_delivery()
     }
 
+    /// Reads a copy of the mirror's store, because its API shows no entry that it cannot decrypt.
+    fn record_mirrored_logs(&mut self) -> Result<()> {
+        let parent = tempfile::tempdir()?;
+        let directory = parent.path().join("mirror");
+        copy_directory(&self.network.paths.get_node_directory(MIRROR), &directory)?;
+        let topic = Topic::Group(self.manifest.groups[&Group::Large].group_id.parse()?);
+        let rows = Store::open(&directory, &mut self.rng)?.list_topic_logs(&topic)?;
+        let logs = rows
+            .iter()
+            .map(|row| (row.head.log_id.to_string(), row.head.sequence));
+        self.history.append_record(Record::Mirrored {
+            logs: logs.collect(),
+        })
+    }
+
     /// `finish` receives the active faults, and must leave no node paused.
     fn run_load(
         &mut self,
@@ -87,6 +113,7 @@ impl Driver<'_> {
             clients: self.network.clients.clone(),
             manifest: self.manifest,
             history: self.history,
+            roster_changes_at: Instant::now() + ROSTER_CHANGE_DELAY,
             is_stopped: false.into(),
         };
         thread::scope(|scope| {
@@ -132,9 +159,11 @@ impl Driver<'_> {
     fn inject_fault(&mut self) -> Result<Fault> {
         let links = self.network.list_links();
         let node = NODES[self.rng.random_range(0..NODES.len())];
-        let fault = match self.rng.random_range(0..5) {
-            0 | 1 => Fault::Kill(node),
-            2 => Fault::Pause(node),
+        let fault = match self.rng.random_range(0..10) {
+            0 if self.restores_backups => Fault::Backup(node),
+            1 if self.restores_backups => Fault::Restore(node),
+            0..4 => Fault::Kill(node),
+            4 | 5 => Fault::Pause(node),
             _ => Fault::Link(
                 links[self.rng.random_range(0..links.len())],
                 LINK_FAULTS[self.rng.random_range(0..LINK_FAULTS.len())],
@@ -144,6 +173,16 @@ impl Driver<'_> {
         self.fault_count += 1;
         match fault {
             Fault::Kill(node) => self.network.kill_nodes(&[node])?,
+            Fault::Backup(node) => {
+                self.network.kill_nodes(&[node])?;
+                self.network.paths.save_backup(node)?;
+            }
+            Fault::Restore(node) => {
+                self.network.kill_nodes(&[node])?;
+                self.network.paths.restore_backup(node)?;
+                let _guard = self.history.lock_calls(node);
+                self.history.append_record(Record::Restored { node })?;
+            }
             Fault::Pause(node) => self.network.pause_node(node)?,
             Fault::Link(ends, state) => self.network.set_link_state(ends, state),
         }
@@ -153,7 +192,7 @@ impl Driver<'_> {
     fn heal_fault(&mut self, fault: Fault) -> Result<()> {
         tracing::info!(?fault, "healing");
         match fault {
-            Fault::Kill(node) | Fault::Pause(node) => {
+            Fault::Kill(node) | Fault::Backup(node) | Fault::Restore(node) | Fault::Pause(node) => {
                 self.network.resume_node(node)?;
                 if !self.network.has_process(node) {
                     self.restart_isolated(node)?;

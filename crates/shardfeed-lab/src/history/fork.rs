@@ -63,12 +63,7 @@ impl Driver<'_> {
                         .list_all("/v1/forks", "forks")?
                         .iter()
                         .any(|fork| fork["log_id"] == *log_id);
-                    let entries =
-                        client.list_all(&format!("/v1/entries?purpose={PURPOSE}"), "entries")?;
-                    let texts: Vec<_> = entries
-                        .iter()
-                        .filter_map(|entry| entry["content"]["text"].as_str())
-                        .collect();
+                    let texts = self.list_texts(node, PURPOSE)?;
                     ensure!(
                         is_flagged == is_forked && texts == expected_texts,
                         "{node:?} shows {texts:?} with forked={is_flagged}"

@@ -4,11 +4,12 @@ use rand::{RngExt, SeedableRng};
 use serde::{Deserialize, Serialize};
 use shardfeed_core::SeededRng;
 
-/// A node, named after its role. A node dials only nodes that precede it.
+/// A node, named after its role. A node dials nodes that precede it, and relays may dial back.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub(super) enum Node {
     WestRelay,
     CentralRelay,
+    /// A mirror of the large group.
     EastRelay,
     /// A phone with no subscriptions that joins the central and the east relay.
     Bridge,
@@ -23,6 +24,8 @@ pub(super) enum Node {
     Excluded,
     /// Follows every writer and is in no group.
     Follower,
+    /// Reads the large group until the admin excludes it under load.
+    Guest,
 }
 
 /// A private group.
@@ -42,7 +45,7 @@ pub(super) enum Feed {
 
 use Node::*;
 
-pub(super) const NODES: [Node; 11] = [
+pub(super) const NODES: [Node; 12] = [
     WestRelay,
     CentralRelay,
     EastRelay,
@@ -54,7 +57,10 @@ pub(super) const NODES: [Node; 11] = [
     RemoteMember,
     Excluded,
     Follower,
+    Guest,
 ];
+
+pub(super) const MIRROR: Node = EastRelay;
 
 pub(super) const GROUPS: [Group; 2] = [Group::Large, Group::Small];
 
@@ -72,7 +78,7 @@ pub(super) const FOLLOWS: [(Node, Node); 9] = [
 ];
 
 /// Pairs of a dialling node and its target.
-const FIXED_LINKS: [(Node, Node); 13] = [
+const FIXED_LINKS: [(Node, Node); 14] = [
     (CentralRelay, WestRelay),
     (Bridge, CentralRelay),
     (Bridge, EastRelay),
@@ -86,6 +92,16 @@ const FIXED_LINKS: [(Node, Node); 13] = [
     (Excluded, Admin),
     (Follower, WestRelay),
     (Follower, Member),
+    (Guest, CentralRelay),
+];
+
+/// Completes a ring in which each relay pins both others, which makes their links a backhaul.
+const RING_LINKS: [(Node, Node); 5] = [
+    (WestRelay, CentralRelay),
+    (WestRelay, EastRelay),
+    (CentralRelay, EastRelay),
+    (EastRelay, WestRelay),
+    (EastRelay, CentralRelay),
 ];
 
 const RANDOM_LINK_COUNT_MAX: usize = 4;
@@ -132,9 +148,13 @@ impl Group {
 }
 
 /// Lists the fixed links and those that `seed` adds, as pairs of a dialling node and its target.
+/// An odd seed adds the ring of relays.
 pub(super) fn list_links(seed: u64) -> Vec<(Node, Node)> {
     let mut rng = SeededRng::seed_from_u64(seed);
     let mut links = FIXED_LINKS.to_vec();
+    if seed % 2 == 1 {
+        links.extend(RING_LINKS);
+    }
     for _ in 0..rng.random_range(0..=RANDOM_LINK_COUNT_MAX) {
         let index = rng.random_range(1..NODES.len());
         links.push((NODES[index], NODES[rng.random_range(0..index)]));

@@ -1,10 +1,11 @@
 //! The `check-history` subcommand: checks the four promises on real `shardfeed` processes.
 //!
-//! Clients record every request and response while nodes are killed, paused and disconnected.
+//! Clients record every request and response while nodes are killed, paused, restored and disconnected.
 //! docs/guarantees.md lists the checks.
 
 mod calls;
 mod checker;
+mod deletion;
 mod driver;
 mod fork;
 mod layout;
@@ -53,6 +54,9 @@ pub struct HistoryArguments {
     /// The binary to check [default: shardfeed in the directory of this program]
     #[arg(long)]
     executable: Option<PathBuf>,
+    /// An earlier release that creates the nodes. They are upgraded under load, as they restart.
+    #[arg(long)]
+    upgrade_from: Option<PathBuf>,
     /// Where to write the history and the nodes' logs [default: a temporary directory, kept on failure]
     #[arg(long, required_if_eq_any = [("mode", "write"), ("mode", "verify")])]
     output_directory: Option<PathBuf>,
@@ -124,12 +128,18 @@ fn run_phases(arguments: &HistoryArguments, output_directory: &Path) -> Result<V
     fs::create_dir_all(output_directory)?;
     let history = History::open(&output_directory.join("history.jsonl"))?;
     let mut network = create_network(arguments, output_directory)?;
+    let executable = network.paths.executable.clone();
+    if let Some(earlier) = arguments.upgrade_from.as_ref().filter(|_| !is_resumed) {
+        network.paths.executable.clone_from(earlier);
+    }
+    network.read_relay_keys()?;
     if !is_resumed {
         fs::write(
             &manifest_path,
             serde_json::to_vec(&setup::create_population(&mut network)?)?,
         )?;
     }
+    network.paths.executable = executable;
     let manifest: Manifest = serde_json::from_slice(&fs::read(&manifest_path)?)
         .with_context(|| format!("invalid {manifest_path:?}"))?;
     let mut driver = Driver {
@@ -139,6 +149,7 @@ fn run_phases(arguments: &HistoryArguments, output_directory: &Path) -> Result<V
         rng: SeededRng::seed_from_u64(arguments.seed),
         delivery_timeout: Duration::from_secs(arguments.delivery_timeout_s),
         fault_count: 0,
+        restores_backups: false,
     };
     if is_resumed {
         driver.verify_restart()?;
@@ -156,11 +167,19 @@ fn run_phases(arguments: &HistoryArguments, output_directory: &Path) -> Result<V
 
 fn check_all_promises(arguments: &HistoryArguments, mut driver: Driver) -> Result<Value> {
     let duration = Duration::from_secs(arguments.round_duration_s);
+    driver.run_until_crash(duration / 3)?;
+    for node in layout::NODES {
+        driver.network.paths.save_backup(node)?;
+    }
+    driver.verify_restart()?;
+    driver.restores_backups = true;
     for _ in 0..arguments.rounds {
         driver.run_round(duration)?;
     }
+    driver.restores_backups = false;
     driver.run_until_crash(duration / 3)?;
     driver.verify_restart()?;
+    driver.check_deletion()?;
     driver.check_fork()?;
     driver.network.kill_nodes(&layout::NODES)?;
     let secrecy = secrecy::check_secrecy(&driver.network.paths, driver.manifest, &mut driver.rng)?;

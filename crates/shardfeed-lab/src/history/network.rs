@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::{Ipv4Addr, SocketAddr};
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use anyhow::{Context, Result, bail};
@@ -14,6 +14,7 @@ use shardfeed_cli::{Client, LinkState, NodeProcess, Proxy};
 
 use super::calls::get_string;
 use super::layout::{NODES, Node};
+use crate::corpus::copy_directory;
 
 /// The location of a run's files.
 #[derive(Clone)]
@@ -28,9 +29,28 @@ impl Paths {
         self.data_directory.join(format!("{node:?}"))
     }
 
+    /// Replaces the backup of `node`, which must not be running, with its data directory.
+    pub(super) fn save_backup(&self, node: Node) -> Result<()> {
+        let directory = self.get_node_directory(node);
+        replace_directory(&directory, &directory.with_extension("backup"))
+    }
+
+    /// Replaces the data directory of `node`, which must not be running, with its backup.
+    pub(super) fn restore_backup(&self, node: Node) -> Result<()> {
+        let directory = self.get_node_directory(node);
+        replace_directory(&directory.with_extension("backup"), &directory)
+    }
+
     pub(super) fn get_log_path(&self, node: Node) -> PathBuf {
         self.output_directory.join(format!("{node:?}.log"))
     }
+}
+
+fn replace_directory(source: &Path, destination: &Path) -> Result<()> {
+    if destination.exists() {
+        std::fs::remove_dir_all(destination)?;
+    }
+    copy_directory(source, destination)
 }
 
 /// The API clients of the nodes that have a process.
@@ -105,12 +125,14 @@ impl Network {
         arguments.extend(node.is_relay().then(|| "--relay".to_owned()));
         arguments.extend_from_slice(extra_arguments);
         // Explicit keys override pins of proxy ports that an earlier run used for other nodes.
+        // A phone is dialled without one, because a restore changes its key.
         for link in self.links.iter().filter(|link| link.dialler == node) {
-            arguments.push(format!(
-                "--peer={}@{}",
-                self.peer_keys[&link.target],
-                link.proxy.address()
-            ));
+            let address = link.proxy.address();
+            if !link.target.is_relay() {
+                arguments.push(format!("--peer={address}"));
+            } else if let Some(key) = self.peer_keys.get(&link.target) {
+                arguments.push(format!("--peer={key}@{address}"));
+            }
         }
         let paths = &self.paths;
         let process = NodeProcess::spawn(
@@ -129,6 +151,15 @@ impl Network {
         self.peer_keys.insert(node, key.to_owned());
         self.clients.write().insert(node, client.clone());
         self.processes.insert(node, process);
+        Ok(())
+    }
+
+    /// Starts and kills each relay, so that relays can pin those that start after them.
+    pub(super) fn read_relay_keys(&mut self) -> Result<()> {
+        for node in NODES.into_iter().filter(|node| node.is_relay()) {
+            self.start_node(node, &[])?;
+            self.kill_nodes(&[node])?;
+        }
         Ok(())
     }
 

@@ -11,7 +11,7 @@ use parking_lot::{MappedMutexGuard, Mutex, MutexGuard};
 use serde::{Deserialize, Serialize};
 
 use super::checker::Checker;
-use super::layout::{Feed, Node};
+use super::layout::{Feed, NODES, Node};
 
 /// The number of [`Record::Entry`] records that precede an entry's own.
 pub(super) type EntryIndex = usize;
@@ -66,6 +66,12 @@ pub(super) enum Record {
         start_index: usize,
         entries: Vec<EntryIndex>,
     },
+    /// The id and length of each log of the large group on the mirror's disk.
+    Mirrored { logs: Vec<(String, u64)> },
+    /// The node showed a roster without the guest.
+    GuestExcluded { node: Node },
+    /// The node was killed, and its data directory was replaced with an earlier copy.
+    Restored { node: Node },
     /// Every node was restarted without links and has listed its entries since.
     Isolated,
     /// These nodes were connected until their lists agreed or the delivery timeout expired.
@@ -98,7 +104,10 @@ impl State {
 }
 
 /// A history file and the checker that has consumed it.
-pub(super) struct History(Mutex<State>);
+pub(super) struct History {
+    state: Mutex<State>,
+    call_locks: [Mutex<()>; NODES.len()],
+}
 
 impl History {
     /// Opens or creates the file at `path` and replays it. An incomplete last line is discarded.
@@ -124,16 +133,19 @@ impl History {
         for record in serde_json::Deserializer::from_slice(&bytes[..length]).into_iter() {
             state.apply_record(record.with_context(|| format!("invalid record in {path:?}"))?);
         }
-        Ok(Self(Mutex::new(state)))
+        Ok(Self {
+            state: Mutex::new(state),
+            call_locks: Default::default(),
+        })
     }
 
     pub(super) fn append_record(&self, record: Record) -> Result<()> {
-        self.0.lock().append_record(record)
+        self.state.lock().append_record(record)
     }
 
     /// Returns the index of `entry`, and records the entry if it is new.
     pub(super) fn intern_entry(&self, entry: Entry) -> Result<EntryIndex> {
-        let mut state = self.0.lock();
+        let mut state = self.state.lock();
         if let Some(&index) = state.indexes.get(&entry) {
             return Ok(index);
         }
@@ -149,7 +161,7 @@ impl History {
         duration: Duration,
         is_expired: bool,
     ) -> Result<bool> {
-        let mut state = self.0.lock();
+        let mut state = self.state.lock();
         let is_final = is_expired || state.checker.check_delivery(nodes).is_ok();
         if is_final {
             state.append_record(Record::Connected {
@@ -160,7 +172,12 @@ impl History {
         Ok(is_final)
     }
 
+    /// The client of `node` holds this lock from a request until its response is recorded.
+    pub(super) fn lock_calls(&self, node: Node) -> MutexGuard<'_, ()> {
+        self.call_locks[node as usize].lock()
+    }
+
     pub(super) fn lock_checker(&self) -> MappedMutexGuard<'_, Checker> {
-        MutexGuard::map(self.0.lock(), |state| &mut state.checker)
+        MutexGuard::map(self.state.lock(), |state| &mut state.checker)
     }
 }

@@ -14,7 +14,7 @@ use shardfeed_core::{SeededRng, Topic};
 use shardfeed_store::{LogKind, Store};
 use walkdir::WalkDir;
 
-use super::layout::{Group, NODES, Node};
+use super::layout::{Group, MIRROR, NODES, Node};
 use super::network::Paths;
 use super::setup::{GroupManifest, Manifest};
 
@@ -125,7 +125,15 @@ fn check_findings(
     source: &str,
     expected_on_member: &[SecretKind],
 ) -> Option<String> {
-    if group.list_members().contains(&node) {
+    let is_mirror = (node, group) == (MIRROR, Group::Large);
+    if is_mirror && findings.contains(&(group, Plaintext)) {
+        return Some(format!("P3: the {source} of the mirror contain Plaintext"));
+    }
+    // The history shows which messages the guest could read.
+    if (node, group) == (Node::Guest, Group::Large) {
+        return None;
+    }
+    if is_mirror || group.list_members().contains(&node) {
         let missing = expected_on_member
             .iter()
             .find(|&&kind| !findings.contains(&(group, kind)))?;

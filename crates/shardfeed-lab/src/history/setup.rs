@@ -9,7 +9,7 @@ use serde_json::{Value, json};
 use shardfeed_cli::poll_until;
 
 use super::calls::{generate_token, get_string};
-use super::layout::{FOLLOWS, GROUPS, Group, NODES, Node};
+use super::layout::{FOLLOWS, GROUPS, Group, MIRROR, NODES, Node};
 use super::network::Network;
 
 const SETUP_STEP_TIMEOUT: Duration = Duration::from_secs(120);
@@ -73,8 +73,9 @@ fn create_group(
     )?;
     let path = format!("/v1/groups/{group_id}");
     let add_member = |node: Node| {
+        let collection = if node == MIRROR { "mirrors" } else { "members" };
         let invitation = founder.post(
-            &format!("{path}/members"),
+            &format!("{path}/{collection}"),
             &json!({"user_id": user_ids[&node]}),
         )?;
         network.get_client(node)?.post(
@@ -89,11 +90,14 @@ fn create_group(
             wait_for_field(network, node, &path, "member_count", json!(user_count))
         })
     };
-    let users: Vec<Node> = members
+    let mut users: Vec<Node> = members
         .iter()
         .copied()
         .filter(|&node| node.get_primary() == node)
         .collect();
+    if group == Group::Large {
+        users.extend([MIRROR, Node::Guest]);
+    }
     users[1..].iter().copied().try_for_each(add_member)?;
     if group == Group::Large {
         add_member(Node::Excluded)?;

@@ -2,7 +2,7 @@
 
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::thread;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
 use rand::RngExt;
@@ -11,7 +11,7 @@ use shardfeed_cli::ClientError;
 use shardfeed_core::SeededRng;
 
 use super::calls::RecordingClient;
-use super::layout::Node;
+use super::layout::{Feed, Group, Node};
 use super::network::Clients;
 use super::record::History;
 use super::setup::Manifest;
@@ -24,6 +24,8 @@ pub(super) struct Workload<'a> {
     pub clients: Clients,
     pub manifest: &'a Manifest,
     pub history: &'a History,
+    /// When the roster of the large group starts to change.
+    pub roster_changes_at: Instant,
     pub is_stopped: AtomicBool,
 }
 
@@ -39,7 +41,9 @@ impl Workload<'_> {
                     manifest: self.manifest,
                     history: self.history,
                 };
-                match send_random_call(&client, &mut rng) {
+                let _guard = self.history.lock_calls(node);
+                let changes_roster = Instant::now() >= self.roster_changes_at;
+                match send_random_call(&client, changes_roster, &mut rng) {
                     Err(error)
                         if matches!(
                             error.downcast_ref(),
@@ -56,7 +60,11 @@ impl Workload<'_> {
     }
 }
 
-fn send_random_call(client: &RecordingClient, rng: &mut SeededRng) -> Result<()> {
+fn send_random_call(
+    client: &RecordingClient,
+    changes_roster: bool,
+    rng: &mut SeededRng,
+) -> Result<()> {
     let feeds = client.node.list_writable_feeds();
     match rng.random_range(0..100) {
         0..2 => client.list_entries(rng.random_range(10..200)),
@@ -73,6 +81,10 @@ fn send_random_call(client: &RecordingClient, rng: &mut SeededRng) -> Result<()>
             client.write_entries(&batch, rng.random_range(0..padding_length_max))
         }
         35..80 => client.read_timeline(feeds.choose(rng).copied()),
+        80..88 if changes_roster && feeds.contains(&Feed::Group(Group::Large)) => {
+            client.exclude_guest()
+        }
+        88 if changes_roster && client.node.get_primary() == Node::Admin => client.start_epoch(rng),
         _ => client.read_timeline(None),
     }
 }

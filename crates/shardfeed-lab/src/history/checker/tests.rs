@@ -1,4 +1,4 @@
-use super::super::layout::{Group, Node::*};
+use super::super::layout::{Group, MIRROR, Node::*};
 use super::super::record::Receipt;
 use super::*;
 
@@ -138,4 +138,47 @@ fn an_undelivered_entry_is_reported() {
         ],
         "P4: Member lacks entry 1",
     );
+}
+
+#[test]
+fn a_restored_node_may_lack_what_it_acknowledged() {
+    check_records(&[Record::Restored { node: Admin }, create_list(Admin, &[])]).unwrap();
+    assert_violation(
+        &[Record::Restored { node: Member }, create_list(Admin, &[])],
+        "P1: Admin lost entry 1",
+    );
+}
+
+#[test]
+fn the_guest_may_show_only_messages_from_before_its_exclusion() {
+    let list_records = |entries| {
+        [
+            Record::GuestExcluded { node: Admin },
+            create_submission(&["d"]),
+            create_entry("d", 4),
+            create_list(Guest, entries),
+        ]
+    };
+    check_records(&list_records(&[0, 1, 2])).unwrap();
+    assert_violation(&list_records(&[0, 1, 2, 3]), "P3: Guest shows entry 4");
+}
+
+#[test]
+fn the_mirror_counts_as_a_holder_and_may_show_no_message() {
+    let list_records = |length| {
+        [
+            Record::Timeline {
+                node: Admin,
+                entries: vec![1],
+                stored_elsewhere: vec![1],
+            },
+            Record::Mirrored {
+                logs: vec![("log".into(), length)],
+            },
+            Record::Isolated,
+        ]
+    };
+    check_records(&list_records(2)).unwrap();
+    assert_violation(&list_records(1), "no other node holds it");
+    assert_violation(&[create_list(MIRROR, &[0])], "P3: EastRelay shows");
 }
