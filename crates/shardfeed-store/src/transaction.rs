@@ -84,6 +84,12 @@ impl Store {
         self.database.is_in_transaction()
     }
 
+    /// Whether a statement has failed, so that the next commit fails too. SQLite may already have
+    /// rolled back the earlier writes, which [`Store::has_uncommitted_writes`] then omits.
+    pub fn has_failed_statement(&self) -> bool {
+        self.database.check_failure().is_err()
+    }
+
     /// Discards every write since the last commit, as a crash does.
     pub fn rollback(&mut self) -> Result<(), StoreError> {
         self.changes.clear();

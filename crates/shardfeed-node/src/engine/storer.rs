@@ -116,6 +116,13 @@ impl<'a> Storer<'a> {
 }
 
 impl Engine {
+    /// Whether a [`Storer`] may commit before the next step. The calls since the last step need the
+    /// result of that step's commit, and a stale application must not review imported changes.
+    pub(crate) fn can_commit_early(&self) -> bool {
+        let store = &self.app.store;
+        !store.has_uncommitted_writes() && !store.has_failed_statement() && self.reload_at.is_none()
+    }
+
     /// Acts on a [`Storer`]'s commit and closes the links whose sessions failed.
     pub(crate) fn handle_storer_outcome(&mut self, outcome: StorerOutcome) {
         for (link, error) in outcome.failures {

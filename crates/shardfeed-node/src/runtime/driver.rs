@@ -209,8 +209,7 @@ impl Driver {
         if self.session_backlog.is_empty() {
             return;
         }
-        // The writes of a call need the result of the step's own commit.
-        if self.is_relay && !self.engine.has_uncommitted_writes() {
+        if self.is_relay && self.engine.can_commit_early() {
             self.store_while_forwarding();
         } else {
             repeat_until_timeout(|max_duration| {
@@ -344,5 +343,59 @@ pub(super) async fn run_blocking<T: Send + 'static>(
         Ok(value) => Some(value),
         Err(error) if error.is_panic() => std::panic::resume_unwind(error.into_panic()),
         Err(_) => None,
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use shardfeed_sync::LinkId;
+
+    use super::*;
+    use crate::runtime::TcpTransport;
+    use crate::runtime::connection::StreamEvent;
+    use crate::runtime::session_backlog::SessionInput;
+
+    const NAMESPACE: &str = "test";
+
+    #[tokio::test]
+    async fn a_relay_does_not_acknowledge_a_write_that_a_full_disk_rolled_back() {
+        let directory = tempfile::tempdir().unwrap();
+        let mut config = NodeConfig::new(directory.path());
+        config.engine.app.is_relay = true;
+        let mut driver = Driver::open(
+            config,
+            Arc::new(TcpTransport::default()),
+            broadcast::channel(1).0,
+            mpsc::channel(1).0.downgrade(),
+        )
+        .unwrap();
+        driver.session_backlog.push_inputs(vec![SessionInput {
+            link: LinkId(1),
+            is_backhaul: false,
+            event: StreamEvent::Disconnected(std::io::ErrorKind::UnexpectedEof.into()),
+        }]);
+
+        let (result_sender, result_receiver) = oneshot::channel();
+        let small_write = Request::Call(Box::new(|engine| {
+            let result = engine.call(|app| Ok(app.store.put_value(NAMESPACE, b"small", &())?));
+            result.unwrap();
+            Box::new(|commit_result| result_sender.send(commit_result).unwrap())
+        }));
+        let oversized_write = Request::Call(Box::new(|engine| {
+            let result = engine.call(|app| {
+                app.store.set_size_limit(Some(0))?;
+                Ok(app
+                    .store
+                    .put_value(NAMESPACE, b"large", &vec![0_u8; 1 << 20])?)
+            });
+            result.unwrap_err();
+            Box::new(drop)
+        }));
+        driver.run_step(vec![small_write, oversized_write]);
+
+        let stored =
+            (driver.engine).call(|app| Ok(app.store.get_value::<()>(NAMESPACE, b"small")?));
+        assert_eq!(stored.unwrap(), None);
+        assert!(result_receiver.await.unwrap().is_err());
     }
 }
