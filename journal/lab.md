@@ -127,3 +127,11 @@ the valley's relays killed at 65 s and resumed at 70 s, and the other replaced b
 | The nodes of `4d5fa1b` | 0 | 135 s | 258 s | 56 MB |
 
 The empty relay showed every entry after 51 s, yet its devices kept its uplink full for 140 s more.
+
+## A network that starts at time 0
+
+In a rehearsal of `cooperative` with 19,500 devices, live p99 outside the faults was 5.0 s. Of its 4,337
+deliveries above 2 s, 3,260 were written in the first 15 s, while every link of the network was still
+opening; the lab counted those paths as long established. Leaving out the first seconds would also have
+left out the start of the rejoin. `run.lead_time_s` instead connects the other valleys earlier, and every
+delivery still counts.

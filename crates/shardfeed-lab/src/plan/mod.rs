@@ -112,6 +112,19 @@ impl Plan {
         self.faults.get_node(node).synced_until_s < 0.0
     }
 
+    /// Returns when `node` starts to connect. A valley with a rejoin gets no head start.
+    pub fn get_connection_time_s(&self, node: NodeIndex) -> f64 {
+        let valley = self.topology.get_node(node).valley;
+        let has_rejoin = self.topology.relays.clone().any(|relay| {
+            self.topology.get_node(relay).valley == valley && self.starts_behind(relay)
+        });
+        if has_rejoin || self.starts_behind(node) {
+            0.0
+        } else {
+            -self.scenario.run.lead_time_s
+        }
+    }
+
     /// Lists the groups that have a running member, sorted.
     pub fn list_active_groups(&self) -> Vec<GroupIndex> {
         let is_active = |&group: &GroupIndex| {

@@ -227,3 +227,13 @@ fn scenario_without_a_running_device_is_refused() {
     let error = Plan::generate(scenario).err().unwrap();
     assert!(error.to_string().contains("select no device"), "{error}");
 }
+
+#[test]
+fn lead_time_applies_only_outside_the_rejoining_valley() {
+    let overrides = ["run.lead_time_s=30".to_owned()];
+    let plan = Plan::generate(Scenario::parse(VILLAGE, &overrides).unwrap()).unwrap();
+    for (index, node) in (0..).zip(&plan.topology.nodes) {
+        let expected_s = if node.valley == 0 { 0.0 } else { -30.0 };
+        assert_eq!(plan.get_connection_time_s(index), expected_s);
+    }
+}

@@ -72,6 +72,7 @@ pub(super) struct StageRules {
     pub(super) node_count: u32,
     /// The time that a decision needs to reach every process.
     notice_s: f64,
+    lead_time_s: f64,
     earliest_end_s: f64,
     duration_s: f64,
 }
@@ -93,6 +94,7 @@ impl StageRules {
         Self {
             node_count,
             notice_s,
+            lead_time_s: scenario.run.lead_time_s,
             earliest_end_s: (events_end_s + notice_s).max(min_duration_s),
             duration_s,
         }
@@ -124,8 +126,12 @@ impl Timeline {
         unix_ms: u64,
     ) {
         let Some(now_s) = self.compute_elapsed_s(unix_ms) else {
+            let delay_s = match stage {
+                Stage::WarmUp => rules.notice_s,
+                Stage::Measurement => rules.notice_s + rules.lead_time_s,
+            };
             self.start_unix_ms = (total.ready_count >= rules.node_count)
-                .then_some(unix_ms + (rules.notice_s * 1000.0) as u64);
+                .then_some(unix_ms + (delay_s * 1000.0) as u64);
             return;
         };
         self.is_catch_up_over |= total.caught_up_count >= rules.node_count;
@@ -171,6 +177,7 @@ mod tests {
     const RULES: StageRules = StageRules {
         node_count: 2,
         notice_s: 1.0,
+        lead_time_s: 0.0,
         earliest_end_s: 20.0,
         duration_s: 100.0,
     };

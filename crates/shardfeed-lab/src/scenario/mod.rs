@@ -248,11 +248,16 @@ impl Default for TrafficConfig {
 pub struct RunConfig {
     /// The time at which traffic and faults end and every catch-up must have finished.
     pub duration_s: f64,
+    /// How long before time 0 the nodes outside the valleys with a rejoin connect.
+    pub lead_time_s: f64,
 }
 
 impl Default for RunConfig {
     fn default() -> Self {
-        Self { duration_s: 300.0 }
+        Self {
+            duration_s: 300.0,
+            lead_time_s: 0.0,
+        }
     }
 }
 

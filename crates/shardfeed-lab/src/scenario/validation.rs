@@ -74,7 +74,13 @@ pub(super) fn validate_scenario(scenario: &Scenario) -> Result<(), ScenarioError
         ],
     )?;
     check_bounds("traffic", list_traffic_bounds(scenario))?;
-    check_bounds("run", [("duration_s", run.duration_s, PERIOD_S)])?;
+    check_bounds(
+        "run",
+        [
+            ("duration_s", run.duration_s, PERIOD_S),
+            ("lead_time_s", run.lead_time_s, PERIOD_S),
+        ],
+    )?;
     for (index, event) in scenario.events.iter().enumerate() {
         let table = format!("events.{index}");
         check_bounds(&table, [("at_s", event.at_s, 0.0..=run.duration_s)])?;

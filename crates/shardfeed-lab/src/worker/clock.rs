@@ -59,10 +59,10 @@ impl RunClock {
         self.timeline.borrow().stop_s.is_some()
     }
 
-    pub(super) async fn wait_for_start(&self) {
+    pub(super) async fn wait_for_time(&self, time_s: f64) {
         self.wait_until(|timeline| timeline.start_unix_ms.is_some())
             .await;
-        tokio::time::sleep_until(self.to_instant(0.0)).await;
+        tokio::time::sleep_until(self.to_instant(time_s)).await;
     }
 
     /// Returns the output of `task`, or `None` if the stage stops first.

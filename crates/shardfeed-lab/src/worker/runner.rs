@@ -155,11 +155,11 @@ impl NodeRunner {
         Ok(())
     }
 
-    /// Opens the node unless an event adds it, writes its backlog and waits for time 0.
+    /// Opens the node unless an event adds it, writes its backlog and connects it on time.
     async fn prepare_for_start(&mut self) -> anyhow::Result<()> {
         let is_resumed = self.worker.config.is_resumed;
         if is_resumed {
-            self.worker.clock.wait_for_start().await;
+            self.worker.clock.wait_for_time(0.0).await;
             self.restore_commits();
         }
         if self
@@ -182,7 +182,11 @@ impl NodeRunner {
             ready_count: 1,
             ..Progress::default()
         });
-        self.worker.clock.wait_for_start().await;
+        let connect_at_s = match self.worker.config.stage {
+            Stage::WarmUp => 0.0,
+            Stage::Measurement => self.worker.plan.get_connection_time_s(self.index),
+        };
+        self.worker.clock.wait_for_time(connect_at_s).await;
         if self.node.is_some() {
             self.connect_node().await?;
         }

@@ -58,6 +58,18 @@ fn run_checks_every_entry_and_writes_both_reports() {
 }
 
 #[test]
+fn run_with_a_lead_time_checks_every_entry() {
+    let directory = tempfile::tempdir().unwrap();
+    let output = run_lab(
+        directory.path(),
+        "run SCENARIO --report report.json --set run.lead_time_s=8",
+    );
+    let report = read_report(directory.path());
+    assert_complete_run(&output, &report);
+    assert!(report["set_up_s"].as_f64() > Some(8.0));
+}
+
+#[test]
 fn unfinished_devices_fail_the_run_and_stay_in_the_percentiles() {
     let directory = tempfile::tempdir().unwrap();
     // The handshakes alone outlast the run.
