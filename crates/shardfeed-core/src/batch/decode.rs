@@ -56,8 +56,11 @@ fn read_record(
     let tag = reader.read_u8()?;
     Ok(match tag {
         tag::ROOT_ENTRY => BatchRecord::RootEntry(Box::new(Record::decode(reader)?)),
-        tag::CERTIFICATE => {
-            let certificate = DeviceCertificate::decode(reader)?;
+        tag::CERTIFICATE | tag::COMPACT_CERTIFICATE => {
+            let certificate = match tag {
+                tag::CERTIFICATE => DeviceCertificate::decode(reader)?,
+                _ => DeviceCertificate::decode_compact(reader)?,
+            };
             context.set_certificate(&certificate);
             BatchRecord::Certificate(Box::new(certificate))
         }

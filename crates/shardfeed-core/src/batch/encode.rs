@@ -88,7 +88,12 @@ impl BatchWriter {
         if self.root_entry.as_ref() == Some(&certificate.root_entry) {
             return self.write_record(tag::DEVICE_PROOF, &certificate.proof);
         }
-        self.write_record(tag::CERTIFICATE, &certificate);
+        match certificate.encode_compact() {
+            Some(bytes) => self
+                .output
+                .extend([tag::COMPACT_CERTIFICATE].into_iter().chain(bytes)),
+            None => self.write_record(tag::CERTIFICATE, &certificate),
+        }
         self.context.set_certificate(&certificate);
         self.root_entry = Some(certificate.root_entry);
     }

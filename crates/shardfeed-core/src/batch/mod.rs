@@ -49,6 +49,7 @@ mod tag {
     pub(super) const EXPLICIT_RUN: u8 = 12;
     /// It can only start a batch.
     pub(super) const CONTENT_BLOCK: u8 = 13;
+    pub(super) const COMPACT_CERTIFICATE: u8 = 14;
     pub(super) const INBOX_CEILING: u8 = 0x3e;
     pub(super) const DISPLACED_HEAD: u8 = 0x3f;
     /// Bits 0 and 1 select the prefix length.

@@ -209,17 +209,20 @@ impl DeviceProof {
         (self.leaf.device_id == self.device_id).then_some(&self.leaf)
     }
 
+    pub(super) fn compute_table_root(&self) -> Hash {
+        self.path.iter().rfold(hash_leaf(&self.leaf), |hash, step| {
+            let mut children = [hash, step.sibling];
+            children.swap(0, get_bit(&self.device_id, step.bit_index));
+            hash_branch(step.bit_index, children)
+        })
+    }
+
     /// Checks the proof against `root_entry` and returns [`Self::record`].
     pub fn verify(
         &self,
         root_entry: &VerifiedRootEntry,
     ) -> Result<Option<&DeviceRecord>, TreeError> {
-        let table_root = self.path.iter().rfold(hash_leaf(&self.leaf), |hash, step| {
-            let mut children = [hash, step.sibling];
-            children.swap(0, get_bit(&self.device_id, step.bit_index));
-            hash_branch(step.bit_index, children)
-        });
-        if table_root != root_entry.table_root {
+        if self.compute_table_root() != root_entry.table_root {
             return Err(TreeError::InvalidProof("device"));
         }
         Ok(self.record())

@@ -9,6 +9,7 @@
 //! return [`Verified`] values.
 
 mod certificate;
+mod compact_certificate;
 mod cutoff_partition;
 mod device;
 mod device_table;
