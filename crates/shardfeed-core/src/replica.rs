@@ -4,10 +4,10 @@
 //! The session finds which heads differ; the [`Replica`] encodes, verifies and stores the entries,
 //! certificates and proofs behind them.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::error::Error;
 
-use crate::{Hash, LogId, PeerKey, Subscription, Topic};
+use crate::{DeviceId, Hash, LogId, PeerKey, Subscription, Topic, UserId};
 
 /// One element of a topic's replicated state. For one `log_id`, a greater `sequence` supersedes a
 /// smaller one.
@@ -121,7 +121,9 @@ pub struct Export {
     /// Whether a group's batches omit what a holder of the read key can compute. It starts as `false`.
     pub is_packed: bool,
     /// Identifies the certificates that the receiver holds or that an earlier batch carried.
-    pub known_certificates: std::collections::BTreeSet<Hash>,
+    pub known_certificates: BTreeSet<Hash>,
+    /// For the authors of a group's new logs, one log per device that the receiver holds.
+    pub base_logs: BTreeMap<UserId, Vec<(DeviceId, LogId)>>,
 }
 
 /// The result of importing a batch that showed no misbehaviour.

@@ -82,6 +82,9 @@ fn read_record(
             context.set_shard(shard);
             BatchRecord::ShardEntry(ShardEntry::decode_body(reader, shard)?)
         }
+        tag::DELTA_ANNOUNCEMENT => {
+            BatchRecord::DeltaAnnouncement(Box::new(Record::decode(reader)?))
+        }
         tag::DISPLACED_HEAD => BatchRecord::DisplacedHead(Box::new(Record::decode(reader)?)),
         tag::FORK_PROOF => BatchRecord::ForkProof(Record::decode(reader)?),
         tag::TOMBSTONE => BatchRecord::Tombstone(Record::decode(reader)?),

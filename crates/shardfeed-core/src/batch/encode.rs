@@ -1,7 +1,10 @@
 //! Encoding batches.
 
 use super::content::ContentWriter;
-use super::{Context, Envelope, InboxCeiling, PREFIX_LENGTHS, RootHistory, SEQUENCE_MODULUS, tag};
+use super::{
+    Context, DeltaAnnouncement, Envelope, InboxCeiling, PREFIX_LENGTHS, RootHistory,
+    SEQUENCE_MODULUS, tag,
+};
 use crate::UserId;
 use crate::codec::{write_bytes, write_varint};
 use crate::group::EpochKey;
@@ -138,6 +141,13 @@ impl BatchWriter {
         }
         entry.encode_body(&mut self.output);
         self.context.set_shard(shard);
+    }
+
+    /// Appends the announcement of a group log together with its device's certificate.
+    pub fn write_delta_announcement(&mut self, announcement: &DeltaAnnouncement) {
+        self.write_record(tag::DELTA_ANNOUNCEMENT, announcement);
+        // The receiver may fail to restore this certificate, so no later record can refer to it.
+        self.root_entry = None;
     }
 
     /// Appends the proof of a fork.

@@ -5,14 +5,18 @@
 //! [`BatchWriter`] encodes a batch and [`decode_batch`] parses one. Neither verifies anything.
 
 mod ceiling;
+#[cfg(test)]
+mod certificate_tests;
 mod content;
 mod decode;
+mod delta;
 mod encode;
 #[cfg(test)]
 mod tests;
 
 pub use ceiling::{INITIAL_PRIORITY_CEILING, InboxCeiling};
 pub use decode::{decode_batch, decode_batch_with_key};
+pub use delta::DeltaAnnouncement;
 pub use encode::{BatchLength, BatchWriter};
 
 use crate::crypto::Signature;
@@ -50,6 +54,7 @@ mod tag {
     /// It can only start a batch.
     pub(super) const CONTENT_BLOCK: u8 = 13;
     pub(super) const COMPACT_CERTIFICATE: u8 = 14;
+    pub(super) const DELTA_ANNOUNCEMENT: u8 = 15;
     pub(super) const INBOX_CEILING: u8 = 0x3e;
     pub(super) const DISPLACED_HEAD: u8 = 0x3f;
     /// Bits 0 and 1 select the prefix length.
@@ -79,6 +84,8 @@ pub enum BatchRecord {
     DisplacedHead(Box<RootEntry>),
     /// The announcement of a leaf log.
     ShardEntry(ShardEntry),
+    /// The announcement of a group log, with a certificate that the receiver completes.
+    DeltaAnnouncement(Box<DeltaAnnouncement>),
     /// The proof that a log has forked.
     ForkProof(ForkProof),
     /// A run that starts with a tombstone. It permits the target to travel as a digest.

@@ -5,7 +5,7 @@ use super::*;
 use crate::codec::{DecodeError, write_varint};
 use crate::group::SEALED_OVERHEAD_BYTES;
 use crate::log::{EntryKind, PayloadDigest, PayloadHeader};
-use crate::tree::{DeviceKeys, LeafSpec, Record, RootState, TreeWriter, UserKeys};
+use crate::tree::{DeviceKeys, LeafSpec, RootState, TreeWriter, UserKeys};
 use crate::{LogId, SeededRng};
 
 fn generate_run() -> impl Strategy<Value = Run> {
@@ -121,36 +121,6 @@ fn records_that_omit_repeated_fields_round_trip() {
         }
     }
     assert_eq!(decode_batch(&writer.into_bytes()), Ok(expected));
-}
-
-#[test]
-fn certificates_omit_derivable_fields_and_any_change_is_detected() {
-    let rng = &mut SeededRng::seed_from_u64(1);
-    let user = UserKeys::generate(rng);
-    let devices = [(); 4].map(|()| DeviceKeys::generate(rng));
-    let (mut root, _) = RootState::create_user(&user, &devices[0]);
-    for device in &devices[1..] {
-        root.append_entry(&devices[0], device.build_link_operation())
-            .unwrap();
-    }
-    for (device, omitted_field_count) in devices.iter().zip([2, 1, 1, 3]) {
-        let certificate = root.certify_device(device.device_id()).unwrap();
-        let mut writer = BatchWriter::default();
-        writer.write_certificate(certificate.clone());
-        let batch = writer.into_bytes();
-        assert!(batch.len() + omitted_field_count * 32 <= certificate.to_bytes().len() + 6);
-        assert_eq!(
-            decode_batch(&batch),
-            Ok(vec![BatchRecord::Certificate(certificate.into())])
-        );
-        for index in 1..batch.len() {
-            let mut changed = batch.clone();
-            changed[index] ^= 1;
-            if let Ok([BatchRecord::Certificate(certificate)]) = decode_batch(&changed).as_deref() {
-                assert!(certificate.clone().verify().is_err(), "byte {index}");
-            }
-        }
-    }
 }
 
 #[test]

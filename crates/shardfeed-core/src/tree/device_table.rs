@@ -209,6 +209,11 @@ impl DeviceProof {
         (self.leaf.device_id == self.device_id).then_some(&self.leaf)
     }
 
+    /// Iterates over the hashes on the path, from the root downward.
+    pub(super) fn iter_siblings(&self) -> impl Iterator<Item = Hash> {
+        self.path.iter().map(|step| step.sibling)
+    }
+
     pub(super) fn compute_table_root(&self) -> Hash {
         self.path.iter().rfold(hash_leaf(&self.leaf), |hash, step| {
             let mut children = [hash, step.sibling];

@@ -26,6 +26,8 @@ mod shard;
 mod writer;
 
 pub use certificate::{Authority, AuthorityProof, DeviceCertificate, VerifiedCertificate};
+pub use compact_certificate::MAX_BASE_CERTIFICATE_BYTES;
+pub(crate) use compact_certificate::ShortProof;
 pub use cutoff_partition::CutoffPartition;
 pub use device::{Cutoff, DeviceRecord, DeviceStatus, MAX_CUTOFFS};
 pub use device_table::DeviceProof;

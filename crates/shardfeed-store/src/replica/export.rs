@@ -2,7 +2,7 @@
 
 use std::ops::ControlFlow;
 
-use shardfeed_core::batch::{BatchLength, BatchWriter, MAX_BATCH_BYTES};
+use shardfeed_core::batch::{BatchLength, BatchWriter, DeltaAnnouncement, MAX_BATCH_BYTES};
 use shardfeed_core::log::SIGNATURE_INTERVAL_BYTES;
 use shardfeed_core::replica::{Export, LogRequest};
 use shardfeed_core::tree::{
@@ -291,11 +291,42 @@ impl Exporter<'_> {
     /// per export.
     pub(super) fn export_announcement(&mut self, log: &LogRow) -> Result<(), StoreError> {
         let entry = self.store.read_announcement(log)?;
-        if self.mark_known(entry.compute_hash()) {
-            self.export_certificate(&entry.shard.user_id, &entry.shard.device_id)?;
+        if !self.mark_known(entry.compute_hash()) {
+            return Ok(());
+        }
+        let (user_id, device_id) = (&entry.shard.user_id, &entry.shard.device_id);
+        if let Some(delta) = self.build_delta_announcement(&entry)?
+            && self.mark_known(compute_certificate_key(user_id, device_id))
+        {
+            self.writer.write_delta_announcement(&delta);
+        } else {
+            self.export_certificate(user_id, device_id)?;
             self.writer.write_shard_entry(&entry);
         }
         Ok(())
+    }
+
+    /// Members keep the first certificate that they get for a device, so the receiver nearly always
+    /// has the same base. Only a packed export uses it, because its receiver can pull again at once.
+    fn build_delta_announcement(
+        &self,
+        entry: &ShardEntry,
+    ) -> Result<Option<DeltaAnnouncement>, StoreError> {
+        let user_id = &entry.shard.user_id;
+        let read_certificate = |device_id| self.store.read_member_certificate(user_id, device_id);
+        if self.export.is_packed
+            && let Some(base_logs) = self.export.base_logs.get(user_id)
+            && let Some(certificate) = read_certificate(&entry.shard.device_id)?
+        {
+            for (device_id, log_id) in base_logs {
+                if let Some(base) = read_certificate(device_id)?
+                    && let Some(delta) = DeltaAnnouncement::new(entry, &certificate, log_id, &base)
+                {
+                    return Ok(Some(delta));
+                }
+            }
+        }
+        Ok(None)
     }
 
     fn export_certificate(

@@ -1,7 +1,7 @@
 //! Planning an export: the order of its logs and the certificates that the receiver already holds.
 
 use std::cmp::Reverse;
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use shardfeed_core::crypto::compute_hash;
 use shardfeed_core::replica::{Export, LogRequest};
@@ -11,6 +11,9 @@ use shardfeed_core::{DeviceId, Hash, LogId, Subscription, Topic, UserId};
 use super::leaves::is_leaf;
 use super::markers::{Marker, compute_chain_delegation_id};
 use crate::{LogKind, LogRow, ScopeFilter, Store, StoreError};
+
+/// How many of an author's devices are tried as the base of a delta announcement.
+const MAX_BASE_LOGS: usize = 4;
 
 /// The order of an export. A limit on what is shown precedes the entries that it hides.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -80,12 +83,15 @@ impl Store {
             Ok(())
         })?;
         planned.sort_unstable_by_key(|(order, _)| *order);
-        let mut known_certificates = BTreeSet::new();
+        let (mut known_certificates, mut base_logs) = (BTreeSet::new(), BTreeMap::new());
         for author in announcing_authors.iter().filter(|_| !explicit) {
-            for device_id in
-                self.list_known_devices(&subscription.topic, author, &filter, &unknown_logs)?
-            {
-                known_certificates.insert(compute_certificate_key(author, &device_id));
+            let devices =
+                self.list_known_devices(&subscription.topic, author, &filter, &unknown_logs)?;
+            for device_id in devices.keys() {
+                known_certificates.insert(compute_certificate_key(author, device_id));
+            }
+            if matches!(subscription.topic, Topic::Group(_)) && !devices.is_empty() {
+                base_logs.insert(*author, devices.into_iter().take(MAX_BASE_LOGS).collect());
             }
         }
         Ok(Export {
@@ -94,6 +100,7 @@ impl Store {
             explicit,
             is_packed: false,
             known_certificates,
+            base_logs,
         })
     }
 
@@ -113,28 +120,32 @@ impl Store {
         })
     }
 
-    /// Lists the devices of `author` that wrote a shard or a group log which the receiver holds.
+    /// Lists the devices of `author` that wrote a shard or a group log which the receiver holds,
+    /// each with one such log.
     fn list_known_devices(
         &self,
         topic: &Topic,
         author: &UserId,
         filter: &ScopeFilter<'_>,
         unknown_logs: &BTreeSet<LogId>,
-    ) -> Result<Vec<DeviceId>, StoreError> {
+    ) -> Result<BTreeMap<DeviceId, LogId>, StoreError> {
         let logs = match topic {
             Topic::Group(_) => self.list_author_logs(topic, author)?,
             _ => self.list_logs_of_kind(topic, LogKind::Shard)?,
         };
-        let mut device_ids = Vec::new();
+        let mut devices = BTreeMap::new();
         for log in logs.iter().filter(|log| {
             filter.covers_scope(&log.scope) && !unknown_logs.contains(&log.head.log_id)
         }) {
             if log.kind == LogKind::Shard {
-                device_ids.push(self.describe_shard(log)?.device_id);
+                devices.insert(self.describe_shard(log)?.device_id, log.head.log_id);
             } else if is_leaf(log) {
-                device_ids.push(self.read_announcement(log)?.shard.device_id);
+                devices.insert(
+                    self.read_announcement(log)?.shard.device_id,
+                    log.head.log_id,
+                );
             }
         }
-        Ok(device_ids)
+        Ok(devices)
     }
 }

@@ -59,11 +59,8 @@ pub(super) fn import_batches(
     let mut queues = MetafeedQueues::default();
     let (dependencies, runs): (Vec<_>, Vec<_>) = batches
         .iter()
-        .map(|(subscription, bytes)| {
-            parse_batch(bytes, store.get_epoch_key(&subscription.topic), &mut queues)
-        })
-        .collect::<Result<_, _>>()
-        .map_err(ImportError::from)?;
+        .map(|(subscription, bytes)| parse_batch(store, &subscription.topic, bytes, &mut queues))
+        .collect::<Result<_, _>>()?;
     let mut states: Vec<_> = batches
         .iter()
         .map(|(subscription, _)| BatchState {

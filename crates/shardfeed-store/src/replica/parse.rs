@@ -1,17 +1,23 @@
 //! Sorting the records of received batches by kind, and starting to verify their metafeed entries.
 
+use shardfeed_core::Topic;
 use shardfeed_core::batch::{
-    BatchRecord, CompactRun, Envelope, InboxCeiling, RootHistory, decode_batch_with_key,
+    BatchRecord, CompactRun, DeltaAnnouncement, Envelope, InboxCeiling, RootHistory,
+    decode_batch_with_key,
 };
 use shardfeed_core::codec::DecodeError;
-use shardfeed_core::group::EpochKey;
 use shardfeed_core::log::Run;
+use shardfeed_core::replica::ReplicaError;
 use shardfeed_core::tree::{
-    DeviceProof, ForkProof, RootEntry, ShardEntry, TreeError, Verified, verify_records,
+    DeviceCertificate, DeviceProof, ForkProof, RootEntry, ShardEntry, TreeError, Verified,
+    verify_records,
 };
 
 use super::MAX_INBOX_ENVELOPES;
+use super::import::ImportError;
+use super::leaves::is_leaf;
 use super::verify::VerificationQueue;
+use crate::{Store, StoreError};
 
 type EntryQueue<Entry> = VerificationQueue<Entry, Result<Verified<Entry>, TreeError>>;
 
@@ -28,6 +34,16 @@ impl Default for MetafeedQueues {
             certified_entries: VerificationQueue::new(verify_records),
             root_entries: VerificationQueue::new(verify_records),
             shard_entries: VerificationQueue::new(verify_records),
+        }
+    }
+}
+
+impl MetafeedQueues {
+    fn push_certificate(&mut self, certificate: DeviceCertificate) -> RootProofs {
+        self.certified_entries.push_item(certificate.root_entry);
+        RootProofs {
+            devices: vec![certificate.proof],
+            histories: Vec::new(),
         }
     }
 }
@@ -55,31 +71,30 @@ pub(super) struct Dependencies {
     pub(super) tombstones: Vec<Run>,
     pub(super) inbox_ceiling: Option<InboxCeiling>,
     pub(super) envelopes: Vec<Envelope>,
-    /// Whether the batch is packed under a key that the store lacks.
+    /// Whether the store lacks the key of the batch or the base of a delta announcement.
     pub(super) is_unreadable: bool,
 }
 
 /// Parses `bytes` and pushes its metafeed entries to `queues`.
 pub(super) fn parse_batch(
+    store: &Store,
+    topic: &Topic,
     bytes: &[u8],
-    epoch_key: Option<&EpochKey>,
     queues: &mut MetafeedQueues,
-) -> Result<(Dependencies, Vec<ReceivedRun>), DecodeError> {
-    const NO_CERTIFICATE: DecodeError = DecodeError::Invalid("reference to an earlier certificate");
+) -> Result<(Dependencies, Vec<ReceivedRun>), ReplicaError> {
+    const NO_CERTIFICATE: ImportError =
+        ImportError::Malformed(DecodeError::Invalid("reference to an earlier certificate"));
     let (mut dependencies, mut runs) = (Dependencies::default(), Vec::new());
     let proofs = &mut dependencies.root_proofs;
-    for record in decode_batch_with_key(bytes, epoch_key)? {
+    let records = decode_batch_with_key(bytes, store.get_epoch_key(topic));
+    for record in records.map_err(ImportError::from)? {
         match record {
             BatchRecord::RootEntry(entry) => {
                 queues.root_entries.push_item(*entry);
                 dependencies.root_entry_count += 1;
             }
             BatchRecord::Certificate(certificate) => {
-                queues.certified_entries.push_item(certificate.root_entry);
-                proofs.push(RootProofs {
-                    devices: vec![certificate.proof],
-                    histories: Vec::new(),
-                });
+                proofs.push(queues.push_certificate(*certificate));
             }
             BatchRecord::DeviceProof(proof) => {
                 proofs.last_mut().ok_or(NO_CERTIFICATE)?.devices.push(proof)
@@ -94,6 +109,18 @@ pub(super) fn parse_batch(
                 queues.shard_entries.push_item(entry);
                 dependencies.shard_entry_count += 1;
             }
+            // After one failure, an explicit export repeats all that is missing.
+            BatchRecord::DeltaAnnouncement(_) if dependencies.is_unreadable => {}
+            BatchRecord::DeltaAnnouncement(delta) => {
+                match restore_announcement(store, topic, *delta)? {
+                    Some((certificate, entry)) => {
+                        proofs.push(queues.push_certificate(certificate));
+                        queues.shard_entries.push_item(entry);
+                        dependencies.shard_entry_count += 1;
+                    }
+                    None => dependencies.is_unreadable = true,
+                }
+            }
             BatchRecord::ForkProof(proof) => dependencies.fork_proofs.push(proof),
             BatchRecord::Tombstone(run) => dependencies.tombstones.push(run),
             BatchRecord::InboxCeiling(ceiling) => dependencies.inbox_ceiling = Some(*ceiling),
@@ -104,11 +131,28 @@ pub(super) fn parse_batch(
         }
     }
     if dependencies.envelopes.len() > MAX_INBOX_ENVELOPES {
-        return Err(DecodeError::LimitExceeded {
+        return Err(ImportError::from(DecodeError::LimitExceeded {
             field: "envelope count",
             actual: dependencies.envelopes.len() as u64,
             limit: MAX_INBOX_ENVELOPES,
-        });
+        })
+        .into());
     }
     Ok((dependencies, runs))
+}
+
+/// The base log must be unambiguous, or a wrong user id could make an honest sender's entry invalid.
+fn restore_announcement(
+    store: &Store,
+    topic: &Topic,
+    delta: DeltaAnnouncement,
+) -> Result<Option<(DeviceCertificate, ShardEntry)>, StoreError> {
+    let shard = match &store.find_logs_by_prefix(topic, &delta.base_log_prefix)?[..] {
+        [log] if is_leaf(log) && matches!(topic, Topic::Group(_)) => {
+            store.read_announcement(log)?.shard
+        }
+        _ => return Ok(None),
+    };
+    let base = store.read_member_certificate(&shard.user_id, &shard.device_id)?;
+    Ok(base.and_then(|base| delta.restore_records(base)))
 }

@@ -3,6 +3,7 @@
 mod author;
 mod convergence;
 mod deletion;
+mod deltas;
 mod forks;
 mod inboxes;
 mod invalid_input;

@@ -219,6 +219,7 @@ impl Replica for ModelReplica {
             pending,
             explicit,
             is_packed: false,
+            base_logs: Default::default(),
             known_certificates: Default::default(),
         })
     }
