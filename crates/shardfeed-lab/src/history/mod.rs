@@ -151,10 +151,20 @@ fn run_phases(arguments: &HistoryArguments, output_directory: &Path) -> Result<V
         fault_count: 0,
         restores_backups: false,
     };
+    let result = run_checks(arguments, &mut driver, is_resumed);
+    // A node's exit is the cause of any failed call or signal, so it is reported first.
+    driver.network.check_processes().and(result)
+}
+
+fn run_checks(
+    arguments: &HistoryArguments,
+    driver: &mut Driver,
+    is_resumed: bool,
+) -> Result<Value> {
     if is_resumed {
         driver.verify_restart()?;
     }
-    let summary = json!({"history": history.lock_checker().coverage});
+    let summary = json!({"history": driver.history.lock_checker().coverage});
     match arguments.mode {
         Mode::All => check_all_promises(arguments, driver),
         Mode::Verify => Ok(summary),
@@ -165,7 +175,7 @@ fn run_phases(arguments: &HistoryArguments, output_directory: &Path) -> Result<V
     }
 }
 
-fn check_all_promises(arguments: &HistoryArguments, mut driver: Driver) -> Result<Value> {
+fn check_all_promises(arguments: &HistoryArguments, driver: &mut Driver) -> Result<Value> {
     let duration = Duration::from_secs(arguments.round_duration_s);
     driver.run_until_crash(duration / 3)?;
     for node in layout::NODES {

@@ -241,7 +241,7 @@ impl Network {
     }
 
     /// Fails if a node exited by itself.
-    fn check_processes(&mut self) -> Result<()> {
+    pub(super) fn check_processes(&mut self) -> Result<()> {
         for (node, process) in &mut self.processes {
             if let Some(status) = process.try_wait()? {
                 bail!("{node:?} exited with {status}");
