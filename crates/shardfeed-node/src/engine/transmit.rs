@@ -84,6 +84,11 @@ enum Source<'a, 'b> {
     Session(&'a mut Storer<'b>),
 }
 
+fn has_urgent_room(link: &Link) -> bool {
+    link.get_queued_bytes(Priority::Control) + link.get_queued_bytes(Priority::Interactive)
+        < MAX_URGENT_QUEUE_BYTES
+}
+
 impl Forwarder<'_> {
     /// Returns the next bytes to write to a link's stream. Without `storer`, sessions send nothing new.
     pub(crate) fn poll_transmit(
@@ -99,6 +104,11 @@ impl Forwarder<'_> {
             match self.links.poll_event(self.now)? {
                 EgressEvent::Transmit(link, bytes) => {
                     self.count_sent_bytes(link, bytes.len() as u64);
+                    // A backhaul link gets its next turn at once. Any other may wait for one turn
+                    // of every link with a session backlog.
+                    if !self.links.is_backhaul(link) {
+                        self.queue_circuit_data(link);
+                    }
                     return Some((link, bytes));
                 }
                 EgressEvent::Turn(link) => {
@@ -119,21 +129,25 @@ impl Forwarder<'_> {
     }
 
     fn queue_urgent_messages(&mut self, link: LinkId, mut source: Source<'_, '_>) {
-        let has_room = |link: &Link| {
-            link.get_queued_bytes(Priority::Control) + link.get_queued_bytes(Priority::Interactive)
-                < MAX_URGENT_QUEUE_BYTES
-        };
-        while self.links.get_link(link).is_some_and(has_room)
+        while self.links.get_link(link).is_some_and(has_urgent_room)
             && self.queue_message(link, &mut source, false).is_some()
         {}
-        // Circuit data is already in memory and holds up a remote sender, so it does not wait for a turn.
-        let has_bulk_room =
-            |link: &Link| link.get_queued_bytes(Priority::CatchUp) < TURN_BYTES && has_room(link);
-        while matches!(source, Source::Router)
-            && self.links.get_link(link).is_some_and(has_bulk_room)
-            && self.queue_message(link, &mut source, true).is_some()
-        {}
+        if matches!(source, Source::Router) {
+            self.queue_circuit_data(link);
+        }
         self.links.request_turn(link);
+    }
+
+    /// Circuit data is already in memory and holds up a remote sender, so it does not wait for a turn.
+    fn queue_circuit_data(&mut self, link: LinkId) {
+        let has_bulk_room = |link: &Link| {
+            link.get_queued_bytes(Priority::CatchUp) < TURN_BYTES && has_urgent_room(link)
+        };
+        while self.links.get_link(link).is_some_and(has_bulk_room)
+            && self
+                .queue_message(link, &mut Source::Router, true)
+                .is_some()
+        {}
     }
 
     fn queue_bulk_messages(&mut self, link: LinkId, mut source: Source<'_, '_>) {

@@ -12,3 +12,4 @@ mod mirrors;
 mod new_device;
 mod restarts;
 mod slow_relay;
+mod turns;

@@ -20,7 +20,12 @@ const SLOW_PATH: PathConditions = PathConditions {
 };
 
 /// Publishes entries of about 1 kB one at a time, so that the relay stores each with a signature.
-fn publish_entries(fixture: &mut Fixture, node: NodeIndex, audience: Audience, entry_count: u64) {
+pub(super) fn publish_entries(
+    fixture: &mut Fixture,
+    node: NodeIndex,
+    audience: Audience,
+    entry_count: u64,
+) {
     let entry = NewEntry::new(audience, &json!({"text": "x".repeat(1_000)}));
     for _ in 0..entry_count {
         fixture.call(node, |app, _| app.publish_entry(&entry));

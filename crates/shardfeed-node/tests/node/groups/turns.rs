@@ -1,0 +1,42 @@
+//! How a relay divides a full uplink between forwarded data and its own backlog.
+
+use std::time::Duration;
+
+use shardfeed_node::App;
+use shardfeed_node::app::feed::Audience;
+use shardfeed_node::app::identity::IdentitySource;
+
+use super::fixture::{DELIVERY_TIMEOUT, FOUNDER, Fixture, LEFT_RELAY};
+use super::new_device::publish_entries;
+
+#[test]
+fn a_circuit_does_not_wait_for_the_public_backlog_of_other_links() {
+    let mut fixture = Fixture::new(1);
+    let member = fixture.add_member(LEFT_RELAY);
+    let followers = [(); 24].map(|()| fixture.add_device(LEFT_RELAY, IdentitySource::NewUser));
+    // The member's repairs are urgent for a while after its join.
+    fixture.network.run_for(DELIVERY_TIMEOUT);
+    fixture.network.disconnect(member, LEFT_RELAY);
+    let group = Audience::Group(fixture.group_id);
+    publish_entries(&mut fixture, FOUNDER, group, 60);
+    publish_entries(&mut fixture, FOUNDER, Audience::Public("posts".into()), 200);
+    let store = fixture.network.stop_node(LEFT_RELAY);
+    fixture
+        .network
+        .get_config_mut(LEFT_RELAY)
+        .max_upload_bytes_per_second = Some(100_000);
+    fixture.network.start_node(LEFT_RELAY, store).unwrap();
+    fixture.network.run_for(DELIVERY_TIMEOUT);
+
+    for follower in followers {
+        let follow_user = |app: &mut App, _, user_id| app.follow_user(user_id, None);
+        fixture.call_with_user(follower, follow_user, FOUNDER);
+    }
+    fixture.network.run_for(Duration::from_secs(5));
+    fixture.network.connect(member, LEFT_RELAY);
+    let started_at = fixture.network.get_elapsed_time();
+    fixture.wait_for_value(60, |fixture| fixture.count_ciphertexts(member));
+    // The followers' backlog takes about 50 s.
+    let duration = fixture.network.get_elapsed_time() - started_at;
+    assert!(duration < Duration::from_secs(6), "{duration:?}");
+}
