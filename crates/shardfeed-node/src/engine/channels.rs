@@ -133,8 +133,15 @@ impl Engine {
                 } => self.set_service(service, key, digest),
                 Action::RetryRefused => self.replicator.retry_refused(now),
                 Action::RemoveService(service) => self.remove_service(service),
-                Action::PrioritizeTopic(topic) => {
-                    self.set_urgent(self.channels.subscribed.get(&topic).copied(), true)
+                Action::PrioritizeTopic {
+                    topic,
+                    is_background,
+                } => {
+                    let channel = self.channels.subscribed.get(&topic).copied();
+                    self.set_urgent(channel, true);
+                    if let Some(channel) = channel.filter(|_| is_background) {
+                        self.router.mark_background(now, channel);
+                    }
                 }
                 Action::PrioritizeService(service) => {
                     self.set_urgent(self.channels.services.get(&service).copied(), true)

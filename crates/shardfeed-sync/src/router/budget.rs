@@ -26,7 +26,7 @@ const BATCH_DIVISOR: usize = 32;
 /// What one repair holds of the budget.
 #[derive(Clone, Copy)]
 pub(super) enum Charge {
-    /// The repair uses only links that have their own limit.
+    /// The repair uses only links that have their own limit, or is a background join.
     Exempt,
     SmallUrgent,
     LargeUrgent,

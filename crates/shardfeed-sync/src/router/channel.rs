@@ -159,6 +159,7 @@ impl Channel {
             // A joiner's parent may be the same user's device, which is joining too.
             return Some(Report {
                 is_urgent: self.has_urgent_port(),
+                is_background: first.report.is_background && self.ports.len() == 1,
                 ..first.report
             });
         }
@@ -167,6 +168,7 @@ impl Channel {
             weight: self.count_subscribers().ilog2().min(31) as u8,
             is_deferred: self.totals.deferred_count as usize == self.ports.len(),
             is_urgent: self.has_urgent_port() && !self.has_established_members(),
+            is_background: false,
         })
     }
 

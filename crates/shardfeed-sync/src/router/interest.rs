@@ -100,12 +100,28 @@ impl Router {
         }
     }
 
+    /// Keeps other repairs from yielding to the urgent `channel` until its urgency ends. It has no
+    /// effect on a node with a LAN link, which may fetch for the device at which the user waits.
+    pub fn mark_background(&mut self, now: Instant, channel: ChannelId) {
+        if self
+            .neighbours
+            .values()
+            .all(|neighbour| neighbour.is_relay())
+        {
+            self.update_local_report(now, channel, |report, _| {
+                report.is_background = report.is_urgent
+            });
+        }
+    }
+
     pub(super) fn expire_urgency(&mut self) {
         while let Some((_, channel)) = self
             .urgency_expiries
             .pop_front_if(|(expiry, _)| *expiry <= self.now)
         {
-            self.update_local_report(self.now, channel, |report, _| report.is_urgent = false);
+            self.update_local_report(self.now, channel, |report, _| {
+                (report.is_urgent, report.is_background) = (false, false)
+            });
         }
     }
 

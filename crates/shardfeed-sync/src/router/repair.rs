@@ -292,16 +292,8 @@ impl Router {
             .iter()
             .filter_map(|(port, _)| port.as_link())
             .any(|link| !self.neighbours[&link].is_trusted());
-        // A joiner's first repair is large, and the others take seconds to make room for it.
-        let has_joiner = || {
-            ports
-                .iter()
-                .filter_map(|(port, _)| channel.get_port(*port))
-                .any(|port| port.is_new && port.report.is_urgent)
-        };
         let charge = match (has_phone, is_urgent) {
-            (true, true) if has_joiner() => Charge::LargeUrgent,
-            (true, true) => Charge::SmallUrgent,
+            (true, true) => select_urgent_charge(channel, ports),
             (true, false) if ports.len() > 1 => {
                 Charge::Bytes(compute_charge_bytes(channel.repair_bytes))
             }
@@ -412,6 +404,22 @@ impl Router {
         self.scheduler
             .request_evaluation(self.now, repair.channel, channel);
         self.queue_report(repair.channel);
+    }
+}
+
+fn select_urgent_charge(channel: &Channel, ports: &[(PortId, RepairRole)]) -> Charge {
+    let mut joiners = ports
+        .iter()
+        .filter_map(|(port, _)| channel.get_port(*port))
+        .filter(|port| port.report.is_urgent)
+        .peekable();
+    if joiners.peek().is_some() && joiners.clone().all(|port| port.report.is_background) {
+        Charge::Exempt
+    } else if joiners.any(|port| port.is_new) {
+        // A joiner's first repair is large, and the others take seconds to make room for it.
+        Charge::LargeUrgent
+    } else {
+        Charge::SmallUrgent
     }
 }
 

@@ -30,6 +30,8 @@ pub(super) struct Report {
     pub(super) is_deferred: bool,
     /// A user is waiting for the data.
     pub(super) is_urgent: bool,
+    /// With `is_urgent`: the user waits at another device, so other repairs need not yield.
+    pub(super) is_background: bool,
 }
 
 impl From<(Digest, u8)> for Report {
@@ -39,6 +41,7 @@ impl From<(Digest, u8)> for Report {
             weight: flags & 0x1f,
             is_deferred: flags & 0x20 != 0,
             is_urgent: flags & 0x40 != 0,
+            is_background: flags & 0x80 != 0,
         }
     }
 }
@@ -47,7 +50,10 @@ impl From<Report> for (Digest, u8) {
     fn from(report: Report) -> Self {
         (
             report.digest,
-            report.weight | u8::from(report.is_deferred) << 5 | u8::from(report.is_urgent) << 6,
+            report.weight
+                | u8::from(report.is_deferred) << 5
+                | u8::from(report.is_urgent) << 6
+                | u8::from(report.is_background) << 7,
         )
     }
 }

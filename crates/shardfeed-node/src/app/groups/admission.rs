@@ -175,7 +175,11 @@ impl App {
         })?;
         self.review_group(group_id)?;
         if self.get_record(group_id)?.state == GroupState::Member {
-            self.push_action(Action::PrioritizeTopic(Topic::Group(group_id)));
+            let is_background = !self.groups.requested_joins.remove(&group_id);
+            self.push_action(Action::PrioritizeTopic {
+                topic: Topic::Group(group_id),
+                is_background,
+            });
             self.announce_message_log(group_id)?;
         }
         Ok(())

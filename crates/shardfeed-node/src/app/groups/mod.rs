@@ -28,7 +28,7 @@ mod shared_state;
 mod views;
 mod visibility;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use shardfeed_core::batch::InboxCeiling;
 use shardfeed_core::replica::{Origin, TopicChange};
@@ -51,6 +51,8 @@ pub(crate) struct Groups {
     offers: BTreeMap<(UserId, GroupId), invitations::Offer>,
     /// When a member starts an epoch, a former member checks its removal or a group restarts.
     deadlines: BTreeMap<GroupId, Instant>,
+    /// The unfinished joins that the user requested on this device since it started.
+    requested_joins: BTreeSet<GroupId>,
 }
 
 impl App {

@@ -133,6 +133,27 @@ fn concurrent_joiners_get_different_sources_even_if_only_one_is_current() {
 }
 
 #[test]
+fn other_repairs_yield_to_a_background_joiner_only_if_it_has_a_lan_link() {
+    for has_lan_link in [false, true] {
+        let (mut network, relay, members) = create_star(3);
+        network.publish_entry(members[0], 0, 1);
+        network.run_for(seconds(5));
+        let peers = [relay, members[1]];
+        let joiner = network.add_member(&peers[..1 + usize::from(has_lan_link)], &[]);
+        let node = &mut network.nodes[joiner];
+        node.router.set_urgent(network.now, node.channels[&0], true);
+        node.router.mark_background(network.now, node.channels[&0]);
+        let mut has_yielded = false;
+        for _ in 0..100 {
+            network.run_for(seconds(1) / 200);
+            has_yielded |= network.nodes[relay].router.has_large_urgent_repair();
+        }
+        assert_eq!(network.count_entries(joiner), 1);
+        assert_eq!(has_yielded, has_lan_link);
+    }
+}
+
+#[test]
 fn urgency_outlasts_the_first_sync_and_then_expires() {
     let (mut network, _, members) = create_star(2);
     let node = &mut network.nodes[members[1]];
