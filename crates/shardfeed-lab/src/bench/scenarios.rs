@@ -20,6 +20,7 @@ share = 0.01
 duration_s = 20
 ";
 const P99_POINTER: &str = "/rejoins/0/p99_s";
+const ONE_MBIT_BYTES: f64 = 125_000.0;
 const MIB: f64 = (1 << 20) as f64;
 
 const REJOIN_TIME: Metric = Metric::new("valley-rejoin-1k, p99", "s", Target::None);
@@ -63,6 +64,16 @@ const NEW_PHONE: Metric = Metric::new(
     "new phone, a year of history, recent entries",
     "s",
     AtMost(10.0),
+);
+const NEW_PHONE_FLOOR: Metric = Metric::new(
+    "new phone, content of the recent entries' logs at 1 Mbit/s",
+    "s",
+    Target::None,
+);
+const NEW_PHONE_FIRST_ENTRY: Metric = Metric::new(
+    "new phone, a year of history, first recent entry",
+    "s",
+    Target::None,
 );
 
 fn run_scenario(scenario: &str, overrides: &[&str]) -> Result<Value> {
@@ -166,6 +177,14 @@ pub(super) fn measure_history(table: &mut Table) -> Result<()> {
     table.add_sample(
         NEW_PHONE,
         read_percentile(&report, "new_devices", "recent_entries_p99_s")?,
+    );
+    table.add_sample(
+        NEW_PHONE_FLOOR,
+        read_percentile(&report, "new_devices", "recent_log_p99_bytes")? / ONE_MBIT_BYTES,
+    );
+    table.add_sample(
+        NEW_PHONE_FIRST_ENTRY,
+        read_percentile(&report, "new_devices", "first_recent_entry_p99_s")?,
     );
     Ok(())
 }

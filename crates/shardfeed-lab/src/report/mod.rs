@@ -169,6 +169,10 @@ impl From<&Histogram> for LatencyReport {
 pub struct RefillReport {
     /// The number of completed refills.
     pub count: usize,
+    /// From the node's start until it showed one of its newest entries.
+    pub first_recent_entry_p99_s: f64,
+    /// The content of the logs of the node's newest entries.
+    pub recent_log_p99_bytes: f64,
     /// From the node's start until it showed its newest entries.
     pub recent_entries_p99_s: f64,
     /// From the node's start until it showed all earlier entries.
@@ -184,6 +188,14 @@ fn summarize_refills(plan: &Plan, record: &Record, is_new: bool) -> RefillReport
     };
     RefillReport {
         count: refills().count(),
+        first_recent_entry_p99_s: compute_percentile(
+            refills().map(|refill| refill.first_recent_entry_s),
+            99,
+        ),
+        recent_log_p99_bytes: compute_percentile(
+            refills().map(|refill| refill.recent_log_bytes as f64),
+            99,
+        ),
         recent_entries_p99_s: compute_percentile(
             refills().map(|refill| refill.recent_entries_s),
             99,

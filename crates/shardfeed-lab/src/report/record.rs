@@ -108,6 +108,10 @@ pub struct JoinRecord {
 pub struct RefillRecord {
     /// The node.
     pub node: NodeIndex,
+    /// From its start until it showed one of its newest entries.
+    pub first_recent_entry_s: f64,
+    /// The content of the logs of its newest entries, which must arrive before they are shown.
+    pub recent_log_bytes: u64,
     /// From its start until it showed its newest entries.
     pub recent_entries_s: f64,
     /// From its start until it showed all earlier entries.

@@ -215,8 +215,12 @@ impl Tracker {
             if let Some(all_s) = find_last_arrival(newest_first(), start_s) {
                 let recent_s = find_last_arrival(newest_first().take(RECENT_ENTRY_COUNT), start_s)
                     .unwrap_or(all_s);
+                let recent = || newest_first().take(RECENT_ENTRY_COUNT);
+                let arrivals = recent().map(|expected| start_s.max(expected.arrival_s.into()));
                 record.refills.push(RefillRecord {
                     node: self.node,
+                    first_recent_entry_s: arrivals.fold(recent_s, f64::min) - start_s,
+                    recent_log_bytes: self.count_log_bytes(recent(), written),
                     recent_entries_s: recent_s - start_s,
                     all_entries_s: all_s - start_s,
                 });
@@ -225,6 +229,23 @@ impl Tracker {
             }
         }
         self.caught_up_at_s.is_some() && self.refill_start_s.is_none()
+    }
+
+    /// Sums the content of the `written` entries that share a log with one of `selected`.
+    fn count_log_bytes<'a>(
+        &self,
+        selected: impl Iterator<Item = &'a Expected>,
+        written: &[Expected],
+    ) -> u64 {
+        let get_entry = |expected: &Expected| self.plan.traffic.get_entry(expected.entry);
+        let get_log = |entry: &PlannedEntry| (entry.author, entry.device, entry.target);
+        let logs: Vec<_> = selected.map(get_entry).map(get_log).collect();
+        written
+            .iter()
+            .map(get_entry)
+            .filter(|entry| logs.contains(&get_log(entry)))
+            .map(|entry| u64::from(entry.content_bytes))
+            .sum()
     }
 
     /// Lists the entries with `requirement` that are written before `time_s` and not shown.
