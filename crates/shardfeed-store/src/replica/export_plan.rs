@@ -14,6 +14,8 @@ use crate::{LogKind, LogRow, ScopeFilter, Store, StoreError};
 
 /// How many of an author's devices are tried as the base of a delta announcement.
 const MAX_BASE_LOGS: usize = 4;
+/// A new device opens its groups only once it has its root, so a root up to this length goes early.
+const MAX_SHORT_ROOT_ENTRIES: u64 = 32;
 
 /// The order of an export. A limit on what is shown precedes the entries that it hides.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -21,6 +23,7 @@ enum Stage {
     RootHead,
     DeviceStatus,
     Fork,
+    ShortRoot,
     Shard,
     Membership,
     Content,
@@ -106,6 +109,7 @@ impl Store {
 
     fn find_stage(&self, log: &LogRow) -> Result<Stage, StoreError> {
         Ok(match log.kind {
+            LogKind::Root if log.head.sequence <= MAX_SHORT_ROOT_ENTRIES => Stage::ShortRoot,
             LogKind::Root => Stage::WholeRoot,
             LogKind::Shard => Stage::Shard,
             LogKind::Membership => Stage::Membership,

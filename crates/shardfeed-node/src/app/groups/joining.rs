@@ -69,6 +69,15 @@ impl App {
         })
     }
 
+    /// Makes the control channel urgent if this device still lacks the group's keys. It has no
+    /// effect before the device is linked.
+    pub(super) fn prioritize_pending_join(&mut self, group_id: GroupId) -> Result<()> {
+        if self.get_record(group_id)?.state == GroupState::Joining {
+            self.push_action(Action::PrioritizeService(Service::GroupControl(group_id)));
+        }
+        Ok(())
+    }
+
     fn verify_invitation(&self, invitation: Invitation) -> Result<SharedGroup> {
         let (membership, role) = invitation
             .verify_invitee()

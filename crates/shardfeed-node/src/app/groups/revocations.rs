@@ -110,6 +110,7 @@ impl App {
                     self.review_changed_roster(group_id)?;
                 }
                 self.update_group_channels(group_id)?;
+                self.prioritize_pending_join(group_id)?;
             }
         }
         Ok(())

@@ -291,7 +291,7 @@ impl App {
                 match register.setting {
                     Setting::Follow(user_id, selection) => self.apply_follow(user_id, selection)?,
                     Setting::Block(user_id, is_blocked) => self.apply_block(user_id, is_blocked)?,
-                    Setting::Group(group) => _ = self.advance_membership(*group)?,
+                    Setting::Group(group) => self.apply_shared_group(*group)?,
                     Setting::DeviceName(..) => self.push_action(Action::Emit(Event::Devices)),
                     Setting::UnsharedGroup(group_id, _) => {
                         if self.groups.by_id.contains_key(&group_id) {
@@ -300,6 +300,14 @@ impl App {
                     }
                 }
             }
+        }
+        Ok(())
+    }
+
+    fn apply_shared_group(&mut self, group: SharedGroup) -> Result<()> {
+        let group_id = group.descriptor.compute_group_id();
+        if self.advance_membership(group)? {
+            self.prioritize_pending_join(group_id)?;
         }
         Ok(())
     }

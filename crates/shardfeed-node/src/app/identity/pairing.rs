@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 use shardfeed_core::codec::{decode_value, encode_value};
 use shardfeed_core::crypto::{EncryptionKey, Signature, VerifyingKey, compute_hash};
 use shardfeed_core::tree::{AuthorityProof, RootOperation};
-use shardfeed_core::{DeviceId, Hash};
+use shardfeed_core::{DeviceId, Hash, Topic};
 use shardfeed_sync::CircuitId;
 
 use super::LinkCode;
@@ -268,6 +268,10 @@ impl App {
         self.save_identity()?;
         self.close_pairing_channel(&code);
         self.start_groups()?;
+        // The follows and groups come from there.
+        if let Some(group_id) = self.get_own_devices_group_id() {
+            self.push_action(Action::PrioritizeTopic(Topic::Group(group_id)));
+        }
         self.publish_stored_settings()
     }
 }

@@ -83,6 +83,32 @@ fn the_newest_log_precedes_older_logs_of_other_users() {
 }
 
 #[test]
+fn a_new_device_reads_its_group_without_repair_delays() {
+    let mut fixture = Fixture::new(1);
+    fixture.send_message(FOUNDER, "recent");
+    let device = link_slow_device(&mut fixture);
+    fixture.network.run_for(Duration::from_millis(4_500));
+    assert_eq!(fixture.count_ciphertexts(device), 1);
+}
+
+#[test]
+fn a_group_does_not_wait_for_the_own_public_history() {
+    let mut fixture = Fixture::new(1);
+    publish_entries(
+        &mut fixture,
+        FOUNDER,
+        Audience::Public("posts".into()),
+        4_000,
+    );
+    fixture.send_message(FOUNDER, "recent");
+    let own_topic = Topic::User(fixture.get_user_id(FOUNDER));
+    let device = link_slow_device(&mut fixture);
+    fixture.wait_for_value(1, |fixture| fixture.count_ciphertexts(device));
+    let own_count = count_entries(&mut fixture, device, own_topic);
+    assert!(own_count < 1_000, "{own_count} own entries");
+}
+
+#[test]
 fn older_public_logs_yield_to_a_group() {
     let mut fixture = Fixture::new(1);
     let author = add_followed_author(&mut fixture);

@@ -56,14 +56,15 @@ impl Responses {
         self.history.is_yielding(now) && self.transfers.iter().all(is_first_fetch)
     }
 
-    /// The turn of any first fetch goes to the one whose next log is newest.
+    /// All first fetches share one turn per round. It goes to the one whose next log is newest.
     fn pop_transfer(&mut self) -> Option<Transfer> {
-        if self.transfers.front()?.activity_ms.is_some() {
-            let newest_index =
-                (0..self.transfers.len()).max_by_key(|index| self.transfers[*index].activity_ms)?;
-            self.transfers.swap(0, newest_index);
+        if self.transfers.front()?.activity_ms.is_none() {
+            return self.transfers.pop_front();
         }
-        self.transfers.pop_front()
+        // The sort is stable, so the other transfers move to the front in their order.
+        let transfers = self.transfers.make_contiguous();
+        transfers.sort_by_key(|transfer| transfer.activity_ms);
+        self.transfers.pop_back()
     }
 
     fn count_symbols(&self) -> usize {
