@@ -86,9 +86,13 @@ impl Store {
         let size_bytes = size_bytes.clamp(WAL_BYTES_MIN, WAL_BYTES_MAX);
         self.checkpoint_page_count = size_bytes / PAGE_BYTES;
         // The file keeps its blocks, because syncing an overwrite is cheaper than syncing an append.
-        self.database
-            .connection
-            .pragma_update(None::<&str>, "journal_size_limit", size_bytes)?;
+        // The commit that triggers a checkpoint ends beyond `size_bytes`.
+        let retained_bytes = size_bytes + WAL_BYTES_MIN / 2;
+        self.database.connection.pragma_update(
+            None::<&str>,
+            "journal_size_limit",
+            retained_bytes,
+        )?;
         let needs_checkpoint = self.needs_checkpoint;
         self.suspend_checkpoints(self.has_snapshot())?;
         self.needs_checkpoint |= needs_checkpoint;
