@@ -52,6 +52,7 @@ pub struct Store {
     key_copy: recovery::KeyCopyState,
     incarnation: u64,
     wall_clock_ms: u64,
+    new_topics: replica::new_topics::NewTopics,
     is_disk_full: bool,
     /// Whether a log ends at its first damaged entry instead of failing the read.
     is_salvage_source: bool,

@@ -149,6 +149,7 @@ impl Store {
         hash: Hash,
         origin: Origin,
     ) -> Result<(), StoreError> {
+        self.new_topics.invalidate_log(log);
         let previous_sequence = log.head.sequence;
         log.head = Head {
             sequence,
@@ -216,6 +217,7 @@ impl Store {
     }
 
     fn remove_head(&mut self, log: &LogRow) -> Result<(), StoreError> {
+        self.new_topics.invalidate_log(log);
         self.counters.log_count = self.counters.log_count.saturating_sub(log.is_log().into());
         self.update_topic(&log.topic, 0)?
             .fingerprints
@@ -231,6 +233,7 @@ impl Store {
     ) -> Result<(), StoreError> {
         let visible_limit = visible_limit.filter(|limit| *limit <= INTEGER_MAX);
         if log.visible_limit != visible_limit {
+            self.new_topics.invalidate_log(log);
             log.visible_limit = visible_limit;
             self.database.execute(
                 "UPDATE logs SET visible_limit = ?1, visible_limit_check = ~?1 WHERE key = ?2",
@@ -250,6 +253,7 @@ impl Store {
         if fork_sequence.is_some() && fork_sequence != log.fork_sequence {
             self.new_forks.push(log.head.log_id);
         }
+        self.new_topics.invalidate_log(log);
         log.fork_sequence = fork_sequence.map(|sequence| sequence.min(INTEGER_MAX));
         self.database.execute(
             "UPDATE logs SET fork_sequence = ?1, fork_sequence_check = ~?1 WHERE key = ?2",

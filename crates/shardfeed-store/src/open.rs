@@ -212,6 +212,7 @@ impl Store {
             database,
             directory: None,
             incarnation: 0,
+            new_topics: Default::default(),
             wall_clock_ms: 0,
             is_disk_full: false,
             is_salvage_source: false,

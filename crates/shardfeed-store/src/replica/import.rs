@@ -11,7 +11,7 @@ use shardfeed_core::codec::DecodeError;
 use shardfeed_core::log::{LogError, Run};
 use shardfeed_core::replica::{ImportOutcome, Origin, ReplicaError};
 use shardfeed_core::tree::{
-    DeviceProof, ForkProof, MetafeedEntry, RootEntry, ShardDescriptor, TreeError,
+    DeviceProof, DeviceStatus, ForkProof, MetafeedEntry, RootEntry, ShardDescriptor, TreeError,
     VerifiedCertificate, VerifiedRootEntry, VerifiedShardEntry,
 };
 use shardfeed_core::{DeviceId, GroupId, LogId, Subscription, Topic, UserId};
@@ -69,9 +69,13 @@ pub(super) fn import_batches(
             origin,
             outcome: ImportOutcome::default(),
             admissions: BTreeMap::new(),
+            last_device: None,
         })
         .collect();
     for (batch, dependencies) in states.iter_mut().zip(&dependencies) {
+        if dependencies.shard_entry_count > 0 && store.find_topic_key(&batch.topic)?.is_none() {
+            store.new_topics.track_topic(batch.topic);
+        }
         Importer { store, batch }.import_dependencies(dependencies, &mut queues)?;
     }
     import_runs(store, &mut states, runs)?;
@@ -86,6 +90,8 @@ pub(super) struct BatchState<'a> {
     outcome: ImportOutcome,
     /// The policy's answer for an author and for whether the data adds a log.
     admissions: BTreeMap<(UserId, bool), bool>,
+    /// The device of the last shard. Its status is final, because certificates precede shards.
+    last_device: Option<(DeviceId, Option<DeviceStatus>)>,
 }
 
 /// Stores the records of one batch.
@@ -303,24 +309,33 @@ impl Importer<'_, '_> {
             || !self.is_admitted(shard.user_id, true)?
         {
             vec![Insertion::Refused; entries.len()]
-        } else if let Some(status) =
-            self.store
-                .resolve_device_status(&shard.user_id, shard.device_id, self.batch.origin)?
-        {
-            let is_selected = |scope: &Scope| self.batch.filter.covers_scope(scope);
-            self.store.insert_shard_entries(
-                entries,
-                Some(&status),
-                is_selected,
-                self.batch.origin,
-            )?
         } else {
-            vec![Insertion::Unlinked; entries.len()]
+            self.insert_admitted_shard(entries)?
         };
         insertions
             .into_iter()
             .for_each(|insertion| self.count_insertion(insertion));
         Ok(())
+    }
+
+    fn insert_admitted_shard(
+        &mut self,
+        entries: &[VerifiedShardEntry],
+    ) -> Result<Vec<Insertion>, StoreError> {
+        let (shard, Self { store, batch }) = (entries[0].shard, self);
+        let status = match &mut batch.last_device {
+            Some((device_id, status)) if *device_id == shard.device_id => &*status,
+            last_device => {
+                let status =
+                    store.resolve_device_status(&shard.user_id, shard.device_id, batch.origin)?;
+                &last_device.insert((shard.device_id, status)).1
+            }
+        };
+        if status.is_none() {
+            return Ok(vec![Insertion::Unlinked; entries.len()]);
+        }
+        let is_selected = |scope: &Scope| batch.filter.covers_scope(scope);
+        store.insert_shard_entries(entries, status.as_ref(), is_selected, batch.origin)
     }
 
     fn import_group_logs(

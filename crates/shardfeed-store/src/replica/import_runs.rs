@@ -82,9 +82,11 @@ impl Importer<'_, '_> {
     }
 
     fn resolve_compact_run(&mut self, run: CompactRun) -> Result<Resolution, StoreError> {
-        let mut candidates = self
-            .store
-            .find_logs_by_prefix(&self.batch.topic, &run.log_prefix)?;
+        let topic = &self.batch.topic;
+        let mut candidates = match self.store.new_topics.find_leaves(topic, &run.log_prefix) {
+            Some(leaves) => leaves,
+            None => self.store.find_logs_by_prefix(topic, &run.log_prefix)?,
+        };
         candidates.retain(is_leaf);
         if candidates.len() <= 1 {
             return match candidates.pop() {

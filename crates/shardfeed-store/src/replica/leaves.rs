@@ -120,6 +120,9 @@ impl Store {
     }
 
     pub(super) fn read_leaf_key(&self, log: &LogRow) -> Result<VerifyingKey, StoreError> {
+        if let Some(key) = self.new_topics.get_leaf_key(log) {
+            return Ok(key);
+        }
         Ok(VerifyingKey(
             Reader::new(&self.get_certificate(log.key)?).read_array()?,
         ))
@@ -168,7 +171,11 @@ impl Store {
         is_linked: bool,
         origin: Origin,
     ) -> Result<Option<LogRow>, StoreError> {
-        if self.get_log(&leaf.topic(), &leaf.log_id)?.is_some() {
+        let is_stored = match self.new_topics.contains_leaf(&leaf.topic(), &leaf.log_id) {
+            Some(is_stored) => is_stored,
+            None => self.get_log(&leaf.topic(), &leaf.log_id)?.is_some(),
+        };
+        if is_stored {
             return Ok(None);
         }
         let mut certificate = Vec::with_capacity(288);
@@ -187,8 +194,9 @@ impl Store {
             author: leaf.shard.user_id,
             certificate: &certificate,
         };
-        self.insert_device_log(new_log, &leaf.shard.device_id, is_linked, origin)
-            .map(Some)
+        let log = self.insert_device_log(new_log, &leaf.shard.device_id, is_linked, origin)?;
+        self.new_topics.record_leaf(&log, leaf.key);
+        Ok(Some(log))
     }
 
     /// Keeps one certificate for all group logs of a device, apart from the user's own topic, which

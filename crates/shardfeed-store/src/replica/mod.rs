@@ -16,6 +16,7 @@ mod import_runs;
 mod inbox;
 mod leaves;
 mod markers;
+pub(crate) mod new_topics;
 mod parse;
 mod removal;
 mod root_chain;
@@ -196,7 +197,9 @@ impl Replica for Store {
         batches: &[(&Subscription, &[u8])],
         origin: Origin,
     ) -> Result<Vec<ImportOutcome>, ReplicaError> {
-        import::import_batches(self, batches, origin)
+        let result = import::import_batches(self, batches, origin);
+        self.new_topics = Default::default();
+        result
     }
 
     fn has_read_key(&self, topic: &Topic) -> bool {
