@@ -91,10 +91,13 @@ pub(crate) fn receive_records(script: &[u8]) -> Option<()> {
     Some(())
 }
 
-/// Returns an acknowledgement and a fragment with each combination of flags.
+/// Returns an acknowledgement, a request for one and a fragment with each combination of flags.
 pub(crate) fn create_record_seeds() -> Seeds {
     let (mut plaintext, mut script) = (Vec::new(), Vec::new());
     write_varint(&mut plaintext, 10 << 5);
+    let (timestamp, acknowledgement_request) = (0_u16, 1);
+    plaintext.extend(timestamp.to_le_bytes());
+    plaintext.push(acknowledgement_request);
     for flags in 8..32 {
         write_varint(&mut plaintext, 4 << 5 | flags);
         plaintext.extend(b"body");
