@@ -29,6 +29,7 @@ const MAX_MISSING_ENTRIES_PER_VECTOR_KEY: usize = 4;
 pub struct Requester {
     precision: Precision,
     keys: Vec<HeadKey>,
+    missing_entry_count: usize,
     expected_symbol_count: usize,
     sent_symbol_count: usize,
     may_send_vector: bool,
@@ -57,6 +58,7 @@ impl Requester {
                     >= MIN_VECTOR_KEYS
                         .max(missing_entry_count / MAX_MISSING_ENTRIES_PER_VECTOR_KEY),
             keys,
+            missing_entry_count,
             expected_symbol_count: missing_entry_count.min(MAX_SYMBOLS) * SYMBOLS_PER_CHANGE
                 + MIN_SYMBOLS,
             sent_symbol_count: 0,
@@ -70,7 +72,7 @@ impl Requester {
             return None;
         }
         if std::mem::take(&mut self.may_send_vector) {
-            let vector = encode_vector(&self.keys);
+            let vector = encode_vector(&self.keys, self.missing_entry_count);
             if vector.len() <= MAX_LIST_BYTES.min(self.expected_symbol_count * SYMBOL_BYTES) {
                 return Some(self.wrap_body(SummaryBody::Vector(vector)));
             }

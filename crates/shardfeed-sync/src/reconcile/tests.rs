@@ -6,6 +6,8 @@ use shardfeed_core::codec::Reader;
 use shardfeed_core::replica::Head;
 use shardfeed_core::{Hash, LogId};
 
+use super::key::HeadKey;
+use super::vector::{decode_vector, encode_vector};
 use super::{Difference, Precision, Requester, Responder, Summary};
 
 fn create_head(index: usize, sequence: u64) -> Head {
@@ -52,7 +54,7 @@ fn collect_requests(difference: &Difference) -> BTreeMap<LogId, Option<u64>> {
 #[test]
 fn the_cost_follows_the_difference() {
     let requester: Vec<_> = (0..20_000).map(|index| create_head(index, 1)).collect();
-    for (changed_count, byte_limit) in [(0, 60), (10, 550), (100, 4_000), (1_000, 15_000)] {
+    for (changed_count, byte_limit) in [(0, 60), (10, 550), (100, 4_000), (1_000, 10_000)] {
         let responder: Vec<_> = (0..20_000)
             .map(|index| create_head(index, 1 + u64::from(index < changed_count)))
             .collect();
@@ -77,7 +79,27 @@ fn a_group_of_short_logs_costs_a_few_bits_per_log() {
     let (difference, byte_count) = reconcile_heads(&requester, &responder, Precision::Short, 30);
     println!("28 of 450 logs changed and one is new: {byte_count} bytes");
     assert_eq!(collect_requests(&difference).len(), 29);
-    assert!(byte_count <= 200);
+    assert!(byte_count <= 140);
+}
+
+#[test]
+fn a_malformed_vector_is_not_decoded() {
+    let create_key =
+        |index| HeadKey::new(&create_head(index, 3), &Hash::default(), Precision::Short);
+    let mut keys: Vec<_> = (0..100).map(create_key).collect();
+    keys.sort_unstable();
+    let vector = encode_vector(&keys, 0);
+    assert_eq!(decode_vector(&vector, &keys).as_ref(), Some(&keys));
+    for length in 0..vector.len() {
+        assert_eq!(decode_vector(&vector[..length], &keys), None);
+    }
+    // The first bucket's size is unchanged modulo 16.
+    assert_eq!(decode_vector(&vector, &keys[16..]), None);
+    // The bucket count is above 2^32.
+    assert_eq!(
+        decode_vector(&[[0; 4], [0xff; 4], [0; 4], [0; 4]].concat(), &keys),
+        None
+    );
 }
 
 #[test]

@@ -1,7 +1,7 @@
 //! A dense version vector: sequences in the order of the log ids, without the ids.
 //!
 //! It costs a few bits per log, but the responder must know which logs it lists. Keys are grouped
-//! into buckets by the top bits of their id, and each bucket carries its size and the XOR of its
+//! into buckets by ranges of their id, and each bucket carries its size modulo 16 and the XOR of its
 //! ids' low 16 bits. From those the responder identifies the few logs that the requester lacks.
 
 use std::io;
@@ -10,31 +10,36 @@ use bitstream_io::{BigEndian, BitRead, BitReader, BitWrite, BitWriter};
 
 use super::key::HeadKey;
 
-/// The mean bucket holds between half of this and this many keys.
-const MAX_MEAN_BUCKET_SIZE: usize = 16;
+/// A bucket is sized for this many missing entries, each of which may be a missing log.
+const MISSING_ENTRIES_PER_BUCKET: usize = 2;
+const MIN_MEAN_BUCKET_SIZE: usize = 12;
+const MAX_MEAN_BUCKET_SIZE: usize = 24;
+/// The responder knows a bucket's size to within [`MAX_MISSING_PER_BUCKET`], so its low bits suffice.
+const SIZE_BITS: u32 = 4;
 /// With more missing logs in a bucket, a 16-bit XOR would too often identify the wrong ones.
 const MAX_MISSING_PER_BUCKET: usize = 4;
 /// Bounds the search for the missing logs of one bucket, and so its chance of a false match.
 const MAX_SEARCHED_SUBSETS: usize = 5_000;
-const MAX_BUCKET_BITS: u32 = 16;
 
 /// Encodes `keys`, which are sorted and of short precision.
-pub(super) fn encode_vector(keys: &[HeadKey]) -> Vec<u8> {
+pub(super) fn encode_vector(keys: &[HeadKey], missing_entry_count: usize) -> Vec<u8> {
+    let bucket_count = (missing_entry_count / MISSING_ENTRIES_PER_BUCKET).clamp(
+        keys.len().div_ceil(MAX_MEAN_BUCKET_SIZE),
+        keys.len().div_ceil(MIN_MEAN_BUCKET_SIZE),
+    );
     let mut writer = BitWriter::endian(Vec::new(), BigEndian);
-    write_vector(&mut writer, keys).expect("writing to a Vec does not fail");
+    write_vector(&mut writer, keys, bucket_count).expect("writing to a Vec does not fail");
     writer.into_writer()
 }
 
-fn write_vector(writer: &mut impl BitWrite, keys: &[HeadKey]) -> io::Result<()> {
-    let bucket_bits = keys
-        .len()
-        .div_ceil(MAX_MEAN_BUCKET_SIZE)
-        .next_power_of_two()
-        .ilog2()
-        .min(MAX_BUCKET_BITS);
-    write_gamma(writer, u64::from(bucket_bits))?;
-    for bucket in split_buckets(keys, bucket_bits) {
-        write_gamma(writer, bucket.len() as u64)?;
+fn write_vector(
+    writer: &mut impl BitWrite,
+    keys: &[HeadKey],
+    bucket_count: usize,
+) -> io::Result<()> {
+    write_gamma(writer, bucket_count as u64)?;
+    for bucket in split_buckets(keys, bucket_count) {
+        writer.write::<SIZE_BITS, u8>((bucket.len() % (1 << SIZE_BITS)) as u8)?;
         writer.write::<16, u16>(combine_ids(bucket))?;
         bucket
             .iter()
@@ -47,14 +52,13 @@ fn write_vector(writer: &mut impl BitWrite, keys: &[HeadKey]) -> io::Result<()> 
 /// the requester has an unknown log, lacks too many, or the vector is malformed.
 pub(super) fn decode_vector(vector: &[u8], local_keys: &[HeadKey]) -> Option<Vec<HeadKey>> {
     let mut reader = BitReader::endian(vector, BigEndian);
-    let bucket_bits = u32::try_from(read_gamma(&mut reader)?)
+    let bucket_count = usize::try_from(read_gamma(&mut reader)?)
         .ok()
-        .filter(|bits| *bits <= MAX_BUCKET_BITS)?;
+        .filter(|count| *count <= local_keys.len().div_ceil(MIN_MEAN_BUCKET_SIZE))?;
     let mut remote_keys = Vec::with_capacity(local_keys.len());
-    for bucket in split_buckets(local_keys, bucket_bits) {
-        let missing_count = bucket
-            .len()
-            .checked_sub(usize::try_from(read_gamma(&mut reader)?).ok()?)?;
+    for bucket in split_buckets(local_keys, bucket_count) {
+        let remote_size = reader.read::<SIZE_BITS, u8>().ok()?;
+        let missing_count = bucket.len().checked_sub(remote_size.into())? % (1 << SIZE_BITS);
         if missing_count > MAX_MISSING_PER_BUCKET
             || count_subsets(bucket.len(), missing_count) > MAX_SEARCHED_SUBSETS
         {
@@ -75,10 +79,10 @@ pub(super) fn decode_vector(vector: &[u8], local_keys: &[HeadKey]) -> Option<Vec
     Some(remote_keys)
 }
 
-fn split_buckets(mut keys: &[HeadKey], bucket_bits: u32) -> impl Iterator<Item = &[HeadKey]> {
-    (0..1_u64 << bucket_bits).map(move |index| {
-        let (bucket, remaining) =
-            keys.split_at(keys.partition_point(|key| key.id >> (32 - bucket_bits) <= index));
+fn split_buckets(mut keys: &[HeadKey], bucket_count: usize) -> impl Iterator<Item = &[HeadKey]> {
+    (0..bucket_count as u64).map(move |index| {
+        let (bucket, remaining) = keys
+            .split_at(keys.partition_point(|key| (key.id * bucket_count as u64) >> 32 <= index));
         keys = remaining;
         bucket
     })
