@@ -70,8 +70,8 @@ pub(super) struct Pairing {
 /// Orders the channels that wait for capacity; greater is served first.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) struct RepairPriority {
-    /// The subscribers that wait for a merge or for a repair of another relay, which each enable
-    /// many more repairs.
+    /// The subscribers that wait for a merge or for a repair to or from another relay, which each
+    /// enable many more repairs.
     dependent_count: u64,
     /// The length of the chain of repairs that is left.
     chain_bytes: u64,
@@ -131,7 +131,7 @@ impl Planner<'_> {
             .iter()
             .filter(|index| channel.ports[**index].repair_count > 0)
             .count();
-        self.plan.priority = self.compute_priority(&targets, is_gathering);
+        self.plan.priority = self.compute_priority(&sources, &targets, is_gathering);
         let max_start_count = if self.capacity.is_busy() {
             self.compute_busy_target_limit()
                 .saturating_sub(running_count)
@@ -241,9 +241,16 @@ impl Planner<'_> {
             / MIN_CHARGE_BYTES
     }
 
-    fn compute_priority(&self, targets: &[usize], is_gathering: bool) -> RepairPriority {
+    fn compute_priority(
+        &self,
+        sources: &[usize],
+        targets: &[usize],
+        is_gathering: bool,
+    ) -> RepairPriority {
         let targets = targets.iter().map(|index| &self.channel.ports[*index]);
-        let has_dependents = is_gathering || targets.clone().any(|port| port.is_backhaul);
+        let is_first_copy = (sources.iter()).all(|index| self.channel.ports[*index].is_backhaul);
+        let has_dependents =
+            is_gathering || is_first_copy || targets.clone().any(|port| port.is_backhaul);
         let round_count = targets.len().div_ceil(self.compute_busy_target_limit()) as u64;
         RepairPriority {
             dependent_count: u64::from(has_dependents) * self.channel.count_subscribers(),
