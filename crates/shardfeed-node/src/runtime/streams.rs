@@ -100,6 +100,14 @@ impl Streams {
         forwarder: &mut Forwarder<'_>,
         max_duration: Duration,
     ) -> bool {
+        // The forwarder would drop the first bytes of a link whose handshake has not started.
+        if self
+            .peer_events
+            .iter()
+            .any(|event| matches!(event, PeerEvent::Connected(_)))
+        {
+            return !self.backlog.is_empty();
+        }
         self.backlog.serve_items(max_duration, |link, event| {
             let event = match event {
                 StreamEvent::Read(bytes, receipt) => {
@@ -156,5 +164,43 @@ impl Streams {
                 &format_args!("over the limit of {MAX_UNWRITTEN_BYTES} unread bytes for all links"),
             );
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use rand::SeedableRng;
+    use shardfeed_core::SeededRng;
+    use shardfeed_store::Store;
+    use tokio::io::AsyncWriteExt;
+
+    use super::*;
+    use crate::engine::Engine;
+    use crate::runtime::NodeConfig;
+
+    #[tokio::test]
+    async fn the_first_bytes_of_a_dialled_stream_wait_until_its_handshake_has_started() {
+        let directory = tempfile::tempdir().unwrap();
+        let (clock, mut rng) = (SystemClock::new(0), SeededRng::seed_from_u64(1));
+        let store = Store::open(directory.path(), &mut rng).unwrap();
+        let config = NodeConfig::new(directory.path()).engine;
+        let mut engine = Engine::open(config, store, rng, clock.read_clock()).unwrap();
+        let (mut forwarder, mut streams) = (engine.split().0, Streams::new(clock));
+
+        let (local, mut remote) = tokio::io::duplex(1);
+        remote.write_u8(2).await.unwrap();
+        let connected = Input::Peer(PeerEvent::Connected(LinkId(1)));
+        streams.input_sender.send_input(connected).unwrap();
+        streams.open_connection(LinkId(1), async { Ok(Box::new(local) as BoxedStream) });
+        while streams.backlog.is_empty() {
+            tokio::task::yield_now().await;
+            streams.collect_input(&forwarder);
+        }
+
+        streams.forward_input(&mut forwarder, Duration::MAX);
+        assert!(streams.session_inputs.is_empty());
+        streams.peer_events.clear();
+        streams.forward_input(&mut forwarder, Duration::MAX);
+        assert_eq!(streams.session_inputs.len(), 1);
     }
 }

@@ -288,6 +288,8 @@ impl Link {
         now: Instant,
         output: &mut Vec<u8>,
     ) -> Result<(), LinkError> {
+        // The initiator is established before it has sent the last handshake message.
+        output.extend(std::mem::take(&mut self.handshake_output));
         let mut plaintext = Vec::new();
         Frame::AcknowledgementRequest.encode(&mut plaintext);
         self.send_record(now, &plaintext, output)

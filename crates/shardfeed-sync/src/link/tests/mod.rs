@@ -92,6 +92,19 @@ impl Pair {
 }
 
 #[test]
+fn an_overdue_heartbeat_follows_the_last_handshake_message() {
+    let mut pair = Pair::new(None, None);
+    for (sender, receiver) in [(0, 1), (1, 0)] {
+        let bytes = pair.take_output(sender).unwrap();
+        pair.deliver_bytes(receiver, &bytes).unwrap();
+    }
+    pair.ends[0].mark_backhaul(ID);
+    pair.now = pair.now + Duration::from_secs(2);
+    assert_eq!(pair.exchange_bytes(), Ok(()));
+    assert!(matches!(pair.events[1][..], [LinkEvent::Established(_)]));
+}
+
+#[test]
 fn handshake_authenticates_both_ends() {
     let mut pair = Pair::new(None, None);
     pair.exchange_bytes().unwrap();
