@@ -22,6 +22,9 @@ const MAX_READ_BYTES: usize = 32 * 1024;
 /// How many bytes of read buffers may wait for the engine, per connection and in total.
 const MAX_CONNECTION_INPUT_BYTES: usize = 2 << 20;
 const MAX_TOTAL_INPUT_BYTES: usize = 32 << 20;
+/// Forwarded data counts while an earlier session message of its link waits for the store, which takes
+/// seconds during a rejoin.
+const MAX_BACKHAUL_INPUT_BYTES: usize = 16 << 20;
 /// What a queued read occupies besides its bytes.
 const READ_OVERHEAD_BYTES: usize = 256;
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
@@ -170,6 +173,7 @@ async fn read_stream(
     is_backhaul: &AtomicBool,
 ) -> io::Result<Infallible> {
     let capacity = Arc::new(Semaphore::new(MAX_CONNECTION_INPUT_BYTES));
+    let mut extra_backhaul_bytes = MAX_BACKHAUL_INPUT_BYTES - MAX_CONNECTION_INPUT_BYTES;
     loop {
         let bytes = read_chunk(&mut reader).await?;
         if bytes.is_empty() {
@@ -185,8 +189,12 @@ async fn read_stream(
                 .await
                 .map_err(io::Error::other)
         };
+        let is_backhaul = is_backhaul.load(Ordering::Relaxed);
+        if is_backhaul {
+            capacity.add_permits(std::mem::take(&mut extra_backhaul_bytes));
+        }
         let own_permit = acquire_permit(capacity.clone()).await?;
-        let shared_permit = if is_backhaul.load(Ordering::Relaxed) {
+        let shared_permit = if is_backhaul {
             None
         } else {
             Some(acquire_permit(inputs.capacity.clone()).await?)
@@ -215,7 +223,31 @@ async fn read_chunk(reader: &mut (impl AsyncRead + Unpin)) -> io::Result<Vec<u8>
 
 #[cfg(test)]
 mod tests {
+    use tokio::io::AsyncReadExt;
+
     use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn a_stream_is_read_up_to_its_input_limit() {
+        for (is_backhaul, max_bytes) in [
+            (false, MAX_CONNECTION_INPUT_BYTES),
+            (true, MAX_BACKHAUL_INPUT_BYTES),
+        ] {
+            let (inputs, receiver) = InputSender::create_channel();
+            let reader = tokio::io::repeat(0).take(2 * max_bytes as u64);
+            let is_backhaul = AtomicBool::new(is_backhaul);
+            let transfer = read_stream(LinkId(1), reader, &inputs, &is_backhaul);
+            assert!(
+                tokio::time::timeout(Duration::from_secs(1), transfer)
+                    .await
+                    .is_err()
+            );
+            assert_eq!(
+                receiver.len(),
+                max_bytes / (MAX_READ_BYTES + READ_OVERHEAD_BYTES)
+            );
+        }
+    }
 
     #[tokio::test]
     async fn only_backhaul_is_read_while_the_total_input_limit_is_reached() {
