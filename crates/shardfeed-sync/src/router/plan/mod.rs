@@ -190,7 +190,7 @@ impl Planner<'_> {
                 self.select_alternative_source(target, is_urgent)
             } else if port.is_new
                 && is_urgent
-                && let Some(source) = self.select_idle_member()
+                && let Some(source) = self.select_least_loaded_member()
             {
                 Some(source)
             } else {
@@ -209,24 +209,24 @@ impl Planner<'_> {
 
     /// Selects the source of a joiner's first repair. Two joins from one phone would each get half of
     /// its rate, and a joiner lacks so much that a member which is behind will do.
-    fn select_idle_member(&mut self) -> Option<usize> {
+    fn select_least_loaded_member(&mut self) -> Option<usize> {
         let Channel {
             ports, reference, ..
         } = self.channel;
-        let members = ports.iter().enumerate().filter(|(index, port)| {
-            (port.is_behind || port.report.digest == *reference)
-                && !(port.report.is_urgent || port.is_backhaul)
-                && port.repair_count + self.planned_counts[*index] == 0
-                && port.failure_count == 0
+        let members = ports.iter().enumerate().filter(|(_, port)| {
+            !(port.report.is_urgent || port.is_backhaul) && port.failure_count == 0
         });
         let (index, _) = members.min_by_key(|(index, port)| {
             (
-                port.is_behind,
+                port.repair_count + self.planned_counts[*index],
+                port.report.digest != *reference,
+                // A digest that has not been merged may be that of an empty replica.
+                !port.is_behind,
                 self.count_circuits(*index),
                 self.shuffle_index(*index),
             )
         })?;
-        self.check_link_capacity(index, true).then_some(index)
+        self.can_serve(index, true).then_some(index)
     }
 
     fn count_circuits(&self, index: usize) -> usize {

@@ -105,6 +105,28 @@ fn an_urgent_subscriber_is_repaired_without_delay() {
     assert_eq!(network.count_entries(joiner), 1);
 }
 
+fn add_joiners(network: &mut Network, relay: NodeIndex, joiner_count: usize) {
+    for _ in 0..joiner_count {
+        let joiner = network.add_member(&[relay], &[]);
+        let node = &mut network.nodes[joiner];
+        node.router.set_urgent(network.now, node.channels[&0], true);
+    }
+}
+
+/// Returns whether all `members` have `circuit_count` circuits each at some time in the next 0.5 s.
+fn wait_until_all_serve(
+    network: &mut Network,
+    members: &[NodeIndex],
+    circuit_count: usize,
+) -> bool {
+    (0..100).any(|_| {
+        network.run_for(seconds(1) / 200);
+        members
+            .iter()
+            .all(|member| network.nodes[*member].router.get_status().circuit_count == circuit_count)
+    })
+}
+
 #[test]
 fn concurrent_joiners_get_different_sources_even_if_only_one_is_current() {
     let (mut network, relay, members) = create_star(3);
@@ -114,22 +136,23 @@ fn concurrent_joiners_get_different_sources_even_if_only_one_is_current() {
     network.run_for(seconds(5));
     network.add_entries(members[0], 0, &[2]);
     network.run_for(seconds(1) / 2);
-    for _ in &members {
-        let joiner = network.add_member(&[relay], &[]);
-        let node = &mut network.nodes[joiner];
-        node.router.set_urgent(network.now, node.channels[&0], true);
-    }
-    let are_all_serving = (0..100).any(|_| {
-        network.run_for(seconds(1) / 200);
-        members
-            .iter()
-            .all(|member| network.nodes[*member].router.get_status().circuit_count == 1)
-    });
-    assert!(are_all_serving);
+    add_joiners(&mut network, relay, members.len());
+    assert!(wait_until_all_serve(&mut network, &members, 1));
     assert!(network.nodes[relay].router.has_large_urgent_repair());
     network.run_for(seconds(15));
     assert!(network.is_converged(0));
     assert!(!network.nodes[relay].router.has_large_urgent_repair());
+}
+
+#[test]
+fn concurrent_joiners_are_spread_evenly_over_unmerged_members() {
+    let (mut network, relay, _) = create_star(0);
+    let members = [1, 2, 3].map(|entry| network.add_member(&[relay], &[entry]));
+    network.run_for(seconds(1) / 2);
+    add_joiners(&mut network, relay, 2 * members.len());
+    assert!(wait_until_all_serve(&mut network, &members, 2));
+    network.run_for(seconds(15));
+    assert!(network.is_converged(0));
 }
 
 #[test]
