@@ -306,10 +306,18 @@ impl App {
 
     fn apply_shared_group(&mut self, group: SharedGroup) -> Result<()> {
         let group_id = group.descriptor.compute_group_id();
-        if self.advance_membership(group)? {
+        // An established device would compete with the one at which the user waits for the join.
+        if self.advance_membership(group)? && !self.has_joined_group() {
             self.prioritize_pending_join(group_id)?;
         }
         Ok(())
+    }
+
+    /// Whether this device is a member of any group other than that of its user's devices.
+    fn has_joined_group(&self) -> bool {
+        self.groups.by_id.iter().any(|(group_id, group)| {
+            group.record.state == GroupState::Member && !self.is_own_devices_group(*group_id)
+        })
     }
 
     /// Moves this device to the stage of `group` unless it is past it. Returns whether it moved.
