@@ -135,3 +135,10 @@ deliveries above 2 s, 3,260 were written in the first 15 s, while every link of 
 opening; the lab counted those paths as long established. Leaving out the first seconds would also have
 left out the start of the rejoin. `run.lead_time_s` instead connects the other valleys earlier, and every
 delivery still counts.
+
+## Two entries that the lab never read
+
+A rehearsal with 16,200 devices reported one late delivery. Two entries counted as missing for a minute,
+and the final audit found them all. The lab assumed that a commit lists a log once, but the store lists
+it once for each origin, so a log that two peers extend in one commit can appear in descending order and
+its first range was skipped. This is from reading the code; the node's store was not kept.

@@ -28,9 +28,15 @@ impl Commits {
     /// Notes that `ranges` became durable at `time_s`.
     pub(super) fn add_ranges(&mut self, ranges: impl IntoIterator<Item = LogRange>, time_s: f64) {
         for range in ranges {
-            self.get_log(&range)
-                .1
-                .push((range.last_sequence, Some(time_s)));
+            // One commit lists a log once for each origin, in any order.
+            let (previous_sequence, commits) = self.get_log(&range);
+            *previous_sequence = range.previous_sequence.min(*previous_sequence);
+            let is_covered = commits.last().is_some_and(|&(sequence, commit_time_s)| {
+                commit_time_s == Some(time_s) && sequence >= range.last_sequence
+            });
+            if !is_covered {
+                commits.push((range.last_sequence, Some(time_s)));
+            }
         }
     }
 
@@ -281,5 +287,28 @@ impl Auditor<'_> {
             );
         }
         Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use shardfeed_core::GroupId;
+
+    use super::*;
+
+    #[test]
+    fn ranges_of_one_commit_are_all_read_in_any_order() {
+        let mut commits = Commits::default();
+        let ranges = [(7, 9), (5, 7)].map(|(previous_sequence, last_sequence)| LogRange {
+            topic: Topic::Group(GroupId([1; _])),
+            log_id: LogId([2; _]),
+            previous_sequence,
+            last_sequence,
+        });
+        commits.add_ranges(ranges, 1.0);
+        assert_eq!(
+            Vec::from_iter(commits.logs.into_values()),
+            [(5, vec![(9, Some(1.0))])]
+        );
     }
 }
