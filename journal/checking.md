@@ -66,3 +66,25 @@ under write load, with a relay and a member killed twice, in six trials. The rem
 16,362 acknowledged entries within 11.3 s of the last restart. The excluded member listed none of the
 9,781 messages written by nodes that knew of the exclusion, and 862 of the 1,835 written by nodes that
 did not know yet, which is the documented condition.
+
+## Review of the changes since 0.1.0
+
+A model that had written none of the code read the product diff from `4d5fa1b` to `6f3490e` and ran the
+checks on new seeds. The runs at `6f3490e` are in [docs/guarantees.md](../docs/guarantees.md#results).
+At three earlier commits, 47 history runs passed (3,427 faults, 153,663 acknowledged entries, slowest delivery
+30.7 s) and two did not finish; see below. 9,000 simulation seeds passed, 1,000 of them with overflow checks.
+Every fuzz target ran for 100 s without a failure. The power-loss check was not repeated.
+
+| Defect | Found by | Outcome |
+|---|---|---|
+| P1: a relay acknowledged a write that SQLite had rolled back when a later call of the same step hit a full disk. The storer's commit consumed the failure. | Reading | Fixed; `a_relay_does_not_acknowledge_a_write_that_a_full_disk_rolled_back`. The simulation does not run the tokio driver, and the history checker fills no disk. |
+| A relay's storer could review imported changes with application state from a rolled-back call | Reading | Fixed by the same condition; no test of its own |
+| In a restarted group, revoking the lost device voided an invitation that the keyring had missed | Reading | Fixed; `unused_restarted_group_keeps_a_member_that_the_keyring_missed` |
+| The `link_frame` fuzz target rejected its own seed since wire version 2 | `scripts/fuzz` | Fixed |
+| A revoked device can fill its user's quota: a store that held the revocation accepted 2 MB and 32 further logs | Reading, then a throwaway test | Documented. Refusing them would need all peers to leave those heads out of their fingerprints. |
+
+Reading and the history checker both missed the two handshake races that `4bac6d6` fixes.
+
+The first runs of seeds 7104 and 7107 ended within 4 s of each other because a node process was gone, with no
+panic, log message or kernel message, on a machine at a load above 100. A failed signal or request hid the exit status,
+which the checker now reports first. The cause is unknown. It did not recur, also not with those two seeds.
