@@ -61,11 +61,30 @@ At b05bf1c the uplinks were almost idle for the first 15 to 20 s, because relays
 caught up themselves. Other links now get a share of each step. One arena cut the relay's peak memory from 244 to
 214 MB.
 
-Without LAN links the target of 1.5 is missed. The batches alone are 1.44 x the content, joins included, and all bytes
-1.56 x.
+Without LAN links the target of 1.5 was missed. The batches alone were 1.44 x the content, joins included, and all bytes
+1.56 x. [without-lan.md](without-lan.md) continues from there.
 
 Joins during the rejoin miss their target of 10 s in every run, and became slower after 5fe7315. The cause was not
 isolated.
+
+## How much the neighbours add
+
+Single runs on a shared 32-core VM: `valley-rejoin-1k.toml` with seed 7, cut to 300 devices, 3 valleys, 8,200 members, 1,230
+groups and 1,875 kbit/s. The floor is 247 s. With `lan_peers = 2`, the devices of a member who has three link only to each other.
+
+| Commit | `lan_peers` | p99 | Relay bytes |
+|---|--:|--:|--:|
+| 6cc2398, without 7fe8a8c | 3 | 93.6 s | 42.4 MB |
+| 1ab78bd | 3 | 94.6 s | 42.5 MB |
+| 4510184 | 3 | 90.8 s | 41.9 MB |
+| 4510184 | 2 | 123.1 s | 57.1 MB |
+
+## Claims that were never released
+
+| Fault | Change | Result |
+|---|---|---|
+| Two claims that crossed on a link left the neighbours waiting for each other for 10 to 30 s, and the next claim could overwrite a queued release. | A release also goes toward the claim's source (fb4aa15). | A randomised test got stuck in 22 of 300 seeds before, and in none after. |
+| The flood of a claim that lost to a neighbour's was never released, so members further away waited for the 20 s limit. | The loser ends its claim (b360da8). | This was the tail of `village-rejoin` with seed 5. |
 
 ## Wrong guesses
 

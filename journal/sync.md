@@ -35,6 +35,9 @@ Neither wins everywhere, so the requester computes both sizes. A plain version v
 one more log, which 2% of entries cause. Buckets with a 16-bit XOR of their ids let the responder find up to four such
 logs per bucket. In valley-rejoin-1k, 1,137 of 243,454 pulls needed a further summary and 3 needed exact heads.
 
+Bucket headers were then over half of a group's vector. Since b678cbf a bucket holds 12 to 24 logs, by the expected
+difference, and carries 4 bits of its size. The 175 B above became 126 B, and the 13,358 B became 9,591 B.
+
 Summaries are upstream for the requester, but a group's responder is usually a phone behind the same relays, so they
 cross the bottleneck too.
 
@@ -57,9 +60,30 @@ Only one end lists its subscriptions, and between phones it lists 10-byte tags. 
 
 A profile of a relay with 675 rejoining devices showed no hot spot: importing its own backlog 19%, commits 14%, serving
 pulls 14%, sockets and the shaper 18%. A cache of encoded batches could save at most the 9% spent on exports, so it was
-not built. The number of messages grows faster than the data, so backlog advertisements between devices and relays are
+not built then. The number of messages grows faster than the data, so backlog advertisements between devices and relays are
 batched (b05bf1c). An interval of 4 s on the device's side failed the randomised test's 4 s limit for convergence; it is
 2 s.
 
 Without LAN links, invitations took 74 s at the 99th percentile during a rejoin. Their root head and envelope queued as
 backlog, so since b05bf1c they have reserved pulls and interactive priority.
+
+## A relay with 3,600 links
+
+`shardfeed-lab relay-load` (dc7ffe0) runs one relay's sessions and store against thousands of neighbours in one process.
+
+| Change | Result |
+|---|---|
+| Responses to cursor pulls are cached, since all followers of a user lack the same entries. Advertisements and audits are keyed by slot, the topic index is a hash table, and resumed tables share their subscriptions (fc70435). | 34.6 to 22.5 CPU-seconds. No figures were kept for the four by themselves, or for memory. |
+| A relay pulls its own backlog in the order of its store (a189b8e). | For 90,000 runs, commits wrote 518 MB in 3.6 s instead of 2,411 MB in 15 s. |
+| A relay's WAL holds 32 MiB (a189b8e). | A third less commit time for writes that stay random |
+| The batches of one message are verified together, since a user's backlog is one or two runs (b7c1611). | No figure was kept. |
+| A relay pulls its most followed topics first (c3d55e4). | A valley's own members are 5% of the topics and 80% of what its devices follow. No figure was kept for the gain. |
+
+## Cancelling a response
+
+A slow pull loses its lock, so that a stalling peer cannot block a topic. An empty relay behind a congested uplink therefore
+pulled the same history from every device, and all those transfers ran to their end: it showed every entry after 51 s and
+its uplink stayed full for 140 s more ([lab.md](lab.md#rehearsing-real-faults)). Since e1a9fdf a node sends `Cancel` once
+other peers have delivered the advertised weight. A unit test covers it; no figure was kept for that rehearsal afterwards.
+
+[without-lan.md](without-lan.md) has the later changes to batches.
