@@ -75,10 +75,15 @@ The number of joins must shrink with the uplink. With all 20 on 300 devices, the
 | | 300, no LAN, short | 4 | 3.2 s, 6.4 s | |
 | | 300 | 5 | 4.6 s, 7.8 s | 73.0 s |
 | | 300 | 8 | 3.7 s, 7.8 s | 61.6 s |
+| | Full | 2 | **13.9 s, 18.4 s** | 95.4 s |
 
-The relays' logs explain the misses. At 627ebe9, three joiners shared one phone (seed 3), or two shared a source while a third waited (seed 4),
+The relays' logs explain the earlier misses. At 627ebe9, three joiners shared one phone (seed 3), or two shared a source while a third waited (seed 4),
 because only holders of the reference digest could serve them. 3d2bf4d, meant for new devices, made all of a user's devices fetch the group
 at the same moment. The last two changes were tuned on seeds 3 to 5; seed 8 was new.
+
+The miss of the full scenario with seed 2 is unexplained. The processors were saturated for only 3 s, and the run had no debug log. The uplinks were
+63% to 77% used during the joins, so the sources may be the limit: a group with few running members in the valley has only a few phones at 1 Mbit/s to serve 20 joiners.
+No earlier version was run with this shape and seed.
 
 ### Keeping the uplink full
 
@@ -106,3 +111,4 @@ One of the valley's two relays is killed at 50 s and restarts at 70 s. No change
 | | 300 | 3 | 73.9 s, 88.3 s | 231.3, 230.8 |
 | | 300, 20 joins | 7 | 91.5 s, 99.8 s | 285.5, 285.7 |
 | 45cdb61 | 300 | 5 | 73.0 s, 82.8 s | 247.3, 249.9 |
+| | 3 valleys | 3 | 85.6 s, 94.5 s | 850.6, 854.3 |
