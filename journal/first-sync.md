@@ -1,0 +1,63 @@
+# First sync and a new phone
+
+Figures are from a shared 32-core AMD EPYC virtual machine. Those in the first table come from the commits' messages.
+
+## Many short logs
+
+Release 0.1.0 fetched 11,929 logs/s of 20,000 one-entry logs on 4 cores; the target is 20,000. Each log has two signatures and
+needs five writes: the announcement, the log row, its certificate, the entry and the new head. At 18 µs per signature, verification
+alone would allow 110,000 logs/s on 4 cores. The limit is the one thread that writes to SQLite. A relay's backlog has the same limit.
+
+| Change | Gain by itself |
+|---|---|
+| One verification queue across the batches of a message (`b7c1611`) | Not recorded |
+| A relay pulls in the order of its store (`a189b8e`) | 90,000 runs: 2,411 MB written in 15 s, then 518 MB in 3.6 s |
+| A relay's WAL holds 32 MiB (`a189b8e`) | A third of the commit time of random writes |
+| No joins for a known topic, reused keys, one scan per large export (`cfe97ad`) | A fifth of the sender's CPU |
+| AVX-512 for signatures (`f4ac3fd`) | 48 to 29 µs singly, 23 to 18 µs in a batch of 16 |
+| A topic's digest waits during a large transfer (`820411d`) | It took 16% of the storing thread with one user |
+| FTS5 merges 64 pages per slice (`e707fba`) | Longest slice 100 to 31 ms |
+| No indexing between the pages of a scanning search (`e707fba`) | 1.4 to 0.4 s after 100,000 entries |
+
+A profile of the storing thread with 300 users, one run each, in samples at 1,500 Hz:
+
+| | `0479040` | With the changes of `99a5f47` and `74f25d3` |
+|---|--:|--:|
+| Inserts and updates | 546 | 564 |
+| Commits and checkpoints | 249 | 262 |
+| Stepping through queries | 208 | 83 |
+| The whole thread | 1,692 | 1,526 |
+
+`74f25d3` keeps the leaves of a new topic and the last device's status in memory during an import. It does not help the case with
+one user, whose announcements arrive many messages before their entries. `99a5f47` uses `fdatasync` and stops truncating the WAL at
+each checkpoint; under `strace`, 55 calls of `fsync` and 12 truncations had taken 0.19 s.
+
+Two ideas showed no gain in eight alternating runs, though the machine's load moved single runs by 40%, so a small one would not show.
+Neither was committed: a pool of 3 threads instead of 4, and a caller that verifies later chunks while it waits for the pool.
+
+The receiver writes 46 MB for 4 MB of content. The next steps would change the schema: a log's certificate repeats its announcement,
+and a log row is inserted empty and then grows. Postponing checkpoints was not tried, because it only moves work behind the timer.
+
+## The newest entries on a new phone
+
+[replication.md](replication.md) has the earlier steps. The table has the seconds until the 20 newest entries of
+`year-of-history.toml`, one run per cell. The bound is the content of their logs at 1 Mbit/s.
+
+| | Seed 1 | Seed 2 | Seed 3 |
+|---|--:|--:|--:|
+| Release 0.1.0 | 43.3 | | |
+| The newest log of any topic goes first, and older logs yield to circuits (`0e327d8`) | 23.5 | 27.0 | 16.8 |
+| A new device's settings and group keys are urgent, and a short root goes early (`3d2bf4d`) | 21.0 | 24.5 | 14.7 |
+| Bound | 14.1 | 17.1 | 7.1 |
+
+A trace before `3d2bf4d` showed an idle link for 1.7 s after pairing, because the group of the user's own devices waited for the
+router's usual delay. The first recent entry moved from 3.6 to 2.7 s. Making every shared join urgent was wrong: a user's other devices
+then competed with the one that requested the join, so `45cdb61` limits it to new devices.
+
+About 7 s above the bound remain. Pairing and settings take 2.6 s, and the group's announcements about 1.5 s. The rest is framing and the
+20 newest public logs, most of which are not on the first page, because the relay cannot see the times of group entries. Sending recent
+logs before the announcements was not tried: it would break the 4 s target of a join unless a pull could choose the order.
+Only logs of bounded length would lower the bound itself.
+
+With seed 3, a live message that missed its multicast waited 156 s for the end of the history. Since `0479040`, a long
+response takes up grown logs every 20 s.
