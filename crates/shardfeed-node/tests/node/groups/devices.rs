@@ -1,9 +1,11 @@
 //! Groups across the devices of one user.
 
+use std::time::Duration;
+
 use shardfeed_core::Secret;
 use shardfeed_core::tree::DeviceKeys;
 use shardfeed_node::App;
-use shardfeed_node::app::groups::GroupState;
+use shardfeed_node::app::groups::{GroupState, NewGroup};
 use shardfeed_node::app::identity::IdentitySource;
 use shardfeed_node::testing::NodeIndex;
 
@@ -26,6 +28,30 @@ fn joining_and_leaving_apply_to_every_device() {
     assert_eq!(fixture.count_ciphertexts(second), 0);
     fixture.assert_agreement(&[FOUNDER]);
     fixture.wait_for_texts(FOUNDER, &["second device"]);
+}
+
+#[test]
+fn an_established_device_joins_after_the_requesting_device() {
+    let mut fixture = Fixture::new(1);
+    let requester = fixture.add_member(LEFT_RELAY);
+    let established = fixture.link_device(requester, LEFT_RELAY);
+    let group = NewGroup {
+        name: "Harvest".into(),
+        members_can_invite: true,
+    };
+    fixture.group_id = fixture.call(FOUNDER, |app, _| app.create_group(group));
+    for _ in 0..2 {
+        fixture.add_member(LEFT_RELAY);
+    }
+    fixture.call_with_user(FOUNDER, App::invite_member, requester);
+    fixture.network.run_for(DELIVERY_TIMEOUT);
+
+    fixture.call(requester, App::join_group);
+    // A repair that is not urgent starts after 1.2 s.
+    fixture.network.run_for(Duration::from_millis(1_200));
+    let states = [requester, established].map(|node| fixture.get_view(node).unwrap().state);
+    assert_eq!(states, [GroupState::Member, GroupState::Joining]);
+    fixture.wait_for_state(established, GroupState::Member);
 }
 
 #[test]
