@@ -169,8 +169,9 @@ impl Session {
         // A pending pull ends in an advertisement if the peer lacks anything. A blocked one may
         // wait for the very transfer whose entries the peer needs.
         let was_pending = self.review_pull(node, replica, &shared)?;
-        if self.kind == SessionKind::Circuit || (was_pending && !self.pulls.contains_topic(&topic))
-        {
+        let is_offered =
+            self.kind != SessionKind::Circuit || (self.is_circuit_source && !committed.is_live);
+        if !is_offered || (was_pending && !self.pulls.contains_topic(&topic)) {
             return Ok(true);
         }
         if committed.is_live

@@ -64,6 +64,8 @@ pub(super) struct Session {
     pub(super) kind: SessionKind,
     /// Whether this is a circuit that is known to cross no relay.
     pub(super) is_lan_circuit: bool,
+    /// Whether this is a circuit that has served backlog. It also offers the backlog that arrives later.
+    pub(super) is_circuit_source: bool,
     /// `None` on a circuit.
     pub(super) peer: Option<PeerInfo>,
     /// Salts every truncated hash.
@@ -131,6 +133,7 @@ impl Session {
             id,
             kind,
             is_lan_circuit: false,
+            is_circuit_source: false,
             peer: None,
             salt,
             table: SlotTable::new(salt),

@@ -35,6 +35,9 @@ const MIN_BATCH_BYTES: usize = 4 * 1024;
 /// What a rejected cursor pull is charged, in heads; the replica does not report its real cost.
 const CURSOR_PULL_COST: usize = 64;
 
+/// A peer that lacks fewer logs than this is taken to be a member that catches up.
+const MIN_JOIN_LOG_COUNT: usize = 32;
+
 /// The largest batch that is sent at interactive priority.
 const MAX_INTERACTIVE_BATCH_BYTES: usize = 16 * 1024;
 
@@ -181,6 +184,7 @@ impl Session {
             digest: (is_exact || digest as u8 != digest_hint).then_some(digest),
             activity_ms: None,
             planned_at: (node.now, replica.get_cursor().position),
+            is_extensible: false,
         };
         let cache_key = match basis {
             PullBasis::Cursor { weight_difference }
@@ -225,6 +229,8 @@ impl Session {
                 transfer.activity_ms =
                     Some(replica.get_latest_activity(&topic)?).filter(|time_ms| *time_ms > 0);
             }
+            self.is_circuit_source = self.kind == SessionKind::Circuit;
+            transfer.is_extensible = self.is_join(&export);
             transfer.export = Some(Box::new(export));
             if let Some(key) = cache_key
                 && let Some(batches) = transfer.encode_batches(replica)?
@@ -235,6 +241,16 @@ impl Session {
             self.responses.transfers.push_back(transfer);
         }
         Ok(())
+    }
+
+    /// Whether a circuit's peer lacks so many logs that it will also lack those that arrive here next.
+    fn is_join(&self, export: &Export) -> bool {
+        let new_logs = export
+            .pending
+            .iter()
+            .filter(|request| request.remote_sequence.is_none());
+        self.kind == SessionKind::Circuit
+            && new_logs.count() >= MIN_JOIN_LOG_COUNT.max(export.pending.len() / 2)
     }
 
     /// Whether a device lacks all requested logs of a user whom it follows.

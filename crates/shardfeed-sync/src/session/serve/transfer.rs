@@ -33,6 +33,8 @@ pub(super) struct Transfer {
     pub(super) activity_ms: Option<u64>,
     /// When `export` was last compared with the topic, and the arrival position at that time.
     pub(super) planned_at: (Instant, u64),
+    /// Whether the logs that change after `planned_at` follow `export`.
+    pub(super) is_extensible: bool,
 }
 
 impl Transfer {
@@ -81,13 +83,25 @@ impl Transfer {
         target_bytes: usize,
         message: &mut Vec<u8>,
     ) -> Result {
+        let exported;
         let batch: &[u8] = if let Some(batch) = self.encoded.0.get(self.encoded.1) {
             self.encoded.1 += 1;
             &batch[..]
         } else if let Some(export) = &mut self.export {
-            &replica
+            exported = replica
                 .export_batch(export, target_bytes)?
-                .unwrap_or_default()
+                .unwrap_or_default();
+            if self.is_extensible && export.pending.is_empty() {
+                let position =
+                    std::mem::replace(&mut self.planned_at.1, replica.get_cursor().position);
+                let changes = replica.list_changed_heads(&export.subscription, position)?;
+                let requests = changes.iter().map(LogRequest::from).collect();
+                **export = Export {
+                    is_packed: export.is_packed,
+                    ..replica.start_export(&export.subscription, requests, export.explicit)?
+                };
+            }
+            &exported
         } else {
             &[]
         };
@@ -110,6 +124,7 @@ impl Transfer {
         self.planned_at = (now, replica.get_cursor().position);
         let changes = replica.list_changed_heads(&export.subscription, position)?;
         if changes.len() > MAX_REPLANNED_LOGS {
+            self.is_extensible = false;
             return Ok(());
         }
         let mut requests: Vec<_> = changes.iter().map(LogRequest::from).collect();

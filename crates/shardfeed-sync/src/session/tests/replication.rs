@@ -236,6 +236,28 @@ fn a_circuit_syncs_both_ways_and_finishes_at_both_ends() {
 }
 
 #[test]
+fn a_circuit_passes_on_backlog_that_arrives_during_its_response() {
+    // Only a joiner, which lacks many logs, gets the backlog without a second pull.
+    for (log_count, expected_pull_count) in [(5, 2), (50, 1)] {
+        let topic = create_group_topic(1);
+        let mut network = create_pair(&[topic]);
+        let joiner = network.add_device(&[topic]);
+        network.fill_topics(0, &[topic], 2 * log_count, 1);
+        network.fill_topics(1, &[topic], log_count, 1);
+        network.nodes[1].sends_batches = false;
+        network.open_circuit(joiner, 1, topic);
+        network.run_seconds(1);
+        // The response resumes with the commit of the backlog.
+        network.nodes[1].sends_batches = true;
+        network.open_circuit(1, 0, topic);
+        network.run_seconds(3);
+        network.assert_converged(&[0, 1, joiner], &[topic]);
+        let counters = network.nodes[joiner].replicator.get_counters();
+        assert_eq!(counters.pull_count, expected_pull_count);
+    }
+}
+
+#[test]
 fn peer_stored_is_reported_only_for_stored_entries() {
     for refuses_imports in [false, true] {
         let topic = create_user_topic(0);
