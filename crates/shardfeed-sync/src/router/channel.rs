@@ -9,7 +9,7 @@ use std::time::Duration;
 use shardfeed_core::{Instant, Selection};
 
 use super::keys::{ChannelKey, ChannelName};
-use super::port::{Port, PortId, RepairOutcome, RepairRole};
+use super::port::{CopyState, Port, PortId, RepairOutcome, RepairRole};
 use super::wire::{Alias, Digest, Report};
 use crate::LinkId;
 
@@ -208,6 +208,9 @@ impl Channel {
                 if report.is_urgent && !port.report.is_urgent && port.failure_count == 0 {
                     port.due_at = now;
                 }
+                if port.report.is_deferred && !report.is_deferred {
+                    port.end_copy_arrival();
+                }
                 (port.alias, port.report) = (alias, report);
             }
             Err(index) => {
@@ -218,6 +221,8 @@ impl Channel {
                     is_behind: self.is_digest_behind(report.digest).unwrap_or(false),
                     is_merging: false,
                     is_new: true,
+                    copy_state: CopyState::Missing,
+                    serving_since: None,
                     is_backhaul: false,
                     repair_count: 0,
                     failure_count: 0,
@@ -237,7 +242,24 @@ impl Channel {
                 self.settled_at = now + ARRIVAL_SETTLE_TIME;
             }
         }
+        if self.has_urgent_port() {
+            self.mark_complete_copies(report.digest);
+        }
         self.update_reference();
+    }
+
+    /// Marks all ports that have `digest` as complete if one of them is.
+    fn mark_complete_copies(&mut self, digest: Digest) {
+        let is_complete = |port: &Port| port.report.digest == digest && !port.needs_first_copy();
+        if self.ports.iter().any(is_complete) {
+            for port in self
+                .ports
+                .iter_mut()
+                .filter(|port| port.report.digest == digest)
+            {
+                port.copy_state = CopyState::Complete;
+            }
+        }
     }
 
     pub(super) fn remove_port(&mut self, id: PortId) {
@@ -334,6 +356,10 @@ impl Channel {
         let known_state = self.is_digest_behind(digest);
         let port = &mut self.ports[index];
         let previous_digest = std::mem::replace(&mut port.report.digest, digest);
+        if port.report.is_deferred {
+            // A LAN neighbour passes on what it fetches.
+            port.copy_state = port.copy_state.max(CopyState::Arriving);
+        }
         let was_behind = port.is_behind;
         if was_behind {
             // A change that no repair, LAN claim or multicast frame explains may be new data.
@@ -397,6 +423,7 @@ impl Channel {
                 port.id != PortId::Local,
                 port.is_behind,
                 is_urgent,
+                port.needs_first_copy(),
                 port.failure_count > 0,
                 is_deferred,
                 digest != self.reference,

@@ -178,7 +178,12 @@ impl Router {
             return self.reset_circuit(id, (signal == Signal::Reset).then_some(sender));
         }
         if let Some(repair) = &mut circuit.repair {
-            self.scheduler.record_progress(repair, circuit.byte_count);
+            self.scheduler.record_progress(
+                self.now,
+                &mut self.channels,
+                repair,
+                circuit.byte_count,
+            );
         }
         let is_complete = circuit.is_finished == [true; 2];
         let is_delivered = match (&circuit.sides, signal) {

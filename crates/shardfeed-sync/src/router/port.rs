@@ -32,6 +32,14 @@ pub(super) enum RepairRole {
     Merger,
 }
 
+/// How much of the channel's data a joiner is known to hold.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum CopyState {
+    Missing,
+    Arriving,
+    Complete,
+}
+
 pub(super) struct Port {
     pub(super) id: PortId,
     pub(super) alias: Alias,
@@ -41,6 +49,10 @@ pub(super) struct Port {
     pub(super) is_merging: bool,
     /// Whether the port has yet to take part in a repair.
     pub(super) is_new: bool,
+    /// Has a meaning only while the port is urgent.
+    pub(super) copy_state: CopyState,
+    /// When the port began to send a joiner its first copy, until that repair ends.
+    pub(super) serving_since: Option<Instant>,
     /// Whether the link leads to another relay.
     pub(super) is_backhaul: bool,
     pub(super) repair_count: u16,
@@ -53,6 +65,17 @@ pub(super) struct Port {
 }
 
 impl Port {
+    pub(super) fn needs_first_copy(&self) -> bool {
+        self.report.is_urgent && self.copy_state != CopyState::Complete
+    }
+
+    /// What has arrived may be as little as one announcement, so the port stops being a source.
+    pub(super) fn end_copy_arrival(&mut self) {
+        if self.copy_state == CopyState::Arriving {
+            self.copy_state = CopyState::Missing;
+        }
+    }
+
     /// Whether the port takes part in gathering. All others are repaired by spreading.
     pub(super) fn is_mergeable(&self) -> bool {
         !self.is_behind

@@ -7,10 +7,11 @@ use shardfeed_core::Instant;
 
 use super::budget::{Budget, Charge, compute_charge_bytes};
 use super::channel::Channel;
+use super::endpoint::WINDOW_BYTES;
 use super::limits::MAX_QUEUED_BYTES;
 use super::neighbour::Neighbour;
 use super::plan::{Capacity, plan_repairs};
-use super::port::{PortId, RepairOutcome, RepairRole};
+use super::port::{CopyState, PortId, RepairOutcome, RepairRole};
 use super::wait_queue::WaitQueue;
 use super::wire::Digest;
 use super::{ChannelId, Router};
@@ -28,6 +29,9 @@ const MAX_REPAIRS_PER_LINK: usize = 1024;
 /// Urgent repairs may exceed twice a link's limit by this many.
 const URGENT_REPAIRS_PER_LINK: usize = 16;
 const LARGE_URGENT_BYTES: usize = 8 * 1024;
+/// A joiner that has received this much can pass it on while the rest arrives. With less than a
+/// circuit's window, its response would end at once.
+const PARTIAL_COPY_BYTES: usize = WINDOW_BYTES;
 /// With this many circuits, a slow repair is more likely queued than stalled, and the links stay
 /// full while single channels wait.
 const BUSY_CIRCUIT_COUNT: usize = 256;
@@ -111,11 +115,30 @@ pub(super) struct Repair {
     /// The ports with their digests at the start. A circuit from the parent has one.
     ports: Vec<(PortId, RepairRole, Digest)>,
     charge: Charge,
+    /// Whether the last of `ports` is a joiner that lacked the channel's data at the start.
+    is_first_copy: bool,
 }
 
 impl Scheduler {
-    /// Makes room for an urgent repair once it has carried `byte_count` bytes and proves to be large.
-    pub(super) fn record_progress(&mut self, repair: &mut Repair, byte_count: usize) {
+    /// Makes room for an urgent repair once it has carried `byte_count` bytes and proves to be large,
+    /// and makes its target a source for other joiners.
+    pub(super) fn record_progress(
+        &mut self,
+        now: Instant,
+        channels: &mut BTreeMap<ChannelId, Box<Channel>>,
+        repair: &mut Repair,
+        byte_count: usize,
+    ) {
+        if repair.is_first_copy
+            && byte_count > PARTIAL_COPY_BYTES
+            && let Some(channel) = channels.get_mut(&repair.channel)
+            && let Some((target, ..)) = repair.ports.last()
+            && let Some(port) = channel.get_port_mut(*target)
+            && port.copy_state == CopyState::Missing
+        {
+            port.copy_state = CopyState::Arriving;
+            self.schedule_evaluation(repair.channel, channel, now);
+        }
         if matches!(repair.charge, Charge::SmallUrgent) && byte_count > LARGE_URGENT_BYTES {
             repair.charge = Charge::LargeUrgent;
             self.budget.add_charge(repair.charge);
@@ -305,6 +328,16 @@ impl Router {
                 .entry(link)
                 .and_modify(|neighbour| neighbour.repair_count += 1);
         }
+        let is_first_copy = ports
+            .last()
+            .and_then(|(target, _)| channel.get_port(*target))
+            .is_some_and(|port| port.needs_first_copy() && !port.report.is_deferred);
+        if is_first_copy
+            && let [(source, _), _] = ports
+            && let Some(source) = channel.get_port_mut(*source)
+        {
+            source.serving_since.get_or_insert(self.now);
+        }
         let ports = ports
             .iter()
             .map(|&(port, role)| (port, role, channel.begin_repair(port, role)))
@@ -313,6 +346,7 @@ impl Router {
             channel: id,
             ports,
             charge,
+            is_first_copy,
         })
     }
 
@@ -372,6 +406,9 @@ impl Router {
         let Some(channel) = self.channels.get_mut(&repair.channel) else {
             return;
         };
+        if repair.is_first_copy {
+            end_first_copy(channel, &repair, is_finished);
+        }
         let digests: Vec<_> = repair
             .ports
             .iter()
@@ -404,6 +441,26 @@ impl Router {
         self.scheduler
             .request_evaluation(self.now, repair.channel, channel);
         self.queue_report(repair.channel);
+    }
+}
+
+/// Frees the source of `repair` for the next joiner, and records what its target now holds.
+fn end_first_copy(channel: &mut Channel, repair: &Repair, is_finished: bool) {
+    let mut is_complete = is_finished;
+    if let [(source, ..), _] = repair.ports[..]
+        && let Some(source) = channel.get_port_mut(source)
+    {
+        source.serving_since = None;
+        is_complete &= !source.needs_first_copy();
+    }
+    if let Some(&(target, _, initial_digest)) = repair.ports.last()
+        && let Some(target) = channel.get_port_mut(target)
+        && !target.report.is_deferred
+    {
+        target.end_copy_arrival();
+        if is_complete && target.report.digest != initial_digest {
+            target.copy_state = CopyState::Complete;
+        }
     }
 }
 

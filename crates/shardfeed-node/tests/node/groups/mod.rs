@@ -1,6 +1,7 @@
 //! Private groups on a simulated network.
 
 mod backhaul;
+mod concurrent_joins;
 mod control;
 mod departures;
 mod devices;

@@ -13,7 +13,7 @@ use shardfeed_store::LogKind;
 
 use super::fixture::{DELIVERY_TIMEOUT, FOUNDER, Fixture, LEFT_RELAY};
 
-const SLOW_PATH: PathConditions = PathConditions {
+pub(super) const SLOW_PATH: PathConditions = PathConditions {
     delay: Duration::from_millis(50),
     jitter: Duration::from_millis(1),
     bytes_per_second: 125_000,

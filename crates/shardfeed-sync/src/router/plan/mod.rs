@@ -5,6 +5,7 @@
 //! port that has this digest, and each repaired port becomes a source. With `n` subscribers of
 //! which `k` bring new data, that takes about `n + k log k` circuits and `log n + log k` rounds.
 
+mod first_copy;
 mod gather;
 
 use std::cmp::Reverse;
@@ -147,9 +148,15 @@ impl Planner<'_> {
             return;
         }
         targets.sort_by_cached_key(|index| {
-            let report = channel.ports[*index].report;
+            let Port {
+                report,
+                mismatch_since,
+                ..
+            } = channel.ports[*index];
             (
+                Reverse(report.is_urgent && !report.is_deferred && !report.is_background),
                 Reverse((report.is_urgent, report.weight)),
+                report.is_urgent.then_some(mismatch_since),
                 self.shuffle_index(*index),
             )
         });
@@ -186,13 +193,10 @@ impl Planner<'_> {
             }
             let source = if channel.local.is_some() {
                 Some(0)
+            } else if let Some(holders) = self.list_copy_holders(port) {
+                self.select_copy_source(holders)
             } else if port.failure_count > 0 {
                 self.select_alternative_source(target, is_urgent)
-            } else if port.is_new
-                && is_urgent
-                && let Some(source) = self.select_least_loaded_member()
-            {
-                Some(source)
             } else {
                 self.take_source(&mut sources, is_urgent)
             };
@@ -205,28 +209,6 @@ impl Planner<'_> {
                 return;
             }
         }
-    }
-
-    /// Selects the source of a joiner's first repair. Two joins from one phone would each get half of
-    /// its rate, and a joiner lacks so much that a member which is behind will do.
-    fn select_least_loaded_member(&mut self) -> Option<usize> {
-        let Channel {
-            ports, reference, ..
-        } = self.channel;
-        let members = ports.iter().enumerate().filter(|(_, port)| {
-            !(port.report.is_urgent || port.is_backhaul) && port.failure_count == 0
-        });
-        let (index, _) = members.min_by_key(|(index, port)| {
-            (
-                port.repair_count + self.planned_counts[*index],
-                port.report.digest != *reference,
-                // A digest that has not been merged may be that of an empty replica.
-                !port.is_behind,
-                self.count_circuits(*index),
-                self.shuffle_index(*index),
-            )
-        })?;
-        self.can_serve(index, true).then_some(index)
     }
 
     fn count_circuits(&self, index: usize) -> usize {

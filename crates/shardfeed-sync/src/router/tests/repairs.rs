@@ -105,12 +105,14 @@ fn an_urgent_subscriber_is_repaired_without_delay() {
     assert_eq!(network.count_entries(joiner), 1);
 }
 
-fn add_joiners(network: &mut Network, relay: NodeIndex, joiner_count: usize) {
-    for _ in 0..joiner_count {
+fn add_joiners(network: &mut Network, relay: NodeIndex, joiner_count: usize) -> Vec<NodeIndex> {
+    let add_joiner = |_| {
         let joiner = network.add_member(&[relay], &[]);
         let node = &mut network.nodes[joiner];
         node.router.set_urgent(network.now, node.channels[&0], true);
-    }
+        joiner
+    };
+    (0..joiner_count).map(add_joiner).collect()
 }
 
 /// Returns whether all `members` have `circuit_count` circuits each at some time in the next 0.5 s.
@@ -150,9 +152,44 @@ fn concurrent_joiners_are_spread_evenly_over_unmerged_members() {
     let members = [1, 2, 3].map(|entry| network.add_member(&[relay], &[entry]));
     network.run_for(seconds(1) / 2);
     add_joiners(&mut network, relay, 2 * members.len());
-    assert!(wait_until_all_serve(&mut network, &members, 2));
+    assert!(wait_until_all_serve(&mut network, &members, 1));
+    assert_eq!(
+        network.nodes[relay].router.get_status().circuit_count,
+        members.len()
+    );
     network.run_for(seconds(15));
     assert!(network.is_converged(0));
+}
+
+#[test]
+fn joiners_prefer_a_member_to_new_subscribers_with_unique_digests() {
+    let (mut network, relay, members) = create_star(2);
+    network.publish_entry(members[0], 0, 1);
+    network.run_for(seconds(5));
+    // These stand for the other devices of the joining users.
+    for entry in 100..120 {
+        let device = network.add_member(&[relay], &[entry]);
+        network.nodes[device].behaviour = Behaviour::Declining;
+    }
+    network.run_for(seconds(1) / 2);
+    let joiners = add_joiners(&mut network, relay, 6);
+    network.run_for(seconds(2));
+    for joiner in joiners {
+        assert!(network.nodes[joiner].get_entries(0).unwrap().contains(&1));
+    }
+}
+
+#[test]
+fn a_stalled_joiner_occupies_the_only_source_for_a_limited_time() {
+    let (mut network, relay, members) = create_star(1);
+    network.publish_entry(members[0], 0, 1);
+    network.run_for(seconds(5));
+    let stalled = add_joiners(&mut network, relay, 1)[0];
+    network.nodes[stalled].behaviour = Behaviour::Stalling;
+    network.run_for(seconds(1));
+    let joiner = add_joiners(&mut network, relay, 1)[0];
+    network.run_for(seconds(5));
+    assert_eq!(network.count_entries(joiner), 1);
 }
 
 #[test]
