@@ -81,9 +81,7 @@ The relays' logs explain the earlier misses. At 627ebe9, three joiners shared on
 because only holders of the reference digest could serve them. 3d2bf4d, meant for new devices, made all of a user's devices fetch the group
 at the same moment. The last two changes were tuned on seeds 3 to 5; seed 8 was new.
 
-The miss of the full scenario with seed 2 is unexplained. The processors were saturated for only 3 s, and the run had no debug log. The uplinks were
-63% to 77% used during the joins, so the sources may be the limit: a group with few running members in the valley has only a few phones at 1 Mbit/s to serve 20 joiners.
-No earlier version was run with this shape and seed.
+The miss of the full scenario with seed 2 is explained and fixed in [joins.md](joins.md).
 
 ### Keeping the uplink full
 

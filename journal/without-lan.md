@@ -61,8 +61,8 @@ ran out, although the scheduler favours circuits 6 to 1. Afterwards each byte mu
 | What remained of a circuit's transfer after 12 KiB waited for a turn, behind every link with a public backlog. | The link is refilled after each write (1ab78bd). | In a test with 24 busy links, 60 kB took 2.9 s instead of 45.4 s. The public backlog still ran out early, so this was not the main cause. |
 | Groups whose only source was the other relay came last. The uplinks lost 12 s in the last 65 s. | Such a first copy ranks with the merges (4510184). | They now run from 140 to 190 s, and the last 65 s lose about 2 s. With LAN links, the router model ends at 61 s before and after, for 1,000 and 8,000 devices. |
 
-4510184 also has 627ebe9, with which a joiner's other devices no longer hold back repairs. It may explain the slower joins; that was
-not measured apart.
+4510184 also has 627ebe9, with which a joiner's other devices no longer hold back repairs. It was suspected of the slower joins, but
+4c7759a has it too and took 6.5 s ([joins.md](joins.md#result)).
 
 Of the 15 s in its first run, 6 s are at the start, where devices return over 5 s and the machine was saturated. Another 3 s are during the joins.
 The second run lost little except those 3 s.
