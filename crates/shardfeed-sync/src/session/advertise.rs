@@ -32,8 +32,11 @@ const UPLINK_INTERVAL: Duration = Duration::from_secs(2);
 pub(super) struct Advertisements {
     /// The topics to advertise, each with its `is_ahead` flag.
     queued: TargetMap<bool>,
-    /// The topics of `queued` that go first, by the time of their newest entry.
+    /// The topics of `queued` that go first: by the time of their newest entry toward a device, and by
+    /// the position of their last change toward a relay.
     activity_order: BTreeSet<(Reverse<u64>, Target)>,
+    /// Whether the peer may be an empty relay, so that `queued` must be ordered before it is sent.
+    pub(super) needs_ordering: bool,
     /// The topics that wait for [`Timer::Advertise`]; `None` if that timer is not set.
     delayed: Option<TargetMap<()>>,
     /// A release must follow the advertisement of the fetched data, and precede the next claim.
@@ -55,10 +58,11 @@ impl Advertisements {
         }
     }
 
-    /// Moves the queued `target` ahead of those whose newest entry is older than `activity_ms`.
-    pub(super) fn order_by_activity(&mut self, target: Target, activity_ms: u64) {
-        if self.activity_order.len() < MAX_SLOTS {
-            self.activity_order.insert((Reverse(activity_ms), target));
+    /// Moves the queued `target` ahead of those with a lower `activity`.
+    pub(super) fn order_by_activity(&mut self, target: Target, activity: u64) {
+        self.activity_order.insert((Reverse(activity), target));
+        if self.activity_order.len() > MAX_SLOTS {
+            self.activity_order.pop_last();
         }
     }
 
@@ -156,6 +160,9 @@ impl Session {
             return Ok(false);
         }
         self.update_cursor(node);
+        if self.review_deferred_pull(node, replica, target)? {
+            return Ok(self.pulls.is_empty());
+        }
         let is_public_backlog = !committed.is_live && matches!(topic, Topic::User(_));
         if is_public_backlog
             && self.kind != SessionKind::Circuit
@@ -184,6 +191,10 @@ impl Session {
             self.record_advertisement(node, replica, &shared);
         } else if !was_pending || self.pulls.is_blocked(&topic) {
             self.advertisements.queue_topic(target, false);
+            if committed.is_live && self.kind == SessionKind::Mesh {
+                self.advertisements
+                    .order_by_activity(target, replica.get_cursor().position);
+            }
         }
         Ok(true)
     }
@@ -225,12 +236,28 @@ impl Session {
         }
     }
 
+    /// An empty relay pulls in the order of the advertisements, and the latest changes are the ones
+    /// that its other peers lack.
+    fn order_by_position(&mut self, replica: &mut dyn Replica) -> Result {
+        let queued = self.advertisements.queued.iter();
+        for target in Vec::from_iter(queued.map(|(target, _)| target)) {
+            if let Some(shared) = self.resolve_target(target) {
+                let position = replica.get_topic_position(&shared.subscription.topic)?;
+                self.advertisements.order_by_activity(target, position);
+            }
+        }
+        Ok(())
+    }
+
     /// Queues advertisements, then claims, then the ack. Returns `false` if the outbox filled first.
     pub(super) fn flush_advertisements(
         &mut self,
         node: &NodeState,
         replica: &mut dyn Replica,
     ) -> Result<bool> {
+        if std::mem::take(&mut self.advertisements.needs_ordering) {
+            self.order_by_position(replica)?;
+        }
         while self.outbox.has_capacity()
             && let Some((target, is_ahead)) = self.advertisements.pop_topic()
         {

@@ -392,6 +392,7 @@ impl Session {
     fn remove_slot(&mut self, node: &mut NodeState, id: SlotId) {
         if let (Some(topic), SessionId::Link(link)) = (self.unregister_slot(node, id), self.id) {
             self.remove_pull(node, topic);
+            self.take_deferred_pull(Target::Slot(id));
             self.pulls.clear_declined(&topic);
             self.opening.exclude_topic(Target::Slot(id), true);
             self.responses.remove_topic(&topic);

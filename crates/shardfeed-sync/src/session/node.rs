@@ -8,6 +8,7 @@ use shardfeed_core::{Hash, Instant, Secret, SeededRng, Selection, Subscription, 
 
 use super::fetch::FetchCoordinator;
 use super::index::TopicIndex;
+use super::pull::deferred::PullPermits;
 use super::response_cache::ResponseCache;
 use super::{ReplicatorConfig, ReplicatorEvent, SessionId, SyncCounters};
 use crate::LinkId;
@@ -50,9 +51,12 @@ pub(super) struct NodeState {
     /// On a relay, the number of sessions with devices.
     pub(super) downlink_count: u32,
     pub(super) fetches: FetchCoordinator,
+    pub(super) pull_permits: PullPermits,
     pub(super) response_cache: ResponseCache,
     /// The arrival position up to which sessions have been told of changes.
     pub(super) committed_position: u64,
+    /// The arrival position when the first link opened.
+    pub(super) initial_position: Option<u64>,
     /// The topics that received a push since the last commit.
     pub(super) pushed_topics: BTreeSet<Topic>,
     pub(super) timers: BTreeSet<(Instant, SessionId, Timer)>,
@@ -73,8 +77,10 @@ impl NodeState {
             newly_followed_topics: Vec::new(),
             downlink_count: 0,
             fetches: FetchCoordinator::default(),
+            pull_permits: PullPermits::default(),
             response_cache: ResponseCache::default(),
             committed_position: 0,
+            initial_position: None,
             pushed_topics: BTreeSet::new(),
             timers: BTreeSet::new(),
             events: VecDeque::new(),

@@ -177,6 +177,7 @@ impl Session {
             self.table = table;
         } else {
             self.cursor = None;
+            self.advertisements.needs_ordering = self.kind == SessionKind::Uplink;
             self.saved.is_table_modified = true;
         }
         self.bind_saved_slots(node)?;
@@ -277,6 +278,7 @@ impl Session {
         for (target, _) in audit.digests.iter() {
             let bucket = self.compute_bucket_index(target, remote_buckets.len());
             if local_buckets[bucket] != remote_buckets[bucket] {
+                self.advertisements.needs_ordering |= self.kind == SessionKind::Mesh;
                 self.advertisements.queue_topic(target, false);
             } else if let Some(shared) = self.resolve_target(target) {
                 node.report_synced(self.id, &shared.subscription, audit.position);

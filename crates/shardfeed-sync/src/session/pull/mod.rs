@@ -1,5 +1,6 @@
 //! Decides whether and when to pull a topic that the peer advertised.
 
+pub(super) mod deferred;
 pub(super) mod order;
 mod transfer;
 
@@ -10,10 +11,11 @@ use rand::Rng;
 use shardfeed_core::Topic;
 use shardfeed_core::replica::Replica;
 
-use self::order::{INTERACTIVE_ORDER, order_by_followers};
+use self::deferred::DeferredPulls;
+use self::order::{INTERACTIVE_ORDER, LIVE_ORDER, order_by_followers};
 use self::transfer::ActivePull;
 use super::fetch::Admission;
-use super::frame::{Digest, TopicFrame, TopicState};
+use super::frame::{Digest, Target, TopicFrame, TopicState};
 use super::limits::{MAX_PENDING_TOPICS, WorkBudget, check_limit};
 use super::node::{NodeState, Timer};
 use super::state::{Session, SessionKind, SharedTopic};
@@ -31,6 +33,8 @@ const MAX_CLAIMED_PULLS: usize = 8;
 const MAX_CIRCUIT_PULLS: usize = 6;
 /// Backlog leaves this much of the peer's limit on concurrent pulls to interactive ones.
 const RESERVED_PULLS: usize = 4;
+/// Concurrent pulls of a refill from one relay. Its pushes wait for the store behind the responses.
+pub(super) const MAX_REFILL_PULLS: usize = 128;
 
 enum Phase {
     /// Waits for its turn in this session.
@@ -52,6 +56,8 @@ struct PendingPull {
     order: u32,
     /// Whether the peer has released its claim, which takes effect once its data is here.
     is_claim_released: bool,
+    /// See [`Session::is_refill`].
+    is_refill: bool,
     phase: Phase,
 }
 
@@ -59,6 +65,8 @@ struct PendingPull {
 pub(super) struct Pulls {
     pending: BTreeMap<Topic, PendingPull>,
     queue: BTreeSet<(u32, Topic)>,
+    /// Disjoint from `pending`.
+    deferred: DeferredPulls,
     /// Pulls that are claiming or active.
     started_count: usize,
     total_count: usize,
@@ -72,11 +80,11 @@ pub(super) struct Pulls {
 
 impl Pulls {
     pub(super) fn count_topics(&self) -> usize {
-        self.pending.len() + self.declined.len() + self.attempts.len()
+        self.pending.len() + self.deferred.count_slots() + self.declined.len() + self.attempts.len()
     }
 
     pub(super) fn is_empty(&self) -> bool {
-        self.pending.is_empty()
+        self.pending.is_empty() && self.deferred.is_empty()
     }
 
     pub(super) fn has_started_pulls(&self) -> bool {
@@ -117,12 +125,39 @@ impl Pulls {
 
     /// Moves a relay's queued pull of the topic ahead of those with fewer followers.
     pub(super) fn prioritize_topic(&mut self, topic: Topic, follower_count: usize) {
-        if let Some(pull) = self.pending.get_mut(&topic)
-            && self.queue.remove(&(pull.order, topic))
-        {
-            pull.order = order_by_followers(pull.order, follower_count);
-            self.queue.insert((pull.order, topic));
+        self.reorder_pull(topic, |pull| {
+            order_by_followers(pull.order, follower_count, pull.is_refill)
+        });
+    }
+
+    fn mark_live(&mut self, topic: Topic) {
+        self.reorder_pull(topic, |_| LIVE_ORDER);
+    }
+
+    /// Never moves the pull backward.
+    fn reorder_pull(&mut self, topic: Topic, compute_order: impl FnOnce(&PendingPull) -> u32) {
+        if let Some(pull) = self.pending.get_mut(&topic) {
+            let was_queued = self.queue.remove(&(pull.order, topic));
+            pull.order = pull.order.min(compute_order(pull));
+            if was_queued {
+                self.queue.insert((pull.order, topic));
+            }
         }
+    }
+
+    /// Queues a pull of `topic` unless one is pending.
+    fn insert_pull(&mut self, topic: Topic, remote: TopicState, order: u32) -> &mut PendingPull {
+        self.pending.entry(topic).or_insert_with(|| {
+            self.queue.insert((order, topic));
+            PendingPull {
+                remote,
+                is_remote_ahead: false,
+                order,
+                is_claim_released: false,
+                is_refill: false,
+                phase: Phase::Queued,
+            }
+        })
     }
 
     fn get_phase(&self, topic: &Topic) -> Option<&Phase> {
@@ -161,29 +196,48 @@ impl Session {
         // This advertisement may answer a local one, whose ack then proves nothing.
         self.advertisements.cancel_receipt(&topic);
         if let Some(pull) = self.pulls.pending.get_mut(&topic) {
+            let has_grown = pull.is_refill && remote.weight > pull.remote.weight;
             pull.remote = remote;
             pull.is_remote_ahead |= is_remote_ahead;
-            if matches!(pull.phase, Phase::Active(_)) {
+            if has_grown {
+                self.pulls.mark_live(topic);
+            }
+            if self.pulls.is_active(&topic) {
                 return Ok(());
             }
-        } else if self.read_state(replica, &shared.subscription)?.digest == remote.digest {
-            self.complete_pull(node, replica, shared);
-            return Ok(());
         } else {
+            let local = self.read_state(replica, &shared.subscription)?;
+            if local.digest == remote.digest {
+                self.complete_pull(node, replica, shared);
+                return Ok(());
+            }
             let topic_count = self.pulls.count_topics() + 1;
             check_limit("advertised topics", topic_count, MAX_PENDING_TOPICS)?;
-            let order = self.choose_order(node, replica, shared, remote)?;
-            let pull = PendingPull {
-                remote,
-                is_remote_ahead,
-                order,
-                is_claim_released: false,
-                phase: Phase::Blocked,
-            };
-            self.pulls.pending.insert(topic, pull);
-            self.pulls.set_phase(topic, Phase::Queued);
+            let is_missing_user =
+                local.weight == 0 && matches!(topic, Topic::User(_)) && !shared.is_interactive();
+            if is_missing_user
+                && let (SessionKind::Downlink, Target::Slot(slot)) = (self.kind, shared.target)
+            {
+                self.defer_pull(node, slot, &shared.subscription.selection, remote);
+                return Ok(());
+            }
+            let is_refill = self.is_refill(node, replica, &topic, local)?;
+            let order = self.choose_order(node, replica, shared, local, remote, is_refill)?;
+            self.pulls.deferred.remove_target(shared.target);
+            let pull = self.pulls.insert_pull(topic, remote, order);
+            pull.is_remote_ahead = is_remote_ahead;
+            pull.is_refill = is_refill;
         }
         self.check_pull(node, replica, shared).map(drop)
+    }
+
+    /// Moves the pull that a push has left pending or deferred ahead of the backlog.
+    fn prioritize_pushed_topic(&mut self, shared: &SharedTopic) {
+        let topic = shared.subscription.topic;
+        match self.pulls.deferred.remove_target(shared.target) {
+            Some(remote) => _ = self.pulls.insert_pull(topic, remote, LIVE_ORDER),
+            None => self.pulls.mark_live(topic),
+        }
     }
 
     /// Accounts for a change from another origin. Returns whether a pull was pending.
@@ -249,6 +303,8 @@ impl Session {
                 MAX_CLAIMED_PULLS
             } else if is_interactive {
                 self.get_pull_limit()
+            } else if order != LIVE_ORDER && self.pulls.pending[&topic].is_refill {
+                MAX_REFILL_PULLS
             } else {
                 self.get_pull_limit() - RESERVED_PULLS
             };
@@ -387,6 +443,7 @@ impl Session {
     fn complete_pull(&mut self, node: &mut NodeState, replica: &dyn Replica, shared: &SharedTopic) {
         let topic = shared.subscription.topic;
         self.remove_pull(node, topic);
+        self.pulls.deferred.remove_target(shared.target);
         self.pulls.clear_declined(&topic);
         self.advertisements.remove_topic(shared.target, &topic);
         node.report_synced(self.id, &shared.subscription, replica.get_cursor().position);
@@ -402,6 +459,7 @@ impl Session {
         self.pulls.set_phase(topic, Phase::Blocked);
         if let Some(pull) = self.pulls.pending.remove(&topic) {
             node.fetches.release_lock(topic, self.id);
+            node.pull_permits.release_permit(self.id, topic);
             if pull.is_claim_released {
                 node.fetches.release_claim(topic, self.id);
             }

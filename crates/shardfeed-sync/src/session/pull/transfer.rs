@@ -284,7 +284,11 @@ impl Session {
                     .insert(topic, (local.digest, remote.digest));
             }
         }
-        self.handle_advertisement(node, replica, shared, remote, false)
+        self.handle_advertisement(node, replica, shared, remote, false)?;
+        if node.config.is_relay {
+            self.prioritize_pushed_topic(shared);
+        }
+        Ok(())
     }
 
     fn count_import(

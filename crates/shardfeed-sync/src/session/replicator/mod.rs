@@ -57,6 +57,9 @@ impl Replicator {
         self.node.now = now;
         if self.sessions.is_empty() {
             self.node.committed_position = replica.get_cursor().position;
+            self.node
+                .initial_position
+                .get_or_insert(self.node.committed_position);
         }
         let session = Session::new_link(&mut self.node, link, peer);
         let (id, kind) = (session.id, session.kind);
@@ -227,6 +230,7 @@ impl Replicator {
         timer
             .into_iter()
             .chain(self.node.fetches.poll_timeout())
+            .chain(self.node.pull_permits.poll_timeout())
             .min()
     }
 
@@ -402,6 +406,12 @@ impl Replicator {
                 FetchAction::FloodRelease => self.update_lan_sessions(&topic, |session| {
                     session.advertisements.queue_release(topic)
                 }),
+            }
+        }
+        while let Some(id) = self.node.pull_permits.pop_waiter(self.node.now) {
+            if let Some(session) = self.sessions.get_mut(&id) {
+                session.queue_deferred_pull(&mut self.node);
+                self.ready.insert(id);
             }
         }
         for (topic, follower_count) in std::mem::take(&mut self.node.newly_followed_topics) {

@@ -203,7 +203,8 @@ fn a_relay_pulls_the_most_followed_topics_first() {
     let topics = create_user_topics(100);
     let mut network = Network::new(1);
     let [source, relay] = [(); 2].map(|()| network.add_relay());
-    network.fill_topics(source, &topics, 1, 1);
+    network.fill_topics(source, &topics, 1, 2);
+    network.fill_topics(relay, &topics, 1, 1);
     for index in 0..POPULAR_FOLLOWER_COUNT {
         let device = network.add_device(&topics[..if index == 0 { 50 } else { 5 }]);
         network.open_link(device, relay);

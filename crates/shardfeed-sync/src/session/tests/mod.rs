@@ -5,6 +5,7 @@ mod misbehaviour;
 mod model;
 mod network;
 mod random;
+mod refill;
 mod replication;
 
 use shardfeed_core::Topic;

@@ -1,0 +1,133 @@
+//! A relay that starts empty among peers that hold the data.
+
+use std::time::Duration;
+
+use shardfeed_core::{Selection, Subscription, Topic};
+
+use super::create_user_topics;
+use super::network::Network;
+use crate::session::pull::MAX_REFILL_PULLS;
+use crate::session::pull::deferred::MAX_PULL_PERMITS;
+use crate::session::pull::order::POPULAR_FOLLOWER_COUNT;
+
+const EMPTY_RELAY: usize = 0;
+const SOURCE: usize = 1;
+
+/// Returns an empty relay and an unconnected source with one entry in each of the sorted topics.
+fn create_network(is_source_relay: bool) -> (Network, Vec<Topic>) {
+    let mut topics = create_user_topics(4_000);
+    topics.sort();
+    let mut network = Network::new(1);
+    network.add_relay();
+    if is_source_relay {
+        network.add_relay();
+        network.fill_topics(SOURCE, &topics, 1, 1);
+    } else {
+        add_follower(&mut network, &topics);
+    }
+    (network, topics)
+}
+
+fn add_follower(network: &mut Network, topics: &[Topic]) -> usize {
+    let device = network.add_device(&[]);
+    for &topic in topics {
+        let selection = Selection::AllPurposes;
+        network.subscribe(device, Subscription { topic, selection });
+    }
+    network.fill_topics(device, topics, 1, 1);
+    device
+}
+
+/// Connects ten devices that divide `topics` among them and never send a batch.
+fn connect_stalled_devices(network: &mut Network, topics: &[Topic]) {
+    for followed in topics.chunks(topics.len() / 10) {
+        let device = add_follower(network, followed);
+        network.nodes[device].sends_batches = false;
+        network.open_link(device, EMPTY_RELAY);
+    }
+    network.run_seconds(1);
+}
+
+fn count_pulls(network: &Network) -> usize {
+    network.nodes[EMPTY_RELAY]
+        .replicator
+        .get_counters()
+        .pull_count as usize
+}
+
+#[track_caller]
+fn assert_second_entries(network: &Network, node: usize, topics: &[Topic]) {
+    for topic in topics {
+        assert_eq!(network.nodes[node].replica.get_sequence(*topic, 0), Some(2));
+    }
+}
+
+#[test]
+fn pulls_from_all_devices_share_one_limit() {
+    let (mut network, topics) = create_network(true);
+    connect_stalled_devices(&mut network, &topics);
+    assert!((1..=MAX_PULL_PERMITS).contains(&count_pulls(&network)));
+}
+
+#[test]
+fn pulls_from_a_relay_are_limited() {
+    let (mut network, _) = create_network(true);
+    network.nodes[SOURCE].sends_batches = false;
+    network.open_link(SOURCE, EMPTY_RELAY);
+    network.run_seconds(1);
+    assert_eq!(count_pulls(&network), MAX_REFILL_PULLS);
+}
+
+#[test]
+fn stalled_devices_lose_their_permits() {
+    let (mut network, topics) = create_network(true);
+    connect_stalled_devices(&mut network, &topics[20..]);
+    let device = add_follower(&mut network, &topics[..20]);
+    let link = network.open_link(device, EMPTY_RELAY);
+    network.run_seconds(20);
+    assert!(network.is_synced(link));
+    network.assert_converged(&[device, EMPTY_RELAY], &topics[..20]);
+}
+
+#[test]
+fn the_latest_changes_are_pulled_first() {
+    for is_source_relay in [false, true] {
+        let (mut network, topics) = create_network(is_source_relay);
+        network.fill_topics(SOURCE, &topics[2_000..2_010], 1, 1);
+        let link = network.open_link(SOURCE, EMPTY_RELAY);
+        network.run_for(Duration::from_millis(500));
+        assert_second_entries(&network, EMPTY_RELAY, &topics[2_000..2_010]);
+        network.run_seconds(20);
+        assert!(network.is_synced(link));
+        network.assert_converged(&[SOURCE, EMPTY_RELAY], &topics);
+    }
+}
+
+#[test]
+fn a_topic_with_a_live_entry_overtakes_the_refill() {
+    for is_source_relay in [false, true] {
+        let (mut network, topics) = create_network(is_source_relay);
+        network.open_link(SOURCE, EMPTY_RELAY);
+        network.run_for(Duration::from_millis(300));
+        network.fill_topics(SOURCE, &topics[..10], 1, 1);
+        network.run_for(Duration::from_millis(500));
+        assert_second_entries(&network, EMPTY_RELAY, &topics[..10]);
+    }
+}
+
+#[test]
+fn an_outdated_follower_does_not_wait_for_popular_topics() {
+    let (mut network, topics) = create_network(true);
+    let (changed, popular) = topics.split_at(10);
+    let follower = add_follower(&mut network, changed);
+    network.open_link(follower, EMPTY_RELAY);
+    network.run_seconds(1);
+    for _ in 0..POPULAR_FOLLOWER_COUNT {
+        let device = network.add_device(popular);
+        network.open_link(device, EMPTY_RELAY);
+    }
+    network.fill_topics(SOURCE, changed, 1, 1);
+    network.open_link(SOURCE, EMPTY_RELAY);
+    network.run_for(Duration::from_millis(1_400));
+    assert_second_entries(&network, follower, changed);
+}
