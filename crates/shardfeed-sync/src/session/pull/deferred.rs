@@ -18,30 +18,51 @@ use crate::session::table::SlotId;
 use crate::session::{Result, SessionId};
 
 /// The number of permits of one relay.
-pub(in crate::session) const MAX_PULL_PERMITS: usize = 64;
+pub(in crate::session) const MAX_PULL_PERMITS: usize = 256;
+/// [`Urgency::Backlog`] gets a permit only while fewer than this many are in use.
+const MAX_BACKLOG_PERMITS: usize = 64;
 /// A slower pull continues without its permit, so stalled devices cannot hold all of them.
 const PERMIT_TIMEOUT: Duration = Duration::from_secs(3);
+/// A device advertises its latest changes first. This many have [`Urgency::Recent`].
+const RECENT_TOPIC_COUNT: usize = 4;
+
+/// How likely it is that only the device holds the advertised entries.
+#[derive(Clone, Copy)]
+pub(in crate::session) enum Urgency {
+    /// The device's own user, one of its latest changes, or a topic that it advertised again.
+    Recent,
+    Backlog,
+}
 
 /// The permits of all sessions.
 #[derive(Default)]
 pub(in crate::session) struct PullPermits {
     /// Ordered by expiry.
     granted: VecDeque<(Instant, SessionId, Topic)>,
-    /// The sessions with deferred advertisements, in the order of their turns.
-    waiters: VecDeque<SessionId>,
+    /// For each [`Urgency`], the sessions with deferred advertisements, in the order of their turns.
+    waiters: [VecDeque<SessionId>; 2],
 }
 
 impl PullPermits {
     /// Returns the session whose turn it is, if a permit is available.
-    pub(in crate::session) fn pop_waiter(&mut self, now: Instant) -> Option<SessionId> {
-        self.waiters.front()?;
-        self.granted.pop_front_if(|(expiry, ..)| *expiry <= now);
-        self.waiters
-            .pop_front_if(|_| self.granted.len() < MAX_PULL_PERMITS)
+    pub(in crate::session) fn pop_waiter(&mut self, now: Instant) -> Option<(SessionId, Urgency)> {
+        let (urgency, limit) = match self.waiters.each_ref().map(VecDeque::is_empty) {
+            [true, true] => return None,
+            [true, false] => (Urgency::Backlog, MAX_BACKLOG_PERMITS),
+            [false, _] => (Urgency::Recent, MAX_PULL_PERMITS),
+        };
+        while self
+            .granted
+            .pop_front_if(|(expiry, ..)| *expiry <= now)
+            .is_some()
+        {}
+        let session =
+            self.waiters[urgency as usize].pop_front_if(|_| self.granted.len() < limit)?;
+        Some((session, urgency))
     }
 
     pub(in crate::session) fn poll_timeout(&self) -> Option<Instant> {
-        self.waiters.front()?;
+        self.waiters.iter().find_map(VecDeque::front)?;
         self.granted.front().map(|(expiry, ..)| *expiry)
     }
 
@@ -55,15 +76,15 @@ impl PullPermits {
 #[derive(Default)]
 pub(super) struct DeferredPulls {
     states: BTreeMap<SlotId, TopicState>,
-    /// May include slots that have left `states`.
-    queue: VecDeque<SlotId>,
-    /// Whether the session is in [`PullPermits::waiters`].
-    is_waiting: bool,
+    /// One per [`Urgency`]. They may include slots that have left `states`.
+    queues: [VecDeque<SlotId>; 2],
+    /// Whether the session is in each queue of [`PullPermits::waiters`].
+    is_waiting: [bool; 2],
 }
 
 impl DeferredPulls {
     pub(super) fn count_slots(&self) -> usize {
-        self.queue.len()
+        self.queues.iter().map(VecDeque::len).sum()
     }
 
     pub(super) fn is_empty(&self) -> bool {
@@ -76,15 +97,13 @@ impl DeferredPulls {
         };
         let state = self.states.remove(&slot)?;
         if self.states.is_empty() {
-            (self.states, self.queue) = Default::default();
+            (self.states, self.queues) = Default::default();
         }
         Some(state)
     }
 }
 
 impl Session {
-    /// A device advertises its most recently changed topics first. Its own topic, and one that it
-    /// advertises again, go ahead of those.
     pub(super) fn defer_pull(
         &mut self,
         node: &mut NodeState,
@@ -93,20 +112,33 @@ impl Session {
         remote: TopicState,
     ) {
         let deferred = &mut self.pulls.deferred;
-        if deferred.states.insert(slot, remote).is_some() || *selection == Selection::Complete {
-            deferred.queue.push_front(slot);
+        let is_recent = deferred.states.insert(slot, remote).is_some()
+            || deferred.states.len() <= RECENT_TOPIC_COUNT
+            || *selection == Selection::Complete;
+        let index = if is_recent {
+            Urgency::Recent
         } else {
-            deferred.queue.push_back(slot);
+            Urgency::Backlog
+        } as usize;
+        if *selection == Selection::Complete {
+            deferred.queues[index].push_front(slot);
+        } else {
+            deferred.queues[index].push_back(slot);
         }
-        if !std::mem::replace(&mut deferred.is_waiting, true) {
-            node.pull_permits.waiters.push_back(self.id);
+        if !std::mem::replace(&mut deferred.is_waiting[index], true) {
+            node.pull_permits.waiters[index].push_back(self.id);
         }
     }
 
     /// Uses the turn that [`PullPermits::pop_waiter`] gave this session.
-    pub(in crate::session) fn queue_deferred_pull(&mut self, node: &mut NodeState) {
-        while let Some(target) = self.pulls.deferred.queue.pop_front().map(Target::Slot) {
-            if let Some((shared, remote)) = self.take_deferred_pull(target) {
+    pub(in crate::session) fn queue_deferred_pull(
+        &mut self,
+        node: &mut NodeState,
+        urgency: Urgency,
+    ) {
+        let index = urgency as usize;
+        while let Some(slot) = self.pulls.deferred.queues[index].pop_front() {
+            if let Some((shared, remote)) = self.take_deferred_pull(Target::Slot(slot)) {
                 let topic = shared.subscription.topic;
                 self.pulls.insert_pull(topic, remote, RECENT_ORDER);
                 let permit = (node.now + PERMIT_TIMEOUT, self.id, topic);
@@ -114,9 +146,10 @@ impl Session {
                 break;
             }
         }
-        self.pulls.deferred.is_waiting = !self.pulls.deferred.is_empty();
-        if self.pulls.deferred.is_waiting {
-            node.pull_permits.waiters.push_back(self.id);
+        let deferred = &mut self.pulls.deferred;
+        deferred.is_waiting[index] = !deferred.queues[index].is_empty();
+        if deferred.is_waiting[index] {
+            node.pull_permits.waiters[index].push_back(self.id);
         }
     }
 

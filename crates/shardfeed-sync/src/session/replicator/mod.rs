@@ -408,9 +408,9 @@ impl Replicator {
                 }),
             }
         }
-        while let Some(id) = self.node.pull_permits.pop_waiter(self.node.now) {
+        while let Some((id, urgency)) = self.node.pull_permits.pop_waiter(self.node.now) {
             if let Some(session) = self.sessions.get_mut(&id) {
-                session.queue_deferred_pull(&mut self.node);
+                session.queue_deferred_pull(&mut self.node, urgency);
                 self.ready.insert(id);
             }
         }

@@ -90,6 +90,19 @@ fn stalled_devices_lose_their_permits() {
 }
 
 #[test]
+fn a_device_uploads_its_own_user_and_latest_change_before_the_backlog_of_others() {
+    let (mut network, topics) = create_network(true);
+    connect_stalled_devices(&mut network, &topics[20..]);
+    let device = add_follower(&mut network, &topics[..20]);
+    let (own, changed) = (topics[0], topics[10]);
+    network.subscribe(device, own.into());
+    network.fill_topics(device, &[changed], 1, 1);
+    network.open_link(device, EMPTY_RELAY);
+    network.run_seconds(1);
+    network.assert_converged(&[device, EMPTY_RELAY], &[own, changed]);
+}
+
+#[test]
 fn the_latest_changes_are_pulled_first() {
     for is_source_relay in [false, true] {
         let (mut network, topics) = create_network(is_source_relay);
