@@ -17,6 +17,16 @@ devices, 3 valleys and 1,875 kbit/s, with the untuned seed 7 and a floor of 247 
 Catch-up gained 21% and joins got slower. The baseline already shared among adjacent devices.
 One run of `e87d2d9` on a busy machine gave 87.7 s.
 
+`d8113c5` and `b63211a` alternately on a 32-core machine that ran nothing else: the whole valley-rejoin-1k with
+seed 7 and a floor of 258 s. Other tenants of its host took processor time from the last three runs.
+
+| | Baseline | `b63211a` |
+|---|---|---|
+| Catch-up p99 | 204, 145, 190 s | 94, 143, 110 s |
+| Relay bytes | 249, 194, 218 MB | 129, 134, 132 MB |
+| Join, all announcements p99 | 125, 87, 98 s | 16, 26, 21 s |
+| Core-seconds spent waiting for the host | 51, 17, 1,830 | 38, 2,983, 1,228 |
+
 ## 1,000 devices on 10 machines
 
 The first rehearsal delivered almost nothing in 30 s and was stopped. The lab's own check stalled the
