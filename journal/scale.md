@@ -115,6 +115,7 @@ replaced by an empty one.
 |---|--:|--:|--:|--:|--:|
 | `b030697` | 243 s | 363 s | 270 s | 390 MiB | 0 |
 | `6f3490e` | 218 s | 220 s | 258 s | 679 MiB | 17 |
+| `9a8cf7c` | 181 s | 193 s | 163 s | 377 MiB | 0 |
 
 The 60 s of promise P4 count from the end of the rejoin. In the second run the rejoin ended before the refill did,
-which showed that public entries waited behind the refill, for up to 266 s.
+which showed that public entries waited behind the refill, for up to 266 s. [refill.md](refill.md) has the causes and fixes.
