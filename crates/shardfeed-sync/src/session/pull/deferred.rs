@@ -19,7 +19,9 @@ use crate::session::{Result, SessionId};
 
 /// The number of permits of one relay.
 pub(in crate::session) const MAX_PULL_PERMITS: usize = 256;
-/// [`Urgency::Backlog`] gets a permit only while fewer than this many are in use.
+/// [`Urgency::Backlog`] goes first while it holds fewer permits than this, so it cannot starve.
+const MIN_BACKLOG_PERMITS: usize = 32;
+/// It gets further permits only while fewer than this many are in use in total.
 const MAX_BACKLOG_PERMITS: usize = 64;
 /// A slower pull continues without its permit, so stalled devices cannot hold all of them.
 const PERMIT_TIMEOUT: Duration = Duration::from_secs(3);
@@ -34,41 +36,81 @@ pub(in crate::session) enum Urgency {
     Backlog,
 }
 
-/// The permits of all sessions.
+struct Permit {
+    expiry: Instant,
+    session: SessionId,
+    topic: Topic,
+}
+
+/// The permits of one [`Urgency`].
+#[derive(Default)]
+struct PermitPool {
+    /// Ordered by expiry.
+    granted: VecDeque<Permit>,
+    /// The sessions with deferred advertisements, in the order of their turns.
+    waiters: VecDeque<SessionId>,
+}
+
+impl PermitPool {
+    fn remove_expired_permits(&mut self, now: Instant) {
+        let is_expired = |permit: &mut Permit| permit.expiry <= now;
+        while self.granted.pop_front_if(is_expired).is_some() {}
+    }
+
+    /// Removes the first waiter with the fewest permits. With plain turns, all permits would
+    /// accumulate at the slowest sessions.
+    fn pop_waiter(&mut self) -> Option<SessionId> {
+        let mut best = (usize::MAX, 0);
+        for (index, waiter) in self.waiters.iter().enumerate() {
+            let permits = (self.granted.iter()).filter(|permit| permit.session == *waiter);
+            best = best.min((permits.count(), index));
+            if best.0 == 0 {
+                break;
+            }
+        }
+        self.waiters.remove(best.1)
+    }
+}
+
+/// The permits of all sessions, indexed by [`Urgency`].
 #[derive(Default)]
 pub(in crate::session) struct PullPermits {
-    /// Ordered by expiry.
-    granted: VecDeque<(Instant, SessionId, Topic)>,
-    /// For each [`Urgency`], the sessions with deferred advertisements, in the order of their turns.
-    waiters: [VecDeque<SessionId>; 2],
+    pools: [PermitPool; 2],
 }
 
 impl PullPermits {
     /// Returns the session whose turn it is, if a permit is available.
     pub(in crate::session) fn pop_waiter(&mut self, now: Instant) -> Option<(SessionId, Urgency)> {
-        let (urgency, limit) = match self.waiters.each_ref().map(VecDeque::is_empty) {
-            [true, true] => return None,
-            [true, false] => (Urgency::Backlog, MAX_BACKLOG_PERMITS),
-            [false, _] => (Urgency::Recent, MAX_PULL_PERMITS),
+        let [recent, backlog] = &mut self.pools;
+        recent.remove_expired_permits(now);
+        backlog.remove_expired_permits(now);
+        let granted_count = recent.granted.len() + backlog.granted.len();
+        let is_reserved =
+            !backlog.waiters.is_empty() && backlog.granted.len() < MIN_BACKLOG_PERMITS;
+        let (urgency, limit) = if is_reserved {
+            (Urgency::Backlog, MAX_PULL_PERMITS)
+        } else if recent.waiters.is_empty() {
+            (Urgency::Backlog, MAX_BACKLOG_PERMITS)
+        } else {
+            (Urgency::Recent, MAX_PULL_PERMITS)
         };
-        while self
-            .granted
-            .pop_front_if(|(expiry, ..)| *expiry <= now)
-            .is_some()
-        {}
-        let session =
-            self.waiters[urgency as usize].pop_front_if(|_| self.granted.len() < limit)?;
-        Some((session, urgency))
+        if granted_count >= limit {
+            return None;
+        }
+        Some((self.pools[urgency as usize].pop_waiter()?, urgency))
     }
 
     pub(in crate::session) fn poll_timeout(&self) -> Option<Instant> {
-        self.waiters.iter().find_map(VecDeque::front)?;
-        self.granted.front().map(|(expiry, ..)| *expiry)
+        self.pools.iter().find_map(|pool| pool.waiters.front())?;
+        let oldest = self.pools.iter().filter_map(|pool| pool.granted.front());
+        oldest.map(|permit| permit.expiry).min()
     }
 
     pub(super) fn release_permit(&mut self, session: SessionId, topic: Topic) {
-        self.granted
-            .retain(|(_, holder, held_topic)| *holder != session || *held_topic != topic);
+        for pool in &mut self.pools {
+            pool.granted
+                .retain(|permit| permit.session != session || permit.topic != topic);
+        }
     }
 }
 
@@ -78,7 +120,7 @@ pub(super) struct DeferredPulls {
     states: BTreeMap<SlotId, TopicState>,
     /// One per [`Urgency`]. They may include slots that have left `states`.
     queues: [VecDeque<SlotId>; 2],
-    /// Whether the session is in each queue of [`PullPermits::waiters`].
+    /// Whether the session is in [`PermitPool::waiters`] of each [`Urgency`].
     is_waiting: [bool; 2],
 }
 
@@ -126,7 +168,7 @@ impl Session {
             deferred.queues[index].push_back(slot);
         }
         if !std::mem::replace(&mut deferred.is_waiting[index], true) {
-            node.pull_permits.waiters[index].push_back(self.id);
+            node.pull_permits.pools[index].waiters.push_back(self.id);
         }
     }
 
@@ -141,15 +183,18 @@ impl Session {
             if let Some((shared, remote)) = self.take_deferred_pull(Target::Slot(slot)) {
                 let topic = shared.subscription.topic;
                 self.pulls.insert_pull(topic, remote, RECENT_ORDER);
-                let permit = (node.now + PERMIT_TIMEOUT, self.id, topic);
-                node.pull_permits.granted.push_back(permit);
+                node.pull_permits.pools[index].granted.push_back(Permit {
+                    expiry: node.now + PERMIT_TIMEOUT,
+                    session: self.id,
+                    topic,
+                });
                 break;
             }
         }
         let deferred = &mut self.pulls.deferred;
         deferred.is_waiting[index] = !deferred.queues[index].is_empty();
         if deferred.is_waiting[index] {
-            node.pull_permits.waiters[index].push_back(self.id);
+            node.pull_permits.pools[index].waiters.push_back(self.id);
         }
     }
 

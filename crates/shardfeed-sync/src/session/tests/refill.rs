@@ -89,6 +89,38 @@ fn stalled_devices_lose_their_permits() {
     network.assert_converged(&[device, EMPTY_RELAY], &topics[..20]);
 }
 
+/// Connects a follower of `topics` and requires the relay to hold them after 60 s.
+#[track_caller]
+fn assert_upload_completes(network: &mut Network, topics: &[Topic]) {
+    let device = add_follower(network, topics);
+    network.open_link(device, EMPTY_RELAY);
+    network.run_seconds(60);
+    let replica = &network.nodes[EMPTY_RELAY].replica;
+    let is_stored = |topic: &&Topic| replica.get_sequence(**topic, 0).is_some();
+    assert_eq!(topics.iter().filter(is_stored).count(), topics.len());
+}
+
+#[test]
+fn stalled_devices_do_not_set_the_upload_rate_of_others() {
+    let (mut network, topics) = create_network(true);
+    connect_stalled_devices(&mut network, &topics[300..]);
+    assert_upload_completes(&mut network, &topics[..300]);
+}
+
+#[test]
+fn recent_topics_of_a_stalled_device_do_not_starve_backlog() {
+    let topics = create_user_topics(8_000);
+    let mut network = Network::new(1);
+    network.add_relay();
+    // A complete selection marks a topic as the device's own user.
+    let stalled = network.add_device(&topics[300..]);
+    network.fill_topics(stalled, &topics[300..], 1, 1);
+    network.nodes[stalled].sends_batches = false;
+    network.open_link(stalled, EMPTY_RELAY);
+    network.run_seconds(1);
+    assert_upload_completes(&mut network, &topics[..300]);
+}
+
 #[test]
 fn a_device_uploads_its_own_user_and_latest_change_before_the_backlog_of_others() {
     let (mut network, topics) = create_network(true);
