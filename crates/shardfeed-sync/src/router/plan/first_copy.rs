@@ -32,11 +32,14 @@ impl Planner<'_> {
         {
             return None;
         }
+        // Any change of its digest makes a joiner seem complete, so the last retry does not rely on that.
+        let needs_reference = target.failure_count == MAX_FAILURE_COUNT;
         let holders: Vec<_> = (self.channel.ports.iter().enumerate())
             .filter(|(_, port)| {
                 !port.is_backhaul
                     && port.failure_count == 0
                     && port.report.digest != target.report.digest
+                    && (!needs_reference || port.report.digest == self.channel.reference)
             })
             .filter_map(|(index, port)| Some((index, self.classify_source(port)?)))
             .filter(|(_, tier)| target.failure_count == 0 || *tier == SourceTier::Complete)
@@ -62,11 +65,10 @@ impl Planner<'_> {
     ) -> Option<usize> {
         let channel = self.channel;
         holders.retain(|(index, _)| {
-            let is_available = match channel.ports[*index].serving_since {
-                Some(since) => self.has_passed(since + EXCLUSIVE_SOURCE_TIMEOUT),
-                None => self.planned_counts[*index] == 0,
-            };
-            is_available && self.can_serve(*index, true)
+            let planned_at = (self.planned_counts[*index] > 0).then_some(self.now);
+            let serving_since = channel.ports[*index].serving_since.or(planned_at);
+            serving_since.is_none_or(|since| self.has_passed(since + EXCLUSIVE_SOURCE_TIMEOUT))
+                && self.can_serve(*index, true)
         });
         let best = holders.into_iter().min_by_key(|&(index, tier)| {
             let port = &channel.ports[index];

@@ -193,6 +193,40 @@ fn a_stalled_joiner_occupies_the_only_source_for_a_limited_time() {
 }
 
 #[test]
+fn the_source_timeout_applies_to_joiners_of_the_same_plan() {
+    let (mut network, relay, members) = create_star(1);
+    network.publish_entry(members[0], 0, 1);
+    network.run_for(seconds(5));
+    let [leaver, _, joiner] =
+        [Behaviour::Stalling, Behaviour::Stalling, Behaviour::Honest].map(|behaviour| {
+            let node = add_joiners(&mut network, relay, 1)[0];
+            network.nodes[node].behaviour = behaviour;
+            network.run_for(seconds(1));
+            node
+        });
+    // This frees the source while both other joiners wait.
+    network.close_link(network.list_links(leaver)[0]);
+    network.run_for(seconds(6));
+    assert_eq!(network.count_entries(joiner), 1);
+}
+
+#[test]
+fn joiners_that_never_finish_do_not_starve_a_later_one() {
+    for behaviour in [Behaviour::Stalling, Behaviour::Lying] {
+        let (mut network, relay, members) = create_star(1);
+        network.publish_entry(members[0], 0, 1);
+        network.run_for(seconds(5));
+        for node in add_joiners(&mut network, relay, 10) {
+            network.nodes[node].behaviour = behaviour;
+        }
+        network.run_for(seconds(1));
+        let joiner = add_joiners(&mut network, relay, 1)[0];
+        network.run_for(seconds(60));
+        assert_eq!(network.count_entries(joiner), 1);
+    }
+}
+
+#[test]
 fn other_repairs_yield_to_a_background_joiner_only_if_it_has_a_lan_link() {
     for has_lan_link in [false, true] {
         let (mut network, relay, members) = create_star(3);
