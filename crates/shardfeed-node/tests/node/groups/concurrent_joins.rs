@@ -38,3 +38,31 @@ fn joiners_pass_the_history_on_to_each_other() {
         "the joins took {elapsed:?}"
     );
 }
+
+#[test]
+fn a_joiner_that_is_excluded_during_its_first_copy_gets_no_later_entry() {
+    const ENTRY_COUNT: u64 = 1_000;
+    let mut fixture = Fixture::new(1);
+    // With this many logs, the response to a joiner continues with later changes.
+    let members = [(); 32].map(|()| fixture.add_member(LEFT_RELAY));
+    for node in members {
+        fixture.send_message(node, "before");
+    }
+    fixture.network.run_for(DELIVERY_TIMEOUT);
+    for node in members {
+        fixture.network.disconnect(node, LEFT_RELAY);
+    }
+    let audience = Audience::Group(fixture.group_id);
+    publish_entries(&mut fixture, FOUNDER, audience, ENTRY_COUNT);
+    fixture
+        .network
+        .set_conditions(FOUNDER, LEFT_RELAY, SLOW_PATH);
+    let joiner = fixture.add_member(LEFT_RELAY);
+    fixture.wait_for_value(true, |fixture| fixture.count_ciphertexts(joiner) > 0);
+
+    fixture.call_with_user(FOUNDER, App::exclude_member, joiner);
+    fixture.send_message(FOUNDER, "after");
+    fixture.network.run_for(Duration::from_secs(60));
+    // The later entry follows `ENTRY_COUNT` others in its log.
+    assert!(fixture.count_ciphertexts(joiner) < ENTRY_COUNT);
+}
