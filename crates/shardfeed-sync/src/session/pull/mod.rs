@@ -350,7 +350,10 @@ impl Session {
                 node.counters.deferred_circuit_count += 1;
                 self.decline_pull(node, shared);
             }
-            Admission::Claimed | Admission::Locked => self.pulls.set_phase(topic, Phase::Blocked),
+            Admission::Claimed | Admission::Locked => {
+                self.pulls.set_phase(topic, Phase::Blocked);
+                node.pull_permits.release_permit(self.id, topic);
+            }
             Admission::Granted => {
                 if !self.pulls.has_started_pulls() {
                     self.progressed_at = node.now;

@@ -108,6 +108,20 @@ fn stalled_devices_do_not_set_the_upload_rate_of_others() {
 }
 
 #[test]
+fn pulls_that_wait_for_stalled_followers_do_not_occupy_permits() {
+    let topics = create_user_topics(300);
+    let mut network = Network::new(1);
+    network.add_relay();
+    for _ in 0..20 {
+        let stalled = add_follower(&mut network, &topics);
+        network.nodes[stalled].sends_batches = false;
+        network.open_link(stalled, EMPTY_RELAY);
+    }
+    network.run_seconds(1);
+    assert_upload_completes(&mut network, &topics);
+}
+
+#[test]
 fn recent_topics_of_a_stalled_device_do_not_starve_backlog() {
     let topics = create_user_topics(8_000);
     let mut network = Network::new(1);
