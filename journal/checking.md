@@ -70,7 +70,7 @@ did not know yet, which is the documented condition.
 ## Review of the changes since 0.1.0
 
 A model that had written none of the code read the product diff from `4d5fa1b` to `6f3490e` and ran the
-checks on new seeds. The runs at `6f3490e` are in [docs/guarantees.md](../docs/guarantees.md#results).
+checks on new seeds. At `6f3490e`, 16 history runs and 3,000 simulation seeds passed.
 At three earlier commits, 47 history runs passed (3,427 faults, 153,663 acknowledged entries, slowest delivery
 30.7 s) and two did not finish; see below. 9,000 simulation seeds passed, 1,000 of them with overflow checks.
 Every fuzz target ran for 100 s without a failure. The power-loss check was not repeated.
@@ -88,3 +88,43 @@ Reading and the history checker both missed the two handshake races that `4bac6d
 The first runs of seeds 7104 and 7107 ended within 4 s of each other because a node process was gone, with no
 panic, log message or kernel message, on a machine at a load above 100. A failed signal or request hid the exit status,
 which the checker now reports first. The cause is unknown. It did not recur, also not with those two seeds.
+
+## Review of concurrent joins and the relay refill
+
+A model that had written none of the code read the product diff from `6f3490e` to `9a8cf7c`. It found six defects
+in delivery (P4) and none in P1 to P3. Each has a test that failed before its fix. The same model wrote the fixes.
+All times in the tables are simulated.
+
+| Defect | Before the fix | Fix |
+|---|---|---|
+| Recent topics had strict priority for pull permits, and a device decides which of its topics count as recent | With one stalled device, another uploaded 4 of 300 users in 60 s | 32 permits are reserved for backlog |
+| Sessions took equal turns, so the permits accumulated at the slowest | With ten stalled devices, 131 of 300 | The session with the fewest permits goes next |
+| A pull kept its permit while it waited for another session's lock | With 20 stalled followers of the same users, and both fixes above, 121 of 300 | It releases the permit |
+| Retries of joiners that never finish stayed ahead of later arrivals | Behind ten stalled joiners, no copy in 300 s; 11.5 s at `6f3490e` | The position expires after 10 s: 31.5 s |
+| Joiners that report arbitrary digests counted as complete sources | Behind ten of them, no copy in 300 s; 1 s at `6f3490e` | The second retry requires the reference digest: 11 s |
+| A joiner that lost a source to another in the same plan set no timer | Not served after the 5 s timeout | It sets the timer |
+
+Seconds for one device to upload 300 users to an empty relay, by the number of devices that advertise and never send a batch:
+
+| The stalled devices advertise | Version | 1 | 5 | 10 | 20 | 30 | 40 | 64 | 100 |
+|---|---|--:|--:|--:|--:|--:|--:|--:|--:|
+| 400 other users each | Permits disabled | 2 | 2 | 2 | 2 | 2 | 2 | 2 | 2 |
+| | `9a8cf7c` | 16 | 72 | >114 | >114 | >114 | >114 | >114 | >114 |
+| | `2b6a4bd` | 5 | 9 | 15 | 22 | 32 | 62 | >114 | >114 |
+| The same users | Permits disabled | 10 | 11 | 11 | 11 | 11 | 11 | 11 | 11 |
+| | `9a8cf7c` | 16 | 30 | 48 | 83 | >114 | >114 | >114 | >114 |
+| | The first two fixes | 10 | 37 | 49 | 77 | 104 | >114 | >114 | >114 |
+| | `2b6a4bd` | 10 | 16 | 18 | 19 | 19 | 19 | 41 | >114 |
+
+More stalled devices than reserved permits still exceed 60 s, which the docs state. Counting expired permits against their
+session was not built: a peer that ends each pull just before the timeout would evade it. The fixes were not timed in the
+lab's refill and join scenarios.
+
+An extended response cannot outlive an exclusion, because the key's circuits close before the next transmission.
+`a_joiner_that_is_excluded_during_its_first_copy_gets_no_later_entry` checks this, and fails if they stay open.
+By reading only: an extension uses the circuit's own subscription and ends once nothing has changed since its last plan;
+permits expire; and waiting advertisements count against a link's topic and memory limits.
+
+The history checker and the simulation found none of the six. At `9a8cf7c`, 16 history runs (1,185 faults, 51,595 acknowledged
+entries, slowest delivery 30.8 s) and 5,000 simulation seeds passed. So did as many before the last fix (slowest delivery 31.8 s).
+The runs after it are in [docs/guarantees.md](../docs/guarantees.md#results).
