@@ -116,9 +116,10 @@ Seconds for one device to upload 300 users to an empty relay, by the number of d
 | | The first two fixes | 10 | 37 | 49 | 77 | 104 | >114 | >114 | >114 |
 | | `2b6a4bd` | 10 | 16 | 18 | 19 | 19 | 19 | 41 | >114 |
 
-More stalled devices than reserved permits still exceed 60 s, which the docs state. Counting expired permits against their
-session was not built: a peer that ends each pull just before the timeout would evade it. The fixes were not timed in the
-lab's refill and join scenarios.
+At `2b6a4bd`, more stalled devices than reserved permits still exceeded 60 s. Since then a pull counts against its session's
+turn until it ends, also after its permit has expired. Behind 200 stalled devices, the users uploaded in 60 s rose from 9 to all 300, and
+behind 100 that advertise the same users from 26 to 300. A peer that ends each pull just before the timeout evades this rule
+and keeps an equal share, which the docs state.
 
 An extended response cannot outlive an exclusion, because the key's circuits close before the next transmission.
 `a_joiner_that_is_excluded_during_its_first_copy_gets_no_later_entry` checks this, and fails if they stay open.

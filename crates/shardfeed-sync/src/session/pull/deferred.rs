@@ -4,6 +4,7 @@
 //! its input queues, which also carry forwarded traffic, and lock the topics against other relays.
 //! So these advertisements wait in a compact form, and sessions take turns at a few permits.
 
+use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
@@ -47,6 +48,8 @@ struct Permit {
 struct PermitPool {
     /// Ordered by expiry.
     granted: VecDeque<Permit>,
+    /// The pulls that got a permit and have not ended, also after it has expired.
+    open_pulls: BTreeMap<SessionId, Vec<Topic>>,
     /// The sessions with deferred advertisements, in the order of their turns.
     waiters: VecDeque<SessionId>,
 }
@@ -57,13 +60,12 @@ impl PermitPool {
         while self.granted.pop_front_if(is_expired).is_some() {}
     }
 
-    /// Removes the first waiter with the fewest permits. With plain turns, all permits would
+    /// Removes the first waiter with the fewest open pulls. With plain turns, all permits would
     /// accumulate at the slowest sessions.
     fn pop_waiter(&mut self) -> Option<SessionId> {
         let mut best = (usize::MAX, 0);
         for (index, waiter) in self.waiters.iter().enumerate() {
-            let permits = (self.granted.iter()).filter(|permit| permit.session == *waiter);
-            best = best.min((permits.count(), index));
+            best = best.min((self.open_pulls.get(waiter).map_or(0, Vec::len), index));
             if best.0 == 0 {
                 break;
             }
@@ -110,6 +112,12 @@ impl PullPermits {
         for pool in &mut self.pools {
             pool.granted
                 .retain(|permit| permit.session != session || permit.topic != topic);
+            if let Entry::Occupied(mut topics) = pool.open_pulls.entry(session) {
+                topics.get_mut().retain(|open_topic| *open_topic != topic);
+                if topics.get().is_empty() {
+                    topics.remove();
+                }
+            }
         }
     }
 }
@@ -183,7 +191,9 @@ impl Session {
             if let Some((shared, remote)) = self.take_deferred_pull(Target::Slot(slot)) {
                 let topic = shared.subscription.topic;
                 self.pulls.insert_pull(topic, remote, RECENT_ORDER);
-                node.pull_permits.pools[index].granted.push_back(Permit {
+                let pool = &mut node.pull_permits.pools[index];
+                pool.open_pulls.entry(self.id).or_default().push(topic);
+                pool.granted.push_back(Permit {
                     expiry: node.now + PERMIT_TIMEOUT,
                     session: self.id,
                     topic,

@@ -38,9 +38,9 @@ fn add_follower(network: &mut Network, topics: &[Topic]) -> usize {
     device
 }
 
-/// Connects ten devices that divide `topics` among them and never send a batch.
+/// Connects one device per 400 `topics`. The devices never send a batch.
 fn connect_stalled_devices(network: &mut Network, topics: &[Topic]) {
-    for followed in topics.chunks(topics.len() / 10) {
+    for followed in topics.chunks(400) {
         let device = add_follower(network, followed);
         network.nodes[device].sends_batches = false;
         network.open_link(device, EMPTY_RELAY);
@@ -102,9 +102,13 @@ fn assert_upload_completes(network: &mut Network, topics: &[Topic]) {
 
 #[test]
 fn stalled_devices_do_not_set_the_upload_rate_of_others() {
-    let (mut network, topics) = create_network(true);
-    connect_stalled_devices(&mut network, &topics[300..]);
-    assert_upload_completes(&mut network, &topics[..300]);
+    for stalled_count in [10, 200] {
+        let topics = create_user_topics(300 + 400 * stalled_count);
+        let mut network = Network::new(1);
+        network.add_relay();
+        connect_stalled_devices(&mut network, &topics[300..]);
+        assert_upload_completes(&mut network, &topics[..300]);
+    }
 }
 
 #[test]
@@ -112,7 +116,7 @@ fn pulls_that_wait_for_stalled_followers_do_not_occupy_permits() {
     let topics = create_user_topics(300);
     let mut network = Network::new(1);
     network.add_relay();
-    for _ in 0..20 {
+    for _ in 0..100 {
         let stalled = add_follower(&mut network, &topics);
         network.nodes[stalled].sends_batches = false;
         network.open_link(stalled, EMPTY_RELAY);
