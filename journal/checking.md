@@ -128,4 +128,7 @@ permits expire; and waiting advertisements count against a link's topic and memo
 
 The history checker and the simulation found none of the six. At `9a8cf7c`, 16 history runs (1,185 faults, 51,595 acknowledged
 entries, slowest delivery 30.8 s) and 5,000 simulation seeds passed. So did as many before the last fix (slowest delivery 31.8 s).
-The runs after it are in [docs/guarantees.md](../docs/guarantees.md#results).
+At `2b6a4bd`, history seeds 8501 to 8512 (861 faults, 63 restores, 39,012 acknowledged entries, slowest of 113 deliveries 28.5 s),
+upgrade seeds 8601 to 8604 (305 faults, 22 restores, 13,066 entries, slowest of 41 deliveries 29.6 s) and 5,000 simulation seeds
+from 8500000 (45,873 faults, 359,604 entries, slowest convergence 27 s) passed.
+The latest runs are in [docs/guarantees.md](../docs/guarantees.md#results).
