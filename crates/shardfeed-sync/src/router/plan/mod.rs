@@ -35,8 +35,8 @@ const LOAD_RECHECK_INTERVAL: Duration = Duration::from_secs(4);
 /// A busy node spreads a small change to one in this many ports at once. Each repair may serve a
 /// whole LAN, and concurrent ones to the same LAN are wasted.
 const PORTS_PER_CONCURRENT_TARGET: usize = 128;
-/// How long an urgent port's retries go before later arrivals. Ports that never finish would
-/// otherwise take every turn.
+/// How long an urgent port's retries go before later arrivals and background joiners. Ports that
+/// never finish would otherwise take every turn.
 const ARRIVAL_PRIORITY_TIMEOUT: Duration = Duration::from_secs(10);
 /// How many repairs of one channel a phone serves at once.
 const MAX_REPAIRS_PER_SOURCE: u16 = 3;
@@ -157,12 +157,12 @@ impl Planner<'_> {
                 due_at,
                 ..
             } = channel.ports[*index];
+            let is_foreground = report.is_urgent && !report.is_deferred && !report.is_background;
+            let priority_expiry = mismatch_since + ARRIVAL_PRIORITY_TIMEOUT;
             (
-                Reverse(report.is_urgent && !report.is_deferred && !report.is_background),
+                Reverse(is_foreground && due_at <= priority_expiry),
                 Reverse((report.is_urgent, report.weight)),
-                report
-                    .is_urgent
-                    .then_some(due_at.max(mismatch_since + ARRIVAL_PRIORITY_TIMEOUT)),
+                report.is_urgent.then_some(due_at.max(priority_expiry)),
                 self.shuffle_index(*index),
             )
         });

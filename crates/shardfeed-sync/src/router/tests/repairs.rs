@@ -226,6 +226,30 @@ fn joiners_that_never_finish_do_not_starve_a_later_one() {
     }
 }
 
+/// Returns a relay with one member that holds an entry, and ten joiners that have failed for 15 s.
+fn create_star_with_failing_joiners(behaviour: Behaviour) -> (Network, NodeIndex) {
+    let (mut network, relay, members) = create_star(1);
+    network.publish_entry(members[0], 0, 1);
+    network.run_for(seconds(5));
+    for node in add_joiners(&mut network, relay, 10) {
+        network.nodes[node].behaviour = behaviour;
+    }
+    network.run_for(seconds(15));
+    (network, relay)
+}
+
+#[test]
+fn joiners_that_never_finish_do_not_starve_a_background_joiner() {
+    for behaviour in [Behaviour::Stalling, Behaviour::Lying] {
+        let (mut network, relay) = create_star_with_failing_joiners(behaviour);
+        let joiner = add_joiners(&mut network, relay, 1)[0];
+        let node = &mut network.nodes[joiner];
+        node.router.mark_background(network.now, node.channels[&0]);
+        network.run_for(seconds(60));
+        assert_eq!(network.count_entries(joiner), 1);
+    }
+}
+
 #[test]
 fn other_repairs_yield_to_a_background_joiner_only_if_it_has_a_lan_link() {
     for has_lan_link in [false, true] {
