@@ -132,3 +132,21 @@ At `2b6a4bd`, history seeds 8501 to 8512 (861 faults, 63 restores, 39,012 acknow
 upgrade seeds 8601 to 8604 (305 faults, 22 restores, 13,066 entries, slowest of 41 deliveries 29.6 s) and 5,000 simulation seeds
 from 8500000 (45,873 faults, 359,604 entries, slowest convergence 27 s) passed.
 The latest runs are in [docs/guarantees.md](../docs/guarantees.md#results).
+
+## Second review of those fixes
+
+Another model read the diff from `9a8cf7c` to `6ad6993`. It found nothing against P1 to P3, and three ways in which many stalling peers
+delay others. Times are simulated, with one member as the source.
+
+| Finding | Before | Outcome |
+|---|---|---|
+| Ten stalled joiners starve a user's second device | 324 s | 32 s at `44297e2`. Behind 30, a joiner still takes 88 s. |
+| 10 or 20 stalled joiners starve a member that is behind | 100 s, over 600 s | Open; stated in the docs |
+| 400 stalled devices delay an upload of 300 users to an empty relay | 69 s | Open; stated in the docs |
+
+Two changes left the second case above 60 s and were dropped: ordering a stalled joiner's retries after other repairs, and limiting its
+use of a source that itself awaits a repair. By reading, a failed repair also counts against its source, which then takes no part in
+merges, and is never idle for long enough to be a target. A fix needs the forwarder to tell which end of a circuit stalled.
+
+Release 0.1.0 passed 240 power losses on 20 machines (257,849 acknowledged entries, slowest delivery 13.7 s). The check was repeated at
+`6ad6993`, because commits now use `fdatasync`.

@@ -116,6 +116,18 @@ replaced by an empty one.
 | `b030697` | 243 s | 363 s | 270 s | 390 MiB | 0 |
 | `6f3490e` | 218 s | 220 s | 258 s | 679 MiB | 17 |
 | `9a8cf7c` | 181 s | 193 s | 163 s | 377 MiB | 0 |
+| `6ad6993` | 187 s | 216 s | 152 s | 400 MiB | 0 |
 
 The 60 s of promise P4 count from the end of the rejoin. In the second run the rejoin ended before the refill did,
 which showed that public entries waited behind the refill, for up to 266 s. [refill.md](refill.md) has the causes and fixes.
+The slowest join took 12 s, 9 s and 43 s in the last three runs. Joins begin 18 s before the power loss; the 43 s were not traced.
+
+## 180,000 devices on 223 machines
+
+At `9a8cf7c`, for about 300 core-hours, with the returning devices spread over all 200 device hosts. No host was saturated for more than
+2 s. Catch-up p99 fell from 337 to 97 s, and no promise was broken. No device warned of a protocol error or a limit.
+
+- Live p99 across valleys was 1.22 s outside the faults and 4.9 s with them. Of 3,368 deliveries above 2 s outside the faults, 2,528
+  came from the rejoining valley. The slowest, 90 s, went to devices of that valley that had not been offline.
+- Live p99 was 12 s for entries written in the partition's first 10 s, and 10 s during the pause of a relay.
+- Relays outside the rejoin used 39 to 74 CPU-seconds in 352 s, so the tree's root is no limit at this size.
