@@ -150,3 +150,6 @@ merges, and is never idle for long enough to be a target. A fix needs the forwar
 
 Release 0.1.0 passed 240 power losses on 20 machines (257,849 acknowledged entries, slowest delivery 13.7 s). The check was repeated at
 `6ad6993`, because commits now use `fdatasync`.
+
+At `6ad6993`, 16 history runs (1,163 faults, 53,815 acknowledged entries, slowest delivery 31.6 s) and 3,000 simulation seeds passed.
+At `44297e2`, `valley-rejoin-1k` with seed 2 had a p99 of 98.6 s and joins of 5.2 s and 9.6 s.
