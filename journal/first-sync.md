@@ -32,6 +32,15 @@ A profile of the storing thread with 300 users, one run each, in samples at 1,50
 one user, whose announcements arrive many messages before their entries. `99a5f47` uses `fdatasync` and stops truncating the WAL at
 each checkpoint; under `strace`, 55 calls of `fsync` and 12 truncations had taken 0.19 s.
 
+Three alternating runs on an otherwise idle machine; the peer drivers ran only beside `44297e2`:
+
+| | Release 0.1.0 | `44297e2` |
+|---|--:|--:|
+| Logs/s, 300 users | 12,300 (10,551 to 12,405) | 21,852 (20,328 to 24,923) |
+| Logs/s, one user | 12,583 (11,322 to 12,897) | 19,855 (16,974 to 20,721) |
+| Entries/s in long logs, 300 users | 150,651 (125,777 to 160,255) | 132,552 (112,322 to 155,708) |
+| Entries/s in long logs, one user | 155,834 (152,231 to 160,164) | 169,628 (157,463 to 205,127) |
+
 Two ideas showed no gain in eight alternating runs, though the machine's load moved single runs by 40%, so a small one would not show.
 Neither was committed: a pool of 3 threads instead of 4, and a caller that verifies later chunks while it waits for the pool.
 
