@@ -213,12 +213,7 @@ fn the_source_timeout_applies_to_joiners_of_the_same_plan() {
 #[test]
 fn joiners_that_never_finish_do_not_starve_a_later_one() {
     for behaviour in [Behaviour::Stalling, Behaviour::Lying] {
-        let (mut network, relay, members) = create_star(1);
-        network.publish_entry(members[0], 0, 1);
-        network.run_for(seconds(5));
-        for node in add_joiners(&mut network, relay, 10) {
-            network.nodes[node].behaviour = behaviour;
-        }
+        let (mut network, relay) = create_star_with_failing_joiners(behaviour);
         network.run_for(seconds(1));
         let joiner = add_joiners(&mut network, relay, 1)[0];
         network.run_for(seconds(60));
@@ -226,7 +221,7 @@ fn joiners_that_never_finish_do_not_starve_a_later_one() {
     }
 }
 
-/// Returns a relay with one member that holds an entry, and ten joiners that have failed for 15 s.
+/// Returns a relay with one member that holds an entry, and ten joiners with `behaviour`.
 fn create_star_with_failing_joiners(behaviour: Behaviour) -> (Network, NodeIndex) {
     let (mut network, relay, members) = create_star(1);
     network.publish_entry(members[0], 0, 1);
@@ -234,7 +229,6 @@ fn create_star_with_failing_joiners(behaviour: Behaviour) -> (Network, NodeIndex
     for node in add_joiners(&mut network, relay, 10) {
         network.nodes[node].behaviour = behaviour;
     }
-    network.run_for(seconds(15));
     (network, relay)
 }
 
@@ -242,6 +236,7 @@ fn create_star_with_failing_joiners(behaviour: Behaviour) -> (Network, NodeIndex
 fn joiners_that_never_finish_do_not_starve_a_background_joiner() {
     for behaviour in [Behaviour::Stalling, Behaviour::Lying] {
         let (mut network, relay) = create_star_with_failing_joiners(behaviour);
+        network.run_for(seconds(15));
         let joiner = add_joiners(&mut network, relay, 1)[0];
         let node = &mut network.nodes[joiner];
         node.router.mark_background(network.now, node.channels[&0]);
