@@ -34,7 +34,7 @@ use crate::noise::TAG_BYTES;
 use crate::{PeerInfo, Priority, Role};
 
 /// The version of the wire format, sent in the clear as the first byte in each direction.
-pub const WIRE_VERSION: u8 = 2;
+pub const WIRE_VERSION: u8 = 3;
 /// A link that sent nothing for this long sends an empty record.
 pub const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(10);
 /// A link that received nothing for this long is dead.
