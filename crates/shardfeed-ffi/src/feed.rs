@@ -66,6 +66,7 @@ struct Entry {
     purpose: Option<String>,
     group_id: Option<GroupId>,
     content: JsonObject,
+    late: bool,
 }
 
 #[uniffi::remote(Record)]

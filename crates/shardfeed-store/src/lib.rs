@@ -15,6 +15,7 @@ mod entries;
 mod error;
 mod fingerprint;
 mod heads;
+mod late;
 mod log_row;
 mod logs;
 mod open;

@@ -60,6 +60,10 @@ impl Store {
         for log in logs.iter().filter(|log| log.kind == LogKind::Group) {
             if let Some(mut salvaged) = self.get_log(&topic, &log.head.log_id)? {
                 self.set_visible_limit(&mut salvaged, log.visible_limit)?;
+                self.set_late_cut_off(
+                    &salvaged,
+                    damaged.get_late_cut_off(log).unwrap_or_default(),
+                )?;
             }
         }
         self.database.check_failure()

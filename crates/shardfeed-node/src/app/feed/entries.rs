@@ -56,6 +56,9 @@ pub struct Entry {
     /// anything else.
     #[schema(value_type = Object)]
     pub content: Box<RawValue>,
+    /// Whether the entry lies beyond the cut-off that the removal of its author or device named.
+    /// It is shown because it had been accepted before the removal arrived.
+    pub late: bool,
 }
 
 impl Entry {
@@ -132,6 +135,7 @@ impl App {
             content: parse_content(&plaintext.content)
                 .or_else(|_| parse_content(b"{}"))?
                 .to_owned(),
+            late: self.store.is_late(&item.log, item.entry.sequence)?,
         }))
     }
 }

@@ -1,0 +1,41 @@
+//! The mark on entries that are shown although they lie beyond the cut-off of a removal.
+
+use shardfeed_core::codec::{decode_value, encode_value};
+
+use crate::{LogRow, RecordOwner, Store, StoreError};
+
+/// A log's record of the last sequence that is not late.
+const RECORD_NAME: &[u8] = b"late";
+
+impl Store {
+    /// Marks the entries of `log` after `cut_off` as late, or none of them if it is `None`.
+    /// [`LogRow::visible_limit`] decides which of them are shown.
+    pub fn set_late_cut_off(
+        &mut self,
+        log: &LogRow,
+        cut_off: Option<u64>,
+    ) -> Result<(), StoreError> {
+        if self.get_late_cut_off(log)? == cut_off {
+            return Ok(());
+        }
+        let owner = RecordOwner::Log(log.key);
+        match cut_off {
+            Some(sequence) => self.put_record(owner, RECORD_NAME, &encode_value(&sequence)),
+            None => self.delete_record(owner, RECORD_NAME).map(drop),
+        }
+    }
+
+    /// Returns the value of the last [`Self::set_late_cut_off`].
+    pub fn get_late_cut_off(&self, log: &LogRow) -> Result<Option<u64>, StoreError> {
+        let record = self.get_record(RecordOwner::Log(log.key), RECORD_NAME)?;
+        Ok(record.map(|bytes| decode_value(&bytes)).transpose()?)
+    }
+
+    /// Whether the entry of `log` at `sequence` is late. Only a log with a visible limit has any.
+    pub fn is_late(&self, log: &LogRow, sequence: u64) -> Result<bool, StoreError> {
+        Ok(log.visible_limit.is_some()
+            && self
+                .get_late_cut_off(log)?
+                .is_some_and(|cut_off| sequence > cut_off))
+    }
+}
