@@ -7,9 +7,9 @@ mod commands;
 mod daemon;
 mod demo;
 mod endpoint;
-mod http;
 mod process;
 mod proxy;
+mod web_app;
 
 pub use client::{Client, ClientError, MAX_PAGE_SIZE, Method, append_query, read_json};
 pub use commands::run_program;

@@ -8,12 +8,14 @@ use std::{
     io::{self, IsTerminal},
     net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr},
     path::{Path, PathBuf},
+    sync::Arc,
     time::Duration,
 };
 
 use anyhow::{Context, Result, anyhow};
 use clap::Args;
 use data_encoding::HEXLOWER;
+use shardfeed_api::ApiState;
 use shardfeed_node::{Node, app::identity::IdentitySource};
 use tokio::{net::TcpListener, sync::watch};
 
@@ -21,7 +23,7 @@ pub(crate) use self::{
     config::{Config, DEFAULT_API_ADDRESS, DEFAULT_LISTEN_ADDRESS},
     system::{create_data_directory, listen_for_termination, resolve_wildcard},
 };
-use crate::{Endpoint, endpoint::write_private_file, http};
+use crate::{Endpoint, endpoint::write_private_file, web_app};
 
 /// How long requests in progress may take to finish after a termination signal.
 const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(5);
@@ -111,16 +113,22 @@ async fn serve_api(
         listen: listen_address.to_string(),
     };
     let (shutdown_sender, mut shutdown) = watch::channel(false);
-    let state = http::ApiState {
+    let (peer_key, public_address) = (node.get_peer_key(), config.parse_public_address()?);
+    let state = ApiState {
         node: node.clone(),
-        public_address: config.parse_public_address()?,
+        peer_address_source: Arc::new(move || {
+            let get_local_address = || resolve_wildcard(listen_address).to_string();
+            let address = public_address.clone().unwrap_or_else(get_local_address);
+            Some(format!("{peer_key}@{address}"))
+        }),
         shutdown: shutdown.clone(),
     };
-    let peer_address = state.get_peer_address();
+    let peer_address = (state.peer_address_source)();
     let listener =
         axum::serve::ListenerExt::tap_io(listener, |stream| drop(stream.set_nodelay(true)));
     // Serving a bare `Router` copies every route for each connection.
-    let service = http::create_router(state, &endpoint.token).into_make_service();
+    let service = shardfeed_api::create_router(state, &endpoint.token, web_app::create_router())
+        .into_make_service();
     let server = axum::serve(listener, service)
         .with_graceful_shutdown(async move { drop(shutdown.changed().await) });
     let server = tokio::spawn(server.into_future());

@@ -7,7 +7,6 @@ use utoipa::ToSchema;
 use utoipa_axum::routes;
 
 use super::{ApiResult, ApiRouter, ApiState, Json};
-use crate::daemon::resolve_wildcard;
 
 pub(super) fn create_router() -> ApiRouter {
     ApiRouter::new().routes(routes!(get_status))
@@ -26,16 +25,6 @@ struct StatusResponse {
 async fn get_status(State(state): State<ApiState>) -> ApiResult<StatusResponse> {
     Ok(Json(StatusResponse {
         status: state.node.get_status().await?,
-        peer_address: state.get_peer_address(),
+        peer_address: (state.peer_address_source)(),
     }))
-}
-
-impl ApiState {
-    /// Looks up the address on each call, because a device changes networks while it runs.
-    pub(crate) fn get_peer_address(&self) -> Option<String> {
-        let get_local_address =
-            || Some(resolve_wildcard(self.node.get_listen_address()?).to_string());
-        let address = self.public_address.clone().or_else(get_local_address)?;
-        Some(format!("{}@{address}", self.node.get_peer_key()))
-    }
 }

@@ -15,7 +15,7 @@ pub(super) type ApiResult<T> = Result<Json<T>, ApiError>;
 
 /// A failed call.
 #[derive(Debug)]
-pub(super) struct ApiError {
+pub struct ApiError {
     status: StatusCode,
     message: String,
 }
@@ -35,7 +35,8 @@ struct ErrorDetail {
 }
 
 impl ApiError {
-    pub(super) fn new(status: StatusCode, message: impl Into<String>) -> Self {
+    /// Creates an error whose `code` is derived from `status`.
+    pub fn new(status: StatusCode, message: impl Into<String>) -> Self {
         Self {
             status,
             message: message.into(),

@@ -3,13 +3,13 @@
 
 use axum::{
     Router,
+    extract::Path,
     http::{StatusCode, header},
     response::{IntoResponse, Response},
     routing::get,
 };
 use rust_embed::Embed;
-
-use super::{ApiError, ApiState, Path};
+use shardfeed_api::{ApiError, ApiState};
 
 /// Allows only the app's own scripts and styles, and makes every HTML-parsing DOM call throw.
 const CONTENT_SECURITY_POLICY: &str = "default-src 'none'; script-src 'self'; style-src 'self'; \
@@ -20,7 +20,7 @@ const CONTENT_SECURITY_POLICY: &str = "default-src 'none'; script-src 'self'; st
 #[folder = "web/static"]
 struct StaticFiles;
 
-pub(super) fn create_router() -> Router<ApiState> {
+pub(crate) fn create_router() -> Router<ApiState> {
     Router::new()
         .route("/", get(async || serve_file("index.html")))
         .route(

@@ -1,6 +1,6 @@
-//! The HTTP server: the JSON API, its OpenAPI document and the web app.
+//! The JSON API of a node and its OpenAPI document, as routes without a listener.
 //!
-//! Each area of the API is a module with a `create_router` function, merged in [`create_api`].
+//! Each area of the API is a module with a `create_router` function, merged in `create_api`.
 
 mod access;
 mod blobs;
@@ -18,7 +18,6 @@ mod qr_codes;
 mod status;
 mod storage;
 mod timeline;
-mod web_app;
 
 use std::sync::Arc;
 
@@ -41,19 +40,21 @@ use utoipa::{
 };
 use utoipa_axum::router::OpenApiRouter;
 
+pub use self::error::ApiError;
 use self::{
-    error::{ApiError, ApiResult, ErrorBody},
+    error::{ApiResult, ErrorBody},
     extract::{Json, MAX_JSON_BODY_BYTES, Path, Query},
 };
 
 /// What handlers can extract with `State`.
 #[derive(Clone)]
-pub(crate) struct ApiState {
-    pub(crate) node: Node,
-    /// The configured `HOST:PORT` that peers dial.
-    pub(crate) public_address: Option<String>,
+pub struct ApiState {
+    /// The node that the routes call.
+    pub node: Node,
+    /// Returns the `KEY@HOST:PORT` that peers dial. It changes when the device changes networks.
+    pub peer_address_source: Arc<dyn Fn() -> Option<String> + Send + Sync>,
     /// Becomes true when the server starts to shut down.
-    pub(crate) shutdown: watch::Receiver<bool>,
+    pub shutdown: watch::Receiver<bool>,
 }
 
 impl FromRef<ApiState> for Node {
@@ -92,8 +93,9 @@ fn create_api() -> ApiRouter {
         .merge(timeline::create_router())
 }
 
-/// Returns the router of the whole server. Every API call must carry `token`.
-pub(crate) fn create_router(state: ApiState, token: &str) -> Router {
+/// Returns the router of the whole server. Every API call must carry `token`; the routes of
+/// `web_app` need none.
+pub fn create_router(state: ApiState, token: &str, web_app: Router<ApiState>) -> Router {
     let (api, mut document) = create_api().split_for_parts();
     complete_document(&mut document);
     let access = Arc::new(access::AccessControl::new(token));
@@ -106,7 +108,7 @@ pub(crate) fn create_router(state: ApiState, token: &str) -> Router {
             access,
             access::admit_request,
         ))
-        .merge(web_app::create_router())
+        .merge(web_app)
         .layer(middleware::map_response(access::add_security_headers))
         .with_state(state)
 }
