@@ -80,6 +80,11 @@ impl RouterNode {
                 Role::Initiator
             },
             handshake_hash: Hash([neighbour.min(self.index) as u8; 32]),
+            kind: shardfeed_sync::LinkKind::from_roles(
+                self.flags >> self.index & 1 != 0,
+                self.flags >> neighbour & 1 != 0,
+                neighbour.min(self.index) == 0,
+            ),
             is_relay: self.flags >> neighbour & 1 != 0,
             is_pinned: neighbour.min(self.index) == 0,
             round_trip_time: Duration::from_millis(10),

@@ -69,6 +69,11 @@ impl<'a> SessionEnd<'a> {
                 key: keys[1 - side],
                 role: [Role::Initiator, Role::Responder][side],
                 handshake_hash: Hash([3; 32]),
+                kind: shardfeed_sync::LinkKind::from_roles(
+                    is_relay[side],
+                    is_relay[1 - side],
+                    false,
+                ),
                 is_relay: is_relay[1 - side],
                 is_pinned: false,
                 round_trip_time: Duration::from_millis(10),

@@ -12,10 +12,12 @@ mod memory;
 pub mod noise;
 pub mod reconcile;
 pub mod router;
+mod scheduler;
 pub mod session;
 mod token_bucket;
 mod types;
 
 pub use memory::MemoryUsage;
+pub use scheduler::Scheduler;
 pub use token_bucket::TokenBucket;
-pub use types::{CircuitId, LinkId, MAX_MESSAGE_BYTES, PeerInfo, Priority, Role};
+pub use types::{CircuitId, LinkId, LinkKind, MAX_MESSAGE_BYTES, PeerInfo, Priority, Role};

@@ -26,7 +26,7 @@ pub enum Role {
 }
 
 /// Transmission classes, most urgent first. Order is preserved only within a class.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub enum Priority {
     /// Small protocol messages.
     Control,
@@ -38,6 +38,44 @@ pub enum Priority {
     File,
 }
 
+/// What a neighbour is to this node.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum LinkKind {
+    /// Neither end uses the other as a relay, whatever it claims to be. Both ends see this kind.
+    Lan,
+    /// This node is a device, and the peer is a relay that its user chose.
+    Uplink,
+    /// This node is a relay, and the peer is a device for which the link is an [`Uplink`](Self::Uplink).
+    Downlink,
+    /// This node is a relay, and the peer claims to be one but is not pinned.
+    Mesh,
+    /// This node is a relay, and the peer is a relay that it pins. The peer may see [`Mesh`](Self::Mesh).
+    Backhaul,
+}
+
+impl LinkKind {
+    /// Returns the kind of a link between two nodes that accept each other's role.
+    pub fn from_roles(is_local_relay: bool, is_peer_relay: bool, is_pinned: bool) -> Self {
+        match (is_local_relay, is_peer_relay) {
+            (false, false) => Self::Lan,
+            (false, true) => Self::Uplink,
+            (true, false) => Self::Downlink,
+            (true, true) if is_pinned => Self::Backhaul,
+            (true, true) => Self::Mesh,
+        }
+    }
+
+    /// Whether the peer acts as a relay on this link.
+    pub fn is_peer_relay(self) -> bool {
+        matches!(self, Self::Uplink | Self::Mesh | Self::Backhaul)
+    }
+
+    /// Whether the peer is a relay that this node's user or operator chose.
+    pub fn is_trusted(self) -> bool {
+        matches!(self, Self::Uplink | Self::Backhaul)
+    }
+}
+
 /// What the handshake established about a neighbour.
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub struct PeerInfo {
@@ -47,6 +85,8 @@ pub struct PeerInfo {
     pub role: Role,
     /// Unique to this connection and equal at both ends.
     pub handshake_hash: Hash,
+    /// What the neighbour is to this node.
+    pub kind: LinkKind,
     /// Whether the neighbour claims to be a relay.
     pub is_relay: bool,
     /// Whether `key` is pinned for one of this node's configured peers.

@@ -7,7 +7,7 @@ use nix::time::ClockId;
 use shardfeed_core::{Hash, Instant, PeerKey};
 use shardfeed_lab::plan::{LinkClass, NodeIndex, Plan, derive_bytes, derive_rng};
 use shardfeed_sync::router::{Router, RouterConfig};
-use shardfeed_sync::{LinkId, PeerInfo, Role};
+use shardfeed_sync::{LinkId, LinkKind, PeerInfo, Role};
 
 use crate::session::Member;
 use crate::{ALLOCATOR, Event, Model};
@@ -136,6 +136,11 @@ impl Model<'_> {
             key: derive_key(self.plan, remote),
             role: [Role::Initiator, Role::Responder][index % 2],
             handshake_hash: Hash(derive_bytes(0, "handshake", &[index as u32 / 2])),
+            kind: LinkKind::from_roles(
+                self.plan.topology.relays.contains(&pipe.sender),
+                self.plan.topology.relays.contains(&remote),
+                true,
+            ),
             is_relay: self.plan.topology.relays.contains(&remote),
             is_pinned: true,
             round_trip_time: pipe.round_trip_time,

@@ -11,7 +11,7 @@ use shardfeed_core::replica::{Replica, TopicChange};
 use shardfeed_core::{Hash, Instant, PeerKey};
 use shardfeed_store::Store;
 use shardfeed_sync::session::{Replicator, ReplicatorConfig, ReplicatorEvent, SessionId};
-use shardfeed_sync::{LinkId, PeerInfo, Role};
+use shardfeed_sync::{LinkId, LinkKind, PeerInfo, Role};
 
 use super::snapshot::SnapshotReplica;
 use crate::plan::{NodeIndex, derive_bytes, derive_rng};
@@ -38,6 +38,7 @@ struct Message {
 /// One node's sessions. A link has the index of the peer as its id.
 pub(super) struct Endpoint {
     index: NodeIndex,
+    is_relay: bool,
     pub(super) replicator: Replicator,
     links: BTreeMap<NodeIndex, LinkEnd>,
     /// The peers whose link had no room for backlog in the last step.
@@ -66,6 +67,7 @@ impl Endpoint {
         };
         Self {
             index,
+            is_relay,
             replicator: Replicator::new(config, derive_rng(0, "replicator", &[index])),
             links: BTreeMap::new(),
             congested: BTreeSet::new(),
@@ -99,6 +101,7 @@ impl Endpoint {
                     Role::Responder
                 },
                 handshake_hash: Hash(derive_bytes(time_ms, "handshake", &ends)),
+                kind: LinkKind::from_roles(self.is_relay, end.is_peer_relay, true),
                 is_relay: end.is_peer_relay,
                 is_pinned: end.is_peer_relay,
                 round_trip_time: Duration::from_secs_f64(end.profile.rtt_ms / 1e3),

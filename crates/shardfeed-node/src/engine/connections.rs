@@ -7,7 +7,7 @@ use shardfeed_core::replica::{PeerStateKind, Replica};
 use shardfeed_core::{Instant, PeerKey};
 use shardfeed_sync::link::{Link, LinkConfig};
 use shardfeed_sync::session::SessionId;
-use shardfeed_sync::{LinkId, PeerInfo, Role};
+use shardfeed_sync::{LinkId, LinkKind, PeerInfo, Role};
 
 use super::forwarder::LinkNotice;
 use super::memory::NEW_LINK_INPUT_BYTES;
@@ -237,14 +237,15 @@ impl Engine {
             }
         }
         peer.is_pinned = self.is_key_pinned(peer.key);
+        peer.kind = LinkKind::from_roles(self.app.config.is_relay, peer.is_relay, peer.is_pinned);
         let Some(connection) = self.connections.by_link.get_mut(&link) else {
             return;
         };
         connection.established = Some((peer.clone(), now));
         self.connections.pending_handshakes.remove(&link);
         self.connections.by_key.insert((peer.key, link));
-        tracing::debug!(address, key = %peer.key, is_relay = peer.is_relay, "link established");
-        if self.app.config.is_relay && peer.is_relay && peer.is_pinned {
+        tracing::debug!(address, key = %peer.key, kind = ?peer.kind, "link established");
+        if peer.kind == LinkKind::Backhaul {
             self.links.mark_backhaul(link);
         }
         let saved_state = self

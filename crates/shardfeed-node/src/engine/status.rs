@@ -143,7 +143,7 @@ impl Engine {
                 + connection.map_or(0, |connection| connection.bytes_received),
             key: info.map(|info| info.key).or_else(|| peer?.current_key),
             key_changed: peer.is_some_and(Peer::has_key_changed),
-            is_relay: info.is_some_and(|info| info.is_relay),
+            is_relay: info.is_some_and(|info| info.kind.is_peer_relay()),
             source: peer.map(|peer| peer.source),
             round_trip_ms: established_link
                 .and_then(|link| self.links.get_link(link))

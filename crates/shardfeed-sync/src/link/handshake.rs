@@ -3,7 +3,7 @@
 use shardfeed_core::{Hash, Instant, PeerKey, SeededRng};
 
 use super::{LinkConfig, LinkError, WIRE_VERSION};
-use crate::{PeerInfo, Role, noise};
+use crate::{LinkKind, PeerInfo, Role, noise};
 
 /// The first message has no payload; the others carry one byte of flags.
 const MESSAGE_LENGTHS: [usize; 3] = [32, 97, 65];
@@ -78,6 +78,11 @@ impl Handshake {
                     key,
                     role: self.role,
                     handshake_hash: Hash(blake3::hash(self.noise.get_handshake_hash()).into()),
+                    kind: LinkKind::from_roles(
+                        self.flags & RELAY_FLAG != 0,
+                        peer_flags[0] & RELAY_FLAG != 0,
+                        self.expected_key.is_some(),
+                    ),
                     is_relay: peer_flags[0] & RELAY_FLAG != 0,
                     is_pinned: self.expected_key.is_some(),
                     round_trip_time,

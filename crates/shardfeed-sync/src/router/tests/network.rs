@@ -79,6 +79,11 @@ impl Network {
                 key: config.local_key,
                 role,
                 handshake_hash: compute_handshake_hash(link),
+                kind: crate::LinkKind::from_roles(
+                    self.nodes[local].config.is_relay,
+                    config.is_relay,
+                    !self.unpinned_relays.contains(&remote),
+                ),
                 is_relay: config.is_relay,
                 is_pinned: !self.unpinned_relays.contains(&remote),
                 round_trip_time: DELAY_PER_PRIORITY * 2,

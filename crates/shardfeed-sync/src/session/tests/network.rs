@@ -143,6 +143,11 @@ impl Network {
                 key,
                 role,
                 handshake_hash,
+                kind: crate::LinkKind::from_roles(
+                    self.nodes[local].config.is_relay,
+                    is_relay,
+                    false,
+                ),
                 is_relay,
                 is_pinned: false,
                 round_trip_time: delay * 2,
