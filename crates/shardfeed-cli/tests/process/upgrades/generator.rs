@@ -83,7 +83,7 @@ fn write_release_archive() {
     let [mut founder, mut member, mut excluded, mut invitee] =
         [(); 4].map(|()| TestNode::start_device(&[&relay]));
     let mut tablet = start_linked_device(&founder, &relay);
-    let version = relay.run_text_command(&["--version"]).replace(' ', "-");
+    let release_name = std::env::var("SHARDFEED_TEST_RELEASE_NAME").unwrap();
     let group_id = founder.create_group("灌溉 Irrigation");
     let unshared_group_id = founder.create_group("Notes");
     let group_query = format!("group_id={group_id}");
@@ -176,7 +176,7 @@ fn write_release_archive() {
         }
     }
     fs::write(get_path(MANIFEST_FILE_NAME), json!(manifest).to_string()).unwrap();
-    let archive_path = get_archive_directory().join(format!("{version}.tar.gz"));
+    let archive_path = get_archive_directory().join(format!("{release_name}.tar.gz"));
     assert!(!archive_path.exists(), "{archive_path:?} already exists");
     run_tar("-czf", &archive_path, output_directory.path());
 }
