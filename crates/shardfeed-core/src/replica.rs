@@ -4,10 +4,13 @@
 //! The session finds which heads differ; the [`Replica`] encodes, verifies and stores the entries,
 //! certificates and proofs behind them.
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, BinaryHeap, VecDeque};
 use std::error::Error;
 
 use crate::{DeviceId, Hash, LogId, PeerKey, Subscription, Topic, UserId};
+
+/// The size limit of the result of [`Replica::describe_history`].
+pub const MAX_HISTORY_REQUEST_BYTES: usize = 32 << 10;
 
 /// One element of a topic's replicated state. For one `log_id`, a greater `sequence` supersedes a
 /// smaller one.
@@ -124,6 +127,35 @@ pub struct Export {
     pub known_certificates: BTreeSet<Hash>,
     /// For the authors of a group's new logs, one log per device that the receiver holds.
     pub base_logs: BTreeMap<UserId, Vec<(DeviceId, LogId)>>,
+    /// The older entries that follow `pending`; see [`Replica::add_history`].
+    pub history: HistoryExport,
+}
+
+impl Export {
+    /// Whether the last batch has been encoded.
+    pub fn is_complete(&self) -> bool {
+        self.pending.is_empty() && self.history.gaps.is_empty()
+    }
+}
+
+/// The part of an [`Export`] that goes backwards in time.
+#[derive(Debug, Clone, Default)]
+pub struct HistoryExport {
+    /// Whether a long log that the receiver lacks starts with its newest entries.
+    pub is_newest_first: bool,
+    /// The ranges still to send, newest first.
+    pub gaps: BinaryHeap<HistoryGap>,
+}
+
+/// Entries of a log that precede those that the receiver holds.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub struct HistoryGap {
+    /// The order time of the entry at `last_sequence`, in Unix milliseconds.
+    pub activity_ms: u64,
+    /// The log.
+    pub log_id: LogId,
+    /// The last sequence that the receiver lacks.
+    pub last_sequence: u64,
 }
 
 /// The result of importing a batch that showed no misbehaviour.
@@ -218,6 +250,20 @@ pub trait Replica {
         requests: Vec<LogRequest>,
         explicit: bool,
     ) -> Result<Export, ReplicaError>;
+
+    /// Returns the opaque request that a pull carries to [`Replica::add_history`], at most
+    /// [`MAX_HISTORY_REQUEST_BYTES`]. It names the older entries that this replica lacks and wants.
+    /// While there are any, the fingerprint differs from a complete replica's and has less weight.
+    /// An empty request asks for every log in sequence order.
+    fn describe_history(&mut self, _subscription: &Subscription) -> Result<Vec<u8>, ReplicaError> {
+        Ok(Vec::new())
+    }
+
+    /// Makes a new `export` answer the receiver's `request`: long logs start with their newest
+    /// entries, and older ones follow backwards in time until [`Export::is_complete`].
+    fn add_history(&mut self, _export: &mut Export, _request: &[u8]) -> Result<(), ReplicaError> {
+        Ok(())
+    }
 
     /// Returns the time of the log's newest entry in Unix milliseconds, or 0 if it has none.
     fn get_log_activity(&mut self, _topic: &Topic, _log_id: &LogId) -> Result<u64, ReplicaError> {
