@@ -8,7 +8,7 @@ bytes divided by the rate. Half of the floor allows 195 MB, signatures and proto
 
 ## Bounds
 
-`cargo run --release -p shardfeed-lab --example sharing_bound -- scenarios/valley-rejoin-1k.toml` computes the content
+At `aebb704`, `cargo run --release -p shardfeed-lab --example sharing_bound -- scenarios/valley-rejoin-1k.toml` computes the content
 that must cross the relays. Signatures, headers and certificates add about 37%.
 
 | Sharing | Content |

@@ -4,6 +4,7 @@ A run of 8,000 devices needs a cluster, and smaller runs have no large channels.
 traffic through the real routers on one core and a simulated clock:
 
 ```sh
+git checkout aebb704  # The last commit with the example, which drove the router of that release.
 cargo run --release -p shardfeed-lab --example router_model -- scenarios/valley-rejoin.toml seed=1
 ```
 

@@ -1,6 +1,7 @@
 //! The generator. A [`Plan`] is a pure function of the scenario, so every process and every host
 //! derives the same members, links, entries and faults without communicating.
 
+mod bound;
 mod content;
 mod entry_generator;
 mod expectation;

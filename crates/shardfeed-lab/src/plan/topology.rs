@@ -87,7 +87,7 @@ impl Topology {
         let rng = &mut derive_rng(scenario.seed, "topology", &[]);
         let mut topology = Self::default();
         topology.add_devices(scenario, population, rng)?;
-        let relay_valleys: Vec<u32> = (0..scenario.population.valleys)
+        let relay_valleys: Vec<u32> = (0..scenario.count_relay_valleys())
             .flat_map(|valley| {
                 std::iter::repeat_n(valley, scenario.topology.relays_per_valley as usize)
             })
@@ -175,6 +175,23 @@ impl Topology {
             .iter()
             .copied()
             .find(|neighbor| self.relays.contains(neighbor))
+    }
+
+    /// Lists the relays of `valley`.
+    pub fn list_valley_relays(&self, valley: u32) -> impl Iterator<Item = NodeIndex> {
+        let relays = self.relays.clone();
+        relays.filter(move |&relay| self.get_node(relay).valley == valley)
+    }
+
+    /// Whether the nodes can connect: they are neighbors, or a device with an access link and
+    /// any relay of its valley.
+    pub fn can_connect(&self, left: NodeIndex, right: NodeIndex) -> bool {
+        let (device, relay) = (left.min(right), left.max(right));
+        self.get_node(device).neighbors.contains(&relay)
+            || (self.devices.contains(&device)
+                && self.relays.contains(&relay)
+                && self.find_relay(device).is_some()
+                && self.get_node(device).valley == self.get_node(relay).valley)
     }
 
     fn add_devices(

@@ -130,6 +130,7 @@ fn render_latencies(report: &Report) -> Markup {
             &report.live_by_time.live_outside_faults,
         ),
         ("Live during recovery", &report.live_during_recovery),
+        ("Live during catch-up", &report.live_during_catch_up),
         ("File fetches", &report.blob_fetches),
     ];
     html! {
@@ -162,6 +163,9 @@ fn render_rejoin(rejoin: &RejoinReport) -> anyhow::Result<Markup> {
         ("Catch-up p50", format_seconds(rejoin.p50_s)),
         ("Catch-up p99", format_seconds(rejoin.p99_s)),
         ("Catch-up maximum", format_seconds(rejoin.max_s)),
+        ("Public topics p99", format_seconds(rejoin.public_p99_s)),
+        ("Groups p99", format_seconds(rejoin.groups_p99_s)),
+        ("Bound", format_seconds(rejoin.bound_s)),
         ("Relay floor", format_seconds(rejoin.relay_floor_s)),
         ("Useful bytes", format_megabytes(rejoin.useful_bytes)),
         ("Received on all links", format_megabytes(rejoin.wire_bytes)),

@@ -74,6 +74,8 @@ pub struct Report {
     pub live_across_valleys: LatencyReport,
     /// All other deliveries of live entries to devices.
     pub live_during_recovery: LatencyReport,
+    /// Deliveries over an existing path, whose receiver or author was catching up at the write.
+    pub live_during_catch_up: LatencyReport,
     /// Live latency outside the faults and over time.
     #[serde(flatten)]
     pub live_by_time: LiveReport,
@@ -272,6 +274,7 @@ impl Report {
             live: (&record.live).into(),
             live_across_valleys: (&record.live_across_valleys).into(),
             live_during_recovery: (&record.live_during_recovery).into(),
+            live_during_catch_up: (&rejoin::merge_catch_up_latencies(plan, record)).into(),
             live_by_time: live::summarize_live(
                 plan,
                 &record.live_by_time,

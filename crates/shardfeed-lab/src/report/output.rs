@@ -37,13 +37,24 @@ impl fmt::Display for Report {
             p99_s,
             max_s,
             relay_floor_s,
+            bound_s,
+            public_p99_s,
+            groups_p99_s,
+            upload_p99_s,
+            relay_bytes,
+            upstream_bytes,
             ..
         } in &self.rejoins
         {
             writeln!(
                 formatter,
                 "rejoin: {device_count} devices, {unfinished_count} unfinished, p50 {p50_s:.1} \
-                 s, p99 {p99_s:.1} s, max {max_s:.1} s, relay floor {relay_floor_s:.1} s"
+                 s, p99 {p99_s:.1} s, max {max_s:.1} s, bound {bound_s:.1} s, relay floor \
+                 {relay_floor_s:.1} s\n  p99 of public topics {public_p99_s:.1} s, groups \
+                 {groups_p99_s:.1} s, upload {upload_p99_s:.1} s; {:.1} MB from relays, {:.1} MB \
+                 to relays",
+                *relay_bytes as f64 / 1e6,
+                *upstream_bytes as f64 / 1e6,
             )?;
         }
         if let InviteReport {
@@ -63,6 +74,7 @@ impl fmt::Display for Report {
         for (name, latency) in [
             ("live", &self.live),
             ("live outside faults", outside_faults),
+            ("live during catch-up", &self.live_during_catch_up),
         ] {
             let LatencyReport {
                 count,

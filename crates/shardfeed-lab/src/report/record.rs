@@ -12,7 +12,7 @@ use shardfeed_core::codec::{decode_value, encode_value};
 use super::{Histogram, HostUsage, LiveRecord, RelayRecord};
 use crate::plan::{EntryIndex, LinkClass, NodeIndex, Role};
 
-const FILE_HEADER: &[u8] = b"shardfeed-lab record 2\n";
+const FILE_HEADER: &[u8] = b"shardfeed-lab record 3\n";
 /// Further violations of one check are counted but not listed.
 const MAX_LISTED_VIOLATIONS: usize = 20;
 
@@ -86,6 +86,10 @@ pub struct CatchUpRecord {
     pub node: NodeIndex,
     /// When it held every expected entry.
     pub received_at_s: Option<f64>,
+    /// When it held those of public topics.
+    pub public_received_at_s: Option<f64>,
+    /// When it held those of groups.
+    pub groups_received_at_s: Option<f64>,
     /// The number of entries that it lacked.
     pub entry_count: u64,
     /// Their content bytes.
@@ -202,6 +206,10 @@ pub struct Record {
     pub live_across_valleys: Histogram,
     /// Live latency of all other deliveries.
     pub live_during_recovery: Histogram,
+    /// Live latency to devices that had a path at the write and were still catching up.
+    pub live_to_catching_up: Histogram,
+    /// Live latency to all other devices with a path, by entry of a rejoining device.
+    pub live_from_rejoining: BTreeMap<EntryIndex, Histogram>,
     /// Live latency by the time of the write.
     pub live_by_time: LiveRecord,
     /// The time to fetch and verify an attached file.
@@ -222,6 +230,8 @@ pub struct Record {
     pub warnings: RoleCounts,
     /// The part of `received_bytes` between relays, by sender and receiver.
     pub backhaul_bytes: BTreeMap<(NodeIndex, NodeIndex), Vec<u64>>,
+    /// The bytes that each relay delivered through its uplink in each second.
+    pub uplink_bytes: BTreeMap<NodeIndex, Vec<u64>>,
     /// Entries that the final audit compared with the generator.
     pub checked_entry_count: u64,
 }
@@ -247,6 +257,14 @@ impl Record {
         self.live.merge(&other.live);
         self.live_across_valleys.merge(&other.live_across_valleys);
         self.live_during_recovery.merge(&other.live_during_recovery);
+        self.live_to_catching_up.merge(&other.live_to_catching_up);
+        for (entry, histogram) in other.live_from_rejoining {
+            let total = self.live_from_rejoining.entry(entry).or_default();
+            total.merge(&histogram);
+        }
+        for (relay, series) in other.uplink_bytes {
+            add_series(self.uplink_bytes.entry(relay).or_default(), 0, &series);
+        }
         self.blob_fetches.merge(&other.blob_fetches);
         self.unfinished_blob_count += other.unfinished_blob_count;
         self.late_deliveries.extend(other.late_deliveries);
@@ -272,6 +290,12 @@ impl Record {
             second,
             &[byte_count],
         );
+    }
+
+    /// Counts `byte_count` bytes that `relay` delivered through its uplink in `second`.
+    pub fn add_uplink_bytes(&mut self, relay: NodeIndex, second: usize, byte_count: u64) {
+        let series = self.uplink_bytes.entry(relay).or_default();
+        add_series(series, second, &[byte_count]);
     }
 
     /// Notes that a subscriber stored the backlog entry `entry` at `time_ms`.
@@ -349,7 +373,7 @@ impl HostRecord {
             anyhow::Ok(decode_value(
                 bytes
                     .strip_prefix(FILE_HEADER)
-                    .context("not a record of format version 2")?,
+                    .context("not a record of format version 3")?,
             )?)
         };
         read().with_context(|| format!("cannot read record {}", path.display()))

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use serde::Serialize;
 
 use super::histogram::{compute_percentile, round_seconds};
-use super::{CatchUpRecord, Check, Receiver, Record, Violations};
+use super::{CatchUpRecord, Check, Histogram, Receiver, Record, Violations};
 use crate::plan::{LinkClass, NodeIndex, Plan};
 
 /// The outcome of one `rejoin` event. Byte totals cover time 0 to the last device's finish.
@@ -29,6 +29,14 @@ pub struct RejoinReport {
     pub download_p99_s: f64,
     /// The 99th percentile of the upload alone.
     pub upload_p99_s: f64,
+    /// The 99th percentile of the download of public topics.
+    pub public_p99_s: f64,
+    /// The 99th percentile of the download of groups.
+    pub groups_p99_s: f64,
+    /// The least time that any protocol needs: contents and one signature per run through the
+    /// tightest of uplinks, backhaul and access links, with one copy per LAN component, and no
+    /// entry before its author has returned.
+    pub bound_s: f64,
     /// The time that `useful_bytes` need through the relays with no overhead and no LAN.
     pub relay_floor_s: f64,
     /// The entries that the devices lacked.
@@ -54,6 +62,8 @@ pub struct RejoinSeries {
     pub finished_count: Vec<u64>,
     /// Bytes received from relays.
     pub relay_bytes: Vec<u64>,
+    /// The use of the valleys' uplinks toward all devices, in percent of their rate.
+    pub uplink_percent: Vec<u64>,
     /// Bytes received on LAN links.
     pub lan_bytes: Vec<u64>,
     /// Bytes that the valleys' relays received on access links.
@@ -67,6 +77,8 @@ struct DeviceTimes {
     start_s: f64,
     received_at_s: f64,
     uploaded_at_s: f64,
+    public_received_at_s: f64,
+    groups_received_at_s: f64,
 }
 
 impl DeviceTimes {
@@ -92,6 +104,22 @@ fn compute_upload_times(plan: &Plan, record: &Record) -> BTreeMap<NodeIndex, f64
         }
     }
     times
+}
+
+/// Returns the latency of live entries whose receiver or author was catching up at the write.
+pub(super) fn merge_catch_up_latencies(plan: &Plan, record: &Record) -> Histogram {
+    let received_times: BTreeMap<NodeIndex, f64> = (record.catch_ups.iter())
+        .filter_map(|device| Some((device.node, device.received_at_s?)))
+        .collect();
+    let mut total = record.live_to_catching_up.clone();
+    for (&index, histogram) in &record.live_from_rejoining {
+        let entry = plan.traffic.get_entry(index);
+        let received_at_s = entry.source.and_then(|source| received_times.get(&source));
+        if received_at_s.is_none_or(|&time_s| entry.time_s < time_s) {
+            total.merge(histogram);
+        }
+    }
+    total
 }
 
 pub(super) fn summarize_rejoin(
@@ -134,6 +162,8 @@ pub(super) fn summarize_rejoin(
             start_s: rejoin.at_s,
             received_at_s: clamp_time(received_at_s),
             uploaded_at_s: clamp_time(uploaded_at_s),
+            public_received_at_s: clamp_time(device.public_received_at_s.unwrap_or(stop_s)),
+            groups_received_at_s: clamp_time(device.groups_received_at_s.unwrap_or(stop_s)),
         });
     }
     let series = collect_series(plan, event, record, &devices, &times);
@@ -141,6 +171,14 @@ pub(super) fn summarize_rejoin(
         times
             .iter()
             .map(|device| device.get_finish_s() - device.start_s)
+    };
+    let compute_p99 = |get_end_s: fn(&DeviceTimes) -> f64| {
+        compute_percentile(
+            times
+                .iter()
+                .map(|device| get_end_s(device) - device.start_s),
+            99,
+        )
     };
     let relay_bytes = series.relay_bytes.iter().sum();
     RejoinReport {
@@ -151,18 +189,11 @@ pub(super) fn summarize_rejoin(
         p50_s: compute_percentile(durations(), 50),
         p99_s: compute_percentile(durations(), 99),
         max_s: compute_percentile(durations(), 100),
-        download_p99_s: compute_percentile(
-            times
-                .iter()
-                .map(|device| device.received_at_s - device.start_s),
-            99,
-        ),
-        upload_p99_s: compute_percentile(
-            times
-                .iter()
-                .map(|device| device.uploaded_at_s - device.start_s),
-            99,
-        ),
+        download_p99_s: compute_p99(|device| device.received_at_s),
+        upload_p99_s: compute_p99(|device| device.uploaded_at_s),
+        public_p99_s: compute_p99(|device| device.public_received_at_s),
+        groups_p99_s: compute_p99(|device| device.groups_received_at_s),
+        bound_s: compute_percentile(plan.compute_catch_up_bounds(event), 99),
         relay_floor_s: compute_relay_floor(plan, &devices),
         entry_count: devices.iter().map(|device| device.entry_count).sum(),
         useful_bytes: devices.iter().map(|device| device.useful_bytes).sum(),
@@ -207,7 +238,20 @@ fn collect_series(
             .filter(|device| device.get_finish_s() as usize <= second)
             .count() as u64
     };
+    let relays = || (valleys.iter()).flat_map(|&valley| plan.topology.list_valley_relays(valley));
+    let compute_uplink_percent = |second: usize| {
+        let bytes: u64 = relays()
+            .filter_map(|relay| record.uplink_bytes.get(&relay)?.get(second))
+            .sum();
+        let kbit_s = plan
+            .scenario
+            .links
+            .relay_uplink_kbit_s
+            .unwrap_or(f64::INFINITY);
+        (100.0 * bytes as f64 / (kbit_s * 125.0 * relays().count() as f64)).round() as u64
+    };
     RejoinSeries {
+        uplink_percent: (0..second_count).map(compute_uplink_percent).collect(),
         finished_count: (0..second_count).map(count_finished).collect(),
         relay_bytes: sum_bytes(false, LinkClass::Access),
         lan_bytes: sum_bytes(false, LinkClass::Lan),

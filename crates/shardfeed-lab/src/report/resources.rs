@@ -57,6 +57,9 @@ pub struct RelayReport {
     /// In a valley with a rejoin, the resident set at each second.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub rss_mib_series: Option<Vec<u64>>,
+    /// In a valley with a rejoin, the bytes delivered through the uplink in each second.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub uplink_bytes_series: Option<Vec<u64>>,
 }
 
 pub(super) fn summarize_relays(plan: &Plan, record: &Record) -> Vec<RelayReport> {
@@ -71,6 +74,8 @@ pub(super) fn summarize_relays(plan: &Plan, record: &Record) -> Vec<RelayReport>
             cpu_s: relay.cpu_ms.iter().sum::<u64>() as f64 / 1000.0,
             cpu_ms_series: has_series.then(|| relay.cpu_ms.clone()),
             rss_mib_series: has_series.then(|| relay.rss_mib.clone()),
+            uplink_bytes_series: has_series
+                .then(|| record.uplink_bytes.get(&node).cloned().unwrap_or_default()),
         }
     });
     relays.collect()

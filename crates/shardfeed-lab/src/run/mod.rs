@@ -119,7 +119,8 @@ fn generate_plan(arguments: &RunArguments) -> anyhow::Result<Plan> {
         hosts.len().max(1)
     };
     let population = &scenario.population;
-    let relay_count = (population.valleys * scenario.topology.relays_per_valley) as usize;
+    let relay_count =
+        (scenario.count_relay_valleys() * scenario.topology.relays_per_valley) as usize;
     let dedicated_count =
         count_dedicated_hosts(scenario.topology.relays_per_valley as usize, *relay_hosts);
     let log_count = (relay_count - dedicated_count)

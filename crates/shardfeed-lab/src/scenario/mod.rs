@@ -83,6 +83,12 @@ impl Scenario {
         validation::validate_scenario(&scenario)?;
         Ok(scenario)
     }
+
+    /// Returns the number of valleys that have relays.
+    pub fn count_relay_valleys(&self) -> u32 {
+        let valley_count = self.population.valleys;
+        self.topology.relay_valleys.unwrap_or(valley_count)
+    }
 }
 
 /// The `[population]` table.
@@ -147,6 +153,8 @@ pub struct OnlineConfig {
 pub struct TopologyConfig {
     /// The number of relays in each valley.
     pub relays_per_valley: u32,
+    /// How many valleys, from valley 0 on, have relays; by default all.
+    pub relay_valleys: Option<u32>,
     /// Backhaul links per relay.
     pub relay_degree: u32,
     /// LAN links per device.
@@ -159,6 +167,7 @@ impl Default for TopologyConfig {
     fn default() -> Self {
         Self {
             relays_per_valley: 1,
+            relay_valleys: None,
             relay_degree: 2,
             lan_peers: 0,
             relay_access: 1.0,

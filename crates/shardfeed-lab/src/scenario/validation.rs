@@ -41,6 +41,8 @@ pub(super) fn validate_scenario(scenario: &Scenario) -> Result<(), ScenarioError
     check_bounds("population", list_population_bounds(scenario))?;
     let online_valleys = online.valleys.as_deref().unwrap_or_default();
     check_bounds("online", list_valley_bounds(scenario, online_valleys))?;
+    let last_online_valley = online_valleys.iter().max();
+    let online_valley_end = last_online_valley.map_or(scenario.population.valleys, |last| last + 1);
     check_bounds(
         "topology",
         [
@@ -48,6 +50,11 @@ pub(super) fn validate_scenario(scenario: &Scenario) -> Result<(), ScenarioError
                 "relays_per_valley",
                 topology.relays_per_valley.into(),
                 0.0..=100.0,
+            ),
+            (
+                "relay_valleys",
+                scenario.count_relay_valleys().into(),
+                f64::from(online_valley_end)..=scenario.population.valleys.into(),
             ),
             ("relay_degree", topology.relay_degree.into(), 0.0..=1000.0),
             ("lan_peers", topology.lan_peers.into(), 0.0..=1000.0),

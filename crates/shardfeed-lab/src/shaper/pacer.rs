@@ -34,7 +34,7 @@ impl Pacer {
     }
 
     /// Queues `byte_count` bytes and returns the time at which the last of them is sent.
-    pub(super) fn reserve_bytes(&self, byte_count: usize) -> Instant {
+    pub(crate) fn reserve_bytes(&self, byte_count: usize) -> Instant {
         let mut idle_at = self.idle_at.lock();
         *idle_at = (*idle_at).max(Instant::now() - TIMER_SLACK)
             + Duration::from_secs_f64(byte_count as f64 / self.bytes_per_second);

@@ -35,8 +35,9 @@ pub(super) struct Network {
     addresses: OnceLock<Vec<(NodeIndex, SocketAddr)>>,
     /// The accept queue of each local node.
     queues: Vec<(mpsc::Sender<Incoming>, Mutex<mpsc::Receiver<Incoming>>)>,
-    /// In a relay's worker, the shared uplink: egress and ingress.
-    uplink: [Option<Arc<Pacer>>; 2],
+    /// For each local node, the rate that its access links share: egress and ingress. That is a
+    /// relay's uplink, or a device's own access rate.
+    access_pacers: Vec<[Option<Arc<Pacer>>; 2]>,
 }
 
 impl Network {
@@ -45,17 +46,21 @@ impl Network {
             .nodes
             .clone()
             .map(|_| mpsc::channel(ACCEPT_QUEUE_LENGTH));
-        let rate = plan
-            .scenario
-            .links
-            .relay_uplink_kbit_s
-            .filter(|_| plan.topology.relays.contains(&config.nodes.start));
+        let links = &plan.scenario.links;
+        let access_pacers = config.nodes.clone().map(|node| {
+            let rate = match plan.topology.get_node(node).role {
+                Role::Relay => links.relay_uplink_kbit_s,
+                Role::Device => links.access.kbit_s,
+                Role::StandIn | Role::CorruptPeer => None,
+            };
+            [rate; 2].map(|rate| rate.map(|rate| Arc::new(Pacer::new(rate))))
+        });
         Self {
             addresses: OnceLock::new(),
             queues: queues
                 .map(|(sender, receiver)| (sender, Mutex::new(receiver)))
                 .collect(),
-            uplink: [rate; 2].map(|rate| rate.map(|rate| Arc::new(Pacer::new(rate)))),
+            access_pacers: access_pacers.collect(),
         }
     }
 
@@ -131,14 +136,7 @@ pub(super) async fn accept_connections(worker: Arc<Worker>, listener: TcpListene
 
 async fn route_connection(worker: Arc<Worker>, mut socket: TcpStream) -> io::Result<()> {
     let (remote, local) = (socket.read_u32().await?, socket.read_u32().await?);
-    if !worker.config.nodes.contains(&local)
-        || !worker
-            .plan
-            .topology
-            .get_node(local)
-            .neighbors
-            .contains(&remote)
-    {
+    if !worker.config.nodes.contains(&local) || !worker.plan.topology.can_connect(local, remote) {
         return Err(ErrorKind::InvalidData.into());
     }
     tokio::time::timeout(NODE_START_TIMEOUT, worker.wait_until_running(local)).await?;
@@ -169,10 +167,14 @@ fn create_shaping(worker: &Arc<Worker>, local: NodeIndex, remote: NodeIndex) -> 
         return Shaping::new(LinkProfile::default(), rng);
     }
     let class = plan.topology.get_link_class(local, remote);
-    let [shared_egress, shared_ingress] = network
-        .uplink
+    let [shared_egress, mut shared_ingress] = network.access_pacers
+        [(local - worker.config.nodes.start) as usize]
         .clone()
         .map(|pacer| pacer.filter(|_| class == LinkClass::Access));
+    // The sender has paced what a device's own relay sends, so those bytes only use up the rate.
+    let charged_ingress =
+        shared_ingress.take_if(|_| plan.topology.find_relay(local) == Some(remote));
+    let is_from_uplink = class == LinkClass::Access && plan.topology.relays.contains(&remote);
     let outages = plan.list_link_outages(local, remote);
     let next_offline = plan
         .faults
@@ -196,6 +198,12 @@ fn create_shaping(worker: &Arc<Worker>, local: NodeIndex, remote: NodeIndex) -> 
         count_received: Box::new(move |byte_count| {
             let (second, mut record) = (worker.clock.read_time_s() as usize, worker.record.lock());
             record.add_received_bytes(key, second, byte_count as u64);
+            if let Some(pacer) = &charged_ingress {
+                pacer.reserve_bytes(byte_count);
+            }
+            if is_from_uplink {
+                record.add_uplink_bytes(remote, second, byte_count as u64);
+            }
             if class == LinkClass::Backhaul {
                 record.add_backhaul_bytes((remote, local), second, byte_count as u64);
             }
@@ -243,6 +251,7 @@ impl Transport for ShapedTransport {
                 .split('.')
                 .next()
                 .and_then(|index| index.parse().ok())
+                .filter(|&remote| self.worker.plan.topology.can_connect(self.node, remote))
                 .ok_or(ErrorKind::InvalidInput)?;
             self.worker.wait_until_running(self.node).await;
             let shaping = create_shaping(&self.worker, self.node, remote);

@@ -49,18 +49,11 @@ impl Tracker {
                 plan.get_requirement(node, entry),
                 plan.is_held_initially(node, entry),
             );
-            let is_in_catch_up = !is_shown
-                && requirement == Requirement::Required
-                && rejoin.is_some_and(|rejoin| entry.time_s < rejoin.at_s)
-                && plan.find_subscription_time(node, entry).is_none()
-                && entry.source.is_some_and(|source| {
-                    source != node && plan.is_reachable_at_rejoin(node, source)
-                });
             Expected {
                 entry: index,
                 requirement,
                 is_shown,
-                is_in_catch_up,
+                is_in_catch_up: plan.is_in_catch_up(node, entry),
                 arrival_s: if is_shown { 0.0 } else { f32::NAN },
             }
         });
@@ -309,7 +302,16 @@ impl Tracker {
             let sizes = entries.map(|expected| {
                 u64::from(self.plan.traffic.get_entry(expected.entry).content_bytes)
             });
+            let find_last_of = |is_group: bool| {
+                let selected = self.expected.iter().filter(|expected| {
+                    let target = self.plan.traffic.get_entry(expected.entry).target;
+                    expected.is_in_catch_up && target.as_group().is_some() == is_group
+                });
+                find_last_arrival(selected, 0.0)
+            };
             record.catch_ups.push(CatchUpRecord {
+                public_received_at_s: find_last_of(false),
+                groups_received_at_s: find_last_of(true),
                 node: self.node,
                 received_at_s: self.caught_up_at_s,
                 entry_count: sizes.clone().count() as u64,

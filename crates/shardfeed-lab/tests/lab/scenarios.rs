@@ -40,6 +40,9 @@ fn assert_complete_run(output: &Output, report: &Value) {
     assert_eq!(rejoin["unfinished_count"], 0);
     assert!(rejoin["useful_bytes"].as_u64() > Some(100_000));
     assert!(rejoin["wire_bytes"].as_u64() > rejoin["useful_bytes"].as_u64());
+    assert!(rejoin["bound_s"].as_f64() > Some(0.0));
+    assert!(rejoin["bound_s"].as_f64() < rejoin["max_s"].as_f64());
+    assert!(rejoin["groups_p99_s"].as_f64() <= rejoin["download_p99_s"].as_f64());
     assert!(report["checked_entry_count"].as_u64() > rejoin["entry_count"].as_u64());
     assert!(report["live"]["count"].as_u64() > Some(0));
 }

@@ -136,6 +136,16 @@ impl Tracker {
                 .add_delivery(&self.plan, index, source, self.node, arrival_s);
         }
         let latency_s = arrival_s - entry.time_s;
+        if reachability.is_connected(source, self.node, entry.time_s, entry.time_s) {
+            let is_rejoining = |node| self.plan.faults.get_node(node).rejoin.is_some();
+            let is_behind = (self.caught_up_at_s).is_none_or(|time_s| entry.time_s < time_s);
+            if is_rejoining(self.node) && is_behind {
+                record.live_to_catching_up.add_sample(latency_s);
+            } else if is_rejoining(source) {
+                let histogram = record.live_from_rejoining.entry(index).or_default();
+                histogram.add_sample(latency_s);
+            }
+        }
         if !was_steady || !reachability.is_connected(source, self.node, entry.time_s, arrival_s) {
             return record.live_during_recovery.add_sample(latency_s);
         }
