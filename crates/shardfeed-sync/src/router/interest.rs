@@ -143,7 +143,7 @@ impl Router {
         };
         if has_changed {
             self.sharing_links.insert(link);
-            self.tree
+            self.topology
                 .set_similar(now, link, shared.len() * 2 > self.local_channel_count);
             self.handle_channel_change(channel);
         }

@@ -87,7 +87,7 @@ impl Router {
             nonce: [0; 4],
         };
         self.rng.fill_bytes(&mut id.nonce);
-        if self.tree.has_relay_root()
+        if self.topology.has_relay_root()
             && !self.is_joining(channel)
             && let Some(key) = self
                 .channels

@@ -5,7 +5,7 @@ use shardfeed_core::Instant;
 use super::circuit::{Circuit, Side};
 use super::endpoint::{Endpoint, EphemeralKey, Received};
 use super::keys::ChannelKey;
-use super::probe::Nonce;
+use super::topology::Nonce;
 use super::tunnel::describe_tunnel_peer;
 use super::wire::Signal;
 use super::{ChannelId, CloseReason, Router, RouterEvent};
@@ -119,7 +119,7 @@ impl Router {
         let handshake_payload = match purpose {
             Purpose::Channel(_) | Purpose::Probe => Vec::new(),
             Purpose::Tunnel => self.config.local_key.0.to_vec(),
-            Purpose::ProbeAnswer(nonce) => self.sign_probe(&nonce),
+            Purpose::ProbeAnswer(nonce) => self.topology.sign_probe(&nonce),
         };
         let endpoint = Endpoint::new(&key, starts_handshake, handshake_payload, &mut self.rng);
         Some(Side::Local(Box::new(LocalEnd {
@@ -178,7 +178,7 @@ impl Router {
                     }),
                     Purpose::Probe => {
                         end.is_closed = true;
-                        self.handle_probe_answer(&payload);
+                        self.topology.handle_probe_answer(self.now, &payload);
                     }
                     Purpose::ProbeAnswer(_) => end.is_closed = true,
                 },

@@ -11,7 +11,6 @@ mod circuit;
 mod detour;
 mod endpoint;
 mod interest;
-mod island;
 mod keys;
 mod lan;
 mod limits;
@@ -25,16 +24,14 @@ mod outbox;
 mod plan;
 mod port;
 mod possession;
-mod probe;
 mod public;
 mod receipt;
 mod repair;
 mod resume;
-mod route;
 mod splice;
 #[cfg(test)]
 mod tests;
-mod tree;
+mod topology;
 mod tunnel;
 mod types;
 mod uplink;
@@ -43,24 +40,21 @@ mod wire;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
-use shardfeed_core::crypto::SigningKey;
-use shardfeed_core::{Instant, Secret, SeededRng, Subscription};
+use shardfeed_core::{Instant, SeededRng, Subscription};
 
 use crate::{CircuitId, LinkId, PeerInfo, Priority};
 use channel::Channel;
 use circuit::Circuit;
-use island::Island;
 use keys::ChannelName;
 pub use limits::MAX_MULTICAST_BYTES;
 use meter::ForwardingMeter;
 use multicast::Direction;
 use neighbour::Neighbour;
 use outbox::Outbox;
-use probe::Prober;
 use receipt::PendingReceipts;
 use repair::Scheduler;
 use resume::{SaveSchedule, SavedTables, TableChange};
-use tree::Tree;
+use topology::Topology;
 use tunnel::Tunnel;
 pub use types::{
     ChannelId, ChannelSpec, CloseReason, RouterConfig, RouterError, RouterEvent, RouterStatus,
@@ -81,11 +75,8 @@ pub struct Router {
     neighbours: BTreeMap<LinkId, Neighbour>,
     /// The links that have had a shared channel.
     sharing_links: BTreeSet<LinkId>,
-    tree: Tree,
-    island: Island,
+    topology: Topology,
     uplink: Option<Uplink>,
-    /// When the uplink moves to the tree parent, while the two differ.
-    pending_attachment: Option<Instant>,
     channels: BTreeMap<ChannelId, Box<Channel>>,
     channel_ids: BTreeMap<ChannelName, ChannelId>,
     next_channel_id: u64,
@@ -108,9 +99,6 @@ pub struct Router {
     unflushed_circuits: BTreeSet<CircuitId>,
     sweep_at: Option<Instant>,
     tunnel: Tunnel,
-    prober: Prober,
-    /// Names this node as a root and signs its answers to probes. It is new at every start.
-    root_key: SigningKey,
     meter: ForwardingMeter,
     saves: SaveSchedule,
     outbox: Outbox,
@@ -121,17 +109,15 @@ pub struct Router {
 impl Router {
     /// Creates a router without links.
     pub fn new(config: RouterConfig, mut rng: SeededRng) -> Self {
-        let root_key = SigningKey::from_secret(&Secret::generate(&mut rng));
+        let topology = Topology::new(config.is_relay, &mut rng);
         Self {
             config,
             rng,
             now: Instant::ZERO,
             neighbours: BTreeMap::new(),
             sharing_links: BTreeSet::new(),
-            tree: Tree::new(&root_key.verifying_key(), config.is_relay),
-            island: Island::new(&root_key.verifying_key(), config.is_relay),
+            topology,
             uplink: None,
-            pending_attachment: None,
             channels: BTreeMap::new(),
             channel_ids: BTreeMap::new(),
             next_channel_id: 0,
@@ -149,8 +135,6 @@ impl Router {
             unflushed_circuits: BTreeSet::new(),
             sweep_at: None,
             tunnel: Tunnel::Unneeded,
-            prober: Prober::default(),
-            root_key,
             meter: ForwardingMeter::default(),
             saves: SaveSchedule::default(),
             outbox: Outbox::default(),
@@ -168,7 +152,7 @@ impl Router {
     pub fn get_status(&self) -> RouterStatus {
         RouterStatus {
             parent: self.get_uplink_link(),
-            tree_depth: self.tree.get_depth(),
+            tree_depth: self.topology.get_depth(),
             channel_count: self.channels.len(),
             circuit_count: self.circuits.len(),
             waiting_channel_count: self.scheduler.count_waiting_channels(),
@@ -194,8 +178,7 @@ impl Router {
             self.detours.add_link(link);
         }
         self.saves.add_link(now, link);
-        self.tree.add_edge(now, link, neighbour.kind);
-        self.island.add_edge(now, link, neighbour.kind);
+        self.topology.add_link(now, link, peer.kind);
         self.neighbours.insert(link, neighbour);
     }
 
@@ -213,7 +196,6 @@ impl Router {
         self.outbox.remove_link(link);
         if self.get_uplink_link() == Some(link) {
             self.attach_uplink(None);
-            self.pending_attachment = Some(now);
         }
         self.remove_all_aliases(link);
         for circuit in circuits {
@@ -222,8 +204,7 @@ impl Router {
         self.remove_detour_link(link);
         self.cancel_lan_claims(link);
         self.scheduler.release_link(link);
-        self.tree.remove_edge(now, link);
-        self.island.remove_edge(now, link);
+        self.topology.remove_link(now, link);
         self.saves.remove_link(link);
         self.sharing_links.remove(&link);
         self.neighbours.remove(&link);
@@ -232,8 +213,7 @@ impl Router {
 
     /// Makes the tree prefer other relays to the one on `link` while that does not answer.
     pub fn set_link_stalled(&mut self, now: Instant, link: LinkId, is_stalled: bool) {
-        self.tree.set_stalled(now, link, is_stalled);
-        self.island.tree.set_stalled(now, link, is_stalled);
+        self.topology.set_stalled(now, link, is_stalled);
     }
 
     /// Handles a router message from a neighbour. After an error the link must be closed.
@@ -262,9 +242,6 @@ impl Router {
         if self.is_due(self.sweep_at) {
             self.sweep_circuits();
         }
-        if self.is_due(self.prober.deadline) {
-            self.handle_probe_timeout();
-        }
         self.match_changed_channels();
         self.open_receipt_circuits();
         self.expire_urgency();
@@ -277,12 +254,9 @@ impl Router {
     /// Returns when [`Self::handle_timeout`] is next needed. It may be in the past.
     pub fn poll_timeout(&self) -> Option<Instant> {
         let deadlines = [
-            self.tree.poll_timeout(),
-            self.island.poll_timeout(),
-            self.pending_attachment,
+            self.topology.poll_timeout(),
             self.tunnel.poll_timeout(),
             self.sweep_at,
-            self.prober.deadline,
             self.unmatched.first().map(|_| self.now),
             self.receipts.poll_timeout(),
             self.urgency_expiries.front().map(|(expiry, _)| *expiry),
@@ -296,8 +270,8 @@ impl Router {
 
     /// Returns a link that has gained something to transmit.
     pub fn poll_ready(&mut self) -> Option<LinkId> {
-        for (link, frame) in self.island.drain_output().chain(self.tree.output.drain(..)) {
-            self.outbox.send_control(link, &frame);
+        for (link, frame) in self.topology.drain_output() {
+            self.outbox.send_control(link, &Frame::Topology(frame));
         }
         self.flush_local_ends();
         self.flush_uplink();
@@ -321,21 +295,7 @@ impl Router {
 
     fn handle_frame(&mut self, link: LinkId, frame: Frame<'_>) -> Result<(), RouterError> {
         match frame {
-            Frame::Route {
-                route,
-                accepts_vouching,
-            } => {
-                self.get_neighbour_mut(link).accepts_vouching = accepts_vouching;
-                self.tree.handle_offer(self.now, link, Some(route));
-            }
-            Frame::Island(frame) => {
-                self.island
-                    .handle_frame(self.now, link, self.neighbours[&link].kind, frame)
-            }
-            Frame::Retract => self.tree.handle_offer(self.now, link, None),
-            Frame::SequenceRequest { root, sequence } => self
-                .tree
-                .handle_sequence_request(self.now, link, root, sequence),
+            Frame::Topology(frame) => self.topology.handle_frame(self.now, link, frame),
             Frame::Resume {
                 aliases_hash,
                 reports_hash,
@@ -391,11 +351,17 @@ impl Router {
     }
 
     fn update_tree(&mut self) {
-        if self.is_due(self.tree.poll_timeout()) || self.is_due(self.island.poll_timeout()) {
-            self.island.handle_timeout(self.now, &mut self.tree);
-            self.tree.handle_timeout(self.now);
+        let probe = self.topology.handle_timeout(self.now);
+        if self.topology.get_parent() != self.get_uplink_link() {
+            self.attach_uplink(self.topology.get_parent());
         }
-        self.follow_tree_parent();
+        if let Some((link, nonce)) = probe {
+            self.open_local_circuit(
+                link,
+                local_end::Purpose::Probe,
+                wire::Destination::Root { nonce },
+            );
+        }
     }
 
     fn is_due(&self, deadline: Option<Instant>) -> bool {

@@ -13,18 +13,15 @@ use super::limits::{
     MULTICAST_BYTES_PER_SECOND, OPENS_PER_SECOND,
 };
 use super::resume::SavedTables;
-use super::route::EdgeKind;
 use super::wire::{Alias, CircuitNumber};
-use crate::{CircuitId, PeerInfo, Role, TokenBucket};
+use crate::{CircuitId, LinkKind, PeerInfo, Role, TokenBucket};
 
 pub(super) struct Neighbour {
-    pub(super) kind: EdgeKind,
+    pub(super) kind: LinkKind,
     /// The round-trip time without queueing.
     pub(super) round_trip_time: Duration,
     /// Names this link in proofs of possession.
     pub(super) binding: Hash,
-    /// Whether the neighbour accepts this node's declarations without proof.
-    pub(super) accepts_vouching: bool,
     /// The channels that the neighbour declared as a child.
     pub(super) aliases: BTreeMap<Alias, ChannelId>,
     /// How much of the per-link channel limit `aliases` uses.
@@ -50,14 +47,9 @@ pub(super) struct Neighbour {
 impl Neighbour {
     pub(super) fn new(peer: &PeerInfo, saved: SavedTables) -> Self {
         Self {
-            kind: match (peer.is_relay, peer.is_pinned) {
-                (true, true) => EdgeKind::PinnedRelay,
-                (true, false) => EdgeKind::Relay,
-                (false, _) => EdgeKind::Phone,
-            },
+            kind: peer.kind,
             binding: compute_hash("link binding", &[&peer.handshake_hash.0]),
             round_trip_time: peer.round_trip_time,
-            accepts_vouching: false,
             aliases: BTreeMap::new(),
             channel_charge: 0,
             has_exceeded_channel_limit: false,
@@ -89,11 +81,11 @@ impl Neighbour {
     }
 
     pub(super) fn is_relay(&self) -> bool {
-        self.kind <= EdgeKind::Relay
+        self.kind.is_peer_relay()
     }
 
     /// Whether the neighbour may vouch for its subtree.
     pub(super) fn is_trusted(&self) -> bool {
-        self.kind == EdgeKind::PinnedRelay
+        self.kind.is_trusted()
     }
 }

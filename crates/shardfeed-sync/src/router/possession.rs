@@ -24,7 +24,7 @@ impl Router {
             return;
         };
         let parent = &self.neighbours[&uplink.link];
-        if parent.accepts_vouching {
+        if self.topology.accepts_vouching(uplink.link) {
             for chunk in channels.chunks(MAX_CHANNELS_PER_FRAME) {
                 self.send_declaration(chunk.iter().map(|(_, tag)| *tag).collect(), None);
             }

@@ -140,9 +140,11 @@ impl Router {
             Destination::NearestSubscriber(alias) => self
                 .extend_receipt(link, alias, request)
                 .map(|side| (side, None)),
-            Destination::Root { nonce } => self
-                .extend_probe(link, request, nonce)
-                .map(|side| (side, None)),
+            Destination::Root { nonce } => match self.uplink {
+                Some(_) => self.extend_to_parent(link, request),
+                None => self.create_local_side(Purpose::ProbeAnswer(nonce), false),
+            }
+            .map(|side| (side, None)),
             Destination::Claimant(id) => self
                 .extend_to_claimant(link, id, request)
                 .map(|side| (side, None)),

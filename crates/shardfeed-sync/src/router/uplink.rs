@@ -12,11 +12,6 @@ use super::wire::{Alias, Frame, Report};
 use super::{ChannelId, Router};
 use crate::LinkId;
 
-/// How long a relay must be the tree parent before interest moves to it from another link.
-const RELAY_ATTACH_DELAY: Duration = Duration::from_millis(500);
-/// The same for a phone, and for having no parent. LAN links come up before relay links, and this
-/// delay keeps a returning phone from declaring everything twice.
-const PHONE_ATTACH_DELAY: Duration = Duration::from_secs(2);
 /// Changes within this time share one message.
 const REPORT_DELAY: Duration = Duration::from_millis(250);
 
@@ -100,33 +95,6 @@ impl Router {
             .copied()
     }
 
-    /// Moves the uplink to the tree parent once that has been stable for long enough.
-    pub(super) fn follow_tree_parent(&mut self) {
-        let parent = self
-            .tree
-            .get_parent()
-            .filter(|link| self.neighbours.contains_key(link));
-        if parent == self.get_uplink_link() {
-            self.pending_attachment = None;
-            return;
-        }
-        let delay = match parent {
-            Some(link) if self.neighbours[&link].is_relay() => self
-                .uplink
-                .as_ref()
-                .map_or(Duration::ZERO, |_| RELAY_ATTACH_DELAY),
-            _ => PHONE_ATTACH_DELAY,
-        };
-        // A parent that keeps changing does not extend the deadline.
-        let deadline = self
-            .pending_attachment
-            .map_or(self.now + delay, |deadline| deadline.min(self.now + delay));
-        self.pending_attachment = Some(deadline).filter(|deadline| self.now < *deadline);
-        if self.pending_attachment.is_none() {
-            self.attach_uplink(parent);
-        }
-    }
-
     pub(super) fn attach_uplink(&mut self, parent: Option<LinkId>) {
         tracing::debug!(?parent, previous = ?self.get_uplink_link(), "uplink changed");
         if let Some(previous) = self
@@ -149,7 +117,6 @@ impl Router {
         });
         self.request_resumption();
         self.reroute_tunnels();
-        self.restart_probing();
     }
 
     /// Returns what the parent should know about a channel; `None` if it should not be declared.

@@ -5,12 +5,10 @@ use shardfeed_core::codec::DecodeError;
 use shardfeed_core::{Hash, Selection, Subscription};
 
 use super::detour::{BeaconId, DetourAddress};
-use super::island::IslandFrame;
 use super::keys::{Possession, Tag};
 use super::lan::ClaimId;
 use super::limits::MAX_CHANNELS_PER_FRAME;
-use super::probe::Nonce;
-use super::route::{RootId, Route};
+use super::topology::{Nonce, TopologyFrame};
 
 /// The short name that a child gives a channel on the link to its parent.
 pub(super) type Alias = u32;
@@ -116,18 +114,7 @@ pub(super) struct Multicast<'a> {
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) enum Frame<'a> {
-    /// Offers a route to the root and says whether the sender accepts declarations without proof.
-    Route {
-        route: Route,
-        accepts_vouching: bool,
-    },
-    /// Withdraws the offered route.
-    Retract,
-    /// Asks for a route to `root` with at least this sequence number.
-    SequenceRequest {
-        root: RootId,
-        sequence: u64,
-    },
+    Topology(TopologyFrame),
     /// Asks the parent to restore the interest table of an earlier link.
     Resume {
         aliases_hash: Digest,
@@ -199,7 +186,6 @@ pub(super) enum Frame<'a> {
         hop_count: u8,
         record: &'a [u8],
     },
-    Island(IslandFrame),
 }
 
 /// The parameters of a new circuit.

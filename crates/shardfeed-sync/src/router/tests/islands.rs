@@ -8,9 +8,8 @@ use shardfeed_core::codec::encode_value;
 use super::network::{Network, NodeIndex};
 use super::seconds;
 use crate::LinkId;
-use crate::router::island::{Exit, IslandFrame};
 use crate::router::limits::MAX_TREE_DEPTH;
-use crate::router::route::Route;
+use crate::router::topology::{Exit, IslandFrame, Route, TopologyFrame};
 use crate::router::wire::{Destination, Frame, OpenRequest};
 
 const RELAY_COUNT: NodeIndex = 5;
@@ -62,10 +61,10 @@ impl Fixture {
         for link in self.stranger_links.clone() {
             self.inject_frame(
                 link,
-                &Frame::Route {
+                &Frame::Topology(TopologyFrame::Route {
                     route,
                     accepts_vouching: true,
-                },
+                }),
             );
         }
         self.network.run_for(seconds(8));
@@ -107,18 +106,18 @@ fn generate_false_frame(rng: &mut SeededRng) -> Frame<'static> {
         needs_grant: rng.random(),
     };
     let frames = [
-        Frame::Route {
+        TopologyFrame::Route {
             route,
             accepts_vouching: true,
         },
-        Frame::Retract,
-        Frame::Island(IslandFrame::Route(Some(route))),
-        Frame::Island(IslandFrame::Exit(Some(exit))),
-        Frame::Island(IslandFrame::Exit(None)),
-        Frame::Island(IslandFrame::Grant),
-        Frame::Island(IslandFrame::Revoke),
+        TopologyFrame::Retract,
+        TopologyFrame::Island(IslandFrame::Route(Some(route))),
+        TopologyFrame::Island(IslandFrame::Exit(Some(exit))),
+        TopologyFrame::Island(IslandFrame::Exit(None)),
+        TopologyFrame::Island(IslandFrame::Grant),
+        TopologyFrame::Island(IslandFrame::Revoke),
     ];
-    frames.choose(rng).unwrap().clone()
+    Frame::Topology(*frames.choose(rng).unwrap())
 }
 
 #[test]

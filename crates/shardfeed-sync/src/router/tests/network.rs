@@ -9,7 +9,7 @@ use shardfeed_core::{Hash, Instant};
 
 use super::node::{GroupIndex, Node};
 use crate::router::wire::Frame;
-use crate::{LinkId, PeerInfo, Role};
+use crate::{LinkId, LinkKind, PeerInfo, Role};
 
 const DELAY_PER_PRIORITY: Duration = Duration::from_millis(25);
 
@@ -75,15 +75,19 @@ impl Network {
             (listener, dialler, Role::Responder),
         ] {
             let config = self.nodes[remote].config;
+            let is_local_relay = self.nodes[local].config.is_relay;
+            let is_pinned = |node| !self.unpinned_relays.contains(&node);
+            let kind =
+                if is_local_relay != config.is_relay && !(is_pinned(local) && is_pinned(remote)) {
+                    LinkKind::Lan
+                } else {
+                    LinkKind::from_roles(is_local_relay, config.is_relay, is_pinned(remote))
+                };
             let peer = PeerInfo {
                 key: config.local_key,
                 role,
                 handshake_hash: compute_handshake_hash(link),
-                kind: crate::LinkKind::from_roles(
-                    self.nodes[local].config.is_relay,
-                    config.is_relay,
-                    !self.unpinned_relays.contains(&remote),
-                ),
+                kind,
                 is_relay: config.is_relay,
                 is_pinned: !self.unpinned_relays.contains(&remote),
                 round_trip_time: DELAY_PER_PRIORITY * 2,
@@ -194,13 +198,7 @@ impl Network {
         let mut remaining = &message[..];
         while !remaining.is_empty() && !self.silent_links.contains(&link) {
             let (frame, rest) = Frame::decode(remaining).unwrap();
-            let is_tree_frame = matches!(
-                frame,
-                Frame::Route { .. }
-                    | Frame::Retract
-                    | Frame::Island(_)
-                    | Frame::SequenceRequest { .. }
-            );
+            let is_tree_frame = matches!(frame, Frame::Topology(_));
             if is_tree_frame || !self.black_holes.contains(&node) {
                 self.nodes[node]
                     .router

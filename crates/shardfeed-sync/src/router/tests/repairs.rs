@@ -417,7 +417,7 @@ fn a_known_child_resumes_its_interest_table() {
         assert!((0..80).all(|group| network.is_converged(group)));
         network.sent_bytes[&link]
     };
-    assert_eq!(reconnect(&[]), 46);
+    assert_eq!(reconnect(&[]), 48);
     assert!(reconnect(&[7, 80]) < 1300);
 }
 

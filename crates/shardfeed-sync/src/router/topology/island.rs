@@ -15,9 +15,9 @@ use serde::{Deserialize, Serialize};
 use shardfeed_core::Instant;
 use shardfeed_core::crypto::VerifyingKey;
 
+use super::TopologyFrame;
 use super::route::{EdgeKind, RootId, Route};
 use super::tree::{Constraint, Tree};
-use super::wire::Frame;
 use crate::{LinkId, TokenBucket};
 
 /// How long a better exit must last before the grant moves. Routes that derive from a lost exit
@@ -29,14 +29,14 @@ const GRANT_BURST: u64 = 4;
 
 /// A route that leads out of the island. Less is better.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub(super) struct Exit {
-    pub(super) root: RootId,
-    pub(super) cost: u64,
-    pub(super) needs_grant: bool,
+pub(in crate::router) struct Exit {
+    pub(in crate::router) root: RootId,
+    pub(in crate::router) cost: u64,
+    pub(in crate::router) needs_grant: bool,
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
-pub(super) enum IslandFrame {
+pub(in crate::router) enum IslandFrame {
     /// Offers or withdraws a route to the island's root.
     Route(Option<Route>),
     SequenceRequest {
@@ -53,7 +53,7 @@ pub(super) enum IslandFrame {
 
 pub(super) struct Island {
     is_relay: bool,
-    pub(super) tree: Tree,
+    tree: Tree,
     child_exits: BTreeMap<LinkId, Exit>,
     sent_exit: Option<Exit>,
     /// Whether the grant is at this node or below it.
@@ -93,6 +93,10 @@ impl Island {
     pub(super) fn remove_edge(&mut self, now: Instant, link: LinkId) {
         self.tree.remove_edge(now, link);
         self.is_modified |= self.child_exits.remove(&link).is_some();
+    }
+
+    pub(super) fn set_stalled(&mut self, now: Instant, link: LinkId, is_stalled: bool) {
+        self.tree.set_stalled(now, link, is_stalled);
     }
 
     pub(super) fn handle_frame(
@@ -167,28 +171,28 @@ impl Island {
             parent,
             self.select_exit(spanning_tree).map(|(exit, _)| exit),
         );
-        spanning_tree.constraint = match if self.has_grant { self.grantee } else { parent } {
+        spanning_tree.set_constraint(match if self.has_grant { self.grantee } else { parent } {
             Some(link) => Constraint::Parent(link),
             None => Constraint::RootBelow(self.tree.get_root()),
-        };
+        });
     }
 
-    pub(super) fn drain_output(&mut self) -> impl Iterator<Item = (LinkId, Frame<'static>)> {
+    pub(super) fn drain_output(&mut self) -> impl Iterator<Item = (LinkId, TopologyFrame)> {
         let is_relay = self.is_relay;
-        let tree_frames = self.tree.output.drain(..).filter_map(move |(link, frame)| {
+        let tree_frames = self.tree.drain_output().filter_map(move |(link, frame)| {
             let frame = match frame {
-                Frame::SequenceRequest { root, sequence } => {
+                TopologyFrame::SequenceRequest { root, sequence } => {
                     IslandFrame::SequenceRequest { root, sequence }
                 }
                 _ if !is_relay => return None,
-                Frame::Route { route, .. } => IslandFrame::Route(Some(route)),
+                TopologyFrame::Route { route, .. } => IslandFrame::Route(Some(route)),
                 _ => IslandFrame::Route(None),
             };
             Some((link, frame))
         });
         tree_frames
             .chain(self.output.drain(..))
-            .map(|(link, frame)| (link, Frame::Island(frame)))
+            .map(|(link, frame)| (link, TopologyFrame::Island(frame)))
     }
 
     /// Runs at the island's root.

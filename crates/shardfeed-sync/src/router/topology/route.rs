@@ -5,7 +5,8 @@ use std::cmp::Reverse;
 use serde::{Deserialize, Serialize};
 use shardfeed_core::crypto::{VerifyingKey, compute_hash};
 
-use super::wire::truncate_hash;
+use crate::LinkKind;
+use crate::router::wire::truncate_hash;
 
 /// A candidate root. The first bit is 0 for a relay, so relays sort first.
 pub(super) type RootId = [u8; 8];
@@ -17,11 +18,11 @@ pub(super) fn compute_root_id(key: &VerifyingKey, is_relay: bool) -> RootId {
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
-pub(super) struct Route {
-    pub(super) root: RootId,
-    pub(super) sequence: u64,
-    pub(super) cost: u64,
-    pub(super) depth: u8,
+pub(in crate::router) struct Route {
+    pub(in crate::router) root: RootId,
+    pub(in crate::router) sequence: u64,
+    pub(in crate::router) cost: u64,
+    pub(in crate::router) depth: u8,
 }
 
 /// Orders the routes to one root: newer is less, then cheaper is less.
@@ -45,4 +46,14 @@ pub(super) enum EdgeKind {
     /// A phone that replicates most of this node's topics, such as the same user's other device.
     SimilarPhone = 192,
     Phone = 256,
+}
+
+impl From<LinkKind> for EdgeKind {
+    fn from(kind: LinkKind) -> Self {
+        match kind {
+            LinkKind::Uplink | LinkKind::Backhaul => Self::PinnedRelay,
+            LinkKind::Mesh => Self::Relay,
+            LinkKind::Lan | LinkKind::Downlink => Self::Phone,
+        }
+    }
 }

@@ -12,10 +12,10 @@ use std::time::Duration;
 use shardfeed_core::Instant;
 use shardfeed_core::crypto::VerifyingKey;
 
-use super::limits::MAX_TREE_DEPTH;
+use super::TopologyFrame;
 use super::route::{Distance, EdgeKind, RootId, Route, compute_root_id};
-use super::wire::Frame;
 use crate::LinkId;
+use crate::router::limits::MAX_TREE_DEPTH;
 
 /// How long a route over a bridge must be the best before it is used. Relays agree on a new root
 /// well within this time, so their phones keep their parents.
@@ -41,6 +41,7 @@ struct Edge {
     kind: EdgeKind,
     sent_route: Option<Route>,
     is_stalled: bool,
+    accepts_vouching: bool,
 }
 
 #[derive(Clone, Copy)]
@@ -58,7 +59,7 @@ pub(super) struct Tree {
     bridge_cost: u64,
     route: Route,
     parent: Option<Candidate>,
-    pub(super) constraint: Constraint,
+    constraint: Constraint,
     edges: BTreeMap<LinkId, Edge>,
     relay_edges: BTreeSet<(EdgeKind, LinkId)>,
     offers: BTreeMap<LinkId, Route>,
@@ -72,7 +73,7 @@ pub(super) struct Tree {
     /// Neighbours that failed a probe, and until when their offers are ignored.
     avoided: BTreeMap<LinkId, Instant>,
     deadline: Option<Instant>,
-    pub(super) output: Vec<(LinkId, Frame<'static>)>,
+    output: Vec<(LinkId, TopologyFrame)>,
 }
 
 impl Tree {
@@ -110,6 +111,31 @@ impl Tree {
 
     pub(super) fn get_parent(&self) -> Option<LinkId> {
         self.parent.map(|parent| parent.link)
+    }
+
+    pub(super) fn get_edge_kind(&self, link: LinkId) -> Option<EdgeKind> {
+        self.edges.get(&link).map(|edge| edge.kind)
+    }
+
+    pub(super) fn accepts_vouching(&self, link: LinkId) -> bool {
+        self.edges
+            .get(&link)
+            .is_some_and(|edge| edge.accepts_vouching)
+    }
+
+    pub(super) fn set_accepts_vouching(&mut self, link: LinkId, accepts_vouching: bool) {
+        self.edges
+            .entry(link)
+            .and_modify(|edge| edge.accepts_vouching = accepts_vouching);
+    }
+
+    /// Takes effect with the next [`handle_timeout`](Self::handle_timeout).
+    pub(super) fn set_constraint(&mut self, constraint: Constraint) {
+        self.constraint = constraint;
+    }
+
+    pub(super) fn drain_output(&mut self) -> impl Iterator<Item = (LinkId, TopologyFrame)> {
+        self.output.drain(..)
     }
 
     pub(super) fn get_depth(&self) -> u8 {
@@ -154,6 +180,7 @@ impl Tree {
                 kind,
                 sent_route: None,
                 is_stalled: false,
+                accepts_vouching: false,
             },
         );
         if kind <= EdgeKind::Relay {
@@ -238,7 +265,7 @@ impl Tree {
             Some(parent) => {
                 if register_request(&mut self.last_forwarded_request, now, parent, sequence) {
                     self.output
-                        .push((parent, Frame::SequenceRequest { root, sequence }));
+                        .push((parent, TopologyFrame::SequenceRequest { root, sequence }));
                 }
             }
         }
@@ -355,8 +382,10 @@ impl Tree {
         let ((Reverse(sequence), _), _) = self.distances[&root];
         let sequence = sequence.saturating_add(1);
         if register_request(&mut self.last_own_request, now, candidate.link, sequence) {
-            self.output
-                .push((candidate.link, Frame::SequenceRequest { root, sequence }));
+            self.output.push((
+                candidate.link,
+                TopologyFrame::SequenceRequest { root, sequence },
+            ));
         }
         self.deadline = self
             .deadline
@@ -390,7 +419,7 @@ impl Tree {
             let accepts_vouching = edge.kind == EdgeKind::PinnedRelay;
             self.output.push((
                 link,
-                route.map_or(Frame::Retract, |route| Frame::Route {
+                route.map_or(TopologyFrame::Retract, |route| TopologyFrame::Route {
                     route,
                     accepts_vouching,
                 }),

@@ -1,0 +1,215 @@
+//! The node's position in the spanning tree.
+
+mod island;
+mod probe;
+mod route;
+mod tree;
+
+use std::time::Duration;
+
+use rand::SeedableRng;
+use serde::{Deserialize, Serialize};
+use shardfeed_core::crypto::SigningKey;
+use shardfeed_core::{Instant, Secret, SeededRng};
+
+#[cfg(test)]
+pub(super) use self::island::Exit;
+use self::island::Island;
+pub(super) use self::island::IslandFrame;
+pub(super) use self::probe::Nonce;
+use self::probe::{ProbeStep, Prober};
+pub(super) use self::route::Route;
+use self::route::{EdgeKind, RootId};
+use self::tree::Tree;
+use crate::{LinkId, LinkKind, TokenBucket};
+
+/// LAN links come up before relay links. Waiting this long before attaching to a device keeps a
+/// returning node from declaring its channels twice.
+const DEVICE_ATTACH_DELAY: Duration = Duration::from_secs(2);
+/// Each change of parent declares every channel again, and a neighbour can cause one.
+const SECONDS_PER_ATTACHMENT: u64 = 2;
+const ATTACHMENT_BURST: u64 = 4;
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) enum TopologyFrame {
+    /// Offers a route to the root and says whether the sender accepts declarations without proof.
+    Route {
+        route: Route,
+        accepts_vouching: bool,
+    },
+    /// Withdraws the offered route.
+    Retract,
+    /// Asks for a route to `root` with at least this sequence number.
+    SequenceRequest {
+        root: RootId,
+        sequence: u64,
+    },
+    Island(IslandFrame),
+}
+
+/// Chooses the parent. Call [`handle_timeout`](Self::handle_timeout) at
+/// [`poll_timeout`](Self::poll_timeout), then follow [`get_parent`](Self::get_parent) and send
+/// [`drain_output`](Self::drain_output).
+pub(super) struct Topology {
+    tree: Tree,
+    island: Island,
+    /// The parent in use. It differs from the tree's until `attach_at`.
+    parent: Option<LinkId>,
+    attach_at: Option<Instant>,
+    attachment_tokens: TokenBucket,
+    prober: Prober,
+}
+
+impl Topology {
+    pub(super) fn new(is_relay: bool, rng: &mut SeededRng) -> Self {
+        let root_key = SigningKey::from_secret(&Secret::generate(rng));
+        Self {
+            tree: Tree::new(&root_key.verifying_key(), is_relay),
+            island: Island::new(&root_key.verifying_key(), is_relay),
+            parent: None,
+            attach_at: None,
+            attachment_tokens: TokenBucket::new(1, ATTACHMENT_BURST * SECONDS_PER_ATTACHMENT),
+            prober: Prober::new(root_key, SeededRng::from_rng(rng)),
+        }
+    }
+
+    pub(super) fn get_parent(&self) -> Option<LinkId> {
+        self.parent
+    }
+
+    pub(super) fn get_depth(&self) -> u8 {
+        self.tree.get_depth()
+    }
+
+    pub(super) fn has_relay_root(&self) -> bool {
+        self.tree.has_relay_root()
+    }
+
+    /// Whether the neighbour on `link` accepts this node's declarations without proof.
+    pub(super) fn accepts_vouching(&self, link: LinkId) -> bool {
+        self.tree.accepts_vouching(link)
+    }
+
+    pub(super) fn add_link(&mut self, now: Instant, link: LinkId, kind: LinkKind) {
+        self.tree.add_edge(now, link, kind.into());
+        self.island.add_edge(now, link, kind.into());
+    }
+
+    pub(super) fn remove_link(&mut self, now: Instant, link: LinkId) {
+        self.tree.remove_edge(now, link);
+        self.island.remove_edge(now, link);
+        if self.parent == Some(link) {
+            self.parent = None;
+            self.prober.stop_probing();
+        }
+    }
+
+    /// Sets whether the device on `link` replicates most of this node's topics.
+    pub(super) fn set_similar(&mut self, now: Instant, link: LinkId, is_similar: bool) {
+        self.tree.set_similar(now, link, is_similar);
+    }
+
+    /// Prefers other parents to the one on `link` while `is_stalled`.
+    pub(super) fn set_stalled(&mut self, now: Instant, link: LinkId, is_stalled: bool) {
+        self.tree.set_stalled(now, link, is_stalled);
+        self.island.set_stalled(now, link, is_stalled);
+    }
+
+    pub(super) fn handle_frame(&mut self, now: Instant, link: LinkId, frame: TopologyFrame) {
+        match frame {
+            TopologyFrame::Route {
+                route,
+                accepts_vouching,
+            } => {
+                self.tree.set_accepts_vouching(link, accepts_vouching);
+                self.tree.handle_offer(now, link, Some(route));
+            }
+            TopologyFrame::Retract => self.tree.handle_offer(now, link, None),
+            TopologyFrame::SequenceRequest { root, sequence } => {
+                self.tree.handle_sequence_request(now, link, root, sequence)
+            }
+            TopologyFrame::Island(frame) => {
+                if let Some(kind) = self.tree.get_edge_kind(link) {
+                    self.island.handle_frame(now, link, kind, frame);
+                }
+            }
+        }
+    }
+
+    pub(super) fn drain_output(&mut self) -> impl Iterator<Item = (LinkId, TopologyFrame)> {
+        self.island.drain_output().chain(self.tree.drain_output())
+    }
+
+    pub(super) fn poll_timeout(&self) -> Option<Instant> {
+        let deadlines = [
+            self.tree.poll_timeout(),
+            self.island.poll_timeout(),
+            self.attach_at,
+            self.prober.poll_timeout(),
+        ];
+        deadlines.into_iter().flatten().min()
+    }
+
+    /// Updates the parent. Returns the link and nonce of a circuit to open to the root, if a probe is due.
+    pub(super) fn handle_timeout(&mut self, now: Instant) -> Option<(LinkId, Nonce)> {
+        let is_due = |deadline: Option<Instant>| deadline.is_some_and(|deadline| deadline <= now);
+        if is_due(self.tree.poll_timeout()) || is_due(self.island.poll_timeout()) {
+            self.island.handle_timeout(now, &mut self.tree);
+            self.tree.handle_timeout(now);
+        }
+        self.attach_parent(now);
+        let parent = self.parent.filter(|_| is_due(self.prober.poll_timeout()))?;
+        let has_alternative =
+            self.tree.has_alternative_parent() || self.island.has_alternative_exit();
+        match self
+            .prober
+            .handle_timeout(now, self.tree.get_root(), has_alternative)?
+        {
+            ProbeStep::Send(nonce) => return Some((parent, nonce)),
+            ProbeStep::AvoidParent(expiry) => self.tree.avoid_edge(now, parent, expiry),
+        }
+        None
+    }
+
+    /// Returns the root's answer to a probe.
+    pub(super) fn sign_probe(&self, nonce: &Nonce) -> Vec<u8> {
+        self.prober.sign_nonce(nonce)
+    }
+
+    pub(super) fn handle_probe_answer(&mut self, now: Instant, answer: &[u8]) {
+        self.prober.handle_answer(now, answer);
+    }
+
+    fn attach_parent(&mut self, now: Instant) {
+        let selected = self
+            .tree
+            .get_parent()
+            .and_then(|link| Some((link, self.tree.get_edge_kind(link)?)));
+        let (parent, kind) = selected.unzip();
+        if parent == self.parent {
+            self.attach_at = None;
+            return;
+        }
+        let is_relay = kind.is_some_and(|kind| kind <= EdgeKind::Relay);
+        let deadline =
+            if is_relay && (self.parent.is_none() || self.attachment_tokens.has_tokens(now)) {
+                now
+            } else {
+                // A parent that keeps changing does not extend the deadline.
+                self.attach_at.unwrap_or(now + DEVICE_ATTACH_DELAY)
+            };
+        self.attach_at = Some(deadline).filter(|deadline| now < *deadline);
+        if self.attach_at.is_some() {
+            return;
+        }
+        if self.parent.is_some() && self.attachment_tokens.has_tokens(now) {
+            self.attachment_tokens
+                .consume_tokens(now, SECONDS_PER_ATTACHMENT);
+        }
+        self.parent = parent;
+        match kind {
+            None | Some(EdgeKind::PinnedRelay) => self.prober.stop_probing(),
+            Some(_) => self.prober.start_probing(now),
+        }
+    }
+}

@@ -1,0 +1,119 @@
+//! Probes, which expose a parent that keeps its link alive but forwards nothing.
+//!
+//! A node opens a circuit to the root, which signs the node's nonce in its handshake message. If no
+//! valid signature arrives, the node prefers other parents for a while.
+
+use std::time::Duration;
+
+use rand::RngExt;
+use shardfeed_core::codec::{decode_value, encode_value};
+use shardfeed_core::crypto::{Signature, SigningKey, VerifyingKey, compute_hash};
+use shardfeed_core::{Hash, Instant, SeededRng};
+
+use super::route::{RootId, compute_root_id};
+
+const FIRST_PROBE_DELAY: Duration = Duration::from_secs(10);
+const MEAN_PROBE_INTERVAL: Duration = Duration::from_secs(600);
+const PROBE_TIMEOUT: Duration = Duration::from_secs(15);
+const AVOIDANCE_DURATION: Duration = Duration::from_secs(1800);
+
+pub(in crate::router) type Nonce = [u8; 16];
+
+struct Probe {
+    root: RootId,
+    nonce: Nonce,
+}
+
+pub(super) enum ProbeStep {
+    Send(Nonce),
+    /// The probe failed. Prefer other parents until this time.
+    AvoidParent(Instant),
+}
+
+pub(super) struct Prober {
+    /// Names this node as a root and signs its answers. It is new at every start.
+    root_key: SigningKey,
+    rng: SeededRng,
+    /// When `unanswered` expires or, without one, when the next probe starts.
+    deadline: Option<Instant>,
+    unanswered: Option<Probe>,
+}
+
+impl Prober {
+    pub(super) fn new(root_key: SigningKey, rng: SeededRng) -> Self {
+        Self {
+            root_key,
+            rng,
+            deadline: None,
+            unanswered: None,
+        }
+    }
+
+    pub(super) fn start_probing(&mut self, now: Instant) {
+        (self.deadline, self.unanswered) = (Some(now + FIRST_PROBE_DELAY), None);
+    }
+
+    pub(super) fn stop_probing(&mut self) {
+        (self.deadline, self.unanswered) = (None, None);
+    }
+
+    pub(super) fn poll_timeout(&self) -> Option<Instant> {
+        self.deadline
+    }
+
+    /// A node without an alternative to its parent sends no probe.
+    pub(super) fn handle_timeout(
+        &mut self,
+        now: Instant,
+        root: RootId,
+        has_alternative: bool,
+    ) -> Option<ProbeStep> {
+        self.schedule_next_probe(now);
+        if self
+            .unanswered
+            .take()
+            .is_some_and(|probe| probe.root == root)
+        {
+            tracing::warn!(timeout = ?PROBE_TIMEOUT, "the root did not answer a probe; preferring other parents");
+            return Some(ProbeStep::AvoidParent(now + AVOIDANCE_DURATION));
+        }
+        has_alternative.then(|| {
+            let nonce = self.rng.random();
+            self.deadline = Some(now + PROBE_TIMEOUT);
+            self.unanswered = Some(Probe { root, nonce });
+            ProbeStep::Send(nonce)
+        })
+    }
+
+    pub(super) fn sign_nonce(&self, nonce: &Nonce) -> Vec<u8> {
+        encode_value(&(
+            self.root_key.verifying_key(),
+            self.root_key.sign_hash(&hash_nonce(nonce)),
+        ))
+    }
+
+    pub(super) fn handle_answer(&mut self, now: Instant, answer: &[u8]) {
+        let Ok((key, signature)) = decode_value::<(VerifyingKey, Signature)>(answer) else {
+            return;
+        };
+        let is_valid = |probe: &mut Probe| {
+            [true, false]
+                .map(|is_relay| compute_root_id(&key, is_relay))
+                .contains(&probe.root)
+                && key
+                    .verify_hash(&hash_nonce(&probe.nonce), &signature)
+                    .is_ok()
+        };
+        if self.unanswered.take_if(is_valid).is_some() {
+            self.schedule_next_probe(now);
+        }
+    }
+
+    fn schedule_next_probe(&mut self, now: Instant) {
+        self.deadline = Some(now + MEAN_PROBE_INTERVAL.mul_f64(self.rng.random_range(0.5..1.5)));
+    }
+}
+
+fn hash_nonce(nonce: &Nonce) -> Hash {
+    compute_hash("probe nonce", &[nonce])
+}
