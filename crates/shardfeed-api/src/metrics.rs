@@ -70,6 +70,23 @@ fn register_gauges(registry: &mut Registry, status: &Status, file_cache_bytes: u
         "Dialled peers that are not connected",
         count_peers(|peer| !peer.connected),
     );
+    add_gauge(
+        "peers_refusing",
+        "Connected peers that refuse to store topics of this node",
+        count_peers(|peer| peer.refused_by_peer.count_topics() > 0),
+    );
+    add_gauge(
+        "peers_refused_for_space",
+        "Connected peers with data that this node refuses because of its size limit or a quota",
+        count_peers(|peer| {
+            peer.refused_from_peer.store_full + peer.refused_from_peer.author_quota > 0
+        }),
+    );
+    add_gauge(
+        "peers_refused_by_policy",
+        "Connected peers with data of users whom this node blocks or does not admit",
+        count_peers(|peer| peer.refused_from_peer.not_admitted > 0),
+    );
     add_gauge("file_cache_bytes", "Fetched files", file_cache_bytes);
     if let Some(memory) = memory_stats::memory_stats() {
         add_gauge(

@@ -170,6 +170,23 @@ pub struct ImportOutcome {
     pub unlinked_count: usize,
     /// Records dropped by a local quota or block list. Requesting them again does not help.
     pub refused_count: usize,
+    /// An author whose records the storage policy refused.
+    pub refused_author: Option<UserId>,
+}
+
+/// Why a node's storage policy refuses an author's data.
+#[derive(
+    Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, serde::Serialize, serde::Deserialize,
+)]
+pub enum RefusalReason {
+    /// The store has reached its size limit.
+    StoreFull,
+    /// The author has reached the byte quota.
+    AuthorBytes,
+    /// The author has reached the log quota. Stored logs can still grow.
+    AuthorLogCount,
+    /// The author is blocked, or is not on a required admission list.
+    NotAdmitted,
 }
 
 /// A replica operation failed.
@@ -300,6 +317,24 @@ pub trait Replica {
                 _ => self.import_batch(subscription, batch, origin),
             })
             .collect()
+    }
+
+    /// Returns why the storage policy refuses more data of `author` in `topic`, if it does.
+    fn check_author(
+        &mut self,
+        _topic: &Topic,
+        _author: &UserId,
+    ) -> Result<Option<RefusalReason>, ReplicaError> {
+        Ok(None)
+    }
+
+    /// Removes from `export` what a receiver with `refusals` would drop. Revocations and fork proofs stay.
+    fn omit_refused(
+        &mut self,
+        _export: &mut Export,
+        _refusals: &[(UserId, RefusalReason)],
+    ) -> Result<(), ReplicaError> {
+        Ok(())
     }
 
     /// Whether `topic` is a group whose [packed](Export::is_packed) batches this replica can import.

@@ -5,7 +5,7 @@ use shardfeed_node::{
     Error, Event, NodeConfig,
     api::Status,
     app::identity::{IdentitySource, LinkCode},
-    engine::{PeerAddress, PeerSource, PeerStatus},
+    engine::{PeerAddress, PeerSource, PeerStatus, RefusedTopics},
 };
 use tokio::sync::{
     Mutex,
@@ -70,6 +70,15 @@ struct PeerStatus {
     source: Option<PeerSource>,
     round_trip_ms: Option<u64>,
     last_error: Option<String>,
+    refused_by_peer: RefusedTopics,
+    refused_from_peer: RefusedTopics,
+}
+
+#[uniffi::remote(Record)]
+struct RefusedTopics {
+    store_full: u64,
+    author_quota: u64,
+    not_admitted: u64,
 }
 
 #[uniffi::remote(Enum)]

@@ -131,7 +131,7 @@ impl Engine {
                     key,
                     digest,
                 } => self.set_service(service, key, digest),
-                Action::RetryRefused => self.replicator.retry_refused(now),
+                Action::RetryRefused => self.replicator.retry_refused(now, &mut self.app.store),
                 Action::RemoveService(service) => self.remove_service(service),
                 Action::PrioritizeTopic {
                     topic,

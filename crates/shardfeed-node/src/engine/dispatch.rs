@@ -89,6 +89,14 @@ impl Engine {
                     self.router.set_shared(now, link, *channel, is_shared);
                 }
             }
+            ReplicatorEvent::Refused { topic, is_refused } => {
+                self.router.set_refused(None, topic, is_refused)
+            }
+            ReplicatorEvent::RefusedByPeer {
+                link,
+                topic,
+                is_refused,
+            } => self.router.set_refused(Some(link), topic, is_refused),
             ReplicatorEvent::Deferred { topic, is_deferred } => {
                 if let Some(channel) = self.channels.subscribed.get(&topic) {
                     self.router.set_deferred(now, *channel, is_deferred);

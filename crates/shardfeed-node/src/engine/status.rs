@@ -5,10 +5,10 @@ use std::collections::BTreeSet;
 use serde::{Deserialize, Serialize};
 use shardfeed_core::PeerKey;
 use shardfeed_sync::LinkId;
-use shardfeed_sync::session::{SessionId, SyncCounters};
+use shardfeed_sync::session::SyncCounters;
 
 use super::peers::Peer;
-use super::{Engine, Output, PeerSource};
+use super::{Engine, Output, PeerSource, RefusedTopics};
 use crate::Event;
 
 /// A peer that this node dials, or that is connected to it.
@@ -37,6 +37,10 @@ pub struct PeerStatus {
     pub round_trip_ms: Option<u64>,
     /// Why the last connection or dial ended, while the peer is disconnected.
     pub last_error: Option<String>,
+    /// The topics that the peer refuses to store.
+    pub refused_by_peer: RefusedTopics,
+    /// The peer's topics that this node refuses to store.
+    pub refused_from_peer: RefusedTopics,
 }
 
 /// Totals since the node started.
@@ -115,7 +119,7 @@ impl Engine {
 
     /// Emits [`Event::Peers`] if the link's sync state changed.
     pub(super) fn refresh_sync_state(&mut self, link: LinkId) {
-        let is_synced = self.replicator.is_synced(SessionId::Link(link));
+        let is_synced = self.is_link_synced(link);
         if let Some(connection) = self.connections.by_link.get_mut(&link)
             && std::mem::replace(&mut connection.is_synced, is_synced) != is_synced
         {
@@ -133,11 +137,15 @@ impl Engine {
         let info = link.and_then(|link| self.connections.get_peer(link));
         let established_link = link.filter(|_| info.is_some());
         let (closed_sent, closed_received) = peer.map_or((0, 0), |peer| peer.closed_link_bytes);
+        let (refused_by_peer, refused_from_peer) = established_link
+            .map(|link| self.count_refusals(link))
+            .unwrap_or_default();
         PeerStatus {
+            refused_by_peer,
+            refused_from_peer,
             address: address.into(),
             connected: info.is_some(),
-            synced: established_link
-                .is_some_and(|link| self.replicator.is_synced(SessionId::Link(link))),
+            synced: established_link.is_some_and(|link| self.is_link_synced(link)),
             bytes_sent: closed_sent + connection.map_or(0, |connection| connection.bytes_sent),
             bytes_received: closed_received
                 + connection.map_or(0, |connection| connection.bytes_received),

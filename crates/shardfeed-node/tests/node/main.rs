@@ -6,3 +6,4 @@ mod feed;
 mod groups;
 mod identity;
 mod limits;
+mod refusals;

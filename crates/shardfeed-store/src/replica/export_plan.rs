@@ -19,7 +19,7 @@ const MAX_SHORT_ROOT_ENTRIES: u64 = 32;
 
 /// The order of an export. A limit on what is shown precedes the entries that it hides.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-enum Stage {
+pub(super) enum Stage {
     RootHead,
     DeviceStatus,
     Fork,
@@ -108,7 +108,7 @@ impl Store {
         })
     }
 
-    fn find_stage(&self, log: &LogRow) -> Result<Stage, StoreError> {
+    pub(super) fn find_stage(&self, log: &LogRow) -> Result<Stage, StoreError> {
         Ok(match log.kind {
             LogKind::Root if log.head.sequence <= MAX_SHORT_ROOT_ENTRIES => Stage::ShortRoot,
             LogKind::Root => Stage::WholeRoot,

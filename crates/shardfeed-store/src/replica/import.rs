@@ -185,12 +185,10 @@ impl Importer<'_, '_> {
         if let Some(is_admitted) = self.batch.admissions.get(&(author, adds_log)) {
             return Ok(*is_admitted);
         }
-        let refusal = match self.batch.topic {
-            Topic::Group(_) => self.store.check_quota(&author, adds_log)?,
-            _ => self.store.check_admission(&author, adds_log)?,
-        };
+        let refusal = (self.store).check_topic_policy(&self.batch.topic, &author, adds_log)?;
         if let Some(reason) = refusal {
             tracing::debug!(%author, %reason, "refused replicated data");
+            self.batch.outcome.refused_author = Some(author);
         }
         self.batch
             .admissions

@@ -18,6 +18,7 @@ mod leaves;
 mod markers;
 pub(crate) mod new_topics;
 mod parse;
+mod refusals;
 mod removal;
 mod root_chain;
 mod root_displaced;
@@ -36,10 +37,10 @@ pub(crate) use root_chain::RootStateCache;
 
 use shardfeed_core::group::EpochKey;
 use shardfeed_core::replica::{
-    Cursor, Export, Head, HeadChange, ImportOutcome, LogRequest, Origin, PeerStateKind, Replica,
-    ReplicaError,
+    Cursor, Export, Head, HeadChange, ImportOutcome, LogRequest, Origin, PeerStateKind,
+    RefusalReason, Replica, ReplicaError,
 };
-use shardfeed_core::{GroupId, Hash, LogId, PeerKey, Subscription, Topic};
+use shardfeed_core::{GroupId, Hash, LogId, PeerKey, Subscription, Topic, UserId};
 
 use crate::{LogRow, Store, StoreError};
 
@@ -200,6 +201,24 @@ impl Replica for Store {
         let result = import::import_batches(self, batches, origin);
         self.new_topics = Default::default();
         result
+    }
+
+    fn check_author(
+        &mut self,
+        topic: &Topic,
+        author: &UserId,
+    ) -> Result<Option<RefusalReason>, ReplicaError> {
+        Ok(self
+            .check_topic_policy(topic, author, true)?
+            .map(Into::into))
+    }
+
+    fn omit_refused(
+        &mut self,
+        export: &mut Export,
+        refusals: &[(UserId, RefusalReason)],
+    ) -> Result<(), ReplicaError> {
+        Ok(self.omit_refused_requests(export, refusals)?)
     }
 
     fn has_read_key(&self, topic: &Topic) -> bool {

@@ -26,6 +26,7 @@ mod port;
 mod possession;
 mod public;
 mod receipt;
+mod refusal;
 mod repair;
 mod resume;
 mod splice;
@@ -85,6 +86,7 @@ pub struct Router {
     served: BTreeSet<Subscription>,
     /// Public channels whose subscribers changed since they were last matched.
     unmatched: BTreeSet<Subscription>,
+    refusals: refusal::Refusals,
     receipts: PendingReceipts,
     /// When local subscriptions stop being urgent, in order.
     urgency_expiries: VecDeque<(Instant, ChannelId)>,
@@ -124,6 +126,7 @@ impl Router {
             local_channel_count: 0,
             served: BTreeSet::new(),
             unmatched: BTreeSet::new(),
+            refusals: refusal::Refusals::default(),
             receipts: PendingReceipts::default(),
             urgency_expiries: VecDeque::new(),
             lan: lan::LanSharing::default(),
@@ -180,6 +183,7 @@ impl Router {
         self.saves.add_link(now, link);
         self.topology.add_link(now, link, peer.kind);
         self.neighbours.insert(link, neighbour);
+        self.send_join_requests(link);
     }
 
     /// Removes a link and returns the state to save for its peer.
@@ -203,6 +207,7 @@ impl Router {
         }
         self.remove_detour_link(link);
         self.cancel_lan_claims(link);
+        self.remove_link_refusals(link);
         self.scheduler.release_link(link);
         self.topology.remove_link(now, link);
         self.saves.remove_link(link);
@@ -344,6 +349,10 @@ impl Router {
                 hop_count,
                 record,
             } => self.handle_detoured_record(link, address, hop_count, record),
+            Frame::JoinRequest {
+                subscription,
+                is_active,
+            } => self.handle_join_request(link, subscription, is_active),
             Frame::Open { number, request } => self.handle_open(link, number, request)?,
             Frame::Circuit { number, signal } => self.handle_signal(link, number, signal),
         }

@@ -108,7 +108,10 @@ impl Router {
         let Some(channel) = self.channels.get(&id) else {
             return Vec::new();
         };
-        let is_public = channel.name.as_subscription().is_some();
+        let public_topic = channel
+            .name
+            .as_subscription()
+            .map(|subscription| subscription.topic);
         let parent = self
             .uplink
             .as_ref()
@@ -120,7 +123,10 @@ impl Router {
             .chain(parent)
             .filter(|(link, ..)| {
                 Some(*link) != source
-                    && !(is_public && self.neighbours[link].shared_channels.contains(&id))
+                    && public_topic.is_none_or(|topic| {
+                        !self.neighbours[link].shared_channels.contains(&id)
+                            || self.refusals.is_refused_by(*link, topic)
+                    })
             })
             .collect()
     }

@@ -65,12 +65,16 @@ impl Router {
 
     /// Updates solicitations and served channels after the subscribers of `changed` changed.
     fn match_public_channels(&mut self, changed: &Subscription) {
-        if self.config.is_relay {
+        self.update_join_request(changed);
+        if self.config.is_relay && !self.refusals.is_refused_locally(&changed.topic) {
             let id = self
                 .channel_ids
                 .get(&ChannelName::Public(Box::new(changed.clone())));
             let has_children = id.is_some_and(|id| self.channels[id].iter_links().next().is_some());
-            return self.set_served(changed.clone(), has_children);
+            return self.set_served(
+                changed.clone(),
+                has_children || self.refusals.is_requested(changed),
+            );
         }
         let topic = changed.topic;
         let channels = self.list_topic_channels(topic);

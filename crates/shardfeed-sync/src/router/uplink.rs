@@ -121,12 +121,19 @@ impl Router {
 
     /// Returns what the parent should know about a channel; `None` if it should not be declared.
     pub(super) fn get_upward_report(&self, id: ChannelId) -> Option<Report> {
-        let parent = &self.neighbours[&self.get_uplink_link()?];
+        let link = self.get_uplink_link()?;
+        let parent = &self.neighbours[&link];
         let channel = self.channels.get(&id)?;
         if let Some(subscription) = channel.name.as_subscription() {
-            let is_synced_directly = channel.local.is_some()
-                && (parent.is_relay() || parent.shared_channels.contains(&id));
-            if self.config.is_relay || is_synced_directly || !is_forwardable(subscription) {
+            let is_synced_directly = if self.config.is_relay {
+                !self.refusals.is_refused_locally(&subscription.topic)
+                    && !self.refusals.is_requested_by(link, subscription)
+            } else {
+                channel.local.is_some()
+                    && (parent.is_relay() || parent.shared_channels.contains(&id))
+                    && !self.refusals.is_refused_by(link, subscription.topic)
+            };
+            if is_synced_directly || !is_forwardable(subscription) {
                 return None;
             }
         }

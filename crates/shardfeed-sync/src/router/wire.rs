@@ -186,6 +186,11 @@ pub(super) enum Frame<'a> {
         hop_count: u8,
         record: &'a [u8],
     },
+    /// Asks a relay to declare a public channel to the sender, which refuses to store the topic.
+    JoinRequest {
+        subscription: Subscription,
+        is_active: bool,
+    },
 }
 
 /// The parameters of a new circuit.

@@ -183,6 +183,7 @@ impl Session {
         }
         if committed.is_live
             && self.outbox.has_capacity()
+            && !self.received_refusals.contains_topic(&topic)
             && let Some((fingerprint, batch)) = committed.get_push(replica, &shared.subscription)?
         {
             let state = self.convert_fingerprint(fingerprint);

@@ -3,9 +3,14 @@
 //! A frame starts with a varint. Its low four bits are the kind. The remaining bits are the
 //! [`Target`], or the subtype of a frame of kind 0, which concerns the whole session.
 
-use shardfeed_core::codec::{DecodeError, Reader, write_bytes, write_varint};
+use serde::{Deserialize, Serialize};
+use shardfeed_core::codec::{
+    DecodeError, Reader, decode_value, encode_value, write_bytes, write_varint,
+};
+use shardfeed_core::replica::{MAX_HISTORY_REQUEST_BYTES, RefusalReason};
 use shardfeed_core::{Topic, UserId};
 
+use super::fragment::BatchPrefix;
 use super::table::{Answer, Offer, SlotId};
 use crate::MAX_MESSAGE_BYTES;
 use crate::reconcile::{Summary, read_integer, write_integer};
@@ -14,6 +19,7 @@ use crate::reconcile::{Summary, read_integer, write_integer};
 pub(super) const DIGEST_BYTES: usize = 6;
 /// The most digests in an audit.
 pub(super) const MAX_AUDIT_BUCKETS: usize = 4_096;
+const MAX_OPTIONS_BYTES: usize = 16 * 1024;
 const PROTOCOL_VERSION: u8 = 1;
 
 /// A salted, truncated hash. The digest of an empty topic is 0.
@@ -25,6 +31,12 @@ pub(super) enum Target {
     Slot(SlotId),
     /// A public topic between two relays, which keep no table of those.
     Topic(Topic),
+}
+
+impl Target {
+    pub(super) fn is_slot(self) -> bool {
+        matches!(self, Self::Slot(_))
+    }
 }
 
 /// What a node advertises about a topic.
@@ -51,6 +63,27 @@ pub(super) enum PullBasis {
         weight_difference: u32,
     },
     Summary(Summary),
+}
+
+/// The parts of a pull that are usually absent.
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) struct PullOptions {
+    /// The authors whose data the requester does not store.
+    pub(super) refusals: Vec<(UserId, RefusalReason)>,
+    /// The start of a batch that the requester received on an earlier connection.
+    pub(super) prefix: Option<BatchPrefix>,
+}
+
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub(super) struct PullRequest {
+    /// The low byte of the advertised digest that the requester expects to reach.
+    pub(super) digest_hint: u8,
+    /// Whether the requester can import packed batches of the group.
+    pub(super) has_read_key: bool,
+    /// The result of [`Replica::describe_history`](shardfeed_core::replica::Replica::describe_history).
+    pub(super) history: Vec<u8>,
+    pub(super) options: PullOptions,
+    pub(super) basis: PullBasis,
 }
 
 #[derive(Debug, Clone, PartialEq, Eq)]
@@ -89,15 +122,14 @@ pub(super) enum TopicFrame<'a> {
         state: TopicState,
         batch: &'a [u8],
     },
-    /// `digest_hint` is the low byte of the advertised digest that the requester expects to reach.
-    Pull {
-        digest_hint: u8,
-        /// Whether the requester can import packed batches of the group.
-        has_read_key: bool,
-        basis: PullBasis,
-    },
+    Pull(PullRequest),
     /// The pull's basis was not sufficient.
     Retry,
+    /// Replaces the bytes of the current batch from `offset` on. The next `Batch` or `Done` holds its end.
+    Fragment {
+        offset: usize,
+        bytes: &'a [u8],
+    },
     Batch(&'a [u8]),
     /// Ends a pull. `digest` is absent if it matches the hint; `batch` may be empty.
     Done {
@@ -107,6 +139,8 @@ pub(super) enum TopicFrame<'a> {
     },
     /// The sender does not store what was advertised.
     Decline,
+    /// The sender's storage policy started or stopped refusing data of the topic.
+    Refusal(Option<RefusalReason>),
     Claim(Claim),
     Release,
     ServiceDigest(Digest),
@@ -216,18 +250,11 @@ impl<'a> TopicFrame<'a> {
             } => 4,
             Self::Advertise { is_ahead: true, .. } => 5,
             Self::Push { .. } => 6,
-            Self::Pull {
-                basis: PullBasis::Cursor { .. },
-                ..
-            } => 7,
-            Self::Pull {
-                basis: PullBasis::Summary(_),
-                ..
-            } => 8,
+            Self::Pull(request) => 7 + u8::from(matches!(request.basis, PullBasis::Summary(_))),
             Self::Retry => 9,
-            Self::Batch(_) => 10,
+            Self::Fragment { .. } | Self::Batch(_) => 10,
             Self::Done { .. } => 11,
-            Self::Decline => 12,
+            Self::Decline | Self::Refusal(_) => 12,
             Self::Claim(_) => 13,
             Self::Release => 14,
             Self::ServiceDigest(_) => 15,
@@ -236,7 +263,9 @@ impl<'a> TopicFrame<'a> {
 
     fn encode_body(&self, output: &mut Vec<u8>) {
         match self {
-            Self::Close | Self::Retry | Self::Decline | Self::Release => {}
+            Self::Close | Self::Retry | Self::Release => {}
+            Self::Decline => output.push(0),
+            Self::Refusal(reason) => write_bytes(output, &encode_value(reason)),
             Self::Offer(offer) => offer.encode(output),
             Self::Answer(answer) => answer.encode(output),
             Self::Advertise { state, .. } => state.encode(output),
@@ -244,24 +273,15 @@ impl<'a> TopicFrame<'a> {
                 state.encode(output);
                 write_bytes(output, batch);
             }
-            Self::Pull {
-                digest_hint,
-                has_read_key,
-                basis,
-            } => {
-                output.push(*digest_hint);
-                match basis {
-                    PullBasis::Cursor { weight_difference } => write_varint(
-                        output,
-                        u64::from(*weight_difference) << 1 | u64::from(*has_read_key),
-                    ),
-                    PullBasis::Summary(summary) => {
-                        output.push(u8::from(*has_read_key));
-                        summary.encode(output);
-                    }
-                }
+            Self::Pull(request) => request.encode(output),
+            Self::Fragment { offset, bytes } => {
+                write_varint(output, (*offset as u64) << 1 | 1);
+                write_bytes(output, bytes);
             }
-            Self::Batch(batch) => write_bytes(output, batch),
+            Self::Batch(batch) => {
+                write_varint(output, (batch.len() as u64) << 1);
+                output.extend_from_slice(batch);
+            }
             Self::Done {
                 is_requester_ahead,
                 digest,
@@ -295,22 +315,15 @@ impl<'a> TopicFrame<'a> {
                 state: TopicState::decode(reader)?,
                 batch: read_batch(reader)?,
             },
-            7 | 8 => {
-                let (digest_hint, header) = (reader.read_u8()?, reader.read_varint()?);
-                let basis = match kind {
-                    7 => PullBasis::Cursor {
-                        weight_difference: convert_u32("weight difference", header >> 1)?,
-                    },
-                    _ => PullBasis::Summary(Summary::decode(reader)?),
-                };
-                Self::Pull {
-                    digest_hint,
-                    has_read_key: header & 1 != 0,
-                    basis,
-                }
-            }
+            7 | 8 => Self::Pull(PullRequest::decode(reader, kind == 8)?),
             9 => Self::Retry,
-            10 => Self::Batch(read_batch(reader)?),
+            10 => match reader.read_count("batch header", MAX_MESSAGE_BYTES << 1)? {
+                header if header & 1 == 0 => Self::Batch(reader.read_slice(header >> 1)?),
+                header => Self::Fragment {
+                    offset: header >> 1,
+                    bytes: read_batch(reader)?,
+                },
+            },
             11 => {
                 let header = reader.read_count("final batch header", MAX_MESSAGE_BYTES << 2)?;
                 Self::Done {
@@ -319,7 +332,10 @@ impl<'a> TopicFrame<'a> {
                     batch: reader.read_slice(header >> 2)?,
                 }
             }
-            12 => Self::Decline,
+            12 => match reader.read_bytes("refusal length", 2)? {
+                [] => Self::Decline,
+                reason => Self::Refusal(decode_value(reason)?),
+            },
             13 => Self::Claim(Claim {
                 rank: u32::from_le_bytes(reader.read_array()?),
                 hop_limit: reader.read_u8()?,
@@ -327,6 +343,54 @@ impl<'a> TopicFrame<'a> {
             14 => Self::Release,
             15 => Self::ServiceDigest(read_digest(reader)?),
             _ => return Err(DecodeError::Invalid("frame kind")),
+        })
+    }
+}
+
+impl PullRequest {
+    fn encode(&self, output: &mut Vec<u8>) {
+        let has_options = self.options != PullOptions::default();
+        let flags = u64::from(has_options) << 1 | u64::from(self.has_read_key);
+        output.push(self.digest_hint);
+        match &self.basis {
+            PullBasis::Cursor { weight_difference } => {
+                write_varint(output, u64::from(*weight_difference) << 2 | flags)
+            }
+            PullBasis::Summary(summary) => {
+                write_varint(output, (self.history.len() as u64) << 2 | flags);
+                output.extend_from_slice(&self.history);
+                summary.encode(output);
+            }
+        }
+        if has_options {
+            write_bytes(output, &encode_value(&self.options));
+        }
+    }
+
+    fn decode(reader: &mut Reader<'_>, has_summary: bool) -> Result<Self, DecodeError> {
+        let (digest_hint, header) = (reader.read_u8()?, reader.read_varint()?);
+        let mut history = Vec::new();
+        let basis = if has_summary {
+            if header >> 2 > MAX_HISTORY_REQUEST_BYTES as u64 {
+                return Err(DecodeError::Invalid("history request length"));
+            }
+            history = reader.read_slice((header >> 2) as usize)?.to_vec();
+            PullBasis::Summary(Summary::decode(reader)?)
+        } else {
+            PullBasis::Cursor {
+                weight_difference: convert_u32("weight difference", header >> 2)?,
+            }
+        };
+        let options = match header & 2 {
+            0 => PullOptions::default(),
+            _ => decode_value(reader.read_bytes("pull options length", MAX_OPTIONS_BYTES)?)?,
+        };
+        Ok(Self {
+            digest_hint,
+            has_read_key: header & 1 != 0,
+            history,
+            options,
+            basis,
         })
     }
 }

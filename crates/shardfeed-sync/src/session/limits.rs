@@ -20,6 +20,12 @@ pub const MAX_CONCURRENT_RELAY_PULLS: usize = 512;
 pub const MAX_BUFFERED_SYMBOLS: usize = 4 * crate::reconcile::MAX_SYMBOLS;
 /// Topics that one peer has advertised and this node has not yet pulled.
 pub const MAX_PENDING_TOPICS: usize = 500_000;
+/// Refused topics that a node remembers. It still refuses further ones, but does not announce that.
+pub const MAX_REFUSED_TOPICS: usize = 250_000;
+/// Refused authors that one pull names.
+pub const MAX_REFUSED_AUTHORS: usize = 256;
+/// Incomplete batches that a node keeps after their sessions have ended.
+pub const MAX_PARTIAL_BATCHES: usize = 16;
 /// Bytes of replies that a peer has caused and not read.
 pub const MAX_OUTBOX_BYTES: usize = 16 * 1024 * 1024;
 /// Rows that the frames after the first of one message may make the store read. Links take turns

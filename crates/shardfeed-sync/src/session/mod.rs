@@ -13,6 +13,7 @@
 
 mod advertise;
 mod fetch;
+mod fragment;
 mod frame;
 mod index;
 pub mod limits;
@@ -21,6 +22,7 @@ mod node;
 mod opening;
 mod outbox;
 mod pull;
+mod refusal;
 mod replicator;
 mod response_cache;
 mod serve;
@@ -33,6 +35,8 @@ mod tests;
 mod types;
 
 pub use replicator::Replicator;
-pub use types::{ReplicatorConfig, ReplicatorEvent, SessionError, SessionId, SyncCounters};
+pub use types::{
+    RefusalCounts, ReplicatorConfig, ReplicatorEvent, SessionError, SessionId, SyncCounters,
+};
 
 type Result<T = ()> = std::result::Result<T, SessionError>;

@@ -301,6 +301,11 @@ impl Session {
             match binding {
                 Some(binding) => {
                     self.bind_slot(node, id, binding)?;
+                    if !node.refusals.is_empty()
+                        && let Some(shared) = self.resolve_target(Target::Slot(id))
+                    {
+                        self.announce_refusal(node, &shared);
+                    }
                     bound.push(id);
                 }
                 None => self.close_slot(node, id),
@@ -394,6 +399,9 @@ impl Session {
             self.remove_pull(node, topic);
             self.take_deferred_pull(Target::Slot(id));
             self.pulls.clear_declined(&topic);
+            self.sent_refusals.set_reason(topic, None);
+            // Removing a refusal cannot exceed a limit.
+            _ = self.handle_refusal(node, topic, None);
             self.opening.exclude_topic(Target::Slot(id), true);
             self.responses.remove_topic(&topic);
             self.advertisements.remove_topic(Target::Slot(id), &topic);

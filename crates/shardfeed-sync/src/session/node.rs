@@ -4,11 +4,15 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
+use hashlink::LruCache;
 use shardfeed_core::{Hash, Instant, Secret, SeededRng, Selection, Subscription, Topic};
 
 use super::fetch::FetchCoordinator;
+use super::fragment::PartialBatch;
 use super::index::TopicIndex;
+use super::limits::MAX_PARTIAL_BATCHES;
 use super::pull::deferred::PullPermits;
+use super::refusal::LocalRefusals;
 use super::response_cache::ResponseCache;
 use super::{ReplicatorConfig, ReplicatorEvent, SessionId, SyncCounters};
 use crate::LinkId;
@@ -53,6 +57,9 @@ pub(super) struct NodeState {
     pub(super) fetches: FetchCoordinator,
     pub(super) pull_permits: PullPermits,
     pub(super) response_cache: ResponseCache,
+    pub(super) refusals: LocalRefusals,
+    /// The fragments of interrupted pulls.
+    pub(super) partial_batches: LruCache<Topic, PartialBatch>,
     /// The arrival position up to which sessions have been told of changes.
     pub(super) committed_position: u64,
     /// The arrival position when the first link opened.
@@ -79,6 +86,8 @@ impl NodeState {
             fetches: FetchCoordinator::default(),
             pull_permits: PullPermits::default(),
             response_cache: ResponseCache::default(),
+            refusals: LocalRefusals::default(),
+            partial_batches: LruCache::new(MAX_PARTIAL_BATCHES),
             committed_position: 0,
             initial_position: None,
             pushed_topics: BTreeSet::new(),

@@ -250,6 +250,10 @@ impl Session {
                 (SessionKind::Mesh, None) => {
                     (audit.digests.len() / TOPICS_PER_AUDIT_BUCKET).clamp(1, MAX_AUDIT_BUCKETS)
                 }
+                // A refused topic differs at every connection.
+                (SessionKind::Mesh, Some(_)) => {
+                    audit.digests.len().isqrt().clamp(1, MAX_AUDIT_BUCKETS)
+                }
                 _ => 1,
             };
             let buckets = self.compute_buckets(&audit, bucket_count);

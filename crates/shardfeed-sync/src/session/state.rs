@@ -15,6 +15,7 @@ use super::node::{NodeState, Timer};
 use super::opening::{Opening, SavedState};
 use super::outbox::Outbox;
 use super::pull::Pulls;
+use super::refusal::AnnouncedRefusals;
 use super::serve::Responses;
 use super::service::SharedService;
 use super::table::{Offer, SlotId, SlotTable};
@@ -24,6 +25,7 @@ use crate::{CircuitId, LinkId, MemoryUsage, PeerInfo, Priority, Role};
 
 /// The memory of one advertised topic that has not been pulled.
 const PENDING_TOPIC_BYTES: usize = 256;
+const REFUSED_TOPIC_BYTES: usize = 64;
 const MAINTENANCE_INTERVAL: Duration = Duration::from_secs(5);
 /// A link's pulls can queue behind other traffic, and its stall blocks no other session.
 const LINK_STALL_TIMEOUT: Duration = Duration::from_secs(120);
@@ -83,6 +85,8 @@ pub(super) struct Session {
     pub(super) advertisements: Advertisements,
     pub(super) pulls: Pulls,
     pub(super) responses: Responses,
+    pub(super) sent_refusals: AnnouncedRefusals,
+    pub(super) received_refusals: AnnouncedRefusals,
     pub(super) outbox: Outbox,
     /// Charged for the peer's table changes and for its pulls that transfer nothing.
     pub(super) request_budget: WorkBudget,
@@ -149,6 +153,8 @@ impl Session {
             advertisements: Advertisements::default(),
             pulls: Pulls::default(),
             responses: Responses::default(),
+            sent_refusals: AnnouncedRefusals::default(),
+            received_refusals: AnnouncedRefusals::default(),
             outbox: Outbox::default(),
             request_budget: WorkBudget::default(),
             progressed_at: node.now,
@@ -170,6 +176,9 @@ impl Session {
         let queued_bytes = self.outbox.get_queued_bytes()
             + self.opening.estimate_bytes()
             + self.responses.estimate_bytes()
+            + self.pulls.count_partial_bytes()
+            + (self.sent_refusals.count_topics() + self.received_refusals.count_topics())
+                * REFUSED_TOPIC_BYTES
             + self.pulls.count_topics() * PENDING_TOPIC_BYTES;
         self.table.estimate_memory() + queued_bytes.into()
     }
@@ -315,17 +324,18 @@ impl Session {
             (TopicFrame::Push { state, batch }, Some(shared)) => {
                 self.handle_push(node, replica, &shared, state, batch)?
             }
-            (
-                TopicFrame::Pull {
-                    digest_hint,
-                    has_read_key,
-                    basis,
-                },
-                Some(shared),
-            ) => self.handle_pull(node, replica, &shared, digest_hint, has_read_key, basis)?,
+            (TopicFrame::Pull(request), Some(shared)) => {
+                self.handle_pull(node, replica, &shared, request)?
+            }
             (TopicFrame::Retry, Some(shared)) => self.handle_retry(node, replica, &shared)?,
             (frame @ (TopicFrame::Batch(_) | TopicFrame::Done { .. }), Some(shared)) => {
                 self.handle_responses(node, replica, (shared, frame), reader)?
+            }
+            (TopicFrame::Fragment { offset, bytes }, Some(shared)) => {
+                self.handle_fragment(node, &shared, offset, bytes)?
+            }
+            (TopicFrame::Refusal(reason), Some(shared)) => {
+                self.handle_refusal(node, shared.subscription.topic, reason)?
             }
             (TopicFrame::Decline, Some(shared)) => self
                 .advertisements

@@ -1,7 +1,9 @@
 //! The public types of the sync session.
 
+use std::collections::BTreeMap;
+
 use shardfeed_core::codec::DecodeError;
-use shardfeed_core::replica::{Origin, ReplicaError};
+use shardfeed_core::replica::{Origin, RefusalReason, ReplicaError};
 use shardfeed_core::{PeerKey, Secret, Topic};
 
 use crate::{CircuitId, LinkId};
@@ -32,6 +34,9 @@ pub struct ReplicatorConfig {
     /// Whether this node replicates every public topic without subscribing to it.
     pub is_relay: bool,
 }
+
+/// The number of refused topics for each reason that has any.
+pub type RefusalCounts = BTreeMap<RefusalReason, usize>;
 
 /// Why a session ended early.
 #[derive(Debug, thiserror::Error)]
@@ -96,6 +101,22 @@ pub enum ReplicatorEvent {
         topic: Topic,
         /// Whether the session now covers the topic.
         is_shared: bool,
+    },
+    /// The storage policy started or stopped refusing data of a topic.
+    Refused {
+        /// The topic.
+        topic: Topic,
+        /// Whether it is now refused.
+        is_refused: bool,
+    },
+    /// A neighbour started or stopped refusing data of a subscribed topic.
+    RefusedByPeer {
+        /// The link to the neighbour.
+        link: LinkId,
+        /// The topic.
+        topic: Topic,
+        /// Whether it is now refused.
+        is_refused: bool,
     },
     /// A LAN neighbour started or stopped being responsible for fetching a topic over the relay.
     Deferred {

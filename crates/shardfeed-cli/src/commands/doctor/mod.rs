@@ -1,6 +1,7 @@
 //! `shardfeed doctor`: checks a node and says what to do about each problem.
 
 mod peers;
+mod refusals;
 
 use std::{fmt, path::Path};
 

@@ -9,8 +9,12 @@ use std::{
 
 use anyhow::Result;
 use serde::Deserialize;
+use shardfeed_node::engine::RefusedTopics;
 
-use super::Finding;
+use super::{
+    Finding,
+    refusals::{check_local_refusals, check_refusing_peer},
+};
 use crate::Client;
 
 const PROBE_TIMEOUT: Duration = Duration::from_secs(5);
@@ -29,9 +33,19 @@ struct Peer {
     key_changed: bool,
     source: Option<String>,
     last_error: Option<String>,
+    refused_by_peer: RefusedTopics,
+    refused_from_peer: RefusedTopics,
 }
 
 impl Peer {
+    /// One finding covers all such peers, of which a full relay has thousands.
+    fn is_explained_by_local_refusal(&self) -> bool {
+        !self.synced
+            && !self.key_changed
+            && self.refused_by_peer.count_topics() == 0
+            && self.refused_from_peer.count_topics() > self.refused_from_peer.not_admitted
+    }
+
     fn get_byte_count(&self) -> u64 {
         self.bytes_sent + self.bytes_received
     }
@@ -66,8 +80,11 @@ pub(super) fn check_peers(client: &Client) -> Result<Vec<Finding>> {
 
     let (synced_incoming, others): (Vec<_>, Vec<_>) = peers
         .iter()
+        .filter(|peer| !peer.is_explained_by_local_refusal())
         .partition(|peer| peer.synced && peer.source.is_none());
-    let mut findings = Vec::new();
+    let mut findings = check_local_refusals(&Vec::from_iter(
+        peers.iter().map(|peer| peer.refused_from_peer),
+    ));
     thread::scope(|scope| {
         let mut probes = Vec::new();
         for peer in others {
@@ -107,6 +124,8 @@ fn check_connected_peer(peer: &Peer, earlier_byte_count: u64) -> Finding {
                 "If its operator reinstalled it, accept the new key with `shardfeed peer add {address}`."
             ),
         )
+    } else if let Some(finding) = check_refusing_peer(address, peer.refused_by_peer) {
+        finding
     } else if peer.synced {
         Finding::ok("peer_synced", format!("{address} is connected and synced."))
     } else if byte_count >= MIN_PROGRESS_BYTES {
@@ -121,7 +140,7 @@ fn check_connected_peer(peer: &Peer, earlier_byte_count: u64) -> Finding {
             format!(
                 "{address} is connected but not synced, and moved {byte_count} bytes in {SAMPLE_INTERVAL:?}."
             ),
-            "A busy relay queues catch-ups. If this lasts for minutes, run `shardfeed doctor` on the peer: its disk or a quota may be full.",
+            "A busy relay queues catch-ups. If this lasts for minutes, run `shardfeed doctor` on the peer: its disk may be full.",
         )
     }
 }

@@ -15,6 +15,7 @@ use self::deferred::DeferredPulls;
 use self::order::{INTERACTIVE_ORDER, LIVE_ORDER, order_by_followers};
 use self::transfer::ActivePull;
 use super::fetch::Admission;
+use super::fragment::PartialBatch;
 use super::frame::{Digest, Target, TopicFrame, TopicState};
 use super::limits::{MAX_PENDING_TOPICS, WorkBudget, check_limit};
 use super::node::{NodeState, Timer};
@@ -76,11 +77,19 @@ pub(super) struct Pulls {
     declined: BTreeMap<Topic, (Digest, Digest)>,
     /// The digests at which a short pull ended. Another pull at the same digests is exact.
     attempts: BTreeMap<Topic, (Digest, Digest)>,
+    partial_batches: BTreeMap<Topic, PartialBatch>,
 }
 
 impl Pulls {
     pub(super) fn count_topics(&self) -> usize {
         self.pending.len() + self.deferred.count_slots() + self.declined.len() + self.attempts.len()
+    }
+
+    pub(super) fn count_partial_bytes(&self) -> usize {
+        self.partial_batches
+            .values()
+            .map(PartialBatch::get_length)
+            .sum()
     }
 
     pub(super) fn is_empty(&self) -> bool {
@@ -335,6 +344,17 @@ impl Session {
         let Some(local) = self.check_pull(node, replica, shared)? else {
             return Ok(());
         };
+        // Without any part of a refused topic, not even its revocations are of use.
+        if local.weight == 0
+            && topic.is_public()
+            && !node
+                .refusals
+                .refresh_topic(replica, topic, None)?
+                .is_empty()
+        {
+            self.decline_pull(node, shared);
+            return Ok(());
+        }
         let is_circuit = self.kind == SessionKind::Circuit;
         if is_circuit && self.pulls.total_count >= MAX_CIRCUIT_PULLS {
             self.decline_pull(node, shared);
@@ -421,15 +441,6 @@ impl Session {
         Ok(())
     }
 
-    /// Advertises the declined topics, which makes the peer offer its data again.
-    pub(super) fn retry_declined(&mut self, node: &NodeState) {
-        for topic in std::mem::take(&mut self.pulls.declined).into_keys() {
-            if let Some(shared) = self.find_topic(node, &topic) {
-                self.advertisements.queue_topic(shared.target, false);
-            }
-        }
-    }
-
     pub(super) fn handle_release(&mut self, node: &mut NodeState, topic: Topic) {
         match self.pulls.pending.get_mut(&topic) {
             Some(pull) => pull.is_claim_released = true,
@@ -454,11 +465,15 @@ impl Session {
 
     fn decline_pull(&mut self, node: &mut NodeState, shared: &SharedTopic) {
         self.remove_pull(node, shared.subscription.topic);
+        self.announce_refusal(node, shared);
         self.outbox
             .queue_topic_frame(shared.target, TopicFrame::Decline);
     }
 
     pub(super) fn remove_pull(&mut self, node: &mut NodeState, topic: Topic) {
+        if let Some(batch) = self.pulls.partial_batches.remove(&topic) {
+            node.partial_batches.insert(topic, batch);
+        }
         self.pulls.set_phase(topic, Phase::Blocked);
         if let Some(pull) = self.pulls.pending.remove(&topic) {
             node.fetches.release_lock(topic, self.id);

@@ -63,6 +63,12 @@ impl Session {
         if shared.is_interactive() {
             return Ok(INTERACTIVE_ORDER);
         }
+        if node
+            .partial_batches
+            .contains_key(&shared.subscription.topic)
+        {
+            return Ok(LIVE_ORDER);
+        }
         let is_first_fetch = is_refill || (self.kind == SessionKind::Uplink && local.weight == 0);
         let order = if is_first_fetch {
             RECENT_ORDER.wrapping_add(self.advertisements.received_count as u32)

@@ -1,5 +1,6 @@
 //! Runs one pull: cursor, then short summary, then exact summary, until the digests match.
 
+use std::borrow::Cow;
 use std::collections::BTreeSet;
 
 use shardfeed_core::Topic;
@@ -8,7 +9,11 @@ use shardfeed_core::replica::{ImportOutcome, Replica};
 
 use super::{PendingPull, Phase, Pulls};
 use crate::reconcile::{Precision, Requester};
-use crate::session::frame::{Digest, Frame, PullBasis, TopicFrame, TopicState};
+use crate::session::fragment::PartialBatch;
+use crate::session::frame::{
+    Digest, Frame, PullBasis, PullOptions, PullRequest, TopicFrame, TopicState,
+};
+use crate::session::limits::{MAX_PARTIAL_BATCHES, check_limit};
 use crate::session::node::NodeState;
 use crate::session::state::{Session, SessionKind, SharedTopic};
 use crate::session::{Result, SessionError};
@@ -24,6 +29,8 @@ pub(super) struct ActivePull {
     unproductive_head_count: usize,
     has_unlinked_records: bool,
     has_refused_records: bool,
+    /// The number of refused authors that the pull named.
+    omitted_author_count: usize,
     /// Whether another origin changed the topic during the pull.
     is_local_changed: bool,
     is_cancelled: bool,
@@ -69,18 +76,49 @@ impl Session {
             && weight_difference > 0
             && replica.get_topic_position(&topic)? <= cursor
         {
-            let basis = PullBasis::Cursor { weight_difference };
-            self.outbox.queue_topic_frame(
-                shared.target,
-                TopicFrame::Pull {
-                    digest_hint: remote.digest as u8,
-                    has_read_key: replica.has_read_key(&topic),
-                    basis,
-                },
+            return self.send_pull(
+                node,
+                replica,
+                shared,
+                PullBasis::Cursor { weight_difference },
             );
-            return Ok(());
         }
-        self.send_summary(replica, shared)
+        self.send_summary(node, replica, shared)
+    }
+
+    fn send_pull(
+        &mut self,
+        node: &mut NodeState,
+        replica: &mut dyn Replica,
+        shared: &SharedTopic,
+        basis: PullBasis,
+    ) -> Result {
+        let topic = shared.subscription.topic;
+        let refusals = node.refusals.refresh_topic(replica, topic, None)?;
+        if let Some(batch) = node.partial_batches.remove(&topic) {
+            self.pulls.partial_batches.insert(topic, batch);
+        }
+        let prefix =
+            (self.pulls.partial_batches.get_mut(&topic)).and_then(PartialBatch::offer_prefix);
+        let active = self.pulls.get_active(shared)?;
+        active.has_refused_records |= !refusals.is_empty();
+        active.omitted_author_count = refusals.len();
+        let history = match basis {
+            PullBasis::Summary(_) if refusals.is_empty() || !topic.is_public() => {
+                replica.describe_history(&shared.subscription)?
+            }
+            _ => Vec::new(),
+        };
+        let request = PullRequest {
+            history,
+            digest_hint: active.expected_digest as u8,
+            has_read_key: replica.has_read_key(&topic),
+            options: PullOptions { refusals, prefix },
+            basis,
+        };
+        self.outbox
+            .queue_topic_frame(shared.target, TopicFrame::Pull(request));
+        Ok(())
     }
 
     fn send_exact_pull(
@@ -91,7 +129,7 @@ impl Session {
     ) -> Result {
         node.counters.exact_pull_count += 1;
         self.activate_pull(shared, Precision::Exact, 0);
-        self.send_summary(replica, shared)
+        self.send_summary(node, replica, shared)
     }
 
     fn activate_pull(
@@ -113,6 +151,7 @@ impl Session {
             unproductive_head_count: 0,
             has_unlinked_records: false,
             has_refused_records: false,
+            omitted_author_count: 0,
             is_local_changed: false,
             is_cancelled: false,
         };
@@ -147,10 +186,15 @@ impl Session {
     ) -> Result {
         node.counters.summary_retry_count += 1;
         self.progressed_at = node.now;
-        self.send_summary(replica, shared)
+        self.send_summary(node, replica, shared)
     }
 
-    fn send_summary(&mut self, replica: &mut dyn Replica, shared: &SharedTopic) -> Result {
+    fn send_summary(
+        &mut self,
+        node: &mut NodeState,
+        replica: &mut dyn Replica,
+        shared: &SharedTopic,
+    ) -> Result {
         let active = self.pulls.get_active(shared)?;
         let requester = match &mut active.requester {
             Some(requester) => requester,
@@ -170,13 +214,24 @@ impl Session {
             .ok_or(SessionError::ProtocolViolation(
                 "Retry after a complete list of heads",
             ))?;
-        let frame = TopicFrame::Pull {
-            digest_hint: active.expected_digest as u8,
-            has_read_key: replica.has_read_key(&shared.subscription.topic),
-            basis: PullBasis::Summary(summary),
-        };
-        self.outbox.queue_topic_frame(shared.target, frame);
-        Ok(())
+        self.send_pull(node, replica, shared, PullBasis::Summary(summary))
+    }
+
+    pub(in crate::session) fn handle_fragment(
+        &mut self,
+        node: &NodeState,
+        shared: &SharedTopic,
+        offset: usize,
+        bytes: &[u8],
+    ) -> Result {
+        self.pulls.get_active(shared)?;
+        self.progressed_at = node.now;
+        let batches = &mut self.pulls.partial_batches;
+        batches
+            .entry(shared.subscription.topic)
+            .or_default()
+            .add_fragment(offset, bytes)?;
+        check_limit("incomplete batches", batches.len(), 2 * MAX_PARTIAL_BATCHES)
     }
 
     /// Handles the `first` response frame together with those for other topics that follow it in
@@ -194,18 +249,26 @@ impl Session {
             .chain(following)
             .take(self.get_pull_limit())
             .collect();
-        let mut batches = Vec::with_capacity(responses.len());
+        let mut joined_batches = Vec::with_capacity(responses.len());
         for (shared, frame) in &responses {
             self.pulls.get_active(shared)?;
             let batch = get_response_batch(frame).unwrap_or_default();
-            batches.push((&*shared.subscription, batch));
+            let partial = self
+                .pulls
+                .partial_batches
+                .remove(&shared.subscription.topic);
+            let joined = partial.and_then(|partial| partial.complete_batch(batch));
+            joined_batches.push(joined.map_or(Cow::Borrowed(batch), Cow::Owned));
         }
+        let batches: Vec<_> = (responses.iter().zip(&joined_batches))
+            .map(|((shared, _), batch)| (&*shared.subscription, &**batch))
+            .collect();
         self.progressed_at = node.now;
         let outcomes = replica.import_batches(&batches, self.id.into())?;
         for (((shared, frame), (_, batch)), outcome) in responses.iter().zip(batches).zip(outcomes)
         {
             self.count_import(node, shared, batch, outcome);
-            self.record_pull_progress(node, shared, batch, outcome)?;
+            self.record_pull_progress(node, replica, shared, batch, outcome)?;
             if let TopicFrame::Done {
                 is_requester_ahead,
                 digest,
@@ -239,6 +302,7 @@ impl Session {
     fn record_pull_progress(
         &mut self,
         node: &mut NodeState,
+        replica: &mut dyn Replica,
         shared: &SharedTopic,
         batch: &[u8],
         outcome: ImportOutcome,
@@ -246,6 +310,19 @@ impl Session {
         let active = self.pulls.get_active(shared)?;
         active.has_unlinked_records |= outcome.unlinked_count > 0;
         active.has_refused_records |= outcome.refused_count > 0;
+        // The policy began to refuse an author during the response. The next pull names that author.
+        if outcome.refused_author.is_some()
+            && (node.refusals.refresh_topic(
+                replica,
+                shared.subscription.topic,
+                outcome.refused_author,
+            )?)
+            .len()
+                > active.omitted_author_count
+            && !std::mem::replace(&mut active.is_cancelled, true)
+        {
+            self.outbox.queue_frame(&Frame::Cancel(shared.target));
+        }
         if outcome.stored_count > 0 {
             active.unproductive_head_count = 0;
             // Only the new share of the batch counts, so repeating old records is not progress.
@@ -276,6 +353,10 @@ impl Session {
             self.count_import(node, shared, batch, outcome);
             if outcome.stored_count > 0 {
                 node.pushed_topics.insert(topic);
+            }
+            if outcome.refused_author.is_some() {
+                node.refusals
+                    .refresh_topic(replica, topic, outcome.refused_author)?;
             }
             if outcome.refused_count > 0 && !self.pulls.contains_topic(&topic) {
                 let local = self.read_state(replica, &shared.subscription)?;

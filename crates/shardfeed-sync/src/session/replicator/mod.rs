@@ -1,5 +1,6 @@
 //! The owner of all sessions of a node.
 
+mod refusals;
 mod subscriptions;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -32,6 +33,7 @@ pub struct Replicator {
     mesh_links: BTreeSet<LinkId>,
     circuits: BTreeSet<(Topic, CircuitId)>,
     ready: BTreeSet<SessionId>,
+    refusal_review_at: Option<Instant>,
 }
 
 impl Replicator {
@@ -43,6 +45,7 @@ impl Replicator {
             mesh_links: BTreeSet::new(),
             circuits: BTreeSet::new(),
             ready: BTreeSet::new(),
+            refusal_review_at: None,
         }
     }
 
@@ -190,6 +193,7 @@ impl Replicator {
     pub fn handle_timeout(&mut self, now: Instant, replica: &mut dyn Replica) {
         self.node.now = now;
         self.node.fetches.handle_timeout(now);
+        self.review_due_refusals(replica);
         self.apply_fetch_actions();
         while self
             .node
@@ -230,6 +234,7 @@ impl Replicator {
         timer
             .into_iter()
             .chain(self.node.fetches.poll_timeout())
+            .chain(self.refusal_review_at)
             .chain(self.node.pull_permits.poll_timeout())
             .min()
     }
@@ -383,6 +388,7 @@ impl Replicator {
     }
 
     fn apply_fetch_actions(&mut self) {
+        self.announce_refusals();
         while let Some((topic, action)) = self.node.fetches.poll_action() {
             match action {
                 FetchAction::EndOwnClaim { has_data } => self

@@ -80,12 +80,6 @@ impl Replicator {
         });
     }
 
-    /// Pulls again what the replica refused. Call it after a quota or block list was relaxed.
-    pub fn retry_refused(&mut self, now: Instant) {
-        self.node.now = now;
-        self.update_links(|session, node, _| session.retry_declined(node));
-    }
-
     fn update_links(&mut self, mut update: impl FnMut(&mut Session, &mut NodeState, LinkId)) {
         for (id, session) in &mut self.sessions {
             let SessionId::Link(link) = *id else { break };

@@ -13,7 +13,7 @@ use shardfeed_core::{Instant, Selection, Topic};
 
 use self::history::HistoryProgress;
 use self::transfer::Transfer;
-use super::frame::{PullBasis, Target, TopicFrame};
+use super::frame::{PullBasis, PullRequest, Target, TopicFrame};
 use super::limits::{
     MAX_BUFFERED_SYMBOLS, MAX_CONCURRENT_PULLS, MAX_CONCURRENT_RELAY_PULLS, check_limit,
 };
@@ -21,7 +21,6 @@ use super::node::NodeState;
 use super::response_cache::ResponseKey;
 use super::state::{Session, SessionKind, SharedTopic};
 use super::{Result, SessionError};
-use crate::MAX_MESSAGE_BYTES;
 use crate::reconcile::{Precision, Responder, Summary};
 
 /// On a slow path, small messages let the receiver store and show entries early.
@@ -29,7 +28,8 @@ const SLOW_PATH_MESSAGE_BYTES: usize = 16 * 1024;
 /// On a fast link, large batches make signature verification and commits cheaper.
 const FAST_LINK_MESSAGE_BYTES: usize = 96 * 1024;
 const FAST_LINK_ROUND_TRIP_TIME: Duration = Duration::from_millis(25);
-/// A batch is not started in less space than this, because each one repeats a signature.
+/// A batch is not started in less space than this, because each one repeats a signature. It is also the
+/// size of a session's first message, which then doubles, so that a link that soon drops delivers something.
 const MIN_BATCH_BYTES: usize = 4 * 1024;
 
 /// What a rejected cursor pull is charged, in heads; the replica does not report its real cost.
@@ -48,8 +48,8 @@ pub(super) struct Responses {
     /// Served round-robin, so a long backlog does not delay other topics' recent entries.
     transfers: VecDeque<Transfer>,
     history: HistoryProgress,
-    /// An encoded frame that did not fit the previous message.
-    overflow: Vec<u8>,
+    /// The number of messages of batches so far.
+    message_count: u32,
 }
 
 impl Responses {
@@ -61,7 +61,8 @@ impl Responses {
 
     /// All first fetches share one turn per round. It goes to the one whose next log is newest.
     fn pop_transfer(&mut self) -> Option<Transfer> {
-        if self.transfers.front()?.activity_ms.is_none() {
+        let first = self.transfers.front()?;
+        if first.activity_ms.is_none() || first.unsent.is_some() {
             return self.transfers.pop_front();
         }
         // The sort is stable, so the other transfers move to the front in their order.
@@ -80,11 +81,11 @@ impl Responses {
     /// A symbol has about the size of a request.
     pub(super) fn estimate_bytes(&self) -> usize {
         let transfer_bytes: usize = self.transfers.iter().map(Transfer::estimate_bytes).sum();
-        transfer_bytes + self.count_symbols() * size_of::<LogRequest>() + self.overflow.len()
+        transfer_bytes + self.count_symbols() * size_of::<LogRequest>()
     }
 
     pub(super) fn is_empty(&self) -> bool {
-        self.undecoded.is_empty() && self.transfers.is_empty() && self.overflow.is_empty()
+        self.undecoded.is_empty() && self.transfers.is_empty()
     }
 
     /// Leaves only the transfer's `Done`, which must not overtake the batches that were sent.
@@ -98,7 +99,7 @@ impl Responses {
             return 0;
         };
         transfer.encoded = (Arc::new([]), 0);
-        transfer.export = None;
+        (transfer.export, transfer.unsent) = (None, None);
         std::mem::take(&mut transfer.read_row_count)
     }
 
@@ -114,8 +115,7 @@ pub(super) fn export_single_batch(
     mut export: Export,
 ) -> Result<Option<Vec<u8>>> {
     let batch = replica.export_batch(&mut export, MAX_INTERACTIVE_BATCH_BYTES)?;
-    Ok(batch
-        .filter(|batch| export.pending.is_empty() && batch.len() <= MAX_INTERACTIVE_BATCH_BYTES))
+    Ok(batch.filter(|batch| export.is_complete() && batch.len() <= MAX_INTERACTIVE_BATCH_BYTES))
 }
 
 fn create_responder(topic: &Topic) -> Responder {
@@ -148,10 +148,15 @@ impl Session {
         node: &mut NodeState,
         replica: &mut dyn Replica,
         shared: &SharedTopic,
-        digest_hint: u8,
-        has_read_key: bool,
-        basis: PullBasis,
+        request: PullRequest,
     ) -> Result {
+        let PullRequest {
+            digest_hint,
+            has_read_key,
+            history,
+            options,
+            basis,
+        } = request;
         let topic = shared.subscription.topic;
         if self
             .responses
@@ -179,6 +184,8 @@ impl Session {
             topic,
             encoded: (Arc::new([]), 0),
             export: None,
+            prefix: options.prefix,
+            unsent: None,
             read_row_count: 0,
             is_requester_ahead: false,
             digest: (is_exact || digest as u8 != digest_hint).then_some(digest),
@@ -190,6 +197,7 @@ impl Session {
             PullBasis::Cursor { weight_difference }
                 if self.kind == SessionKind::Downlink
                     && topic.is_public()
+                    && options.refusals.is_empty()
                     && !shared.is_interactive() =>
             {
                 Some(ResponseKey {
@@ -217,7 +225,13 @@ impl Session {
         transfer.is_requester_ahead = is_requester_ahead;
         let mut export = replica.start_export(&shared.subscription, requests, is_exact)?;
         export.is_packed = has_read_key;
-        if export.pending.is_empty() {
+        if !options.refusals.is_empty() {
+            self.request_budget
+                .charge_request(node.now, export.pending.len());
+            replica.omit_refused(&mut export, &options.refusals)?;
+        }
+        replica.add_history(&mut export, &history)?;
+        if export.is_complete() {
             self.outbox.queue_frame(&transfer.create_done_frame(&[]));
         } else if shared.is_interactive()
             && self.outbox.has_capacity()
@@ -225,12 +239,12 @@ impl Session {
         {
             self.outbox.queue_frame(&transfer.create_done_frame(&batch));
         } else {
-            if cache_key.is_none() && self.is_first_fetch(&export) {
+            if cache_key.is_none() && options.prefix.is_none() && self.is_first_fetch(&export) {
                 transfer.activity_ms =
                     Some(replica.get_latest_activity(&topic)?).filter(|time_ms| *time_ms > 0);
             }
             self.is_circuit_source = self.kind == SessionKind::Circuit;
-            transfer.is_extensible = self.is_join(&export);
+            transfer.is_extensible = self.is_join(&export) && options.refusals.is_empty();
             transfer.export = Some(Box::new(export));
             if let Some(key) = cache_key
                 && let Some(batches) = transfer.encode_batches(replica)?
@@ -353,12 +367,11 @@ impl Session {
         } else {
             SLOW_PATH_MESSAGE_BYTES
         };
-        let mut message = std::mem::take(&mut self.responses.overflow);
-        let mut last_frame_offset = 0;
-        while message.len() + MIN_BATCH_BYTES <= target_bytes
+        let target_bytes = target_bytes.min(MIN_BATCH_BYTES << self.responses.message_count.min(8));
+        let mut message = Vec::new();
+        while message.len() + MIN_BATCH_BYTES.min(target_bytes / 4) <= target_bytes
             && let Some(mut transfer) = self.responses.pop_transfer()
         {
-            last_frame_offset = message.len();
             transfer.add_live_entries(now, replica)?;
             let history = &mut self.responses.history;
             let batch_bytes = match transfer.activity_ms {
@@ -366,17 +379,18 @@ impl Session {
                 Some(_) if history.is_sending_recent_logs() && !is_fast => MIN_BATCH_BYTES,
                 _ => target_bytes - message.len(),
             };
-            transfer.write_next_frame(replica, batch_bytes, &mut message)?;
+            transfer.write_next_frame(replica, batch_bytes, target_bytes, &mut message)?;
             if transfer.activity_ms.is_some() && transfer.update_activity(replica)? && !is_fast {
                 history.record_sent_log(now);
             }
-            if !transfer.is_complete() {
+            if transfer.unsent.is_some() {
+                self.responses.transfers.push_front(transfer);
+            } else if !transfer.is_complete() {
                 self.responses.transfers.push_back(transfer);
             }
         }
-        if message.len() > MAX_MESSAGE_BYTES && last_frame_offset > 0 {
-            self.responses.overflow = message.split_off(last_frame_offset);
-        }
+        self.responses.message_count =
+            (self.responses.message_count).saturating_add((!message.is_empty()).into());
         if self.responses.transfers.is_empty() {
             self.responses.transfers.shrink_to_fit();
             self.responses.history = HistoryProgress::default();

@@ -6,8 +6,9 @@ use std::time::Duration;
 use shardfeed_core::replica::{Export, LogRequest, Replica};
 use shardfeed_core::{Instant, Topic};
 
-use super::SLOW_PATH_MESSAGE_BYTES;
+use super::{MIN_BATCH_BYTES, SLOW_PATH_MESSAGE_BYTES};
 use crate::session::Result;
+use crate::session::fragment::BatchPrefix;
 use crate::session::frame::{Digest, Frame, Target, TopicFrame};
 use crate::session::response_cache::{EncodedBatches, compute_size};
 
@@ -25,6 +26,10 @@ pub(super) struct Transfer {
     pub(super) encoded: (EncodedBatches, usize),
     /// What follows `encoded`.
     pub(super) export: Option<Box<Export>>,
+    /// What the requester holds of the first batch.
+    pub(super) prefix: Option<BatchPrefix>,
+    /// A batch that is being sent in fragments, and the offset of the next one.
+    pub(super) unsent: Option<(Vec<u8>, usize)>,
     /// The rows that were read to plan the response.
     pub(super) read_row_count: usize,
     pub(super) is_requester_ahead: bool,
@@ -41,10 +46,11 @@ impl Transfer {
     pub(super) fn is_complete(&self) -> bool {
         let (batches, sent_count) = &self.encoded;
         *sent_count == batches.len()
+            && self.unsent.is_none()
             && self
                 .export
                 .as_ref()
-                .is_none_or(|export| export.pending.is_empty())
+                .is_none_or(|export| export.is_complete())
     }
 
     /// Encoded batches count in equal parts for all that share them.
@@ -54,7 +60,9 @@ impl Transfer {
             .export
             .as_ref()
             .map_or(0, |export| export.pending.len());
-        compute_size(batches) / Arc::strong_count(batches) + request_count * size_of::<LogRequest>()
+        self.unsent.as_ref().map_or(0, |(batch, _)| batch.len())
+            + compute_size(batches) / Arc::strong_count(batches)
+            + request_count * size_of::<LogRequest>()
     }
 
     /// Encodes up to [`MAX_CACHED_BATCHES`] ahead of their transmission. Returns them if they are
@@ -70,47 +78,67 @@ impl Transfer {
         {
             batches.push(batch.into());
         }
-        self.export.take_if(|export| export.pending.is_empty());
+        self.export.take_if(|export| export.is_complete());
         let is_cacheable = self.export.is_none() && !batches.is_empty();
         self.encoded = (batches.into(), 0);
         Ok(is_cacheable.then(|| self.encoded.0.clone()))
     }
 
-    /// Appends the next `Batch` or `Done` frame, of about `target_bytes` unless it is already encoded.
+    /// Appends the next frame. A new batch has about `batch_bytes`. It is split into fragments of
+    /// `message_bytes` if it exceeds one and a half times that.
     pub(super) fn write_next_frame(
         &mut self,
         replica: &mut dyn Replica,
-        target_bytes: usize,
+        batch_bytes: usize,
+        message_bytes: usize,
         message: &mut Vec<u8>,
     ) -> Result {
-        let exported;
-        let batch: &[u8] = if let Some(batch) = self.encoded.0.get(self.encoded.1) {
-            self.encoded.1 += 1;
-            &batch[..]
-        } else if let Some(export) = &mut self.export {
-            exported = replica
-                .export_batch(export, target_bytes)?
-                .unwrap_or_default();
-            if self.is_extensible && export.pending.is_empty() {
-                let position =
-                    std::mem::replace(&mut self.planned_at.1, replica.get_cursor().position);
-                let changes = replica.list_changed_heads(&export.subscription, position)?;
-                let requests = changes.iter().map(LogRequest::from).collect();
-                **export = Export {
-                    is_packed: export.is_packed,
-                    ..replica.start_export(&export.subscription, requests, export.explicit)?
-                };
+        let (batch, offset, is_resumed) = match self.unsent.take() {
+            Some((batch, offset)) => (batch, offset, false),
+            None => {
+                let prefix = self.prefix.take();
+                // A fixed size makes every attempt encode the same batch.
+                let batch_bytes = prefix.map_or(batch_bytes, |_| MIN_BATCH_BYTES);
+                let batch = self.take_batch(replica, batch_bytes)?;
+                let offset = prefix.and_then(|prefix| prefix.match_batch(&batch));
+                (batch, offset.unwrap_or(0), offset.is_some())
             }
-            &exported
-        } else {
-            &[]
         };
-        if self.is_complete() {
-            self.create_done_frame(batch).encode(message);
+        let rest = &batch[offset..];
+        let is_long = rest.len() > message_bytes * 3 / 2;
+        if is_long || is_resumed {
+            let bytes = &rest[..if is_long { message_bytes } else { 0 }];
+            Frame::Topic(self.target, TopicFrame::Fragment { offset, bytes }).encode(message);
+            let offset = offset + bytes.len();
+            self.unsent = Some((batch, offset));
+        } else if self.is_complete() {
+            self.create_done_frame(rest).encode(message);
         } else {
-            Frame::Topic(self.target, TopicFrame::Batch(batch)).encode(message);
+            Frame::Topic(self.target, TopicFrame::Batch(rest)).encode(message);
         }
         Ok(())
+    }
+
+    fn take_batch(&mut self, replica: &mut dyn Replica, target_bytes: usize) -> Result<Vec<u8>> {
+        if let Some(batch) = self.encoded.0.get(self.encoded.1) {
+            self.encoded.1 += 1;
+            return Ok(batch.to_vec());
+        }
+        let Some(export) = &mut self.export else {
+            return Ok(Vec::new());
+        };
+        let batch = replica.export_batch(export, target_bytes)?;
+        if self.is_extensible && export.pending.is_empty() {
+            let position = std::mem::replace(&mut self.planned_at.1, replica.get_cursor().position);
+            let changes = replica.list_changed_heads(&export.subscription, position)?;
+            let requests = changes.iter().map(LogRequest::from).collect();
+            **export = Export {
+                is_packed: export.is_packed,
+                history: std::mem::take(&mut export.history),
+                ..replica.start_export(&export.subscription, requests, export.explicit)?
+            };
+        }
+        Ok(batch.unwrap_or_default())
     }
 
     /// Puts live entries ahead of a long export. One whose multicast was lost, or overtook the last

@@ -9,7 +9,7 @@ use shardfeed_core::{Hash, Selection, Subscription};
 use super::network::{Network, create_group_topic, create_user_topic};
 use super::{create_pair, create_user_topics};
 use crate::reconcile::{Precision, Requester};
-use crate::session::frame::{Claim, Frame, PullBasis, Target, TopicFrame, TopicState};
+use crate::session::frame::{Claim, Frame, PullBasis, PullRequest, Target, TopicFrame, TopicState};
 use crate::session::limits::{
     MAX_CONCURRENT_PULLS, MAX_SLOTS, MAX_TABLE_PURPOSES, MAX_UNPINNED_RELAY_SESSIONS,
     MAX_UNPRODUCTIVE_HEADS_PER_SECOND,
@@ -118,11 +118,13 @@ fn create_pull_of_everything() -> TopicFrame<'static> {
     let summary = Requester::new(&[], &Hash::default(), Precision::Short, 0)
         .create_summary()
         .unwrap();
-    TopicFrame::Pull {
+    TopicFrame::Pull(PullRequest {
+        history: Vec::new(),
+        options: Default::default(),
         digest_hint: 0,
         has_read_key: false,
         basis: PullBasis::Summary(summary),
-    }
+    })
 }
 
 #[test]

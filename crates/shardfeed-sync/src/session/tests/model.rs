@@ -4,10 +4,10 @@ use std::collections::BTreeMap;
 
 use shardfeed_core::codec::{decode_value, encode_value};
 use shardfeed_core::replica::{
-    Cursor, Export, Head, HeadChange, ImportOutcome, LogRequest, Origin, PeerStateKind, Replica,
-    ReplicaError, TopicChange, build_fingerprint, compute_weight,
+    Cursor, Export, Head, HeadChange, ImportOutcome, LogRequest, Origin, PeerStateKind,
+    RefusalReason, Replica, ReplicaError, TopicChange, build_fingerprint, compute_weight,
 };
-use shardfeed_core::{Hash, LogId, PeerKey, Selection, Subscription, Topic};
+use shardfeed_core::{Hash, LogId, PeerKey, Selection, Subscription, Topic, UserId};
 
 const PAYLOAD_BYTES: usize = 300;
 
@@ -301,6 +301,23 @@ impl Replica for ModelReplica {
             }
         }
         Ok(outcome)
+    }
+
+    fn check_author(
+        &mut self,
+        _topic: &Topic,
+        _author: &UserId,
+    ) -> Result<Option<RefusalReason>, ReplicaError> {
+        Ok(self.refuses_imports.then_some(RefusalReason::StoreFull))
+    }
+
+    fn omit_refused(
+        &mut self,
+        export: &mut Export,
+        _refusals: &[(UserId, RefusalReason)],
+    ) -> Result<(), ReplicaError> {
+        export.pending.clear();
+        Ok(())
     }
 
     fn load_peer_state(

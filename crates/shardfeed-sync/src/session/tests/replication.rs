@@ -289,7 +289,9 @@ fn refused_entries_are_pulled_again_on_request() {
     network.open_link(0, 1);
     network.run_seconds(1);
     network.nodes[1].replica.refuses_imports = false;
-    network.nodes[1].replicator.retry_refused(network.now);
+    let node = &mut network.nodes[1];
+    node.replicator
+        .retry_refused(network.now, &mut node.replica);
     network.run_seconds(1);
     network.assert_converged(&[0, 1], &topics);
 }

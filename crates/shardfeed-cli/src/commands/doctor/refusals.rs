@@ -1,0 +1,62 @@
+//! Explains what this node and its peers refuse to store.
+
+use shardfeed_node::engine::RefusedTopics;
+
+use super::Finding;
+
+/// Describes what the peer at `address` refuses.
+pub(super) fn check_refusing_peer(address: &str, refused: RefusedTopics) -> Option<Finding> {
+    let reasons = [
+        (refused.store_full, "its store is full"),
+        (refused.author_quota, "an author has reached its quota"),
+        (refused.not_admitted, "it does not admit the user"),
+    ];
+    let descriptions: Vec<_> = (reasons.iter().filter(|(count, _)| *count > 0))
+        .map(|(count, reason)| format!("{count} because {reason}"))
+        .collect();
+    (!descriptions.is_empty()).then(|| {
+        Finding::warning(
+            "peer_refuses_data",
+            format!("{address} refuses to store users or groups: {}.", descriptions.join(", ")),
+            "Their new entries reach only devices that are online at the same time. Ask the peer's operator to run `shardfeed doctor`, or add another relay with `shardfeed peer add ADDRESS`.",
+        )
+    })
+}
+
+/// Describes what this node refuses, given the counts of each peer.
+pub(super) fn check_local_refusals(refused: &[RefusedTopics]) -> Vec<Finding> {
+    let count_peers = |get_count: fn(&RefusedTopics) -> u64| {
+        Some(
+            refused
+                .iter()
+                .filter(|topics| get_count(topics) > 0)
+                .count(),
+        )
+        .filter(|count| *count > 0)
+    };
+    let store_full = count_peers(|topics| topics.store_full).map(|count| {
+        Finding::error(
+            "store_full",
+            format!("The store has reached its limit, so this node refuses new entries. Peers affected: {count}."),
+            "`shardfeed storage` shows the limits, and `shardfeed storage limit` raises them.",
+        )
+    });
+    let author_quota = count_peers(|topics| topics.author_quota).map(|count| {
+        Finding::warning(
+            "author_quota_reached",
+            format!("This node refuses new entries of authors who have reached their quota. Peers affected: {count}."),
+            "`shardfeed storage` shows the quotas, and `shardfeed storage limit` raises them.",
+        )
+    });
+    let not_admitted = count_peers(|topics| topics.not_admitted).map(|count| {
+        Finding::warning(
+            "users_refused",
+            format!("This node refuses the entries of blocked or unadmitted users. Peers affected: {count}."),
+            "If that is not intended, run `shardfeed storage admit USER_ID` or `shardfeed unblock USER_ID`.",
+        )
+    });
+    [store_full, author_quota, not_admitted]
+        .into_iter()
+        .flatten()
+        .collect()
+}

@@ -1,0 +1,83 @@
+//! Keeps the sessions and the caller informed of what the storage policy refuses.
+
+use std::time::Duration;
+
+use shardfeed_core::Instant;
+use shardfeed_core::replica::Replica;
+
+use super::Replicator;
+use crate::LinkId;
+use crate::session::{RefusalCounts, ReplicatorEvent, SessionId};
+
+/// A refusal also ends without a change of the policy, when space is freed.
+const REVIEW_INTERVAL: Duration = Duration::from_secs(5);
+const TOPICS_PER_REVIEW: usize = 4_096;
+
+impl Replicator {
+    /// Pulls again what the replica refused. Call it after a quota or block list was relaxed.
+    pub fn retry_refused(&mut self, now: Instant, replica: &mut dyn Replica) {
+        self.node.now = now;
+        self.review_refusals(replica, usize::MAX);
+    }
+
+    /// Returns the topics that the neighbour on `link` refuses, and then those that this node refuses from it.
+    pub fn count_refusals(&self, link: LinkId) -> (RefusalCounts, RefusalCounts) {
+        self.sessions
+            .get(&SessionId::Link(link))
+            .map_or_else(Default::default, |session| {
+                (
+                    session.received_refusals.get_counts().clone(),
+                    session.sent_refusals.get_counts().clone(),
+                )
+            })
+    }
+
+    pub(super) fn review_due_refusals(&mut self, replica: &mut dyn Replica) {
+        let now = self.node.now;
+        if self
+            .refusal_review_at
+            .take_if(|review_at| *review_at <= now)
+            .is_some()
+        {
+            self.review_refusals(replica, TOPICS_PER_REVIEW);
+        }
+    }
+
+    fn review_refusals(&mut self, replica: &mut dyn Replica, topic_count: usize) {
+        for topic in self.node.refusals.list_due_topics(topic_count) {
+            let is_announced =
+                |(id, _): &(SessionId, _)| self.sessions[id].sent_refusals.contains_topic(&topic);
+            if !self.node.topics.contains_key(&topic)
+                && !self.list_sessions(topic).iter().any(is_announced)
+            {
+                self.node.refusals.remove_topic(topic);
+            } else if let Err(error) = self.node.refusals.refresh_topic(replica, topic, None) {
+                tracing::warn!(%error, "cannot review a refused topic");
+            }
+        }
+        self.announce_refusals();
+    }
+
+    /// Another relay hears of a refusal only when it offers the topic.
+    pub(super) fn announce_refusals(&mut self) {
+        while let Some(topic) = self.node.refusals.pop_change() {
+            let is_refused = self.node.refusals.get_reason(&topic).is_some();
+            self.node
+                .events
+                .push_back(ReplicatorEvent::Refused { topic, is_refused });
+            for (id, target) in self.list_sessions(topic) {
+                if let Some(session) = self.sessions.get_mut(&id)
+                    && (target.is_slot() || session.sent_refusals.contains_topic(&topic))
+                    && let Some(shared) = session.resolve_target(target)
+                {
+                    session.announce_refusal(&self.node, &shared);
+                    self.ready.insert(id);
+                }
+            }
+        }
+        if !self.node.refusals.is_empty() {
+            self.refusal_review_at
+                .get_or_insert(self.node.now + REVIEW_INTERVAL);
+        }
+    }
+}
