@@ -123,12 +123,11 @@ impl App {
         Envelope { invitation, keys }: Envelope,
     ) -> Result<()> {
         let group_id = invitation.descriptor.compute_group_id();
-        let unanswered_count = self
-            .groups
-            .by_id
-            .values()
-            .filter(|group| group.record.state == GroupState::Invited)
-            .count();
+        let mut unanswered_count = 0;
+        for (&id, group) in &self.groups.by_id {
+            unanswered_count +=
+                usize::from(group.record.state == GroupState::Invited && self.is_listed(id)?);
+        }
         if self
             .store
             .is_blocked(&invitation.attestation.get_signer().user_id)?

@@ -74,14 +74,13 @@ pub struct MemberView {
 impl App {
     /// Lists groups and invitations, ordered by `group_id`.
     pub fn list_groups(&self) -> Result<Vec<GroupView>> {
-        let group_ids = self
-            .groups
-            .by_id
-            .keys()
-            .filter(|group_id| !self.is_own_devices_group(**group_id));
-        group_ids
-            .map(|group_id| self.get_group(*group_id))
-            .collect()
+        let mut groups = Vec::new();
+        for &group_id in self.groups.by_id.keys() {
+            if self.is_listed(group_id)? {
+                groups.push(self.get_group(group_id)?);
+            }
+        }
+        Ok(groups)
     }
 
     /// Returns one group or invitation.
@@ -127,11 +126,23 @@ impl App {
             .collect())
     }
 
-    /// Like `get_record`, but the group of own devices is not found.
+    /// Like `get_record`, but a group that [`Self::is_listed`] omits is not found.
     pub(super) fn get_listed_record(&self, group_id: GroupId) -> Result<&GroupRecord> {
-        if self.is_own_devices_group(group_id) {
+        if !self.is_listed(group_id)? {
             return Err(create_not_found_error(group_id));
         }
         self.get_record(group_id)
+    }
+
+    /// Omits the group of own devices and the unanswered invitations of blocked users. Those are
+    /// not declined, because that would tell the inviter.
+    pub(super) fn is_listed(&self, group_id: GroupId) -> Result<bool> {
+        let record = self.get_record(group_id)?;
+        Ok(match &record.invitation {
+            Some(invitation) if record.state == GroupState::Invited => {
+                !self.store.is_blocked(&invitation.get_signer().user_id)?
+            }
+            _ => !self.is_own_devices_group(group_id),
+        })
     }
 }
