@@ -1,6 +1,6 @@
 //! The user's devices and recovery phrase.
 
-use std::{fmt::Display, str::FromStr};
+use std::str::FromStr;
 
 use axum::extract::State;
 use serde::{Deserialize, Serialize};
@@ -66,11 +66,19 @@ struct DeviceName {
     name: String,
 }
 
-#[derive(Serialize, Deserialize, ToSchema)]
+#[derive(Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 struct PhraseBody {
-    /// Twelve words, separated by spaces.
+    /// Twelve English or Chinese words.
     phrase: String,
+}
+
+#[derive(Serialize, ToSchema)]
+struct PhraseResponse {
+    /// Twelve English words, separated by spaces.
+    phrase: String,
+    /// The same phrase as twelve Chinese characters. Either form recovers the user.
+    chinese_phrase: String,
 }
 
 #[derive(Deserialize, IntoParams)]
@@ -104,9 +112,8 @@ struct JoinUserRequest {
     phrase: Option<String>,
 }
 
-fn parse_secret<T: FromStr<Err: Display>>(text: &str) -> Result<T, Error> {
-    text.parse()
-        .map_err(|error: T::Err| Error::InvalidArgument(error.to_string()))
+fn parse_secret<T: FromStr<Err: Into<Error>>>(text: &str) -> Result<T, Error> {
+    text.parse().map_err(Into::into)
 }
 
 fn parse_key(parameter: &str, text: &str) -> Result<[u8; 32], Error> {
@@ -233,10 +240,13 @@ async fn retire_device(
 /// Get the recovery phrase.
 ///
 /// Only the user's first device has it, until the backup is confirmed.
-#[utoipa::path(get, path = "/v1/recovery-phrase", tag = "devices", responses((status = OK, body = PhraseBody)))]
-async fn get_recovery_phrase(State(node): State<Node>) -> ApiResult<PhraseBody> {
-    let phrase = node.get_recovery_phrase().await?.to_words();
-    Ok(Json(PhraseBody { phrase }))
+#[utoipa::path(get, path = "/v1/recovery-phrase", tag = "devices", responses((status = OK, body = PhraseResponse)))]
+async fn get_recovery_phrase(State(node): State<Node>) -> ApiResult<PhraseResponse> {
+    let phrase = node.get_recovery_phrase().await?;
+    Ok(Json(PhraseResponse {
+        phrase: phrase.to_words(),
+        chinese_phrase: phrase.to_chinese_words(),
+    }))
 }
 
 /// Confirm that the recovery phrase is written down, and erase it from this device.

@@ -5,7 +5,7 @@ use axum::{
     response::{IntoResponse, Response},
 };
 use serde::Serialize;
-use shardfeed_node::Error;
+use shardfeed_node::{Error, ErrorKind, Reason};
 use utoipa::ToSchema;
 
 use super::Json;
@@ -17,6 +17,7 @@ pub(super) type ApiResult<T> = Result<Json<T>, ApiError>;
 #[derive(Debug)]
 pub struct ApiError {
     status: StatusCode,
+    reason: Option<Reason>,
     message: String,
 }
 
@@ -30,6 +31,8 @@ pub(super) struct ErrorBody {
 struct ErrorDetail {
     /// A stable identifier, such as `invalid_argument` or `not_found`.
     code: &'static str,
+    /// The precise cause, if a user can act on it. Applications translate it.
+    reason: Option<Reason>,
     /// An explanation in English.
     message: String,
 }
@@ -39,6 +42,7 @@ impl ApiError {
     pub fn new(status: StatusCode, message: impl Into<String>) -> Self {
         Self {
             status,
+            reason: None,
             message: message.into(),
         }
     }
@@ -66,20 +70,23 @@ impl ApiError {
 
 impl From<Error> for ApiError {
     fn from(error: Error) -> Self {
-        let status = match &error {
-            Error::InvalidArgument(_) => StatusCode::BAD_REQUEST,
-            Error::LimitExceeded(_) => StatusCode::PAYLOAD_TOO_LARGE,
-            Error::NotFound(_) => StatusCode::NOT_FOUND,
-            Error::Forbidden(_) => StatusCode::FORBIDDEN,
-            Error::Conflict(_) => StatusCode::CONFLICT,
-            Error::Stopped => StatusCode::SERVICE_UNAVAILABLE,
-            _ if error.is_disk_full() => StatusCode::INSUFFICIENT_STORAGE,
-            _ => StatusCode::INTERNAL_SERVER_ERROR,
+        let status = match error.kind() {
+            ErrorKind::InvalidArgument => StatusCode::BAD_REQUEST,
+            ErrorKind::LimitExceeded => StatusCode::PAYLOAD_TOO_LARGE,
+            ErrorKind::NotFound => StatusCode::NOT_FOUND,
+            ErrorKind::Forbidden => StatusCode::FORBIDDEN,
+            ErrorKind::Conflict => StatusCode::CONFLICT,
+            ErrorKind::Stopped => StatusCode::SERVICE_UNAVAILABLE,
+            ErrorKind::DiskFull => StatusCode::INSUFFICIENT_STORAGE,
+            ErrorKind::Internal => StatusCode::INTERNAL_SERVER_ERROR,
         };
         if status.is_server_error() {
             tracing::error!(%error, "API call failed");
         }
-        Self::new(status, error.to_string())
+        Self {
+            reason: error.reason(),
+            ..Self::new(status, error.to_string())
+        }
     }
 }
 
@@ -87,6 +94,7 @@ impl IntoResponse for ApiError {
     fn into_response(self) -> Response {
         let error = ErrorDetail {
             code: self.code(),
+            reason: self.reason,
             message: self.message,
         };
         // The request body may be unread, in which case the connection cannot be reused.

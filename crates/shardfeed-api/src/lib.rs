@@ -12,6 +12,7 @@ mod events;
 mod extract;
 mod follows;
 mod groups;
+mod json_limits;
 mod metrics;
 mod peers;
 mod qr_codes;
@@ -23,7 +24,7 @@ use std::sync::Arc;
 
 use axum::{
     Router,
-    extract::{DefaultBodyLimit, FromRef},
+    extract::FromRef,
     http::{Method, StatusCode, Uri},
     middleware,
     routing::get,
@@ -103,7 +104,6 @@ pub fn create_router(state: ApiState, token: &str, web_app: Router<ApiState>) ->
         .merge(qr_codes::create_router())
         .fallback(reject_path)
         .method_not_allowed_fallback(reject_method)
-        .layer(DefaultBodyLimit::max(MAX_JSON_BODY_BYTES))
         .layer(middleware::from_fn_with_state(
             access,
             access::admit_request,

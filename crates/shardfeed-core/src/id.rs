@@ -13,8 +13,17 @@ pub struct ParseIdError {
     input: String,
 }
 
-fn parse_id(name: &'static str, text: &str) -> Result<[u8; 32], ParseIdError> {
-    let bytes = HEXLOWER_PERMISSIVE.decode(text.trim().as_bytes()).ok();
+/// Accepts the id itself, or a link of the web app in which it follows `link_prefix`.
+fn parse_id(
+    name: &'static str,
+    link_prefix: Option<&str>,
+    text: &str,
+) -> Result<[u8; 32], ParseIdError> {
+    let code = crate::normalize_code(text);
+    let digits = link_prefix
+        .and_then(|prefix| code.rsplit_once(prefix))
+        .map_or(code.as_str(), |(_, digits)| digits);
+    let bytes = HEXLOWER_PERMISSIVE.decode(digits.as_bytes()).ok();
     bytes
         .and_then(|bytes| bytes.try_into().ok())
         .ok_or_else(|| ParseIdError {
@@ -24,7 +33,7 @@ fn parse_id(name: &'static str, text: &str) -> Result<[u8; 32], ParseIdError> {
 }
 
 macro_rules! define_id {
-    ($(#[$doc:meta])* $type:ident, $name:literal) => {
+    ($(#[$doc:meta])* $type:ident, $name:literal $(, $link_prefix:literal)?) => {
         $(#[$doc])*
         #[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, std::hash::Hash)]
         pub struct $type(pub [u8; 32]);
@@ -51,7 +60,7 @@ macro_rules! define_id {
             type Err = ParseIdError;
 
             fn from_str(text: &str) -> Result<Self, ParseIdError> {
-                parse_id($name, text).map(Self)
+                parse_id($name, None$(.or(Some($link_prefix)))?, text).map(Self)
             }
         }
 
@@ -79,11 +88,11 @@ macro_rules! define_id {
 
 define_id!(
     /// A BLAKE3 hash. An entry's id is its hash.
-    Hash, "hash"
+    Hash, "hash", "#/posts/"
 );
 define_id!(
     /// A user: the Ed25519 public key derived from the recovery phrase.
-    UserId, "user_id"
+    UserId, "user_id", "/users/"
 );
 define_id!(
     /// A device: its Ed25519 public key.
@@ -95,7 +104,7 @@ define_id!(
 );
 define_id!(
     /// A private group. Only members and invitees learn it.
-    GroupId, "group_id"
+    GroupId, "group_id", "#/groups/"
 );
 define_id!(
     /// A content-addressed file.

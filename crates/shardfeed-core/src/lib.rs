@@ -10,6 +10,7 @@ pub mod codec;
 pub mod crypto;
 pub mod group;
 mod id;
+mod input;
 pub mod log;
 pub mod replica;
 mod secret;
@@ -18,6 +19,7 @@ mod topic;
 pub mod tree;
 
 pub use id::{BlobId, DeviceId, GroupId, Hash, LogId, ParseIdError, PeerKey, UserId};
+pub use input::normalize_code;
 pub use secret::Secret;
 pub use time::Instant;
 pub use topic::{Selection, Subscription, Topic};

@@ -1,6 +1,6 @@
 //! The error type of the bindings.
 
-use shardfeed_node::Error;
+use shardfeed_node::{Error, ErrorKind};
 
 pub(crate) type Result<T, E = ShardfeedError> = std::result::Result<T, E>;
 
@@ -37,15 +37,15 @@ impl ShardfeedError {
 
 impl From<Error> for ShardfeedError {
     fn from(error: Error) -> Self {
-        let variant = match error {
-            Error::InvalidArgument(_) => Self::InvalidArgument,
-            Error::LimitExceeded(_) => Self::LimitExceeded,
-            Error::NotFound(_) => Self::NotFound,
-            Error::Forbidden(_) => Self::Forbidden,
-            Error::Conflict(_) => Self::Conflict,
-            Error::Stopped => Self::Stopped,
-            _ if error.is_disk_full() => Self::DiskFull,
-            _ => Self::Io,
+        let variant = match error.kind() {
+            ErrorKind::InvalidArgument => Self::InvalidArgument,
+            ErrorKind::LimitExceeded => Self::LimitExceeded,
+            ErrorKind::NotFound => Self::NotFound,
+            ErrorKind::Forbidden => Self::Forbidden,
+            ErrorKind::Conflict => Self::Conflict,
+            ErrorKind::Stopped => Self::Stopped,
+            ErrorKind::DiskFull => Self::DiskFull,
+            ErrorKind::Internal => Self::Io,
         };
         variant(error.to_string())
     }

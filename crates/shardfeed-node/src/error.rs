@@ -1,7 +1,11 @@
 //! The error type of the application API.
 
 use shardfeed_core::replica::ReplicaError;
+use shardfeed_core::tree::PhraseError;
 use shardfeed_store::StoreError;
+
+use crate::app::identity::LinkCodeError;
+use crate::{ErrorKind, Reason};
 
 /// The result of a node operation.
 pub type Result<T, E = Error> = std::result::Result<T, E>;
@@ -10,6 +14,9 @@ pub type Result<T, E = Error> = std::result::Result<T, E>;
 #[derive(Debug, thiserror::Error)]
 #[non_exhaustive]
 pub enum Error {
+    /// A refusal that a user can act on, with its explanation in English.
+    #[error("{1}")]
+    Refused(Reason, String),
     /// A parameter is malformed. The message names it and its value.
     #[error("{0}")]
     InvalidArgument(String),
@@ -44,7 +51,47 @@ pub enum Error {
     Stopped,
 }
 
+impl From<PhraseError> for Error {
+    fn from(error: PhraseError) -> Self {
+        let reason = match error {
+            PhraseError::WordCount(_) => Reason::PhraseWordCount,
+            PhraseError::UnknownWord(_) => Reason::PhraseUnknownWord,
+            PhraseError::Checksum => Reason::PhraseChecksum,
+        };
+        reason.to_error(error)
+    }
+}
+
+impl From<LinkCodeError> for Error {
+    fn from(error: LinkCodeError) -> Self {
+        Reason::InvalidCode.to_error(error)
+    }
+}
+
 impl Error {
+    /// Returns the class of the error.
+    pub fn kind(&self) -> ErrorKind {
+        match self {
+            Self::Refused(reason, _) => reason.kind(),
+            Self::InvalidArgument(_) => ErrorKind::InvalidArgument,
+            Self::LimitExceeded(_) => ErrorKind::LimitExceeded,
+            Self::NotFound(_) => ErrorKind::NotFound,
+            Self::Forbidden(_) => ErrorKind::Forbidden,
+            Self::Conflict(_) => ErrorKind::Conflict,
+            Self::Stopped => ErrorKind::Stopped,
+            _ if self.is_disk_full() => ErrorKind::DiskFull,
+            _ => ErrorKind::Internal,
+        }
+    }
+
+    /// Returns the precise cause, if the error has one that applications translate.
+    pub fn reason(&self) -> Option<Reason> {
+        match self {
+            Self::Refused(reason, _) => Some(*reason),
+            _ => None,
+        }
+    }
+
     /// Whether the operation failed for lack of disk space.
     pub fn is_disk_full(&self) -> bool {
         match self {

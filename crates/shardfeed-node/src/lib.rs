@@ -6,10 +6,12 @@ pub mod bundle;
 pub mod engine;
 mod error;
 mod event;
+mod reason;
 pub mod runtime;
 pub mod testing;
 
 pub use app::App;
 pub use error::{Error, Result};
 pub use event::Event;
+pub use reason::{ErrorKind, Reason};
 pub use runtime::{BlobLocation, BlobReader, BlobWriter, Node, NodeConfig};

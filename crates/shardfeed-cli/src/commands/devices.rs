@@ -86,6 +86,9 @@ pub(super) struct PhraseArguments {
     /// Erase the phrase from this device; write it down first
     #[arg(long)]
     confirm: bool,
+    /// Print the phrase as Chinese characters; either form recovers the user
+    #[arg(long, conflicts_with = "confirm")]
+    chinese: bool,
 }
 
 pub(super) fn run_command(context: &Context, command: Command) -> Result<()> {
@@ -198,7 +201,8 @@ pub(super) fn run_phrase_command(context: &Context, arguments: &PhraseArguments)
             "Erased the recovery phrase",
         )
     } else {
-        context.print_field(&client.get("/v1/recovery-phrase")?, "phrase")
+        let key = if arguments.chinese { "chinese_phrase" } else { "phrase" };
+        context.print_field(&client.get("/v1/recovery-phrase")?, key)
     }
 }
 

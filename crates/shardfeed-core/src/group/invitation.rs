@@ -66,8 +66,7 @@ impl Invitation {
         if text.len() > MAX_INVITE_CODE_BYTES {
             return Err(InviteCodeError::TooLong);
         }
-        let mut code = text.to_ascii_lowercase();
-        code.retain(|character| !character.is_whitespace() && character != '-');
+        let code = crate::normalize_code(text).replace('-', "");
         let digits = code
             .strip_prefix(CODE_PREFIX)
             .ok_or(InviteCodeError::WrongPrefix)?;

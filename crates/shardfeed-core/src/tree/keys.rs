@@ -20,7 +20,7 @@ pub enum PhraseError {
     #[error("recovery phrase has {0} words, expected {PHRASE_WORD_COUNT}")]
     WordCount(usize),
     /// The word at this position, counted from 1, is misspelt.
-    #[error("word {0} of the recovery phrase is not in the BIP-39 English word list")]
+    #[error("word {0} of the recovery phrase is not in the BIP-39 word list")]
     UnknownWord(usize),
     /// Every word exists, but they do not form a phrase.
     #[error("recovery phrase has an invalid checksum: a word is incorrect or out of order")]
@@ -39,15 +39,29 @@ impl RecoveryPhrase {
         phrase
     }
 
-    /// Returns the words, separated by spaces.
+    /// Returns the English words, separated by spaces.
     pub fn to_words(&self) -> String {
-        Mnemonic::from_entropy_in(Language::English, &self.0)
+        self.format_words(Language::English)
+    }
+
+    /// Returns the same phrase as Simplified Chinese characters, separated by spaces.
+    pub fn to_chinese_words(&self) -> String {
+        self.format_words(Language::SimplifiedChinese)
+    }
+
+    fn format_words(&self, language: Language) -> String {
+        Mnemonic::from_entropy_in(language, &self.0)
             .expect("128 bits is a BIP-39 entropy length")
             .to_string()
     }
 }
 
-fn split_words(text: &str) -> Vec<&str> {
+/// Every Chinese word is one character, so it needs no separator.
+fn split_words(text: &str, language: Language) -> Vec<&str> {
+    if language == Language::SimplifiedChinese {
+        let is_ideograph = |character| matches!(character, '\u{4E00}'..='\u{9FFF}');
+        return text.matches(is_ideograph).collect();
+    }
     text.split(|character: char| !character.is_alphabetic())
         .filter(|word| word.bytes().any(|byte| byte.is_ascii()))
         .collect()
@@ -56,12 +70,23 @@ fn split_words(text: &str) -> Vec<&str> {
 impl FromStr for RecoveryPhrase {
     type Err = PhraseError;
 
+    /// Reads English or Chinese words.
+    ///
     /// Ignores letter case, full-width forms, numbering, punctuation and other scripts. A label or
     /// note is ignored if a colon or a line end separates it from the only sequence of 12 words.
     fn from_str(text: &str) -> Result<Self, PhraseError> {
         let mut text = text.into();
         Mnemonic::normalize_utf8_cow(&mut text);
         let text = Zeroizing::new(text.to_lowercase());
+        let count_words = |language| split_words(&text, language).len();
+        let language = if count_words(Language::English)
+            < count_words(Language::SimplifiedChinese).min(PHRASE_WORD_COUNT / 2)
+        {
+            Language::SimplifiedChinese
+        } else {
+            Language::English
+        };
+        let split_words = |text| split_words(text, language);
         let segments = text.split([':', '\r', '\n']).map(split_words);
         let candidates: Vec<_> = segments
             .filter(|words| words.len() == PHRASE_WORD_COUNT)
@@ -71,7 +96,7 @@ impl FromStr for RecoveryPhrase {
         if words.len() != PHRASE_WORD_COUNT {
             return Err(PhraseError::WordCount(words.len()));
         }
-        match Mnemonic::parse_in_normalized(Language::English, &Zeroizing::new(words.join(" "))) {
+        match Mnemonic::parse_in_normalized(language, &Zeroizing::new(words.join(" "))) {
             Ok(mnemonic) => {
                 let entropy = Zeroizing::new(mnemonic.to_entropy());
                 Ok(Self(std::array::from_fn(|index| entropy[index])))

@@ -34,14 +34,12 @@ impl FromStr for PeerAddress {
 
     fn from_str(text: &str) -> Result<Self> {
         let describe = |cause: &dyn fmt::Display| {
-            Error::InvalidArgument(format!("invalid peer address {text:?}: {cause}"))
+            crate::Reason::InvalidAddress.to_error(format!("invalid peer address {text:?}: {cause}"))
         };
-        let (key, address) = match text.split_once('@') {
-            Some((key, address)) => (
-                Some(key.parse().map_err(|error| describe(&error))?),
-                address.trim(),
-            ),
-            None => (None, text.trim()),
+        let code = shardfeed_core::normalize_code(text);
+        let (key, address) = match code.split_once('@') {
+            Some((key, address)) => (Some(key.parse().map_err(|error| describe(&error))?), address),
+            None => (None, code.as_str()),
         };
         let is_valid_host = |host: &str| {
             (1..=255).contains(&host.len())
@@ -55,7 +53,7 @@ impl FromStr for PeerAddress {
             {
                 Ok(Self {
                     key,
-                    address: address.to_ascii_lowercase(),
+                    address: address.to_owned(),
                 })
             }
             _ => Err(describe(

@@ -27,6 +27,37 @@ fn oversized_and_deeply_nested_entries_are_refused() {
 }
 
 #[test]
+fn bodies_that_expand_when_parsed_are_refused_within_the_memory_cap() {
+    let node = start_capped_node(&[], MEMORY_CAP_BYTES);
+    let follow_path = format!("/v1/follows/{}", "1".repeat(64));
+    let fill = |prefix: &str, element: &str, suffix: &str| {
+        [prefix, &element.repeat((31 << 20) / element.len()), suffix].concat()
+    };
+    let requests = [
+        (Method::PUT, &*follow_path, fill(r#"{"purposes":["#, r#""a","#, r#""a"]}"#), "purposes"),
+        (Method::POST, "/v1/devices/primary", fill(r#"{"phrase":""#, "a ", r#""}"#), "phrase"),
+        (Method::POST, "/v1/groups", fill(r#"{""#, "\u{7f}", r#"":0}"#), "string"),
+        (
+            Method::POST,
+            "/v1/entries/batch",
+            fill(r#"{"entries":["#, r#"{"content":0},"#, r#"{"content":0}]}"#),
+            "entries",
+        ),
+    ];
+    std::thread::scope(|scope| {
+        for (method, path, body, cause) in requests {
+            let client = node.client();
+            scope.spawn(move || {
+                let result = client.send(method, path, None, body).and_then(read_json);
+                let message = assert_refused(result, 413);
+                assert!(message.contains(cause), "{message}");
+            });
+        }
+    });
+    assert_still_syncs(&node);
+}
+
+#[test]
 fn large_request_bodies_count_against_the_concurrency_limit() {
     let node = start_capped_node(&[], MEMORY_CAP_BYTES);
     let headers = "Expect: 100-continue\r\nContent-Length: 33554432";

@@ -88,8 +88,7 @@ impl FromStr for LinkCode {
 
     /// Ignores letter case, white space and hyphens.
     fn from_str(text: &str) -> Result<Self, LinkCodeError> {
-        let mut text = text.to_lowercase();
-        text.retain(|character| !character.is_whitespace() && character != '-');
+        let text = shardfeed_core::normalize_code(text).replace('-', "");
         let encoded = text.strip_prefix(PREFIX).ok_or(LinkCodeError::Prefix)?;
         let bytes = BASE32_NOPAD_NOCASE.decode(encoded.as_bytes()).ok();
         bytes

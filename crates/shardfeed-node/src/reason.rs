@@ -1,0 +1,74 @@
+//! The stable reasons for which an operation is refused. Applications translate them.
+
+use serde::Serialize;
+
+use crate::Error;
+
+/// The class of an error, which selects the HTTP status and the exception of the bindings.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum ErrorKind {
+    /// A parameter is malformed.
+    InvalidArgument,
+    /// A size, count or rate is above its limit.
+    LimitExceeded,
+    /// The object is not on this device.
+    NotFound,
+    /// This user or device lacks the authority.
+    Forbidden,
+    /// The operation may succeed after a sync.
+    Conflict,
+    /// The disk is full.
+    DiskFull,
+    /// The node has shut down.
+    Stopped,
+    /// The store, a file or a socket failed.
+    Internal,
+}
+
+macro_rules! define_reasons {
+    ($($(#[$doc:meta])* $reason:ident: $kind:ident,)*) => {
+        /// A cause of refusal that a user can meet and act on.
+        #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, utoipa::ToSchema)]
+        #[serde(rename_all = "snake_case")]
+        pub enum Reason {
+            $($(#[$doc])* $reason,)*
+        }
+
+        impl Reason {
+            /// Returns the class of the errors with this reason.
+            pub fn kind(self) -> ErrorKind {
+                match self {
+                    $(Self::$reason => ErrorKind::$kind,)*
+                }
+            }
+        }
+    };
+}
+
+define_reasons! {
+    /// The text is not `HOST:PORT` or `KEY@HOST:PORT`.
+    InvalidAddress: InvalidArgument,
+    /// A link code or invite code is incomplete, mistyped or of another kind.
+    InvalidCode: InvalidArgument,
+    /// The recovery phrase does not have 12 words.
+    PhraseWordCount: InvalidArgument,
+    /// A word of the recovery phrase is not in the word list.
+    PhraseUnknownWord: InvalidArgument,
+    /// A word of the recovery phrase is incorrect or out of order.
+    PhraseChecksum: InvalidArgument,
+    /// The recovery phrase is valid, but belongs to another user.
+    PhraseOfOtherUser: InvalidArgument,
+    /// The operation needs a user other than this device's own.
+    OwnUser: InvalidArgument,
+    /// The content of an entry is above its size limit.
+    ContentTooLarge: LimitExceeded,
+    /// The other user is blocked.
+    UserBlocked: Conflict,
+}
+
+impl Reason {
+    /// Creates an error with this reason and the English explanation `message`.
+    pub fn to_error(self, message: impl ToString) -> Error {
+        Error::Refused(self, message.to_string())
+    }
+}
