@@ -66,19 +66,19 @@ struct DeviceName {
     name: String,
 }
 
-#[derive(Deserialize, ToSchema)]
+#[derive(Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 struct PhraseBody {
-    /// Twelve English or Chinese words.
+    /// Twelve English or Chinese words, separated by spaces.
     phrase: String,
 }
 
-#[derive(Serialize, ToSchema)]
-struct PhraseResponse {
-    /// Twelve English words, separated by spaces.
-    phrase: String,
-    /// The same phrase as twelve Chinese characters. Either form recovers the user.
-    chinese_phrase: String,
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+struct PhraseQuery {
+    /// Return the phrase as Chinese characters. Either form recovers the user.
+    #[serde(default)]
+    chinese: bool,
 }
 
 #[derive(Deserialize, IntoParams)]
@@ -240,13 +240,18 @@ async fn retire_device(
 /// Get the recovery phrase.
 ///
 /// Only the user's first device has it, until the backup is confirmed.
-#[utoipa::path(get, path = "/v1/recovery-phrase", tag = "devices", responses((status = OK, body = PhraseResponse)))]
-async fn get_recovery_phrase(State(node): State<Node>) -> ApiResult<PhraseResponse> {
+#[utoipa::path(get, path = "/v1/recovery-phrase", tag = "devices", params(PhraseQuery), responses((status = OK, body = PhraseBody)))]
+async fn get_recovery_phrase(
+    State(node): State<Node>,
+    Query(query): Query<PhraseQuery>,
+) -> ApiResult<PhraseBody> {
     let phrase = node.get_recovery_phrase().await?;
-    Ok(Json(PhraseResponse {
-        phrase: phrase.to_words(),
-        chinese_phrase: phrase.to_chinese_words(),
-    }))
+    let phrase = if query.chinese {
+        phrase.to_chinese_words()
+    } else {
+        phrase.to_words()
+    };
+    Ok(Json(PhraseBody { phrase }))
 }
 
 /// Confirm that the recovery phrase is written down, and erase it from this device.

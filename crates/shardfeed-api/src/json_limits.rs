@@ -54,7 +54,13 @@ impl<'de> Visitor<'de> for Member<'_> {
         formatter.write_str("a JSON value")
     }
 
-    accept_scalars!(visit_unit(), visit_bool(bool), visit_i64(i64), visit_u64(u64), visit_f64(f64));
+    accept_scalars!(
+        visit_unit(),
+        visit_bool(bool),
+        visit_i64(i64),
+        visit_u64(u64),
+        visit_f64(f64)
+    );
 
     fn visit_str<E: de::Error>(self, text: &str) -> Result<(), E> {
         if text.len() > MAX_STRING_BYTES {

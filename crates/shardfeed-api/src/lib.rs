@@ -41,7 +41,7 @@ use utoipa::{
 };
 use utoipa_axum::router::OpenApiRouter;
 
-pub use self::error::ApiError;
+pub use self::{error::ApiError, peers::PeerConfiguration};
 use self::{
     error::{ApiResult, ErrorBody},
     extract::{Json, MAX_JSON_BODY_BYTES, Path, Query},
@@ -54,6 +54,8 @@ pub struct ApiState {
     pub node: Node,
     /// Returns the `KEY@HOST:PORT` that peers dial. It changes when the device changes networks.
     pub peer_address_source: Arc<dyn Fn() -> Option<String> + Send + Sync>,
+    /// The configuration file that lists peers, if the host has one.
+    pub peer_configuration: Option<Arc<dyn PeerConfiguration>>,
     /// Becomes true when the server starts to shut down.
     pub shutdown: watch::Receiver<bool>,
 }
@@ -97,8 +99,7 @@ fn create_api() -> ApiRouter {
 /// Returns the router of the whole server. Every API call must carry `token`; the routes of
 /// `web_app` need none.
 pub fn create_router(state: ApiState, token: &str, web_app: Router<ApiState>) -> Router {
-    let (api, mut document) = create_api().split_for_parts();
-    complete_document(&mut document);
+    let (api, document) = (Router::from(create_api()), create_document());
     let access = Arc::new(access::AccessControl::new(token));
     api.route("/openapi.json", get(async move || Json(document)))
         .merge(qr_codes::create_router())
@@ -113,8 +114,9 @@ pub fn create_router(state: ApiState, token: &str, web_app: Router<ApiState>) ->
         .with_state(state)
 }
 
-/// Adds what all operations share: the bearer scheme and the error response.
-fn complete_document(document: &mut utoipa::openapi::OpenApi) {
+/// Returns the OpenAPI document, with the bearer scheme and the error response of all operations.
+pub fn create_document() -> utoipa::openapi::OpenApi {
+    let mut document = create_api().into_openapi();
     let scheme = SecurityScheme::Http(Http::new(HttpAuthScheme::Bearer));
     document
         .components
@@ -142,6 +144,7 @@ fn complete_document(document: &mut utoipa::openapi::OpenApi) {
                 .insert("default".to_owned(), error.clone().into());
         }
     }
+    document
 }
 
 async fn reject_path(uri: Uri) -> ApiError {

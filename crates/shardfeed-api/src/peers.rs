@@ -2,11 +2,24 @@
 
 use axum::extract::State;
 use serde::{Deserialize, Serialize};
-use shardfeed_node::{Node, app::feed::PageRequest, engine::PeerStatus};
+use shardfeed_node::{
+    Error, Node,
+    app::feed::PageRequest,
+    engine::{PeerAddress, PeerStatus},
+};
 use utoipa::ToSchema;
 use utoipa_axum::routes;
 
-use super::{ApiResult, ApiRouter, Empty, Json, Path, Query};
+use super::{ApiResult, ApiRouter, ApiState, Empty, Json, Path, Query};
+
+/// A file from which the host reads peers at every start. A change that the API left out of it
+/// would be undone by the next start.
+pub trait PeerConfiguration: Send + Sync {
+    /// Replaces the listed peer that has the address of `peer`, and returns whether there was one.
+    fn replace_peer(&self, peer: &PeerAddress) -> Result<bool, Error>;
+    /// Removes the listed peer that has the address of `peer`, and returns whether there was one.
+    fn remove_peer(&self, peer: &PeerAddress) -> Result<bool, Error>;
+}
 
 pub(super) fn create_router() -> ApiRouter {
     ApiRouter::new()
@@ -43,16 +56,30 @@ async fn list_peers(
 ///
 /// Adding an address again resets its pinned key.
 #[utoipa::path(post, path = "/v1/peers", tag = "peers", request_body = PeerRequest, responses((status = OK, body = Empty)))]
-async fn add_peer(State(node): State<Node>, Json(request): Json<PeerRequest>) -> ApiResult<Empty> {
-    node.add_peer(request.address.parse()?).await?;
+async fn add_peer(
+    State(state): State<ApiState>,
+    Json(request): Json<PeerRequest>,
+) -> ApiResult<Empty> {
+    let peer: PeerAddress = request.address.parse()?;
+    match &state.peer_configuration {
+        Some(file) if file.replace_peer(&peer)? => state.node.reset_configured_peer(peer).await?,
+        _ => state.node.add_peer(peer).await?,
+    }
     Ok(Json(Empty {}))
 }
 
-/// Stop dialling a peer.
-///
-/// A peer from the configuration returns at the next start.
+/// Stop dialling a peer, and remove it from the configuration file.
 #[utoipa::path(delete, path = "/v1/peers/{address}", tag = "peers", params(("address" = String, Path)), responses((status = OK, body = Empty)))]
-async fn remove_peer(State(node): State<Node>, Path(address): Path<String>) -> ApiResult<Empty> {
-    node.remove_peer(address.parse()?).await?;
+async fn remove_peer(
+    State(state): State<ApiState>,
+    Path(address): Path<String>,
+) -> ApiResult<Empty> {
+    let peer: PeerAddress = address.parse()?;
+    let file = state.peer_configuration.as_ref();
+    let was_in_file = file.map_or(Ok(false), |file| file.remove_peer(&peer))?;
+    match state.node.remove_peer(peer).await {
+        Err(Error::NotFound(_)) if was_in_file => {}
+        result => result?,
+    }
     Ok(Json(Empty {}))
 }

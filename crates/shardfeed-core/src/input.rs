@@ -5,7 +5,12 @@ use unicode_normalization::UnicodeNormalization;
 /// Folds full-width forms and letter case, and removes white space, invisible characters and the
 /// quotes or sentence punctuation around `text`. An inner `。` becomes `.`.
 pub fn normalize_code(text: &str) -> String {
-    let is_invisible = |character| matches!(character, '\u{ad}' | '\u{200b}'..='\u{200f}' | '\u{2060}' | '\u{feff}');
+    let is_invisible = |character| {
+        matches!(
+            character,
+            '\u{ad}' | '\u{200b}'..='\u{200f}' | '\u{2060}' | '\u{feff}'
+        )
+    };
     let folded: String = text
         .nfkc()
         .filter(|&character| !character.is_whitespace() && !is_invisible(character))

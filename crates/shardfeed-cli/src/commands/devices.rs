@@ -201,8 +201,8 @@ pub(super) fn run_phrase_command(context: &Context, arguments: &PhraseArguments)
             "Erased the recovery phrase",
         )
     } else {
-        let key = if arguments.chinese { "chinese_phrase" } else { "phrase" };
-        context.print_field(&client.get("/v1/recovery-phrase")?, key)
+        let path = format!("/v1/recovery-phrase?chinese={}", arguments.chinese);
+        context.print_field(&client.get(&path)?, "phrase")
     }
 }
 

@@ -1,5 +1,6 @@
 //! The command line. Every subcommand except `run`, `demo` and `relay setup` is a client of the HTTP API.
 
+mod backup;
 mod blobs;
 mod bundles;
 mod context;
@@ -76,6 +77,8 @@ enum Command {
     Relay(relay::Command),
     /// Check the node and explain why a peer is not syncing
     Doctor,
+    /// Print the OpenAPI document
+    Openapi,
 }
 
 /// Parses the process arguments, runs the subcommand and reports its error.
@@ -126,6 +129,7 @@ fn run_command(arguments: Arguments) -> Result<()> {
         Command::Storage(command) => storage::run_command(&context, command),
         Command::Bundle(command) => bundles::run_command(&context, command),
         Command::Relay(command) => relay::run_command(&context, command),
+        Command::Openapi => output::print_line(shardfeed_api::create_document().to_pretty_json()?),
         Command::Doctor => doctor::run_command(&context),
     }
 }

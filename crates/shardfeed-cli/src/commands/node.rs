@@ -37,8 +37,6 @@ pub(super) enum Command {
     Events,
     /// Print Prometheus metrics
     Metrics,
-    /// Print the OpenAPI document
-    Openapi,
 }
 
 #[derive(Subcommand)]
@@ -100,7 +98,6 @@ pub(super) fn run_command(context: &Context, command: Command) -> Result<()> {
             let text = fetch_metrics(&client)?;
             context.print_response(&parse_metrics(&text), text.trim_end())
         }
-        Command::Openapi => print_line(format_args!("{:#}", client.get("/openapi.json")?)),
     }
 }
 

@@ -1,6 +1,6 @@
 //! Subcommands for blocks, the admission list, storage limits and backups.
 
-use std::path::{self, PathBuf};
+use std::path::PathBuf;
 
 use anyhow::Result;
 use bytesize::ByteSize;
@@ -8,6 +8,7 @@ use clap::{Args, Subcommand};
 use serde_json::{Value, json};
 use shardfeed_core::UserId;
 
+use super::backup::create_backup;
 use super::context::{Context, PageArguments};
 use super::output::format_fields;
 
@@ -99,14 +100,7 @@ pub(super) fn run_command(context: &Context, command: Command) -> Result<()> {
         Command::Blocks(page) => {
             return context.print_table("/v1/blocks", page, "blocks", &["user_id"]);
         }
-        Command::Backup { output_directory } => {
-            let output_directory = path::absolute(output_directory)?;
-            let request = json!({"output_directory": serde_json::to_value(&output_directory)?});
-            (
-                client.post("/v1/backups", &request)?,
-                format!("Backup written to {}", output_directory.display()),
-            )
-        }
+        Command::Backup { output_directory } => return create_backup(context, &output_directory),
         Command::Storage(command) => return run_storage_command(context, command),
     };
     context.print_response(&response, &text)

@@ -1,6 +1,7 @@
 //! `shardfeed run`: a node and its HTTP server in one process.
 
 mod config;
+mod config_file;
 mod system;
 
 use std::{
@@ -21,6 +22,7 @@ use tokio::{net::TcpListener, sync::watch};
 
 pub(crate) use self::{
     config::{Config, DEFAULT_API_ADDRESS, DEFAULT_LISTEN_ADDRESS},
+    config_file::ConfigFile,
     system::{create_data_directory, listen_for_termination, resolve_wildcard},
 };
 use crate::{Endpoint, endpoint::write_private_file, web_app};
@@ -84,7 +86,10 @@ pub(crate) async fn run_node(data_directory: &Path, arguments: RunArguments) -> 
     create_data_directory(data_directory)?;
     // The node locks the directory, so a second process fails here without touching api.json.
     let node = Node::start(node_config).await?;
-    let result = serve_api(&node, data_directory, &config, termination).await;
+    let config_path =
+        (arguments.config_path.clone()).unwrap_or_else(|| Config::get_default_path(data_directory));
+    let config_file = ConfigFile::new(&config_path);
+    let result = serve_api(&node, data_directory, &config, config_file, termination).await;
     drop(Endpoint::withdraw_file(data_directory));
     node.shut_down().await;
     tracing::info!("node stopped");
@@ -95,6 +100,7 @@ async fn serve_api(
     node: &Node,
     data_directory: &Path,
     config: &Config,
+    config_file: ConfigFile,
     termination: impl Future<Output = ()>,
 ) -> Result<()> {
     let api_address = config
@@ -121,6 +127,7 @@ async fn serve_api(
             let address = public_address.clone().unwrap_or_else(get_local_address);
             Some(format!("{peer_key}@{address}"))
         }),
+        peer_configuration: Some(Arc::new(config_file)),
         shutdown: shutdown.clone(),
     };
     let peer_address = (state.peer_address_source)();

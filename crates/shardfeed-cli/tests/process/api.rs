@@ -8,7 +8,7 @@ use std::{
 use serde_json::{Value, json};
 use shardfeed_cli::{Client, ClientError, Endpoint, Method, read_json};
 
-use crate::harness::{TestNode, assert_refused, get_string, wait_until};
+use crate::harness::{TestNode, assert_refused, get_string, list_operations, wait_until};
 
 fn create_batch(entry_count: usize) -> Value {
     let entries = (0..entry_count)
@@ -20,18 +20,6 @@ fn post_text(node: &TestNode, path: &str, body: &str) -> Result<Value, ClientErr
     node.client()
         .send(Method::POST, path, None, body)
         .and_then(read_json)
-}
-
-/// Returns the method, path and definition of every operation.
-fn list_operations(document: &Value) -> Vec<(Method, &String, &Value)> {
-    let mut operations = Vec::new();
-    for (path, item) in document["paths"].as_object().unwrap() {
-        for (method, operation) in item.as_object().unwrap() {
-            operations.push((method.to_uppercase().parse().unwrap(), path, operation));
-        }
-    }
-    assert!(operations.len() > 20);
-    operations
 }
 
 #[test]

@@ -13,6 +13,7 @@ mod full_disk;
 mod groups;
 #[cfg(target_os = "linux")]
 mod limits;
+mod openapi;
 mod relay_operation;
 mod restores;
 mod storage;

@@ -105,3 +105,99 @@ fn doctor_reports_a_reinstalled_relay_until_its_key_is_accepted() {
     node.run_text_command(&["peer", "add", &relay.address()]);
     assert!(wait_for_finding(&node, "peer_synced"));
 }
+
+fn list_dialled_addresses(node: &TestNode) -> Vec<String> {
+    let mut peers = node.list_all("/v1/peers", "peers");
+    peers.retain(|peer| !peer["source"].is_null());
+    peers
+        .iter()
+        .map(|peer| get_string(peer, "address"))
+        .collect()
+}
+
+#[test]
+fn peers_of_repeated_setups_accumulate_and_removals_survive_a_restart() {
+    let neighbours = [(); 3].map(|()| TestNode::new(&[]));
+    let mut addresses = neighbours.each_ref().map(TestNode::address);
+    addresses.sort();
+    let mut relay = TestNode::new(&[]);
+    relay.run_json_command(&["relay", "setup", "--peer", &addresses[0]]);
+    relay.run_json_command(&["relay", "setup", "--peer", &addresses[1]]);
+    relay.restart();
+    let repeated = format!("--peer={}。", addresses[0]);
+    relay.run_json_command(&["relay", "setup", "--peer", &addresses[2], &repeated]);
+    relay.restart();
+    assert_eq!(list_dialled_addresses(&relay), addresses);
+
+    relay.run_text_command(&["peer", "remove", &addresses[0]]);
+    relay.restart();
+    assert_eq!(list_dialled_addresses(&relay), addresses[1..]);
+}
+
+#[test]
+fn accepting_the_new_key_of_a_configured_peer_updates_the_file() {
+    let neighbour = TestNode::start_relay(&[]);
+    let mut relay = TestNode::new(&[]);
+    let stale_peer = format!("{}@{}", "ab".repeat(32), neighbour.address());
+    let setup = relay.run_json_command(&["relay", "setup", "--peer", &stale_peer]);
+    relay.restart();
+    relay.run_text_command(&["peer", "add", &neighbour.address()]);
+    relay.restart();
+    relay.wait_for_sync(1);
+
+    fs::write(get_string(&setup, "config_path"), "relay = true").unwrap();
+    relay.restart();
+    assert_eq!(list_dialled_addresses(&relay), [""; 0]);
+}
+
+/// Like the systemd unit, a mount namespace makes the output directory read-only for the node alone.
+#[cfg(target_os = "linux")]
+#[test]
+fn backup_reaches_a_directory_that_the_node_cannot_write() {
+    use std::os::unix::fs::PermissionsExt;
+
+    use crate::harness::EXECUTABLE;
+
+    let (relay, mut restored) = (TestNode::new(&[]), TestNode::new(&[]));
+    let output_directory = restored.data_directory();
+    let parent = output_directory.parent().unwrap();
+    let wrapper = parent.join("sandbox");
+    let mount = format!("mount --bind -o ro {parent:?} {parent:?}");
+    let script = format!(
+        "#!/bin/sh\nexec unshare -rm sh -c '{mount} && exec \"$0\" \"$@\"' {EXECUTABLE:?} \"$@\"\n"
+    );
+    fs::write(&wrapper, script).unwrap();
+    fs::set_permissions(&wrapper, fs::Permissions::from_mode(0o700)).unwrap();
+    let process = shardfeed_cli::NodeProcess::spawn(
+        &wrapper,
+        &relay.data_directory(),
+        [
+            "--no-discovery",
+            "--listen=127.0.0.1:0",
+            "--api=127.0.0.1:0",
+        ],
+        &parent.join("sandbox.log"),
+    )
+    .unwrap();
+    let request = serde_json::json!({"output_directory": output_directory});
+    crate::harness::assert_refused(process.client().post("/v1/backups", &request), 400);
+
+    relay.run_text_command(&["post", "before backup"]);
+    let arguments = ["backup", output_directory.to_str().unwrap()];
+    relay.run_text_command(&arguments);
+    assert!(
+        relay
+            .run_failing_command(&arguments)
+            .contains("already exists")
+    );
+    let mut names = fs::read_dir(relay.data_directory()).unwrap();
+    assert!(!names.any(|entry| {
+        entry
+            .unwrap()
+            .file_name()
+            .to_string_lossy()
+            .starts_with("backup")
+    }));
+    restored.restart();
+    assert_eq!(restored.list_texts("purpose=posts"), ["before backup"]);
+}

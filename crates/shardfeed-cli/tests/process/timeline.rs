@@ -222,3 +222,23 @@ fn search_and_lookup_cover_entries_that_are_not_indexed() {
         expected_ids.reverse();
     }
 }
+
+#[test]
+fn a_block_hides_invitations_until_another_user_repeats_them() {
+    let relay = TestNode::start_relay(&[]);
+    let [spammer, friend, invitee] = [(); 3].map(|()| TestNode::start_device(&[&relay]));
+    let spam_id = spammer.create_group("spam");
+    let request = json!({"name": "growers", "members_can_invite": true});
+    let group_id = get_string(&spammer.post("/v1/groups", request), "group_id");
+    spammer.add_member(&group_id, &friend);
+    for id in [&spam_id, &group_id] {
+        spammer.invite_user(id, &invitee);
+        invitee.wait_for_group_state(id, "invited");
+    }
+    invitee.put(&format!("/v1/blocks/{}", spammer.get_user_id()), json!({}));
+    assert_eq!(invitee.get("/v1/groups")["groups"], json!([]));
+
+    friend.invite_user(&group_id, &invitee);
+    invitee.wait_for_group_state(&group_id, "invited");
+    assert_eq!(invitee.list_all("/v1/groups", "groups").len(), 1);
+}

@@ -55,3 +55,24 @@ fn errors_name_the_cause() {
         Err(PhraseError::Checksum)
     );
 }
+
+#[test]
+fn the_chinese_form_is_the_same_phrase() {
+    let english = format!("{}about", "abandon ".repeat(11));
+    let chinese = english
+        .parse::<RecoveryPhrase>()
+        .unwrap()
+        .to_chinese_words();
+    // The BIP-39 vector for 128 zero bits.
+    assert_eq!(chinese, "的 的 的 的 的 的 的 的 的 的 的 在");
+    for text in [
+        chinese.clone(),
+        format!("恢复短语：{}。\r\n", chinese.replace(' ', "")),
+        format!("My phrase\n1. {}", chinese.replace(' ', "、")),
+    ] {
+        assert_eq!(text.parse::<RecoveryPhrase>().unwrap().to_words(), english);
+    }
+    let parse_error = |text: &str| text.parse::<RecoveryPhrase>().unwrap_err();
+    assert_eq!(parse_error("的 的 在"), PhraseError::WordCount(3));
+    assert_eq!(parse_error(&"的".repeat(12)), PhraseError::Checksum);
+}

@@ -13,7 +13,8 @@ mod timeline;
 use serde::Serialize;
 use shardfeed_core::{DeviceId, UserId};
 
-use crate::{Node, Result, engine::PeerStatus};
+use crate::engine::{PeerAddress, PeerSource, PeerStatus};
+use crate::{Error, Node, Result};
 
 /// A node's identity, size and peers.
 #[derive(Debug, Clone, Serialize, utoipa::ToSchema)]
@@ -42,6 +43,15 @@ pub struct Status {
 }
 
 impl Node {
+    /// Dials a peer of the host's configuration with a new pin, without saving it in the store.
+    pub async fn reset_configured_peer(&self, peer: PeerAddress) -> Result<()> {
+        self.call_engine(move |engine| match engine.remove_peer(&peer.address) {
+            Ok(()) | Err(Error::NotFound(_)) => engine.add_peer(peer, PeerSource::Configured),
+            Err(error) => Err(error),
+        })
+        .await
+    }
+
     /// Returns the node's identity, size and peers at one instant.
     pub async fn get_status(&self) -> Result<Status> {
         self.call_engine(|engine| {

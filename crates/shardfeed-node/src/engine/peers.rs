@@ -34,11 +34,15 @@ impl FromStr for PeerAddress {
 
     fn from_str(text: &str) -> Result<Self> {
         let describe = |cause: &dyn fmt::Display| {
-            crate::Reason::InvalidAddress.to_error(format!("invalid peer address {text:?}: {cause}"))
+            crate::Reason::InvalidAddress
+                .to_error(format!("invalid peer address {text:?}: {cause}"))
         };
         let code = shardfeed_core::normalize_code(text);
         let (key, address) = match code.split_once('@') {
-            Some((key, address)) => (Some(key.parse().map_err(|error| describe(&error))?), address),
+            Some((key, address)) => (
+                Some(key.parse().map_err(|error| describe(&error))?),
+                address,
+            ),
             None => (None, code.as_str()),
         };
         let is_valid_host = |host: &str| {

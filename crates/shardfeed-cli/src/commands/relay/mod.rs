@@ -12,7 +12,8 @@ use crate::daemon::Config;
 pub(super) enum Command {
     /// Create a relay's keys, config.toml and systemd unit, and print its address
     ///
-    /// Running it again keeps the keys and updates only the given settings.
+    /// Running it again keeps the keys and updates only the given settings. Peers are added to
+    /// the earlier ones; `shardfeed peer remove` removes one.
     #[command(mut_arg("relay", |argument| argument.hide(true)))]
     Setup(Box<Config>),
 }

@@ -9,18 +9,16 @@ use std::{
 use anyhow::{Context as _, Result, ensure};
 use serde_json::json;
 use shardfeed_core::{PeerKey, UserId};
-use shardfeed_node::{Node, NodeConfig};
+use shardfeed_node::{Node, NodeConfig, engine::PeerAddress};
 
 use crate::{
+    Client,
     commands::{context::Context, output::format_qr_code},
-    daemon::{Config, DEFAULT_LISTEN_ADDRESS, create_data_directory, resolve_wildcard},
-    endpoint::write_private_file,
+    daemon::{Config, ConfigFile, DEFAULT_LISTEN_ADDRESS, create_data_directory, resolve_wildcard},
 };
 
 const UNIT_NAME: &str = "shardfeed-relay.service";
 const UNIT_TEMPLATE: &str = include_str!("shardfeed-relay.service");
-const CONFIG_HEADER: &str =
-    "# `shardfeed run --help` describes every setting. Restart the relay after a change.\n";
 
 pub(super) fn set_up_relay(context: &Context, overrides: Config) -> Result<()> {
     let directory = path::absolute(context.get_data_directory()?)?;
@@ -35,12 +33,16 @@ pub(super) fn set_up_relay(context: &Context, overrides: Config) -> Result<()> {
     let unit = render_unit(&executable, &directory)?;
 
     create_data_directory(&directory)?;
-    let (key, user_id) = initialize_store(node_config)?;
+    let (key, user_id) = match fetch_running_identity(&directory) {
+        Some(identity) => identity,
+        None => initialize_store(node_config)?,
+    };
     let (config_path, unit_path) = (
         Config::get_default_path(&directory),
         directory.join(UNIT_NAME),
     );
-    update_config_file(&config_path, &overrides)
+    ConfigFile::new(&config_path)
+        .apply_overrides(&overrides)
         .with_context(|| format!("cannot write {config_path:?}"))?;
     fs::write(&unit_path, unit).with_context(|| format!("cannot write {unit_path:?}"))?;
 
@@ -49,7 +51,8 @@ pub(super) fn set_up_relay(context: &Context, overrides: Config) -> Result<()> {
         "Give members this address. They scan it under Settings > Network, or pass it to --peer.\n\n\
          {qr_code}\n{address}\n\n\
          Groups that want this relay as a mirror need its user id:\n{user_id}\n\n\
-         The settings are in {config_path:?}. Start the relay in this terminal:\n    \
+         The settings are in {config_path:?}. A relay that is running needs a restart.\n\
+         Start the relay in this terminal:\n    \
          {executable:?} run --data-dir {directory:?}\n\n\
          Or start it now and at every boot:\n    \
          sudo install -m 644 {unit_path:?} /etc/systemd/system/\n    \
@@ -79,6 +82,14 @@ fn get_public_address(config: &Config) -> Result<String> {
     Ok(resolve_wildcard(address).to_string())
 }
 
+/// Asks a node that runs in `data_directory`, and therefore locks the store, for its ids.
+fn fetch_running_identity(data_directory: &Path) -> Option<(PeerKey, UserId)> {
+    let client = Client::from_data_directory(data_directory).ok()?;
+    let status = client.get("/v1/status").ok()?;
+    let address: PeerAddress = status["peer_address"].as_str()?.parse().ok()?;
+    Some((address.key?, status["user_id"].as_str()?.parse().ok()?))
+}
+
 /// Opens the store without networking, which creates the keys on first use.
 #[tokio::main(flavor = "current_thread")]
 async fn initialize_store(mut config: NodeConfig) -> Result<(PeerKey, UserId)> {
@@ -89,21 +100,6 @@ async fn initialize_store(mut config: NodeConfig) -> Result<(PeerKey, UserId)> {
     let status = node.get_status().await;
     node.shut_down().await;
     Ok((node.get_peer_key(), status?.user_id))
-}
-
-/// Sets the keys of `overrides` in the file, keeping the operator's other keys and comments.
-fn update_config_file(path: &Path, overrides: &Config) -> Result<()> {
-    let settings = toml::to_string(overrides)?;
-    let text = if path.exists() {
-        let mut document: toml_edit::DocumentMut = fs::read_to_string(path)?.parse()?;
-        for (key, item) in settings.parse::<toml_edit::DocumentMut>()?.iter() {
-            document[key] = item.clone();
-        }
-        document.to_string()
-    } else {
-        format!("{CONFIG_HEADER}{settings}")
-    };
-    Ok(write_private_file(path, text.as_bytes())?)
 }
 
 fn render_unit(executable: &Path, data_directory: &Path) -> Result<String> {

@@ -3,9 +3,16 @@
 use std::{io::Write, net::TcpStream};
 
 use serde_json::{Value, json};
-use shardfeed_cli::{Client, poll_until};
+use shardfeed_cli::{Client, ClientError, Method, poll_until};
 
-use super::{TestNode, WAIT_TIMEOUT, get_string, wait_until};
+use super::{TestNode, WAIT_TIMEOUT, assert_documented, get_string, wait_until};
+
+#[track_caller]
+fn validate_response(method: Method, path: &str, result: Result<Value, ClientError>) -> Value {
+    let response = result.expect(path);
+    assert_documented(&method, path, "200", &response);
+    response
+}
 
 impl TestNode {
     /// Returns the API client, for calls that may fail.
@@ -32,30 +39,32 @@ impl TestNode {
     /// Sends a GET request that must succeed.
     #[track_caller]
     pub fn get(&self, path: &str) -> Value {
-        self.client().get(path).expect(path)
+        validate_response(Method::GET, path, self.client().get(path))
     }
 
     /// Sends a POST request that must succeed.
     #[track_caller]
     pub fn post(&self, path: &str, body: Value) -> Value {
-        self.client().post(path, &body).expect(path)
+        validate_response(Method::POST, path, self.client().post(path, &body))
     }
 
     /// Sends a PUT request that must succeed.
     #[track_caller]
     pub fn put(&self, path: &str, body: Value) -> Value {
-        self.client().put(path, &body).expect(path)
+        validate_response(Method::PUT, path, self.client().put(path, &body))
     }
 
     /// Sends a DELETE request that must succeed.
     #[track_caller]
     pub fn delete(&self, path: &str) -> Value {
-        self.client().delete(path).expect(path)
+        validate_response(Method::DELETE, path, self.client().delete(path))
     }
 
     /// Returns the items under `key` from every page of a list.
     #[track_caller]
     pub fn list_all(&self, path: &str, key: &str) -> Vec<Value> {
+        // `get` validates the first page against its schema.
+        self.get(path);
         self.client().list_all(path, key).expect(path)
     }
 

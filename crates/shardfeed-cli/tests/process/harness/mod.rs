@@ -2,6 +2,7 @@
 
 mod api;
 mod commands;
+mod schema;
 
 use std::{
     fs,
@@ -16,6 +17,8 @@ use rustix::process::{Pid, Signal, kill_process};
 use serde_json::Value;
 use shardfeed_cli::{ClientError, LinkState, NodeProcess, Proxy, SpawnError, poll_until};
 use tempfile::TempDir;
+
+pub use self::schema::{assert_documented, list_operations};
 
 /// The path of the binary under test. `SHARDFEED_TEST_EXECUTABLE` overrides it at compile time.
 pub const EXECUTABLE: &str = match option_env!("SHARDFEED_TEST_EXECUTABLE") {

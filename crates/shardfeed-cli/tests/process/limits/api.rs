@@ -34,9 +34,24 @@ fn bodies_that_expand_when_parsed_are_refused_within_the_memory_cap() {
         [prefix, &element.repeat((31 << 20) / element.len()), suffix].concat()
     };
     let requests = [
-        (Method::PUT, &*follow_path, fill(r#"{"purposes":["#, r#""a","#, r#""a"]}"#), "purposes"),
-        (Method::POST, "/v1/devices/primary", fill(r#"{"phrase":""#, "a ", r#""}"#), "phrase"),
-        (Method::POST, "/v1/groups", fill(r#"{""#, "\u{7f}", r#"":0}"#), "string"),
+        (
+            Method::PUT,
+            &*follow_path,
+            fill(r#"{"purposes":["#, r#""a","#, r#""a"]}"#),
+            "purposes",
+        ),
+        (
+            Method::POST,
+            "/v1/devices/primary",
+            fill(r#"{"phrase":""#, "a ", r#""}"#),
+            "phrase",
+        ),
+        (
+            Method::POST,
+            "/v1/groups",
+            fill(r#"{""#, "\u{7f}", r#"":0}"#),
+            "string",
+        ),
         (
             Method::POST,
             "/v1/entries/batch",

@@ -8,7 +8,7 @@ use shardfeed_core::{Selection, Subscription, Topic, UserId};
 use super::PageRequest;
 use super::publish::parse_purpose;
 use crate::app::Action;
-use crate::{App, Error, Event, Result};
+use crate::{App, Error, Event, Reason, Result};
 
 /// The most users that one user follows.
 pub const MAX_FOLLOW_COUNT: usize = 10_000;
@@ -40,10 +40,14 @@ impl App {
     /// this user's devices. It replaces an earlier follow.
     pub fn follow_user(&mut self, user_id: UserId, purposes: Option<&[String]>) -> Result<()> {
         let selection = purposes.map_or(Ok(Selection::AllPurposes), parse_selection)?;
+        if user_id == self.get_user_id() {
+            return Err(
+                Reason::OwnUser.to_error(format!("user_id {user_id} is this device's own user"))
+            );
+        }
         if self.store.is_blocked(&user_id)? {
-            return Err(Error::Conflict(format!(
-                "user {user_id} is blocked; unblock the user first"
-            )));
+            return Err(Reason::UserBlocked
+                .to_error(format!("user {user_id} is blocked; unblock the user first")));
         }
         if self.feed.follows.len() >= MAX_FOLLOW_COUNT && !self.feed.follows.contains_key(&user_id)
         {

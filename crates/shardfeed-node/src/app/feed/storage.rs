@@ -46,9 +46,14 @@ pub struct StorageStatus {
     pub used_bytes: u64,
     /// Whether the last write failed for lack of disk space.
     pub disk_full: bool,
-    /// The limits in effect.
-    #[serde(flatten)]
-    pub limits: StorageLimits,
+    /// The value in effect; see `StorageLimits`.
+    pub store_bytes_max: u64,
+    /// The value in effect.
+    pub author_bytes_max: u64,
+    /// The value in effect.
+    pub author_log_count_max: u64,
+    /// The value in effect.
+    pub admitted_only: bool,
 }
 
 /// A user on the block list or the admission list.
@@ -125,12 +130,10 @@ impl App {
         Ok(StorageStatus {
             used_bytes: self.store.get_used_bytes()?,
             disk_full: self.store.is_disk_full(),
-            limits: StorageLimits {
-                store_bytes_max: Some(policy.store_bytes_max),
-                author_bytes_max: Some(policy.author_bytes_max),
-                author_log_count_max: Some(policy.author_log_count_max),
-                admitted_only: Some(policy.admitted_only),
-            },
+            store_bytes_max: policy.store_bytes_max,
+            author_bytes_max: policy.author_bytes_max,
+            author_log_count_max: policy.author_log_count_max,
+            admitted_only: policy.admitted_only,
         })
     }
 

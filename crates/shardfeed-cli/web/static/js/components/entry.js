@@ -44,7 +44,7 @@ export function createPost(entry) {
   return createElement(
     "article",
     { class: "card post stack" },
-    createUserLink(entry.author, getAuthorName(entry), formatTimestamp(entry.timestamp)),
+    createUserLink(entry.author, entry.author_name ?? "", formatTimestamp(entry.timestamp)),
     parentHash &&
       parentHash !== location.hash &&
       createElement("a", { class: "muted", href: parentHash }, translate("viewParent")),
@@ -69,7 +69,7 @@ export function createMessage(entry) {
       createElement(
         "a",
         { href: `#/users/${entry.author}` },
-        createUserName(entry.author, getAuthorName(entry)),
+        createUserName(entry.author, entry.author_name ?? ""),
       ),
     ...createBody(entry),
     createElement(
@@ -79,14 +79,6 @@ export function createMessage(entry) {
       ...createAuthorControls(entry),
     ),
   );
-}
-
-/**
- * Group messages carry the author's name, because members need not follow each other's profiles.
- * @param {Entry} entry
- */
-function getAuthorName(entry) {
-  return entry.author_name || readString(entry.content.author_name);
 }
 
 /** @param {Entry} entry */

@@ -9,8 +9,6 @@ import { createList } from "../components/list.js";
 import { createContainer, createElement, createHint, createRenderer } from "../dom.js";
 import { fetchGroup, fetchGroupTitle } from "../groups.js";
 import { translate } from "../i18n.js";
-import { status } from "../session.js";
-import { fetchProfile } from "../users.js";
 import { showMirrorDialog } from "./members.js";
 
 /**
@@ -45,7 +43,6 @@ export function createConversationView(groupId) {
     placeholder: translate("writeMessage"),
     submitLabel: translate("send"),
     groupId,
-    getExtraContent: async () => ({ author_name: (await fetchProfile(status.user_id)).name }),
   });
   composer.hidden = true;
   const body = createContainer("conversation stack", messages.element, notice);
