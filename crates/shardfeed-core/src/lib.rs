@@ -12,6 +12,7 @@ pub mod group;
 mod id;
 mod input;
 pub mod log;
+mod random;
 pub mod replica;
 mod secret;
 mod time;
@@ -20,10 +21,7 @@ pub mod tree;
 
 pub use id::{BlobId, DeviceId, GroupId, Hash, LogId, ParseIdError, PeerKey, UserId};
 pub use input::normalize_code;
+pub use random::SeededRng;
 pub use secret::Secret;
 pub use time::Instant;
 pub use topic::{Selection, Subscription, Topic};
-
-/// The cryptographic generator behind every random choice. A node seeds it from the operating
-/// system; a simulation seeds it from the run's seed.
-pub type SeededRng = rand_chacha::ChaCha20Rng;

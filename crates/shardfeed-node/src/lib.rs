@@ -8,6 +8,7 @@ mod error;
 mod event;
 mod reason;
 pub mod runtime;
+#[cfg(feature = "testing")]
 pub mod testing;
 
 pub use app::App;

@@ -1,7 +1,7 @@
 //! Noise handshakes whose ephemeral keys come from the node's generator, so that runs replay.
 
 use rand::{Rng, SeedableRng};
-use shardfeed_core::{Secret, SeededRng};
+use shardfeed_core::SeededRng;
 use snow::params::{CipherChoice, DHChoice, HashChoice};
 use snow::resolvers::{CryptoResolver, DefaultResolver, RingResolver};
 use snow::types::{Cipher, Dh, Hash, Random};
@@ -18,16 +18,14 @@ pub fn create_builder<'a>(pattern: &'static str, rng: &mut SeededRng) -> snow::B
     let parameters = format!("Noise_{pattern}_25519_ChaChaPoly_SHA256")
         .parse()
         .expect("pattern is a Noise handshake pattern");
-    snow::Builder::with_resolver(parameters, Box::new(SeededResolver(Secret::generate(rng))))
+    snow::Builder::with_resolver(parameters, Box::new(SeededResolver(rng.fork())))
 }
 
-struct SeededResolver(Secret);
+struct SeededResolver(SeededRng);
 
 impl CryptoResolver for SeededResolver {
     fn resolve_rng(&self) -> Option<Box<dyn Random>> {
-        Some(Box::new(SeededRandom(SeededRng::from_seed(
-            *self.0.as_bytes(),
-        ))))
+        Some(Box::new(SeededRandom(self.0.clone())))
     }
 
     fn resolve_dh(&self, choice: &DHChoice) -> Option<Box<dyn Dh>> {

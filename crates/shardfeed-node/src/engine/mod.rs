@@ -312,14 +312,14 @@ fn create_protocols(app: &mut App) -> (Replicator, Router) {
                 local_key,
                 is_relay,
             },
-            SeededRng::from_rng(&mut app.rng),
+            app.rng.fork(),
         ),
         Router::new(
             RouterConfig {
                 local_key,
                 is_relay,
             },
-            SeededRng::from_rng(&mut app.rng),
+            app.rng.fork(),
         ),
     )
 }

@@ -7,7 +7,6 @@ use std::sync::Arc;
 use std::sync::mpsc::RecvTimeoutError;
 use std::time::{Duration, Instant};
 
-use rand::SeedableRng;
 use shardfeed_core::{PeerKey, SeededRng};
 use shardfeed_store::{BlobStore, Store, StoreError};
 use tokio::sync::{broadcast, mpsc, oneshot};
@@ -62,7 +61,7 @@ impl Driver {
         requests: mpsc::WeakSender<Request>,
     ) -> Result<Box<Self>> {
         let is_relay = config.engine.app.is_relay;
-        let mut rng = SeededRng::from_rng(&mut rand::rng());
+        let mut rng = SeededRng::from_system();
         let mut store = Store::open(&config.data_directory, &mut rng)?;
         if let Some(size_bytes) = config
             .cache_size_bytes
@@ -130,16 +129,16 @@ impl Driver {
         if is_early && self.streams.count_connections() >= BUSY_CONNECTION_COUNT {
             tokio::time::sleep_until(self.step_started_at + BUSY_STEP_INTERVAL).await;
         }
-        let delay = self
+        let deadline = self
             .engine
             .poll_timeout()
-            .map_or(MAX_SLEEP, |deadline| deadline - self.clock.read_clock().now);
+            .unwrap_or(self.clock.read_time() + MAX_SLEEP);
         let mut requests = Vec::new();
         tokio::select! {
             () = ready(()), if !self.session_backlog.is_empty() => {}
             () = self.streams.wait_for_input() => {}
             request = request_receiver.recv() => requests.push(request.unwrap_or(Request::ShutDown)),
-            () = tokio::time::sleep(delay) => {}
+            () = self.clock.sleep_until(deadline) => {}
         }
         requests.extend(
             std::iter::from_fn(|| request_receiver.try_recv().ok()).take(REQUEST_QUEUE_LENGTH),

@@ -4,6 +4,7 @@
 mod blobs;
 mod clock;
 mod connection;
+mod dial;
 mod discovery;
 mod driver;
 mod fair_queue;

@@ -111,7 +111,9 @@ impl Streams {
         self.backlog.serve_items(max_duration, |link, event| {
             let event = match event {
                 StreamEvent::Read(bytes, receipt) => {
-                    let received_at = self.clock.convert_instant(receipt.received_at);
+                    let received_at = shardfeed_core::Instant::ZERO
+                        + (self.clock.read_time() - shardfeed_core::Instant::ZERO)
+                            .saturating_sub(receipt.received_at.elapsed());
                     StreamEvent::Read(forwarder.handle_bytes(link, &bytes, received_at), receipt)
                 }
                 StreamEvent::Disconnected(error) => StreamEvent::Disconnected(error),

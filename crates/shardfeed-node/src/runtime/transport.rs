@@ -64,7 +64,7 @@ impl TcpTransport {
 
 impl Transport for TcpTransport {
     fn dial<'a>(&'a self, address: &'a str) -> BoxedFuture<'a, BoxedStream> {
-        Box::pin(async move { configure_stream(TcpStream::connect(address).await?) })
+        Box::pin(async move { configure_stream(super::dial::connect_tcp(address).await?) })
     }
 
     fn accept(&self) -> BoxedFuture<'_, (BoxedStream, String)> {

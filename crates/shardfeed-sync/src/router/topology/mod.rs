@@ -69,7 +69,7 @@ impl Topology {
             parent: None,
             attach_at: None,
             attachment_tokens: TokenBucket::new(1, ATTACHMENT_BURST * SECONDS_PER_ATTACHMENT),
-            prober: Prober::new(root_key, SeededRng::from_rng(rng)),
+            prober: Prober::new(root_key, rng.fork()),
         }
     }
 
