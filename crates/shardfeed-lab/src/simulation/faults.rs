@@ -4,20 +4,25 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use anyhow::Result;
-use rand::{RngExt, SeedableRng};
-use shardfeed_core::{Hash, SeededRng};
+use rand::SeedableRng;
+use serde::{Deserialize, Serialize};
+use shardfeed_core::replica::{LogRequest, Origin, Replica};
+use shardfeed_core::{SeededRng, Subscription, Topic};
 use shardfeed_node::app::feed::{Audience, NewEntry};
 use shardfeed_node::app::identity::IdentitySource;
-use shardfeed_node::testing::NodeIndex;
 use shardfeed_store::Store;
 
-use super::Simulation;
 use super::misbehaviour::Misbehaviour;
+use super::model::EntryIndex;
+use super::script::NodeId;
+use super::{Feed, Simulation};
 
-const YEAR_2100_MS: u64 = 4_102_444_800_000;
+/// The right wall clock at the start of a run.
+const START_WALL_CLOCK_MS: u64 = 1_800_000_000_000;
+const BATCH_BYTES: usize = 64 << 10;
 
 /// A fault that the simulation can inject.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, clap::ValueEnum)]
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize, clap::ValueEnum)]
 pub enum FaultKind {
     /// Some nodes are cut off from the others.
     Partition,
@@ -45,23 +50,27 @@ pub enum FaultKind {
     Stall,
     /// A node repeats messages.
     Replay,
+    /// Users invite, appoint, exclude and leave from stale views.
+    RosterChange,
+    /// Users link, recover and revoke devices from stale views.
+    DeviceChange,
 }
 
 pub(super) struct ActiveFault {
-    /// The node takes no other fault meanwhile.
-    node: NodeIndex,
+    /// The node that takes no other fault meanwhile; `None` for a partition.
+    node: Option<NodeId>,
     end_time: Duration,
     recovery: Recovery,
 }
 
 enum Recovery {
-    Unblock(Vec<(NodeIndex, NodeIndex)>),
+    Unblock(Vec<(NodeId, NodeId)>),
     Resume,
     Start(Box<Store>),
     /// Replaces the store with a backup, which holds these entries.
     RollBack {
         backup: Box<Store>,
-        entry_ids: BTreeSet<Hash>,
+        entries: BTreeSet<EntryIndex>,
         is_detectable: bool,
     },
     FreeDisk,
@@ -69,38 +78,118 @@ enum Recovery {
     Repair,
 }
 
-impl Simulation {
-    pub(super) fn is_disk_full(&self, node: NodeIndex) -> bool {
-        self.active_faults
-            .iter()
-            .any(|fault| fault.node == node && matches!(fault.recovery, Recovery::FreeDisk))
+impl Simulation<'_> {
+    fn find_recovery(&self, node: NodeId) -> Option<&Recovery> {
+        let mut faults = self.active_faults.iter();
+        faults.find_map(|fault| (fault.node == Some(node)).then_some(&fault.recovery))
     }
 
-    pub(super) fn inject_fault(&mut self, kinds: &[FaultKind]) -> Result<()> {
-        let kind = kinds[self.rng.random_range(0..kinds.len())];
-        let mut ineligible: BTreeSet<_> =
-            self.active_faults.iter().map(|fault| fault.node).collect();
-        if matches!(kind, FaultKind::Wipe | FaultKind::Restore | FaultKind::Fork) {
-            ineligible.extend(
-                self.model
-                    .list_devices()
-                    .into_iter()
-                    .filter(|(_, user)| self.model.is_admin(*user))
-                    .map(|(node, _)| node),
-            );
+    pub(super) fn is_disk_full(&self, node: NodeId) -> bool {
+        matches!(self.find_recovery(node), Some(Recovery::FreeDisk))
+    }
+
+    /// Lists the nodes that run or are paused.
+    pub(super) fn list_nodes_with_engine(&self) -> Vec<NodeId> {
+        let nodes = self.model.nodes.keys().copied();
+        let is_down = |node| matches!(self.find_recovery(node), Some(Recovery::Start(_)));
+        nodes.filter(|&node| !is_down(node)).collect()
+    }
+
+    fn list_blocked_directions(&self) -> impl Iterator<Item = &(NodeId, NodeId)> {
+        self.active_faults
+            .iter()
+            .flat_map(|fault| match &fault.recovery {
+                Recovery::Unblock(directions) => &directions[..],
+                _ => &[],
+            })
+    }
+
+    /// Whether a partition blocks a link of `node`.
+    pub(super) fn is_cut_off(&self, node: NodeId) -> bool {
+        (self.list_blocked_directions()).any(|&(source, _)| source == node)
+    }
+
+    pub(super) fn start_partition(
+        &mut self,
+        side: &[NodeId],
+        is_one_way: bool,
+        duration: Duration,
+    ) {
+        let edges = self.model.edges.iter();
+        let directions: Vec<_> = edges
+            .flat_map(|&(left, right)| [(left, right), (right, left)])
+            .filter(|(source, destination)| {
+                side.contains(source) != side.contains(destination)
+                    && (!is_one_way || side.contains(source))
+            })
+            .collect();
+        for &(source, destination) in &directions {
+            (self.network).set_blocked(self.get_index(source), self.get_index(destination), true);
         }
-        let Some(node) = self.choose_running_node(|node| !ineligible.contains(&node)) else {
-            return Ok(());
-        };
         self.fault_count += 1;
-        self.log_step(format_args!("fault {kind:?} on {node:?}"));
+        self.active_faults.push(ActiveFault {
+            node: None,
+            end_time: self.network.get_elapsed_time() + duration,
+            recovery: Recovery::Unblock(directions),
+        });
+    }
+
+    pub(super) fn set_clock(&mut self, node: NodeId, offset_ms: i64) {
+        if let Some(state) = self.model.nodes.get(&node) {
+            let now_ms = START_WALL_CLOCK_MS + self.network.get_elapsed_time().as_millis() as u64;
+            (self.network).set_wall_clock(state.index, now_ms.saturating_add_signed(offset_ms));
+        }
+    }
+
+    /// Gives `node` what `source` holds past the heads of its own user's logs, or of all logs if it
+    /// is a relay, as a peer does that compares only sequences.
+    pub(super) fn push_runs(&mut self, node: NodeId, source: NodeId) -> Result<()> {
+        if !self.is_running(node) || !self.is_running(source) || self.is_disk_full(node) {
+            return Ok(());
+        }
+        let (receiver, author) = (&self.model.nodes[&node], self.model.nodes[&source].user);
+        let follows = self.model.users[&receiver.user].follows.get(&author);
+        if !(receiver.is_relay || receiver.user == author || follows.is_some_and(Vec::is_empty)) {
+            return Ok(());
+        }
+        let topic = Topic::User(self.model.users[&author].user_id);
+        let (subscription, index) = (Subscription::from(topic), receiver.index);
+        let logs = self.network.get_store(index).list_topic_logs(&topic)?;
+        let posts = logs.iter().filter(|log| {
+            let mut entries = self.model.entries.iter();
+            entries.any(|entry| entry.receipt.log_id == log.head.log_id)
+        });
+        let requests = posts.map(|log| LogRequest {
+            log_id: log.head.log_id,
+            remote_sequence: Some(log.head.sequence),
+        });
+        let store = self.network.get_store(self.model.nodes[&source].index);
+        let mut export = store.start_export(&subscription, requests.collect(), true)?;
+        let batches =
+            std::iter::from_fn(|| store.export_batch(&mut export, BATCH_BYTES).transpose());
+        for batch in batches.collect::<Result<Vec<_>, _>>()? {
+            self.network.call(index, |app| {
+                Ok((app.get_store()).import_batch(&subscription, &batch, Origin::Bundle)?)
+            })?;
+        }
+        self.check_safety(node)
+    }
+
+    pub(super) fn inject_fault(
+        &mut self,
+        kind: FaultKind,
+        node: NodeId,
+        duration: Duration,
+    ) -> Result<()> {
+        if !self.is_running(node) || self.find_recovery(node).is_some() {
+            return Ok(());
+        }
+        self.fault_count += 1;
         self.check_safety(node)?;
         if let Some(recovery) = self.start_fault(kind, node)? {
-            let end_time = self.network.get_elapsed_time()
-                + Duration::from_secs(60).mul_f64(self.rng.random::<f64>().powi(2));
             self.active_faults.push(ActiveFault {
-                node,
-                end_time,
+                node: Some(node),
+                end_time: self.network.get_elapsed_time() + duration,
                 recovery,
             });
         }
@@ -109,59 +198,70 @@ impl Simulation {
 
     /// Ends the faults that are due by `time`.
     pub(super) fn heal_faults(&mut self, time: Duration) -> Result<()> {
-        while let Some(index) = self
-            .active_faults
-            .iter()
-            .position(|fault| fault.end_time <= time)
+        while let Some(position) =
+            (self.active_faults.iter()).position(|fault| fault.end_time <= time)
         {
-            let ActiveFault { node, recovery, .. } = self.active_faults.remove(index);
+            let ActiveFault { node, recovery, .. } = self.active_faults.remove(position);
             self.log_step(format_args!("fault on {node:?} ends"));
-            match recovery {
-                Recovery::Unblock(directions) => self.set_blocked(&directions, false),
-                Recovery::Resume => self.network.set_paused(node, false),
-                Recovery::Start(store) => self.network.start_node(node, *store)?,
-                Recovery::RollBack {
-                    backup,
-                    entry_ids,
-                    is_detectable,
-                } => self.roll_back_node(node, *backup, &entry_ids, is_detectable)?,
-                Recovery::FreeDisk => self.network.get_store(node).set_size_limit(None)?,
-                Recovery::Repair => {
-                    let store = self.network.stop_node(node);
-                    self.network.start_node(node, store)?;
+            if let Recovery::Unblock(directions) = &recovery {
+                for direction @ &(source, destination) in directions {
+                    let is_blocked = self
+                        .list_blocked_directions()
+                        .any(|other| other == direction);
+                    let [source, destination] =
+                        [source, destination].map(|node| self.get_index(node));
+                    self.network.set_blocked(source, destination, is_blocked);
                 }
             }
-            self.check_safety(node)?;
+            if let Some(node) = node {
+                self.recover_node(node, recovery)?;
+                self.check_safety(node)?;
+            }
         }
         Ok(())
     }
 
-    fn start_fault(&mut self, kind: FaultKind, node: NodeIndex) -> Result<Option<Recovery>> {
-        Ok(match kind {
-            FaultKind::Partition | FaultKind::OneWayCut => {
-                let side: BTreeSet<_> = self
-                    .model
-                    .nodes
-                    .keys()
-                    .copied()
-                    .filter(|other| *other == node || self.rng.random_bool(0.3))
-                    .collect();
-                let directions = self
-                    .model
-                    .edges
-                    .iter()
-                    .flat_map(|&(left, right)| [(left, right), (right, left)]);
-                let is_cut = |(source, destination): &(NodeIndex, NodeIndex)| {
-                    side.contains(source) != side.contains(destination)
-                        && (kind == FaultKind::Partition || side.contains(source))
-                };
-                let directions: Vec<_> = directions.filter(is_cut).collect();
-                self.log_step(format_args!("cut off {side:?}"));
-                self.set_blocked(&directions, true);
-                Some(Recovery::Unblock(directions))
+    fn recover_node(&mut self, node: NodeId, recovery: Recovery) -> Result<()> {
+        let index = self.get_index(node);
+        match recovery {
+            Recovery::Unblock(_) => {}
+            Recovery::Resume => self.network.set_paused(index, false),
+            Recovery::Start(store) => self.network.start_node(index, *store)?,
+            Recovery::RollBack {
+                mut backup,
+                entries,
+                is_detectable,
+            } => {
+                if is_detectable {
+                    backup.renew_incarnation(&mut self.rng)?;
+                    backup.commit()?;
+                } else {
+                    let user = self.model.nodes[&node].user;
+                    (self.model.users.entry(user)).and_modify(|user| user.may_fork = true);
+                }
+                self.replace_store(node, *backup, &entries)?;
+                self.write_before_sync(node)?;
             }
+            Recovery::FreeDisk => self.network.get_store(index).set_size_limit(None)?,
+            Recovery::Repair => {
+                let store = self.network.stop_node(index);
+                self.network.start_node(index, store)?;
+            }
+        }
+        Ok(())
+    }
+
+    fn start_fault(&mut self, kind: FaultKind, node: NodeId) -> Result<Option<Recovery>> {
+        let index = self.get_index(node);
+        Ok(match kind {
+            // These have steps of their own.
+            FaultKind::Partition
+            | FaultKind::OneWayCut
+            | FaultKind::ClockJump
+            | FaultKind::RosterChange
+            | FaultKind::DeviceChange => None,
             FaultKind::Pause => {
-                self.network.set_paused(node, true);
+                self.network.set_paused(index, true);
                 Some(Recovery::Resume)
             }
             FaultKind::Crash => {
@@ -169,107 +269,84 @@ impl Simulation {
                     Audience::Public("posts".into()),
                     &serde_json::json!({"text": "never committed"}),
                 );
-                Some(Recovery::Start(
-                    self.network
-                        .crash_node_during(node, |app| app.publish_entry(&entry))
-                        .into(),
-                ))
+                let store =
+                    (self.network).crash_node_during(index, |app| app.publish_entry(&entry));
+                Some(Recovery::Start(store.into()))
             }
-            FaultKind::Restart => Some(Recovery::Start(self.network.stop_node(node).into())),
+            FaultKind::Restart => Some(Recovery::Start(self.network.stop_node(index).into())),
             FaultKind::Wipe => {
                 self.wipe_node(node)?;
                 None
             }
             FaultKind::Restore | FaultKind::Fork => Some(Recovery::RollBack {
-                backup: self.network.get_store(node).copy_to_memory()?.into(),
-                entry_ids: self.model.nodes[&node].shown.clone(),
+                backup: self.network.get_store(index).copy_to_memory()?.into(),
+                entries: self.model.nodes[&node].view.shown.clone(),
                 is_detectable: kind == FaultKind::Restore,
             }),
             FaultKind::FullDisk => {
-                self.network.get_store(node).set_size_limit(Some(0))?;
+                self.network.get_store(index).set_size_limit(Some(0))?;
                 Some(Recovery::FreeDisk)
             }
-            FaultKind::ClockJump => {
-                let wall_clock_ms = if self.rng.random() {
-                    0
-                } else {
-                    self.rng.random_range(0..YEAR_2100_MS)
-                };
-                self.network.set_wall_clock(node, wall_clock_ms);
-                None
+            FaultKind::Lie => {
+                self.model.has_liar = true;
+                Some(self.start_misbehaviour(node, Misbehaviour::Corrupt)?)
             }
-            FaultKind::Lie => Some(self.start_misbehaviour(node, Misbehaviour::Corrupt)?),
             FaultKind::Stall => Some(self.start_misbehaviour(node, Misbehaviour::Stall)?),
             FaultKind::Replay => Some(self.start_misbehaviour(node, Misbehaviour::Replay)?),
         })
     }
 
-    fn start_misbehaviour(
-        &mut self,
-        node: NodeIndex,
-        misbehaviour: Misbehaviour,
-    ) -> Result<Recovery> {
+    fn start_misbehaviour(&mut self, node: NodeId, misbehaviour: Misbehaviour) -> Result<Recovery> {
         let filter = misbehaviour.create_filter(SeededRng::from_rng(&mut self.rng));
-        self.network.call_engine(node, |engine| {
+        self.network.call_engine(self.get_index(node), |engine| {
             engine.set_message_filter(Some(filter));
             Ok(())
         })?;
         Ok(Recovery::Repair)
     }
 
-    fn set_blocked(&mut self, directions: &[(NodeIndex, NodeIndex)], is_blocked: bool) {
-        for (source, destination) in directions {
-            self.network.set_blocked(*source, *destination, is_blocked);
-        }
-    }
-
-    /// A relay comes back under a new key, and a phone recovers by phrase.
-    fn wipe_node(&mut self, node: NodeIndex) -> Result<()> {
-        if let Some(user) = self.model.nodes[&node].user {
-            self.network.get_config_mut(node).app.identity =
-                IdentitySource::Recover(self.model.users[&user].phrase.clone());
+    /// A relay comes back as another user, and a phone recovers by phrase.
+    fn wipe_node(&mut self, node: NodeId) -> Result<()> {
+        let (index, user) = (self.get_index(node), self.model.nodes[&node].user);
+        let phrase = self.model.users[&user].phrase.clone();
+        if let Some(phrase) = &phrase {
+            self.network.get_config_mut(index).app.identity =
+                IdentitySource::Recover(phrase.clone());
+            self.doubt_pending_links(user);
         }
         let store = self.network.create_store();
-        self.replace_store(node, store, &BTreeSet::new())
-    }
-
-    fn roll_back_node(
-        &mut self,
-        node: NodeIndex,
-        mut backup: Store,
-        entry_ids: &BTreeSet<Hash>,
-        is_detectable: bool,
-    ) -> Result<()> {
-        if is_detectable {
-            backup.renew_incarnation(&mut self.rng)?;
-            backup.commit()?;
-        } else if let Some(user) = self.model.nodes[&node].user {
-            self.model
-                .users
-                .entry(user)
-                .and_modify(|user| user.may_fork = true);
-            for (entry_id, entry) in &mut self.model.entries {
-                entry.is_required &= entry.node != node || entry_ids.contains(entry_id);
-            }
+        self.replace_store(node, store, &BTreeSet::new())?;
+        let device_id = self.network.call(index, |app| Ok(app.get_device_id()))?;
+        let unused_user = (0..=NodeId::MAX).rfind(|user| !self.model.users.contains_key(user));
+        let state = self.model.get_node_mut(node);
+        state.device_ids.push(device_id);
+        (state.linker, state.is_doubtful) = (None, false);
+        if phrase.is_none() {
+            state.user = unused_user.expect("a script has few users");
+            return self.register_user(node, None);
         }
-        self.replace_store(node, backup, entry_ids)
+        self.write_before_sync(node)
     }
 
-    /// Restarts `node` on `store`, which holds `entry_ids`. A phone then writes before it syncs.
+    /// Restarts `node` on `store`, which holds `entries`.
     fn replace_store(
         &mut self,
-        node: NodeIndex,
+        node: NodeId,
         store: Store,
-        entry_ids: &BTreeSet<Hash>,
+        entries: &BTreeSet<EntryIndex>,
     ) -> Result<()> {
         self.check_running_nodes()?;
-        drop(self.network.crash_node(node));
-        self.model.record_data_loss(node, entry_ids);
-        self.network.start_node(node, store)?;
-        let Some(user) = self.model.nodes[&node].user else {
-            return Ok(());
-        };
-        self.repeat_subscriptions(node, user)?;
-        self.publish_public_entries(node, user)
+        drop(self.network.crash_node(self.get_index(node)));
+        self.model.record_data_loss(node, entries);
+        Ok(self.network.start_node(self.get_index(node), store)?)
+    }
+
+    fn write_before_sync(&mut self, node: NodeId) -> Result<()> {
+        if !self.model.nodes[&node].is_relay {
+            self.check_safety(node)?;
+            self.repeat_follows(node)?;
+            self.publish_entries(node, Feed::Public("posts".into()), 1, 0)?;
+        }
+        Ok(())
     }
 }

@@ -1,32 +1,82 @@
 //! Deterministic simulation: production engines on a simulated clock, network and disk.
 //!
-//! A seed picks the topology, the traffic and the faults. Safety is checked throughout; then every
-//! fault is healed and all nodes must converge within [`DELIVERY_BOUND`].
+//! A seed generates a [`Script`] of nodes, operations and faults. Safety is checked throughout;
+//! then every fault is healed and all nodes must converge within [`DELIVERY_BOUND`].
 
-mod checker;
 mod command;
+mod convergence;
 mod faults;
+mod generator;
+mod membership;
 pub mod misbehaviour;
 mod model;
-mod setup;
-mod workload;
+mod nodes;
+mod operations;
+mod safety;
+mod script;
 
+use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::time::Duration;
 
-use anyhow::{Context, Result};
-use rand::seq::IndexedRandom;
-use rand::{RngExt, SeedableRng};
+use anyhow::{Result, anyhow};
+use rand::SeedableRng;
 use shardfeed_core::{Hash, SeededRng};
 use shardfeed_node::testing::Network;
 
 pub use self::command::{SimulateArguments, run_simulations};
 use self::faults::ActiveFault;
 pub use self::faults::FaultKind;
+use self::generator::Generator;
 use self::model::Model;
+pub use self::script::{Feed, GroupIndex, NodeId, Operation, Script, Step, UserIndex};
 
 /// The time within which connected nodes must hold each other's entries.
 pub const DELIVERY_BOUND: Duration = Duration::from_secs(60);
-const CHECK_INTERVAL: Duration = Duration::from_secs(1);
+
+/// A property that every run must have.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, clap::ValueEnum)]
+pub enum Check {
+    /// P1: a node keeps showing an entry unless somebody asked to remove it.
+    Withdrawal,
+    /// P1: another node holds what is marked `stored_elsewhere`, and can deliver it.
+    StoredElsewhere,
+    /// P2: entries are intact, without a gap, and from one branch.
+    Integrity,
+    /// P3: no outsider, excluded user or revoked device gets a group's entries.
+    Secrecy,
+    /// P4: subscribers end up with the same entries.
+    Delivery,
+    /// Members end up with the same roster, which has everyone who was added and not removed.
+    Roster,
+    /// A removed user or device stays removed, and what it writes afterwards is not shown.
+    Removal,
+    /// No device is revoked unless its user named it.
+    Devices,
+    /// A chat has one causal order, and a wrong clock has no lasting effect.
+    Order,
+}
+
+/// A failed [`Check`].
+#[derive(Debug, thiserror::Error)]
+#[error("{check:?}: {message}")]
+pub struct Violation {
+    /// The property.
+    pub check: Check,
+    /// The nodes and entries concerned.
+    pub message: String,
+}
+
+/// Returns a [`Violation`] of `$check` unless `$condition` holds or the run skips that check.
+macro_rules! require {
+    ($simulation:expr, $check:ident, $condition:expr, $($message:tt)+) => {
+        let check = $crate::simulation::Check::$check;
+        if !$condition && !$simulation.skipped_checks.contains(&check) {
+            let message = format!($($message)+);
+            return Err($crate::simulation::Violation { check, message }.into());
+        }
+    };
+}
+use require;
 
 /// The result of a run that kept every promise.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -39,81 +89,118 @@ pub struct Outcome {
     pub entry_count: usize,
     /// Faults that were injected.
     pub fault_count: usize,
+    /// Exclusions, departures and revocations that were acknowledged.
+    pub removal_count: usize,
 }
 
-struct Simulation {
+struct Simulation<'a> {
     network: Network,
+    /// For message filters and restored stores.
     rng: SeededRng,
     model: Model,
     active_faults: Vec<ActiveFault>,
     fault_count: usize,
+    skipped_checks: &'a [Check],
 }
 
-/// Runs one seed. The error describes the first broken promise.
-pub fn simulate_seed(seed: u64, fault_kinds: &[FaultKind]) -> Result<Outcome> {
-    let mut rng = SeededRng::seed_from_u64(seed);
+/// Generates and runs the script of `seed`. The error describes the first broken promise.
+pub fn simulate_seed(
+    seed: u64,
+    fault_kinds: &[FaultKind],
+    skipped_checks: &[Check],
+) -> (Script, Result<Outcome>) {
+    let (mut generator, mut steps) = (Generator::new(seed, fault_kinds), Vec::new());
+    let result = run_steps(seed, skipped_checks, |simulation| {
+        let step = generator.generate_step(simulation)?;
+        steps.push(step.clone());
+        Some(step)
+    });
+    (Script { seed, steps }, result)
+}
+
+/// Runs `script`. The error describes the first broken promise.
+pub fn run_script(script: &Script, skipped_checks: &[Check]) -> Result<Outcome> {
+    let mut steps = script.steps.iter().cloned();
+    run_steps(script.seed, skipped_checks, |_| steps.next())
+}
+
+fn run_steps(
+    seed: u64,
+    skipped_checks: &[Check],
+    mut get_next_step: impl FnMut(&Simulation) -> Option<Step>,
+) -> Result<Outcome> {
     let mut simulation = Simulation {
-        network: Network::new(rng.random()),
-        rng,
+        network: Network::new(seed),
+        rng: SeededRng::seed_from_u64(!seed),
         model: Model::default(),
         active_faults: Vec::new(),
         fault_count: 0,
+        skipped_checks,
     };
-    simulation.set_up().context("set-up failed")?;
-    simulation
-        .wait_for_convergence()
-        .context("no convergence before any fault")?;
-    simulation.run_fault_phase(fault_kinds)?;
-    simulation.heal_faults(Duration::MAX)?;
-    simulation.complete_joins()?;
-    let convergence_time = simulation
-        .wait_for_convergence()
-        .context("P4: no convergence after healing")?;
-    Ok(Outcome {
-        trace_hash: simulation.network.get_trace_hash(),
-        convergence_time,
-        entry_count: simulation.model.entries.len(),
-        fault_count: simulation.fault_count,
-    })
+    let run = AssertUnwindSafe(|| {
+        while let Some(step) = get_next_step(&simulation) {
+            simulation.log_step(format_args!("{step:?}"));
+            simulation.execute_step(step)?;
+        }
+        let convergence_time = simulation.converge_nodes()?;
+        simulation.probe_final_state()?;
+        Ok(Outcome {
+            trace_hash: simulation.network.get_trace_hash(),
+            convergence_time,
+            entry_count: simulation.model.entries.len(),
+            fault_count: simulation.fault_count,
+            removal_count: simulation.model.count_removals(),
+        })
+    });
+    catch_unwind(run).unwrap_or_else(|_| Err(anyhow!("panic")))
 }
 
-impl Simulation {
-    fn run_fault_phase(&mut self, fault_kinds: &[FaultKind]) -> Result<()> {
-        // Each seed uses a subset of the faults, so that rare combinations are not drowned out.
-        let kind_count = self.rng.random_range(1..=fault_kinds.len());
-        let fault_kinds: Vec<_> = fault_kinds
-            .sample(&mut self.rng, kind_count)
-            .copied()
-            .collect();
-        let fault_probability = self.rng.random_range(0.05..0.4);
-        let max_gap_ms = [50, 500, 3000, 6000][self.rng.random_range(0..4)];
-        for _ in 0..self.rng.random_range(20..80) {
-            if self.rng.random_bool(fault_probability) {
-                self.inject_fault(&fault_kinds)?;
-            } else {
-                self.run_operation()?;
+impl Simulation<'_> {
+    fn execute_step(&mut self, step: Step) -> Result<()> {
+        match step {
+            Step::AddRelay {
+                node,
+                store_delay_ms,
+            } => self.add_relay(node, Duration::from_millis(store_delay_ms)),
+            Step::AddUser { node } => self.add_user(node),
+            Step::LinkDevice { node, primary } => self.link_device(node, primary),
+            Step::Recover { node, user } => self.recover_user(node, user),
+            Step::Connect {
+                node,
+                listener,
+                delay_ms,
+                bytes_per_second,
+            } => {
+                let delay = Duration::from_millis(delay_ms);
+                self.add_edge(node, listener, delay, bytes_per_second);
+                Ok(())
             }
-            self.network
-                .run_for(Duration::from_millis(self.rng.random_range(0..max_gap_ms)));
-            self.heal_faults(self.network.get_elapsed_time())?;
-            if let Some(node) = self.choose_running_node(|_| true) {
-                self.check_safety(node)?;
+            Step::Call(node, operation) => self.execute_operation(node, operation),
+            Step::Partition {
+                side,
+                is_one_way,
+                duration_ms,
+            } => {
+                self.start_partition(&side, is_one_way, Duration::from_millis(duration_ms));
+                Ok(())
             }
-        }
-        Ok(())
-    }
-
-    fn wait_for_convergence(&mut self) -> Result<Duration> {
-        let start = self.network.get_elapsed_time();
-        self.log_step(format_args!("wait for convergence"));
-        loop {
-            self.network.run_for(CHECK_INTERVAL);
-            self.check_running_nodes()?;
-            let elapsed = self.network.get_elapsed_time() - start;
-            match self.check_convergence() {
-                Err(_) if elapsed < DELIVERY_BOUND => {}
-                result => return result.map(|()| elapsed),
+            Step::Fault {
+                kind,
+                node,
+                duration_ms,
+            } => self.inject_fault(kind, node, Duration::from_millis(duration_ms)),
+            Step::SetClock { node, offset_ms } => {
+                self.fault_count += 1;
+                self.set_clock(node, offset_ms);
+                Ok(())
             }
+            Step::PushRuns { node, source } => self.push_runs(node, source),
+            Step::Wait(duration_ms) => {
+                self.network.run_for(Duration::from_millis(duration_ms));
+                self.heal_faults(self.network.get_elapsed_time())?;
+                self.check_running_nodes()
+            }
+            Step::Converge => self.converge_nodes().map(drop),
         }
     }
 

@@ -1,154 +1,179 @@
-//! What the simulated clients did and were told. Checks compare nodes with it.
+//! What the simulated users did and what their nodes showed. Checks compare nodes with it.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use shardfeed_core::tree::RecoveryPhrase;
-use shardfeed_core::{GroupId, Hash, UserId};
-use shardfeed_node::app::feed::{Audience, PublishedEntry};
+use shardfeed_core::{DeviceId, Hash, UserId};
+use shardfeed_node::app::feed::PublishedEntry;
+use shardfeed_node::app::groups::GroupState;
 use shardfeed_node::testing::NodeIndex;
+
+use super::Feed;
+use super::membership::{GroupModel, Revocation};
+use super::script::{GroupIndex, NodeId, UserIndex};
 
 #[derive(Default)]
 pub(super) struct Model {
-    pub(super) nodes: BTreeMap<NodeIndex, NodeModel>,
-    pub(super) edges: Vec<(NodeIndex, NodeIndex)>,
-    pub(super) users: BTreeMap<UserId, UserModel>,
-    pub(super) groups: BTreeMap<GroupId, GroupModel>,
-    pub(super) entries: BTreeMap<Hash, EntryModel>,
+    pub(super) nodes: BTreeMap<NodeId, NodeModel>,
+    pub(super) edges: Vec<(NodeId, NodeId)>,
+    pub(super) users: BTreeMap<UserIndex, UserModel>,
+    pub(super) groups: BTreeMap<GroupIndex, GroupModel>,
+    pub(super) revocations: Vec<Revocation>,
+    /// In the order of writing.
+    pub(super) entries: Vec<EntryModel>,
+    pub(super) entry_indexes: BTreeMap<Hash, EntryIndex>,
+    /// Whether a node has altered messages, and may so have confirmed what it did not store.
+    pub(super) has_liar: bool,
 }
 
-#[derive(Default)]
+pub(super) type EntryIndex = usize;
+
+/// Who made a call.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub(super) struct Actor {
+    pub(super) node: NodeId,
+    pub(super) user: UserIndex,
+    pub(super) device_id: DeviceId,
+}
+
 pub(super) struct NodeModel {
-    /// `None` for a relay.
-    pub(super) user: Option<UserId>,
-    /// The entries that the node showed when it was last checked.
-    pub(super) shown: BTreeSet<Hash>,
-    /// Everyone that the node has listed on each roster since it last lost data.
-    pub(super) known_members: BTreeMap<GroupId, BTreeSet<UserId>>,
+    pub(super) index: NodeIndex,
+    pub(super) user: UserIndex,
+    pub(super) is_relay: bool,
+    /// One element, and another after each wipe.
+    pub(super) device_ids: Vec<DeviceId>,
+    /// The device whose link code started this one.
+    pub(super) linker: Option<DeviceId>,
+    /// Whether the link may never be made or may be void, so that nothing is expected of the node.
+    pub(super) is_doubtful: bool,
+    pub(super) has_lost_data: bool,
+    pub(super) view: NodeView,
+}
+
+/// What a node showed when it was last checked.
+#[derive(Default)]
+pub(super) struct NodeView {
+    pub(super) shown: BTreeSet<EntryIndex>,
+    /// The groups in the node's list.
+    pub(super) groups: BTreeMap<GroupIndex, GroupView>,
+    pub(super) revoked_devices: BTreeSet<DeviceId>,
+    pub(super) listed_devices: BTreeSet<DeviceId>,
+    pub(super) is_linked: bool,
+    pub(super) is_primary: bool,
+}
+
+pub(super) struct GroupView {
+    pub(super) state: GroupState,
+    /// Each user on the roster, and whether it is an admin. Empty unless `state` is `Member`.
+    pub(super) roster: BTreeMap<UserIndex, bool>,
+    /// The users that were on `roster` and are no longer.
+    pub(super) former_members: BTreeSet<UserIndex>,
+    /// The messages, oldest first.
+    pub(super) chat: Vec<EntryIndex>,
 }
 
 pub(super) struct UserModel {
-    pub(super) phrase: RecoveryPhrase,
-    /// The purposes chosen of each followed user; `None` is all of them.
-    pub(super) follows: BTreeMap<UserId, Option<Vec<String>>>,
+    pub(super) user_id: UserId,
+    /// `None` for a relay.
+    pub(super) phrase: Option<RecoveryPhrase>,
+    /// The purposes chosen of each followed user; none is all of them.
+    pub(super) follows: BTreeMap<UserIndex, Vec<String>>,
     /// Whether one of the user's devices was rolled back without noticing.
     pub(super) may_fork: bool,
 }
 
-#[derive(Default)]
-pub(super) struct GroupModel {
-    /// The devices that invite and exclude. Their users never lose a disk.
-    pub(super) admin_nodes: Vec<NodeIndex>,
-    pub(super) members: BTreeMap<UserId, Membership>,
-    pub(super) invite_codes: BTreeMap<UserId, String>,
-}
-
-#[derive(Debug, Clone, Copy, PartialEq, Eq)]
-pub(super) enum Membership {
-    Invited,
-    Joined,
-    Excluded,
-}
-
 pub(super) struct EntryModel {
     pub(super) receipt: PublishedEntry,
-    pub(super) node: NodeIndex,
-    pub(super) author: UserId,
-    pub(super) audience: Audience,
+    pub(super) author: Actor,
+    pub(super) feed: Feed,
     pub(super) content: serde_json::Value,
-    /// False once the entry may be absent: its only copy was destroyed, or it may lie past a fork
-    /// or a cut-off. All subscribers must still agree on it.
-    pub(super) is_required: bool,
-    /// Users whose exclusion the author knew of when it wrote the entry.
-    pub(super) hidden_from: BTreeSet<UserId>,
+    /// What the author showed of the same group or log when it wrote the entry.
+    pub(super) causal_past: Vec<EntryIndex>,
+    pub(super) is_deleted: bool,
+    /// Users and devices whose removal the author knew of.
+    pub(super) hidden_from_users: BTreeSet<UserIndex>,
+    pub(super) hidden_from_devices: BTreeSet<DeviceId>,
+    /// Whether every other node knew of its author's exclusion before it was written.
+    pub(super) is_void: bool,
+    /// Whether every revocation of its device was made by a node that showed it.
+    pub(super) is_within_cutoff: bool,
+    /// The other nodes whose store held it by the time that its author marked it so.
+    pub(super) stored_on: BTreeSet<NodeId>,
+    pub(super) is_marked_stored: bool,
+}
+
+impl NodeModel {
+    pub(super) fn get_device_id(&self) -> DeviceId {
+        self.device_ids[self.device_ids.len() - 1]
+    }
+
+    /// Returns the node's view of `group` if it sees itself as a member.
+    pub(super) fn get_member_view(&self, group: GroupIndex) -> Option<&GroupView> {
+        let view = self.view.groups.get(&group);
+        view.filter(|view| view.state == GroupState::Member)
+    }
 }
 
 impl Model {
-    pub(super) fn list_devices(&self) -> Vec<(NodeIndex, UserId)> {
-        self.nodes
-            .iter()
-            .filter_map(|(index, node)| Some((*index, node.user?)))
-            .collect()
-    }
-
-    pub(super) fn get_membership(&self, group_id: GroupId, user: UserId) -> Option<Membership> {
-        self.groups[&group_id].members.get(&user).copied()
-    }
-
-    pub(super) fn set_membership(
-        &mut self,
-        group_id: GroupId,
-        user: UserId,
-        membership: Membership,
-    ) {
-        let group = self.groups.entry(group_id).or_default();
-        group.members.insert(user, membership);
-    }
-
-    pub(super) fn is_admin(&self, user: UserId) -> bool {
-        self.groups
-            .values()
-            .flat_map(|group| &group.admin_nodes)
-            .any(|node| self.nodes[node].user == Some(user))
-    }
-
-    pub(super) fn is_subscribed(&self, node: NodeIndex, entry: &EntryModel) -> bool {
-        match (self.nodes[&node].user, &entry.audience) {
-            (None, audience) => matches!(audience, Audience::Public(_)),
-            (Some(user), Audience::Group(group_id)) => {
-                self.get_membership(*group_id, user) == Some(Membership::Joined)
-            }
-            (Some(user), Audience::Public(purpose)) => {
-                let purposes = self.users[&user].follows.get(&entry.author);
-                user == entry.author
-                    || purposes.is_some_and(|purposes| {
-                        purposes
-                            .as_ref()
-                            .is_none_or(|purposes| purposes.contains(purpose))
-                    })
-            }
+    pub(super) fn get_actor(&self, node: NodeId) -> Actor {
+        Actor {
+            node,
+            user: self.nodes[&node].user,
+            device_id: self.nodes[&node].get_device_id(),
         }
     }
 
-    /// Records that `node` lost every entry outside `retained`.
-    pub(super) fn record_data_loss(&mut self, node: NodeIndex, retained: &BTreeSet<Hash>) {
-        let state = self.nodes.entry(node).or_default();
-        state.known_members.clear();
-        state.shown.retain(|entry_id| retained.contains(entry_id));
-        self.release_unreachable_entries();
+    pub(super) fn get_node_mut(&mut self, node: NodeId) -> &mut NodeModel {
+        self.nodes.get_mut(&node).expect("the node was added")
     }
 
-    /// Stops requiring entries that no subscriber holds. An excluded member cannot deliver its copy.
-    pub(super) fn release_unreachable_entries(&mut self) {
-        let is_held = |entry_id, entry| {
-            self.nodes.iter().any(|(node, holder)| {
-                holder.shown.contains(entry_id) && self.is_subscribed(*node, entry)
-            })
+    pub(super) fn find_user(&self, user_id: UserId) -> Option<UserIndex> {
+        let mut users = self.users.iter();
+        users.find_map(|(&index, user)| (user.user_id == user_id).then_some(index))
+    }
+
+    /// Whether `node` replicates the public log `purpose` of `author`.
+    pub(super) fn is_following(&self, node: NodeId, author: UserIndex, purpose: &String) -> bool {
+        let NodeModel { user, is_relay, .. } = self.nodes[&node];
+        let purposes = self.users[&user].follows.get(&author);
+        is_relay
+            || user == author
+            || purposes.is_some_and(|purposes| purposes.is_empty() || purposes.contains(purpose))
+    }
+
+    /// Forgets what `node` showed, except the entries in `retained`.
+    pub(super) fn record_data_loss(&mut self, node: NodeId, retained: &BTreeSet<EntryIndex>) {
+        let state = self.get_node_mut(node);
+        state.has_lost_data = true;
+        state.view = NodeView {
+            shown: &state.view.shown & retained,
+            ..NodeView::default()
         };
-        let held: BTreeSet<_> = self
-            .entries
-            .iter()
-            .filter(|(entry_id, entry)| is_held(*entry_id, *entry))
-            .map(|(entry_id, _)| *entry_id)
-            .collect();
-        for (entry_id, entry) in &mut self.entries {
-            entry.is_required &= held.contains(entry_id);
+        let device_id = state.get_device_id();
+        self.doubt_links(|linker| linker == device_id);
+        for entry in &mut self.entries {
+            entry.is_void = false;
+        }
+        self.remove_holder(node);
+    }
+
+    /// Expects nothing more of the devices whose link is made or not made by a selected device.
+    pub(super) fn doubt_links(&mut self, is_selected: impl Fn(DeviceId) -> bool) {
+        for node in self.nodes.values_mut() {
+            node.is_doubtful |= !node.view.is_linked && node.linker.is_some_and(&is_selected);
         }
     }
 }
 
 impl std::fmt::Display for EntryModel {
     fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
-        let Self {
-            receipt,
-            node,
-            author,
-            audience,
-            ..
-        } = self;
+        let PublishedEntry {
+            sequence, log_id, ..
+        } = self.receipt;
+        let (feed, node) = (&self.feed, self.author.node);
         write!(
             formatter,
-            "entry {} of log {:?} ({audience:?}, by {author:?} on {node:?})",
-            receipt.sequence, receipt.log_id
+            "entry {sequence} of log {log_id:?} ({feed:?}, written on node {node})"
         )
     }
 }

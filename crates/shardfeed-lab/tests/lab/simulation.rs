@@ -1,41 +1,32 @@
 //! Replays of the deterministic simulation.
 
+use std::process::Command;
+
 use clap::ValueEnum;
 use rayon::prelude::*;
-use shardfeed_lab::simulation::{FaultKind, simulate_seed};
+use shardfeed_lab::simulation::{Check, FaultKind, Script, run_script, simulate_seed};
+
+const SCRIPT_DIRECTORY: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/lab/scripts");
 
 #[test]
-fn a_seed_replays_exactly() {
+fn the_script_of_a_seed_replays_exactly() {
     (0..8).into_par_iter().for_each(|seed| {
-        let run_seed = || simulate_seed(seed, FaultKind::value_variants()).unwrap();
-        assert_eq!(run_seed(), run_seed(), "seed {seed}");
+        let (script, outcome) =
+            simulate_seed(seed, FaultKind::value_variants(), Check::value_variants());
+        let script = Script::parse_text(&script.format_text().unwrap()).unwrap();
+        let replayed = run_script(&script, Check::value_variants());
+        assert_eq!(outcome.unwrap(), replayed.unwrap(), "seed {seed}");
     });
 }
 
 #[test]
-fn seeds_that_once_failed_pass() {
-    let lines = include_str!("regression_seeds.txt")
-        .lines()
-        .filter(|line| !line.starts_with('#'));
-    let failures: Vec<_> = lines
-        .par_bridge()
-        .filter_map(|line| {
-            let mut fields = line.split([' ', ',']);
-            let seed = fields.next().unwrap().parse().unwrap();
-            let faults: Vec<_> = fields
-                .map(|name| FaultKind::from_str(name, false).unwrap())
-                .collect();
-            let error = simulate_seed(
-                seed,
-                if faults.is_empty() {
-                    FaultKind::value_variants()
-                } else {
-                    &faults
-                },
-            )
-            .err()?;
-            Some(format!("seed {line}: {error:#}"))
-        })
-        .collect();
-    assert!(failures.is_empty(), "{failures:#?}");
+fn scripts_that_once_failed_pass() {
+    let files = std::fs::read_dir(SCRIPT_DIRECTORY).unwrap();
+    let output = Command::new(env!("CARGO_BIN_EXE_shardfeed-lab"))
+        .args(["simulate", "--scripts"])
+        .args(files.map(|file| file.unwrap().path()))
+        .output()
+        .unwrap();
+    let stdout = String::from_utf8_lossy(&output.stdout);
+    assert!(output.status.success(), "{stdout}");
 }

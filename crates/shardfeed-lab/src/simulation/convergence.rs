@@ -1,0 +1,270 @@
+//! The checks that hold once all faults have been healed for [`DELIVERY_BOUND`].
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use anyhow::Result;
+use shardfeed_node::app::feed::TimelineQuery;
+use shardfeed_node::app::groups::GroupState;
+
+use super::membership::ChangeKind;
+use super::model::{EntryIndex, EntryModel};
+use super::script::{GroupIndex, NodeId};
+use super::{DELIVERY_BOUND, Feed, Simulation, require};
+
+const CHECK_INTERVAL: Duration = Duration::from_secs(1);
+
+impl Simulation<'_> {
+    /// Heals all faults and returns the time until the nodes agree.
+    pub(super) fn converge_nodes(&mut self) -> Result<Duration> {
+        self.heal_faults(Duration::MAX)?;
+        self.connect_components();
+        for node in self.list_running_nodes() {
+            let user = self.model.nodes[&node].user;
+            let mut revocations = self.model.revocations.iter();
+            if revocations.any(|revocation| revocation.actor.user == user) {
+                self.repeat_follows(node)?;
+            }
+        }
+        self.wait_for_convergence()
+    }
+
+    /// Checks that the settled network still delivers, to nobody who was removed, and that a new
+    /// post is the newest whatever the clocks said before.
+    pub(super) fn probe_final_state(&mut self) -> Result<()> {
+        for node in self.list_running_nodes() {
+            self.set_clock(node, 0);
+        }
+        self.network.run_for(DELIVERY_BOUND);
+        self.wait_for_convergence()?;
+        let nodes = self.list_live_nodes();
+        let revocations = self.model.revocations.iter();
+        let revoked: BTreeSet<_> = revocations.map(|revocation| revocation.target).collect();
+        for group in self.model.groups.keys().copied().collect::<Vec<_>>() {
+            let users: BTreeSet<_> = self.model.users.keys().copied().collect();
+            for &node in &nodes {
+                for index in self.publish_entries(node, Feed::Group(group), 1, 0)? {
+                    let entry = &mut self.model.entries[index];
+                    entry.hidden_from_users = &users - &BTreeSet::from([entry.author.user]);
+                    entry.hidden_from_devices.clone_from(&revoked);
+                }
+            }
+        }
+        let Some(&author) = nodes.iter().find(|node| !self.model.nodes[node].is_relay) else {
+            return Ok(());
+        };
+        let posts = self.publish_entries(author, Feed::Public("posts".into()), 1, 0)?;
+        self.wait_for_convergence()?;
+        for node in nodes {
+            let timeline = self.read_timeline(node, &TimelineQuery::default())?;
+            let Some((newest, older)) = timeline.split_last() else {
+                continue;
+            };
+            require!(
+                self,
+                Order,
+                !older.iter().any(|index| posts.contains(index)),
+                "node {node} shows {} above a post that is a minute newer",
+                self.model.entries[*newest]
+            );
+        }
+        Ok(())
+    }
+
+    fn list_live_nodes(&self) -> Vec<NodeId> {
+        let nodes = self.model.nodes.keys().copied();
+        nodes.filter(|&node| self.model.is_live(node)).collect()
+    }
+
+    fn wait_for_convergence(&mut self) -> Result<Duration> {
+        let start = self.network.get_elapsed_time();
+        self.log_step(format_args!("wait for convergence"));
+        loop {
+            let interval = CHECK_INTERVAL.max((self.network.get_elapsed_time() - start) / 8);
+            let remaining = (start + DELIVERY_BOUND) - self.network.get_elapsed_time();
+            self.network.run_for(interval.min(remaining));
+            self.review_devices()?;
+            self.check_running_nodes()?;
+            let elapsed = self.network.get_elapsed_time() - start;
+            match self.check_convergence() {
+                Err(_) if elapsed < DELIVERY_BOUND => {}
+                result => return result.map(|()| elapsed),
+            }
+        }
+    }
+
+    /// Each user keeps the devices that a revoked one had linked.
+    fn review_devices(&mut self) -> Result<()> {
+        for node in self.list_live_nodes() {
+            let devices = (self.network).call(self.get_index(node), |app| app.list_devices())?;
+            for device in devices.iter().filter(|device| device.needs_review) {
+                let device_id = device.device_id;
+                if (self.try_call(node, |app| app.confirm_device(device_id))?).is_none() {
+                    continue;
+                }
+                self.log_step(format_args!("node {node} confirms {device_id:?}"));
+                for state in self.model.nodes.values_mut() {
+                    state.is_doubtful &=
+                        state.get_device_id() != device_id || !state.view.is_linked;
+                }
+            }
+        }
+        Ok(())
+    }
+
+    fn check_convergence(&self) -> Result<()> {
+        let nodes = self.list_live_nodes();
+        for &node in &nodes {
+            require!(
+                self,
+                Devices,
+                self.model.nodes[&node].view.is_linked,
+                "node {node} is not linked"
+            );
+        }
+        let mut members = std::collections::BTreeMap::new();
+        for &group in self.model.groups.keys() {
+            members.insert(group, self.check_roster(group, &nodes)?);
+        }
+        for (index, entry) in self.model.entries.iter().enumerate() {
+            match &entry.feed {
+                Feed::Public(purpose) if entry.is_within_cutoff => {
+                    let mut subscribers = nodes.clone();
+                    subscribers
+                        .retain(|&node| self.model.is_following(node, entry.author.user, purpose));
+                    self.check_delivery(index, &subscribers, &subscribers)?;
+                }
+                Feed::Public(_) => {}
+                Feed::Group(group) => self.check_message(index, *group, &members[group])?,
+            }
+        }
+        Ok(())
+    }
+
+    /// Checks the rosters of the live `nodes`, and returns the devices that are members. Nothing is
+    /// required of a group in which every device lost its disk or was removed.
+    fn check_roster(&self, group: GroupIndex, nodes: &[NodeId]) -> Result<Vec<NodeId>> {
+        let get_view = |node: &NodeId| self.model.nodes[node].get_member_view(group);
+        let Some((anchor, expected)) = nodes.iter().find_map(|node| {
+            let state = &self.model.nodes[node];
+            let is_anchor =
+                !state.is_relay && !state.has_lost_data && self.model.is_steady(group, *node);
+            Some((node, &get_view(node).filter(|_| is_anchor)?.roster))
+        }) else {
+            return Ok(Vec::new());
+        };
+        for &user in self.model.users.keys() {
+            let is_listed = expected.contains_key(&user);
+            require!(
+                self,
+                Roster,
+                is_listed || !self.model.is_securely_member(group, user),
+                "node {anchor} lacks user {user} in group {group}, whom nobody removed"
+            );
+            require!(
+                self,
+                Removal,
+                !is_listed || !self.model.is_securely_removed(group, user),
+                "node {anchor} lists the removed user {user} in group {group}"
+            );
+        }
+        let get_state = |node: &NodeId| Some(self.model.nodes[node].view.groups.get(&group)?.state);
+        for node in nodes {
+            let user = self.model.nodes[node].user;
+            let mut devices = nodes
+                .iter()
+                .filter(|other| self.model.nodes[other].user == user);
+            let has_joined = devices.any(|device| match get_state(device) {
+                Some(GroupState::Joining) => self.model.is_securely_member(group, user),
+                state => state == Some(GroupState::Member),
+            });
+            let roster = get_view(node).map(|view| &view.roster);
+            require!(
+                self,
+                Roster,
+                !has_joined || roster == Some(expected),
+                "node {node} is {:?} in group {group} with roster {roster:?}; node {anchor} has {expected:?}",
+                get_state(node)
+            );
+        }
+        let readers = nodes.iter().filter(|node| !self.model.nodes[node].is_relay);
+        Ok(readers
+            .filter(|node| get_view(node).is_some())
+            .copied()
+            .collect())
+    }
+
+    /// Checks that all `members` show a message that a remaining one had accepted, and those that
+    /// a mirror confirmed or that their author wrote before leaving.
+    fn check_message(
+        &self,
+        index: EntryIndex,
+        group: GroupIndex,
+        members: &[NodeId],
+    ) -> Result<()> {
+        let (entry, model) = (&self.model.entries[index], &self.model.groups[&group]);
+        let mut witnesses = members.to_vec();
+        witnesses.retain(|&node| self.model.is_steady(group, node));
+        self.check_delivery(index, &witnesses, members)?;
+        let EntryModel { author, .. } = entry;
+        if entry.is_deleted || self.model.users[&author.user].may_fork || !entry.is_within_cutoff {
+            return Ok(());
+        }
+        let is_shown =
+            (witnesses.iter()).all(|node| self.model.nodes[node].view.shown.contains(&index));
+        let is_mirrored = entry.stored_on.iter().any(|&node| {
+            let state = &self.model.nodes[&node];
+            state.is_relay && !state.has_lost_data && self.model.is_steady(group, node)
+        });
+        let only_mirrors_hold =
+            (entry.stored_on.iter()).all(|node| self.model.nodes[node].is_relay);
+        require!(
+            self,
+            StoredElsewhere,
+            is_shown
+                || self.model.has_liar
+                || !(entry.is_marked_stored && is_mirrored && only_mirrors_hold)
+                || !self.model.is_securely_member(group, author.user),
+            "{entry} was marked as stored on a mirror, and not all of {witnesses:?} show it"
+        );
+        let has_only_left = model.has_change(author.user, ChangeKind::Departure)
+            && (model.list_removals(author.user)).all(|removal| removal.actor == *author)
+            && self.model.is_securely_removed(group, author.user)
+            && self
+                .model
+                .is_securely_added(model, author.user, model.changes.len())
+            && !self.model.nodes[&author.node].has_lost_data;
+        require!(
+            self,
+            Delivery,
+            is_shown || !has_only_left,
+            "{entry} was written before its author left, and not all of {witnesses:?} show it"
+        );
+        Ok(())
+    }
+
+    /// Checks that all `subscribers` show an entry if one of `sources` does, and that the sources
+    /// agree on a deleted one.
+    fn check_delivery(
+        &self,
+        index: EntryIndex,
+        sources: &[NodeId],
+        subscribers: &[NodeId],
+    ) -> Result<()> {
+        let entry = &self.model.entries[index];
+        let is_shown = |node: &&NodeId| self.model.nodes[node].view.shown.contains(&index);
+        let is_deletion_open = entry.is_deleted
+            && (self.model.is_device_named(entry.author.device_id)
+                || self.model.users[&entry.author.user].may_fork
+                || matches!(entry.feed, Feed::Group(group) if !self.model.is_steady(group, entry.author.node)));
+        let holders: Vec<_> = sources.iter().filter(is_shown).collect();
+        let others: Vec<_> = subscribers.iter().filter(|node| !is_shown(node)).collect();
+        require!(
+            self,
+            Delivery,
+            holders.is_empty() || others.is_empty() || is_deletion_open,
+            "{entry} is shown by nodes {holders:?} and missing on {others:?}"
+        );
+        Ok(())
+    }
+}

@@ -1,0 +1,277 @@
+//! What must follow from the acknowledged membership and device changes.
+//!
+//! Devices act on stale views, so some outcomes are open: the checks then require only agreement.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use shardfeed_core::{DeviceId, GroupId};
+
+use super::model::{Actor, Model};
+use super::script::{GroupIndex, NodeId, UserIndex};
+
+pub(super) struct GroupModel {
+    pub(super) group_id: GroupId,
+    pub(super) founder: UserIndex,
+    pub(super) invite_codes: BTreeMap<UserIndex, String>,
+    /// In the order in which they were made.
+    pub(super) changes: Vec<Change>,
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub(super) enum ChangeKind {
+    Invitation,
+    Appointment,
+    Exclusion,
+    Departure,
+}
+
+pub(super) struct Change {
+    pub(super) kind: ChangeKind,
+    pub(super) actor: Actor,
+    pub(super) target: UserIndex,
+    /// The nodes that have shown its effect since they last lost data.
+    pub(super) holders: BTreeSet<NodeId>,
+    /// Whether its actor was removed by a node that had not shown its effect.
+    pub(super) is_past_cutoff: bool,
+}
+
+pub(super) struct Revocation {
+    pub(super) actor: Actor,
+    pub(super) target: DeviceId,
+    pub(super) holders: BTreeSet<NodeId>,
+}
+
+impl Change {
+    fn is_removal(&self) -> bool {
+        matches!(self.kind, ChangeKind::Exclusion | ChangeKind::Departure)
+    }
+}
+
+impl GroupModel {
+    pub(super) fn list_changes(&self, target: UserIndex) -> impl Iterator<Item = &Change> {
+        let changes = self.changes.iter();
+        changes.filter(move |change| change.target == target)
+    }
+
+    pub(super) fn list_removals(&self, target: UserIndex) -> impl Iterator<Item = &Change> {
+        self.list_changes(target)
+            .filter(|change| change.is_removal())
+    }
+
+    pub(super) fn has_change(&self, target: UserIndex, kind: ChangeKind) -> bool {
+        self.list_changes(target).any(|change| change.kind == kind)
+    }
+
+    pub(super) fn has_removal(&self, target: UserIndex) -> bool {
+        self.list_removals(target).next().is_some()
+    }
+
+    /// Whether `user` was invited after a removal.
+    fn is_readmitted(&self, user: UserIndex) -> bool {
+        self.list_changes(user)
+            .skip_while(|change| !change.is_removal())
+            .any(|change| change.kind == ChangeKind::Invitation)
+    }
+}
+
+impl Model {
+    pub(super) fn count_removals(&self) -> usize {
+        let changes = self.groups.values().flat_map(|group| &group.changes);
+        changes.filter(|change| change.is_removal()).count() + self.revocations.len()
+    }
+
+    /// Records a change that `actor` has just made.
+    pub(super) fn add_change(
+        &mut self,
+        group: GroupIndex,
+        actor: Actor,
+        kind: ChangeKind,
+        target: UserIndex,
+    ) {
+        let is_past_cutoff =
+            self.is_device_named(actor.device_id) || self.groups[&group].has_removal(actor.user);
+        let change = Change {
+            kind,
+            actor,
+            target,
+            holders: BTreeSet::from([actor.node]),
+            is_past_cutoff: is_past_cutoff || self.nodes[&actor.node].is_doubtful,
+        };
+        let changes = &mut self.groups.get_mut(&group).expect("it exists").changes;
+        if change.is_removal() {
+            for other in changes
+                .iter_mut()
+                .filter(|other| other.actor.user == target)
+            {
+                other.is_past_cutoff |= !other.holders.contains(&actor.node);
+            }
+        }
+        changes.push(change);
+    }
+
+    /// Records that `actor` has just revoked `target`. The devices that it linked await a review.
+    pub(super) fn add_revocation(&mut self, actor: Actor, target: DeviceId) {
+        let mut affected = vec![target];
+        for node in self.nodes.values_mut() {
+            if node.linker == Some(target) && node.get_device_id() != actor.device_id {
+                node.is_doubtful = true;
+                affected.push(node.get_device_id());
+            }
+        }
+        let changes = self
+            .groups
+            .values_mut()
+            .flat_map(|group| &mut group.changes);
+        for change in changes.filter(|change| affected.contains(&change.actor.device_id)) {
+            change.is_past_cutoff |= !change.holders.contains(&actor.node);
+        }
+        let shown = &self.nodes[&actor.node].view.shown;
+        for (index, entry) in self.entries.iter_mut().enumerate() {
+            if affected.contains(&entry.author.device_id) {
+                entry.is_within_cutoff &= shown.contains(&index);
+            }
+        }
+        self.revocations.push(Revocation {
+            actor,
+            target,
+            holders: BTreeSet::from([actor.node]),
+        });
+    }
+
+    /// Notes which changes the current view of `node` shows.
+    pub(super) fn add_holder(&mut self, node: NodeId) {
+        let state = &self.nodes[&node];
+        for (&index, group) in &mut self.groups {
+            let Some(view) = state.get_member_view(index) else {
+                continue;
+            };
+            for change in &mut group.changes {
+                let is_shown = match change.kind {
+                    ChangeKind::Invitation => view.roster.contains_key(&change.target),
+                    ChangeKind::Appointment => view.roster.get(&change.target) == Some(&true),
+                    _ => view.former_members.contains(&change.target),
+                };
+                // A change that nobody holds is lost, whatever else has the same effect.
+                if is_shown && !change.holders.is_empty() {
+                    change.holders.insert(node);
+                }
+            }
+        }
+        for revocation in &mut self.revocations {
+            if state.view.revoked_devices.contains(&revocation.target) {
+                revocation.holders.insert(node);
+            }
+        }
+    }
+
+    pub(super) fn remove_holder(&mut self, node: NodeId) {
+        for change in self
+            .groups
+            .values_mut()
+            .flat_map(|group| &mut group.changes)
+        {
+            change.holders.remove(&node);
+        }
+        for revocation in &mut self.revocations {
+            revocation.holders.remove(&node);
+        }
+    }
+
+    /// Whether a revocation names `device_id`.
+    pub(super) fn is_device_named(&self, device_id: DeviceId) -> bool {
+        let mut revocations = self.revocations.iter();
+        revocations.any(|revocation| revocation.target == device_id)
+    }
+
+    /// Whether `device_id` must end up revoked everywhere.
+    pub(super) fn is_device_revoked(&self, device_id: DeviceId) -> bool {
+        self.revocations.iter().any(|revocation| {
+            revocation.target == device_id
+                && !self.is_device_named(revocation.actor.device_id)
+                && revocation.holders.iter().any(|&node| self.is_live(node))
+        })
+    }
+
+    /// Whether `node` must end up as a working device of its user.
+    pub(super) fn is_live(&self, node: NodeId) -> bool {
+        let state = &self.nodes[&node];
+        !state.is_doubtful && !self.is_device_named(state.get_device_id())
+    }
+
+    /// Whether `node` is live and nothing has put its user's membership of `group` in question.
+    pub(super) fn is_steady(&self, group: GroupIndex, node: NodeId) -> bool {
+        self.is_live(node) && self.is_securely_member(group, self.nodes[&node].user)
+    }
+
+    /// Whether `user` must be on the final roster because it was added and never removed.
+    pub(super) fn is_securely_member(&self, group: GroupIndex, user: UserIndex) -> bool {
+        let group = &self.groups[&group];
+        !group.has_removal(user) && self.is_securely_added(group, user, group.changes.len())
+    }
+
+    /// Whether one of the first `change_count` changes added `user` beyond doubt.
+    pub(super) fn is_securely_added(
+        &self,
+        group: &GroupModel,
+        user: UserIndex,
+        change_count: usize,
+    ) -> bool {
+        let mut changes = group.changes[..change_count].iter().enumerate();
+        user == group.founder
+            || changes.any(|(index, change)| {
+                (change.kind, change.target) == (ChangeKind::Invitation, user)
+                    && self.is_durable(group, change)
+                    && !change.is_past_cutoff
+                    && self.has_secure_authority(group, index)
+            })
+    }
+
+    /// Whether the addition and all appointments of the actor of change `index` are beyond doubt.
+    fn has_secure_authority(&self, group: &GroupModel, index: usize) -> bool {
+        let user = group.changes[index].actor.user;
+        let mut earlier = group.changes[..index].iter().enumerate();
+        self.is_securely_added(group, user, index)
+            && earlier.all(|(index, change)| match change.kind {
+                ChangeKind::Appointment if change.target == user => {
+                    !change.is_past_cutoff
+                        && self.is_durable(group, change)
+                        && self.has_secure_authority(group, index)
+                }
+                // The last admin's removal makes another member an admin.
+                ChangeKind::Departure | ChangeKind::Exclusion => {
+                    user == group.founder || change.target != group.founder
+                }
+                _ => true,
+            })
+    }
+
+    /// Whether a node that is never removed holds `change`.
+    fn is_durable(&self, group: &GroupModel, change: &Change) -> bool {
+        let mut holders = change.holders.iter();
+        holders.any(|&node| self.is_live(node) && !group.has_removal(self.nodes[&node].user))
+    }
+
+    /// Whether `user` must be off the final roster, and must not return to a roster that it left.
+    pub(super) fn is_securely_removed(&self, index: GroupIndex, user: UserIndex) -> bool {
+        let group = &self.groups[&index];
+        let has_removed = |other: UserIndex| {
+            let mut removals = group.list_removals(other);
+            removals.any(|removal| removal.actor.user == user)
+        };
+        let is_effective = |(position, change): (usize, &Change)| {
+            let is_opposed = match change.kind {
+                ChangeKind::Exclusion => has_removed(change.actor.user),
+                ChangeKind::Departure => change.is_past_cutoff,
+                _ => return false,
+            };
+            change.target == user
+                && !is_opposed
+                && change
+                    .holders
+                    .iter()
+                    .any(|&node| self.is_steady(index, node))
+                && self.has_secure_authority(group, position)
+        };
+        !group.is_readmitted(user) && group.changes.iter().enumerate().any(is_effective)
+    }
+}

@@ -1,0 +1,173 @@
+//! Adds nodes and links.
+
+use std::time::Duration;
+
+use anyhow::Result;
+use petgraph::unionfind::UnionFind;
+use shardfeed_core::tree::RecoveryPhrase;
+use shardfeed_node::app::AppConfig;
+use shardfeed_node::app::identity::IdentitySource;
+use shardfeed_node::testing::{NodeIndex, PathConditions};
+
+use super::Simulation;
+use super::model::{NodeModel, NodeView, UserModel};
+use super::script::{NodeId, UserIndex};
+
+impl Simulation<'_> {
+    pub(super) fn is_running(&self, node: NodeId) -> bool {
+        let state = self.model.nodes.get(&node);
+        state.is_some_and(|state| self.network.is_running(state.index))
+    }
+
+    pub(super) fn list_running_nodes(&self) -> Vec<NodeId> {
+        let nodes = self.model.nodes.keys().copied();
+        nodes.filter(|&node| self.is_running(node)).collect()
+    }
+
+    pub(super) fn get_index(&self, node: NodeId) -> NodeIndex {
+        self.model.nodes[&node].index
+    }
+
+    pub(super) fn add_relay(&mut self, node: NodeId, store_delay: Duration) -> Result<()> {
+        let config = AppConfig {
+            is_relay: true,
+            ..AppConfig::default()
+        };
+        self.start_new_node(node, node, config)?;
+        self.network
+            .set_store_delay(self.get_index(node), store_delay);
+        self.register_user(node, None)
+    }
+
+    pub(super) fn add_user(&mut self, node: NodeId) -> Result<()> {
+        self.start_new_node(node, node, AppConfig::default())?;
+        let phrase = self.network.call(self.get_index(node), |app| {
+            let phrase = app.get_recovery_phrase()?;
+            app.confirm_recovery_phrase().map(|()| phrase)
+        })?;
+        self.register_user(node, Some(phrase))
+    }
+
+    pub(super) fn register_user(
+        &mut self,
+        node: NodeId,
+        phrase: Option<RecoveryPhrase>,
+    ) -> Result<()> {
+        let user = UserModel {
+            user_id: (self.network).call(self.get_index(node), |app| Ok(app.get_user_id()))?,
+            phrase,
+            follows: Default::default(),
+            may_fork: false,
+        };
+        self.model.users.insert(self.model.nodes[&node].user, user);
+        Ok(())
+    }
+
+    pub(super) fn link_device(&mut self, node: NodeId, primary: NodeId) -> Result<()> {
+        if !self.is_running(primary) {
+            return Ok(());
+        }
+        let Some(code) = self.try_call(primary, |app| app.create_link_code())? else {
+            return Ok(());
+        };
+        let linker = self.model.get_actor(primary);
+        let config = AppConfig {
+            identity: IdentitySource::Link(code),
+            ..AppConfig::default()
+        };
+        self.start_new_node(node, linker.user, config)?;
+        let mut devices = self.model.nodes.iter();
+        let is_doubtful = !self.model.is_live(primary)
+            || devices.any(|(&other, state)| {
+                let is_rival =
+                    state.view.is_primary || (state.linker.is_none() && !state.view.is_linked);
+                state.user == linker.user && ![node, primary].contains(&other) && is_rival
+            });
+        let state = self.model.get_node_mut(node);
+        (state.linker, state.is_doubtful) = (Some(linker.device_id), is_doubtful);
+        Ok(())
+    }
+
+    pub(super) fn recover_user(&mut self, node: NodeId, user: UserIndex) -> Result<()> {
+        let Some(phrase) = (self.model.users.get(&user)).and_then(|user| user.phrase.clone())
+        else {
+            return Ok(());
+        };
+        let config = AppConfig {
+            identity: IdentitySource::Recover(phrase),
+            ..AppConfig::default()
+        };
+        self.doubt_pending_links(user);
+        self.start_new_node(node, user, config)
+    }
+
+    /// Notes that `user` gets another primary, so that the earlier one may not honour its codes.
+    pub(super) fn doubt_pending_links(&mut self, user: UserIndex) {
+        let devices = self.model.nodes.values().filter(|node| node.user == user);
+        let device_ids: Vec<_> = devices.flat_map(|node| node.device_ids.clone()).collect();
+        self.model
+            .doubt_links(|linker| device_ids.contains(&linker));
+    }
+
+    fn start_new_node(&mut self, node: NodeId, user: UserIndex, config: AppConfig) -> Result<()> {
+        let is_relay = config.is_relay;
+        let index = self.network.add_node(config);
+        let state = NodeModel {
+            index,
+            user,
+            is_relay,
+            device_ids: vec![self.network.call(index, |app| Ok(app.get_device_id()))?],
+            linker: None,
+            is_doubtful: false,
+            has_lost_data: false,
+            view: NodeView::default(),
+        };
+        self.model.nodes.insert(node, state);
+        Ok(())
+    }
+
+    pub(super) fn add_edge(
+        &mut self,
+        dialler: NodeId,
+        listener: NodeId,
+        delay: Duration,
+        bytes_per_second: u64,
+    ) {
+        if !self.is_running(dialler)
+            || !self.model.nodes.contains_key(&listener)
+            || dialler == listener
+            || self.model.edges.contains(&(dialler, listener))
+        {
+            return;
+        }
+        let conditions = PathConditions {
+            delay,
+            jitter: delay / 2,
+            bytes_per_second,
+        };
+        let (from, to) = (self.get_index(dialler), self.get_index(listener));
+        self.network.set_conditions(from, to, conditions);
+        self.network.connect(from, to);
+        self.model.edges.push((dialler, listener));
+    }
+
+    /// Links every component of the network to the first node.
+    pub(super) fn connect_components(&mut self) {
+        let mut components = UnionFind::new(usize::from(NodeId::MAX) + 1);
+        for &(dialler, listener) in &self.model.edges {
+            components.union(dialler, listener);
+        }
+        let nodes = self.list_running_nodes();
+        for &node in &nodes {
+            if components.union(nodes[0], node) {
+                let conditions = PathConditions::default();
+                self.add_edge(
+                    node,
+                    nodes[0],
+                    conditions.delay,
+                    conditions.bytes_per_second,
+                );
+            }
+        }
+    }
+}

@@ -1,0 +1,276 @@
+//! Executes the operations of the simulated users and records them in the model.
+
+use std::collections::BTreeSet;
+
+use anyhow::{Context, Result};
+use serde_json::json;
+use shardfeed_node::app::feed::{Audience, NewEntry};
+use shardfeed_node::app::groups::NewGroup;
+use shardfeed_node::{App, ErrorKind};
+
+use super::membership::{ChangeKind, GroupModel};
+use super::model::{EntryIndex, EntryModel};
+use super::script::{GroupIndex, NodeId, UserIndex};
+use super::{Feed, Operation, Simulation};
+
+impl Simulation<'_> {
+    pub(super) fn execute_operation(&mut self, node: NodeId, operation: Operation) -> Result<()> {
+        if !self.is_running(node) {
+            return Ok(());
+        }
+        self.check_safety(node)?;
+        let own_user = self.model.nodes[&node].user;
+        match operation {
+            Operation::Follow { user, purposes } => self.follow_user(node, user, purposes),
+            Operation::Publish {
+                feed,
+                count,
+                length,
+            } => self.publish_entries(node, feed, count, length).map(drop),
+            Operation::Delete { age } => self.delete_entry(node, age),
+            Operation::CreateGroup {
+                group,
+                members_can_invite,
+            } => self.create_group(node, group, members_can_invite),
+            Operation::Invite { group, user } => {
+                self.change_roster(node, group, ChangeKind::Invitation, user)
+            }
+            Operation::Appoint { group, user } => {
+                self.change_roster(node, group, ChangeKind::Appointment, user)
+            }
+            Operation::Exclude { user, .. } if user == own_user => Ok(()),
+            Operation::Exclude { group, user } => {
+                self.change_roster(node, group, ChangeKind::Exclusion, user)
+            }
+            Operation::Leave { group } => {
+                self.change_roster(node, group, ChangeKind::Departure, own_user)
+            }
+            Operation::Join { group } => self.join_group(node, group),
+            Operation::Revoke { target, wipe_count } => {
+                self.revoke_device(node, target, wipe_count)
+            }
+            Operation::ClaimPrimary => self.claim_primary(node),
+        }?;
+        self.check_safety(node)
+    }
+
+    /// Returns `None` if the node refused the call for a reason that a stale view can explain.
+    pub(super) fn try_call<T>(
+        &mut self,
+        node: NodeId,
+        operation: impl FnOnce(&mut App) -> shardfeed_node::Result<T>,
+    ) -> Result<Option<T>> {
+        match self.network.call(self.get_index(node), operation) {
+            Ok(value) => Ok(Some(value)),
+            Err(error)
+                if self.is_disk_full(node)
+                    || matches!(
+                        error.kind(),
+                        ErrorKind::Conflict | ErrorKind::Forbidden | ErrorKind::NotFound
+                    ) =>
+            {
+                self.log_step(format_args!("node {node} refused: {error}"));
+                Ok(None)
+            }
+            Err(error) => Err(error).with_context(|| format!("node {node} refused a call")),
+        }
+    }
+
+    fn follow_user(&mut self, node: NodeId, user: UserIndex, purposes: Vec<String>) -> Result<()> {
+        let follower = self.model.nodes[&node].user;
+        let Some(followed) = self.model.users.get(&user).filter(|_| user != follower) else {
+            return Ok(());
+        };
+        let (user_id, follows) = (followed.user_id, &self.model.users[&follower].follows);
+        if !self.model.is_live(node) || follows.get(&user).is_some_and(|old| *old != purposes) {
+            return Ok(());
+        }
+        let selection = Some(&purposes[..]).filter(|purposes| !purposes.is_empty());
+        if (self.try_call(node, |app| app.follow_user(user_id, selection))?).is_some() {
+            let follower = self.model.users.get_mut(&follower).expect("it was added");
+            follower.follows.insert(user, purposes);
+        }
+        Ok(())
+    }
+
+    /// Repeats the user's follows on `node`, because their only copy may be lost or void.
+    pub(super) fn repeat_follows(&mut self, node: NodeId) -> Result<()> {
+        let follows = self.model.users[&self.model.nodes[&node].user]
+            .follows
+            .clone();
+        (follows.into_iter())
+            .try_for_each(|(user, purposes)| self.follow_user(node, user, purposes))
+    }
+
+    fn create_group(
+        &mut self,
+        node: NodeId,
+        group: GroupIndex,
+        members_can_invite: bool,
+    ) -> Result<()> {
+        let request = NewGroup {
+            name: format!("group {group}"),
+            members_can_invite,
+        };
+        if let Some(group_id) = self.try_call(node, |app| app.create_group(request))? {
+            let model = GroupModel {
+                group_id,
+                founder: self.model.nodes[&node].user,
+                invite_codes: Default::default(),
+                changes: Vec::new(),
+            };
+            self.model.groups.insert(group, model);
+        }
+        Ok(())
+    }
+
+    fn change_roster(
+        &mut self,
+        node: NodeId,
+        group: GroupIndex,
+        kind: ChangeKind,
+        user: UserIndex,
+    ) -> Result<()> {
+        let (Some(view), Some(target)) = (
+            self.model.nodes[&node].get_member_view(group),
+            self.model.users.get(&user),
+        ) else {
+            return Ok(());
+        };
+        let is_mirror = target.phrase.is_none();
+        if view.roster.contains_key(&user) == (kind == ChangeKind::Invitation)
+            || (is_mirror && kind == ChangeKind::Appointment)
+        {
+            return Ok(());
+        }
+        let (group_id, user_id) = (self.model.groups[&group].group_id, target.user_id);
+        self.check_running_nodes()?;
+        let result = self.try_call(node, |app| match kind {
+            ChangeKind::Invitation if is_mirror => app.add_mirror(group_id, user_id).map(Some),
+            ChangeKind::Invitation => app.invite_member(group_id, user_id).map(Some),
+            ChangeKind::Appointment => app.appoint_admin(group_id, user_id).map(|_| None),
+            ChangeKind::Exclusion => app.exclude_member(group_id, user_id).map(|_| None),
+            ChangeKind::Departure => app.leave_group(group_id).map(|_| None),
+        })?;
+        if let Some(code) = result {
+            let actor = self.model.get_actor(node);
+            self.model.add_change(group, actor, kind, user);
+            let group = self.model.groups.get_mut(&group).expect("it exists");
+            group.invite_codes.extend(code.map(|code| (user, code)));
+        }
+        Ok(())
+    }
+
+    fn join_group(&mut self, node: NodeId, group: GroupIndex) -> Result<()> {
+        let user = self.model.nodes[&node].user;
+        let group = self.model.groups.get(&group);
+        if let Some(code) = group.and_then(|group| group.invite_codes.get(&user).cloned()) {
+            self.try_call(node, |app| app.join_group_by_code(&code))?;
+        }
+        Ok(())
+    }
+
+    fn revoke_device(&mut self, node: NodeId, target: NodeId, wipe_count: usize) -> Result<()> {
+        let actor = self.model.get_actor(node);
+        let Some(&device_id) = (self.model.nodes.get(&target))
+            .filter(|target| target.user == actor.user)
+            .and_then(|target| target.device_ids.get(wipe_count))
+            .filter(|&&device_id| device_id != actor.device_id)
+        else {
+            return Ok(());
+        };
+        self.check_running_nodes()?;
+        if (self.try_call(node, |app| app.revoke_device(device_id))?).is_some() {
+            self.model.add_revocation(actor, device_id);
+        }
+        Ok(())
+    }
+
+    fn claim_primary(&mut self, node: NodeId) -> Result<()> {
+        let user = self.model.nodes[&node].user;
+        if let Some(phrase) = self.model.users[&user].phrase.clone()
+            && self.model.is_live(node)
+        {
+            self.doubt_pending_links(user);
+            self.try_call(node, |app| app.claim_primary(&phrase))?;
+        }
+        Ok(())
+    }
+
+    fn delete_entry(&mut self, node: NodeId, age: usize) -> Result<()> {
+        let (actor, shown) = (
+            self.model.get_actor(node),
+            &self.model.nodes[&node].view.shown,
+        );
+        let own_entries = shown.iter().rev().copied();
+        let Some(index) = own_entries
+            .filter(|&index| self.model.entries[index].author == actor)
+            .nth(age)
+        else {
+            return Ok(());
+        };
+        let entry_id = self.model.entries[index].receipt.entry_id;
+        let result = self.try_call(node, |app| app.delete_entry(entry_id))?;
+        self.model.entries[index].is_deleted |= result.is_some();
+        Ok(())
+    }
+
+    /// Returns the indexes of the entries, of which there are none if the node refused them.
+    pub(super) fn publish_entries(
+        &mut self,
+        node: NodeId,
+        feed: Feed,
+        count: usize,
+        length: usize,
+    ) -> Result<std::ops::Range<EntryIndex>> {
+        let (first_index, state) = (self.model.entries.len(), &self.model.nodes[&node]);
+        let author = self.model.get_actor(node);
+        let (mut hidden_from_users, mut is_void) = (BTreeSet::new(), false);
+        let audience = match &feed {
+            Feed::Public(purpose) => Audience::Public(purpose.clone()),
+            &Feed::Group(group) => {
+                let Some(view) = state.get_member_view(group).filter(|_| !state.is_relay) else {
+                    return Ok(first_index..first_index);
+                };
+                hidden_from_users.clone_from(&view.former_members);
+                let others = (self.model.nodes.values()).filter(|other| other.user != author.user);
+                let mut views = others.filter_map(|other| other.view.groups.get(&group));
+                is_void = views.all(|view| view.former_members.contains(&author.user));
+                Audience::Group(self.model.groups[&group].group_id)
+            }
+        };
+        let shown = state.view.shown.iter().copied();
+        let mut causal_past: Vec<_> = shown
+            .filter(|&index| self.model.entries[index].feed == feed)
+            .collect();
+        let hidden_from_devices = state.view.revoked_devices.clone();
+        let contents: Vec<_> = (first_index..first_index + count)
+            .map(|index| json!({"text": "x".repeat(length), "index": index}))
+            .collect();
+        let entries: Vec<_> = (contents.iter())
+            .map(|content| NewEntry::new(audience.clone(), content))
+            .collect();
+        let receipts = self.try_call(node, |app| app.publish_entries(&entries))?;
+        for (receipt, content) in receipts.into_iter().flatten().zip(contents) {
+            let index = self.model.entries.len();
+            self.model.entry_indexes.insert(receipt.entry_id, index);
+            self.model.entries.push(EntryModel {
+                receipt,
+                author,
+                feed: feed.clone(),
+                content,
+                causal_past: causal_past.clone(),
+                is_deleted: false,
+                hidden_from_users: hidden_from_users.clone(),
+                hidden_from_devices: hidden_from_devices.clone(),
+                is_void,
+                is_within_cutoff: self.model.is_live(node),
+                stored_on: BTreeSet::new(),
+                is_marked_stored: false,
+            });
+            self.model.get_node_mut(node).view.shown.insert(index);
+            causal_past.push(index);
+        }
+        Ok(first_index..self.model.entries.len())
+    }
+}

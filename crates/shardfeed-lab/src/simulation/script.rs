@@ -1,0 +1,164 @@
+//! An explicit scenario: every node, operation and fault of one simulation.
+//!
+//! A step that names a missing or stopped node does nothing, so any subset of a script is a script.
+
+use anyhow::Result;
+use serde::{Deserialize, Serialize};
+
+use super::FaultKind;
+
+/// The name of a node in a script.
+pub type NodeId = u8;
+/// A user is named by the node that created it.
+pub type UserIndex = NodeId;
+/// The name of a group in a script.
+pub type GroupIndex = u8;
+
+/// The input of one simulation.
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
+pub struct Script {
+    /// Determines the keys and the jitter.
+    pub seed: u64,
+    /// What happens, in order.
+    pub steps: Vec<Step>,
+}
+
+/// One line of a script. Times are in milliseconds.
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
+#[expect(missing_docs, reason = "each variant describes its fields")]
+pub enum Step {
+    /// Starts a relay whose store answers after `store_delay_ms`.
+    AddRelay { node: NodeId, store_delay_ms: u64 },
+    /// Starts the first device of a user.
+    AddUser { node: NodeId },
+    /// Starts a device with a link code from `primary`.
+    LinkDevice { node: NodeId, primary: NodeId },
+    /// Starts a further device of `user` from the recovery phrase.
+    Recover { node: NodeId, user: UserIndex },
+    /// `node` dials `listener` from now on.
+    Connect {
+        node: NodeId,
+        listener: NodeId,
+        delay_ms: u64,
+        bytes_per_second: u64,
+    },
+    /// The user of `node` does something.
+    Call(NodeId, Operation),
+    /// Nothing that `side` sends reaches the others, nor the reverse unless `is_one_way`.
+    Partition {
+        side: Vec<NodeId>,
+        is_one_way: bool,
+        duration_ms: u64,
+    },
+    /// A fault of one node.
+    Fault {
+        kind: FaultKind,
+        node: NodeId,
+        duration_ms: u64,
+    },
+    /// The wall clock of `node` is wrong by `offset_ms` from now on.
+    SetClock { node: NodeId, offset_ms: i64 },
+    /// `source` sends the public entries past the sequences of `node`, without comparing hashes.
+    PushRuns { node: NodeId, source: NodeId },
+    /// Time passes.
+    Wait(u64),
+    /// Heals all faults and waits until the nodes agree.
+    Converge,
+}
+
+/// A call of the application API.
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
+#[expect(missing_docs, reason = "each variant describes its fields")]
+pub enum Operation {
+    /// Follows `purposes` of `user`, or all of them if it is empty.
+    Follow {
+        user: UserIndex,
+        purposes: Vec<String>,
+    },
+    /// Publishes `count` entries of `length` characters in one batch.
+    Publish {
+        feed: Feed,
+        count: usize,
+        length: usize,
+    },
+    /// Deletes an entry of this device; `age` 0 is the newest.
+    Delete { age: usize },
+    /// Creates `group`.
+    CreateGroup {
+        group: GroupIndex,
+        members_can_invite: bool,
+    },
+    /// Invites `user`, or adds the relay `user` as a mirror.
+    Invite { group: GroupIndex, user: UserIndex },
+    /// Joins by the latest invite code.
+    Join { group: GroupIndex },
+    /// Makes `user` an admin.
+    Appoint { group: GroupIndex, user: UserIndex },
+    /// Excludes `user`.
+    Exclude { group: GroupIndex, user: UserIndex },
+    /// Leaves `group`.
+    Leave { group: GroupIndex },
+    /// Revokes the device that `target` was after `wipe_count` wipes.
+    Revoke { target: NodeId, wipe_count: usize },
+    /// Becomes the primary device with the recovery phrase.
+    ClaimPrimary,
+}
+
+/// The destination of an entry.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Feed {
+    /// The public log with this purpose.
+    Public(String),
+    /// A group.
+    Group(GroupIndex),
+}
+
+impl Script {
+    /// Parses the RON text that [`Self::format_text`] returns.
+    pub fn parse_text(text: &str) -> Result<Self> {
+        Ok(ron::from_str(text)?)
+    }
+
+    /// Formats the script as RON, one step per line.
+    pub fn format_text(&self) -> Result<String> {
+        let config = ron::ser::PrettyConfig::new().depth_limit(2);
+        Ok(ron::ser::to_string_pretty(self, config)? + "\n")
+    }
+
+    /// Removes steps while `is_failing` holds, until no single step can be removed.
+    pub fn minimize(mut self, is_failing: impl Fn(&Self) -> bool) -> Self {
+        let mut chunk_length = self.steps.len().div_ceil(4).max(1);
+        loop {
+            let (previous_length, mut end) = (self.steps.len(), self.steps.len());
+            while end > 0 {
+                let start = end.saturating_sub(chunk_length);
+                let mut candidate = self.clone();
+                candidate.steps.drain(start..end);
+                if is_failing(&candidate) {
+                    self = candidate;
+                }
+                end = start;
+            }
+            if chunk_length == 1 && self.steps.len() == previous_length {
+                return self;
+            }
+            chunk_length = chunk_length.div_ceil(2);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn minimized_script_keeps_only_the_steps_that_fail() {
+        let steps = (0..50).map(Step::Wait).collect();
+        let expected = [Step::Wait(7), Step::Wait(31)];
+        let script = Script { seed: 1, steps }
+            .minimize(|script| expected.iter().all(|step| script.steps.contains(step)));
+        assert_eq!(script.steps, expected);
+        let text = script.format_text().unwrap();
+        assert_eq!(Script::parse_text(&text).unwrap(), script);
+    }
+}
