@@ -4,14 +4,13 @@
 //! another thread can copy that file while the store keeps committing.
 
 use std::fs::File;
-use std::io;
+use std::io::{self, Seek};
 use std::path::Path;
-use std::sync::Arc;
+use std::sync::{Arc, PoisonError};
 
 use rusqlite::config::DbConfig;
 
 use crate::directory::{LockedDirectory, replace_file};
-use crate::open::PAGE_BYTES;
 use crate::{DATABASE_FILE_NAME, Store, StoreError};
 
 const WAL_BYTES_MIN: u64 = 4 << 20;
@@ -36,10 +35,14 @@ impl Snapshot {
         }
         let _lock = LockedDirectory::acquire(output_directory)?;
         replace_file(output_directory, DATABASE_FILE_NAME, |output| {
-            io::copy(
-                &mut File::open(self.directory.path.join(DATABASE_FILE_NAME))?,
-                output,
-            )
+            let mut slot =
+                (self.directory.database_file.lock()).unwrap_or_else(PoisonError::into_inner);
+            let input = match &mut *slot {
+                Some(file) => file,
+                empty => empty.insert(File::open(self.directory.path.join(DATABASE_FILE_NAME))?),
+            };
+            input.rewind()?;
+            io::copy(input, output)
         })
     }
 }
@@ -60,14 +63,6 @@ impl Store {
         Ok(Some(Snapshot { directory }))
     }
 
-    /// Shrinks the database file by its free pages, at the next commit.
-    pub fn release_free_pages(&mut self) -> Result<(), StoreError> {
-        self.needs_checkpoint = true;
-        self.database
-            .query_rows("PRAGMA incremental_vacuum", [], |_| Ok(()))
-            .map(drop)
-    }
-
     /// Runs the checkpoint that a deletion or a dropped snapshot left pending. The commit before
     /// it is durable even if this fails.
     pub(crate) fn run_pending_checkpoint(&mut self) {
@@ -84,7 +79,7 @@ impl Store {
     /// Sets the size of the WAL at which a commit runs a checkpoint, within fixed bounds.
     pub(crate) fn set_wal_size(&mut self, size_bytes: u64) -> Result<(), StoreError> {
         let size_bytes = size_bytes.clamp(WAL_BYTES_MIN, WAL_BYTES_MAX);
-        self.checkpoint_page_count = size_bytes / PAGE_BYTES;
+        self.checkpoint_page_count = size_bytes / self.page_bytes;
         // The file keeps its blocks, because syncing an overwrite is cheaper than syncing an append.
         // The commit that triggers a checkpoint ends beyond `size_bytes`.
         let retained_bytes = size_bytes + WAL_BYTES_MIN / 2;

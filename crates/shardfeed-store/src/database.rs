@@ -50,13 +50,26 @@ impl Database {
             .get_or_insert_with(|| error.clone());
     }
 
+    /// Records damage that was found outside a statement, and returns its error.
+    pub(crate) fn report_damage(&self, reason: &str) -> StoreError {
+        let error = StoreError::Damaged(reason.into());
+        self.record_failure(&error);
+        error
+    }
+
     /// Runs a write in the implicit transaction and returns the number of changed rows.
     pub(crate) fn execute(&self, sql: &str, parameters: impl Params) -> Result<usize, StoreError> {
+        self.begin_transaction()?;
+        self.execute_statement(sql, parameters)
+    }
+
+    /// Starts the implicit transaction unless it is open.
+    pub(crate) fn begin_transaction(&self) -> Result<(), StoreError> {
         self.check_failure()?;
         if !self.is_in_transaction() {
             self.execute_statement("BEGIN", [])?;
         }
-        self.execute_statement(sql, parameters)
+        Ok(())
     }
 
     fn execute_statement(&self, sql: &str, parameters: impl Params) -> Result<usize, StoreError> {

@@ -3,6 +3,7 @@
 use std::fs::{self, DirBuilder, File, TryLockError};
 use std::io;
 use std::path::{Path, PathBuf};
+use std::sync::Mutex;
 use std::time::UNIX_EPOCH;
 
 use crate::StoreError;
@@ -18,6 +19,9 @@ pub const LOCK_FILE_NAME: &str = "store.lock";
 pub(crate) struct LockedDirectory {
     pub(crate) path: PathBuf,
     lock: File,
+    /// The descriptor from which backups read the database. Closing it would release SQLite's
+    /// POSIX lock, so it stays open while a connection exists.
+    pub(crate) database_file: Mutex<Option<File>>,
 }
 
 impl LockedDirectory {
@@ -37,6 +41,7 @@ impl LockedDirectory {
             Ok(()) => Ok(Self {
                 path: path.into(),
                 lock,
+                database_file: Mutex::new(None),
             }),
             Err(TryLockError::WouldBlock) => Err(StoreError::Locked(path.into())),
             Err(TryLockError::Error(error)) => Err(StoreError::from_io(path)(error)),
@@ -107,6 +112,12 @@ pub(crate) fn read_file_identity(file: File, directory: &Path) -> io::Result<Vec
         identity.extend(get_change_time(&lock).to_le_bytes());
     }
     Ok(identity)
+}
+
+/// Whether two results of [`read_file_identity`] differ at most in the lock file's change time.
+pub(crate) fn is_same_inode(left: &[u8], right: &[u8]) -> bool {
+    let strip_change_time = <[u8]>::split_last_chunk::<{ size_of::<i128>() }>;
+    matches!((strip_change_time(left), strip_change_time(right)), (Some((left, _)), Some((right, _))) if left == right)
 }
 
 /// Returns nanoseconds since the Unix epoch. Unlike the modification time, a copy cannot set it.

@@ -4,12 +4,13 @@ use std::ops::{ControlFlow, RangeInclusive};
 
 use rusqlite::Row;
 use shardfeed_core::Hash;
-use shardfeed_core::log::{EntryKind, PayloadHeader};
+use shardfeed_core::log::{EntryKind, MAX_CLOCK, PayloadHeader};
 use shardfeed_core::replica::Origin;
 
 use crate::authors::ROW_OVERHEAD_BYTES;
 use crate::database::{INTEGER_MAX, compute_checksum, verify_checksum};
-use crate::{LogKey, LogRow, Store, StoreError};
+use crate::query::IndexedLog;
+use crate::{LogKey, LogKind, LogRow, Store, StoreError};
 
 /// A wall clock before 2020-01-01 is taken to be unset.
 const PLAUSIBLE_CLOCK_MS_MIN: u64 = 1_577_836_800_000;
@@ -42,8 +43,8 @@ impl<Payload: AsRef<[u8]>> EntryRow<Payload> {
 }
 
 impl Store {
-    /// Sets the time at which the following entries arrive. An entry dated after its arrival is
-    /// ordered by its arrival, so it does not stay at the top of a timeline.
+    /// Sets the time at which the following entries arrive. A public entry dated after its
+    /// arrival is ordered by its arrival, so it does not stay at the top of a timeline.
     pub fn set_wall_clock(&mut self, wall_clock_ms: u64) {
         self.wall_clock_ms = wall_clock_ms;
     }
@@ -111,15 +112,17 @@ impl Store {
         if !log.has_application_entries() {
             return None;
         }
-        let arrival_ms = match self.wall_clock_ms {
-            PLAUSIBLE_CLOCK_MS_MIN..INTEGER_MAX => self.wall_clock_ms,
-            _ => INTEGER_MAX - 1,
+        let (header, _) = PayloadHeader::split_payload(payload).ok()?;
+        let order_ms = match (log.kind, self.wall_clock_ms) {
+            _ if header.kind != EntryKind::Content => return None,
+            // A group's order is a function of signed data only.
+            (LogKind::Group, _) if header.logical_clock == MAX_CLOCK => {
+                MAX_CLOCK + header.timestamp_ms
+            }
+            (LogKind::Group, _) | (_, ..PLAUSIBLE_CLOCK_MS_MIN) => header.logical_clock,
+            (_, arrival_ms) => header.logical_clock.min(arrival_ms),
         };
-        Some(
-            read_content_time(payload)?
-                .min(arrival_ms)
-                .max(log.activity_ms),
-        )
+        Some(order_ms.max(log.activity_ms))
     }
 
     /// Returns the entry of `log` at `sequence`.
@@ -175,7 +178,7 @@ impl Store {
         else {
             return Ok(false);
         };
-        self.release_entries(log, &(sequence..=sequence))?;
+        self.release_entries(&log.into(), &(sequence..=sequence))?;
         self.add_usage(
             log.author_key,
             ROW_OVERHEAD_BYTES + remainder.len() as i64,
@@ -203,41 +206,44 @@ impl Store {
         log: &LogRow,
         sequences: RangeInclusive<u64>,
     ) -> Result<(), StoreError> {
+        self.delete_entry_rows(&log.into(), sequences).map(drop)
+    }
+
+    /// Returns the number of deleted rows.
+    pub(crate) fn delete_entry_rows(
+        &mut self,
+        log: &IndexedLog,
+        sequences: RangeInclusive<u64>,
+    ) -> Result<usize, StoreError> {
         self.release_entries(log, &sequences)?;
         self.database.execute(
             "DELETE FROM entries WHERE log = ? AND sequence BETWEEN ? AND ?",
             encode_range(log.key, &sequences),
-        )?;
-        Ok(())
+        )
     }
 
     /// Removes entries from the counts and the derived indexes.
     fn release_entries(
         &mut self,
-        log: &LogRow,
+        log: &IndexedLog,
         sequences: &RangeInclusive<u64>,
     ) -> Result<(), StoreError> {
-        let rows: Vec<(u64, Option<u64>, i64)> = self.database.query_rows(
-            "SELECT position, order_ms, length(payload) FROM entries
+        let rows: Vec<(u64, u64, Option<u64>, i64)> = self.database.query_rows(
+            "SELECT sequence, position, order_ms, length(payload) FROM entries
              WHERE log = ? AND sequence BETWEEN ? AND ?",
             encode_range(log.key, sequences),
             |row| Ok(row.try_into()?),
         )?;
-        for (position, order_ms, payload_bytes) in rows {
+        for (sequence, position, order_ms, payload_bytes) in rows {
             self.add_usage(log.author_key, -ROW_OVERHEAD_BYTES - payload_bytes, 0);
             if let Some(order_ms) = order_ms {
-                self.unindex_entry(log, order_ms, position)?;
+                self.remove_from_timeline(log, order_ms, sequence, position)?;
+                self.mark_stale_postings(position)?;
                 self.update_topic(&log.topic, -1)?;
             }
         }
-        Ok(())
+        self.remove_relations(encode_range(log.key, sequences))
     }
-}
-
-/// Returns the author's time of a payload with application content.
-fn read_content_time(payload: &[u8]) -> Option<u64> {
-    let (header, _) = PayloadHeader::split_payload(payload).ok()?;
-    (header.kind == EntryKind::Content).then_some(header.logical_clock)
 }
 
 fn encode_range(log: LogKey, sequences: &RangeInclusive<u64>) -> (i64, u64, u64) {

@@ -18,6 +18,8 @@ mod heads;
 mod late;
 mod log_row;
 mod logs;
+mod maintenance;
+mod migration;
 mod open;
 mod peer_state;
 mod policy;
@@ -38,7 +40,8 @@ pub use heads::ScopeFilter;
 pub use log_row::{LogKey, LogKind, LogRow, NewLog, Scope};
 pub use policy::{MAX_AUTHOR_COUNT, Refusal, StoragePolicy, UserList};
 pub use query::{
-    ContentEntry, EntryCursor, EntryFilter, EntryPage, EntryRange, LogFilter, Order, Page,
+    ContentEntry, EntryCursor, EntryFilter, EntryPage, EntryRange, EntryTerms, LogCache, LogFilter,
+    Order, Page, RelatedEntry, Relation, UNINDEXED_POSITION_COUNT_MAX,
 };
 pub use records::{KeyValue, RecordOwner};
 pub use recovery::{IDENTITY_NAMESPACE, VOLATILE_NAMESPACE_PREFIX};
@@ -61,6 +64,9 @@ pub struct Store {
     needs_checkpoint: bool,
     /// The WAL length at which a commit runs a checkpoint.
     checkpoint_page_count: u64,
+    page_bytes: u64,
+    /// Whether [`Store::run_maintenance`] may have work.
+    needs_maintenance: bool,
     /// Entries as they were before a tombstone erased them.
     erased_entries: Vec<ContentEntry>,
     new_forks: Vec<shardfeed_core::LogId>,

@@ -150,6 +150,9 @@ pub struct LogRow {
     pub visible_limit: Option<u64>,
     /// The first sequence at which two signed chains are known to differ.
     pub fork_sequence: Option<u64>,
+    /// The first sequence of the gapless range that is held up to the head. It is above 1 while
+    /// older entries have not been fetched, and after their eviction.
+    pub first_sequence: u64,
     pub(crate) author_key: i64,
 }
 
@@ -159,7 +162,8 @@ macro_rules! select_log_columns {
         concat!(
             "SELECT log_id, logs.sequence, logs.hash, logs.checksum, scope, purpose, logs.key, kind, \
              logs.position, activity_ms, visible_limit, fork_sequence, author, \
-             visible_limit IS ~visible_limit_check AND fork_sequence IS ~fork_sequence_check",
+             visible_limit IS ~visible_limit_check AND fork_sequence IS ~fork_sequence_check \
+             AND first_sequence IS ~first_sequence_check, first_sequence",
             $($rest),+
         )
     };
@@ -207,7 +211,7 @@ impl LogRow {
 }
 
 pub(crate) fn decode_log(row: &Row<'_>) -> Result<LogRow, StoreError> {
-    decode_log_of_topic(row, decode_topic(row, 15)?)
+    decode_log_of_topic(row, decode_topic(row, 16)?)
 }
 
 /// Returns the author of all rows of `topic`. Only a group has several.
@@ -224,7 +228,7 @@ pub(crate) fn get_sole_author(topic: &Topic) -> Option<UserId> {
 pub(crate) fn decode_log_of_topic(row: &Row<'_>, topic: Topic) -> Result<LogRow, StoreError> {
     if !row.get::<_, bool>(13)? {
         return Err(StoreError::Damaged(
-            "a cut-off or fork sequence in logs fails its check".into(),
+            "a cut-off, fork sequence or first sequence in logs fails its check".into(),
         ));
     }
     Ok(LogRow {
@@ -233,11 +237,12 @@ pub(crate) fn decode_log_of_topic(row: &Row<'_>, topic: Topic) -> Result<LogRow,
         key: LogKey(row.get(6)?),
         topic,
         kind: LogKind::from_code(row.get(7)?)?,
-        author: get_sole_author(&topic).map_or_else(|| row.get(14).map(UserId), Ok)?,
+        author: get_sole_author(&topic).map_or_else(|| row.get(15).map(UserId), Ok)?,
         position: row.get(8)?,
         activity_ms: row.get(9)?,
         visible_limit: row.get(10)?,
         fork_sequence: row.get(11)?,
+        first_sequence: row.get::<_, Option<u64>>(14)?.unwrap_or(1),
         author_key: row.get(12)?,
     })
 }

@@ -81,6 +81,7 @@ impl Store {
             activity_ms: 0,
             visible_limit: (kind == LogKind::Group).then_some(0),
             fork_sequence: None,
+            first_sequence: 1,
             author_key,
         };
         let (sequence, hash, checksum) = encode_head(&head);
@@ -134,7 +135,9 @@ impl Store {
 
     /// Returns the greatest row key of the topic, or the key before its first if it has no rows.
     fn read_last_log_key(&self, topic_key: i64) -> Result<i64, StoreError> {
-        let sql = "SELECT max(key) FROM logs WHERE key > ?1 << 32 AND key < (?1 + 1) << 32";
+        let sql = "SELECT max(key) FROM (
+            SELECT max(key) AS key FROM logs WHERE key > ?1 << 32 AND key < (?1 + 1) << 32 UNION ALL
+            SELECT max(key) FROM removed_logs WHERE key > ?1 << 32 AND key < (?1 + 1) << 32)";
         Ok(self
             .database
             .query_value(sql, [topic_key])?
@@ -270,6 +273,11 @@ impl Store {
     /// Deletes `log` with its entries, certificate and records.
     pub fn delete_log(&mut self, log: &LogRow) -> Result<(), StoreError> {
         self.delete_entries(log, 0..=u64::MAX)?;
+        self.delete_log_row(log)
+    }
+
+    /// Deletes `log` with its certificate and records, but not its entries.
+    pub(crate) fn delete_log_row(&mut self, log: &LogRow) -> Result<(), StoreError> {
         let certificate_bytes = self.get_certificate(log.key)?.len() as i64;
         for sql in [
             "DELETE FROM certificates WHERE log = ?",

@@ -8,17 +8,18 @@ use rusqlite::{Connection, backup::Backup};
 use shardfeed_core::SeededRng;
 
 use crate::directory::{
-    LockedDirectory, WAL_FILE_NAME, open_private_file, read_file_identity, sync_directory,
+    LockedDirectory, WAL_FILE_NAME, is_same_inode, open_private_file, read_file_identity,
+    sync_directory,
 };
 use crate::recovery::{DAMAGED_DIRECTORY_NAME, KeyCopyState};
 use crate::{DATABASE_FILE_NAME, Store, StoreError, database::Database};
 
 /// A store up to this size is checked in full when it is opened.
-const CHECKED_ON_OPEN_BYTES_MAX: u64 = 8 << 20;
-pub(crate) const SCHEMA: &str = include_str!("schema.sql");
-const SCHEMA_VERSION: u32 = 1;
-/// The default page size of SQLite.
-pub(crate) const PAGE_BYTES: u64 = 4096;
+pub(crate) const CHECKED_ON_OPEN_BYTES_MAX: u64 = 8 << 20;
+pub(crate) const SCHEMA: &str = concat!(include_str!("schema.sql"), include_str!("indexes.sql"));
+pub(crate) const SCHEMA_VERSION: u32 = 2;
+/// The page size of a new database. A live entry changes seven pages, and each is written whole.
+const PAGE_BYTES: u64 = 2048;
 
 const PRAGMAS: &str = "
     PRAGMA journal_mode = WAL;
@@ -80,6 +81,7 @@ impl Store {
     /// incarnation, like an undetectable rollback; see [`Store::renew_incarnation`].
     pub fn copy_to_memory(&self) -> Result<Self, StoreError> {
         let mut connection = Connection::open_in_memory()?;
+        connection.pragma_update(None::<&str>, "page_size", self.page_bytes)?;
         self.copy_database(&mut connection)?;
         Self::initialize(Database::new(connection, None), &[], self.incarnation)
     }
@@ -99,6 +101,12 @@ impl Store {
             [self.incarnation.cast_signed()],
         )?;
         Ok(())
+    }
+
+    /// Whether the earlier `incarnation` belongs to this database file and not to a copy of it. A
+    /// restore in place or a change of the files' owner renews only the lower 32 bits.
+    pub fn is_same_file(&self, incarnation: u64) -> bool {
+        self.incarnation >> 32 == incarnation >> 32
     }
 
     /// Returns the data directory, or `None` for a store in memory.
@@ -130,7 +138,7 @@ impl Store {
     /// `Some(0)` simulates a disk that is full now.
     pub fn set_size_limit(&mut self, size_bytes: Option<u64>) -> Result<(), StoreError> {
         let page_count =
-            (size_bytes.unwrap_or(u64::MAX) / PAGE_BYTES).clamp(1, u64::from(u32::MAX - 1));
+            (size_bytes.unwrap_or(u64::MAX) / self.page_bytes).clamp(1, u64::from(u32::MAX - 1));
         Ok(self
             .database
             .connection
@@ -146,7 +154,7 @@ impl Store {
         };
         let page_count =
             read_count("PRAGMA page_count")?.saturating_sub(read_count("PRAGMA freelist_count")?);
-        Ok(page_count * PAGE_BYTES)
+        Ok(page_count * self.page_bytes)
     }
 
     fn initialize(
@@ -156,14 +164,17 @@ impl Store {
     ) -> Result<Self, StoreError> {
         let mut store = Self::from_database(database);
         configure_connection(&store.database)?;
+        store.page_bytes = read_page_size(&store.database.connection)?;
         store.set_wal_size(0)?;
-        let database = &store.database;
+        store.migrate_schema()?;
         let identity = (new_incarnation.cast_signed(), file_identity);
-        let version = database
+        let version = store
+            .database
             .query_value("PRAGMA user_version", [])?
             .unwrap_or(0);
         match version {
             0 => {
+                let database = &store.database;
                 database.connection.execute_batch(&format!(
                     "BEGIN; {SCHEMA} PRAGMA user_version = {SCHEMA_VERSION};"
                 ))?;
@@ -177,6 +188,7 @@ impl Store {
                 store.check_position()?;
                 store.check_values()?;
                 if store.get_used_bytes()? <= CHECKED_ON_OPEN_BYTES_MAX {
+                    store.reload_state()?;
                     store.check_integrity()?;
                 }
             }
@@ -187,14 +199,27 @@ impl Store {
                 });
             }
         }
-        let is_same_file = database
-            .query_value("SELECT file_identity = ? FROM metadata", [file_identity])?
-            == Some(true);
+        let database = &store.database;
+        let (incarnation, stored_identity): (i64, Vec<u8>) = database
+            .query_row(
+                "SELECT incarnation, file_identity FROM metadata",
+                [],
+                |row| Ok(row.try_into()?),
+            )?
+            .unwrap_or_default();
+        let is_same_file = stored_identity == file_identity;
+        let renewed_bits = match is_same_file {
+            true => 0,
+            false if is_same_inode(&stored_identity, file_identity) => u32::MAX.into(),
+            false => -1,
+        };
         // Changing open_count tests whether the disk is full.
         database.execute(
-            "UPDATE metadata SET open_count = open_count + 1, file_identity = ?2,
-                 incarnation = iif(file_identity = ?2, incarnation, ?1)",
-            identity,
+            "UPDATE metadata SET open_count = open_count + 1, incarnation = ?, file_identity = ?",
+            (
+                incarnation & !renewed_bits | identity.0 & renewed_bits,
+                file_identity,
+            ),
         )?;
         match database.commit() {
             Err(StoreError::DiskFull) if is_same_file && version != 0 => {
@@ -219,6 +244,8 @@ impl Store {
             key_copy: KeyCopyState::Stale,
             needs_checkpoint: false,
             checkpoint_page_count: 0,
+            page_bytes: PAGE_BYTES,
+            needs_maintenance: true,
             erased_entries: Vec::new(),
             new_forks: Vec::new(),
             policy: Default::default(),
@@ -237,6 +264,10 @@ impl Store {
     }
 }
 
+fn read_page_size(connection: &Connection) -> Result<u64, StoreError> {
+    Ok(connection.query_row("PRAGMA page_size", [], |row| row.get(0))?)
+}
+
 fn configure_connection(database: &Database) -> Result<(), StoreError> {
     // Exclusive locking keeps the WAL index on the heap, which saves a file descriptor and the
     // lock calls of each transaction.
@@ -245,9 +276,9 @@ fn configure_connection(database: &Database) -> Result<(), StoreError> {
         .execute_batch("PRAGMA locking_mode = EXCLUSIVE")?;
     // This pragma writes, and an existing database must be checked first.
     if database.query_value("PRAGMA page_count", [])? == Some(0) {
-        database
-            .connection
-            .execute_batch("PRAGMA auto_vacuum = INCREMENTAL")?;
+        database.connection.execute_batch(&format!(
+            "PRAGMA page_size = {PAGE_BYTES}; PRAGMA auto_vacuum = INCREMENTAL"
+        ))?;
     }
     // Otherwise SQLite compiles some cached statements again whenever a parameter is bound.
     database.connection.set_db_config(

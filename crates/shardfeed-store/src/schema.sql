@@ -1,4 +1,4 @@
--- Schema version 1. docs/storage.md describes the tables.
+-- Schema version 2, which indexes.sql completes. docs/storage.md describes the tables.
 
 CREATE TABLE metadata (
     incarnation INTEGER NOT NULL,
@@ -8,7 +8,8 @@ CREATE TABLE metadata (
     entry_count INTEGER NOT NULL DEFAULT 0,
     log_count INTEGER NOT NULL DEFAULT 0,
     timeline_position INTEGER NOT NULL DEFAULT 0,
-    search_position INTEGER NOT NULL DEFAULT 0
+    search_position INTEGER NOT NULL DEFAULT 0,
+    relation_count INTEGER NOT NULL DEFAULT 0
 );
 
 CREATE TABLE topics (
@@ -46,7 +47,10 @@ CREATE TABLE logs (
     fork_sequence INTEGER,
     -- The bitwise complements of the two columns above, which detect damage to them.
     visible_limit_check INTEGER,
-    fork_sequence_check INTEGER
+    fork_sequence_check INTEGER,
+    first_sequence INTEGER, -- NULL if the log is held from sequence 1
+    first_sequence_check INTEGER,
+    wants_history INTEGER NOT NULL DEFAULT 0
 );
 CREATE INDEX logs_by_id ON logs (key >> 32, substr(log_id, 1, 6));
 CREATE INDEX logs_by_author ON logs (author);
@@ -91,17 +95,4 @@ CREATE TABLE peer_states (
     name BLOB NOT NULL UNIQUE,
     value BLOB NOT NULL,
     checksum INTEGER NOT NULL
-);
-
-CREATE TABLE timeline (
-    feed INTEGER NOT NULL,
-    order_ms INTEGER NOT NULL,
-    position INTEGER NOT NULL,
-    key_checksum INTEGER NOT NULL CHECK (key_checksum = (feed + order_ms % 127 + position) % 127),
-    PRIMARY KEY (feed, order_ms, position)
-) WITHOUT ROWID;
-
--- rowid is entries.position.
-CREATE VIRTUAL TABLE entry_terms USING fts5 (
-    terms, content = '', contentless_delete = 1, detail = none, tokenize = 'ascii'
 );

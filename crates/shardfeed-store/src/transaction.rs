@@ -16,6 +16,7 @@ pub(crate) struct Counters {
     pub(crate) log_count: u64,
     pub(crate) timeline_position: u64,
     pub(crate) search_position: u64,
+    pub(crate) relation_count: u64,
 }
 
 pub(crate) struct PendingChange {
@@ -169,13 +170,14 @@ impl Store {
         let counters = self.counters;
         self.database.execute(
             "UPDATE metadata SET position = ?, entry_count = ?, log_count = ?,
-                 timeline_position = ?, search_position = ?",
+                 timeline_position = ?, search_position = ?, relation_count = ?",
             [
                 counters.position,
                 counters.entry_count,
                 counters.log_count,
                 counters.timeline_position,
                 counters.search_position,
+                counters.relation_count,
             ],
         )?;
         Ok(())
@@ -188,8 +190,8 @@ impl Store {
         self.topic_without_pending_tombstones = None;
         self.pending_usage.clear();
         let metadata = self.database.query_row(
-            "SELECT incarnation, position, entry_count, log_count, timeline_position, search_position
-             FROM metadata",
+            "SELECT incarnation, position, entry_count, log_count, timeline_position,
+                 search_position, relation_count FROM metadata",
             [],
             |row| {
                 let counters = Counters {
@@ -198,6 +200,7 @@ impl Store {
                     log_count: row.get(3)?,
                     timeline_position: row.get(4)?,
                     search_position: row.get(5)?,
+                    relation_count: row.get(6)?,
                 };
                 Ok((row.get::<_, i64>(0)?.cast_unsigned(), counters))
             },

@@ -54,7 +54,7 @@ fn unfollowing_frees_the_space_and_following_again_refills() {
         wait_for_entry_count(&follower, 30);
         follower.delete(&format!("/v1/follows/{}", author.get_user_id()));
         wait_for_entry_count(&follower, 0);
-        assert!(get_file_bytes() < 500_000);
+        wait_until("the file has shrunk", || get_file_bytes() < 500_000);
     }
 }
 
@@ -118,6 +118,73 @@ fn online_backup_restores_and_catches_up_without_a_fork() {
         );
         assert_eq!(holder.get("/v1/forks")["forks"], json!([]));
     }
+}
+
+#[test]
+fn backup_keeps_the_database_locked() {
+    let node = TestNode::start_device(&[]);
+    for _ in 0..2 {
+        let backup = tempfile::tempdir().unwrap();
+        node.run_json_command(&["backup", backup.path().to_str().unwrap()]);
+        let connection =
+            rusqlite::Connection::open(node.data_directory().join(DATABASE_FILE_NAME)).unwrap();
+        connection.busy_timeout(std::time::Duration::ZERO).unwrap();
+        let error = connection
+            .execute_batch("SELECT count(*) FROM sqlite_schema")
+            .unwrap_err();
+        assert_eq!(
+            error.sqlite_error_code(),
+            Some(rusqlite::ErrorCode::DatabaseBusy)
+        );
+    }
+}
+
+#[test]
+fn changing_file_attributes_keeps_the_peer_key() {
+    let mut node = TestNode::start_device(&[]);
+    let get_peer_key = |node: &TestNode| {
+        let log = node.read_log();
+        log.rsplit_once("peer_address=")
+            .unwrap()
+            .1
+            .split_once('@')
+            .unwrap()
+            .0
+            .to_owned()
+    };
+    let expected = get_peer_key(&node);
+    node.stop();
+    for file in fs::read_dir(node.data_directory()).unwrap() {
+        let path = file.unwrap().path();
+        fs::set_permissions(&path, fs::metadata(&path).unwrap().permissions()).unwrap();
+    }
+    node.restart();
+    assert_eq!(get_peer_key(&node), expected);
+}
+
+#[test]
+fn deleted_text_leaves_no_postings() {
+    let mut node = TestNode::start_device(&[]);
+    let text: String = ('一'..).take(1_000).collect();
+    let entry_id = crate::harness::get_string(&node.publish_post(&text), "entry_id");
+    let filler = json!({"purpose": "posts", "content": {}});
+    node.post("/v1/entries/batch", json!({"entries": vec![filler; 600]}));
+    let count_postings = |node: &mut TestNode| {
+        assert!(node.get("/v1/search?q=一丁")["next"].is_null());
+        node.stop();
+        let connection =
+            rusqlite::Connection::open(node.data_directory().join(DATABASE_FILE_NAME)).unwrap();
+        let sql = "SELECT sum(posting_count) - 3 * 600 FROM term_chunks";
+        let posting_count: i64 = connection.query_row(sql, [], |row| row.get(0)).unwrap();
+        drop(connection);
+        node.restart();
+        posting_count
+    };
+    assert!(count_postings(&mut node) > 500);
+    node.delete(&format!("/v1/entries/{entry_id}"));
+    wait_until("only the postings of the other entries remain", || {
+        count_postings(&mut node) < 50
+    });
 }
 
 #[test]

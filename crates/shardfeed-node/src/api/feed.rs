@@ -1,5 +1,7 @@
 //! Entries, logs and follows.
 
+use std::ops::ControlFlow;
+
 use shardfeed_core::{LogId, UserId};
 
 use crate::{
@@ -23,7 +25,13 @@ impl Node {
 
     /// Lists the application entries that match `query`.
     pub async fn list_entries(&self, query: EntryQuery, page: PageRequest) -> Result<EntryList> {
-        self.call(move |app| app.list_entries(&query, &page)).await
+        self.call_in_steps((), move |app, ()| {
+            Ok(match app.prepare_list(&app.create_entry_filter(&query))? {
+                true => ControlFlow::Break(app.list_entries(&query, &page)?),
+                false => ControlFlow::Continue(()),
+            })
+        })
+        .await
     }
 
     /// Lists the logs that match `query`.

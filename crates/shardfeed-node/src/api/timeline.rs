@@ -1,11 +1,14 @@
 //! Timelines, search, profiles and unread counts.
 
+use std::ops::ControlFlow;
+
 use shardfeed_core::{GroupId, Hash, UserId};
+use shardfeed_store::ContentEntry;
 
 use crate::app::feed::{
     EntryQuery, PageRequest, Profile, Timeline, TimelineEntry, TimelineQuery, UnreadList,
 };
-use crate::{Node, Result};
+use crate::{App, Node, Result};
 
 /// A page of search results ends early once its content reaches this size.
 const SEARCH_PAGE_BYTES_MAX: usize = 8 << 20;
@@ -13,7 +16,48 @@ const SEARCH_PAGE_BYTES_MAX: usize = 8 << 20;
 impl Node {
     /// Lists posts or group messages, newest first.
     pub async fn list_timeline(&self, query: TimelineQuery, page: PageRequest) -> Result<Timeline> {
-        self.call(move |app| app.list_timeline(&query, &page)).await
+        self.call_in_steps((), move |app, ()| {
+            Ok(
+                match query.reply_to.is_some()
+                    || app.prepare_list(&app.create_timeline_filter(&query))?
+                {
+                    true => ControlFlow::Break(app.list_timeline(&query, &page)?),
+                    false => ControlFlow::Continue(()),
+                },
+            )
+        })
+        .await
+    }
+
+    /// Repeats `run_step` until it breaks, starting from `state`. Other calls and sync run between
+    /// the steps.
+    pub(super) async fn call_in_steps<State: Send + 'static, T: Send + 'static>(
+        &self,
+        mut state: State,
+        run_step: impl Fn(&mut App, State) -> Result<ControlFlow<T, State>> + Clone + Send + 'static,
+    ) -> Result<T> {
+        loop {
+            let run_step = run_step.clone();
+            match self.call(move |app| run_step(app, state)).await? {
+                ControlFlow::Break(output) => return Ok(output),
+                ControlFlow::Continue(next) => state = next,
+            }
+        }
+    }
+
+    /// Runs `operation` on the entry with `entry_id`.
+    async fn call_with_entry<T: Send + 'static>(
+        &self,
+        entry_id: Hash,
+        operation: fn(&mut App, &ContentEntry) -> Result<T>,
+    ) -> Result<T> {
+        self.call_in_steps(None, move |app, after| {
+            Ok(match app.run_lookup_step(entry_id, after)? {
+                ControlFlow::Break(item) => ControlFlow::Break(operation(app, &item)?),
+                ControlFlow::Continue(next) => ControlFlow::Continue(Some(next)),
+            })
+        })
+        .await
     }
 
     /// Lists the entries that contain every word of `text`. Other calls and sync run between the
@@ -50,12 +94,12 @@ impl Node {
 
     /// Returns one entry.
     pub async fn get_entry(&self, entry_id: Hash) -> Result<TimelineEntry> {
-        self.call(move |app| app.get_entry(entry_id)).await
+        self.call_with_entry(entry_id, App::describe_entry).await
     }
 
     /// Deletes one of this user's entries on every honest peer.
     pub async fn delete_entry(&self, entry_id: Hash) -> Result<()> {
-        self.call(move |app| app.delete_entry(entry_id)).await
+        self.call_with_entry(entry_id, App::append_tombstone).await
     }
 
     /// Returns a user's newest profile.

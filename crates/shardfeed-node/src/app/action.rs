@@ -73,5 +73,6 @@ pub(crate) enum CircuitInput {
 pub(crate) enum Timer {
     Identity,
     Feed,
+    Storage,
     Groups,
 }

@@ -146,6 +146,10 @@ impl App {
         self.timers.insert(timer, self.now + delay);
     }
 
+    pub(crate) fn has_timer(&self, timer: Timer) -> bool {
+        self.timers.contains_key(&timer)
+    }
+
     pub(crate) fn poll_timeout(&self) -> Option<Instant> {
         self.timers.values().min().copied()
     }
@@ -159,6 +163,7 @@ impl App {
         let results = expired.into_iter().map(|(timer, _)| match timer {
             Timer::Identity => self.handle_identity_timeout(),
             Timer::Feed => self.handle_feed_timeout(),
+            Timer::Storage => self.handle_storage_timeout(),
             Timer::Groups => self.handle_groups_timeout(),
         });
         results.reduce(Result::and).unwrap_or(Ok(()))
@@ -170,6 +175,7 @@ impl App {
         loop {
             let changes = self.store.take_unreviewed_changes();
             if changes.is_empty() {
+                self.schedule_maintenance();
                 return result;
             }
             result = result

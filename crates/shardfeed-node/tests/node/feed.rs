@@ -171,6 +171,33 @@ fn reaction_counts_saturate_and_keep_the_own_like() {
 }
 
 #[test]
+fn counts_catch_up_after_a_first_timeline_request() {
+    let mut network = Network::new(1);
+    let node = network.add_device();
+    let post = network
+        .call(node, |app| app.publish_entry(&create_post("text")))
+        .unwrap();
+    let like = NewEntry::new(
+        Audience::Public(LIKES_PURPOSE.into()),
+        &json!({"target": post.entry_id}),
+    );
+    let filler = vec![create_post("filler"); 1_000];
+    for entries in [&filler, &filler, &vec![like], &filler] {
+        network
+            .call(node, |app| app.publish_entries(entries))
+            .unwrap();
+    }
+    let like_counts = [(); 2].map(|()| {
+        network.run_for(Duration::from_secs(5));
+        network
+            .call(node, |app| app.get_entry(post.entry_id))
+            .unwrap()
+            .like_count
+    });
+    assert_eq!(like_counts, [0, 1]);
+}
+
+#[test]
 fn pages_end_at_8_mib_and_continue_without_a_gap() {
     let mut network = Network::new(1);
     let node = network.add_device();

@@ -4,19 +4,29 @@
 //! an import writes only one index.
 
 mod log_list;
+mod postings;
+mod relations;
+mod search;
 mod terms;
 mod timeline;
 
+use std::collections::hash_map::{Entry, HashMap};
 use std::ops::ControlFlow;
 
-use rusqlite::Params;
+use rusqlite::Row;
 use shardfeed_core::{GroupId, LogId, Topic, UserId};
 
 pub use self::log_list::LogFilter;
+pub use self::relations::{RelatedEntry, Relation};
+pub use self::terms::EntryTerms;
+pub(crate) use self::timeline::IndexedLog;
 use crate::database::INTEGER_MAX;
 use crate::entries::decode_entry;
 use crate::{EntryRow, LogKey, LogRow, Store, StoreError};
 
+/// The longest backlog of an index that queries read directly. Indexing a shorter one would write
+/// many pages per entry.
+pub const UNINDEXED_POSITION_COUNT_MAX: u64 = 512;
 /// A page ends early once its payloads reach this size.
 const PAGE_PAYLOAD_BYTES_MAX: usize = 8 << 20;
 
@@ -36,7 +46,8 @@ pub struct EntryFilter {
 }
 
 impl EntryFilter {
-    fn matches_log(&self, log: &LogRow) -> bool {
+    /// Whether the entries of `log` satisfy the conditions.
+    pub fn matches_log(&self, log: &LogRow) -> bool {
         self.author.is_none_or(|author| author == log.author)
             && self
                 .purpose
@@ -86,10 +97,10 @@ impl Order {
 pub struct EntryCursor {
     /// The author's time, but not after the arrival and not before the log's previous entry.
     pub order_ms: u64,
+    /// Orders the entries of one `order_ms` alike on every device: by log id, then by sequence.
+    pub rank: u64,
     /// The position in the arrival order.
     pub position: u64,
-    /// The sequence in the log.
-    pub sequence: u64,
     /// The last arrival position that later pages include.
     pub snapshot_position: u64,
 }
@@ -127,7 +138,7 @@ impl EntryRange {
         EntryCursor {
             order_ms: get_field(|cursor| cursor.order_ms),
             position: get_field(|cursor| cursor.position),
-            sequence: get_field(|cursor| cursor.sequence),
+            rank: get_field(|cursor| cursor.rank),
             snapshot_position: get_field(|cursor| cursor.snapshot_position),
         }
     }
@@ -156,10 +167,61 @@ pub struct ContentEntry {
     pub cursor: EntryCursor,
 }
 
-/// The columns that [`Store::select_entries`] reads.
+/// The columns that [`decode_content`] reads.
 const SELECT_ENTRIES: &str = "
-    SELECT sequence, hash, signature, payload, is_erased, checksum, log, entries.order_ms,
-        entries.position";
+    SELECT sequence, hash, signature, payload, is_erased, checksum, log, order_ms, position
+    FROM entries";
+
+/// The logs that one query has read, each with whether its author is blocked. It must not outlive
+/// a write to the store.
+#[derive(Debug, Default)]
+pub struct LogCache(HashMap<LogKey, Option<(LogRow, bool)>>);
+
+/// Collects a page within the limits on its length and size.
+struct PageBuilder {
+    page: EntryPage,
+    limit: usize,
+    payload_bytes: usize,
+}
+
+impl PageBuilder {
+    fn new(limit: usize) -> Self {
+        Self {
+            page: Page {
+                items: Vec::new(),
+                next: None,
+            },
+            limit,
+            payload_bytes: 0,
+        }
+    }
+
+    /// Appends `item`, or breaks and sets the page's `next` if the page is full.
+    fn push_item(&mut self, item: ContentEntry) -> ControlFlow<()> {
+        if self.page.items.len() >= self.limit || self.payload_bytes >= PAGE_PAYLOAD_BYTES_MAX {
+            self.page.next = self.page.items.last().map(|item| item.cursor);
+            return ControlFlow::Break(());
+        }
+        self.payload_bytes += item.entry.payload.len();
+        self.page.items.push(item);
+        ControlFlow::Continue(())
+    }
+}
+
+/// Decodes a row of [`SELECT_ENTRIES`] that belongs to `log`.
+fn decode_content(row: &Row<'_>, log: &LogRow) -> Result<ContentEntry, StoreError> {
+    let entry = decode_entry(row, log.key)?;
+    Ok(ContentEntry {
+        cursor: EntryCursor {
+            order_ms: row.get(7)?,
+            rank: timeline::compute_rank(&log.head.log_id, entry.sequence),
+            position: row.get(8)?,
+            snapshot_position: INTEGER_MAX,
+        },
+        log: log.clone(),
+        entry,
+    })
+}
 
 impl Store {
     /// Returns the number of stored entries with application content, shown or not.
@@ -191,13 +253,16 @@ impl Store {
         )?;
         let mut entry_count = 0;
         for log in changed_logs.iter().filter(|log| log.author != *reader) {
+            if self.is_blocked(&log.author)? {
+                continue;
+            }
             self.database.visit_rows(
                 "SELECT position, order_ms IS NOT NULL FROM entries
-                 WHERE log = ? AND sequence <= ? ORDER BY sequence DESC",
+                 WHERE log = ? AND sequence BETWEEN ? AND ? ORDER BY sequence DESC",
                 (
                     log.key.0,
-                    self.compute_shown_length(&EntryFilter::default(), log)?
-                        .min(INTEGER_MAX),
+                    log.first_sequence,
+                    log.get_visible_length().min(INTEGER_MAX),
                 ),
                 |row| {
                     if entry_count >= limit || row.get::<_, u64>(0)? <= position {
@@ -211,81 +276,90 @@ impl Store {
         Ok(entry_count)
     }
 
-    /// Returns how many entries of `log` a query with `filter` may show.
-    fn compute_shown_length(&self, filter: &EntryFilter, log: &LogRow) -> Result<u64, StoreError> {
-        let is_shown = filter.matches_log(log) && !self.is_blocked(&log.author)?;
-        Ok(if is_shown {
-            log.get_visible_length()
-        } else {
-            0
-        })
-    }
-
-    /// Collects a page from the rows of `source`, keeping of each log the prefix that
-    /// `compute_length` returns and that had arrived at `snapshot_position`.
-    fn select_entries(
+    /// Returns the log with `key` and whether its author is blocked, or `None` if it was removed.
+    fn load_log<'a>(
         &self,
-        source: &str,
-        parameters: impl Params,
-        limit: usize,
-        snapshot_position: u64,
-        compute_length: impl Fn(&LogRow) -> Result<u64, StoreError>,
-    ) -> Result<EntryPage, StoreError> {
-        let mut page = EntryPage {
-            items: Vec::new(),
-            next: None,
+        cache: &'a mut LogCache,
+        key: LogKey,
+    ) -> Result<Option<&'a (LogRow, bool)>, StoreError> {
+        let vacant = match cache.0.entry(key) {
+            Entry::Occupied(occupied) => return Ok(occupied.into_mut().as_ref()),
+            Entry::Vacant(vacant) => vacant,
         };
-        let mut payload_bytes = 0;
-        let mut current_log: Option<(LogRow, u64)> = None;
-        self.database
-            .visit_rows(&format!("{SELECT_ENTRIES} {source}"), parameters, |row| {
-                let log_key = LogKey(row.get(6)?);
-                let (log, length) = match current_log.take().filter(|(log, _)| log.key == log_key) {
-                    Some(unchanged) => current_log.insert(unchanged),
-                    None => {
-                        let log = self.get_entry_log(log_key)?;
-                        let length = compute_length(&log)?;
-                        current_log.insert((log, length))
-                    }
-                };
-                let cursor = EntryCursor {
-                    order_ms: row.get(7)?,
-                    position: row.get(8)?,
-                    sequence: row.get(0)?,
-                    snapshot_position,
-                };
-                if cursor.sequence > *length || cursor.position > snapshot_position {
-                    return Ok(ControlFlow::Continue(()));
-                }
-                if page.items.len() >= limit || payload_bytes >= PAGE_PAYLOAD_BYTES_MAX {
-                    page.next = page.items.last().map(|item| item.cursor);
-                    return Ok(ControlFlow::Break(()));
-                }
-                let entry = decode_entry(row, log_key)?;
-                payload_bytes += entry.payload.len();
-                page.items.push(ContentEntry {
-                    log: log.clone(),
-                    entry,
-                    cursor,
-                });
-                Ok(ControlFlow::Continue(()))
-            })?;
-        Ok(page)
+        let state = match self.get_log_by_key(key)? {
+            Some(log) => Some(
+                self.is_blocked(&log.author)
+                    .map(|is_blocked| (log, is_blocked))?,
+            ),
+            None if self.is_log_removed(key)? => None,
+            None => return Err(StoreError::Damaged("an entry has no log row".into())),
+        };
+        Ok(vacant.insert(state).as_ref())
     }
 
-    fn get_entry_log(&self, key: LogKey) -> Result<LogRow, StoreError> {
-        self.get_log_by_key(key)?
-            .ok_or_else(|| StoreError::Damaged("an entry has no log row".into()))
-    }
-
-    /// Removes an entry from both indexes.
-    pub(crate) fn unindex_entry(
+    /// Returns the log with `key` if a query with `filter` shows its entry at `sequence`.
+    fn load_shown_log<'a>(
         &self,
-        log: &LogRow,
-        order_ms: u64,
+        cache: &'a mut LogCache,
+        filter: &EntryFilter,
+        key: LogKey,
+        sequence: u64,
+    ) -> Result<Option<&'a LogRow>, StoreError> {
+        let state = self.load_log(cache, key)?.filter(|(log, is_blocked)| {
+            !is_blocked
+                && (log.first_sequence..=log.get_visible_length()).contains(&sequence)
+                && filter.matches_log(log)
+        });
+        Ok(state.map(|(log, _)| log))
+    }
+
+    /// Decodes a row of [`SELECT_ENTRIES`] if a query with `filter` shows it.
+    fn decode_shown_entry(
+        &self,
+        cache: &mut LogCache,
+        filter: &EntryFilter,
+        row: &Row<'_>,
+    ) -> Result<Option<ContentEntry>, StoreError> {
+        self.load_shown_log(cache, filter, LogKey(row.get(6)?), row.get(0)?)?
+            .map(|log| decode_content(row, log))
+            .transpose()
+    }
+
+    /// Returns the entry at the arrival `position` if a query with `filter` shows it.
+    fn read_shown_entry(
+        &self,
+        cache: &mut LogCache,
+        filter: &EntryFilter,
         position: u64,
-    ) -> Result<(), StoreError> {
-        self.remove_from_timeline(log, order_ms, position)?;
-        self.remove_terms(position)
+    ) -> Result<Option<ContentEntry>, StoreError> {
+        let sql = format!("{SELECT_ENTRIES} WHERE position = ? AND order_ms IS NOT NULL");
+        let decode = |row: &Row<'_>| self.decode_shown_entry(cache, filter, row);
+        Ok(self.database.query_row(&sql, [position], decode)?.flatten())
+    }
+
+    /// Finds `log_id` in the topic that `filter` implies, and only then searches all topics.
+    fn find_filtered_log(
+        &self,
+        filter: &EntryFilter,
+        log_id: &LogId,
+    ) -> Result<Option<LogRow>, StoreError> {
+        let topic = filter
+            .group_id
+            .map(Topic::Group)
+            .or(filter.author.map(Topic::User));
+        match topic.map_or(Ok(None), |topic| self.get_log(&topic, log_id))? {
+            Some(log) => Ok(Some(log).filter(LogRow::is_log)),
+            None if filter.group_id.is_some() => Ok(None),
+            None => self.find_log(log_id),
+        }
+    }
+
+    /// Commits a transaction that holds only index updates. A full disk discards them and is
+    /// reported by [`Store::is_disk_full`] instead of an error.
+    pub fn commit_index_updates(&mut self) -> Result<(), StoreError> {
+        match self.commit() {
+            Ok(_) | Err(StoreError::DiskFull) => Ok(()),
+            Err(error) => Err(error),
+        }
     }
 }

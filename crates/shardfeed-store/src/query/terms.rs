@@ -1,16 +1,114 @@
-//! An inverted index from terms to entries, on SQLite FTS5.
+//! The terms under which an entry is indexed.
 //!
-//! The caller extracts the terms, because only it can decrypt group content. A term consists of
-//! lower-case ASCII letters, ASCII digits and non-ASCII characters.
+//! Text has one term per character, which needs no dictionary to find a Chinese word inside a
+//! sentence. It hashes the character, together with its successor if it is ASCII, and has the next
+//! character in its low bits. The end of a query word is therefore a range of terms. Terms only
+//! select candidates; the caller decides a match on the text.
 
-use shardfeed_core::Hash;
+use std::ops::{ControlFlow, RangeInclusive};
 
-use super::{ContentEntry, EntryFilter, EntryPage, EntryRange, Order};
-use crate::database::INTEGER_MAX;
-use crate::{Store, StoreError};
+use shardfeed_core::{GroupId, Hash, UserId};
 
-/// About ten times the pages that a slice adds, because each is merged once per level of the index.
-const MERGED_PAGE_COUNT: u32 = 64;
+use super::postings::{Chunk, TERM_BITS, Term};
+use super::{
+    ContentEntry, EntryFilter, LogCache, PageBuilder, Relation, SELECT_ENTRIES, decode_content,
+};
+use crate::{LogKey, Store, StoreError};
+
+/// The bits of a text term that hash the following character.
+const SUFFIX_BITS: u32 = 6;
+/// The bits of a text term or an entry id's term. They select the shards below [`GROUP_SHARD`].
+const TEXT_TERM_BITS: u32 = 18;
+const GROUP_SHARD: u32 = 1 << (TEXT_TERM_BITS - TERM_BITS);
+/// It has the terms of authors and purposes, and so one of every entry.
+const AUTHOR_SHARD: u32 = GROUP_SHARD + 1;
+/// The number of text terms that select candidates. More would rarely narrow the result.
+const QUERY_TERM_COUNT_MAX: usize = 16;
+
+/// What the index needs of an entry's content. The caller extracts it, because only it can
+/// decrypt group messages.
+#[derive(Debug, Clone, Default)]
+pub struct EntryTerms {
+    /// The searchable words, normalized and separated by white space.
+    pub text: String,
+    /// The entry's references to other entries.
+    pub relations: Vec<Relation>,
+}
+
+/// Returns the top `bit_count` bits of a multiplicative hash of `value`.
+fn hash_integer(value: u64, bit_count: u32) -> u32 {
+    (value.wrapping_mul(0x9e37_79b9_7f4a_7c15) >> (64 - bit_count)) as u32
+}
+
+/// Returns the terms that text starting with `characters` can have at its first character, or
+/// `None` if that depends on a further character in more than its low bits.
+fn compute_text_terms(characters: &[char]) -> Option<RangeInclusive<Term>> {
+    let prefix_length = if characters.first()?.is_ascii() { 2 } else { 1 };
+    let prefix = (characters.get(..prefix_length)?.iter())
+        .fold(0, |value, character| value << 21 | u64::from(*character));
+    let first = hash_integer(prefix, TEXT_TERM_BITS - SUFFIX_BITS) << SUFFIX_BITS;
+    Some(match characters.get(prefix_length) {
+        Some(suffix) => to_condition(first | hash_integer(u64::from(*suffix), SUFFIX_BITS)),
+        None => first..=first + (1 << SUFFIX_BITS) - 1,
+    })
+}
+
+fn list_word_terms(word: &str) -> impl Iterator<Item = RangeInclusive<Term>> {
+    let characters: Vec<char> = word.chars().collect();
+    (0..characters.len()).filter_map(move |start| compute_text_terms(&characters[start..]))
+}
+
+fn to_condition(term: Term) -> RangeInclusive<Term> {
+    term..=term
+}
+
+/// Returns `bit_count` bits of the uniformly distributed `id`.
+fn truncate_id(&[a, b, c, d, ..]: &[u8; 32], bit_count: u32) -> u32 {
+    u32::from_be_bytes([a, b, c, d]) >> (32 - bit_count)
+}
+
+/// Lists the terms of an entry's log, or the conditions of a filter, rarest first.
+fn list_log_terms(
+    group_id: Option<GroupId>,
+    author: Option<UserId>,
+    purpose: Option<&str>,
+) -> impl Iterator<Item = Term> {
+    [
+        group_id.map(|group_id| (GROUP_SHARD, group_id.0)),
+        author.map(|author| (AUTHOR_SHARD, author.0)),
+        purpose.map(|purpose| (AUTHOR_SHARD, blake3::hash(purpose.as_bytes()).into())),
+    ]
+    .into_iter()
+    .flatten()
+    .map(|(shard, id)| shard << TERM_BITS | truncate_id(&id, TERM_BITS))
+}
+
+/// Returns the condition on the entry with `entry_id`.
+pub(super) fn build_id_condition(entry_id: &Hash) -> RangeInclusive<Term> {
+    to_condition(truncate_id(&entry_id.0, TEXT_TERM_BITS))
+}
+
+/// Lists at least one condition. Every entry that matches `filter` and contains `words` meets all.
+pub(super) fn list_conditions(words: &[String], filter: &EntryFilter) -> Vec<RangeInclusive<Term>> {
+    let mut conditions: Vec<_> = words
+        .iter()
+        .flat_map(|word| list_word_terms(word))
+        .collect();
+    conditions.sort_by_key(|terms| (terms.end() - terms.start(), *terms.start()));
+    conditions.dedup();
+    conditions.truncate(QUERY_TERM_COUNT_MAX);
+    // The first condition selects the chunks to read, and few have a row of the group shard.
+    conditions.splice(
+        ..0,
+        list_log_terms(filter.group_id, None, None).map(to_condition),
+    );
+    conditions
+        .extend(list_log_terms(None, filter.author, filter.purpose.as_deref()).map(to_condition));
+    if conditions.is_empty() {
+        conditions.push(AUTHOR_SHARD << TERM_BITS..=((AUTHOR_SHARD + 1) << TERM_BITS) - 1);
+    }
+    conditions
+}
 
 impl Store {
     /// Returns the number of arrival positions that the term index does not cover yet.
@@ -20,133 +118,137 @@ impl Store {
             .saturating_sub(self.counters.search_position)
     }
 
-    /// Lists the next entries for the term index in arrival order, hidden ones included. Pass a
-    /// prefix of them to [`Store::set_entry_terms`]. An empty result clears the backlog.
+    /// Lists the next entries for the term index in arrival order, hidden ones included, from at
+    /// most the last `position_count` arrival positions.
     pub fn list_unindexed_entries(
-        &mut self,
+        &self,
+        position_count: u64,
         limit: usize,
     ) -> Result<Vec<ContentEntry>, StoreError> {
-        let source = "FROM entries WHERE position > ? AND order_ms IS NOT NULL ORDER BY position";
-        let page = self.select_entries(
-            source,
-            [self.counters.search_position],
-            limit,
-            u64::MAX,
-            |_| Ok(u64::MAX),
+        let (mut builder, mut cache) = (PageBuilder::new(limit), LogCache::default());
+        self.database.visit_rows(
+            &format!(
+                "{SELECT_ENTRIES} WHERE position > ? AND order_ms IS NOT NULL ORDER BY position"
+            ),
+            [self.counters.position - position_count.min(self.get_term_backlog())],
+            |row| match self.load_log(&mut cache, LogKey(row.get(6)?))? {
+                Some((log, _)) => Ok(builder.push_item(decode_content(row, log)?)),
+                None => Ok(ControlFlow::Continue(())),
+            },
         )?;
-        if page.items.is_empty() {
-            self.counters.search_position = self.counters.position;
-        }
-        Ok(page.items)
+        Ok(builder.page.items)
     }
 
-    /// Replaces the terms of the entry at `position`. `terms` is separated by spaces.
-    pub fn set_entry_terms(&mut self, position: u64, terms: &str) -> Result<(), StoreError> {
-        self.remove_terms(position)?;
-        self.database.execute(
-            "INSERT OR FAIL INTO entry_terms (rowid, terms) VALUES (?, ?)",
-            (position, terms),
-        )?;
-        self.counters.search_position = self.counters.search_position.max(position);
-        Ok(())
-    }
-
-    /// Merges a bounded part of the term index. Call it after each slice of insertions.
-    pub fn merge_term_segments(&mut self) -> Result<(), StoreError> {
-        // Automatic merging accumulates work, and then writes hundreds of pages in one commit.
-        let sql = "INSERT INTO entry_terms (entry_terms, rank) VALUES (?, ?)";
-        let automerge_sql = "SELECT v FROM entry_terms_config WHERE k = 'automerge'";
-        if self.database.query_value(automerge_sql, [])? != Some(0) {
-            self.database.execute(sql, ("automerge", 0))?;
-        }
-        self.database
-            .execute(sql, ("merge", MERGED_PAGE_COUNT))
-            .map(drop)
-    }
-
-    /// Lists the visible, indexed entries that match `filter` and have all of `terms`, in arrival
-    /// order. No entry matches an empty `terms`.
-    pub fn find_entries_by_terms(
-        &self,
-        terms: &[String],
-        filter: &EntryFilter,
-        range: EntryRange,
-    ) -> Result<EntryPage, StoreError> {
-        let (comparison, direction) = range.order.to_sql();
-        let source = format!(
-            "FROM entry_terms CROSS JOIN entries ON entries.position = entry_terms.rowid
-             WHERE entry_terms MATCH ? AND entry_terms.rowid {comparison} ?
-             ORDER BY entry_terms.rowid {direction}"
-        );
-        let escaped_terms: Vec<_> = terms
-            .iter()
-            .map(|term| term.replace(is_term_separator, ""))
-            .collect();
-        let parameters = (
-            format!("\"{}\"", escaped_terms.join("\" \"")),
-            range.get_start().position,
-        );
-        self.select_entries(&source, parameters, range.limit, u64::MAX, |log| {
-            self.compute_shown_length(filter, log)
-        })
-    }
-
-    /// Like [`Self::find_entries_by_terms`], but also lists every entry that is not indexed yet.
-    /// A page that is not the last may be short.
-    pub fn list_search_candidates(
-        &self,
-        terms: &[String],
-        filter: &EntryFilter,
-        range: EntryRange,
-    ) -> Result<EntryPage, StoreError> {
-        let read_page = |is_indexed| {
-            if is_indexed {
-                self.find_entries_by_terms(terms, filter, range)
-            } else {
-                self.find_unindexed_entries(None, filter, range)
+    /// Indexes `entries`: either a prefix of all unindexed entries, or indexed ones that have the
+    /// relation [`Relation::Sealed`], which this replaces. An empty list clears the backlog.
+    pub fn index_entries(
+        &mut self,
+        entries: &[(ContentEntry, EntryTerms)],
+    ) -> Result<(), StoreError> {
+        let mut open_chunk: Option<Chunk> = None;
+        let mut terms = Vec::new();
+        for (item, EntryTerms { text, relations }) in entries {
+            let (log, position) = (&item.log, item.cursor.position);
+            let is_new = position > self.counters.search_position;
+            let is_open = match &open_chunk {
+                Some(chunk) if is_new => chunk.has_capacity(position),
+                Some(chunk) => self.find_chunk(position)? == Some(chunk.get_first_position()),
+                None => false,
+            };
+            if let Some(chunk) = open_chunk.take_if(|_| !is_open) {
+                self.write_chunk(chunk)?;
             }
-        };
-        let is_ascending = range.order == Order::OldestFirst;
-        let mut page = read_page(is_ascending)?;
-        match page.items.last() {
-            Some(last) => page.next = Some(last.cursor),
-            None => page = read_page(!is_ascending)?,
+            terms.clear();
+            terms.extend(
+                text.split_whitespace()
+                    .flat_map(list_word_terms)
+                    .map(|terms| *terms.start()),
+            );
+            terms.extend(list_log_terms(
+                log.get_group_id(),
+                Some(log.author),
+                log.scope.as_purpose(),
+            ));
+            terms.push(*build_id_condition(&item.entry.hash).start());
+            terms.sort_unstable();
+            terms.dedup();
+            let chunk = match &mut open_chunk {
+                Some(chunk) => chunk,
+                empty => empty.insert(self.open_chunk(position, is_new)?),
+            };
+            chunk.add_terms(position, terms.iter().copied());
+            if !is_new {
+                self.remove_relations((log.key.0, item.entry.sequence, item.entry.sequence))?;
+            }
+            self.insert_relations(item, relations)?;
+            self.counters.search_position = self.counters.search_position.max(position);
         }
-        Ok(page)
-    }
-
-    /// Scans the visible entries that the term index does not cover, for `entry_id` if it is set.
-    pub fn find_unindexed_entries(
-        &self,
-        entry_id: Option<Hash>,
-        filter: &EntryFilter,
-        range: EntryRange,
-    ) -> Result<EntryPage, StoreError> {
-        let (indexed_position, start) = (self.counters.search_position, range.get_start().position);
-        let (lower_bound, upper_bound) = match range.order {
-            Order::OldestFirst => (indexed_position.max(start), INTEGER_MAX),
-            Order::NewestFirst => (indexed_position, start),
-        };
-        let source = format!(
-            "FROM entries WHERE position > ?1 AND position < ?2 AND order_ms IS NOT NULL
-                 AND (?3 IS NULL OR hash = ?3) ORDER BY position {}",
-            range.order.to_sql().1
-        );
-        let parameters = (lower_bound, upper_bound, entry_id.map(|hash| hash.0));
-        self.select_entries(&source, parameters, range.limit, u64::MAX, |log| {
-            self.compute_shown_length(filter, log)
-        })
-    }
-
-    pub(super) fn remove_terms(&self, position: u64) -> Result<(), StoreError> {
-        if position <= self.counters.search_position {
-            self.database
-                .execute("DELETE FROM entry_terms WHERE rowid = ?", [position])?;
+        match open_chunk {
+            Some(chunk) => self.write_chunk(chunk)?,
+            None => self.counters.search_position = self.counters.position,
         }
         Ok(())
+    }
+
+    /// Checks that the term index has every entry that it covers.
+    pub(crate) fn check_term_index(&self) -> Result<(), StoreError> {
+        let sql = "SELECT first_position FROM term_chunks ORDER BY first_position";
+        let mut chunks = self
+            .database
+            .query_rows(sql, [], |row| Ok(row.get(0)?))?
+            .into_iter();
+        let mut positions = Vec::new().into_iter();
+        self.database.visit_rows(
+            "SELECT position FROM entries WHERE position <= ? AND order_ms IS NOT NULL
+                 AND log NOT IN (SELECT key FROM removed_logs) ORDER BY position",
+            [self.counters.search_position],
+            |row| {
+                let expected: u64 = row.get(0)?;
+                while !positions.any(|position| position == expected) {
+                    let Some(first_position) = chunks.next() else {
+                        return Err(StoreError::Damaged("the term index lacks an entry".into()));
+                    };
+                    positions = self
+                        .read_chunk(first_position)?
+                        .list_positions()
+                        .into_iter();
+                }
+                Ok(ControlFlow::Continue(()))
+            },
+        )?;
+        match self
+            .database
+            .query_value("SELECT count(*) FROM relations", [])?
+        {
+            Some(row_count) if self.counters.relation_count == row_count => Ok(()),
+            _ => Err(self
+                .database
+                .report_damage("the relations differ from their count")),
+        }
     }
 }
 
-fn is_term_separator(character: char) -> bool {
-    character.is_ascii() && !character.is_ascii_alphanumeric()
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn every_substring_meets_its_conditions() {
+        let word = "明天3点去wi-fi站\"茶\"100%🍵é";
+        let terms: Vec<_> = list_word_terms(word).map(|terms| *terms.start()).collect();
+        let characters: Vec<char> = word.chars().collect();
+        for substring in (1..=characters.len()).flat_map(|length| characters.windows(length)) {
+            let conditions: Vec<_> = list_word_terms(&String::from_iter(substring)).collect();
+            assert_eq!(
+                conditions.is_empty(),
+                matches!(substring, [only] if only.is_ascii())
+            );
+            for condition in conditions {
+                assert!(
+                    terms.iter().any(|term| condition.contains(term)),
+                    "{substring:?}"
+                );
+            }
+        }
+    }
 }

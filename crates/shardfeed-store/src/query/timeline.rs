@@ -1,101 +1,372 @@
 //! Entries in time order.
 //!
-//! The `timeline` table lists each entry in four feeds: with and without its author, and with and
-//! without its purpose or group. Every filter is therefore one range scan.
+//! A page is a merge of sorted sources. A filter with an author or a log merges those logs and needs
+//! no index. Any other merges feeds of the `timeline` table, which lists each entry once: in its
+//! group's feed, or in one of 256 feeds that its purpose selects.
 
-use std::collections::{HashMap, hash_map::Entry};
+use std::collections::{BinaryHeap, VecDeque};
 
-use shardfeed_core::codec::encode_value;
-use shardfeed_core::{GroupId, LogId, Topic, UserId};
+use shardfeed_core::{LogId, Topic};
 
-use super::{EntryFilter, EntryPage, EntryRange, Order};
+use super::{
+    EntryCursor, EntryFilter, EntryPage, EntryRange, LogCache, Order, PageBuilder,
+    UNINDEXED_POSITION_COUNT_MAX,
+};
+use crate::database::INTEGER_MAX;
 use crate::{LogKey, LogRow, Store, StoreError};
 
 /// The number of entries that are sorted in memory at a time when a query updates the index.
 const SORT_ENTRY_COUNT_MAX: usize = 32_768;
-/// The longest unindexed tail that a query sorts without updating the index.
-const UNINDEXED_POSITION_COUNT_MAX: u64 = 256;
+/// The entries of an author with more logs than this are read from the feeds.
+const MERGED_LOG_COUNT_MAX: usize = 512;
+/// The most keys that are read from one source at a time.
+const FETCH_COUNT_MAX: usize = 256;
+/// The feeds of purposes lie below this value, so that they take one byte.
+const FIRST_GROUP_FEED: i64 = 128;
 
-impl Store {
-    /// Finds `log_id` in the topic that `filter` implies, and only then searches all topics.
-    fn find_filtered_log(
-        &self,
-        filter: &EntryFilter,
-        log_id: &LogId,
-    ) -> Result<Option<LogRow>, StoreError> {
-        let topic = filter
-            .group_id
-            .map(Topic::Group)
-            .or(filter.author.map(Topic::User));
-        match topic.map_or(Ok(None), |topic| self.get_log(&topic, log_id))? {
-            Some(log) => Ok(Some(log).filter(LogRow::is_log)),
-            None if filter.group_id.is_some() => Ok(None),
-            None => self.find_log(log_id),
+/// The `order_ms`, `rank` and `position` of an entry.
+type SortKey = (u64, u64, u64);
+
+/// What the removal of a log's entries from the counts and indexes needs of its row.
+pub(crate) struct IndexedLog {
+    pub(crate) key: LogKey,
+    pub(crate) topic: Topic,
+    pub(crate) author_key: i64,
+    pub(crate) feed: i64,
+    /// The rank of sequence 0.
+    pub(crate) rank: u64,
+}
+
+impl From<&LogRow> for IndexedLog {
+    fn from(log: &LogRow) -> Self {
+        Self {
+            key: log.key,
+            topic: log.topic,
+            author_key: log.author_key,
+            feed: (log.scope.as_purpose())
+                .map_or(FIRST_GROUP_FEED + (log.key.0 >> 32), compute_purpose_feed),
+            rank: compute_rank(&log.head.log_id, 0),
         }
     }
+}
 
+/// A collision only lengthens a scan, because every row is checked against the filter.
+fn compute_purpose_feed(purpose: &str) -> i64 {
+    blake3::hash(purpose.as_bytes()).as_bytes()[0]
+        .cast_signed()
+        .into()
+}
+
+/// Returns 31 bits of `log_id`, followed by the low 32 bits of `sequence`.
+pub(super) fn compute_rank(log_id: &LogId, sequence: u64) -> u64 {
+    let [a, b, c, d, ..] = log_id.0;
+    replace_sequence(
+        u64::from(u32::from_be_bytes([a, b, c, d]) >> 1) << 32,
+        sequence,
+    )
+}
+
+fn replace_sequence(rank: u64, sequence: u64) -> u64 {
+    rank >> 32 << 32 | u64::from(sequence as u32)
+}
+
+/// Where the next keys of a [`Source`] start.
+enum Continuation {
+    /// In `feed`, beyond the key `after`.
+    Feed {
+        feed: i64,
+        after: SortKey,
+    },
+    /// In `log`, within the half-open range `sequences`.
+    Log {
+        log: IndexedLog,
+        sequences: (u64, u64),
+    },
+    End,
+}
+
+/// Sort keys in the order of a query.
+struct Source {
+    keys: VecDeque<SortKey>,
+    /// It doubles with each fetch, because most sources contribute few entries to a page.
+    fetch_count: usize,
+    continuation: Continuation,
+}
+
+impl From<Continuation> for Source {
+    fn from(continuation: Continuation) -> Self {
+        Self {
+            keys: VecDeque::new(),
+            fetch_count: 2,
+            continuation,
+        }
+    }
+}
+
+impl Order {
+    /// Returns a value that is greater for the `key` that comes first. It is its own inverse.
+    fn to_priority(self, key: SortKey) -> SortKey {
+        match self {
+            Self::OldestFirst => (!key.0, !key.1, !key.2),
+            Self::NewestFirst => key,
+        }
+    }
+}
+
+impl Store {
     /// Lists the visible entries that match `filter` by order time, each log's in sequence order.
+    /// It first completes the timeline index if [`Store::needs_timeline_update`].
     pub fn list_entries(
         &mut self,
         filter: &EntryFilter,
         range: EntryRange,
     ) -> Result<EntryPage, StoreError> {
-        let (comparison, direction) = range.order.to_sql();
         let start = range.get_start();
-        if let Some(log_id) = &filter.log_id {
-            let source = format!(
-                "FROM entries WHERE log = ? AND sequence {comparison} ? AND order_ms IS NOT NULL
-                 ORDER BY sequence {direction}"
-            );
-            let parameters = (
-                self.find_filtered_log(filter, log_id)?.map(|log| log.key.0),
-                start.sequence,
-            );
-            return self.select_entries(&source, parameters, range.limit, u64::MAX, |log| {
-                self.compute_shown_length(filter, log)
-            });
-        }
-        // A short unindexed tail is sorted for each query instead, so that a read does not write.
-        if self.get_timeline_backlog() > UNINDEXED_POSITION_COUNT_MAX && !self.is_disk_full() {
-            self.update_timeline_for_query()?;
-        }
-        let compute_length = |log: &LogRow| self.compute_shown_length(filter, log);
-        let feed = compute_feed_key(filter.author, filter.purpose.as_deref(), filter.group_id);
-        let indexed = format!(
-            "FROM timeline CROSS JOIN entries USING (position)
-             WHERE feed = ? AND (timeline.order_ms, timeline.position) {comparison} (?, ?)
-             ORDER BY timeline.order_ms {direction}, timeline.position {direction}"
-        );
-        let unindexed = format!(
-            "FROM (SELECT position FROM entries
-                   WHERE position > ? AND (order_ms, position) {comparison} (?, ?)
-                   ORDER BY order_ms {direction}, position {direction} LIMIT -1)
-             CROSS JOIN entries USING (position)"
-        );
+        let after = (start.order_ms, start.rank, start.position);
+        let sources = match self.list_merged_logs(filter)? {
+            Some(logs) => (logs.iter())
+                .map(|log| self.open_log_source(log, range.order, range.after.map(|_| after)))
+                .collect::<Result<_, _>>()?,
+            None => self.open_feed_sources(filter, range.order, after)?,
+        };
         // A late entry can sort before the cursor while its successors sort after it. Ascending
         // pages therefore omit all that arrived after the first page, or they would show a gap.
         let snapshot_position = match (range.order, range.after) {
-            (Order::OldestFirst, None) => self.counters.position,
+            (Order::OldestFirst, None) if filter.log_id.is_none() => self.counters.position,
+            (_, None) => INTEGER_MAX,
             _ => start.snapshot_position,
         };
-        let indexed_position = self.counters.timeline_position;
-        Ok(merge_pages(
-            self.select_entries(
-                &indexed,
-                (feed, start.order_ms, start.position),
-                range.limit,
-                snapshot_position,
-                compute_length,
-            )?,
-            self.select_entries(
-                &unindexed,
-                (indexed_position, start.order_ms, start.position),
-                range.limit,
-                snapshot_position,
-                compute_length,
-            )?,
-            range,
-        ))
+        self.merge_sources(sources, filter, range, snapshot_position)
+    }
+
+    /// Whether a list with `filter` has to wait for [`Store::update_timeline`].
+    pub fn needs_timeline_update(&self, filter: &EntryFilter) -> Result<bool, StoreError> {
+        Ok(self.has_long_timeline_backlog() && self.list_merged_logs(filter)?.is_none())
+    }
+
+    /// A short unindexed tail is sorted for each query instead, so that a read does not write.
+    fn has_long_timeline_backlog(&self) -> bool {
+        self.get_timeline_backlog() > UNINDEXED_POSITION_COUNT_MAX && !self.is_disk_full()
+    }
+
+    /// Lists the logs that match `filter`, or returns `None` if there may be too many to merge.
+    fn list_merged_logs(&self, filter: &EntryFilter) -> Result<Option<Vec<LogRow>>, StoreError> {
+        let mut logs = match (&filter.log_id, &filter.author) {
+            (Some(log_id), _) => Vec::from_iter(self.find_filtered_log(filter, log_id)?),
+            (None, Some(author)) => {
+                let topic = (filter.group_id.map(Topic::Group))
+                    .or(filter.purpose.as_ref().map(|_| Topic::User(*author)));
+                let (first_key, end_key) = match topic {
+                    Some(topic) => (self.find_topic_key(&topic)?)
+                        .map_or((0, 0), |key| (key << 32, (key + 1) << 32)),
+                    None => (0, i64::MAX),
+                };
+                self.select_logs(
+                    "author = ?1 AND logs.key > ?2 AND logs.key < ?3 AND kind IN (3, 4)
+                         AND logs.sequence > 0 AND (?4 IS NULL OR purpose = ?4) LIMIT +?5",
+                    (
+                        self.find_author_key(author)?,
+                        first_key,
+                        end_key,
+                        &filter.purpose,
+                        MERGED_LOG_COUNT_MAX + 1,
+                    ),
+                )?
+            }
+            (None, None) => return Ok(None),
+        };
+        let is_mergeable = logs.len() <= MERGED_LOG_COUNT_MAX;
+        logs.retain(|log| filter.matches_log(log));
+        Ok(is_mergeable.then_some(logs))
+    }
+
+    /// Keys increase along a log, so a binary search finds the first one beyond `after`.
+    fn open_log_source(
+        &self,
+        log: &LogRow,
+        order: Order,
+        after: Option<SortKey>,
+    ) -> Result<Source, StoreError> {
+        let mut sequences = (
+            log.first_sequence,
+            log.get_visible_length().saturating_add(1),
+        );
+        let log = IndexedLog::from(log);
+        if let Some(after) = after {
+            let (mut low, mut high) = sequences;
+            while low < high {
+                let middle = low.midpoint(high);
+                match self.read_log_keys(&log, (middle, high), Order::OldestFirst, 1)?[..] {
+                    [(sequence, key)]
+                        if key < after || (key == after && order == Order::OldestFirst) =>
+                    {
+                        low = sequence + 1
+                    }
+                    _ => high = middle,
+                }
+            }
+            match order {
+                Order::OldestFirst => sequences.0 = low,
+                Order::NewestFirst => sequences.1 = low,
+            }
+        }
+        Ok(Continuation::Log { log, sequences }.into())
+    }
+
+    /// Lists up to `limit` application entries in the half-open range `sequences`, each as its
+    /// sequence and key.
+    fn read_log_keys(
+        &self,
+        log: &IndexedLog,
+        sequences: (u64, u64),
+        order: Order,
+        limit: usize,
+    ) -> Result<Vec<(u64, SortKey)>, StoreError> {
+        let sql = format!(
+            "SELECT sequence, order_ms, position FROM entries
+             WHERE log = ? AND sequence >= ? AND sequence < ? AND order_ms IS NOT NULL
+             ORDER BY sequence {} LIMIT +?",
+            order.to_sql().1
+        );
+        self.database
+            .query_rows(&sql, (log.key.0, sequences.0, sequences.1, limit), |row| {
+                let (sequence, order_ms, position) = row.try_into()?;
+                Ok((
+                    sequence,
+                    (order_ms, replace_sequence(log.rank, sequence), position),
+                ))
+            })
+    }
+
+    /// Opens the feeds that `filter` can match, and the entries that the index lacks.
+    fn open_feed_sources(
+        &mut self,
+        filter: &EntryFilter,
+        order: Order,
+        after: SortKey,
+    ) -> Result<Vec<Source>, StoreError> {
+        if self.has_long_timeline_backlog() {
+            self.update_timeline_for_query()?;
+        }
+        let feed = match (filter.group_id, &filter.purpose) {
+            (Some(group_id), _) => match self.find_topic_key(&Topic::Group(group_id))? {
+                Some(topic_key) => Some(FIRST_GROUP_FEED + topic_key),
+                None => return Ok(Vec::new()),
+            },
+            (None, purpose) => purpose.as_deref().map(compute_purpose_feed),
+        };
+        let mut keys: Vec<_> = (self
+            .list_timeline_rows(self.counters.timeline_position, usize::MAX)?
+            .0)
+            .into_iter()
+            .filter(|(row_feed, key)| {
+                feed.is_none_or(|feed| feed == *row_feed)
+                    && order.to_priority(*key) < order.to_priority(after)
+            })
+            .map(|(_, key)| key)
+            .collect();
+        keys.sort_unstable_by_key(|key| std::cmp::Reverse(order.to_priority(*key)));
+        let unindexed = Source {
+            keys: keys.into(),
+            ..Continuation::End.into()
+        };
+        let feeds = feed.map_or_else(|| self.list_feeds(), |feed| Ok(vec![feed]))?;
+        let indexed = feeds
+            .into_iter()
+            .map(|feed| Continuation::Feed { feed, after }.into());
+        Ok(indexed.chain([unindexed]).collect())
+    }
+
+    fn list_feeds(&self) -> Result<Vec<i64>, StoreError> {
+        let (sql, mut feeds) = ("SELECT min(feed) FROM timeline WHERE feed > ?", Vec::new());
+        while let Some(feed) = self
+            .database
+            .query_value(sql, [feeds.last().unwrap_or(&i64::MIN)])?
+        {
+            feeds.push(feed);
+        }
+        Ok(feeds)
+    }
+
+    fn pop_key(&self, source: &mut Source, order: Order) -> Result<Option<SortKey>, StoreError> {
+        if let Some(key) = source.keys.pop_front() {
+            return Ok(Some(key));
+        }
+        let (comparison, direction) = order.to_sql();
+        match &mut source.continuation {
+            Continuation::Feed { feed, after } => {
+                let sql = format!(
+                    "SELECT order_ms, rank, position FROM timeline
+                     WHERE feed = ? AND (order_ms, rank, position) {comparison} (?, ?, ?)
+                     ORDER BY order_ms {direction}, rank {direction}, position {direction} LIMIT +?"
+                );
+                let parameters = (*feed, after.0, after.1, after.2, source.fetch_count);
+                source.keys = (self
+                    .database
+                    .query_rows(&sql, parameters, |row| Ok(row.try_into()?))?)
+                .into();
+                *after = source.keys.back().copied().unwrap_or(*after);
+            }
+            Continuation::Log { log, sequences } => {
+                for (sequence, key) in
+                    self.read_log_keys(log, *sequences, order, source.fetch_count)?
+                {
+                    source.keys.push_back(key);
+                    match order {
+                        Order::OldestFirst => sequences.0 = sequence + 1,
+                        Order::NewestFirst => sequences.1 = sequence,
+                    }
+                }
+            }
+            Continuation::End => {}
+        }
+        if source.keys.len() < source.fetch_count {
+            source.continuation = Continuation::End;
+        }
+        source.fetch_count = FETCH_COUNT_MAX.min(source.fetch_count * 2);
+        Ok(source.keys.pop_front())
+    }
+
+    fn merge_sources(
+        &self,
+        mut sources: Vec<Source>,
+        filter: &EntryFilter,
+        EntryRange { order, limit, .. }: EntryRange,
+        snapshot_position: u64,
+    ) -> Result<EntryPage, StoreError> {
+        let (mut builder, mut cache) = (PageBuilder::new(limit), LogCache::default());
+        let mut heap = BinaryHeap::with_capacity(sources.len());
+        for (index, source) in sources.iter_mut().enumerate() {
+            heap.extend(
+                self.pop_key(source, order)?
+                    .map(|key| (order.to_priority(key), index)),
+            );
+        }
+        while let Some((priority, index)) = heap.pop() {
+            let key = order.to_priority(priority);
+            if key.2 <= snapshot_position
+                && let Some(mut item) = self.read_shown_entry(&mut cache, filter, key.2)?
+            {
+                let EntryCursor {
+                    order_ms,
+                    rank,
+                    position,
+                    ..
+                } = item.cursor;
+                if (order_ms, rank, position) != key {
+                    return Err(self
+                        .database
+                        .report_damage("a timeline row differs from its entry"));
+                }
+                item.cursor.snapshot_position = snapshot_position;
+                if builder.push_item(item).is_break() {
+                    break;
+                }
+            }
+            let next = self.pop_key(&mut sources[index], order)?;
+            heap.extend(next.map(|key| (order.to_priority(key), index)));
+        }
+        Ok(builder.page)
     }
 
     /// Indexes the whole backlog. If no other write is pending, it commits at once, so that a full
@@ -112,15 +383,6 @@ impl Store {
         }
     }
 
-    /// Commits a transaction that holds only index updates. A full disk discards them and is
-    /// reported by [`Store::is_disk_full`] instead of an error.
-    pub fn commit_index_updates(&mut self) -> Result<(), StoreError> {
-        match self.commit() {
-            Ok(_) | Err(StoreError::DiskFull) => Ok(()),
-            Err(error) => Err(error),
-        }
-    }
-
     /// Returns the number of arrival positions that the timeline index does not cover yet.
     pub fn get_timeline_backlog(&self) -> u64 {
         self.counters
@@ -128,99 +390,91 @@ impl Store {
             .saturating_sub(self.counters.timeline_position)
     }
 
-    /// Adds up to `limit` entries to the timeline index, in one sorted pass.
-    pub fn update_timeline(&mut self, limit: usize) -> Result<(), StoreError> {
-        let entries: Vec<(i64, u64, u64)> = self.database.query_rows(
-            "SELECT log, order_ms, position FROM entries
+    /// Computes the feed and key of up to `limit` entries that arrived after `position`. Also
+    /// returns the last position that the result covers.
+    fn list_timeline_rows(
+        &self,
+        position: u64,
+        limit: usize,
+    ) -> Result<(Vec<(i64, SortKey)>, u64), StoreError> {
+        let entries: Vec<(i64, u64, u64, u64)> = self.database.query_rows(
+            "SELECT log, sequence, order_ms, position FROM entries
              WHERE position > ? AND order_ms IS NOT NULL ORDER BY position LIMIT +?",
-            (self.counters.timeline_position, limit),
+            (position, INTEGER_MAX.min(limit as u64)),
             |row| Ok(row.try_into()?),
         )?;
-        let mut log_feeds = HashMap::new();
-        let mut rows = Vec::with_capacity(entries.len() * 4);
-        for &(log_key, order_ms, position) in &entries {
-            let feeds = match log_feeds.entry(log_key) {
-                Entry::Occupied(occupied) => *occupied.get(),
-                Entry::Vacant(vacant) => {
-                    *vacant.insert(compute_log_feeds(&self.get_entry_log(LogKey(log_key))?))
-                }
-            };
-            rows.extend(feeds.map(|feed| (feed, order_ms, position)));
+        let (mut rows, mut cache) = (Vec::with_capacity(entries.len()), LogCache::default());
+        for run in entries.chunk_by(|left, right| left.0 == right.0) {
+            if let Some((log, _)) = self.load_log(&mut cache, LogKey(run[0].0))? {
+                let log = IndexedLog::from(log);
+                rows.extend(run.iter().map(|&(_, sequence, order_ms, position)| {
+                    (
+                        log.feed,
+                        (order_ms, replace_sequence(log.rank, sequence), position),
+                    )
+                }));
+            }
         }
+        let last = entries.last().filter(|_| entries.len() == limit);
+        Ok((rows, last.map_or(self.counters.position, |entry| entry.3)))
+    }
+
+    /// Adds up to `limit` entries to the timeline index, in one sorted pass.
+    pub fn update_timeline(&mut self, limit: usize) -> Result<(), StoreError> {
+        let (mut rows, position) =
+            self.list_timeline_rows(self.counters.timeline_position, limit)?;
         rows.sort_unstable();
-        for row in rows {
-            self.database.execute(
-                "INSERT OR IGNORE INTO timeline VALUES (?1, ?2, ?3, (?1 + ?2 % 127 + ?3) % 127)",
-                row,
-            )?;
+        for (feed, (order_ms, rank, position)) in rows {
+            let sql = "INSERT OR IGNORE INTO timeline VALUES (?, ?, ?, ?)";
+            self.database
+                .execute(sql, (feed, order_ms, rank, position))?;
         }
-        self.counters.timeline_position = match entries.last() {
-            Some(&(_, _, position)) if entries.len() == limit => position,
-            _ => self.counters.position,
-        };
+        self.counters.timeline_position = position;
         Ok(())
     }
 
-    pub(super) fn remove_from_timeline(
+    pub(crate) fn remove_from_timeline(
         &self,
-        log: &LogRow,
+        log: &IndexedLog,
         order_ms: u64,
+        sequence: u64,
         position: u64,
     ) -> Result<(), StoreError> {
         if position <= self.counters.timeline_position {
-            for feed in compute_log_feeds(log) {
-                let sql = "DELETE FROM timeline WHERE feed = ? AND order_ms = ? AND position = ?";
-                self.database.execute(sql, (feed, order_ms, position))?;
-            }
+            self.database.execute(
+                "DELETE FROM timeline WHERE feed = ? AND order_ms = ? AND rank = ? AND position = ?",
+                (log.feed, order_ms, replace_sequence(log.rank, sequence), position),
+            )?;
         }
         Ok(())
     }
-}
 
-/// Merges two pages of one range. The result ends where the first incomplete page ends.
-fn merge_pages(mut page: EntryPage, other: EntryPage, range: EntryRange) -> EntryPage {
-    let page_ends = [page.next, other.next];
-    page.items.extend(other.items);
-    page.items.sort_by_key(|item| item.cursor);
-    if range.order == Order::NewestFirst {
-        page.items.reverse();
+    /// Checks that the timeline has the row of every entry that it covers, and no other.
+    pub(crate) fn check_timeline(&self) -> Result<(), StoreError> {
+        let mut position = 0;
+        let sql =
+            "SELECT 1 FROM timeline WHERE feed = ? AND order_ms = ? AND rank = ? AND position = ?";
+        let indexed_position = self.counters.timeline_position.min(self.counters.position);
+        while position < indexed_position {
+            let rows;
+            (rows, position) = self.list_timeline_rows(position, SORT_ENTRY_COUNT_MAX)?;
+            for (feed, key) in rows
+                .into_iter()
+                .filter(|(_, key)| key.2 <= indexed_position)
+            {
+                if self
+                    .database
+                    .query_value(sql, (feed, key.0, key.1, key.2))?
+                    != Some(true)
+                {
+                    return Err(self.database.report_damage("the timeline lacks an entry"));
+                }
+            }
+        }
+        self.check_rows(
+            "SELECT 1 FROM timeline LEFT JOIN entries USING (position)
+             WHERE entries.order_ms IS NOT timeline.order_ms",
+            |_| Err::<(), _>(StoreError::Damaged("a timeline row has no entry".into())),
+        )
     }
-    let end_index = page
-        .items
-        .iter()
-        .position(|item| page_ends.contains(&Some(item.cursor)));
-    let has_more = end_index.is_some() || page.items.len() > range.limit;
-    page.items.truncate(
-        end_index
-            .map_or(usize::MAX, |index| index + 1)
-            .min(range.limit),
-    );
-    page.next = page
-        .items
-        .last()
-        .filter(|_| has_more)
-        .map(|item| item.cursor);
-    page
-}
-
-fn compute_log_feeds(log: &LogRow) -> [i32; 4] {
-    let purpose = log.scope.as_purpose();
-    let group_id = log.get_group_id();
-    [
-        compute_feed_key(None, None, None),
-        compute_feed_key(None, purpose, group_id),
-        compute_feed_key(Some(log.author), None, None),
-        compute_feed_key(Some(log.author), purpose, group_id),
-    ]
-}
-
-/// A collision only lengthens a scan, because every row is checked against the filter.
-fn compute_feed_key(
-    author: Option<UserId>,
-    purpose: Option<&str>,
-    group_id: Option<GroupId>,
-) -> i32 {
-    let [first, second, third, fourth, ..] =
-        *blake3::hash(&encode_value(&(author, purpose, group_id))).as_bytes();
-    i32::from_le_bytes([first, second, third, fourth])
 }

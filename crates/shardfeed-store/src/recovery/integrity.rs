@@ -14,12 +14,7 @@ use crate::{LogKey, Store, StoreError};
 impl Store {
     /// Reads the whole database and checks its structure, indexes and checksums.
     pub fn check_integrity(&self) -> Result<(), StoreError> {
-        self.check_rows("PRAGMA integrity_check(1)", |row| {
-            match row.get::<_, String>(0)? {
-                report if report == "ok" => Ok(()),
-                report => Err(StoreError::Damaged(report)),
-            }
-        })?;
+        self.check_pages()?;
         self.check_rows(SELECT_LOGS, decode_log)?;
         self.check_rows(
             "SELECT sequence, hash, signature, payload, is_erased, checksum, log FROM entries",
@@ -35,7 +30,50 @@ impl Store {
                 |row| decode_checked(row, &row.get::<_, Vec<u8>>(2)?),
             )?;
         }
+        self.check_completeness()?;
+        self.check_timeline()?;
+        self.check_term_index()?;
         Ok(self.database.connection.release_memory()?)
+    }
+
+    /// Checks SQLite's pages and indexes.
+    pub(crate) fn check_pages(&self) -> Result<(), StoreError> {
+        self.check_rows("PRAGMA integrity_check(1)", |row| {
+            match row.get::<_, String>(0)? {
+                report if report == "ok" => Ok(()),
+                report => Err(StoreError::Damaged(report)),
+            }
+        })
+    }
+
+    /// Finds missing rows, which have no checksum that could fail.
+    fn check_completeness(&self) -> Result<(), StoreError> {
+        for (sql, reason) in [
+            (
+                "SELECT 1 FROM logs WHERE kind <= 4 AND sequence - ifnull(first_sequence, 1) + 1 !=
+                     (SELECT count(*) FROM entries WHERE log = logs.key
+                      AND entries.sequence BETWEEN ifnull(first_sequence, 1) AND logs.sequence)",
+                "a log lacks entries",
+            ),
+            (
+                "SELECT 1 FROM logs WHERE kind BETWEEN 1 AND 5
+                     AND key NOT IN (SELECT log FROM certificates)",
+                "a log has no certificate",
+            ),
+            (
+                "SELECT 1 FROM logs WHERE author NOT IN (SELECT key FROM authors)
+                     OR key >> 32 NOT IN (SELECT key FROM topics)",
+                "a log has no author or topic row",
+            ),
+            (
+                "SELECT 1 FROM (SELECT DISTINCT log FROM entries)
+                 WHERE log NOT IN (SELECT key FROM logs) AND log NOT IN (SELECT key FROM removed_logs)",
+                "an entry has no log row",
+            ),
+        ] {
+            self.check_rows(sql, |_| Err::<(), _>(StoreError::Damaged(reason.into())))?;
+        }
+        Ok(())
     }
 
     /// Compares the columns with those of a new database. The schema's text has no checksum.
@@ -64,7 +102,7 @@ impl Store {
         }
     }
 
-    fn check_rows<T>(
+    pub(crate) fn check_rows<T>(
         &self,
         sql: &str,
         decode: impl Fn(&Row<'_>) -> Result<T, StoreError>,

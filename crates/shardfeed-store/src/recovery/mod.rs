@@ -19,6 +19,7 @@ pub(crate) use self::key_copy::KeyCopyState;
 pub use self::key_copy::{IDENTITY_NAMESPACE, VOLATILE_NAMESPACE_PREFIX};
 use crate::database::Database;
 use crate::directory::{LockedDirectory, WAL_FILE_NAME, remove_file, sync_directory};
+use crate::migration::emulate_current_schema;
 use crate::{DATABASE_FILE_NAME, Store, StoreError};
 
 pub(crate) const DAMAGED_DIRECTORY_NAME: &str = "damaged";
@@ -48,6 +49,10 @@ impl Store {
         let mut store = match Self::open_intact(&directory.path, rng) {
             Err(StoreError::Damaged(reason)) => {
                 tracing::error!(reason, "the store is damaged; rebuilding it");
+                // The rebuilt database is another file.
+                if let Ok(mut file) = directory.database_file.lock() {
+                    *file = None;
+                }
                 Self::rebuild(&directory.path, rng)?
             }
             result => result?,
@@ -124,8 +129,10 @@ impl Store {
         // writable_schema makes SQLite accept a truncated file and unreadable schema rows.
         connection.set_db_config(DbConfig::SQLITE_DBCONFIG_WRITABLE_SCHEMA, true)?;
         connection
-            .execute_batch("PRAGMA locking_mode = EXCLUSIVE; PRAGMA query_only = ON")
+            .execute_batch("PRAGMA locking_mode = EXCLUSIVE")
             .ok();
+        emulate_current_schema(&connection).ok();
+        connection.execute_batch("PRAGMA query_only = ON").ok();
         Ok(Self {
             is_salvage_source: true,
             ..Self::from_database(Database::new(connection, None))

@@ -3,11 +3,13 @@
 use shardfeed_core::{Selection, Subscription, Topic};
 
 use super::leaves::ANNOUNCEMENT_KEY_NAMESPACE;
-use crate::{RecordOwner, ScopeFilter, Store, StoreError};
+use crate::maintenance::SLICE_ENTRY_COUNT;
+use crate::{LogKind, RecordOwner, ScopeFilter, Store, StoreError};
 
 impl Store {
     /// Deletes the logs of `topic` that `selection` does not cover. `None` deletes the whole topic,
-    /// with its certificates, deletion proofs and announcement key.
+    /// with its certificates, deletion proofs and announcement key. [`Store::run_maintenance`]
+    /// deletes the entries of long logs and returns the space to the file system.
     pub fn remove_unselected(
         &mut self,
         topic: &Topic,
@@ -21,15 +23,22 @@ impl Store {
         if selection == Some(&Selection::Complete) {
             return Ok(());
         }
+        let mut remaining_count = SLICE_ENTRY_COUNT;
         for log in self.list_topic_logs(topic)? {
             if filter
                 .as_ref()
                 .is_some_and(|filter| filter.covers_scope(&log.scope))
             {
                 self.forget_unlisted_branch(&log)?;
-            } else {
+            } else if log.kind > LogKind::Group {
                 self.delete_log(&log)?;
+            } else if let Some(count) = remaining_count.checked_sub(log.head.sequence) {
+                remaining_count = count;
+                self.delete_log(&log)?;
+            } else {
+                self.delete_log_in_slices(&log)?;
             }
+            self.needs_maintenance = true;
         }
         if selection.is_none() {
             if let Topic::Group(group_id) = topic {

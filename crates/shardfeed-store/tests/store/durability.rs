@@ -6,6 +6,7 @@ use shardfeed_store::{DATABASE_FILE_NAME, Store, StoreError};
 use tempfile::tempdir;
 
 use crate::fixtures::*;
+use crate::queries::index_texts;
 
 #[test]
 fn reopening_keeps_exactly_the_committed_writes() {
@@ -192,20 +193,31 @@ fn backup_holds_the_snapshot_whatever_is_committed_later() {
 }
 
 #[test]
-fn a_changed_unsigned_column_is_detected() {
-    for assignment in [
-        "timeline SET position = position + 4096",
-        "logs SET visible_limit = 3",
-        "logs SET visible_limit = NULL",
-        "logs SET fork_sequence = 1",
-        "metadata SET position = 1",
-        "key_values SET namespace = 'other'",
+fn changed_unsigned_column_or_missing_row_is_detected() {
+    for statement in [
+        "UPDATE timeline SET position = position + 4096",
+        "UPDATE logs SET visible_limit = 3",
+        "UPDATE logs SET visible_limit = NULL",
+        "UPDATE logs SET fork_sequence = 1",
+        "UPDATE metadata SET position = 1",
+        "UPDATE key_values SET namespace = 'other'",
+        "UPDATE logs SET first_sequence = 2",
+        "UPDATE timeline SET feed = 0",
+        "DELETE FROM timeline",
+        "DELETE FROM postings",
+        "DELETE FROM term_chunks",
+        "DELETE FROM relations",
+        "DELETE FROM entries",
+        "DELETE FROM logs",
+        "DELETE FROM certificates",
+        "DELETE FROM authors",
     ] {
         let directory = tempdir().unwrap();
         let mut store = Store::open(directory.path(), &mut create_rng(1)).unwrap();
         let mut log = insert_group_log(&mut store, 0, AUTHOR);
         append_entry(&mut store, &mut log, 1);
         store.update_timeline(1).unwrap();
+        index_texts(&mut store, |_| "text".into());
         store.put_value("settings", b"key", &1).unwrap();
         store.set_visible_limit(&mut log, Some(2)).unwrap();
         store.commit().unwrap();
@@ -213,14 +225,9 @@ fn a_changed_unsigned_column_is_detected() {
         drop(store);
         rusqlite::Connection::open(directory.path().join(DATABASE_FILE_NAME))
             .unwrap()
-            .execute_batch(&format!(
-                "PRAGMA ignore_check_constraints = ON; UPDATE {assignment}"
-            ))
+            .execute_batch(statement)
             .unwrap();
         let result = Store::open(directory.path(), &mut create_rng(2));
-        assert!(
-            matches!(result, Err(StoreError::Damaged(_))),
-            "{assignment}"
-        );
+        assert!(matches!(result, Err(StoreError::Damaged(_))), "{statement}");
     }
 }

@@ -1,5 +1,8 @@
 use proptest::prelude::*;
-use shardfeed_store::{EntryFilter, EntryRange, LogFilter, LogKey, Order, Store, UserList};
+use shardfeed_core::replica::Replica;
+use shardfeed_store::{
+    EntryFilter, EntryRange, EntryTerms, LogFilter, LogKey, Order, Relation, Store, UserList,
+};
 
 use crate::fixtures::*;
 
@@ -122,37 +125,201 @@ fn logs_are_filtered_and_paged() {
     }
 }
 
+/// Indexes the backlog, giving each entry the text that `get_text` returns for its sequence.
+pub(crate) fn index_texts(store: &mut Store, get_text: impl Fn(u64) -> String) {
+    while store.get_term_backlog() > 0 {
+        let items = store
+            .list_unindexed_entries(u64::MAX, 1_000)
+            .unwrap()
+            .into_iter();
+        let entries = items.map(|item| {
+            let terms = EntryTerms {
+                text: get_text(item.entry.sequence),
+                relations: vec![Relation::Sealed],
+            };
+            (item, terms)
+        });
+        store.index_entries(&Vec::from_iter(entries)).unwrap();
+    }
+}
+
+/// Returns the sequences of all candidates, and the number of rows read for them.
+fn list_candidates(
+    store: &Store,
+    words: &[&str],
+    filter: &EntryFilter,
+    order: Order,
+) -> (Vec<u64>, usize) {
+    let words = Vec::from_iter(words.iter().map(ToString::to_string));
+    let (mut range, mut sequences) = (EntryRange::new(order, 7), Vec::new());
+    let initial_row_count = store.get_read_row_count();
+    loop {
+        let page = store.list_search_candidates(&words, filter, range).unwrap();
+        sequences.extend(page.items.iter().map(|item| item.entry.sequence));
+        range.after = page.next;
+        if range.after.is_none() {
+            return (sequences, store.get_read_row_count() - initial_row_count);
+        }
+    }
+}
+
+fn finish_maintenance(store: &mut Store) {
+    while store.needs_maintenance() {
+        store.run_maintenance().unwrap();
+        store.commit().unwrap();
+    }
+}
+
 #[test]
-fn term_index_matches_all_terms_and_forgets_erased_entries() {
+fn term_index_matches_all_words_and_forgets_erased_entries() {
     let mut store = create_store();
     let mut log = insert_log(&mut store, 0, AUTHOR, "posts");
     (0..3).for_each(|time| append_entry(&mut store, &mut log, time));
-    for (item, terms) in
-        store
-            .list_unindexed_entries(9)
-            .unwrap()
-            .iter()
-            .zip(["a 茶", "a", "a 茶 not"])
-    {
-        store.set_entry_terms(item.cursor.position, terms).unwrap();
-    }
-    assert!(store.list_unindexed_entries(9).unwrap().is_empty());
+    index_texts(&mut store, |sequence| {
+        ["ab 茶", "ab", "ab 茶叶 \"not*"][sequence as usize - 1].into()
+    });
     store.erase_payload(&log, 1, &[]).unwrap();
-    let find_sequences = |terms: &[&str]| {
-        let terms: Vec<_> = terms.iter().map(ToString::to_string).collect();
-        let range = EntryRange::new(Order::NewestFirst, 9);
-        let page = store
-            .find_entries_by_terms(&terms, &EntryFilter::default(), range)
-            .unwrap();
-        page.items
-            .iter()
-            .map(|item| item.entry.sequence)
-            .collect::<Vec<_>>()
-    };
-    assert_eq!(find_sequences(&["a"]), [3, 2]);
-    assert_eq!(find_sequences(&["a", "茶"]), [3]);
+    let find_sequences =
+        |words| list_candidates(&store, words, &EntryFilter::default(), Order::NewestFirst).0;
+    assert_eq!(find_sequences(&["ab"]), [3, 2]);
+    assert_eq!(find_sequences(&["ab", "茶"]), [3]);
     assert_eq!(find_sequences(&["\"not*"]), [3]);
-    assert!(find_sequences(&[]).is_empty());
+    assert_eq!(find_sequences(&["叶茶"]), []);
+}
+
+#[test]
+fn candidates_span_chunks_and_the_backlog_in_both_orders() {
+    let mut store = create_store();
+    let mut log = insert_log(&mut store, 0, AUTHOR, "posts");
+    (0..10_000).for_each(|time| append_entry(&mut store, &mut log, time));
+    index_texts(&mut store, |sequence| {
+        if sequence % 100 == 0 {
+            "茶叶"
+        } else {
+            "稻田"
+        }
+        .into()
+    });
+    append_entry(&mut store, &mut log, 0);
+    let mut expected = Vec::from_iter((100..=10_000).step_by(100).chain([10_001]));
+    for order in [Order::OldestFirst, Order::NewestFirst] {
+        let (mut candidates, _) = list_candidates(&store, &["茶"], &EntryFilter::default(), order);
+        // The hash of an entry id can collide with that of the word.
+        assert!(candidates.len() < expected.len() + 10);
+        candidates.retain(|sequence| expected.contains(sequence));
+        assert_eq!(candidates, expected);
+        expected.reverse();
+    }
+    for sequence in [1, 5_000, 10_001] {
+        let entry_id = store.get_entry(log.key, sequence).unwrap().unwrap().hash;
+        let page = store
+            .find_entry(&entry_id, &EntryFilter::default(), None)
+            .unwrap();
+        assert_eq!(page.items[0].entry.sequence, sequence);
+    }
+    store.check_integrity().unwrap();
+}
+
+#[test]
+fn filtered_search_reads_no_entry_outside_the_filter() {
+    let mut store = create_store();
+    let mut group_log = insert_group_log(&mut store, 0, OTHER_AUTHOR);
+    store.set_visible_limit(&mut group_log, None).unwrap();
+    let mut notes = insert_log(&mut store, 1, AUTHOR, "notes");
+    let mut posts = insert_log(&mut store, 2, AUTHOR, "posts");
+    append_entry(&mut store, &mut group_log, 0);
+    append_entry(&mut store, &mut notes, 0);
+    (0..10_000).for_each(|time| append_entry(&mut store, &mut posts, time));
+    index_texts(&mut store, |_| "的".into());
+    let any = EntryFilter::default;
+    for filter in [
+        EntryFilter {
+            group_id: Some(GROUP),
+            ..any()
+        },
+        EntryFilter {
+            author: Some(OTHER_AUTHOR),
+            ..any()
+        },
+        EntryFilter {
+            purpose: Some("notes".into()),
+            ..any()
+        },
+        EntryFilter {
+            log_id: Some(group_log.head.log_id),
+            ..any()
+        },
+        EntryFilter {
+            log_id: Some(notes.head.log_id),
+            ..any()
+        },
+    ] {
+        let (sequences, row_count) = list_candidates(&store, &["的"], &filter, Order::NewestFirst);
+        assert_eq!(sequences, [1]);
+        assert!(row_count < 50, "{filter:?} read {row_count} rows");
+    }
+}
+
+#[test]
+fn list_by_author_needs_no_timeline() {
+    let mut store = create_store();
+    let mut profile = insert_log(&mut store, 0, AUTHOR, "profile");
+    let mut posts = insert_log(&mut store, 1, AUTHOR, "posts");
+    append_entry(&mut store, &mut profile, 0);
+    (0..2_000).for_each(|time| append_entry(&mut store, &mut posts, time));
+    store.commit().unwrap();
+    let filter = EntryFilter {
+        author: Some(AUTHOR),
+        purpose: Some("profile".into()),
+        ..EntryFilter::default()
+    };
+    let (backlog, initial_row_count) = (store.get_timeline_backlog(), store.get_read_row_count());
+    let entries = list_all_pages(&mut store, &filter, EntryRange::new(Order::NewestFirst, 1));
+    assert_eq!(entries, [(profile.key, 1)]);
+    assert_eq!(store.get_timeline_backlog(), backlog);
+    assert!(store.get_read_row_count() - initial_row_count < 20);
+}
+
+#[test]
+fn removed_topic_is_hidden_at_once_and_deleted_in_slices() {
+    let directory = tempfile::tempdir().unwrap();
+    let read_file_bytes = || {
+        directory
+            .path()
+            .read_dir()
+            .unwrap()
+            .map(|file| file.unwrap().metadata().unwrap().len())
+            .sum::<u64>()
+    };
+    let mut store = Store::open(directory.path(), &mut create_rng(1)).unwrap();
+    let mut log = insert_log(&mut store, 0, AUTHOR, "posts");
+    (0..10_000).for_each(|time| append_entry(&mut store, &mut log, time));
+    store.update_timeline(usize::MAX).unwrap();
+    index_texts(&mut store, |sequence| format!("text {sequence}"));
+    store.commit().unwrap();
+    let initial_bytes = read_file_bytes();
+
+    store.remove_unselected(&TOPIC, None).unwrap();
+    assert_eq!(list_visible(&mut store), []);
+    store.run_maintenance().unwrap();
+    assert!((8_000..10_000).contains(&store.count_entries()));
+    let mut fetched_again = insert_log(&mut store, 0, AUTHOR, "posts");
+    append_entry(&mut store, &mut fetched_again, 0);
+    store.commit().unwrap();
+    drop(store);
+
+    let mut store = Store::open(directory.path(), &mut create_rng(2)).unwrap();
+    finish_maintenance(&mut store);
+    assert_eq!(list_visible(&mut store), [(fetched_again.key, 1)]);
+    assert_eq!(
+        (
+            store.count_entries(),
+            store.get_author_usage(&AUTHOR).unwrap().log_count
+        ),
+        (1, 1)
+    );
+    assert!(read_file_bytes() < initial_bytes / 20);
+    store.check_integrity().unwrap();
 }
 
 proptest! {
@@ -177,7 +344,7 @@ proptest! {
             latest_times[index] = time.max(latest_times[index]);
             model.push((latest_times[index], index, logs[index].head.sequence));
         }
-        model.sort_by_key(|(time, ..)| *time);
+        model.sort_by_key(|&(time, index, sequence)| (time, logs[index].head.log_id, sequence));
         store.update_timeline(indexed_count)?;
         let any = EntryFilter::default;
         for (filter, log_indexes) in [

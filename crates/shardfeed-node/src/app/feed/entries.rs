@@ -106,7 +106,7 @@ impl App {
         Ok(self.store.count_entries().saturating_sub(internal_count))
     }
 
-    pub(super) fn create_entry_filter(&self, query: &EntryQuery) -> EntryFilter {
+    pub(crate) fn create_entry_filter(&self, query: &EntryQuery) -> EntryFilter {
         EntryFilter {
             author: query.author,
             purpose: query

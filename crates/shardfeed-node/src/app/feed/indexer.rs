@@ -2,9 +2,12 @@
 
 use std::time::Duration;
 
-use shardfeed_store::{ContentEntry, EntryFilter, EntryRange, Order};
+use serde_json::Value;
+use shardfeed_store::{
+    ContentEntry, EntryFilter, EntryTerms, LogCache, Relation, UNINDEXED_POSITION_COUNT_MAX,
+};
 
-use super::terms::{Relation, SEALED_TERM, append_text_terms, extract_text, read_reference};
+use super::terms::{extract_relations, extract_text};
 use crate::app::{Action, Timer};
 use crate::{App, Event, Result};
 
@@ -13,13 +16,13 @@ const IDLE_DELAY: Duration = Duration::from_secs(2);
 /// The delay while the timeline backlog is long enough to slow down the next query. It outlasts
 /// one step of a catch-up, with its checkpoint.
 const TIMELINE_IDLE_DELAY: Duration = Duration::from_millis(300);
-/// Terms cost more CPU than verifying and storing an entry. Until a timeline or search is requested,
+/// Terms cost as much CPU as verifying and storing an entry. Until a timeline or search is requested,
 /// they are indexed only after this delay, which outlasts a catch-up on a slow link.
 const UNATTENDED_DELAY: Duration = Duration::from_secs(600);
 /// A store of this size skips `UNATTENDED_DELAY`, because its first search would wait too long.
 const LARGE_STORE_ENTRY_COUNT: u64 = 150_000;
 /// The pause between two slices, in which other work runs.
-const SLICE_INTERVAL: Duration = Duration::from_millis(2);
+pub(super) const SLICE_INTERVAL: Duration = Duration::from_millis(2);
 /// Under continuous traffic, a change postpones a slice only this long after the previous one.
 const POSTPONEMENT_MAX: Duration = Duration::from_secs(10);
 /// The number of entries that one slice adds to the timeline index.
@@ -28,80 +31,172 @@ const TIMELINE_SLICE_ENTRY_COUNT: usize = 4_096;
 /// first query after a restart.
 const TIMELINE_BACKLOG_MAX: u64 = 120_000;
 /// The number of entries that one slice adds to the term index.
-const TERM_SLICE_ENTRY_COUNT: usize = 128;
+const TERM_SLICE_ENTRY_COUNT: usize = 512;
+/// The number of entries that one slice indexes again. Each may rewrite another chunk of the index.
+const SEALED_SLICE_ENTRY_COUNT: usize = 16;
 /// The payload size at which a slice of the term index ends early.
-const TERM_SLICE_BYTES: usize = 16 << 10;
+const TERM_SLICE_BYTES: usize = 128 << 10;
 
 impl App {
     /// Adds a bounded number of entries to the search index and returns whether it is complete.
     /// The node also does this in the background.
     pub fn update_search_index(&mut self) -> Result<bool> {
-        let mut payload_bytes = 0;
-        for item in self.store.list_unindexed_entries(TERM_SLICE_ENTRY_COUNT)? {
+        let items = (self.store).list_unindexed_entries(u64::MAX, TERM_SLICE_ENTRY_COUNT)?;
+        self.index_slice(items)?;
+        let is_complete = self.store.list_unindexed_entries(u64::MAX, 1)?.is_empty();
+        if is_complete {
+            self.store.index_entries(&[])?;
+        }
+        Ok(is_complete)
+    }
+
+    /// Indexes the leading `items`, up to [`TERM_SLICE_BYTES`].
+    fn index_slice(&mut self, items: Vec<ContentEntry>) -> Result<()> {
+        let (mut entries, mut payload_bytes) = (Vec::new(), 0);
+        for item in items {
             if payload_bytes >= TERM_SLICE_BYTES {
                 break;
             }
             payload_bytes += item.entry.payload.len();
-            let terms = self.extract_terms(&item)?;
-            self.store.set_entry_terms(
-                item.cursor.position,
-                terms.as_deref().unwrap_or(SEALED_TERM),
-            )?;
+            let terms = match self.read_indexed_content(&item)? {
+                Some(content) => EntryTerms {
+                    text: extract_text(&content),
+                    relations: extract_relations(&content),
+                },
+                None => EntryTerms {
+                    text: String::new(),
+                    relations: vec![Relation::Sealed],
+                },
+            };
+            entries.push((item, terms));
         }
-        if payload_bytes > 0 {
-            self.store.merge_term_segments()?;
-        }
-        Ok(self.store.list_unindexed_entries(1)?.is_empty())
+        Ok(self.store.index_entries(&entries)?)
     }
 
-    /// Indexes the next group entries whose key arrived after them.
-    pub(super) fn reindex_sealed_entries(&mut self) -> Result<()> {
-        let range = EntryRange {
-            after: self.feed.sealed_cursor,
-            ..EntryRange::new(Order::NewestFirst, TERM_SLICE_ENTRY_COUNT)
-        };
-        let page = self.store.find_entries_by_terms(
-            &[SEALED_TERM.into()],
-            &EntryFilter::default(),
-            range,
-        )?;
-        self.feed.sealed_cursor = page.next;
-        for item in page.items.iter().rev() {
-            if let Some(terms) = self.extract_terms(item)? {
-                self.store.set_entry_terms(item.cursor.position, &terms)?;
+    /// Indexes the next group entries whose key arrived after them, and returns whether there
+    /// were none. Such an entry is hidden until it can be decrypted.
+    fn reindex_sealed_entries(&mut self) -> Result<bool> {
+        let (filter, cache) = (EntryFilter::default(), &mut LogCache::default());
+        let mut items = Vec::new();
+        for sealed in self.store.list_related_entries(
+            Relation::Sealed,
+            &filter,
+            cache,
+            SEALED_SLICE_ENTRY_COUNT,
+        )? {
+            if let Some(item) =
+                self.store
+                    .read_content_entry(sealed.log, sealed.sequence, &filter, cache)?
+                && self.read_indexed_content(&item)?.is_some()
+            {
+                items.push(item);
             }
         }
-        Ok(())
+        if items.is_empty() {
+            return Ok(true);
+        }
+        items.sort_by_key(|item| item.cursor.position);
+        self.index_slice(items).map(|()| false)
     }
 
-    fn extract_terms(&mut self, item: &ContentEntry) -> Result<Option<String>> {
+    /// Returns the content that the index covers, or `None` if this device has no key for it.
+    fn read_indexed_content(&mut self, item: &ContentEntry) -> Result<Option<Value>> {
         if item
             .log
             .get_group_id()
             .is_some_and(|group_id| Some(group_id) == self.get_own_devices_group_id())
         {
-            return Ok(Some(String::new()));
+            return Ok(Some(Value::Null));
         }
-        let Some(entry) = self.decode_entry(item)? else {
-            return Ok(None);
-        };
-        let content = entry.parse_content();
-        let mut terms = Relation::Identity.format_term(&entry.entry_id);
-        for (relation, field) in [(Relation::Reply, "reply_to"), (Relation::Like, "target")] {
-            if let Some(entry_id) = read_reference(&content, field) {
-                terms = format!("{terms} {}", relation.format_term(&entry_id));
+        Ok(self.decode_entry(item)?.map(|entry| entry.parse_content()))
+    }
+
+    /// Prepares the term index for a timeline or search, and returns the relations of the newest
+    /// entries that it lacks. If it lacks more, an event follows once it is complete.
+    pub(super) fn prepare_term_query(&mut self) -> Result<Vec<(ContentEntry, Vec<Relation>)>> {
+        let mut items = Vec::new();
+        let is_complete = self.run_index_update(|app| {
+            let list_newest = |app: &Self| {
+                app.store
+                    .list_unindexed_entries(UNINDEXED_POSITION_COUNT_MAX, usize::MAX)
+            };
+            let is_too_large = |items: &[ContentEntry]| {
+                items
+                    .iter()
+                    .map(|item| item.entry.payload.len())
+                    .sum::<usize>()
+                    > TERM_SLICE_BYTES
+            };
+            items = list_newest(app)?;
+            if app.store.is_disk_full() {
+                return Ok(!app.has_long_term_backlog());
+            }
+            let mut is_complete = app.reindex_sealed_entries()?;
+            if app.has_long_term_backlog() || is_too_large(&items) {
+                is_complete &= app.update_search_index()?;
+                items = list_newest(app)?;
+            }
+            Ok(is_complete)
+        })?;
+        self.feed.has_reader = true;
+        if is_complete != Some(true)
+            && !std::mem::replace(&mut self.feed.has_served_stale_counts, true)
+        {
+            self.set_timer(Timer::Feed, SLICE_INTERVAL);
+        }
+        let mut newest = Vec::new();
+        for item in items {
+            let relations = (self.read_indexed_content(&item)?)
+                .map_or_else(Vec::new, |content| extract_relations(&content));
+            newest.extend((!relations.is_empty()).then_some((item, relations)));
+        }
+        Ok(newest)
+    }
+
+    /// Runs one slice of the timeline index if a list with `filter` needs it, and returns whether
+    /// the list can be read without more.
+    pub(crate) fn prepare_list(&mut self, filter: &EntryFilter) -> Result<bool> {
+        if self.store.needs_timeline_update(filter)? {
+            self.run_index_update(|app| {
+                Ok(app.store.update_timeline(TIMELINE_SLICE_ENTRY_COUNT)?)
+            })?;
+        }
+        Ok(!self.store.needs_timeline_update(filter)?)
+    }
+
+    /// Runs `update` on behalf of a read, which a full disk must not fail. It then returns `None`.
+    fn run_index_update<T>(
+        &mut self,
+        update: impl FnOnce(&mut Self) -> Result<T>,
+    ) -> Result<Option<T>> {
+        let has_other_writes = self.store.has_uncommitted_writes();
+        let result = update(self);
+        if !has_other_writes
+            && (self.store.has_uncommitted_writes() || self.store.has_failed_statement())
+        {
+            self.store.commit_index_updates()?;
+            if self.store.is_disk_full() {
+                return Ok(None);
             }
         }
-        append_text_terms(&extract_text(&content), &mut terms);
-        Ok(Some(terms))
+        result.map(Some)
+    }
+
+    /// A relay has no reader unless a timeline or search was requested.
+    fn keeps_indexes(&self) -> bool {
+        !self.config.is_relay || self.feed.has_reader
+    }
+
+    fn has_long_term_backlog(&self) -> bool {
+        self.store.get_term_backlog() > UNINDEXED_POSITION_COUNT_MAX
     }
 
     pub(super) fn schedule_indexing(&mut self) {
         let pending_since = *self.feed.indexing_pending_since.get_or_insert(self.now);
-        if !self.config.is_relay && self.store.get_timeline_backlog() > TIMELINE_BACKLOG_MAX {
+        if self.keeps_indexes() && self.store.get_timeline_backlog() > TIMELINE_BACKLOG_MAX {
             self.set_timer(Timer::Feed, Duration::ZERO);
         } else if self.store.get_timeline_backlog() > TIMELINE_SLICE_ENTRY_COUNT as u64
-            && !self.config.is_relay
+            && self.keeps_indexes()
         {
             self.set_timer(Timer::Feed, TIMELINE_IDLE_DELAY);
         } else if self.now - pending_since < POSTPONEMENT_MAX {
@@ -111,7 +206,7 @@ impl App {
 
     /// Keeps slices from running between the steps of a search that scans unindexed entries.
     pub(super) fn postpone_indexing(&mut self) {
-        if self.store.get_term_backlog() > 0 {
+        if self.has_long_term_backlog() {
             self.set_timer(Timer::Feed, TIMELINE_IDLE_DELAY);
         }
     }
@@ -120,8 +215,7 @@ impl App {
     pub(crate) fn handle_feed_timeout(&mut self) -> Result<()> {
         self.feed.indexing_pending_since = None;
         self.store.save_key_copy();
-        // A relay has no reader, so it builds the indexes only when it is queried.
-        if self.config.is_relay || self.store.is_disk_full() {
+        if !self.keeps_indexes() || self.store.is_disk_full() {
             return Ok(());
         }
         let backlog = self.store.get_timeline_backlog();
@@ -133,10 +227,12 @@ impl App {
             return Ok(());
         }
         let excess_count = backlog.saturating_sub(TIMELINE_BACKLOG_MAX);
-        self.store.update_timeline(
-            TIMELINE_SLICE_ENTRY_COUNT + excess_count.min(TIMELINE_BACKLOG_MAX) as usize,
-        )?;
-        if self.store.get_timeline_backlog() > 0 {
+        if backlog > UNINDEXED_POSITION_COUNT_MAX {
+            self.store.update_timeline(
+                TIMELINE_SLICE_ENTRY_COUNT + excess_count.min(TIMELINE_BACKLOG_MAX) as usize,
+            )?;
+        }
+        if self.store.get_timeline_backlog() > UNINDEXED_POSITION_COUNT_MAX {
             self.set_timer(Timer::Feed, SLICE_INTERVAL);
             return Ok(());
         }
@@ -150,9 +246,10 @@ impl App {
             .get_or_insert(self.now + UNATTENDED_DELAY);
         let is_needed_soon =
             self.feed.has_reader || self.store.count_entries() >= LARGE_STORE_ENTRY_COUNT;
-        if !is_needed_soon && self.now < start {
+        let has_work = self.has_long_term_backlog() || self.feed.has_served_stale_counts;
+        if has_work && !is_needed_soon && self.now < start {
             self.set_timer(Timer::Feed, start - self.now);
-        } else if !self.update_search_index()? {
+        } else if has_work && !(self.reindex_sealed_entries()? && self.update_search_index()?) {
             self.set_timer(Timer::Feed, SLICE_INTERVAL);
         } else {
             self.feed.term_indexing_start = None;

@@ -9,9 +9,11 @@ mod entries;
 mod follows;
 mod indexer;
 mod logs;
+mod maintenance;
 mod paging;
 mod profile;
 mod publish;
+mod reactions;
 mod receipts;
 mod scan;
 mod search;
@@ -24,7 +26,6 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use shardfeed_core::replica::TopicChange;
 use shardfeed_core::{Instant, Selection, Topic, UserId};
-use shardfeed_store::EntryCursor;
 
 pub use self::append::PublishedEntry;
 pub use self::branches::{BranchEntry, BranchEntryList};
@@ -62,8 +63,6 @@ pub(crate) struct Feed {
     term_indexing_start: Option<Instant>,
     /// Whether a timeline or search was requested since the start.
     has_reader: bool,
-    /// Where the next retry of undecryptable entries starts.
-    sealed_cursor: Option<EntryCursor>,
     /// Whether a timeline was served while the term index was incomplete.
     has_served_stale_counts: bool,
 }

@@ -7,6 +7,7 @@ use serde_json::value::RawValue;
 use shardfeed_core::log::{EntryKind, Tombstone};
 use shardfeed_core::tree::{KEYRING_PURPOSE, Record, validate_purpose};
 use shardfeed_core::{GroupId, Hash};
+use shardfeed_store::ContentEntry;
 
 use super::PublishedEntry;
 use super::content::parse_content;
@@ -141,7 +142,11 @@ impl App {
     /// Deletes one of this user's entries. It appends a signed tombstone, on which every honest
     /// peer erases the payload and keeps its hash.
     pub fn delete_entry(&mut self, entry_id: Hash) -> Result<()> {
-        let item = self.find_entry(entry_id)?;
+        self.append_tombstone(&self.find_entry(entry_id)?)
+    }
+
+    pub(crate) fn append_tombstone(&mut self, item: &ContentEntry) -> Result<()> {
+        let entry_id = item.entry.hash;
         if item.log.author != self.get_user_id() {
             return Err(Error::Forbidden(format!(
                 "entry {entry_id} was written by another user"

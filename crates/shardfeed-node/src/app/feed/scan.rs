@@ -27,6 +27,8 @@ impl App {
         let (mut items, mut scanned_count, mut scanned_bytes) = (Vec::new(), 0, 0);
         loop {
             let candidates = fetch_page(&mut self.store, range)?;
+            // Such a page has used up the store's own limit on work.
+            let is_short = candidates.items.len() < range.limit;
             for item in candidates.items {
                 scanned_count += 1;
                 scanned_bytes += item.entry.payload.len();
@@ -42,6 +44,7 @@ impl App {
                 }
             }
             if candidates.next.is_none()
+                || is_short
                 || scanned_count >= SCANNED_ENTRY_COUNT_MAX
                 || scanned_bytes >= SCANNED_BYTES_MAX
             {

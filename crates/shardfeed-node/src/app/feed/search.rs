@@ -1,17 +1,15 @@
 //! Full-text search.
 
-use std::collections::BTreeSet;
-
 use serde::Deserialize;
 
-use super::terms::{extract_text, list_query_terms, normalize_text};
+use super::paging::encode_cursor;
+use super::reactions::Reactions;
+use super::terms::{extract_text, normalize_text};
 use super::{Entry, EntryQuery, PageRequest, Timeline};
 use crate::{App, Error, Result};
 
 /// The longest search text, in characters.
 pub const MAX_SEARCH_CHARACTERS: usize = 1_000;
-/// The number of n-grams that select candidates. More would rarely narrow the result.
-const QUERY_TERM_COUNT_MAX: usize = 32;
 
 /// The text of a search.
 #[derive(Debug, Clone, Default, Deserialize, utoipa::IntoParams)]
@@ -36,26 +34,29 @@ impl App {
     ) -> Result<Timeline> {
         let words = parse_words(text)?;
         let range = page.to_range(query.order)?;
-        let terms: BTreeSet<_> = words
-            .iter()
-            .flat_map(|word| list_query_terms(word))
-            .collect();
-        let stride = terms.len().div_ceil(QUERY_TERM_COUNT_MAX);
-        let terms: Vec<_> = terms.into_iter().step_by(stride).collect();
-        if range.after.is_none() {
-            self.feed.has_served_stale_counts |= !self.update_search_index()?;
-        }
-        self.reindex_sealed_entries()?;
+        // The first step also indexes the entries whose key arrived after them.
+        let reactions = range
+            .after
+            .is_none()
+            .then(|| Reactions::new(self))
+            .transpose()?;
         let filter = self.create_entry_filter(query);
         let matches = self.scan_entries(
             range,
-            |store, range| store.list_search_candidates(&terms, &filter, range),
+            |store, range| store.list_search_candidates(&words, &filter, range),
             |entry| contains_words(entry, &words),
         )?;
         if matches.next.is_some() {
             self.postpone_indexing();
         }
-        self.annotate_page(matches)
+        if matches.items.is_empty() {
+            return Ok(Timeline {
+                entries: Vec::new(),
+                next: matches.next.map(encode_cursor),
+            });
+        }
+        let mut reactions = reactions.map_or_else(|| Reactions::new(self), Ok)?;
+        self.annotate_page(&mut reactions, matches)
     }
 }
 

@@ -177,8 +177,7 @@ impl App {
         topic: Topic,
         selection: Option<&Selection>,
     ) -> Result<()> {
-        self.store.remove_unselected(&topic, selection)?;
-        Ok(self.store.release_free_pages()?)
+        Ok(self.store.remove_unselected(&topic, selection)?)
     }
 
     /// Replaces a damaged store by a new one with everything that still verifies.

@@ -1,14 +1,18 @@
 //! Timelines: entries with their author's name, reactions and delivery state.
 
-use std::collections::{BTreeMap, BTreeSet, btree_map};
+use std::collections::{BTreeMap, btree_map};
+use std::ops::ControlFlow;
 
 use serde::{Deserialize, Serialize};
 use shardfeed_core::{GroupId, Hash, UserId};
-use shardfeed_store::{ContentEntry, EntryFilter, EntryRange, Order};
+use shardfeed_store::{
+    ContentEntry, EntryCursor, EntryFilter, EntryPage, EntryRange, Page, Relation, Store,
+};
 
 use super::paging::encode_cursor;
+use super::reactions::Reactions;
 use super::scan::DecodedPage;
-use super::terms::{Relation, read_reference};
+use super::terms::read_reference;
 use super::{Entry, EntryOrder, EntryQuery, LIKES_PURPOSE, POSTS_PURPOSE, PageRequest};
 use crate::{App, Error, Result};
 
@@ -64,58 +68,62 @@ impl App {
     /// Lists posts or group messages, newest first.
     pub fn list_timeline(&mut self, query: &TimelineQuery, page: &PageRequest) -> Result<Timeline> {
         let range = page.to_range(EntryOrder::Newest)?;
-        self.feed.has_served_stale_counts |=
-            self.store.is_disk_full() || !self.try_update_search_index()?;
-        let filter = EntryFilter {
-            author: query.author,
-            ..self.create_audience_filter(query.group_id, POSTS_PURPOSE)
-        };
+        let filter = self.create_timeline_filter(query);
+        let mut reactions = Reactions::new(self)?;
         let is_home = query.author.is_none() && query.group_id.is_none();
         let page = match query.reply_to {
-            Some(entry_id) => self.list_replies(entry_id, &filter, range)?,
+            Some(entry_id) => self.list_replies(&mut reactions, entry_id, &filter, range)?,
             None => self.scan_entries(
                 range,
                 |store, range| store.list_entries(&filter, range),
                 |entry| !is_home || read_reference(&entry.parse_content(), "reply_to").is_none(),
             )?,
         };
-        self.annotate_page(page)
+        self.annotate_page(&mut reactions, page)
     }
 
-    /// Like [`App::update_search_index`], but a full disk only leaves the index incomplete.
-    fn try_update_search_index(&mut self) -> Result<bool> {
-        if self.store.has_uncommitted_writes() {
-            return self.update_search_index();
+    pub(crate) fn create_timeline_filter(&self, query: &TimelineQuery) -> EntryFilter {
+        EntryFilter {
+            author: query.author,
+            ..self.create_audience_filter(query.group_id, POSTS_PURPOSE)
         }
-        let is_complete = self.update_search_index();
-        self.store.commit_index_updates()?;
-        Ok(!self.store.is_disk_full() && is_complete?)
     }
 
     /// Returns the entry with `entry_id`.
     pub fn get_entry(&mut self, entry_id: Hash) -> Result<TimelineEntry> {
         let item = self.find_entry(entry_id)?;
-        let entry = self
-            .decode_entry(&item)?
-            .ok_or_else(|| create_missing_error(entry_id))?;
-        let author_name = self.get_profile(entry.author)?.name;
-        self.annotate_entry(&item, entry, author_name)
+        self.describe_entry(&item)
     }
 
-    pub(super) fn find_entry(&mut self, entry_id: Hash) -> Result<ContentEntry> {
-        self.feed.has_served_stale_counts |= !self.update_search_index()?;
-        let filter = self.create_entry_filter(&EntryQuery::default());
-        let indexed = self.list_related(Relation::Identity, entry_id, &filter)?;
-        if let Some(item) = indexed.into_iter().find(|item| item.entry.hash == entry_id) {
-            return Ok(item);
+    pub(crate) fn describe_entry(&mut self, item: &ContentEntry) -> Result<TimelineEntry> {
+        let entry = self
+            .decode_entry(item)?
+            .ok_or_else(|| create_missing_error(item.entry.hash))?;
+        let author_name = self.get_profile(entry.author)?.name;
+        let mut reactions = Reactions::new(self)?;
+        self.annotate_entry(&mut reactions, item, entry, author_name)
+    }
+
+    pub(super) fn find_entry(&self, entry_id: Hash) -> Result<ContentEntry> {
+        let mut after = None;
+        loop {
+            match self.run_lookup_step(entry_id, after)? {
+                ControlFlow::Break(item) => return Ok(item),
+                ControlFlow::Continue(next) => after = Some(next),
+            }
         }
-        let range = EntryRange::new(Order::NewestFirst, 1);
-        let mut unindexed = self
-            .store
-            .find_unindexed_entries(Some(entry_id), &filter, range)?;
-        unindexed
-            .items
-            .pop()
+    }
+
+    /// Examines a bounded number of entries. It yields the entry, or the `after` of the next step.
+    pub(crate) fn run_lookup_step(
+        &self,
+        entry_id: Hash,
+        after: Option<EntryCursor>,
+    ) -> Result<ControlFlow<ContentEntry, EntryCursor>> {
+        let filter = self.create_entry_filter(&EntryQuery::default());
+        let EntryPage { mut items, next } = self.store.find_entry(&entry_id, &filter, after)?;
+        (items.pop().map(ControlFlow::Break))
+            .or(next.map(ControlFlow::Continue))
             .ok_or_else(|| create_missing_error(entry_id))
     }
 
@@ -129,39 +137,45 @@ impl App {
         })
     }
 
-    fn list_related(
-        &self,
-        relation: Relation,
-        entry_id: Hash,
-        filter: &EntryFilter,
-    ) -> Result<Vec<ContentEntry>> {
-        let range = EntryRange::new(Order::NewestFirst, MAX_REACTION_COUNT);
-        Ok(self
-            .store
-            .find_entries_by_terms(&[relation.format_term(&entry_id)], filter, range)?
-            .items)
-    }
-
-    /// Pages follow the arrival order, and each page is sorted by time.
     fn list_replies(
         &mut self,
+        reactions: &mut Reactions,
         entry_id: Hash,
         filter: &EntryFilter,
         range: EntryRange,
     ) -> Result<DecodedPage> {
-        let terms = [Relation::Reply.format_term(&entry_id)];
-        let mut page = self.scan_entries(
-            range,
-            |store, range| store.find_entries_by_terms(&terms, filter, range),
-            |_| true,
-        )?;
-        page.items
-            .sort_by_key(|(item, _)| std::cmp::Reverse(item.cursor));
-        Ok(page)
+        let mut replies = Vec::new();
+        for reply in
+            reactions.list_related(&self.store, Relation::Reply(entry_id), filter, usize::MAX)?
+        {
+            replies.extend(
+                reactions
+                    .read_entry(&self.store, reply)?
+                    .map(|item| (item.cursor, reply)),
+            );
+        }
+        replies.sort_unstable_by_key(|(cursor, _)| *cursor);
+        let fetch_page = |store: &mut Store, range: EntryRange| {
+            let end = replies
+                .partition_point(|(cursor, _)| range.after.is_none_or(|after| *cursor < after));
+            let (older, page) = replies[..end].split_at(end.saturating_sub(range.limit));
+            let items = page
+                .iter()
+                .rev()
+                .filter_map(|(_, reply)| reactions.read_entry(store, *reply).transpose());
+            Ok(Page {
+                items: items.collect::<Result<_, _>>()?,
+                next: older.last().and(page.first()).map(|(cursor, _)| *cursor),
+            })
+        };
+        self.scan_entries(range, fetch_page, |_| true)
     }
 
-    pub(super) fn annotate_page(&mut self, page: DecodedPage) -> Result<Timeline> {
-        self.feed.has_reader = true;
+    pub(super) fn annotate_page(
+        &mut self,
+        reactions: &mut Reactions,
+        page: DecodedPage,
+    ) -> Result<Timeline> {
         let mut names = BTreeMap::new();
         let mut entries = Vec::with_capacity(page.items.len());
         for (item, entry) in page.items {
@@ -171,7 +185,7 @@ impl App {
                     vacant.insert(self.get_profile(entry.author)?.name)
                 }
             };
-            entries.push(self.annotate_entry(&item, entry, name.clone())?);
+            entries.push(self.annotate_entry(reactions, &item, entry, name.clone())?);
         }
         Ok(Timeline {
             entries,
@@ -181,41 +195,31 @@ impl App {
 
     fn annotate_entry(
         &self,
+        reactions: &mut Reactions,
         item: &ContentEntry,
         entry: Entry,
         author_name: Option<String>,
     ) -> Result<TimelineEntry> {
-        let list_reactions = |relation, purpose| {
-            self.list_related(
-                relation,
-                entry.entry_id,
-                &self.create_audience_filter(entry.group_id, purpose),
-            )
-        };
-        let likes = list_reactions(Relation::Like, LIKES_PURPOSE)?;
-        let mut own_like = likes
-            .iter()
-            .find(|like| like.log.author == self.get_user_id())
-            .cloned();
-        if own_like.is_none() && likes.len() == MAX_REACTION_COUNT {
-            let filter = EntryFilter {
-                author: Some(self.get_user_id()),
-                ..self.create_audience_filter(entry.group_id, LIKES_PURPOSE)
-            };
-            own_like = self
-                .list_related(Relation::Like, entry.entry_id, &filter)?
-                .into_iter()
-                .next();
-        }
+        let [likes, posts] = [LIKES_PURPOSE, POSTS_PURPOSE]
+            .map(|purpose| self.create_audience_filter(entry.group_id, purpose));
+        let (like_count, own_like_id) = reactions.count_likes(
+            &self.store,
+            entry.entry_id,
+            likes,
+            self.get_user_id(),
+            MAX_REACTION_COUNT,
+        )?;
+        let replies = reactions.list_related(
+            &self.store,
+            Relation::Reply(entry.entry_id),
+            &posts,
+            MAX_REACTION_COUNT,
+        )?;
         Ok(TimelineEntry {
             author_name,
-            reply_count: list_reactions(Relation::Reply, POSTS_PURPOSE)?.len(),
-            like_count: likes
-                .iter()
-                .map(|like| like.log.author)
-                .collect::<BTreeSet<_>>()
-                .len(),
-            own_like_id: own_like.map(|like| like.entry.hash),
+            reply_count: replies.len(),
+            like_count,
+            own_like_id,
             stored_elsewhere: self.is_stored_elsewhere(item),
             forked: item.log.fork_sequence.is_some(),
             entry,

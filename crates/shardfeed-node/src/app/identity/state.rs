@@ -128,6 +128,7 @@ impl IdentityRecord {
         }
         if record.incarnation != incarnation {
             tracing::warn!("the data directory was copied or restored; starting a new generation");
+            let is_copy = !store.is_same_file(record.incarnation);
             record.incarnation = incarnation;
             record.generation = rng.next_u64();
             record.is_catching_up = true;
@@ -135,7 +136,7 @@ impl IdentityRecord {
             record.issued_codes.clear();
             // The original may still run, and links to one key displace each other. A relay keeps
             // its key because members have pinned it.
-            if !is_relay {
+            if is_copy && !is_relay {
                 record.transport_secret = Secret::generate(rng);
             }
             record.save(store)?;
