@@ -4,14 +4,14 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::fmt::Display;
 
 use shardfeed_core::replica::{PeerStateKind, Replica};
-use shardfeed_core::{Instant, PeerKey};
+use shardfeed_core::{Instant, PeerKey, SeededRng};
 use shardfeed_sync::link::{Link, LinkConfig};
 use shardfeed_sync::session::SessionId;
 use shardfeed_sync::{LinkId, LinkKind, PeerInfo, Role};
 
+use super::failure::{LinkFailure, PeerErrorCode};
 use super::forwarder::LinkNotice;
-use super::memory::NEW_LINK_INPUT_BYTES;
-use super::{Engine, Output, log_failure};
+use super::{Engine, Forwarder, Output, log_failure};
 use crate::Event;
 
 /// The largest number of connections of a relay.
@@ -24,6 +24,10 @@ pub const MAX_PENDING_HANDSHAKES: usize = 4096;
 pub(super) struct Connection {
     pub(super) address: String,
     pub(super) role: Role,
+    /// The key that a dialled peer must have.
+    expected_key: Option<PeerKey>,
+    /// Whether the stream is open.
+    pub(super) is_connected: bool,
     /// The peer and the time of the handshake, once it is complete.
     pub(super) established: Option<(PeerInfo, Instant)>,
     pub(super) is_synced: bool,
@@ -31,12 +35,14 @@ pub(super) struct Connection {
     pub(super) bytes_received: u64,
 }
 
-#[derive(Default)]
 pub(super) struct Connections {
+    rng: SeededRng,
     pub(super) by_link: BTreeMap<LinkId, Connection>,
     by_key: BTreeSet<(PeerKey, LinkId)>,
     pending_handshakes: BTreeSet<LinkId>,
     incoming_by_host: BTreeMap<String, BTreeSet<LinkId>>,
+    /// Links over a limit that the engine has yet to close.
+    evicted_links: BTreeSet<LinkId>,
     last_link: u64,
 }
 
@@ -45,6 +51,18 @@ fn parse_host(address: &str) -> &str {
 }
 
 impl Connections {
+    pub(super) fn new(rng: SeededRng) -> Self {
+        Self {
+            rng,
+            by_link: BTreeMap::new(),
+            by_key: BTreeSet::new(),
+            pending_handshakes: BTreeSet::new(),
+            incoming_by_host: BTreeMap::new(),
+            evicted_links: BTreeSet::new(),
+            last_link: 0,
+        }
+    }
+
     /// Chooses from the host with the most links, so that one host cannot lock out the others: its
     /// oldest pending handshake, or else its newest link.
     fn select_link_to_evict(&self) -> Option<LinkId> {
@@ -61,6 +79,7 @@ impl Connections {
 
     fn remove_incoming(&mut self, link: LinkId, address: &str) {
         self.pending_handshakes.remove(&link);
+        self.evicted_links.remove(&link);
         let host = parse_host(address);
         if self
             .incoming_by_host
@@ -71,8 +90,12 @@ impl Connections {
         }
     }
 
-    pub(super) fn insert_outgoing(&mut self, address: String) -> LinkId {
-        self.insert_connection(address, Role::Initiator)
+    pub(super) fn insert_outgoing(
+        &mut self,
+        address: String,
+        expected_key: Option<PeerKey>,
+    ) -> LinkId {
+        self.insert_connection(address, Role::Initiator, expected_key)
     }
 
     pub(super) fn list_links(&self) -> Vec<LinkId> {
@@ -94,13 +117,20 @@ impl Connections {
         LinkId(self.last_link)
     }
 
-    fn insert_connection(&mut self, address: String, role: Role) -> LinkId {
+    fn insert_connection(
+        &mut self,
+        address: String,
+        role: Role,
+        expected_key: Option<PeerKey>,
+    ) -> LinkId {
         let link = self.allocate_link();
         self.by_link.insert(
             link,
             Connection {
                 address,
                 role,
+                expected_key,
+                is_connected: false,
                 established: None,
                 is_synced: false,
                 bytes_sent: 0,
@@ -111,101 +141,69 @@ impl Connections {
     }
 }
 
-impl Engine {
-    /// Registers an incoming connection from `address`.
+impl Forwarder<'_> {
+    /// Registers an incoming connection from `address` and starts its handshake.
     pub fn accept_link(&mut self, address: String) -> LinkId {
-        let max_links = if self.app.config.is_relay {
+        let max_links = if self.is_relay {
             MAX_RELAY_LINKS
         } else {
             MAX_DEVICE_LINKS
         };
+        let connections = &mut *self.connections;
         let host = parse_host(&address).to_owned();
-        let link = self.connections.insert_connection(address, Role::Responder);
-        self.connections
+        let link = connections.insert_connection(address, Role::Responder, None);
+        connections
             .incoming_by_host
             .entry(host)
             .or_default()
             .insert(link);
-        self.connections.pending_handshakes.insert(link);
-        let pending = &self.connections.pending_handshakes;
-        if pending.len() > MAX_PENDING_HANDSHAKES
-            && let Some(&oldest) = pending.first()
-        {
-            self.reject_link(
-                oldest,
-                &format_args!("over the limit of {MAX_PENDING_HANDSHAKES} pending handshakes"),
-            );
-        } else if self.connections.by_link.len() > max_links
-            && let Some(evicted) = self.connections.select_link_to_evict()
-        {
+        connections.pending_handshakes.insert(link);
+        self.start_handshake(link);
+        let connections = &mut *self.connections;
+        let (evicted, limit, resource) =
+            if connections.pending_handshakes.len() > MAX_PENDING_HANDSHAKES {
+                (
+                    connections.pending_handshakes.first().copied(),
+                    MAX_PENDING_HANDSHAKES,
+                    "pending handshakes",
+                )
+            } else if connections.by_link.len() > max_links + connections.evicted_links.len() {
+                (connections.select_link_to_evict(), max_links, "links")
+            } else {
+                return link;
+            };
+        if let Some(evicted) = evicted {
+            let address = connections.by_link[&evicted].address.clone();
+            connections.remove_incoming(evicted, &address);
+            connections.evicted_links.insert(evicted);
             self.reject_link(
                 evicted,
-                &format_args!("over the limit of {max_links} links"),
+                &format_args!("over the limit of {limit} {resource}"),
             );
         }
-        self.handle_connected(link);
         link
     }
 
-    /// Starts the handshake after an [`Output::Dial`] succeeded.
-    pub fn handle_connected(&mut self, link: LinkId) {
-        let Some(connection) = self.connections.by_link.get(&link) else {
+    pub(super) fn start_handshake(&mut self, link: LinkId) {
+        let Some(connection) = self.connections.by_link.get_mut(&link) else {
             return;
         };
-        let mut config = LinkConfig {
+        connection.is_connected = true;
+        let config = LinkConfig {
             role: connection.role,
-            static_secret: self.app.identity.get_transport_secret(),
-            is_relay: self.app.config.is_relay,
-            expected_key: None,
+            static_secret: self.static_secret.clone(),
+            is_relay: self.is_relay,
+            expected_key: connection.expected_key,
         };
-        if let Some(peer) = self
-            .peers
-            .get_mut(&connection.address)
-            .filter(|peer| peer.link == Some(link))
-        {
-            peer.deadline = None;
-            config.expected_key = peer.get_required_key();
-        }
-        match Link::new(self.app.now, &config, &mut self.app.rng) {
+        match Link::new(self.now, &config, &mut self.connections.rng) {
             Ok(state) => self.links.insert_link(link, state),
-            Err(error) => self.close_link(link, &error),
+            Err(error) => self.push_notice(link, LinkNotice::Failed(error.into())),
         }
     }
+}
 
-    /// Handles what a [`Forwarder`](super::Forwarder) could not, and checks the memory limits if due.
-    pub(crate) fn handle_link_notices(&mut self) {
-        while let Some((link, notice)) = self.deferred.notices.pop_front() {
-            match notice {
-                LinkNotice::Failed(reason) => self.close_link(link, &reason),
-                LinkNotice::Rejected(reason) => self.reject_link(link, &reason),
-                _ if self.links.get_link(link).is_none() => {}
-                LinkNotice::Established(peer) => {
-                    self.handle_established(link, peer);
-                    self.enforce_memory_limits(NEW_LINK_INPUT_BYTES);
-                }
-                LinkNotice::RouterMessage(message) => {
-                    self.split().0.handle_router_message(link, &message)
-                }
-                LinkNotice::FileMessage(message) => {
-                    if let Err(error) =
-                        self.files
-                            .router
-                            .handle_message(self.app.now, link, &message)
-                    {
-                        self.reject_link(link, &error);
-                    }
-                }
-            }
-        }
-        self.enforce_memory_limits(0);
-    }
-
-    /// Reports that the link's stream ended or its dial failed.
-    pub fn handle_disconnected(&mut self, link: LinkId, reason: &dyn Display) {
-        self.close_link(link, reason);
-    }
-
-    fn handle_established(&mut self, link: LinkId, mut peer: PeerInfo) {
+impl Engine {
+    pub(super) fn handle_established(&mut self, link: LinkId, mut peer: PeerInfo) {
         let now = self.app.now;
         let address = self.connections.by_link[&link].address.clone();
         if peer.role == Role::Initiator {
@@ -221,8 +219,12 @@ impl Engine {
                 .get_peer(opposite)
                 .is_some_and(|other| other.handshake_hash == peer.handshake_hash)
             {
-                self.close_link(opposite, &"the address is this node's own");
-                return self.close_link(link, &"the address is this node's own");
+                let failure = LinkFailure::with_code(
+                    PeerErrorCode::OwnAddress,
+                    &"the address is this node's own",
+                );
+                self.fail_link(opposite, failure.clone());
+                return self.fail_link(link, failure);
             }
             // Of two nodes that dialled each other, the one with the greater key withdraws its link.
             if self.app.identity.get_peer_key() > peer.key {
@@ -265,14 +267,22 @@ impl Engine {
 
     /// Closes the link of a peer that broke the protocol or a limit.
     pub(super) fn reject_link(&mut self, link: LinkId, reason: &dyn Display) {
+        self.reject_link_with(link, LinkFailure::new(reason));
+    }
+
+    pub(super) fn reject_link_with(&mut self, link: LinkId, failure: LinkFailure) {
         if let Some(connection) = self.connections.by_link.get(&link) {
-            tracing::warn!(address = connection.address, %reason, "disconnecting peer");
+            tracing::warn!(address = connection.address, reason = %failure.message, "disconnecting peer");
             self.traffic.rejected_link_count += 1;
-            self.close_link(link, reason);
+            self.fail_link(link, failure);
         }
     }
 
     pub(super) fn close_link(&mut self, link: LinkId, reason: &dyn Display) {
+        self.fail_link(link, LinkFailure::new(reason));
+    }
+
+    pub(super) fn fail_link(&mut self, link: LinkId, failure: LinkFailure) {
         if self.connections.get_peer(link).is_some() {
             self.replicator
                 .close_session(self.app.now, &mut self.app.store, SessionId::Link(link));
@@ -280,7 +290,7 @@ impl Engine {
                 self.save_router_state(link, &state);
             }
         }
-        self.remove_connection(link, reason);
+        self.remove_connection(link, failure);
     }
 
     pub(super) fn save_router_state(&mut self, link: LinkId, state: &[u8]) {
@@ -295,11 +305,18 @@ impl Engine {
     }
 
     /// Drops the connection without notifying the replicator or the router, and schedules redials.
-    pub(super) fn remove_connection(&mut self, link: LinkId, reason: &dyn Display) {
+    pub(super) fn remove_connection(&mut self, link: LinkId, failure: LinkFailure) {
         let Some(connection) = self.connections.by_link.remove(&link) else {
             return;
         };
-        tracing::debug!(address = connection.address, %reason, "link closed");
+        tracing::debug!(address = connection.address, reason = %failure.message, "link closed");
+        let code = failure.code.unwrap_or(match connection.established {
+            Some(_) => PeerErrorCode::ConnectionLost,
+            None if connection.is_connected => PeerErrorCode::HandshakeFailure,
+            None => PeerErrorCode::Unreachable,
+        });
+        self.link_inputs.remove_link(link);
+        self.session_inputs.remove_link(link);
         let now = self.app.now;
         self.connections.remove_incoming(link, &connection.address);
         self.links.remove_link(link);
@@ -320,7 +337,7 @@ impl Engine {
                     outgoing == link
                 })
             {
-                peer.last_error = Some(reason.to_string());
+                peer.last_error = Some((code, failure.message.clone()));
                 peer.closed_link_bytes.0 += connection.bytes_sent;
                 peer.closed_link_bytes.1 += connection.bytes_received;
                 peer.schedule_redial(now, lifetime.unwrap_or_default(), &mut self.app.rng);

@@ -1,19 +1,22 @@
 //! The half of the engine that needs no store: links and the router.
 //!
 //! Between steps, the router holds only forwarded data and data of committed writes. A [`Forwarder`]
-//! may therefore keep sending while the [`Storer`] imports and commits on another thread.
+//! may therefore keep sending while the [`Storer`](super::Storer) imports and commits on another thread.
 
 use std::collections::{BTreeSet, VecDeque};
 use std::fmt::Display;
 
-use shardfeed_core::Instant;
+use shardfeed_core::{Instant, Secret};
 use shardfeed_sync::link::{EgressScheduler, Link, LinkEvent, Protocol};
 use shardfeed_sync::router::Router;
 use shardfeed_sync::{LinkId, PeerInfo};
 
 use super::connections::Connections;
-use super::storer::{SessionMessages, Storer};
-use super::{Engine, MessageFilter, TrafficCounters};
+use super::failure::LinkFailure;
+use super::input::{Input, InputBudget, InputPermit, InputQueue};
+use super::step::Steps;
+use super::storer::SessionMessages;
+use super::{MessageFilter, TrafficCounters};
 
 /// Something that happened on a link and needs the whole engine.
 pub(super) enum LinkNotice {
@@ -21,9 +24,13 @@ pub(super) enum LinkNotice {
     /// It arrived before the router learned of the link.
     RouterMessage(Vec<u8>),
     FileMessage(Vec<u8>),
-    Failed(String),
+    /// What is left of one read.
+    SessionMessages(SessionMessages, InputPermit),
+    /// The stream ended. Earlier session messages are still handled.
+    Disconnected(LinkFailure),
+    Failed(LinkFailure),
     /// The peer broke the protocol or a limit.
-    Rejected(String),
+    Rejected(LinkFailure),
 }
 
 /// The work that a [`Forwarder`] leaves to the engine.
@@ -34,59 +41,57 @@ pub(super) struct DeferredWork {
     pub(super) session_turns: BTreeSet<LinkId>,
 }
 
-/// Consumes and produces the bytes of links. Call [`Engine::handle_link_notices`] after using it.
-pub(crate) struct Forwarder<'a> {
+/// Consumes and produces the bytes of links.
+pub struct Forwarder<'a> {
     pub(super) now: Instant,
+    pub(super) is_relay: bool,
+    pub(super) static_secret: Secret,
     pub(super) links: &'a mut EgressScheduler,
     pub(super) connections: &'a mut Connections,
     pub(super) router: &'a mut Router,
     pub(super) traffic: &'a mut TrafficCounters,
     pub(super) message_filter: &'a mut Option<MessageFilter>,
     pub(super) deferred: &'a mut DeferredWork,
-    input_bytes_until_check: &'a mut usize,
-}
-
-impl Engine {
-    /// Borrows the two halves of the engine, which share no state.
-    pub(crate) fn split(&mut self) -> (Forwarder<'_>, Storer<'_>) {
-        let forwarder = Forwarder {
-            now: self.app.now,
-            links: &mut self.links,
-            connections: &mut self.connections,
-            router: &mut self.router,
-            traffic: &mut self.traffic,
-            message_filter: &mut self.message_filter,
-            deferred: &mut self.deferred,
-            input_bytes_until_check: &mut self.input_bytes_until_check,
-        };
-        let storer = Storer::new(
-            &mut self.app,
-            &mut self.replicator,
-            self.check_interval_bytes,
-        );
-        (forwarder, storer)
-    }
-
-    /// Consumes bytes read from the link's stream.
-    pub fn handle_bytes(&mut self, link: LinkId, bytes: &[u8]) {
-        let now = self.app.now;
-        let messages = self.split().0.handle_bytes(link, bytes, now);
-        self.handle_session_messages(link, &messages);
-    }
-
-    /// Handles the pending notices and then `messages`, without a commit.
-    pub(crate) fn handle_session_messages(&mut self, link: LinkId, messages: &SessionMessages) {
-        self.handle_link_notices();
-        let mut storer = self.split().1;
-        storer.handle_messages(link, messages);
-        let outcome = storer.into_outcome();
-        self.handle_storer_outcome(outcome);
-    }
+    pub(super) steps: &'a Steps,
+    /// `None` while it is being served.
+    pub(super) inputs: Option<&'a mut InputQueue<Input>>,
+    pub(super) input_bytes_until_check: &'a mut usize,
 }
 
 impl Forwarder<'_> {
+    /// Queues an input for the next step or round.
+    pub fn push_input(&mut self, link: LinkId, input: Input) {
+        let byte_count = match &input {
+            Input::Bytes { bytes, .. } => bytes.len(),
+            _ => 0,
+        };
+        if let Some(inputs) = &mut self.inputs {
+            inputs.push_item(link, self.links.is_backhaul(link), byte_count, input);
+        }
+    }
+
+    /// Handles queued input and timers while a [`Storer`](super::Storer) runs. Then drain
+    /// [`poll_transmit`](Self::poll_transmit).
+    pub fn run_round(&mut self, now: Instant) {
+        self.handle_timeout(now);
+        if *self.input_bytes_until_check > 0 {
+            self.forward_input(&mut self.steps.create_budget());
+            self.handle_timeout(now);
+        }
+    }
+
+    /// Whether the link joins this relay to a pinned relay.
+    pub fn is_backhaul(&self, link: LinkId) -> bool {
+        self.links.is_backhaul(link)
+    }
+
+    /// Stops the link of a peer that broke the protocol or a limit.
+    pub fn reject_link(&mut self, link: LinkId, reason: &dyn Display) {
+        self.push_notice(link, LinkNotice::Rejected(LinkFailure::new(reason)));
+    }
+
     /// Advances the clock and runs the router's timers.
-    pub(crate) fn handle_timeout(&mut self, now: Instant) {
+    pub(super) fn handle_timeout(&mut self, now: Instant) {
         self.now = now;
         if self
             .router
@@ -97,19 +102,33 @@ impl Forwarder<'_> {
         }
     }
 
-    /// Whether more input may come before the memory limits are checked.
-    pub(crate) fn accepts_input(&self) -> bool {
-        *self.input_bytes_until_check > 0
+    /// Handles input until `budget` is exhausted or the memory limits must be checked.
+    pub(super) fn forward_input(&mut self, budget: &mut InputBudget) {
+        let Some(inputs) = self.inputs.take() else {
+            return;
+        };
+        inputs.serve_items(budget, |link, input| {
+            match input {
+                Input::Connected => self.start_handshake(link),
+                Input::Bytes {
+                    bytes,
+                    received_at,
+                    permit,
+                } => {
+                    let messages = self.handle_bytes(link, &bytes, received_at);
+                    self.push_notice(link, LinkNotice::SessionMessages(messages, permit));
+                }
+                Input::Disconnected(error) => {
+                    self.push_notice(link, LinkNotice::Disconnected(error.into()))
+                }
+            }
+            *self.input_bytes_until_check > 0
+        });
+        self.inputs = Some(inputs);
     }
 
-    /// Whether the link joins this relay to a pinned relay. Its input should be handled first.
-    pub(crate) fn is_backhaul(&self, link: LinkId) -> bool {
-        self.links.is_backhaul(link)
-    }
-
-    /// Consumes bytes and returns the session messages among them. The bytes were read at
-    /// `received_at`, so their wait does not count as network delay.
-    pub(crate) fn handle_bytes(
+    /// Returns the session messages among `bytes`.
+    fn handle_bytes(
         &mut self,
         link: LinkId,
         bytes: &[u8],
@@ -127,7 +146,7 @@ impl Forwarder<'_> {
         self.traffic.bytes_received += bytes.len() as u64;
         *self.input_bytes_until_check = self.input_bytes_until_check.saturating_sub(bytes.len());
         if let Err(error) = state.handle_bytes(received_at, bytes) {
-            self.reject_link(link, &error);
+            self.push_notice(link, LinkNotice::Rejected(error.into()));
         }
         while let Some(event) = self.links.get_link_mut(link).and_then(Link::poll_event) {
             let (protocol, message) = match event {
@@ -156,11 +175,6 @@ impl Forwarder<'_> {
         if let Err(error) = self.router.handle_message(self.now, link, message) {
             self.reject_link(link, &error);
         }
-    }
-
-    /// Stops the link of a peer that broke the protocol or a limit.
-    pub(crate) fn reject_link(&mut self, link: LinkId, reason: &dyn Display) {
-        self.push_notice(link, LinkNotice::Rejected(reason.to_string()));
     }
 
     /// A notice of failure also stops the link at once.

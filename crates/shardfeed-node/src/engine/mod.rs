@@ -1,19 +1,23 @@
 //! The whole node as one state machine, driven by the tokio runtime and by the simulator.
 //!
-//! A driver repeats three stages: it sets the clock and passes in every pending input, it calls
-//! [`Engine::run_step`], and it drains [`Engine::poll_output`]. The step commits before it produces
-//! any output, so nothing is sent, shown or acknowledged unless it is durable.
+//! A driver repeats three stages: it sets the clock and queues every pending input with
+//! [`Engine::push_input`], it calls [`Engine::run_step`], and it drains [`Engine::poll_output`]. The
+//! step commits before it produces any output, so nothing is sent, shown or acknowledged unless it
+//! is durable.
 
 mod channels;
 mod connections;
 mod dispatch;
+mod failure;
 mod files;
 mod forwarder;
 mod identity;
+mod input;
 mod memory;
 mod peers;
 mod refusals;
 mod status;
+mod step;
 mod storer;
 mod transmit;
 mod tunnels;
@@ -34,16 +38,22 @@ use shardfeed_sync::session::{Replicator, ReplicatorConfig, SessionId};
 use self::channels::Channels;
 use self::connections::Connections;
 pub use self::connections::{MAX_DEVICE_LINKS, MAX_PENDING_HANDSHAKES, MAX_RELAY_LINKS};
+use self::failure::LinkFailure;
+pub use self::failure::PeerErrorCode;
 use self::files::Files;
 pub(crate) use self::files::RouteCommand;
 use self::forwarder::DeferredWork;
-pub(crate) use self::forwarder::Forwarder;
+pub use self::forwarder::Forwarder;
+pub use self::input::{Input, InputPermit, StepConfig, Stopwatch};
+use self::input::{InputClass, InputQueue};
 pub use self::memory::{DEVICE_MEMORY_BUDGET_BYTES, MAX_LINK_MEMORY_BYTES};
 use self::peers::Peer;
 pub use self::peers::{MAX_PEERS, PeerAddress, PeerSource};
 pub use self::refusals::RefusedTopics;
 pub use self::status::{PeerStatus, TrafficCounters};
-pub(crate) use self::storer::{SessionMessages, Storer};
+use self::step::Steps;
+pub use self::storer::Storer;
+use self::storer::{SessionInput, StorerOutcome};
 pub use self::transmit::MessageFilter;
 use crate::app::AppConfig;
 use crate::{App, Event, Result};
@@ -61,6 +71,8 @@ pub struct EngineConfig {
     pub max_upload_bytes_per_second: Option<u64>,
     /// The limit on bytes forwarded for other nodes. `Some(0)` disables forwarding.
     pub max_forward_bytes_per_hour: Option<u64>,
+    /// How much input one step handles.
+    pub step: StepConfig,
 }
 
 /// A reading of both clocks.
@@ -75,8 +87,7 @@ pub struct Clock {
 /// Work for the driver.
 #[derive(Debug)]
 pub enum Output {
-    /// Connect to the address, then call [`Engine::handle_connected`] or
-    /// [`Engine::handle_disconnected`].
+    /// Connect to the address, then pass in [`Input::Connected`] or [`Input::Disconnected`].
     Dial(LinkId, String),
     /// Write the bytes to the link's stream.
     Transmit(LinkId, Vec<u8>),
@@ -109,6 +120,10 @@ pub struct Engine {
     input_bytes_until_check: usize,
     /// The value of `input_bytes_until_check` after the last check.
     check_interval_bytes: usize,
+    steps: Steps,
+    link_inputs: InputQueue<Input>,
+    session_inputs: InputQueue<SessionInput>,
+    storer_outcome: StorerOutcome,
     deferred: DeferredWork,
     max_forward_bytes_per_hour: Option<u64>,
     message_filter: Option<MessageFilter>,
@@ -121,10 +136,11 @@ impl Engine {
     pub fn open(config: EngineConfig, store: Store, rng: SeededRng, clock: Clock) -> Result<Self> {
         let mut app = App::open(config.app, store, rng, clock.now, clock.wall_clock_ms)?;
         let (replicator, router) = create_protocols(&mut app);
+        let connections = Connections::new(app.rng.fork());
         let mut engine = Self {
             app,
             links: EgressScheduler::new(config.max_upload_bytes_per_second),
-            connections: Connections::default(),
+            connections,
             peers: BTreeMap::new(),
             replicator,
             router,
@@ -135,6 +151,15 @@ impl Engine {
             traffic: TrafficCounters::default(),
             input_bytes_until_check: 0,
             check_interval_bytes: 0,
+            steps: Steps {
+                config: config.step,
+                stopwatch: None,
+            },
+            link_inputs: InputQueue::new(&config.step, InputClass::Backhaul),
+            // Devices' requests are cheap and fill the uplink, and their subscriptions tell a relay
+            // what to import first.
+            session_inputs: InputQueue::new(&config.step, InputClass::Other),
+            storer_outcome: StorerOutcome::default(),
             deferred: DeferredWork::default(),
             max_forward_bytes_per_hour: None,
             message_filter: None,
@@ -172,22 +197,6 @@ impl Engine {
         result
     }
 
-    /// Runs timers, commits, and produces outputs. An error means that the operations called since
-    /// the last step were not saved; the engine stays usable.
-    pub fn run_step(&mut self) -> Result<(), StoreError> {
-        log_failure("reload the application state", self.reload_if_stale());
-        self.run_timers();
-        self.dispatch_events();
-        self.commit_and_transmit()?;
-        // The operations are durable now, so later failures are not theirs.
-        while (self.dispatch_events()
-            || self.app.has_actions()
-            || self.app.store.has_uncommitted_writes())
-            && self.commit_and_transmit().is_ok()
-        {}
-        Ok(())
-    }
-
     /// Whether anything was written since the last step.
     pub fn has_uncommitted_writes(&self) -> bool {
         self.app.store.has_uncommitted_writes()
@@ -200,7 +209,11 @@ impl Engine {
 
     /// Returns when the next step is due even without input.
     pub fn poll_timeout(&self) -> Option<Instant> {
+        let has_input = !(self.link_inputs.is_empty()
+            && self.session_inputs.is_empty()
+            && self.deferred.notices.is_empty());
         [
+            has_input.then_some(self.app.now),
             self.reload_at,
             self.channels.poll_timeout(self.app.now),
             self.app.poll_timeout(),
@@ -288,7 +301,7 @@ impl Engine {
             .set_forwarding_limit(self.max_forward_bytes_per_hour);
         self.channels = Channels::default();
         for link in self.connections.list_links() {
-            self.remove_connection(link, reason);
+            self.remove_connection(link, LinkFailure::new(reason));
         }
         self.app.take_actions();
         self.reload_at = Some(self.app.now + RELOAD_RETRY_INTERVAL);

@@ -105,7 +105,7 @@ pub(super) struct Peer {
     /// When to dial, or when the dial in progress times out.
     pub(super) deadline: Option<Instant>,
     redial_delay: Duration,
-    pub(super) last_error: Option<String>,
+    pub(super) last_error: Option<(super::PeerErrorCode, String)>,
     /// Bytes sent and received on links that have closed.
     pub(super) closed_link_bytes: (u64, u64),
 }
@@ -259,7 +259,9 @@ impl Engine {
                 continue;
             }
             if let Some(link) = peer.link {
-                timed_out_links.push(link);
+                peer.deadline = None;
+                timed_out_links
+                    .extend(Some(link).filter(|link| !self.connections.by_link[link].is_connected));
             } else if peer
                 .current_key
                 .is_some_and(|key| self.connections.find_links(key).next().is_some())
@@ -267,7 +269,9 @@ impl Engine {
                 // The peer dialled this node; closing that link schedules the next dial.
                 peer.deadline = None;
             } else {
-                let link = self.connections.insert_outgoing(address.clone());
+                let link = self
+                    .connections
+                    .insert_outgoing(address.clone(), peer.get_required_key());
                 (peer.link, peer.deadline) = (Some(link), Some(now + DIAL_TIMEOUT));
                 self.outputs.push_back(Output::Dial(link, address.clone()));
             }

@@ -8,7 +8,7 @@ use shardfeed_sync::LinkId;
 use shardfeed_sync::session::SyncCounters;
 
 use super::peers::Peer;
-use super::{Engine, Output, PeerSource, RefusedTopics};
+use super::{Engine, Output, PeerErrorCode, PeerSource, RefusedTopics};
 use crate::Event;
 
 /// A peer that this node dials, or that is connected to it.
@@ -37,6 +37,8 @@ pub struct PeerStatus {
     pub round_trip_ms: Option<u64>,
     /// Why the last connection or dial ended, while the peer is disconnected.
     pub last_error: Option<String>,
+    /// The cause of `last_error`.
+    pub last_error_code: Option<PeerErrorCode>,
     /// The topics that the peer refuses to store.
     pub refused_by_peer: RefusedTopics,
     /// The peer's topics that this node refuses to store.
@@ -137,6 +139,7 @@ impl Engine {
         let connection = link.and_then(|link| self.connections.by_link.get(&link));
         let info = link.and_then(|link| self.connections.get_peer(link));
         let established_link = link.filter(|_| info.is_some());
+let (last_error_code, last_error) = peer.filter(|_| info.is_none()).and_then(|peer| peer.last_error.clone()).unzip();
         let (closed_sent, closed_received) = peer.map_or((0, 0), |peer| peer.closed_link_bytes);
         let (refused_by_peer, refused_from_peer) = established_link
             .map(|link| self.count_refusals(link))
@@ -157,9 +160,8 @@ impl Engine {
             round_trip_ms: established_link
                 .and_then(|link| self.links.get_link(link))
                 .map(|link| link.get_round_trip_time().as_millis() as u64),
-            last_error: peer
-                .filter(|_| info.is_none())
-                .and_then(|peer| peer.last_error.clone()),
+            last_error,
+            last_error_code,
         }
     }
 }

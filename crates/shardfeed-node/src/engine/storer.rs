@@ -5,19 +5,26 @@ use shardfeed_store::StoreError;
 use shardfeed_sync::session::{Replicator, SessionError, SessionId};
 use shardfeed_sync::{LinkId, Priority};
 
-use super::{Engine, log_failure};
+use super::failure::LinkFailure;
+use super::input::{InputBudget, InputPermit, InputQueue};
+use super::log_failure;
+use super::step::Steps;
 use crate::App;
 
 /// The session messages of one read. They share a buffer, so tiny ones take little memory in a queue.
 #[derive(Default)]
-pub(crate) struct SessionMessages {
+pub(super) struct SessionMessages {
     bytes: Vec<u8>,
     lengths: Vec<u32>,
 }
 
 impl SessionMessages {
-    pub(crate) fn is_empty(&self) -> bool {
+    pub(super) fn is_empty(&self) -> bool {
         self.lengths.is_empty()
+    }
+
+    pub(super) fn count_bytes(&self) -> usize {
+        self.bytes.len()
     }
 
     pub(super) fn push_message(&mut self, message: &[u8]) {
@@ -33,67 +40,66 @@ impl SessionMessages {
     }
 }
 
-/// Handles session messages and commits. It sends nothing by itself.
-pub(crate) struct Storer<'a> {
-    app: &'a mut App,
-    pub(super) replicator: &'a mut Replicator,
-    /// The input after which the memory limits must be checked.
-    max_input_bytes: usize,
-    outcome: StorerOutcome,
+/// What waits for the store. Forwarded traffic of the same link passes it.
+pub(super) enum SessionInput {
+    Messages {
+        messages: SessionMessages,
+        _permit: InputPermit,
+    },
+    Disconnected(LinkFailure),
 }
 
-/// What a [`Storer`] did. Pass it to [`Engine::handle_storer_outcome`].
+/// What a [`Storer`] leaves to the engine.
 #[derive(Default)]
-#[must_use]
-pub(crate) struct StorerOutcome {
-    input_bytes: usize,
-    failures: Vec<(LinkId, SessionError)>,
-    commit_result: Option<Result<Vec<TopicChange>, StoreError>>,
+pub(super) struct StorerOutcome {
+    pub(super) input_bytes: usize,
+    pub(super) failures: Vec<(LinkId, SessionError)>,
+    pub(super) disconnections: Vec<(LinkId, LinkFailure)>,
+    pub(super) commit_result: Option<Result<Vec<TopicChange>, StoreError>>,
 }
 
-impl<'a> Storer<'a> {
-    pub(super) fn new(
-        app: &'a mut App,
-        replicator: &'a mut Replicator,
-        max_input_bytes: usize,
-    ) -> Self {
-        Self {
-            app,
-            replicator,
-            max_input_bytes,
-            outcome: StorerOutcome::default(),
-        }
-    }
+/// Handles session messages and commits. It sends nothing by itself.
+pub struct Storer<'a> {
+    pub(super) app: &'a mut App,
+    pub(super) replicator: &'a mut Replicator,
+    pub(super) steps: &'a Steps,
+    pub(super) inputs: &'a mut InputQueue<SessionInput>,
+    /// The input after which the memory limits must be checked.
+    pub(super) max_input_bytes: usize,
+    pub(super) outcome: &'a mut StorerOutcome,
+}
 
-    /// Whether more input may come before the memory limits are checked.
-    pub(crate) fn accepts_input(&self) -> bool {
-        self.outcome.input_bytes < self.max_input_bytes
-    }
-
-    pub(crate) fn handle_messages(&mut self, link: LinkId, messages: &SessionMessages) {
-        self.outcome.input_bytes += messages.bytes.len();
-        let result = messages.iter().try_for_each(|message| {
-            self.replicator.handle_message(
-                self.app.now,
-                &mut self.app.store,
-                SessionId::Link(link),
-                message,
-            )
-        });
-        self.outcome
-            .failures
-            .extend(result.err().map(|error| (link, error)));
-    }
-
-    /// Leaves the writes to the commit of the next step.
-    pub(crate) fn into_outcome(self) -> StorerOutcome {
-        self.outcome
-    }
-
-    /// Commits the writes.
-    pub(crate) fn into_committed_outcome(mut self) -> StorerOutcome {
+impl Storer<'_> {
+    /// Handles one step's session messages and commits them.
+    pub fn store_and_commit(mut self) {
+        self.store_input(&mut self.steps.create_budget());
         self.outcome.commit_result = Some(self.commit_writes());
-        self.outcome
+    }
+
+    /// Handles input until `budget` is exhausted or the memory limits must be checked.
+    pub(super) fn store_input(&mut self, budget: &mut InputBudget) {
+        self.inputs.serve_items(budget, |link, input| {
+            match input {
+                SessionInput::Disconnected(failure) => {
+                    self.outcome.disconnections.push((link, failure))
+                }
+                SessionInput::Messages { messages, .. } => {
+                    self.outcome.input_bytes += messages.count_bytes();
+                    let result = messages.iter().try_for_each(|message| {
+                        self.replicator.handle_message(
+                            self.app.now,
+                            &mut self.app.store,
+                            SessionId::Link(link),
+                            message,
+                        )
+                    });
+                    self.outcome
+                        .failures
+                        .extend(result.err().map(|error| (link, error)));
+                }
+            }
+            self.outcome.input_bytes < self.max_input_bytes
+        });
     }
 
     pub(super) fn commit_writes(&mut self) -> Result<Vec<TopicChange>, StoreError> {
@@ -112,26 +118,5 @@ impl<'a> Storer<'a> {
             SessionId::Link(link),
             bulk_allowed,
         )
-    }
-}
-
-impl Engine {
-    /// Whether a [`Storer`] may commit before the next step. The calls since the last step need the
-    /// result of that step's commit, and a stale application must not review imported changes.
-    pub(crate) fn can_commit_early(&self) -> bool {
-        let store = &self.app.store;
-        !store.has_uncommitted_writes() && !store.has_failed_statement() && self.reload_at.is_none()
-    }
-
-    /// Acts on a [`Storer`]'s commit and closes the links whose sessions failed.
-    pub(crate) fn handle_storer_outcome(&mut self, outcome: StorerOutcome) {
-        for (link, error) in outcome.failures {
-            self.handle_session_failure(SessionId::Link(link), &error);
-        }
-        if let Some(result) = outcome.commit_result {
-            // No caller waits for these writes, and a failure has reset the engine.
-            drop(self.handle_commit_result(result));
-        }
-        self.enforce_memory_limits(outcome.input_bytes);
     }
 }

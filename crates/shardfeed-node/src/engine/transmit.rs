@@ -42,7 +42,7 @@ impl Engine {
                 continue;
             }
             let (mut forwarder, mut storer) = self.split();
-            if let Some((link, bytes)) = forwarder.poll_transmit(Some(&mut storer)) {
+            if let Some((link, bytes)) = forwarder.poll_bytes(Some(&mut storer)) {
                 self.outputs.push_back(Output::Transmit(link, bytes));
             } else if !self.deferred.notices.is_empty() {
                 self.handle_link_notices();
@@ -90,11 +90,12 @@ fn has_urgent_room(link: &Link) -> bool {
 }
 
 impl Forwarder<'_> {
-    /// Returns the next bytes to write to a link's stream. Without `storer`, sessions send nothing new.
-    pub(crate) fn poll_transmit(
-        &mut self,
-        mut storer: Option<&mut Storer<'_>>,
-    ) -> Option<(LinkId, Vec<u8>)> {
+    /// Returns the next bytes to write to a link's stream. Sessions send nothing new.
+    pub fn poll_transmit(&mut self) -> Option<(LinkId, Vec<u8>)> {
+        self.poll_bytes(None)
+    }
+
+    fn poll_bytes(&mut self, mut storer: Option<&mut Storer<'_>>) -> Option<(LinkId, Vec<u8>)> {
         loop {
             while let Some(link) = self.router.poll_ready() {
                 self.queue_urgent_messages(link, Source::Router);
@@ -122,7 +123,7 @@ impl Forwarder<'_> {
                     self.router.set_link_stalled(self.now, link, is_stalled)
                 }
                 EgressEvent::Failed(link, error) => {
-                    self.push_notice(link, LinkNotice::Failed(error.to_string()))
+                    self.push_notice(link, LinkNotice::Failed(error.into()))
                 }
             }
         }

@@ -12,11 +12,13 @@ use std::time::Duration;
 
 use shardfeed_sync::LinkId;
 use tokio::io::{AsyncRead, ReadBuf};
-use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
+use tokio::sync::{Semaphore, mpsc};
 use tokio::task::JoinHandle;
 
+use super::clock::SystemClock;
 use super::write_queue::WriteQueue;
 use super::{BoxedStream, Transport};
+use crate::engine::Input;
 
 const MAX_READ_BYTES: usize = 32 * 1024;
 /// How many bytes of read buffers may wait for the engine, per connection and in total.
@@ -29,62 +31,38 @@ const MAX_BACKHAUL_INPUT_BYTES: usize = 16 << 20;
 const READ_OVERHEAD_BYTES: usize = 256;
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
 
-pub(super) enum Input {
-    Stream(LinkId, StreamEvent<Vec<u8>>),
-    Peer(PeerEvent),
-}
-
-/// What a stream delivers, in order.
-pub(super) enum StreamEvent<T> {
-    Read(T, Receipt),
-    Disconnected(io::Error),
-}
-
-/// A read's time and its share of the input limits, which it holds until it is fully handled.
-pub(super) struct Receipt {
-    pub(super) received_at: tokio::time::Instant,
-    own_permit: OwnedSemaphorePermit,
-    _shared_permit: Option<OwnedSemaphorePermit>,
-}
-
-pub(super) enum PeerEvent {
+pub(super) enum StreamEvent {
+    Input(LinkId, Input),
     Accepted(BoxedStream, String),
-    Connected(LinkId),
     /// The addresses to dial on the local network.
     Discovered(BTreeSet<String>),
-}
-
-impl<T> StreamEvent<T> {
-    /// Returns the memory that the event occupies in a queue.
-    pub(super) fn count_bytes(&self) -> usize {
-        match self {
-            Self::Read(_, receipt) => receipt.own_permit.num_permits(),
-            Self::Disconnected(_) => READ_OVERHEAD_BYTES,
-        }
-    }
 }
 
 /// The queue to the driver. It is bounded in bytes instead of items, so that thousands of connections
 /// with a small read each do not block one another.
 #[derive(Clone)]
 pub(super) struct InputSender {
-    sender: mpsc::UnboundedSender<Input>,
+    sender: mpsc::UnboundedSender<StreamEvent>,
     capacity: Arc<Semaphore>,
+    clock: SystemClock,
 }
 
 impl InputSender {
-    pub(super) fn create_channel() -> (Self, mpsc::UnboundedReceiver<Input>) {
+    pub(super) fn create_channel(
+        clock: SystemClock,
+    ) -> (Self, mpsc::UnboundedReceiver<StreamEvent>) {
         let (sender, receiver) = mpsc::unbounded_channel();
         (
             Self {
                 sender,
+                clock,
                 capacity: Arc::new(Semaphore::new(MAX_TOTAL_INPUT_BYTES)),
             },
             receiver,
         )
     }
 
-    pub(super) fn send_input(&self, input: Input) -> io::Result<()> {
+    pub(super) fn send_input(&self, input: StreamEvent) -> io::Result<()> {
         self.sender
             .send(input)
             .map_err(|_| io::Error::other("the node has stopped"))
@@ -117,7 +95,7 @@ impl Connection {
                 )
             };
             let Err(error) = transfer.await;
-            drop(inputs.send_input(Input::Stream(link, StreamEvent::Disconnected(error))));
+            drop(inputs.send_input(StreamEvent::Input(link, Input::Disconnected(error))));
         });
         Self {
             write_queue,
@@ -145,7 +123,7 @@ pub(super) async fn dial_stream(
     inputs: InputSender,
 ) -> io::Result<BoxedStream> {
     let stream = transport.dial(&address).await?;
-    inputs.send_input(Input::Peer(PeerEvent::Connected(link)))?;
+    inputs.send_input(StreamEvent::Input(link, Input::Connected))?;
     Ok(stream)
 }
 
@@ -155,9 +133,7 @@ pub(super) async fn accept_streams(
 ) -> io::Result<Infallible> {
     loop {
         match transport.accept().await {
-            Ok((stream, address)) => {
-                inputs.send_input(Input::Peer(PeerEvent::Accepted(stream, address)))?
-            }
+            Ok((stream, address)) => inputs.send_input(StreamEvent::Accepted(stream, address))?,
             Err(error) => {
                 tracing::warn!(%error, "cannot accept a connection");
                 tokio::time::sleep(ACCEPT_RETRY_DELAY).await;
@@ -182,7 +158,7 @@ async fn read_stream(
                 "the peer closed the connection",
             ));
         }
-        let received_at = tokio::time::Instant::now();
+        let received_at = inputs.clock.read_time();
         let acquire_permit = async |capacity: Arc<Semaphore>| {
             capacity
                 .acquire_many_owned((bytes.len() + READ_OVERHEAD_BYTES) as u32)
@@ -193,18 +169,23 @@ async fn read_stream(
         if is_backhaul {
             capacity.add_permits(std::mem::take(&mut extra_backhaul_bytes));
         }
+        // One read always reaches the engine, which then knows that the peer is waiting for it.
+        let is_exempt = is_backhaul || capacity.available_permits() == MAX_CONNECTION_INPUT_BYTES;
         let own_permit = acquire_permit(capacity.clone()).await?;
-        let shared_permit = if is_backhaul {
+        let shared_permit = if is_exempt {
             None
         } else {
             Some(acquire_permit(inputs.capacity.clone()).await?)
         };
-        let receipt = Receipt {
-            received_at,
-            own_permit,
-            _shared_permit: shared_permit,
-        };
-        inputs.send_input(Input::Stream(link, StreamEvent::Read(bytes, receipt)))?;
+        let permit = Some(Box::new((own_permit, shared_permit)) as Box<dyn Send>);
+        inputs.send_input(StreamEvent::Input(
+            link,
+            Input::Bytes {
+                bytes,
+                received_at,
+                permit,
+            },
+        ))?;
     }
 }
 
@@ -233,7 +214,7 @@ mod tests {
             (false, MAX_CONNECTION_INPUT_BYTES),
             (true, MAX_BACKHAUL_INPUT_BYTES),
         ] {
-            let (inputs, receiver) = InputSender::create_channel();
+            let (inputs, receiver) = InputSender::create_channel(SystemClock::new(0));
             let reader = tokio::io::repeat(0).take(2 * max_bytes as u64);
             let is_backhaul = AtomicBool::new(is_backhaul);
             let transfer = read_stream(LinkId(1), reader, &inputs, &is_backhaul);
@@ -249,20 +230,16 @@ mod tests {
         }
     }
 
-    #[tokio::test]
-    async fn only_backhaul_is_read_while_the_total_input_limit_is_reached() {
-        let (inputs, mut receiver) = InputSender::create_channel();
-        inputs.capacity.forget_permits(MAX_TOTAL_INPUT_BYTES);
-        let [phone, backhaul] = [false, true].map(AtomicBool::new);
-        tokio::select! {
-            biased;
-            _ = read_stream(LinkId(1), &b"phone"[..], &inputs, &phone) => panic!("the limit was ignored"),
-            _ = read_stream(LinkId(2), &b"relay"[..], &inputs, &backhaul) => {}
+    #[tokio::test(start_paused = true)]
+    async fn at_the_total_input_limit_only_backhaul_gets_more_than_one_read() {
+        for (is_backhaul, expected_read_count) in [(false, 1), (true, 3)] {
+            let (inputs, receiver) = InputSender::create_channel(SystemClock::new(0));
+            inputs.capacity.forget_permits(MAX_TOTAL_INPUT_BYTES);
+            let reader = tokio::io::repeat(0).take(3 * MAX_READ_BYTES as u64);
+            let is_backhaul = AtomicBool::new(is_backhaul);
+            let transfer = read_stream(LinkId(1), reader, &inputs, &is_backhaul);
+            drop(tokio::time::timeout(Duration::from_secs(1), transfer).await);
+            assert_eq!(receiver.len(), expected_read_count);
         }
-        assert!(matches!(
-            receiver.try_recv(),
-            Ok(Input::Stream(LinkId(2), StreamEvent::Read(..)))
-        ));
-        assert!(receiver.is_empty());
     }
 }

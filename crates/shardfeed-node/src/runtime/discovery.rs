@@ -7,7 +7,7 @@ use std::net::SocketAddr;
 
 use mdns_sd::{IfKind, Receiver, ResolvedService, ServiceDaemon, ServiceEvent, ServiceInfo};
 
-use super::connection::{Input, InputSender, PeerEvent};
+use super::connection::{InputSender, StreamEvent};
 
 const SERVICE_TYPE: &str = "_shardfeed._tcp.local.";
 /// On a crowded network each node dials this many others at random, which keeps them connected.
@@ -75,7 +75,7 @@ impl Discovery {
             let selected: BTreeSet<_> = known.values().take(MAX_DIALLED_COUNT).cloned().collect();
             if selected != dialled
                 && inputs
-                    .send_input(Input::Peer(PeerEvent::Discovered(selected.clone())))
+                    .send_input(StreamEvent::Discovered(selected.clone()))
                     .is_err()
             {
                 return;

@@ -1,11 +1,9 @@
 //! The task that owns the engine. Everything that arrives during one step forms the next step's
 //! batch, so the busier the node, the more writes share an fsync.
 
-use std::future::ready;
-use std::mem::take;
 use std::sync::Arc;
 use std::sync::mpsc::RecvTimeoutError;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use shardfeed_core::{PeerKey, SeededRng};
 use shardfeed_store::{BlobStore, Store, StoreError};
@@ -13,17 +11,13 @@ use tokio::sync::{broadcast, mpsc, oneshot};
 
 use super::blobs::BlobService;
 use super::clock::SystemClock;
-use super::connection::{PeerEvent, accept_streams, dial_stream};
+use super::connection::{accept_streams, dial_stream};
 use super::discovery::Discovery;
-use super::session_backlog::SessionBacklog;
 use super::streams::Streams;
 use super::{CommitObserver, NodeConfig, REQUEST_QUEUE_LENGTH, Transport};
-use crate::engine::{Engine, Output};
+use crate::engine::{Engine, Forwarder, Output, Storer};
 use crate::{Error, Event, Result};
 
-/// Input that the forwarder or the storer has not reached after this time waits for the next step, so
-/// that a flood delays neither calls nor transmission.
-const MAX_INPUT_DURATION: Duration = Duration::from_millis(40);
 /// A node with this many connections spaces its steps, so that each one serves many links.
 const BUSY_CONNECTION_COUNT: usize = 256;
 /// The time between such steps, and between rounds of forwarding while a relay stores.
@@ -42,11 +36,9 @@ pub(super) enum Request {
 
 pub(super) struct Driver {
     engine: Engine,
-    is_relay: bool,
     clock: SystemClock,
     transport: Arc<dyn Transport>,
     streams: Streams,
-    session_backlog: SessionBacklog,
     step_started_at: tokio::time::Instant,
     events: broadcast::Sender<Event>,
     commit_observer: Option<CommitObserver>,
@@ -72,14 +64,13 @@ impl Driver {
         let clock = SystemClock::new(config.wall_clock_offset_ms);
         let blob_store = BlobStore::open(&config.data_directory, config.blob_cache_bytes);
         let blobs = BlobService::new(blob_store, is_relay, requests);
-        let engine = Engine::open(config.engine, store, rng, clock.read_clock())?;
+        let mut engine = Engine::open(config.engine, store, rng, clock.read_clock())?;
+        engine.set_stopwatch(Arc::new(move || clock.read_time()));
         Ok(Box::new(Self {
             engine,
-            is_relay,
             clock,
             transport,
             streams: Streams::new(clock),
-            session_backlog: SessionBacklog::new(),
             step_started_at: tokio::time::Instant::now(),
             events,
             commit_observer: config.commit_observer,
@@ -135,7 +126,6 @@ impl Driver {
             .unwrap_or(self.clock.read_time() + MAX_SLEEP);
         let mut requests = Vec::new();
         tokio::select! {
-            () = ready(()), if !self.session_backlog.is_empty() => {}
             () = self.streams.wait_for_input() => {}
             request = request_receiver.recv() => requests.push(request.unwrap_or(Request::ShutDown)),
             () = self.clock.sleep_until(deadline) => {}
@@ -166,18 +156,18 @@ impl Driver {
                 Request::Abort => return false,
             }
         }
-        self.streams.collect_input(&self.engine.split().0);
-        for event in take(&mut self.streams.peer_events) {
-            self.handle_peer_event(event);
+        self.streams.collect_input(&mut self.engine.get_forwarder());
+        if let Some(addresses) = self.streams.discovered.take() {
+            self.engine.set_discovered_peers(addresses);
         }
-        self.forward_input();
-        self.store_input();
+        if let Some((forwarder, storer)) = self.engine.start_step() {
+            store_while_forwarding(forwarder, storer, &mut self.streams, self.clock);
+        }
         self.engine.set_clock(self.clock.read_clock());
-        let result = if is_running {
-            self.engine.run_step()
-        } else {
-            self.engine.shut_down()
-        };
+        let mut result = self.engine.finish_step();
+        if !is_running {
+            result = result.and(self.engine.shut_down());
+        }
         while let Some(output) = self.engine.poll_output() {
             self.handle_output(output);
         }
@@ -185,87 +175,6 @@ impl Driver {
             reply(result.clone());
         }
         is_running
-    }
-
-    fn forward_input(&mut self) {
-        repeat_until_timeout(|max_duration| {
-            let has_more = self
-                .streams
-                .forward_input(&mut self.engine.split().0, max_duration);
-            self.finish_forwarding();
-            has_more
-        });
-    }
-
-    /// A link's session opens before its messages are queued.
-    fn finish_forwarding(&mut self) {
-        self.engine.handle_link_notices();
-        self.session_backlog
-            .push_inputs(take(&mut self.streams.session_inputs));
-    }
-
-    fn store_input(&mut self) {
-        if self.session_backlog.is_empty() {
-            return;
-        }
-        if self.is_relay && self.engine.can_commit_early() {
-            self.store_while_forwarding();
-        } else {
-            repeat_until_timeout(|max_duration| {
-                let mut storer = self.engine.split().1;
-                let has_more = self.session_backlog.store_input(&mut storer, max_duration);
-                let outcome = storer.into_outcome();
-                self.engine.handle_storer_outcome(outcome);
-                has_more
-            });
-        }
-        for (link, error) in take(&mut self.session_backlog.disconnections) {
-            self.engine.handle_disconnected(link, &error);
-        }
-    }
-
-    /// Imports and commits on a scoped thread, so that forwarded traffic never waits for the disk.
-    fn store_while_forwarding(&mut self) {
-        let (mut forwarder, mut storer) = self.engine.split();
-        let (backlog, streams) = (&mut self.session_backlog, &mut self.streams);
-        let span = tracing::Span::current();
-        let outcome = std::thread::scope(|scope| {
-            let (running, completion) = std::sync::mpsc::channel::<()>();
-            let thread = scope.spawn(move || {
-                let _guards = (running, span.enter());
-                backlog.store_input(&mut storer, MAX_INPUT_DURATION);
-                storer.into_committed_outcome()
-            });
-            loop {
-                forwarder.handle_timeout(self.clock.read_clock().now);
-                while let Some((link, bytes)) = forwarder.poll_transmit(None) {
-                    streams.transmit_bytes(&mut forwarder, link, bytes);
-                }
-                if completion.recv_timeout(BUSY_STEP_INTERVAL) != Err(RecvTimeoutError::Timeout) {
-                    return thread.join();
-                }
-                if forwarder.accepts_input() {
-                    forwarder.handle_timeout(self.clock.read_clock().now);
-                    streams.collect_input(&forwarder);
-                    streams.forward_input(&mut forwarder, MAX_INPUT_DURATION);
-                }
-            }
-        });
-        let outcome = outcome.unwrap_or_else(|panic| std::panic::resume_unwind(panic));
-        self.engine.set_clock(self.clock.read_clock());
-        self.engine.handle_storer_outcome(outcome);
-        self.finish_forwarding();
-    }
-
-    fn handle_peer_event(&mut self, event: PeerEvent) {
-        match event {
-            PeerEvent::Accepted(stream, address) => {
-                let link = self.engine.accept_link(address);
-                self.streams.open_connection(link, ready(Ok(stream)));
-            }
-            PeerEvent::Discovered(addresses) => self.engine.set_discovered_peers(addresses),
-            PeerEvent::Connected(link) => self.engine.handle_connected(link),
-        }
     }
 
     fn handle_output(&mut self, output: Output) {
@@ -281,8 +190,7 @@ impl Driver {
             }
             Output::Transmit(link, bytes) => {
                 self.streams
-                    .transmit_bytes(&mut self.engine.split().0, link, bytes);
-                self.engine.handle_link_notices();
+                    .transmit_bytes(&mut self.engine.get_forwarder(), link, bytes);
             }
             Output::Close(link) => self.streams.close_connection(link),
             Output::Committed(changes) => {
@@ -311,10 +219,31 @@ impl Driver {
     }
 }
 
-/// Calls `handle_input` with the rest of [`MAX_INPUT_DURATION`] until it returns false or none is left.
-fn repeat_until_timeout(mut handle_input: impl FnMut(Duration) -> bool) {
-    let deadline = Instant::now() + MAX_INPUT_DURATION;
-    while handle_input(deadline - Instant::now()) && Instant::now() < deadline {}
+/// Imports and commits on a scoped thread, so that forwarded traffic never waits for the disk.
+fn store_while_forwarding(
+    mut forwarder: Forwarder<'_>,
+    storer: Storer<'_>,
+    streams: &mut Streams,
+    clock: SystemClock,
+) {
+    let span = tracing::Span::current();
+    std::thread::scope(|scope| {
+        let (running, completion) = std::sync::mpsc::channel::<()>();
+        scope.spawn(move || {
+            let _guards = (running, span.enter());
+            storer.store_and_commit();
+        });
+        loop {
+            forwarder.run_round(clock.read_time());
+            while let Some((link, bytes)) = forwarder.poll_transmit() {
+                streams.transmit_bytes(&mut forwarder, link, bytes);
+            }
+            if completion.recv_timeout(BUSY_STEP_INTERVAL) != Err(RecvTimeoutError::Timeout) {
+                return;
+            }
+            streams.collect_input(&mut forwarder);
+        }
+    });
 }
 
 /// Runs `operation` in the engine's next step and returns once its writes are durable.
@@ -342,59 +271,5 @@ pub(super) async fn run_blocking<T: Send + 'static>(
         Ok(value) => Some(value),
         Err(error) if error.is_panic() => std::panic::resume_unwind(error.into_panic()),
         Err(_) => None,
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use shardfeed_sync::LinkId;
-
-    use super::*;
-    use crate::runtime::TcpTransport;
-    use crate::runtime::connection::StreamEvent;
-    use crate::runtime::session_backlog::SessionInput;
-
-    const NAMESPACE: &str = "test";
-
-    #[tokio::test]
-    async fn a_relay_does_not_acknowledge_a_write_that_a_full_disk_rolled_back() {
-        let directory = tempfile::tempdir().unwrap();
-        let mut config = NodeConfig::new(directory.path());
-        config.engine.app.is_relay = true;
-        let mut driver = Driver::open(
-            config,
-            Arc::new(TcpTransport::default()),
-            broadcast::channel(1).0,
-            mpsc::channel(1).0.downgrade(),
-        )
-        .unwrap();
-        driver.session_backlog.push_inputs(vec![SessionInput {
-            link: LinkId(1),
-            is_backhaul: false,
-            event: StreamEvent::Disconnected(std::io::ErrorKind::UnexpectedEof.into()),
-        }]);
-
-        let (result_sender, result_receiver) = oneshot::channel();
-        let small_write = Request::Call(Box::new(|engine| {
-            let result = engine.call(|app| Ok(app.store.put_value(NAMESPACE, b"small", &())?));
-            result.unwrap();
-            Box::new(|commit_result| result_sender.send(commit_result).unwrap())
-        }));
-        let oversized_write = Request::Call(Box::new(|engine| {
-            let result = engine.call(|app| {
-                app.store.set_size_limit(Some(0))?;
-                Ok(app
-                    .store
-                    .put_value(NAMESPACE, b"large", &vec![0_u8; 1 << 20])?)
-            });
-            result.unwrap_err();
-            Box::new(drop)
-        }));
-        driver.run_step(vec![small_write, oversized_write]);
-
-        let stored =
-            (driver.engine).call(|app| Ok(app.store.get_value::<()>(NAMESPACE, b"small")?));
-        assert_eq!(stored.unwrap(), None);
-        assert!(result_receiver.await.unwrap().is_err());
     }
 }

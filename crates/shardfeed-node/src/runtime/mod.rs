@@ -7,8 +7,6 @@ mod connection;
 mod dial;
 mod discovery;
 mod driver;
-mod fair_queue;
-mod session_backlog;
 mod streams;
 mod transport;
 mod write_queue;

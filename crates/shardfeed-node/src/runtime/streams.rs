@@ -1,17 +1,14 @@
-//! The open connections of a node, and the queues between them and the forwarder.
+//! The open connections of a node, and the queues between them and the engine.
 
-use std::collections::{BinaryHeap, HashMap};
+use std::collections::{BTreeSet, BinaryHeap, HashMap};
 use std::io;
-use std::time::Duration;
 
 use shardfeed_sync::LinkId;
 use tokio::sync::mpsc;
 
 use super::BoxedStream;
 use super::clock::SystemClock;
-use super::connection::{Connection, Input, InputSender, PeerEvent, StreamEvent};
-use super::fair_queue::FairQueue;
-use super::session_backlog::SessionInput;
+use super::connection::{Connection, InputSender, StreamEvent};
 use crate::engine::Forwarder;
 
 /// The most bytes that wait for all streams together. The stream with the most is closed first.
@@ -19,33 +16,26 @@ const MAX_UNWRITTEN_BYTES: usize = 64 << 20;
 const UNWRITTEN_CHECK_INTERVAL_BYTES: usize = 1 << 20;
 
 pub(super) struct Streams {
-    clock: SystemClock,
     connections: HashMap<LinkId, Connection>,
     pub(super) input_sender: InputSender,
-    input_receiver: mpsc::UnboundedReceiver<Input>,
+    input_receiver: mpsc::UnboundedReceiver<StreamEvent>,
     /// The input that ended [`Self::wait_for_input`].
-    first_input: Option<Input>,
-    backlog: FairQueue<StreamEvent<Vec<u8>>>,
-    /// Input that needs the whole engine.
-    pub(super) peer_events: Vec<PeerEvent>,
-    /// What the forwarder has left of the input.
-    pub(super) session_inputs: Vec<SessionInput>,
+    first_input: Option<StreamEvent>,
+    /// The latest addresses from discovery, until the driver takes them.
+    pub(super) discovered: Option<BTreeSet<String>>,
     /// The output since [`MAX_UNWRITTEN_BYTES`] was last checked.
     unchecked_output_bytes: usize,
 }
 
 impl Streams {
     pub(super) fn new(clock: SystemClock) -> Self {
-        let (input_sender, input_receiver) = InputSender::create_channel();
+        let (input_sender, input_receiver) = InputSender::create_channel(clock);
         Self {
-            clock,
             connections: HashMap::new(),
             input_sender,
             input_receiver,
             first_input: None,
-            backlog: FairQueue::new(),
-            peer_events: Vec::new(),
-            session_inputs: Vec::new(),
+            discovered: None,
             unchecked_output_bytes: 0,
         }
     }
@@ -70,63 +60,35 @@ impl Streams {
     }
 
     pub(super) async fn wait_for_input(&mut self) {
-        if self.backlog.is_empty() && self.peer_events.is_empty() && self.first_input.is_none() {
+        if self.discovered.is_none() && self.first_input.is_none() {
             self.first_input = self.input_receiver.recv().await;
         }
     }
 
-    /// Sorts the input that has arrived into the backlog and [`Self::peer_events`].
-    pub(super) fn collect_input(&mut self, forwarder: &Forwarder<'_>) {
-        let input_count = self.input_receiver.len();
-        let inputs = std::iter::from_fn(|| self.input_receiver.try_recv().ok()).take(input_count);
-        for input in self.first_input.take().into_iter().chain(inputs) {
-            match input {
-                Input::Stream(link, event) => {
-                    let is_backhaul = forwarder.is_backhaul(link);
-                    if is_backhaul && let Some(connection) = self.connections.get(&link) {
-                        connection.mark_backhaul();
+    /// Passes the input that has arrived to `forwarder`.
+    pub(super) fn collect_input(&mut self, forwarder: &mut Forwarder<'_>) {
+        for _ in 0..=self.input_receiver.len() {
+            match self
+                .first_input
+                .take()
+                .or_else(|| self.input_receiver.try_recv().ok())
+            {
+                Some(StreamEvent::Input(link, input)) => {
+                    if let Some(connection) = self.connections.get(&link) {
+                        if forwarder.is_backhaul(link) {
+                            connection.mark_backhaul();
+                        }
+                        forwarder.push_input(link, input);
                     }
-                    self.backlog
-                        .push_item(link, event.count_bytes(), event, is_backhaul);
                 }
-                Input::Peer(event) => self.peer_events.push(event),
+                Some(StreamEvent::Accepted(stream, address)) => self.open_connection(
+                    forwarder.accept_link(address),
+                    std::future::ready(Ok(stream)),
+                ),
+                Some(StreamEvent::Discovered(addresses)) => self.discovered = Some(addresses),
+                None => return,
             }
         }
-    }
-
-    /// Passes the backlog to `forwarder` for about `max_duration`. Returns whether input remains.
-    pub(super) fn forward_input(
-        &mut self,
-        forwarder: &mut Forwarder<'_>,
-        max_duration: Duration,
-    ) -> bool {
-        // The forwarder would drop the first bytes of a link whose handshake has not started.
-        if self
-            .peer_events
-            .iter()
-            .any(|event| matches!(event, PeerEvent::Connected(_)))
-        {
-            return !self.backlog.is_empty();
-        }
-        self.backlog.serve_items(max_duration, |link, event| {
-            let event = match event {
-                StreamEvent::Read(bytes, receipt) => {
-                    let received_at = shardfeed_core::Instant::ZERO
-                        + (self.clock.read_time() - shardfeed_core::Instant::ZERO)
-                            .saturating_sub(receipt.received_at.elapsed());
-                    StreamEvent::Read(forwarder.handle_bytes(link, &bytes, received_at), receipt)
-                }
-                StreamEvent::Disconnected(error) => StreamEvent::Disconnected(error),
-            };
-            let is_backhaul = forwarder.is_backhaul(link);
-            self.session_inputs.push(SessionInput {
-                link,
-                is_backhaul,
-                event,
-            });
-            forwarder.accepts_input()
-        });
-        !self.backlog.is_empty()
     }
 
     /// Queues `bytes` for the link's stream, and rejects the links that are over a limit.
@@ -166,43 +128,5 @@ impl Streams {
                 &format_args!("over the limit of {MAX_UNWRITTEN_BYTES} unread bytes for all links"),
             );
         }
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use rand::SeedableRng;
-    use shardfeed_core::SeededRng;
-    use shardfeed_store::Store;
-    use tokio::io::AsyncWriteExt;
-
-    use super::*;
-    use crate::engine::Engine;
-    use crate::runtime::NodeConfig;
-
-    #[tokio::test]
-    async fn the_first_bytes_of_a_dialled_stream_wait_until_its_handshake_has_started() {
-        let directory = tempfile::tempdir().unwrap();
-        let (clock, mut rng) = (SystemClock::new(0), SeededRng::seed_from_u64(1));
-        let store = Store::open(directory.path(), &mut rng).unwrap();
-        let config = NodeConfig::new(directory.path()).engine;
-        let mut engine = Engine::open(config, store, rng, clock.read_clock()).unwrap();
-        let (mut forwarder, mut streams) = (engine.split().0, Streams::new(clock));
-
-        let (local, mut remote) = tokio::io::duplex(1);
-        remote.write_u8(2).await.unwrap();
-        let connected = Input::Peer(PeerEvent::Connected(LinkId(1)));
-        streams.input_sender.send_input(connected).unwrap();
-        streams.open_connection(LinkId(1), async { Ok(Box::new(local) as BoxedStream) });
-        while streams.backlog.is_empty() {
-            tokio::task::yield_now().await;
-            streams.collect_input(&forwarder);
-        }
-
-        streams.forward_input(&mut forwarder, Duration::MAX);
-        assert!(streams.session_inputs.is_empty());
-        streams.peer_events.clear();
-        streams.forward_input(&mut forwarder, Duration::MAX);
-        assert_eq!(streams.session_inputs.len(), 1);
     }
 }

@@ -50,7 +50,7 @@ impl Network {
     /// Cuts the power of `node` and returns its store. Peers notice only when they next send.
     pub fn crash_node(&mut self, node: NodeIndex) -> Store {
         let engine = self.nodes[node.0].engine.take().expect("the node is up");
-        self.nodes[node.0].slow_store.backlog.clear();
+        self.nodes[node.0].busy_until = None;
         self.streams.remove_node_streams(node);
         self.set_paused(node, false);
         engine.into_store().expect("a store in memory rolls back")
@@ -62,9 +62,15 @@ impl Network {
         node: NodeIndex,
         operation: impl FnOnce(&mut App) -> Result<T>,
     ) -> Store {
+        self.finish_early_commit(node);
         drop(self.prepare_engine(node).call(operation));
         self.drain_outputs(node);
         self.crash_node(node)
+    }
+
+    /// Makes each early commit of the relay `node` take `delay`, during which it only forwards.
+    pub fn set_store_delay(&mut self, node: NodeIndex, delay: std::time::Duration) {
+        self.nodes[node.0].store_delay = delay;
     }
 
     /// Freezes or resumes `node`. Bytes sent to a frozen node wait for it.

@@ -14,7 +14,6 @@
 mod bundles;
 mod faults;
 mod services;
-mod slow_store;
 mod streams;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -25,11 +24,10 @@ use shardfeed_core::{Instant, SeededRng};
 use shardfeed_store::StoreError;
 
 pub use self::services::ServiceEnd;
-use self::slow_store::SlowStore;
 pub use self::streams::PathConditions;
 use self::streams::{Delivery, Streams};
 use crate::app::AppConfig;
-use crate::engine::{Clock, Engine, EngineConfig, Output, PeerAddress, PeerSource};
+use crate::engine::{Clock, Engine, EngineConfig, Input, Output, PeerAddress, PeerSource};
 use crate::{App, Event, Result};
 
 const INITIAL_WALL_CLOCK_MS: u64 = 1_800_000_000_000;
@@ -46,7 +44,10 @@ struct SimulatedNode {
     /// `None` while the node is down.
     engine: Option<Engine>,
     is_paused: bool,
-    slow_store: SlowStore,
+    /// How long an early commit takes.
+    store_delay: Duration,
+    /// The end of the early commit in progress. Until then the node only forwards.
+    busy_until: Option<Instant>,
     wall_clock_origin_ms: u64,
     deadline: Option<Instant>,
     events: Vec<Event>,
@@ -101,7 +102,8 @@ impl Network {
             config,
             engine: None,
             is_paused: false,
-            slow_store: SlowStore::default(),
+            store_delay: Duration::ZERO,
+            busy_until: None,
             wall_clock_origin_ms: INITIAL_WALL_CLOCK_MS,
             deadline: None,
             events: Vec::new(),
@@ -152,9 +154,6 @@ impl Network {
         node: NodeIndex,
         operation: impl FnOnce(&mut Engine) -> Result<T>,
     ) -> Result<T> {
-        if self.nodes[node.0].slow_store.busy_until.is_some() {
-            drop(self.run_step(node, |_| ()));
-        }
         let ((result, has_written), commit_result) = self.run_step(node, |engine| {
             (operation(engine), engine.has_uncommitted_writes())
         });
@@ -199,7 +198,9 @@ impl Network {
                 self.deliver(node, delivery);
             } else if let Some((deadline, node)) = timer {
                 self.now = deadline;
-                drop(self.run_step(node, |_| ()));
+                if !self.finish_early_commit(node) {
+                    self.start_step(node);
+                }
             } else {
                 self.now = end;
                 return;
@@ -231,23 +232,76 @@ impl Network {
             }
             return;
         }
-        if let Delivery::Bytes(link, bytes) = &delivery
-            && !self.nodes[node.0].slow_store.delay.is_zero()
+        let now = self.now;
+        let mut forwarder = self.prepare_engine(node).get_forwarder();
+        match delivery {
+            Delivery::Incoming(remote) => {
+                let link = forwarder.accept_link(format!("{}:incoming", format_address(remote.0)));
+                self.streams.accept_stream(now, (node, link), remote);
+            }
+            Delivery::Connected(link) => forwarder.push_input(link, Input::Connected),
+            Delivery::Bytes(link, bytes) => forwarder.push_input(
+                link,
+                Input::Bytes {
+                    bytes,
+                    received_at: now,
+                    permit: None,
+                },
+            ),
+            Delivery::Disconnected(link) => forwarder.push_input(
+                link,
+                Input::Disconnected(std::io::ErrorKind::ConnectionReset.into()),
+            ),
+        }
+        self.start_step(node);
+    }
+
+    /// Runs a step as the tokio driver does, or only a round of forwarding during an early commit.
+    fn start_step(&mut self, node: NodeIndex) {
+        let _span = self.enter_span(node);
+        let (
+            now,
+            SimulatedNode {
+                store_delay,
+                busy_until,
+                ..
+            },
+        ) = (self.now, &self.nodes[node.0]);
+        let (store_delay, mut busy_until) = (*store_delay, *busy_until);
+        let engine = self.prepare_engine(node);
+        if busy_until.is_none()
+            && let Some((_, storer)) = engine.start_step()
         {
-            return self.forward_bytes(node, *link, bytes);
+if store_delay.is_zero() { storer.store_and_commit(); } else { busy_until = Some(now + store_delay); }
         }
-        if let Delivery::Incoming(remote) = delivery {
-            let link = self
-                .prepare_engine(node)
-                .accept_link(format!("{}:incoming", format_address(remote.0)));
-            self.streams.accept_stream(self.now, (node, link), remote);
+        if busy_until.is_none() {
+            drop(engine.finish_step());
+            return self.drain_outputs(node);
         }
-        drop(self.run_step(node, |engine| match delivery {
-            Delivery::Incoming(_) => {}
-            Delivery::Connected(link) => engine.handle_connected(link),
-            Delivery::Bytes(link, bytes) => engine.handle_bytes(link, &bytes),
-            Delivery::Disconnected(link) => engine.handle_disconnected(link, &"connection reset"),
-        }));
+        let mut forwarder = engine.get_forwarder();
+        forwarder.run_round(now);
+        for (link, bytes) in Vec::from_iter(std::iter::from_fn(|| forwarder.poll_transmit())) {
+            self.streams.send_bytes(now, (node, link), bytes);
+        }
+        self.nodes[node.0].busy_until = busy_until;
+        self.drain_outputs(node);
+    }
+
+    /// Returns whether an early commit was in progress.
+    fn finish_early_commit(&mut self, node: NodeIndex) -> bool {
+        let is_busy = self.nodes[node.0].busy_until.take().is_some();
+        if is_busy {
+            let _span = self.enter_span(node);
+let engine = self.prepare_engine(node);
+engine.split().1.store_and_commit();
+drop(engine.finish_step());
+            self.drain_outputs(node);
+        }
+        is_busy
+    }
+
+    fn enter_span(&self, node: NodeIndex) -> tracing::span::EnteredSpan {
+        tracing::error_span!("node", index = node.0, time = ?self.get_elapsed_time()).entered()
     }
 
     fn read_clock(&self, node: NodeIndex) -> Clock {
@@ -272,9 +326,8 @@ impl Network {
         node: NodeIndex,
         input: impl FnOnce(&mut Engine) -> T,
     ) -> (T, Result<(), StoreError>) {
-        let _span =
-            tracing::error_span!("node", index = node.0, time = ?self.get_elapsed_time()).entered();
-        self.store_backlog(node);
+        self.finish_early_commit(node);
+        let _span = self.enter_span(node);
         let engine = self.prepare_engine(node);
         let value = input(engine);
         let result = engine.run_step();
@@ -306,7 +359,7 @@ impl Network {
             .engine
             .as_ref()
             .filter(|_| !simulated.is_paused)
-            .and_then(|engine| simulated.slow_store.busy_until.or(engine.poll_timeout()));
+            .and_then(|engine| simulated.busy_until.or(engine.poll_timeout()));
         simulated.deadline = deadline.map(|deadline| deadline.max(self.now + MIN_STEP_INTERVAL));
         self.deadlines
             .extend(simulated.deadline.map(|deadline| (deadline, node)));

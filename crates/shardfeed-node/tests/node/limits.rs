@@ -16,8 +16,11 @@ fn one_host_cannot_take_every_link() {
     network.run_for(Duration::from_millis(9));
     let result = network.call_engine(listener, |engine| {
         for port in 0..MAX_DEVICE_LINKS + 9 {
-            engine.accept_link(format!("flooder:{port}"));
+            engine
+                .get_forwarder()
+                .accept_link(format!("flooder:{port}"));
         }
+        engine.run_step()?;
         Ok(engine.get_traffic().rejected_link_count)
     });
     assert_eq!(result.unwrap(), 10);
@@ -32,8 +35,11 @@ fn pending_handshakes_expire_after_20_s() {
     let accept_links = |network: &mut Network, link_count| {
         let result = network.call_engine(relay, |engine| {
             for port in 0..link_count {
-                engine.accept_link(format!("flooder:{port}"));
+                engine
+                    .get_forwarder()
+                    .accept_link(format!("flooder:{port}"));
             }
+            engine.run_step()?;
             Ok(engine.get_traffic().rejected_link_count)
         });
         result.unwrap()

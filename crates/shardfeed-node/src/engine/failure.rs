@@ -1,0 +1,76 @@
+//! Why a link or a dial ended.
+
+use std::fmt::Display;
+use std::io;
+
+use serde::Serialize;
+use shardfeed_sync::link::LinkError;
+
+/// The cause of a peer's last error, for programs and translations.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, utoipa::ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum PeerErrorCode {
+    /// The host name could not be resolved.
+    DnsFailure,
+    /// The host answered, but nothing listens on the port.
+    ConnectionRefused,
+    /// There is no route to the host, or it did not answer.
+    Unreachable,
+    /// The peer runs an incompatible release, or is not a Shardfeed node.
+    IncompatibleVersion,
+    /// The peer's key differs from the one in its address.
+    KeyMismatch,
+    /// The port accepted the connection, but the handshake failed.
+    HandshakeFailure,
+    /// The address leads to this node.
+    OwnAddress,
+    /// An established link ended or stopped answering.
+    ConnectionLost,
+}
+
+#[derive(Clone)]
+pub(super) struct LinkFailure {
+    /// `None` if the stage that the link had reached tells the cause.
+    pub(super) code: Option<PeerErrorCode>,
+    pub(super) message: String,
+}
+
+impl LinkFailure {
+    pub(super) fn new(reason: &dyn Display) -> Self {
+        Self {
+            code: None,
+            message: reason.to_string(),
+        }
+    }
+
+    pub(super) fn with_code(code: PeerErrorCode, reason: &dyn Display) -> Self {
+        Self {
+            code: Some(code),
+            message: reason.to_string(),
+        }
+    }
+}
+
+impl From<io::Error> for LinkFailure {
+    fn from(error: io::Error) -> Self {
+        match error.kind() {
+            io::ErrorKind::NotFound => Self::with_code(PeerErrorCode::DnsFailure, &error),
+            io::ErrorKind::ConnectionRefused => {
+                Self::with_code(PeerErrorCode::ConnectionRefused, &error)
+            }
+            _ => Self::new(&error),
+        }
+    }
+}
+
+impl From<LinkError> for LinkFailure {
+    fn from(error: LinkError) -> Self {
+        match error {
+            LinkError::UnsupportedVersion(_) => {
+                Self::with_code(PeerErrorCode::IncompatibleVersion, &error)
+            }
+            LinkError::KeyMismatch { .. } => Self::with_code(PeerErrorCode::KeyMismatch, &error),
+            _ => Self::new(&error),
+        }
+    }
+}
