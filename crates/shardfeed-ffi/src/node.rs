@@ -5,7 +5,7 @@ use shardfeed_node::{
     Error, Event, NodeConfig,
     api::Status,
     app::identity::{IdentitySource, LinkCode},
-    engine::{PeerAddress, PeerSource, PeerStatus, RefusedTopics},
+    engine::{PeerAddress, PeerErrorCode, PeerSource, PeerStatus, RefusedTopics},
 };
 use tokio::sync::{
     Mutex,
@@ -70,6 +70,7 @@ struct PeerStatus {
     source: Option<PeerSource>,
     round_trip_ms: Option<u64>,
     last_error: Option<String>,
+    last_error_code: Option<PeerErrorCode>,
     refused_by_peer: RefusedTopics,
     refused_from_peer: RefusedTopics,
 }
@@ -79,6 +80,18 @@ struct RefusedTopics {
     store_full: u64,
     author_quota: u64,
     not_admitted: u64,
+}
+
+#[uniffi::remote(Enum)]
+enum PeerErrorCode {
+    DnsFailure,
+    ConnectionRefused,
+    Unreachable,
+    IncompatibleVersion,
+    KeyMismatch,
+    HandshakeFailure,
+    OwnAddress,
+    ConnectionLost,
 }
 
 #[uniffi::remote(Enum)]

@@ -139,7 +139,10 @@ impl Engine {
         let connection = link.and_then(|link| self.connections.by_link.get(&link));
         let info = link.and_then(|link| self.connections.get_peer(link));
         let established_link = link.filter(|_| info.is_some());
-let (last_error_code, last_error) = peer.filter(|_| info.is_none()).and_then(|peer| peer.last_error.clone()).unzip();
+        let (last_error_code, last_error) = peer
+            .filter(|_| info.is_none())
+            .and_then(|peer| peer.last_error.clone())
+            .unzip();
         let (closed_sent, closed_received) = peer.map_or((0, 0), |peer| peer.closed_link_bytes);
         let (refused_by_peer, refused_from_peer) = established_link
             .map(|link| self.count_refusals(link))

@@ -272,7 +272,11 @@ impl Network {
         if busy_until.is_none()
             && let Some((_, storer)) = engine.start_step()
         {
-if store_delay.is_zero() { storer.store_and_commit(); } else { busy_until = Some(now + store_delay); }
+            if store_delay.is_zero() {
+                storer.store_and_commit();
+            } else {
+                busy_until = Some(now + store_delay);
+            }
         }
         if busy_until.is_none() {
             drop(engine.finish_step());
@@ -292,9 +296,9 @@ if store_delay.is_zero() { storer.store_and_commit(); } else { busy_until = Some
         let is_busy = self.nodes[node.0].busy_until.take().is_some();
         if is_busy {
             let _span = self.enter_span(node);
-let engine = self.prepare_engine(node);
-engine.split().1.store_and_commit();
-drop(engine.finish_step());
+            let engine = self.prepare_engine(node);
+            engine.split().1.store_and_commit();
+            drop(engine.finish_step());
             self.drain_outputs(node);
         }
         is_busy
