@@ -8,6 +8,7 @@ use shardfeed_core::group::{
     Operation, OperationBody, OperationGraph, OperationSource, RemovalNotice, Role, Roster,
     VerifiedOperation,
 };
+use shardfeed_core::log::{EntryKind, PayloadHeader};
 use shardfeed_core::tree::{AuthorityProof, DeviceKeys, RootState, UserKeys};
 use shardfeed_core::{Hash, LogId};
 
@@ -76,6 +77,7 @@ pub(crate) fn compute_roster(script: &[u8]) -> Option<()> {
             log_id: LogId(create_operation_id(user_index, 0).0),
             sequence: (*sequence).into(),
             is_on_branch: opcode >= 128,
+            header: PayloadHeader::new(EntryKind::Content, 0, 0),
         };
         operations.push(VerifiedOperation::verify(&group_id, source, bytes).ok()?);
     }

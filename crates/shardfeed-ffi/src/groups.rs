@@ -40,6 +40,8 @@ struct GroupView {
     direct_user_id: Option<UserId>,
     inviter: Option<UserId>,
     epoch_id: Option<Hash>,
+    undecided_count: Count,
+    awaits_confirmation: bool,
 }
 
 #[uniffi::remote(Record)]

@@ -31,6 +31,15 @@ impl Store {
         Ok(record.map(|bytes| decode_value(&bytes)).transpose()?)
     }
 
+    /// Returns the head sequence of `log` before the open transaction; 0 if the log is new.
+    pub fn get_committed_sequence(&self, log: &LogRow) -> u64 {
+        let mut changes = self.changes.iter().map(|pending| &pending.change);
+        let first_change = changes.find(|change| change.head.log_id == log.head.log_id);
+        first_change.map_or(log.head.sequence, |change| {
+            change.previous_sequence.unwrap_or(0)
+        })
+    }
+
     /// Whether the entry of `log` at `sequence` is late. Only a log with a visible limit has any.
     pub fn is_late(&self, log: &LogRow, sequence: u64) -> Result<bool, StoreError> {
         Ok(log.visible_limit.is_some()

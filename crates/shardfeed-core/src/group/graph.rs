@@ -4,10 +4,11 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use super::confirmation::Confirmations;
 use super::{
-    Attestation, Author, Certifier, Claim, CutOff, EpochId, Membership, Operation, OperationBody,
-    OperationError, Role,
+    AdminAction, Attestation, Author, Certifier, Claim, CutOff, EpochId, Membership, Operation,
+    OperationBody, OperationError, Role,
 };
 use crate::crypto::EncryptionKey;
+use crate::log::PayloadHeader;
 use crate::tree::{DeviceCertificate, DeviceStatus};
 use crate::{DeviceId, GroupId, Hash, LogId, UserId};
 
@@ -24,6 +25,8 @@ pub struct OperationSource {
     pub sequence: u64,
     /// Whether the entry lies beyond the common prefix of a forked log.
     pub is_on_branch: bool,
+    /// The entry's clocks, which position the operation among the messages.
+    pub header: PayloadHeader,
 }
 
 /// A verified [`OperationBody::RevokeDevice`].
@@ -141,6 +144,32 @@ pub enum Change {
         /// The HPKE ciphertext of the secrets.
         sealed_secrets: Vec<u8>,
     },
+    /// The author had accepted these prefixes of message logs.
+    Witness(Vec<CutOff>),
+    /// The author acts as an admin.
+    Administer(AdminAction),
+}
+
+impl Change {
+    /// Returns the memberships that the change adds.
+    pub fn get_invitees(&self) -> &[Membership] {
+        match self {
+            Self::Add { memberships, .. } => memberships,
+            Self::Admit { membership, .. } => std::slice::from_ref(membership),
+            _ => &[],
+        }
+    }
+
+    /// Returns the user whose operations or messages the change may cut.
+    pub fn get_removed_user(&self) -> Option<UserId> {
+        match self {
+            Self::Remove { membership, .. } | Self::Administer(AdminAction::Demote(membership)) => {
+                Some(membership.user_id)
+            }
+            Self::RevokeDevice(revocation) => Some(revocation.user_id),
+            _ => None,
+        }
+    }
 }
 
 /// An operation that is well formed and correctly signed. It may still lack authority.
@@ -222,6 +251,8 @@ impl VerifiedOperation {
                 epoch_ids,
                 sealed_secrets,
             },
+            OperationBody::Witness(prefixes) => Change::Witness(prefixes),
+            OperationBody::Administer(action) => Change::Administer(action),
         };
         Ok(Self {
             source,
@@ -232,7 +263,7 @@ impl VerifiedOperation {
     }
 
     /// Returns the device whose authority the operation needs.
-    pub(super) fn get_signer(&self) -> &Author {
+    pub fn get_signer(&self) -> &Author {
         match &self.change {
             Change::Admit { inviter, .. } => inviter,
             _ => &self.source.author,
@@ -242,6 +273,18 @@ impl VerifiedOperation {
     /// Whether the author ends its own membership.
     pub fn is_departure(&self) -> bool {
         matches!(self.change, Change::Remove { membership, .. } if membership == self.source.author.membership)
+    }
+
+    /// Whether the operation uses a right that an admin can lose by demotion.
+    pub(super) fn needs_rights(&self) -> bool {
+        match self.change {
+            Change::Remove { .. } => !self.is_departure(),
+            Change::Add { .. }
+            | Change::Admit { .. }
+            | Change::Appoint(_)
+            | Change::Administer(_) => true,
+            _ => false,
+        }
     }
 
     /// Whether this operation is a removal that applies to `author`.
@@ -315,12 +358,7 @@ impl OperationGraph {
     ) -> Vec<Author> {
         let mut inviters_by_invitee: BTreeMap<Membership, Vec<Author>> = BTreeMap::new();
         for operation in self.iter() {
-            let invitees = match &operation.change {
-                Change::Add { memberships, .. } => memberships.as_slice(),
-                Change::Admit { membership, .. } => std::slice::from_ref(membership),
-                _ => continue,
-            };
-            for invitee in invitees {
+            for invitee in operation.change.get_invitees() {
                 inviters_by_invitee
                     .entry(*invitee)
                     .or_default()

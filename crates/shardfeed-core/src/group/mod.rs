@@ -12,10 +12,13 @@ mod envelope;
 mod graph;
 mod invitation;
 mod keys;
+mod moderation;
 mod notice;
 mod operation;
+mod replay;
 mod resolve;
 mod roster;
+mod suspension;
 #[cfg(test)]
 mod tests;
 
@@ -26,9 +29,11 @@ pub use envelope::{Envelope, MAX_ENVELOPE_RECIPIENTS};
 pub use graph::{Change, OperationGraph, OperationSource, Revocation, VerifiedOperation};
 pub use invitation::{Invitation, InviteCodeError};
 pub use keys::{EpochId, EpochKey, EpochKeys, SEALED_OVERHEAD_BYTES};
+pub use moderation::Moderation;
 pub use notice::RemovalNotice;
 pub use operation::{
-    Author, CutOff, MAX_PREDECESSORS, Membership, Operation, OperationBody, OperationError, Role,
-    encode_founding_operations,
+    AdminAction, Author, CutOff, HiddenContent, MAX_PREDECESSORS, Membership, Operation,
+    OperationBody, OperationError, Role, encode_founding_operations,
 };
 pub use roster::{Roster, Standing, Visibility};
+pub use suspension::LateChange;

@@ -57,6 +57,7 @@ impl RemovalNotice {
         &self,
         group_id: &GroupId,
         roster: &Roster,
+        graph: &OperationGraph,
         membership: Membership,
     ) -> Option<Author> {
         if self.removal.claim != Claim::Removed(membership)
@@ -66,12 +67,16 @@ impl RemovalNotice {
         }
         let mut appointed = BTreeSet::new();
         let is_admin = |signer: &Author, appointed: &BTreeSet<Membership>| {
-            roster.get_role(&signer.membership) == Some(Role::Admin)
-                || appointed.contains(&signer.membership)
+            roster.was_admin(&signer.membership) || appointed.contains(&signer.membership)
         };
+        // An exclusion by a removed party is a suspension, but it cannot end its own membership.
         let verify_signer = |attestation: &Attestation| {
             attestation.verify_signer(group_id).ok().filter(|signer| {
-                !roster.is_removed(&signer.membership) && !attestation.is_signer_barred(roster)
+                if signer.membership == membership {
+                    !roster.is_removed(&signer.membership) && !attestation.is_signer_barred(roster)
+                } else {
+                    !roster.is_overruled(graph, signer, &membership)
+                }
             })
         };
         for appointment in self.appointments.iter().rev() {

@@ -66,6 +66,30 @@ pub struct CutOff {
     pub hash: Hash,
 }
 
+/// Messages that an admin hides.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum HiddenContent {
+    /// The message with this entry id.
+    Entry(Hash),
+    /// Every message of this user, future ones included.
+    Author(UserId),
+}
+
+/// An operation that only an admin may perform, and that needs no proof outside its log.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub enum AdminAction {
+    /// Voids all that lies beyond the cut-offs of the removals with these ids, suspensions included.
+    LiftSuspensions(Vec<Hash>),
+    /// Makes the author, or a junior admin, an ordinary member.
+    Demote(Membership),
+    /// Hides messages, or shows them again.
+    SetHidden(HiddenContent, bool),
+    /// Sets the group's name, which is sealed like a message.
+    Rename(Vec<u8>),
+    /// Sets whether only admins may write messages.
+    RestrictPosting(bool),
+}
+
 /// What an operation does.
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub enum OperationBody {
@@ -119,6 +143,10 @@ pub enum OperationBody {
     },
     /// Shows which primary certifies the author's device.
     ConfirmDevice(Box<DeviceCertificate>),
+    /// Names the prefixes of message logs that the author had accepted before a removal cut them.
+    Witness(Vec<CutOff>),
+    /// Changes the group as an admin.
+    Administer(AdminAction),
 }
 
 /// The body of an entry in a membership log. Its id is the entry's hash.

@@ -3,175 +3,30 @@
 //! Without removals, one replay in causal order decides it. A removal voids the operations beyond
 //! its cut-offs and whatever depended on them, which can include other removals. A removal that no
 //! other voids is applied first. Where removals void each other in a cycle, the most senior
-//! author wins.
+//! author wins. A demotion counts as a removal here. [`super::suspension`] then restores the void
+//! operations that take rights away.
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 
 use super::confirmation::Confirmations;
-use super::{
-    Change, GroupDescriptor, GroupKind, Membership, OperationGraph, Role, VerifiedOperation,
-};
-use crate::UserId;
-
-/// A membership that an authorized operation created.
-#[derive(Debug, Clone, Copy, PartialEq, Eq)]
-pub(super) struct Grant {
-    pub(super) role: Role,
-    /// The position in causal order at which the member got `role`. Smaller is more senior.
-    pub(super) rank: u32,
-}
-
-impl Grant {
-    /// Returns a key that sorts admins first, and by seniority within a role.
-    pub(super) fn get_precedence(&self) -> (Reverse<Role>, u32) {
-        (Reverse(self.role), self.rank)
-    }
-
-    /// Whether the holder may exclude the holder of `target`. Concurrency can be fabricated, so a
-    /// senior admin could overturn an exclusion by a junior one at any later time.
-    pub(super) fn can_exclude(&self, target: Option<&Self>) -> bool {
-        self.role == Role::Admin
-            && target.is_none_or(|target| self.get_precedence() < target.get_precedence())
-    }
-}
-
-/// The outcome of applying operations in causal order.
-#[derive(Debug, Default)]
-pub(super) struct Replay {
-    pub(super) grants: BTreeMap<Membership, Grant>,
-    pub(super) removed: BTreeSet<Membership>,
-    /// Whether each operation, in causal order, has authority.
-    pub(super) is_valid: Vec<bool>,
-    active_admins: BTreeSet<Membership>,
-}
-
-impl Replay {
-    fn run(
-        descriptor: &GroupDescriptor,
-        operations: &[&VerifiedOperation],
-        is_void: impl Fn(usize) -> bool,
-    ) -> Self {
-        let mut replay = Self::default();
-        replay.set_role(descriptor.founder.into(), Role::Admin, 0);
-        if let GroupKind::Direct(partner) = descriptor.kind {
-            replay.set_role(partner.into(), Role::Admin, 1);
-        }
-        for (index, operation) in operations.iter().enumerate() {
-            let is_valid =
-                !is_void(index) && replay.apply_operation(descriptor, operation, index as u32 + 2);
-            replay.is_valid.push(is_valid);
-            if is_valid && replay.active_admins.is_empty() {
-                replay.appoint_successor(index as u32 + 2);
-            }
-        }
-        replay
-    }
-
-    fn apply_operation(
-        &mut self,
-        descriptor: &GroupDescriptor,
-        operation: &VerifiedOperation,
-        rank: u32,
-    ) -> bool {
-        let author = operation.source.author.membership;
-        let author_role = self.get_role(&author);
-        match &operation.change {
-            Change::Add { memberships, role } => {
-                self.add_members(descriptor, author_role, memberships, *role, rank)
-            }
-            Change::Admit {
-                inviter,
-                membership,
-                role,
-            } => {
-                let inviter_role = self.get_role(&inviter.membership);
-                self.add_members(descriptor, inviter_role, &[*membership], *role, rank)
-            }
-            Change::Appoint(membership) => {
-                let is_valid = author_role == Some(Role::Admin)
-                    && self.get_role(membership) >= Some(Role::Member);
-                if is_valid {
-                    self.set_role(*membership, Role::Admin, rank);
-                }
-                is_valid
-            }
-            // An invitee can decline before it holds the operation that added it.
-            Change::Remove { membership, .. } => {
-                let is_valid = *membership == author
-                    || self
-                        .grants
-                        .get(&author)
-                        .is_some_and(|grant| grant.can_exclude(self.grants.get(membership)));
-                if is_valid {
-                    self.removed.insert(*membership);
-                    self.active_admins.remove(membership);
-                }
-                is_valid
-            }
-            Change::RevokeDevice(_) | Change::ConfirmDevice(_) => author_role.is_some(),
-            Change::StartEpoch { .. }
-            | Change::RequestSecrets { .. }
-            | Change::GrantSecrets { .. } => author_role >= Some(Role::Member),
-        }
-    }
-
-    fn get_role(&self, membership: &Membership) -> Option<Role> {
-        self.grants.get(membership).map(|grant| grant.role)
-    }
-
-    fn add_members(
-        &mut self,
-        descriptor: &GroupDescriptor,
-        inviter_role: Option<Role>,
-        memberships: &[Membership],
-        role: Role,
-        rank: u32,
-    ) -> bool {
-        // Bounding `admission` by `rank` keeps a next admission available for every user.
-        let is_valid = inviter_role.is_some_and(|inviter_role| {
-            memberships.iter().all(|membership| {
-                membership.admission <= rank
-                    && descriptor.allows_addition(inviter_role, membership, role)
-            })
-        });
-        if is_valid {
-            for membership in memberships {
-                self.grants
-                    .entry(*membership)
-                    .or_insert(Grant { role, rank });
-            }
-        }
-        is_valid
-    }
-
-    /// Raises the member's role. A member that already has `role` keeps its rank.
-    fn set_role(&mut self, membership: Membership, role: Role, rank: u32) {
-        if self.get_role(&membership) < Some(role) {
-            self.grants.insert(membership, Grant { role, rank });
-        }
-        if role == Role::Admin && !self.removed.contains(&membership) {
-            self.active_admins.insert(membership);
-        }
-    }
-
-    /// Makes the most senior member an admin.
-    fn appoint_successor(&mut self, rank: u32) {
-        let successor = self
-            .grants
-            .iter()
-            .filter(|(membership, grant)| {
-                grant.role == Role::Member && !self.removed.contains(membership)
-            })
-            .min_by_key(|(_, grant)| grant.rank);
-        if let Some((successor, _)) = successor {
-            self.set_role(*successor, Role::Admin, rank);
-        }
-    }
-}
+use super::replay::{Grant, Replay};
+use super::{AdminAction, Change, GroupDescriptor, OperationGraph, VerifiedOperation};
+use crate::{Hash, UserId};
 
 /// Sets of operations, by index in causal order.
-type IndexSets = BTreeMap<usize, BTreeSet<usize>>;
+pub(super) type IndexSets = BTreeMap<usize, BTreeSet<usize>>;
+
+/// The outcome of settling the conflicts between removals.
+pub(super) struct Resolution {
+    pub(super) replay: Replay,
+    /// The operations beyond the cut-offs of each removal, valid or not, that has any.
+    pub(super) cuts: IndexSets,
+    /// The valid removals among `cuts`.
+    pub(super) accepted: BTreeSet<usize>,
+    /// The operations that `accepted` cuts, and the removals that lost a conflict.
+    pub(super) void: BTreeSet<usize>,
+}
 
 /// Replays `operations`, which are `graph` in causal order, after settling conflicts of removals.
 pub(super) fn resolve_operations(
@@ -179,7 +34,7 @@ pub(super) fn resolve_operations(
     graph: &OperationGraph,
     operations: &[&VerifiedOperation],
     confirmations: &Confirmations,
-) -> Replay {
+) -> Resolution {
     let cuts = find_cut_operations(graph, operations, confirmations);
     let mut accepted: BTreeSet<usize> = BTreeSet::new();
     let mut rejected: BTreeSet<usize> = BTreeSet::new();
@@ -213,7 +68,12 @@ pub(super) fn resolve_operations(
             })
             .collect();
         if conflicts.is_empty() {
-            return replay;
+            return Resolution {
+                replay,
+                cuts,
+                accepted,
+                void,
+            };
         }
         let (winners, losers) = decide_conflicts(&conflicts, |removal| {
             get_removal_precedence(&replay, operations[*removal])
@@ -266,6 +126,27 @@ fn find_cut_operations(
     }
     let mut cut_operations = IndexSets::new();
     for (removal_index, removal) in operations.iter().enumerate() {
+        if let Change::Administer(AdminAction::Demote(membership)) = removal.change {
+            let (ancestors, descendants) = (
+                graph.collect_ancestors(removal),
+                collect_descendants(&operations[removal_index..]),
+            );
+            let indexes = indexes_by_signer
+                .get(&membership.user_id)
+                .into_iter()
+                .flatten();
+            let concurrent: BTreeSet<_> = indexes
+                .copied()
+                .filter(|&index| {
+                    let operation = operations[index];
+                    operation.get_signer().membership == membership
+                        && operation.needs_rights()
+                        && !ancestors.contains(&operation.source.id)
+                        && !descendants.contains(&operation.source.id)
+                })
+                .collect();
+            cut_operations.extend((!concurrent.is_empty()).then_some((removal_index, concurrent)));
+        }
         let Some((user_id, cut_offs)) = removal.get_cut_offs() else {
             continue;
         };
@@ -297,6 +178,18 @@ fn find_cut_operations(
         }
     }
     cut_operations
+}
+
+/// Collects the id of the first of `operations`, which are in causal order, and of all that follow it.
+pub(super) fn collect_descendants(operations: &[&VerifiedOperation]) -> BTreeSet<Hash> {
+    let mut descendants = BTreeSet::new();
+    for operation in operations {
+        let mut predecessors = operation.predecessors.iter();
+        if descendants.is_empty() || predecessors.any(|id| descendants.contains(id)) {
+            descendants.insert(operation.source.id);
+        }
+    }
+    descendants
 }
 
 /// Yields the removals that transitively void every removal that transitively voids them.

@@ -3,10 +3,12 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use super::confirmation::Confirmations;
-use super::resolve::{Grant, resolve_operations};
+use super::replay::Grant;
+use super::resolve::resolve_operations;
+use super::suspension::apply_late_operations;
 use super::{
-    Author, Certifier, Change, CutOff, EpochId, GroupDescriptor, MAX_PREDECESSORS, Membership,
-    OperationGraph, Revocation, Role, VerifiedOperation,
+    AdminAction, Author, Certifier, Change, CutOff, EpochId, GroupDescriptor, LateChange,
+    MAX_PREDECESSORS, Membership, Moderation, OperationGraph, Revocation, Role, VerifiedOperation,
 };
 use crate::codec::encode_value;
 use crate::crypto::compute_hash;
@@ -25,7 +27,7 @@ pub enum Standing {
     Unknown,
 }
 
-/// How much of a message log has authority.
+/// How much of a message log has authority. Entries beyond that are late.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum Visibility {
     /// No entry.
@@ -50,6 +52,11 @@ pub struct Roster {
     known_epochs: BTreeSet<EpochId>,
     valid_operations: Vec<Hash>,
     frontier: Vec<Hash>,
+    suspensions: Vec<LateChange>,
+    void_additions: Vec<LateChange>,
+    lifted_removals: BTreeSet<Hash>,
+    past_admins: BTreeSet<Membership>,
+    moderation: Moderation,
 }
 
 impl Roster {
@@ -57,16 +64,23 @@ impl Roster {
     pub fn compute(descriptor: &GroupDescriptor, graph: &OperationGraph) -> Self {
         let operations = graph.sort_causally();
         let confirmations = Confirmations::collect(&operations);
-        let replay = resolve_operations(descriptor, graph, &operations, &confirmations);
+        let resolution = resolve_operations(descriptor, graph, &operations, &confirmations);
+        let outcome = apply_late_operations(descriptor, graph, &operations, resolution);
+        let replay = outcome.replay;
         let mut roster = Self {
+            moderation: Moderation::collect(&operations, &replay.is_valid),
             grants: replay.grants,
+            past_admins: replay.past_admins,
             confirmations,
             frontier: find_frontier(&operations),
+            suspensions: outcome.suspensions,
+            void_additions: outcome.void_additions,
+            lifted_removals: outcome.lifted_removals,
             ..Self::default()
         };
         let mut removal_ids = BTreeSet::new();
         let mut valid_epochs = Vec::new();
-        for (operation, is_valid) in operations.iter().zip(replay.is_valid) {
+        for (operation, is_valid) in operations.iter().zip(replay.is_valid.iter().copied()) {
             if let Change::StartEpoch {
                 epoch_id,
                 removal_digest,
@@ -87,6 +101,12 @@ impl Roster {
                 }
             }
         }
+        let void_operations = operations
+            .iter()
+            .zip(replay.is_valid)
+            .filter(|(_, is_valid)| !is_valid);
+        let void_operations: Vec<_> = void_operations.map(|(operation, _)| *operation).collect();
+        removal_ids.extend(roster.record_void_revocations(&void_operations));
         if !removal_ids.is_empty() {
             roster.removal_digest = compute_hash(
                 "shardfeed v1 group removals",
@@ -125,6 +145,90 @@ impl Roster {
             _ => return false,
         }
         true
+    }
+
+    /// Bars the devices that `void_operations` revoke, and returns the ids of those operations. A
+    /// revocation rests on its certificate, so it outlasts the removal of the member that copied it.
+    /// It loses its cut-offs, and is ignored if the primary that signed it is revoked.
+    fn record_void_revocations(&mut self, void_operations: &[&VerifiedOperation]) -> Vec<Hash> {
+        let mut revocations = Vec::new();
+        for operation in void_operations {
+            if let Change::RevokeDevice(revocation) = &operation.change
+                && let Standing::Active(..) | Standing::Removed(_) =
+                    self.get_device_standing(&revocation.user_id, &revocation.certifier.device_id)
+                && self.get_device_standing(&revocation.user_id, &revocation.device_id)
+                    != Standing::Revoked
+            {
+                revocations.push((
+                    operation.source.id,
+                    Revocation {
+                        cut_offs: None,
+                        ..revocation.clone()
+                    },
+                ));
+            }
+        }
+        let ids = revocations.iter().map(|(id, _)| *id).collect();
+        for (_, revocation) in revocations {
+            self.revocations
+                .entry(revocation.user_id)
+                .or_default()
+                .push(revocation);
+        }
+        ids
+    }
+
+    /// Iterates over the users who are off the roster only because of an exclusion that lies beyond
+    /// its author's cut-off. A user with several suspensions occurs once for each.
+    pub fn iter_suspensions(&self) -> impl Iterator<Item = &LateChange> {
+        self.suspensions.iter().filter(|suspension| {
+            self.get_user_standing(&suspension.membership.user_id)
+                == Standing::Removed(suspension.membership)
+        })
+    }
+
+    /// Iterates over the additions that lie beyond their author's cut-off and that nobody has
+    /// confirmed or rejected.
+    pub fn iter_void_additions(&self) -> impl Iterator<Item = &LateChange> {
+        self.void_additions.iter().filter(|addition| {
+            let membership = &addition.membership;
+            !self.is_removed(membership)
+                && match self.get_user_standing(&membership.user_id) {
+                    Standing::Removed(ended) => ended < *membership,
+                    standing => standing == Standing::Unknown,
+                }
+        })
+    }
+
+    /// Whether an admin lifted the suspensions beyond the cut-offs of the removal `removal_id`.
+    pub fn is_lifted(&self, removal_id: &Hash) -> bool {
+        self.lifted_removals.contains(removal_id)
+    }
+
+    /// Whether an exclusion of `target` by `author` has no effect, because `target` removed `author`
+    /// or an admin lifted its suspensions. `graph` is the one that the roster was computed from.
+    pub fn is_overruled(
+        &self,
+        graph: &OperationGraph,
+        author: &Author,
+        target: &Membership,
+    ) -> bool {
+        self.iter_valid_operations(graph).any(|removal| {
+            let is_demoted = matches!(removal.change, Change::Administer(AdminAction::Demote(admin)) if admin == author.membership)
+                && self.get_role(&author.membership) != Some(Role::Admin);
+            (is_demoted || removal.removes(author, &self.confirmations))
+                && (self.is_lifted(&removal.source.id) || removal.source.author.membership.user_id == target.user_id)
+        })
+    }
+
+    /// Whether `membership` is an admin, or was one before a demotion.
+    pub fn was_admin(&self, membership: &Membership) -> bool {
+        self.past_admins.contains(membership)
+    }
+
+    /// Returns the witnesses and the admins' decisions about messages.
+    pub fn get_moderation(&self) -> &Moderation {
+        &self.moderation
     }
 
     /// Iterates over the current members, mirrors included, in the order of their user ids.
@@ -244,7 +348,7 @@ impl Roster {
         membership
     }
 
-    /// Returns how much of the message log `log_id` is shown. Of several cut-offs, the earliest applies.
+    /// Returns how much of the message log `log_id` has authority. Of several cut-offs, the earliest applies.
     pub fn get_visibility(&self, author: &Author, log_id: &LogId) -> Visibility {
         if self.get_role(&author.membership) < Some(Role::Member) {
             return Visibility::Hidden;

@@ -75,4 +75,5 @@ pub(crate) enum Timer {
     Feed,
     Storage,
     Groups,
+    Witnesses,
 }

@@ -165,6 +165,7 @@ impl App {
             Timer::Feed => self.handle_feed_timeout(),
             Timer::Storage => self.handle_storage_timeout(),
             Timer::Groups => self.handle_groups_timeout(),
+            Timer::Witnesses => self.append_pending_witnesses(),
         });
         results.reduce(Result::and).unwrap_or(Ok(()))
     }

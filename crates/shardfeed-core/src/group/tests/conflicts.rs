@@ -62,6 +62,8 @@ fn senior_admin_wins_a_mutual_removal() {
     right.remove_user(1, 2);
     right.remove_user(1, 3);
     left.merge_view(&right);
+    assert_eq!(left.list_users(Role::Member), [0, 2]);
+    left.lift_suspensions(2, 1);
     assert_eq!(left.list_users(Role::Member), [0, 2, 3]);
 }
 
@@ -139,6 +141,8 @@ fn cycle_of_three_removals_keeps_the_most_senior_admin() {
         view.remove_user(author, (author + 1) % 3);
         merged.merge_view(&view);
     }
+    assert_eq!(merged.list_suspended_users(), [2]);
+    merged.lift_suspensions(0, 1);
     assert_eq!(merged.list_users(Role::Member), [0, 2]);
 }
 
@@ -195,6 +199,18 @@ fn revocation_voids_what_a_stolen_device_did_concurrently() {
     stolen.remove_user(0, 1);
     stolen.remove_user(0, 0);
     honest.merge_view(&stolen);
+    assert_eq!(honest.list_suspended_users(), [1]);
+    let revocation_id = honest
+        .operations
+        .iter()
+        .find(|operation| operation.source.author == new_device)
+        .unwrap()
+        .source
+        .id;
+    honest.append_change(
+        new_device,
+        Change::Administer(AdminAction::LiftSuspensions(vec![revocation_id])),
+    );
     assert_eq!(honest.list_users(Role::Member), [0, 1, 2]);
     let roster = honest.compute_roster();
     let get_standing =

@@ -2,12 +2,14 @@
 
 mod conflicts;
 mod properties;
+mod suspensions;
 mod vectors;
 
 use rand::SeedableRng;
 
 use super::*;
 use crate::crypto::compute_hash;
+use crate::log::{EntryKind, PayloadHeader};
 use crate::tree::{DeviceKeys, RootOperation, RootState, UserKeys};
 use crate::{DeviceId, GroupId, Hash, LogId, Secret, SeededRng, UserId};
 
@@ -88,6 +90,7 @@ impl View {
                 log_id,
                 sequence,
                 is_on_branch: false,
+                header: PayloadHeader::new(EntryKind::Content, 0, self.operations.len() as u64),
             },
             predecessors: self.compute_roster().get_frontier().to_vec(),
             change,
@@ -154,6 +157,35 @@ impl View {
             confirmed_devices: vec![author.device_id],
         };
         self.append_change(author, Change::RevokeDevice(revocation));
+    }
+
+    fn administer_group(&mut self, author: u8, action: AdminAction) {
+        self.append_change(self.get_author(author), Change::Administer(action));
+    }
+
+    fn demote_admin(&mut self, author: u8, user: u8) {
+        self.administer_group(
+            author,
+            AdminAction::Demote(self.get_author(user).membership),
+        );
+    }
+
+    /// Lifts the suspensions beyond the cut-offs of every removal of `user`.
+    fn lift_suspensions(&mut self, author: u8, user: u8) {
+        let removals = self
+            .operations
+            .iter()
+            .filter(|operation| operation.change.get_removed_user() == Some(get_user_id(user)));
+        let removal_ids = removals.map(|operation| operation.source.id).collect();
+        self.administer_group(author, AdminAction::LiftSuspensions(removal_ids));
+    }
+
+    fn list_suspended_users(&self) -> Vec<u8> {
+        let roster = self.compute_roster();
+        roster
+            .iter_suspensions()
+            .map(|change| change.membership.user_id.0[0])
+            .collect()
     }
 
     fn start_epoch(&mut self, author: u8) -> EpochId {

@@ -17,6 +17,8 @@ fn run_steps(steps: &[(u8, u8, u8)]) -> Vec<View> {
             1 => view.appoint_admin(author, target),
             2 | 3 => view.remove_user(author, target),
             4 => _ = view.start_epoch(author),
+            8 => view.lift_suspensions(author, target),
+            9 => view.demote_admin(author, target),
             _ => view.merge_view(&other),
         }
     }
@@ -35,7 +37,7 @@ fn removal_by_a_retroactive_successor_applies_its_cut_offs() {
         (2, 0, 1),
         (0, 0, 2),
         (2, 2, 2),
-        (2, 1, 3),
+        (4, 1, 3),
         (5, 1, 0),
         (5, 1, 2),
         (5, 3, 1),
@@ -50,7 +52,7 @@ fn removal_by_a_retroactive_successor_applies_its_cut_offs() {
 }
 
 fn generate_steps() -> impl Strategy<Value = Vec<(u8, u8, u8)>> {
-    prop::collection::vec((0..8_u8, 0..USER_COUNT, 0..USER_COUNT), 0..40)
+    prop::collection::vec((0..11_u8, 0..USER_COUNT, 0..USER_COUNT), 0..40)
 }
 
 proptest! {
@@ -97,10 +99,11 @@ proptest! {
     }
 
     #[test]
-    fn excluded_admin_changes_nothing_by_backdating(author in 0..3_u8, offset in 1..3_u8, steps in generate_steps()) {
+    fn excluded_admin_changes_nothing_by_backdating_after_a_lift(author in 0..3_u8, offset in 1..3_u8, steps in generate_steps()) {
         let target = (author + offset) % 3;
         let mut view = View::create_group(4, &[1, 2]);
         view.remove_user(author, target);
+        view.lift_suspensions(author, target);
         let expected = view.list_users(Role::Member);
         if expected.contains(&target) {
             return Ok(());
@@ -108,6 +111,19 @@ proptest! {
         let steps: Vec<_> = steps.into_iter().map(|(action, _, other)| (action, target, other)).collect();
         view.merge_view(&run_steps(&steps)[usize::from(target)]);
         prop_assert_eq!(view.list_users(Role::Member), expected);
+    }
+
+    #[test]
+    fn merging_views_readmits_no_excluded_member(steps in generate_steps()) {
+        let steps: Vec<_> = steps.into_iter().filter(|(action, ..)| *action != 8).collect();
+        let views = run_steps(&steps);
+        let merged = merge_views(views.iter()).compute_roster();
+        for roster in views.iter().map(View::compute_roster) {
+            // Users above 2 are not admins at first, so they removed nobody unless appointed.
+            for membership in (3..USER_COUNT).map(|user| Membership::from(get_user_id(user))) {
+                prop_assert!(!roster.is_removed(&membership) || merged.is_removed(&membership) || merged.was_admin(&membership));
+            }
+        }
     }
 
     #[test]

@@ -119,9 +119,12 @@ impl App {
         }
     }
 
-    /// Returns `None` if this device has no key for the entry.
+    /// Returns `None` if this device has no key for the entry, or an admin hid it.
     pub(super) fn decode_entry(&mut self, item: &ContentEntry) -> Result<Option<Entry>> {
-        let Some(plaintext) = self.read_plaintext(item)? else {
+        let group_id = item.log.get_group_id();
+        let is_hidden =
+            group_id.is_some_and(|group_id| self.is_entry_hidden(group_id, &item.entry.hash));
+        let Some(plaintext) = self.read_plaintext(item)?.filter(|_| !is_hidden) else {
             return Ok(None);
         };
         Ok(Some(Entry {
@@ -131,7 +134,7 @@ impl App {
             sequence: item.entry.sequence,
             timestamp: plaintext.timestamp_ms,
             purpose: item.log.scope.as_purpose().map(str::to_owned),
-            group_id: item.log.get_group_id(),
+            group_id,
             content: parse_content(&plaintext.content)
                 .or_else(|_| parse_content(b"{}"))?
                 .to_owned(),

@@ -58,6 +58,11 @@ impl App {
             || positions.is_none_or(|positions| !positions.contains(&item.cursor.position))
     }
 
+    /// Whether no peer has confirmed some entry of `topic` that was written here.
+    pub(crate) fn has_unconfirmed_writes(&self, topic: &Topic) -> bool {
+        self.feed.unconfirmed.contains_key(topic)
+    }
+
     pub(super) fn clear_unconfirmed(&mut self, topic: Topic) -> Result<()> {
         if self.feed.unconfirmed.remove(&topic).is_some() {
             self.store.delete_value(NAMESPACE, &encode_value(&topic))?;

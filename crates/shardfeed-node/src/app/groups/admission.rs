@@ -11,6 +11,16 @@ use super::ledger::{Ledger, get_membership_subscription};
 use crate::Result;
 use crate::app::{Action, App};
 
+/// What a peer sent in a session, up to its verdict.
+pub(super) struct Transfer {
+    pub(super) origin: Origin,
+    /// Entries of membership logs.
+    pub(super) batches: Vec<Vec<u8>>,
+    pub(super) keys: Vec<EpochKey>,
+    /// Whether the peer has left and delivers messages, which may need its keys.
+    pub(super) is_handover: bool,
+}
+
 impl App {
     /// Records the peer's invitation if the inviter's own operation has not arrived.
     pub(super) fn admit_invitee(
@@ -98,9 +108,12 @@ impl App {
         &mut self,
         group_id: GroupId,
         peer: &Author,
-        origin: Origin,
-        batches: &[Vec<u8>],
-        keys: Vec<EpochKey>,
+        Transfer {
+            origin,
+            batches,
+            keys,
+            is_handover,
+        }: Transfer,
     ) -> Result<Arc<Ledger>> {
         let read_roster = |app: &mut Self| -> Result<(bool, Arc<Ledger>)> {
             let is_member = matches!(app.get_peer_standing(group_id, peer)?, Standing::Active(..));
@@ -117,9 +130,20 @@ impl App {
                     .map(drop)
             });
             let count_members = |ledger: &Ledger| ledger.roster.iter_members().count();
+            // A removed admin must not be able to suspend everyone who could lift its suspensions.
+            let user_id = self.get_user_id();
+            let is_suspended = |ledger: &Ledger| {
+                ledger
+                    .roster
+                    .iter_suspensions()
+                    .any(|suspension| suspension.membership.user_id == user_id)
+            };
             let is_kept = |(is_member, ledger): &(bool, Arc<Ledger>)| {
                 was_member
-                    || (*is_member || count_members(ledger) < count_members(&previous))
+                    || (*is_member
+                        || is_handover
+                        || count_members(ledger) < count_members(&previous))
+                        && (*is_member || !is_suspended(ledger))
                         && !ledger.has_backdated_departure(&previous)
             };
             (is_member, ledger) = match imported
@@ -135,7 +159,7 @@ impl App {
             self.store.release_savepoint(savepoint)?;
         }
         let is_trusted = was_member || is_member;
-        let has_new_key = is_trusted && self.insert_epoch_keys(group_id, keys)?;
+        let has_new_key = (is_trusted || is_handover) && self.insert_epoch_keys(group_id, keys)?;
         if is_trusted {
             self.append_pending_departure(group_id)?;
         }

@@ -1,5 +1,7 @@
 //! Creating groups and changing their rosters.
 
+use std::collections::BTreeSet;
+
 use serde::{Deserialize, Serialize};
 use shardfeed_core::crypto::VerifyingKey;
 use shardfeed_core::group::{
@@ -131,7 +133,14 @@ impl App {
             }
             _ => None,
         };
-        let membership = existing.unwrap_or_else(|| ledger.roster.get_next_membership(&user_id));
+        // Confirming a void addition keeps its membership, and with it the invitee's logs.
+        let mut void_additions = ledger
+            .roster
+            .iter_void_additions()
+            .map(|addition| addition.membership);
+        let membership = existing
+            .or_else(|| void_additions.find(|membership| membership.user_id == user_id))
+            .unwrap_or_else(|| ledger.roster.get_next_membership(&user_id));
         let record = self.get_record(group_id)?;
         if !record
             .descriptor
@@ -196,9 +205,9 @@ impl App {
         }
     }
 
-    /// Removes `user_id` from the roster and starts an epoch that the user never gets. Of the
-    /// user's entries, only those that this device holds stay visible. An admin can be excluded
-    /// only by a more senior one.
+    /// Removes `user_id` from the roster and starts an epoch that the user never gets. It hides no
+    /// message. An admin can be excluded only by a more senior one. For a user who awaits a
+    /// decision, it confirms the suspension or rejects the addition.
     pub fn exclude_member(&mut self, group_id: GroupId, user_id: UserId) -> Result<()> {
         if user_id == self.get_user_id() {
             return self.leave_group(group_id);
@@ -207,17 +216,29 @@ impl App {
             .require_role(Role::Admin)?;
         let ledger = self.load_ledger(group_id)?;
         let author = self.get_record(group_id)?.membership;
+        let undecided = ledger
+            .roster
+            .iter_suspensions()
+            .chain(ledger.roster.iter_void_additions());
+        let mut targets: BTreeSet<_> = undecided.map(|change| change.membership).collect();
+        targets.retain(|membership| membership.user_id == user_id);
         match ledger.roster.get_user_standing(&user_id) {
-            Standing::Unknown => return Err(create_non_member_error(group_id, user_id)),
-            Standing::Active(target, _) if ledger.roster.can_exclude(&author, &target) => {}
-            Standing::Active(..) => {
-                return Err(Error::Forbidden(format!(
-                    "user_id {user_id} is a more senior admin of group {group_id} and cannot be excluded by this user"
-                )));
+            Standing::Active(..) => targets.extend(ledger.roster.iter_active_memberships(&user_id)),
+            Standing::Unknown if targets.is_empty() => {
+                return Err(create_non_member_error(group_id, user_id));
             }
-            _ => return Ok(()),
+            _ if targets.is_empty() => return Ok(()),
+            _ => {}
         }
-        for membership in ledger.roster.iter_active_memberships(&user_id) {
+        if targets
+            .iter()
+            .any(|target| !ledger.roster.can_exclude(&author, target))
+        {
+            return Err(Error::Forbidden(format!(
+                "user_id {user_id} is a more senior admin of group {group_id} and cannot be excluded by this user"
+            )));
+        }
+        for membership in targets {
             self.append_removal(group_id, membership)?;
         }
         self.start_epoch(group_id)

@@ -12,6 +12,7 @@ use shardfeed_core::{GroupId, Hash};
 use shardfeed_sync::CircuitId;
 
 use super::GroupState;
+use super::admission::Transfer;
 use super::control_message::{
     BlindedHead, BlindedId, ControlMessage, Hello, Verdict, blind_id, compute_challenge,
     compute_epoch_proof,
@@ -41,6 +42,17 @@ pub(super) struct ControlSession {
     pub(super) outgoing: VecDeque<ControlMessage>,
     is_writable: bool,
     has_peer_verdict: bool,
+    /// The peer's verdict unless it was `Accepted`. Applying it may close the channel, so that waits
+    /// until the session ends.
+    peer_refusal: Option<Verdict>,
+    has_sent_acknowledgement: bool,
+    is_acknowledged: bool,
+    /// Whether this side asked a leaver for its unsent messages.
+    has_requested_messages: bool,
+    received_messages: Vec<Vec<u8>>,
+    /// What the peer holds of this side's unsent messages.
+    pub(super) message_request: Option<Option<u64>>,
+    pub(super) is_handover_complete: bool,
     /// Whether either side refused the other.
     pub(super) has_refusal: bool,
 }
@@ -54,8 +66,21 @@ impl ControlSession {
         compute_challenge(self.group_id, &self.handshake_hash, !self.is_initiator)
     }
 
+    /// Closing as failed discards queued messages. After a refusal, a side that owed a verdict
+    /// therefore waits for the peer's acknowledgement.
+    fn needs_acknowledgement(&self) -> bool {
+        self.has_refusal && self.peer.is_some()
+    }
+
+    fn is_decided(&self) -> bool {
+        self.has_peer_verdict && self.unanswered_hello.is_none()
+    }
+
     fn is_complete(&self) -> bool {
-        self.has_peer_verdict && self.unanswered_hello.is_none() && self.outgoing.is_empty()
+        if self.needs_acknowledgement() {
+            return self.is_acknowledged;
+        }
+        self.is_decided() && self.outgoing.is_empty()
     }
 }
 
@@ -83,20 +108,23 @@ impl App {
                 handshake_hash,
                 role == shardfeed_sync::Role::Initiator,
             )?,
-            (CircuitInput::Closed, _) | (_, None) => return Ok(()),
+            (_, None) => return Ok(()),
+            (CircuitInput::Closed, Some(session)) => return self.finish_session(session),
             (CircuitInput::Writable, Some(session)) => ControlSession {
                 is_writable: true,
                 ..session
             },
             (CircuitInput::Message(bytes), Some(mut session)) => {
-                self.handle_control_message(
-                    &mut session,
-                    ControlMessage::decode(&bytes).map_err(create_protocol_error)?,
-                )?;
+                self.handle_control_message(&mut session, &bytes)?;
                 session
             }
         };
-        let has_output = !session.outgoing.is_empty();
+        if session.is_decided()
+            && session.needs_acknowledgement()
+            && !std::mem::replace(&mut session.has_sent_acknowledgement, true)
+        {
+            session.outgoing.push_back(ControlMessage::Acknowledged);
+        }
         if session.is_writable
             && let Some(message) = session.outgoing.pop_front()
         {
@@ -108,14 +136,28 @@ impl App {
         }
         if !session.is_complete() {
             self.groups.control_sessions.insert(circuit, session);
-        } else if !(session.has_refusal && has_output) {
-            // Closing as failed discards queued messages, so after a last verdict the peer closes.
-            self.push_action(Action::CloseCircuit {
-                circuit,
-                failed: session.has_refusal,
-            });
+            return Ok(());
         }
-        Ok(())
+        self.push_action(Action::CloseCircuit {
+            circuit,
+            failed: session.has_refusal,
+        });
+        self.finish_session(session)
+    }
+
+    /// Applies the part of the peer's verdict that can close the control channel.
+    fn finish_session(&mut self, session: ControlSession) -> Result<()> {
+        let group_id = session.group_id;
+        if !session.has_peer_verdict || self.get_record(group_id).is_err() {
+            return Ok(());
+        }
+        if session.is_handover_complete {
+            self.finish_handover(group_id)?;
+        }
+        if let Some(refusal) = &session.peer_refusal {
+            self.apply_refusal(group_id, refusal)?;
+        }
+        self.finish_removal_check(group_id, session.peer_refusal.is_none())
     }
 
     fn open_control_session(
@@ -139,6 +181,13 @@ impl App {
             outgoing: VecDeque::new(),
             is_writable: true,
             has_peer_verdict: false,
+            peer_refusal: None,
+            has_sent_acknowledgement: false,
+            is_acknowledged: false,
+            has_requested_messages: false,
+            received_messages: Vec::new(),
+            message_request: None,
+            is_handover_complete: false,
             has_refusal: false,
         };
         let (record, challenge) = (self.get_record(group_id)?, session.compute_own_challenge());
@@ -162,8 +211,10 @@ impl App {
         }
         let proof = self.prove_authority(&session.compute_own_challenge())?;
         let heads = self.list_blinded_heads(session)?;
+        let unsent_log = self.find_unsent_log(session.group_id)?;
         let record = self.get_record(session.group_id)?;
         let hello = Hello {
+            unsent_log: unsent_log.map(|log| blind_id(&session.handshake_hash, &log.head.log_id.0)),
             proof,
             admission: record.membership.admission,
             invitation: record.invitation.clone(),
@@ -209,11 +260,8 @@ impl App {
         }))
     }
 
-    fn handle_control_message(
-        &mut self,
-        session: &mut ControlSession,
-        message: ControlMessage,
-    ) -> Result<()> {
+    fn handle_control_message(&mut self, session: &mut ControlSession, bytes: &[u8]) -> Result<()> {
+        let message = ControlMessage::decode(bytes).map_err(create_protocol_error)?;
         match (message, session.peer) {
             (ControlMessage::EpochProofs(proofs), None) if session.shares_epoch.is_none() => {
                 self.handle_epoch_proofs(session, &proofs)
@@ -232,7 +280,22 @@ impl App {
             (ControlMessage::Batch(batch), Some(_))
                 if session.has_sent_hello && !session.has_peer_verdict =>
             {
-                self.buffer_batch(session, batch)
+                session.received_batches.push(batch);
+                self.charge_buffer(session, bytes)
+            }
+            (ControlMessage::Messages(batch), Some(_))
+                if session.has_requested_messages && !session.has_peer_verdict =>
+            {
+                session.received_messages.push(batch);
+                self.charge_buffer(session, bytes)
+            }
+            (ControlMessage::MessageRequest(held_sequence), Some(_)) => {
+                session.message_request = Some(held_sequence);
+                Ok(())
+            }
+            (ControlMessage::Acknowledged, Some(_)) if session.is_decided() => {
+                session.is_acknowledged = true;
+                Ok(())
             }
             (ControlMessage::Verdict(verdict), _)
                 if session.has_sent_hello && !session.has_peer_verdict =>
@@ -261,8 +324,7 @@ impl App {
 
     fn handle_verdict(&mut self, session: &mut ControlSession, verdict: Verdict) -> Result<()> {
         session.has_peer_verdict = true;
-        let is_accepted = matches!(verdict, Verdict::Accepted(_));
-        session.has_refusal |= !is_accepted;
+        session.has_refusal |= !matches!(verdict, Verdict::Accepted(_));
         let mut merged_ledger = None;
         match verdict {
             Verdict::Accepted(keys) => {
@@ -271,13 +333,20 @@ impl App {
                     .ok_or_else(|| create_protocol_error("keys precede the hello"))?;
                 let batches = std::mem::take(&mut session.received_batches);
                 let origin = Origin::Circuit(session.circuit.0);
-                merged_ledger =
-                    Some(self.apply_transfer(session.group_id, &peer, origin, &batches, keys)?);
+                let messages = std::mem::take(&mut session.received_messages);
+                let transfer = Transfer {
+                    origin,
+                    batches,
+                    keys,
+                    is_handover: !messages.is_empty(),
+                };
+                merged_ledger = Some(self.apply_transfer(session.group_id, &peer, transfer)?);
+                if !messages.is_empty() {
+                    self.import_handover(session.group_id, &peer, origin, &messages)?;
+                }
             }
-            Verdict::Removed(notice) => self.apply_removal_notice(session.group_id, &notice)?,
-            Verdict::Refused => {}
+            refusal => session.peer_refusal = Some(refusal),
         }
-        self.finish_removal_check(session.group_id, is_accepted)?;
         session.peer.map_or(Ok(()), |peer| {
             self.send_verdict(session, &peer, merged_ledger.as_deref())
         })
@@ -316,10 +385,22 @@ impl App {
         {
             self.send_hello(session)?;
         }
+        if let Some(offer) = hello
+            .unsent_log
+            .filter(|_| session.shares_epoch == Some(true))
+            && let Some(request) = self.answer_handover(session, &peer, offer)?
+        {
+            self.send_hello(session)?;
+            session.has_requested_messages = request != Some(u64::MAX);
+            session
+                .outgoing
+                .push_back(ControlMessage::MessageRequest(request));
+        }
         session.peer = Some(peer);
         session.unanswered_hello = Some(hello);
         if session.has_sent_hello && standing == Standing::Unknown
             || self.is_departure_pending(session.group_id)?
+            || self.find_unsent_log(session.group_id)?.is_some()
         {
             session.outgoing.push_back(ControlMessage::Undecided);
             return Ok(());
@@ -327,8 +408,8 @@ impl App {
         self.send_verdict(session, &peer, None)
     }
 
-    fn buffer_batch(&self, session: &mut ControlSession, batch: Vec<u8>) -> Result<()> {
-        session.buffered_bytes += batch.len() + size_of::<Vec<u8>>();
+    fn charge_buffer(&self, session: &mut ControlSession, message: &[u8]) -> Result<()> {
+        session.buffered_bytes += message.len() + size_of::<Vec<u8>>();
         let other_bytes: usize = self
             .groups
             .control_sessions
@@ -342,7 +423,6 @@ impl App {
                 "membership entries exceed the buffer of {MAX_SESSION_BUFFER_BYTES} bytes per control session or {MAX_TOTAL_BUFFER_BYTES} in total"
             )));
         }
-        session.received_batches.push(batch);
         Ok(())
     }
 }

@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 use shardfeed_core::codec::{DecodeError, decode_value, encode_value};
 use shardfeed_core::crypto::compute_hash;
 use shardfeed_core::group::{Attestation, EpochKey, RemovalNotice};
-use shardfeed_core::tree::AuthorityProof;
+use shardfeed_core::tree::{AuthorityProof, DeviceCertificate};
 use shardfeed_core::{GroupId, Hash};
 
 const CONTROL_VERSION: u8 = 1;
@@ -28,6 +28,12 @@ pub(super) enum ControlMessage {
     /// Entries of membership logs.
     Batch(Vec<u8>),
     Verdict(Verdict),
+    /// Answers [`Hello::unsent_log`] with the sequence up to which the sender needs nothing.
+    MessageRequest(Option<u64>),
+    /// Entries of a leaver's message log.
+    Messages(Vec<u8>),
+    /// The sender has the peer's verdict. It is sent only if either verdict was a refusal.
+    Acknowledged,
 }
 
 /// Who the sender is and what it holds.
@@ -40,6 +46,8 @@ pub(super) struct Hello {
     pub(super) heads: Vec<BlindedHead>,
     /// The epochs with a held key, and whether that key decrypts.
     pub(super) epochs: Vec<(BlindedId, bool)>,
+    /// The message log of a leaver, if no member has confirmed all of it.
+    pub(super) unsent_log: Option<BlindedId>,
 }
 
 /// The head of a membership log.
@@ -57,6 +65,8 @@ pub(super) enum Verdict {
     Accepted(Vec<EpochKey>),
     Removed(Box<RemovalNotice>),
     Refused,
+    /// The device that invited the peer, or one of its inviters, was revoked.
+    InviterRevoked(Box<DeviceCertificate>),
 }
 
 impl ControlMessage {

@@ -2,28 +2,30 @@
 
 use std::collections::BTreeMap;
 
-use shardfeed_core::GroupId;
 use shardfeed_core::group::{
-    Author, Claim, EpochKey, OperationGraph, RemovalNotice, Role, Roster, Standing,
+    Author, Change, Claim, EpochKey, Operation, OperationBody, OperationGraph, RemovalNotice, Role,
+    Roster, Standing,
 };
+use shardfeed_core::log::PayloadHeader;
 use shardfeed_core::replica::{LogRequest, Replica};
+use shardfeed_core::{GroupId, Topic};
 
 use super::control::ControlSession;
 use super::control_message::{ControlMessage, Hello, Verdict, blind_id};
 use super::ledger::{Ledger, get_membership_subscription};
 use crate::{App, Result};
 
-const BATCH_TARGET_BYTES: usize = 32 * 1024;
+pub(super) const BATCH_TARGET_BYTES: usize = 32 * 1024;
 
-/// Builds the notice of the removal of `peer`, or of the inviter with whom its addition became
-/// void. `additions` may hold operations that `ledger` lacks.
-fn build_notice(
+/// Lists who invited `peer`, directly or through users that `ledger` does not know. `additions` may
+/// hold operations that `ledger` lacks.
+fn list_inviters(
     group_id: GroupId,
     ledger: &Ledger,
     additions: &OperationGraph,
     peer: &Author,
     hello: &Hello,
-) -> Option<RemovalNotice> {
+) -> Vec<Author> {
     let inviter = hello
         .invitation
         .as_ref()
@@ -32,14 +34,44 @@ fn build_notice(
     let inviters = additions.list_inviters(peer.membership, |inviter| {
         ledger.roster.get_role(inviter).is_none()
     });
-    [*peer]
-        .into_iter()
-        .chain(inviter)
-        .chain(inviters)
-        .find_map(|author| RemovalNotice::build(&ledger.roster, &ledger.graph, author.membership))
+    inviter.into_iter().chain(inviters).collect()
 }
 
 impl App {
+    /// Proves the removal of `peer`, or of one of the `inviters` with which its addition became void.
+    fn build_refusal(
+        &self,
+        group_id: GroupId,
+        ledger: &Ledger,
+        peer: &Author,
+        inviters: &[Author],
+    ) -> Result<Verdict> {
+        for author in [peer].into_iter().chain(inviters) {
+            if let Some(notice) =
+                RemovalNotice::build(&ledger.roster, &ledger.graph, author.membership)
+            {
+                return Ok(Verdict::Removed(Box::new(notice)));
+            }
+        }
+        for operation in ledger.roster.iter_valid_operations(&ledger.graph) {
+            if let Change::RevokeDevice(revocation) = &operation.change
+                && inviters
+                    .iter()
+                    .any(|inviter| inviter.device_id == revocation.device_id)
+                && let Some(log) = self
+                    .store
+                    .get_log(&Topic::Group(group_id), &operation.source.log_id)?
+                && let Some(entry) = self.store.get_entry(log.key, operation.source.sequence)?
+                && let Ok((_, body)) = PayloadHeader::split_payload(&entry.payload)
+                && let Ok(OperationBody::RevokeDevice { proof, .. }) =
+                    Operation::decode(body).map(|operation| operation.body)
+            {
+                return Ok(Verdict::InviterRevoked(proof));
+            }
+        }
+        Ok(Verdict::Refused)
+    }
+
     /// Queues what `peer` may get, unless this side has already answered. `merged_ledger` includes
     /// the operations that the peer sent.
     pub(super) fn send_verdict(
@@ -59,12 +91,16 @@ impl App {
             Standing::Revoked => Verdict::Refused,
             Standing::Active(_, role) => {
                 self.queue_membership_entries(session, &hello)?;
+                if let Some(held_sequence) = session.message_request {
+                    session.is_handover_complete =
+                        self.queue_unsent_messages(session, held_sequence)?;
+                }
                 Verdict::Accepted(self.list_missing_keys(session, &hello, &ledger.roster, role)?)
             }
-            _ => build_notice(session.group_id, &ledger, additions, peer, &hello)
-                .map_or(Verdict::Refused, |notice| {
-                    Verdict::Removed(Box::new(notice))
-                }),
+            _ => {
+                let inviters = list_inviters(session.group_id, &ledger, additions, peer, &hello);
+                self.build_refusal(session.group_id, &ledger, peer, &inviters)?
+            }
         };
         session.has_refusal |= !matches!(verdict, Verdict::Accepted(_));
         session.outgoing.push_back(ControlMessage::Verdict(verdict));

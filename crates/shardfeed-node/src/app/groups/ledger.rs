@@ -119,7 +119,11 @@ impl App {
             }
         }
         for entry in entries {
+            let Ok((header, body)) = PayloadHeader::split_payload(&entry.payload) else {
+                continue;
+            };
             let source = OperationSource {
+                header,
                 id: entry.hash,
                 author,
                 log_id: log.head.log_id,
@@ -133,8 +137,6 @@ impl App {
                 });
                 continue;
             }
-            let body =
-                PayloadHeader::split_payload(&entry.payload).map_or(&[][..], |(_, body)| body);
             match VerifiedOperation::verify(&group_id, source, body) {
                 Ok(operation) => graph.insert(operation),
                 Err(error) => tracing::debug!(?source, %error, "ignoring a membership entry"),

@@ -118,6 +118,7 @@ fn fill_session(
         invitation: None,
         heads: Vec::new(),
         epochs: Vec::new(),
+        unsent_log: None,
     };
     [
         CircuitInput::Opened {

@@ -12,9 +12,13 @@ mod content;
 mod control;
 mod control_message;
 mod control_verdict;
+mod decisions;
 mod departure;
+mod details;
+mod handover;
 mod invitations;
 mod joining;
+mod late;
 mod ledger;
 #[cfg(test)]
 mod limit_tests;
@@ -36,6 +40,7 @@ use shardfeed_core::{GroupId, Instant, Topic, UserId};
 use shardfeed_sync::CircuitId;
 
 pub use self::commands::NewGroup;
+pub use self::decisions::{UndecidedKind, UndecidedMember};
 pub use self::record::GroupState;
 pub use self::views::{GroupView, MemberRole, MemberView};
 use super::{Action, App};
@@ -69,6 +74,7 @@ impl App {
                 key: None,
             });
         }
+        self.schedule_witnesses()?;
         self.start_offers()
     }
 

@@ -9,6 +9,7 @@ use shardfeed_core::group::{
 };
 use shardfeed_core::{DeviceId, GroupId, Hash, UserId};
 
+use super::details::{DETAILS_NAMESPACE, GroupDetails};
 use super::ledger::Ledger;
 use crate::app::{Action, App};
 use crate::{Error, Event, Result};
@@ -102,6 +103,7 @@ impl GroupRecord {
 
 pub(super) struct Group {
     pub(super) record: GroupRecord,
+    details: GroupDetails,
     pub(super) ledger: Option<Arc<Ledger>>,
 }
 
@@ -111,10 +113,13 @@ impl App {
             .store
             .list_values::<GroupRecord>(RECORD_NAMESPACE, &[])?
         {
+            let group_id = record.descriptor.compute_group_id();
+            let details = self.store.get_value(DETAILS_NAMESPACE, &group_id.0)?;
             self.groups.by_id.insert(
-                record.descriptor.compute_group_id(),
+                group_id,
                 Group {
                     record,
+                    details: details.unwrap_or_default(),
                     ledger: None,
                 },
             );
@@ -146,6 +151,7 @@ impl App {
             group_id,
             Group {
                 record,
+                details: GroupDetails::default(),
                 ledger: None,
             },
         );
@@ -180,6 +186,33 @@ impl App {
             self.emit_group_event(group_id);
         }
         Ok(output)
+    }
+
+    pub(super) fn get_details(&self, group_id: GroupId) -> Result<&GroupDetails> {
+        let group = self.groups.by_id.get(&group_id);
+        Ok(&group
+            .ok_or_else(|| create_not_found_error(group_id))?
+            .details)
+    }
+
+    /// Applies `update`, and saves the details if they changed.
+    pub(super) fn update_details(
+        &mut self,
+        group_id: GroupId,
+        update: impl FnOnce(&mut GroupDetails),
+    ) -> Result<()> {
+        let group = self.groups.by_id.get_mut(&group_id);
+        let details = &mut group
+            .ok_or_else(|| create_not_found_error(group_id))?
+            .details;
+        let previous = details.clone();
+        update(details);
+        if *details != previous {
+            self.store
+                .put_value(DETAILS_NAMESPACE, &group_id.0, details)?;
+            self.emit_group_event(group_id);
+        }
+        Ok(())
     }
 
     fn emit_group_event(&mut self, group_id: GroupId) {

@@ -1,14 +1,16 @@
 //! A former member's side of the control channel.
 //!
-//! A removal can be lost or become void after the removed device saw it, if it reached only members
-//! that were removed concurrently. The device therefore asks again, at doubling intervals.
+//! An admin can lift a suspension or confirm an addition after the removed device saw its
+//! notice. The device therefore asks again, at doubling intervals.
 
 use std::time::Duration;
 
 use shardfeed_core::GroupId;
-use shardfeed_core::group::{RemovalNotice, Standing};
+use shardfeed_core::group::{Author, Standing};
 
 use super::GroupState;
+use super::control_message::Verdict;
+use super::ledger::Ledger;
 use crate::Result;
 use crate::app::App;
 
@@ -39,8 +41,8 @@ impl App {
     }
 
     /// Handles a verdict on a former member. A peer that accepts it may just be behind, so the
-    /// membership resumes only if the roster shows a new one, or that the remover lost its
-    /// authority.
+    /// membership resumes only if the roster shows a new one, that an admin lifted the exclusion,
+    /// or that the addition outlasted its inviter.
     pub(super) fn finish_removal_check(
         &mut self,
         group_id: GroupId,
@@ -52,13 +54,17 @@ impl App {
         if !record.is_checking_removal || is_accepted && record.state == GroupState::Left {
             return Ok(());
         }
-        let is_void = record.remover.is_some_and(|remover| {
-            ledger.roster.is_removed(&remover.membership)
-                || ledger
-                    .roster
-                    .get_device_standing(&remover.membership.user_id, &remover.device_id)
-                    == Standing::Revoked
-        });
+        let is_invitation_void = self.get_details(group_id)?.is_invitation_void;
+        let is_void = !ledger.roster.is_removed(&record.membership)
+            && record.remover.is_some_and(|remover| {
+                if is_invitation_void {
+                    !ledger.roster.may_hold_keys(&remover)
+                } else {
+                    ledger
+                        .roster
+                        .is_overruled(&ledger.graph, &remover, &record.membership)
+                }
+            });
         let is_added_again = matches!(ledger.roster.get_user_standing(&record.membership.user_id), Standing::Active(membership, _) if membership != record.membership);
         self.update_record(group_id, |record| {
             record.is_checking_removal = false;
@@ -69,40 +75,62 @@ impl App {
         self.update_group_channels(group_id)
     }
 
-    /// Ends this user's membership if `notice` proves its removal, or that of a direct or indirect
+    /// Ends this user's membership if `refusal` proves its removal, or that of a direct or indirect
     /// inviter whose invitation no held operation shows to have survived.
-    pub(super) fn apply_removal_notice(
-        &mut self,
-        group_id: GroupId,
-        notice: &RemovalNotice,
-    ) -> Result<()> {
+    pub(super) fn apply_refusal(&mut self, group_id: GroupId, refusal: &Verdict) -> Result<()> {
         let ledger = self.load_ledger(group_id)?;
+        let Ledger { roster, graph, .. } = &*ledger;
         let record = self.get_record(group_id)?;
         let membership = record.membership;
-        let verify_remover = |removed| notice.verify_remover(&group_id, &ledger.roster, removed);
         let inviter = record
             .invitation
             .as_ref()
             .and_then(|invitation| invitation.verify_signer(&group_id).ok());
-        let is_refuted =
-            notice.is_recorded(&ledger.graph) && ledger.roster.get_role(&membership).is_some();
         let mut inviters = inviter
             .into_iter()
-            .chain(ledger.graph.list_inviters(membership, |_| true));
-        let Some(remover) = verify_remover(membership).or_else(|| {
-            inviters.find(|inviter| !is_refuted && verify_remover(inviter.membership).is_some())
-        }) else {
+            .chain(graph.list_inviters(membership, |_| true));
+        let is_granted = roster.get_role(&membership).is_some();
+        let (excluder, inviter) = match refusal {
+            Verdict::Removed(notice) => {
+                let verify_remover =
+                    |removed| notice.verify_remover(&group_id, roster, graph, removed);
+                let is_refuted = is_granted && notice.is_recorded(graph);
+                (
+                    verify_remover(membership),
+                    inviters.find(|inviter| {
+                        !is_refuted && verify_remover(inviter.membership).is_some()
+                    }),
+                )
+            }
+            Verdict::InviterRevoked(proof) => {
+                let certificate = proof.clone().verify().ok();
+                let revoked = certificate.as_ref().and_then(|certificate| {
+                    let device = certificate
+                        .record()
+                        .filter(|device| !device.status.is_live())?;
+                    Some((certificate.authority().user_id, device.device_id))
+                });
+                let is_revoked = |inviter: &Author| {
+                    Some((inviter.membership.user_id, inviter.device_id)) == revoked
+                        && !(is_granted && roster.is_device_barred(inviter))
+                };
+                (None, inviters.find(is_revoked))
+            }
+            _ => (None, None),
+        };
+        let Some(remover) = excluder.or(inviter).filter(|_| record.is_active()) else {
             return Ok(());
         };
         self.update_record(group_id, |record| {
-            if record.is_active() {
-                (record.remover, record.removal_check_count) = (Some(remover), 0);
-                record.state = if remover.membership == membership {
-                    GroupState::Left
-                } else {
-                    GroupState::Excluded
-                };
-            }
+            (record.remover, record.removal_check_count) = (Some(remover), 0);
+            record.state = if remover.membership == membership {
+                GroupState::Left
+            } else {
+                GroupState::Excluded
+            };
+        })?;
+        self.update_details(group_id, |details| {
+            details.is_invitation_void = excluder.is_none()
         })?;
         self.review_group(group_id)
     }

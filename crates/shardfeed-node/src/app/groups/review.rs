@@ -7,7 +7,7 @@ use shardfeed_core::codec::encode_value;
 use shardfeed_core::crypto::compute_hash;
 use shardfeed_core::group::{EpochKey, GroupKind, OperationBody, Role, Standing};
 use shardfeed_core::replica::{HeadChange, Replica};
-use shardfeed_core::{DeviceId, GroupId, Hash, Selection, Topic};
+use shardfeed_core::{DeviceId, GroupId, Hash, Topic};
 use shardfeed_store::LogKind;
 
 use super::GroupState;
@@ -33,13 +33,14 @@ impl App {
         if !self.groups.by_id.contains_key(&group_id) {
             return Ok(());
         }
+        let has_left = self.get_record(group_id)?.state == GroupState::Left;
         let mut needs_review = false;
         for change in heads {
             match self
                 .store
                 .get_log(&Topic::Group(group_id), &change.head.log_id)?
             {
-                Some(mut log) if log.kind == LogKind::Group => {
+                Some(mut log) if log.kind == LogKind::Group && !has_left => {
                     self.update_log_visibility(
                         group_id,
                         &mut log,
@@ -91,10 +92,14 @@ impl App {
             record.summarize_roster(&ledger);
             record.state
         })?;
+        self.summarize_details(group_id, &ledger)?;
+        if state == GroupState::Left {
+            self.purge_messages(group_id)?;
+        }
         self.update_group_channels(group_id)?;
         self.review_offers(group_id, &ledger)?;
         if state == GroupState::Left {
-            return self.purge_unselected(Topic::Group(group_id), Some(&Selection::Membership));
+            return Ok(());
         }
         self.update_group_visibility(group_id)?;
         if state != GroupState::Member {
@@ -110,7 +115,9 @@ impl App {
     pub(super) fn update_group_channels(&mut self, group_id: GroupId) -> Result<()> {
         let record = self.get_record(group_id)?;
         let service = Service::GroupControl(group_id);
-        let needs_control = record.is_active() || record.is_checking_removal;
+        let needs_control = record.is_active()
+            || record.is_checking_removal
+            || self.find_unsent_log(group_id)?.is_some();
         let mut actions = vec![if needs_control && self.is_device_linked() {
             Action::SetService {
                 service,

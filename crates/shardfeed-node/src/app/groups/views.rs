@@ -59,6 +59,11 @@ pub struct GroupView {
     /// The epoch that this device syncs under. Null while it waits for a key.
     #[schema(value_type = Option<String>)]
     pub epoch_id: Option<shardfeed_core::Hash>,
+    /// How many users await an admin's decision.
+    pub undecided_count: usize,
+    /// Whether the state is `excluded` only because this user's inviter was removed. An admin can
+    /// confirm the invitation.
+    pub awaits_confirmation: bool,
 }
 
 /// One user on a roster.
@@ -86,7 +91,7 @@ impl App {
     /// Returns one group or invitation.
     pub fn get_group(&self, group_id: GroupId) -> Result<GroupView> {
         let record = self.get_listed_record(group_id)?;
-        let descriptor = &record.descriptor;
+        let (descriptor, details) = (&record.descriptor, self.get_details(group_id)?);
         let direct_user_id = match descriptor.kind {
             GroupKind::Direct(partner) if descriptor.founder == record.membership.user_id => {
                 Some(partner)
@@ -110,6 +115,8 @@ impl App {
                 .as_ref()
                 .map(|invitation| invitation.get_signer().user_id),
             epoch_id: record.current_epoch,
+            undecided_count: details.undecided_count,
+            awaits_confirmation: record.state == GroupState::Excluded && details.is_invitation_void,
         })
     }
 

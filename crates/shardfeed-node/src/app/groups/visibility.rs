@@ -2,7 +2,7 @@
 
 use std::ops::ControlFlow;
 
-use shardfeed_core::group::Visibility;
+use shardfeed_core::group::HiddenContent;
 use shardfeed_core::log::{EntryKind, PayloadHeader};
 use shardfeed_core::{GroupId, Topic};
 use shardfeed_store::{LogKind, LogRow};
@@ -18,9 +18,9 @@ impl App {
             .store
             .list_logs_of_kind(&Topic::Group(group_id), LogKind::Group)?
         {
-            let previous_length = log.get_visible_length();
-            self.update_log_visibility(group_id, &mut log, previous_length)?;
-            has_changed |= log.get_visible_length() != previous_length;
+            let previous = (log.get_visible_length(), log.visible_limit.is_some());
+            self.update_log_visibility(group_id, &mut log, previous.0)?;
+            has_changed |= (log.get_visible_length(), log.visible_limit.is_some()) != previous;
         }
         if has_changed && !self.is_own_devices_group(group_id) {
             self.push_action(Action::Emit(Event::Entries {
@@ -31,7 +31,7 @@ impl App {
         Ok(())
     }
 
-    /// Limits `log` to the prefix that has authority and that this device can decrypt, so that no
+    /// Limits `log` to the prefix that this device has accepted and can decrypt, so that no
     /// list has a gap. Visible entries up to `reviewed_sequence` are not decrypted again.
     pub(super) fn update_log_visibility(
         &mut self,
@@ -40,24 +40,15 @@ impl App {
         reviewed_sequence: u64,
     ) -> Result<()> {
         let author = self.get_log_author(log)?;
-        let mut limit = match self
-            .load_ledger(group_id)?
-            .roster
-            .get_visibility(&author, &log.head.log_id)
+        let roster = &self.load_ledger(group_id)?.roster;
+        let mut limit = self.accept_late_entries(group_id, roster, &author, log)?;
+        if roster
+            .get_moderation()
+            .get_hidden_content()
+            .contains(&HiddenContent::Author(log.author))
         {
-            Visibility::Visible => None,
-            Visibility::Until(cut_off)
-                if self
-                    .store
-                    .get_entry(log.key, cut_off.sequence)?
-                    .is_none_or(|entry| entry.hash == cut_off.hash) =>
-            {
-                Some(cut_off.sequence)
-            }
-            // The cut-off is on another branch. The fork proof will show where the two diverge.
-            Visibility::Until(cut_off) => Some(cut_off.sequence.saturating_sub(1)),
-            Visibility::Hidden => Some(0),
-        };
+            limit = Some(0);
+        }
         let first_sequence = reviewed_sequence.min(log.get_visible_length()) + 1;
         let sequences = first_sequence..=limit.unwrap_or(u64::MAX).min(log.head.sequence);
         let mut shared_changes = Vec::new();

@@ -77,3 +77,28 @@ fn rejoining_does_not_start_a_generation() {
     fixture.wait_for_texts(member, &["before"]);
     assert_eq!(publish_post(&mut fixture), log_id);
 }
+
+#[test]
+fn unsent_messages_of_every_device_are_delivered_after_leaving() {
+    for leaves_first_elsewhere in [false, true] {
+        let mut fixture = Fixture::new(5);
+        let phone = fixture.add_member(RIGHT_RELAY);
+        let laptop = fixture.link_device(phone, LEFT_RELAY);
+        fixture.send_message(phone, "sent");
+        fixture.start_partition();
+        fixture.send_message(phone, "unsent");
+        let leaver = if leaves_first_elsewhere {
+            laptop
+        } else {
+            phone
+        };
+        fixture.call(leaver, App::leave_group);
+        fixture.wait_for_texts(leaver, &[]);
+        let store = fixture.network.crash_node(phone);
+        fixture.network.start_node(phone, store).unwrap();
+        fixture.end_partition();
+        fixture.assert_agreement(&[FOUNDER]);
+        fixture.wait_for_texts(FOUNDER, &["sent", "unsent"]);
+        fixture.wait_for_value(0, |fixture| fixture.count_ciphertexts(phone));
+    }
+}

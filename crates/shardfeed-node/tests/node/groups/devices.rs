@@ -69,8 +69,10 @@ fn revoked_device_gets_nothing_from_a_member_that_does_not_follow_its_user() {
     fixture.assert_agreement(&[FOUNDER, member]);
     fixture.send_message(member, "after");
     fixture.network.run_for(DELIVERY_TIMEOUT);
-    fixture.wait_for_texts(member, &["before", "after"]);
-    fixture.wait_for_texts(FOUNDER, &["before", "after"]);
+    for node in [member, FOUNDER] {
+        fixture.wait_for_texts(node, &["before", "by the thief", "after"]);
+        assert_eq!(fixture.list_late_texts(node), ["by the thief"]);
+    }
     assert_eq!(fixture.count_ciphertexts(stolen), 2);
 }
 

@@ -6,7 +6,7 @@ use std::time::Duration;
 use serde_json::json;
 use shardfeed_core::{GroupId, Hash, Topic, UserId};
 use shardfeed_node::app::AppConfig;
-use shardfeed_node::app::feed::{Audience, EntryQuery, NewEntry, PageRequest};
+use shardfeed_node::app::feed::{Audience, Entry, EntryQuery, NewEntry, PageRequest};
 use shardfeed_node::app::groups::{GroupState, GroupView, MemberRole, NewGroup};
 use shardfeed_node::app::identity::IdentitySource;
 use shardfeed_node::testing::{Network, NodeIndex};
@@ -22,6 +22,10 @@ pub(super) const FOUNDER: NodeIndex = NodeIndex(2);
 pub(super) struct Fixture {
     pub(super) network: Network,
     pub(super) group_id: GroupId,
+}
+
+pub(super) fn read_text(entry: &Entry) -> String {
+    entry.parse_content()["text"].as_str().unwrap().to_owned()
 }
 
 impl Fixture {
@@ -157,17 +161,27 @@ impl Fixture {
         });
     }
 
-    pub(super) fn list_texts(&mut self, node: NodeIndex) -> BTreeSet<String> {
+    /// Lists the group's messages, oldest first.
+    pub(super) fn list_entries(&mut self, node: NodeIndex) -> Vec<Entry> {
         let query = EntryQuery {
             group_id: Some(self.group_id),
             ..EntryQuery::default()
         };
-        let page = self.call(node, |app, _| {
+        self.call(node, |app, _| {
             app.list_entries(&query, &PageRequest::default())
-        });
-        page.entries
+        })
+        .entries
+    }
+
+    pub(super) fn list_texts(&mut self, node: NodeIndex) -> BTreeSet<String> {
+        self.list_entries(node).iter().map(read_text).collect()
+    }
+
+    pub(super) fn list_late_texts(&mut self, node: NodeIndex) -> Vec<String> {
+        self.list_entries(node)
             .iter()
-            .map(|entry| entry.parse_content()["text"].as_str().unwrap().to_owned())
+            .filter(|entry| entry.late)
+            .map(read_text)
             .collect()
     }
 

@@ -91,7 +91,7 @@ fn group_name_is_limited_in_bytes() {
 }
 
 #[test]
-fn senior_admin_wins_and_the_victim_of_the_junior_returns() {
+fn senior_admin_wins_and_the_victim_of_the_junior_returns_after_a_lift() {
     let mut fixture = Fixture::new(3);
     let junior = fixture.add_admin(RIGHT_RELAY);
     let [victim, bystander] = [RIGHT_RELAY; 2].map(|relay| fixture.add_member(relay));
@@ -112,10 +112,12 @@ fn senior_admin_wins_and_the_victim_of_the_junior_returns() {
     fixture.send_message(bystander, "under a void epoch");
     fixture.end_partition();
 
+    fixture.assert_agreement(&[FOUNDER, bystander]);
+    fixture.call_with_user(FOUNDER, App::lift_suspensions, junior);
     fixture.assert_agreement(&[FOUNDER, victim, bystander]);
     fixture.wait_for_state(junior, GroupState::Excluded);
     for node in [FOUNDER, victim, bystander] {
-        fixture.wait_for_texts(node, &["under a void epoch"]);
+        fixture.wait_for_texts(node, &["beyond the cut-off", "under a void epoch"]);
     }
 }
 

@@ -8,6 +8,7 @@ mod devices;
 mod fixture;
 mod inboxes;
 mod lan_sharing;
+mod late;
 mod membership;
 mod mirrors;
 mod new_device;

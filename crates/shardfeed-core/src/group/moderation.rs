@@ -1,0 +1,108 @@
+//! What operations say about messages, apart from the cut-offs of removals.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use super::{AdminAction, Author, Change, CutOff, HiddenContent, Membership, VerifiedOperation};
+use crate::LogId;
+
+/// Witnessed prefixes, hidden messages and the restriction of posting.
+#[derive(Debug, Clone, Default, PartialEq, Eq)]
+pub struct Moderation {
+    witnessed_prefixes: BTreeMap<LogId, Vec<CutOff>>,
+    witness_counts: BTreeMap<Author, usize>,
+    /// The operations that can make messages late. Each allows every device one witness.
+    removal_count: usize,
+    hidden: BTreeSet<HiddenContent>,
+    /// The logical clock since which only admins may post.
+    restriction_clock: Option<u64>,
+    demotion_clocks: BTreeMap<Membership, u64>,
+}
+
+impl Moderation {
+    /// Applies those of `operations` that are valid, in causal order.
+    pub(super) fn collect(operations: &[&VerifiedOperation], is_valid: &[bool]) -> Self {
+        let valid = || {
+            operations
+                .iter()
+                .zip(is_valid)
+                .filter_map(|(operation, is_valid)| is_valid.then_some(operation))
+        };
+        let removals = valid().filter(|operation| {
+            operation.change.get_removed_user().is_some()
+                || matches!(
+                    operation.change,
+                    Change::Administer(AdminAction::RestrictPosting(true))
+                )
+        });
+        let mut moderation = Self {
+            removal_count: removals.count(),
+            ..Self::default()
+        };
+        for operation in valid() {
+            moderation.apply_operation(operation);
+        }
+        moderation
+    }
+
+    fn apply_operation(&mut self, operation: &VerifiedOperation) {
+        let (author, clock) = (
+            operation.source.author,
+            operation.source.header.logical_clock,
+        );
+        match &operation.change {
+            Change::Witness(prefixes) if self.may_witness(&author) => {
+                *self.witness_counts.entry(author).or_default() += 1;
+                for prefix in prefixes {
+                    self.witnessed_prefixes
+                        .entry(prefix.log_id)
+                        .or_default()
+                        .push(*prefix);
+                }
+            }
+            Change::Administer(action) => match *action {
+                AdminAction::SetHidden(content, true) => _ = self.hidden.insert(content),
+                AdminAction::SetHidden(content, false) => _ = self.hidden.remove(&content),
+                AdminAction::RestrictPosting(is_restricted) => {
+                    self.restriction_clock = self
+                        .restriction_clock
+                        .max(Some(clock))
+                        .filter(|_| is_restricted);
+                }
+                AdminAction::Demote(membership) => {
+                    _ = self.demotion_clocks.insert(membership, clock)
+                }
+                _ => {}
+            },
+            _ => {}
+        }
+    }
+
+    /// Whether a further witness by `author` would count.
+    pub fn may_witness(&self, author: &Author) -> bool {
+        self.witness_counts.get(author).copied().unwrap_or(0) < self.removal_count
+    }
+
+    /// Returns the prefixes of the message log `log_id` that a member had accepted in time.
+    pub fn get_witnessed_prefixes(&self, log_id: &LogId) -> &[CutOff] {
+        self.witnessed_prefixes
+            .get(log_id)
+            .map_or(&[], Vec::as_slice)
+    }
+
+    /// Returns what admins have hidden.
+    pub fn get_hidden_content(&self) -> &BTreeSet<HiddenContent> {
+        &self.hidden
+    }
+
+    /// Whether only admins may post.
+    pub fn is_posting_restricted(&self) -> bool {
+        self.restriction_clock.is_some()
+    }
+
+    /// Returns the logical clock after which the messages of `membership`, which is not an admin,
+    /// are late because only admins may post.
+    pub fn get_posting_deadline(&self, membership: &Membership) -> Option<u64> {
+        let demotion_clock = self.demotion_clocks.get(membership).copied();
+        Some(self.restriction_clock?.max(demotion_clock.unwrap_or(0)))
+    }
+}

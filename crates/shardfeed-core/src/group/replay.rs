@@ -1,0 +1,189 @@
+//! Applies operations in causal order and checks each against its author's role.
+
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, BTreeSet};
+
+use super::{AdminAction, Change, GroupDescriptor, GroupKind, Membership, Role, VerifiedOperation};
+
+/// A membership that an authorized operation created.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub(super) struct Grant {
+    pub(super) role: Role,
+    /// The position in causal order at which the member got `role`. Smaller is more senior.
+    pub(super) rank: u32,
+}
+
+impl Grant {
+    /// Returns a key that sorts admins first, and by seniority within a role.
+    pub(super) fn get_precedence(&self) -> (Reverse<Role>, u32) {
+        (Reverse(self.role), self.rank)
+    }
+
+    /// Whether the holder may exclude the holder of `target`. Concurrency can be fabricated, so a
+    /// senior admin could overturn an exclusion by a junior one at any later time.
+    pub(super) fn can_exclude(&self, target: Option<&Self>) -> bool {
+        self.role == Role::Admin
+            && target.is_none_or(|target| self.get_precedence() < target.get_precedence())
+    }
+}
+
+/// How a replay treats one operation.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub(super) enum Ruling {
+    /// It applies if its author's role permits it.
+    Checked,
+    /// It does not apply.
+    Void,
+    /// It applies whatever its author's role. It must not be an addition.
+    Forced,
+}
+
+/// The outcome of applying operations in causal order.
+#[derive(Debug, Default)]
+pub(super) struct Replay {
+    pub(super) grants: BTreeMap<Membership, Grant>,
+    pub(super) removed: BTreeSet<Membership>,
+    /// Whether each operation, in causal order, has authority.
+    pub(super) is_valid: Vec<bool>,
+    /// Everyone who was an admin at some position.
+    pub(super) past_admins: BTreeSet<Membership>,
+    active_admins: BTreeSet<Membership>,
+}
+
+impl Replay {
+    /// Replays the operations whose index does not pass `is_void`.
+    pub(super) fn run(
+        descriptor: &GroupDescriptor,
+        operations: &[&VerifiedOperation],
+        is_void: impl Fn(usize) -> bool,
+    ) -> Self {
+        Self::run_with_rulings(descriptor, operations, |index| {
+            if is_void(index) {
+                Ruling::Void
+            } else {
+                Ruling::Checked
+            }
+        })
+    }
+
+    pub(super) fn run_with_rulings(
+        descriptor: &GroupDescriptor,
+        operations: &[&VerifiedOperation],
+        get_ruling: impl Fn(usize) -> Ruling,
+    ) -> Self {
+        let mut replay = Self::default();
+        replay.set_role(descriptor.founder.into(), Role::Admin, 0);
+        if let GroupKind::Direct(partner) = descriptor.kind {
+            replay.set_role(partner.into(), Role::Admin, 1);
+        }
+        for (index, operation) in operations.iter().enumerate() {
+            let rank = index as u32 + 2;
+            let is_valid = match get_ruling(index) {
+                Ruling::Checked => replay.has_authority(descriptor, operation, rank),
+                ruling => ruling == Ruling::Forced,
+            };
+            replay.is_valid.push(is_valid);
+            if is_valid {
+                replay.apply_change(&operation.change, rank);
+                if replay.active_admins.is_empty() {
+                    replay.appoint_successor(rank);
+                }
+            }
+        }
+        replay
+    }
+
+    fn has_authority(
+        &self,
+        descriptor: &GroupDescriptor,
+        operation: &VerifiedOperation,
+        rank: u32,
+    ) -> bool {
+        let signer = operation.get_signer().membership;
+        let signer_role = self.get_role(&signer);
+        match &operation.change {
+            // Bounding `admission` by `rank` keeps a next admission available for every user.
+            Change::Add { role, .. } | Change::Admit { role, .. } => {
+                signer_role.is_some_and(|signer_role| {
+                    operation.change.get_invitees().iter().all(|membership| {
+                        membership.admission <= rank
+                            && descriptor.allows_addition(signer_role, membership, *role)
+                    })
+                })
+            }
+            Change::Appoint(membership) => {
+                signer_role == Some(Role::Admin) && self.get_role(membership) >= Some(Role::Member)
+            }
+            // An invitee can decline before it holds the operation that added it.
+            Change::Remove { membership, .. }
+            | Change::Administer(AdminAction::Demote(membership)) => {
+                *membership == signer
+                    || self
+                        .grants
+                        .get(&signer)
+                        .is_some_and(|grant| grant.can_exclude(self.grants.get(membership)))
+            }
+            Change::Administer(_) => signer_role == Some(Role::Admin),
+            Change::RevokeDevice(_) | Change::ConfirmDevice(_) | Change::Witness(_) => {
+                signer_role.is_some()
+            }
+            Change::StartEpoch { .. }
+            | Change::RequestSecrets { .. }
+            | Change::GrantSecrets { .. } => signer_role >= Some(Role::Member),
+        }
+    }
+
+    fn apply_change(&mut self, change: &Change, rank: u32) {
+        match change {
+            Change::Add { role, .. } | Change::Admit { role, .. } => {
+                for membership in change.get_invitees() {
+                    let grant = Grant { role: *role, rank };
+                    self.grants.entry(*membership).or_insert(grant);
+                }
+            }
+            Change::Appoint(membership) => self.set_role(*membership, Role::Admin, rank),
+            Change::Remove { membership, .. } => {
+                self.removed.insert(*membership);
+                self.active_admins.remove(membership);
+            }
+            Change::Administer(AdminAction::Demote(membership))
+                if self.get_role(membership) == Some(Role::Admin) =>
+            {
+                let role = Role::Member;
+                self.grants.insert(*membership, Grant { role, rank });
+                self.active_admins.remove(membership);
+            }
+            _ => {}
+        }
+    }
+
+    fn get_role(&self, membership: &Membership) -> Option<Role> {
+        self.grants.get(membership).map(|grant| grant.role)
+    }
+
+    /// Raises the member's role. A member that already has `role` keeps its rank.
+    fn set_role(&mut self, membership: Membership, role: Role, rank: u32) {
+        if self.get_role(&membership) < Some(role) {
+            self.grants.insert(membership, Grant { role, rank });
+        }
+        self.past_admins
+            .extend((role == Role::Admin).then_some(membership));
+        if role == Role::Admin && !self.removed.contains(&membership) {
+            self.active_admins.insert(membership);
+        }
+    }
+
+    /// Makes the most senior member an admin.
+    fn appoint_successor(&mut self, rank: u32) {
+        let successor = self
+            .grants
+            .iter()
+            .filter(|(membership, grant)| {
+                grant.role == Role::Member && !self.removed.contains(membership)
+            })
+            .min_by_key(|(_, grant)| grant.rank);
+        if let Some((successor, _)) = successor {
+            self.set_role(*successor, Role::Admin, rank);
+        }
+    }
+}

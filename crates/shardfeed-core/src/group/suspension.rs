@@ -1,0 +1,257 @@
+//! Keeps membership closed when a removal cuts off operations of the removed party.
+//!
+//! A cut-off is only what the remover held, so the operations beyond it may be honest. Those that
+//! grant rights stay void until an admin repeats them. Those that take rights away (exclusions,
+//! demotions and hiding) stay in force until an admin lifts them. Such an exclusion is a suspension.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use super::replay::{Replay, Ruling};
+use super::resolve::{Resolution, collect_descendants};
+use super::{AdminAction, Change, GroupDescriptor, Membership, OperationGraph, VerifiedOperation};
+use crate::{Hash, UserId};
+
+/// An exclusion or an addition that took its authority from beyond a cut-off.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct LateChange {
+    /// Who was excluded or added.
+    pub membership: Membership,
+    /// The user whose removal, demotion or revocation has the cut-off.
+    pub author: UserId,
+}
+
+/// The final replay, and what awaits an admin's decision.
+#[derive(Default)]
+pub(super) struct Outcome {
+    pub(super) replay: Replay,
+    pub(super) suspensions: Vec<LateChange>,
+    pub(super) void_additions: Vec<LateChange>,
+    pub(super) lifted_removals: BTreeSet<Hash>,
+}
+
+/// Maps each operation that was valid when it was written to the removals that void it.
+type LateOperations = BTreeMap<usize, Vec<usize>>;
+
+struct History<'a> {
+    descriptor: &'a GroupDescriptor,
+    graph: &'a OperationGraph,
+    operations: &'a [&'a VerifiedOperation],
+    resolution: &'a Resolution,
+}
+
+/// Applies the operations that `resolution` voids, take rights away and were not lifted.
+pub(super) fn apply_late_operations(
+    descriptor: &GroupDescriptor,
+    graph: &OperationGraph,
+    operations: &[&VerifiedOperation],
+    resolution: Resolution,
+) -> Outcome {
+    if resolution.replay.is_valid.iter().all(|is_valid| *is_valid) {
+        let lifted_removals = collect_lifted_removals(operations, &resolution.replay).collect();
+        return Outcome {
+            replay: resolution.replay,
+            lifted_removals,
+            ..Outcome::default()
+        };
+    }
+    let history = History {
+        descriptor,
+        graph,
+        operations,
+        resolution: &resolution,
+    };
+    // Starting with nothing lifted keeps a suspended admin from lifting its own suspension.
+    let mut lifted_removals = BTreeSet::new();
+    loop {
+        let late = history.find_late_operations(&lifted_removals);
+        let replay = history.replay_with(&late);
+        let previous_count = lifted_removals.len();
+        lifted_removals.extend(collect_lifted_removals(operations, &replay));
+        if lifted_removals.len() == previous_count {
+            return history.build_outcome(&late, replay, lifted_removals);
+        }
+    }
+}
+
+fn collect_lifted_removals(
+    operations: &[&VerifiedOperation],
+    replay: &Replay,
+) -> impl Iterator<Item = Hash> {
+    let lists = operations
+        .iter()
+        .zip(&replay.is_valid)
+        .filter_map(|(operation, is_valid)| match &operation.change {
+            Change::Administer(AdminAction::LiftSuspensions(ids)) if *is_valid => Some(ids),
+            _ => None,
+        });
+    lists.flatten().copied()
+}
+
+/// Whether the operation takes rights from another user.
+fn is_restriction(operation: &VerifiedOperation) -> bool {
+    match operation.change {
+        Change::Remove { .. } => !operation.is_departure(),
+        Change::Administer(AdminAction::Demote(_) | AdminAction::SetHidden(_, true)) => true,
+        _ => false,
+    }
+}
+
+impl History<'_> {
+    fn find_late_operations(&self, lifted_removals: &BTreeSet<Hash>) -> LateOperations {
+        let Resolution {
+            replay: strict,
+            cuts,
+            accepted,
+            void,
+        } = self.resolution;
+        let (lifted, unlifted): (Vec<usize>, Vec<usize>) = accepted
+            .iter()
+            .partition(|removal| lifted_removals.contains(&self.operations[**removal].source.id));
+        let dismissed: BTreeSet<_> = lifted.iter().flat_map(|removal| &cuts[removal]).collect();
+        let replay_without = |is_void: &dyn Fn(usize) -> bool| {
+            Replay::run(self.descriptor, self.operations, |index| {
+                dismissed.contains(&index) || is_void(index)
+            })
+        };
+        let lenient = replay_without(&|_| false);
+        // A concurrent appointment or demotion can change the author's rank before its operation.
+        let is_valid_in_own_past = |index: usize| {
+            let operation = self.operations[index];
+            lenient
+                .past_admins
+                .contains(&operation.get_signer().membership)
+                && {
+                    let ancestors = self.graph.collect_ancestors(operation);
+                    let is_unseen = |other: usize| {
+                        other != index && !ancestors.contains(&self.operations[other].source.id)
+                    };
+                    replay_without(&is_unseen).is_valid[index]
+                }
+        };
+        let mut late: LateOperations = (0..self.operations.len())
+            .filter(|&index| {
+                let operation = self.operations[index];
+                !strict.is_valid[index]
+                    && !dismissed.contains(&index)
+                    && (is_restriction(operation) || !operation.change.get_invitees().is_empty())
+                    && (lenient.is_valid[index] || is_valid_in_own_past(index))
+            })
+            .map(|index| (index, Vec::new()))
+            .collect();
+        for removal in unlifted
+            .into_iter()
+            .filter(|_| !late.is_empty())
+            .collect::<Vec<_>>()
+        {
+            let cut = &cuts[&removal];
+            // An author that knew of its own removal did not race with it.
+            let informed = collect_descendants(&self.operations[removal..]);
+            late.retain(|index, _| {
+                !(cut.contains(index) && informed.contains(&self.operations[*index].source.id))
+            });
+            let trial = replay_without(&|index| cut.contains(&index));
+            for (&index, removals) in &mut late {
+                let is_voided =
+                    cut.contains(&index) || lenient.is_valid[index] && !trial.is_valid[index];
+                removals.extend(is_voided.then_some(removal));
+            }
+        }
+        late.retain(|index, removals| {
+            let target = self.operations[*index].change.get_removed_user();
+            let is_remover = |removal: &usize| {
+                target == Some(self.operations[*removal].source.author.membership.user_id)
+            };
+            // A removal that is void although nothing cuts it would void its own authority.
+            !(removals.iter().any(is_remover) || removals.is_empty() && void.contains(index))
+        });
+        late
+    }
+
+    /// Replays with the restrictions among `late` in force. Their own cut-offs void no removal, and
+    /// nothing that the removers of their authors had seen.
+    fn replay_with(&self, late: &LateOperations) -> Replay {
+        let Resolution {
+            replay: strict,
+            cuts,
+            void,
+            ..
+        } = self.resolution;
+        let is_forced = |index: usize| {
+            let operation = self.operations[index];
+            strict.is_valid[index] && operation.change.get_removed_user().is_some()
+                || late.contains_key(&index) && is_restriction(operation)
+        };
+        let (mut void, mut ancestors) = (void.clone(), BTreeMap::new());
+        let mut unapplied: BTreeSet<_> = cuts
+            .keys()
+            .filter(|removal| !strict.is_valid[**removal])
+            .collect();
+        loop {
+            let replay =
+                Replay::run_with_rulings(self.descriptor, self.operations, |index| match index {
+                    _ if is_forced(index) => Ruling::Forced,
+                    _ if void.contains(&index) => Ruling::Void,
+                    _ => Ruling::Checked,
+                });
+            let applied: Vec<_> = unapplied
+                .extract_if(.., |removal| replay.is_valid[**removal])
+                .collect();
+            if applied.is_empty() {
+                return replay;
+            }
+            for restriction in applied {
+                let mut cut = cuts[restriction].clone();
+                for &removal in late.get(restriction).into_iter().flatten() {
+                    let seen = ancestors
+                        .entry(removal)
+                        .or_insert_with(|| self.graph.collect_ancestors(self.operations[removal]));
+                    cut.retain(|index| !seen.contains(&self.operations[*index].source.id));
+                }
+                void.extend(cut);
+            }
+        }
+    }
+
+    fn build_outcome(
+        &self,
+        late: &LateOperations,
+        replay: Replay,
+        lifted_removals: BTreeSet<Hash>,
+    ) -> Outcome {
+        let mut outcome = Outcome {
+            replay,
+            lifted_removals,
+            ..Outcome::default()
+        };
+        let mut removed = BTreeSet::new();
+        for (index, operation) in self.operations.iter().enumerate() {
+            let author = late.get(&index).and_then(|removals| {
+                self.operations[*removals.first()?]
+                    .change
+                    .get_removed_user()
+            });
+            match (&operation.change, author) {
+                (Change::Remove { membership, .. }, Some(author)) => {
+                    outcome.suspensions.push(LateChange {
+                        membership: *membership,
+                        author,
+                    });
+                }
+                (Change::Remove { membership, .. }, None) if outcome.replay.is_valid[index] => {
+                    removed.insert(*membership);
+                }
+                (change, Some(author)) => {
+                    let invitees = change.get_invitees().iter();
+                    outcome
+                        .void_additions
+                        .extend(invitees.map(|&membership| LateChange { membership, author }));
+                }
+                _ => {}
+            }
+        }
+        outcome
+            .suspensions
+            .retain(|suspension| !removed.contains(&suspension.membership));
+        outcome
+    }
+}

@@ -1,0 +1,152 @@
+//! What admins decide after a removal: suspensions, void additions and hidden messages.
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+use shardfeed_core::group::{AdminAction, HiddenContent, LateChange, OperationBody, Role, Roster};
+use shardfeed_core::{GroupId, Hash, UserId};
+use utoipa::ToSchema;
+
+use crate::app::Action;
+use crate::{App, Error, Event, Result};
+
+/// The most removals that one operation names, so that it fits in an entry.
+const MAX_LIFTED_REMOVALS: usize = 1024;
+
+/// Why a user awaits an admin's decision.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum UndecidedKind {
+    /// The user was excluded by someone who was removed at the same time.
+    Suspended,
+    /// The user was invited by someone who was removed at the same time.
+    Unconfirmed,
+}
+
+/// A user who gets no keys until an admin either invites or excludes them.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct UndecidedMember {
+    /// The user.
+    #[schema(value_type = String)]
+    pub user_id: UserId,
+    /// What happened.
+    pub kind: UndecidedKind,
+    /// The user who left, was excluded or demoted, or revoked the device that made the change.
+    #[schema(value_type = String)]
+    pub author: UserId,
+}
+
+/// Lists one change for each undecided user, ordered by user id.
+pub(super) fn list_undecided(roster: &Roster) -> Vec<(UndecidedKind, LateChange)> {
+    let suspensions = roster
+        .iter_suspensions()
+        .map(|change| (UndecidedKind::Suspended, *change));
+    let additions = roster
+        .iter_void_additions()
+        .map(|change| (UndecidedKind::Unconfirmed, *change));
+    let by_user: BTreeMap<_, _> = suspensions
+        .chain(additions)
+        .map(|item| (item.1.membership.user_id, item))
+        .collect();
+    by_user.into_values().collect()
+}
+
+impl App {
+    /// Lists the users who await an admin's decision, ordered by `user_id`.
+    pub fn list_undecided_members(&mut self, group_id: GroupId) -> Result<Vec<UndecidedMember>> {
+        self.get_listed_record(group_id)?;
+        let undecided = list_undecided(&self.load_ledger(group_id)?.roster).into_iter();
+        Ok(undecided
+            .map(|(kind, change)| UndecidedMember {
+                user_id: change.membership.user_id,
+                kind,
+                author: change.author,
+            })
+            .collect())
+    }
+
+    /// Discards all that `author` did beyond the cut-offs of its past removals, demotions and
+    /// revocations, also what arrives later. The users whom it suspended are members again.
+    pub fn lift_suspensions(&mut self, group_id: GroupId, author: UserId) -> Result<()> {
+        self.get_listed_record(group_id)?
+            .require_role(Role::Admin)?;
+        let ledger = self.load_ledger(group_id)?;
+        let mut removal_ids: Vec<Hash> = ledger
+            .roster
+            .iter_valid_operations(&ledger.graph)
+            .filter(|operation| operation.change.get_removed_user() == Some(author))
+            .map(|operation| operation.source.id)
+            .collect();
+        if removal_ids.is_empty() {
+            return Err(Error::NotFound(format!(
+                "group {group_id} has no removal, demotion or revocation of user_id {author}"
+            )));
+        }
+        removal_ids.retain(|removal_id| !ledger.roster.is_lifted(removal_id));
+        removal_ids.chunks(MAX_LIFTED_REMOVALS).try_for_each(|ids| {
+            self.administer_group(group_id, AdminAction::LiftSuspensions(ids.to_vec()))
+        })
+    }
+
+    /// Hides one message of the group from every member, or shows it again.
+    pub fn set_message_hidden(
+        &mut self,
+        group_id: GroupId,
+        entry_id: Hash,
+        is_hidden: bool,
+    ) -> Result<()> {
+        if is_hidden
+            && !self.is_entry_hidden(group_id, &entry_id)
+            && self.get_entry(entry_id)?.entry.group_id != Some(group_id)
+        {
+            return Err(Error::NotFound(format!(
+                "entry {entry_id} is not a message of group {group_id}"
+            )));
+        }
+        self.set_hidden(group_id, HiddenContent::Entry(entry_id), is_hidden)
+    }
+
+    /// Hides all past and future messages of `user_id` from every member, or shows them again.
+    pub fn set_author_hidden(
+        &mut self,
+        group_id: GroupId,
+        user_id: UserId,
+        is_hidden: bool,
+    ) -> Result<()> {
+        self.set_hidden(group_id, HiddenContent::Author(user_id), is_hidden)
+    }
+
+    fn set_hidden(
+        &mut self,
+        group_id: GroupId,
+        content: HiddenContent,
+        is_hidden: bool,
+    ) -> Result<()> {
+        self.get_listed_record(group_id)?
+            .require_role(Role::Admin)?;
+        let ledger = self.load_ledger(group_id)?;
+        if ledger
+            .roster
+            .get_moderation()
+            .get_hidden_content()
+            .contains(&content)
+            == is_hidden
+        {
+            return Ok(());
+        }
+        self.push_action(Action::Emit(Event::Entries {
+            author: None,
+            group_id: Some(group_id),
+        }));
+        self.administer_group(group_id, AdminAction::SetHidden(content, is_hidden))
+    }
+
+    pub(super) fn administer_group(
+        &mut self,
+        group_id: GroupId,
+        action: AdminAction,
+    ) -> Result<()> {
+        self.append_operation(group_id, OperationBody::Administer(action))?;
+        self.review_group(group_id)
+    }
+}

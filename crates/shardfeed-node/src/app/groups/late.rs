@@ -1,0 +1,194 @@
+//! Messages beyond a cut-off.
+//!
+//! A remover names only what it holds. A device keeps showing what it had accepted before it learned
+//! of the cut-off, and names that prefix in a witness so that every member shows it.
+
+use std::ops::ControlFlow;
+use std::time::Duration;
+
+use rand::RngExt;
+use shardfeed_core::group::{Author, CutOff, OperationBody, Role, Roster, Visibility};
+use shardfeed_core::log::{EntryKind, PayloadHeader};
+use shardfeed_core::{GroupId, Topic};
+use shardfeed_store::{LogKind, LogRow};
+
+use super::GroupState;
+use super::ledger::MAX_CUT_OFFS;
+use crate::app::Timer;
+use crate::{App, Result};
+
+/// Maps a log that has a cut-off to the length of the prefix that this device has accepted.
+const ACCEPTED_NAMESPACE: &str = "accepted prefixes/v1";
+/// The groups in which this device has accepted more than any witness names.
+const PENDING_NAMESPACE: &str = "pending witnesses/v1";
+/// A witness waits a random time of up to this much per member, so that few members write one.
+const WITNESS_JITTER_PER_MEMBER: Duration = Duration::from_millis(200);
+const WITNESS_JITTER_MAX: Duration = Duration::from_secs(30);
+
+/// The lengths of the prefixes of a message log that has a cut-off.
+struct LatePrefixes {
+    cut_off: u64,
+    /// What every member shows: the cut-off, or the longest witnessed prefix.
+    agreed: u64,
+}
+
+impl App {
+    /// Marks the late entries of `log` and returns the last sequence that may be shown, or `None`
+    /// if the log has no cut-off.
+    pub(super) fn accept_late_entries(
+        &mut self,
+        group_id: GroupId,
+        roster: &Roster,
+        author: &Author,
+        log: &LogRow,
+    ) -> Result<Option<u64>> {
+        let key = log.head.log_id.0;
+        let Some(prefixes) = self.find_late_prefixes(roster, author, log)? else {
+            if self.store.get_late_cut_off(log)?.is_some() {
+                self.store.set_late_cut_off(log, None)?;
+                self.store.delete_value(ACCEPTED_NAMESPACE, &key)?;
+            }
+            return Ok(None);
+        };
+        // Entries that arrive in one transaction with their cut-off were never shown.
+        let stored = self.store.get_value(ACCEPTED_NAMESPACE, &key)?;
+        let previous = stored.unwrap_or_else(|| self.store.get_committed_sequence(log));
+        let accepted = previous.max(prefixes.agreed.min(log.head.sequence));
+        if stored != Some(accepted) {
+            self.store.put_value(ACCEPTED_NAMESPACE, &key, &accepted)?;
+        }
+        self.store.set_late_cut_off(log, Some(prefixes.cut_off))?;
+        if accepted.min(log.head.sequence) > prefixes.agreed
+            && self.may_witness(group_id, roster)?
+        {
+            self.store
+                .put_value(PENDING_NAMESPACE, &group_id.0, &group_id)?;
+            self.schedule_witnesses()?;
+        }
+        Ok(Some(accepted))
+    }
+
+    fn find_late_prefixes(
+        &self,
+        roster: &Roster,
+        author: &Author,
+        log: &LogRow,
+    ) -> Result<Option<LatePrefixes>> {
+        let moderation = roster.get_moderation();
+        let mut cut_off = match roster.get_visibility(author, &log.head.log_id) {
+            Visibility::Visible => None,
+            Visibility::Until(cut_off) => Some(self.measure_prefix(log, &cut_off)?),
+            Visibility::Hidden => Some(0),
+        };
+        if roster.get_role(&author.membership) == Some(Role::Member)
+            && let Some(deadline) = moderation.get_posting_deadline(&author.membership)
+        {
+            cut_off = cut_off
+                .into_iter()
+                .chain(self.find_posting_cut_off(log, deadline)?)
+                .min();
+        }
+        let Some(cut_off) = cut_off else {
+            return Ok(None);
+        };
+        let mut agreed = cut_off;
+        for prefix in moderation.get_witnessed_prefixes(&log.head.log_id) {
+            agreed = agreed.max(self.measure_prefix(log, prefix)?);
+        }
+        Ok(Some(LatePrefixes { cut_off, agreed }))
+    }
+
+    /// Returns the length of the prefix of `log` that `prefix` names.
+    fn measure_prefix(&self, log: &LogRow, prefix: &CutOff) -> Result<u64> {
+        let entry = self.store.get_entry(log.key, prefix.sequence)?;
+        // The entry is on another branch. The fork proof will show where the two diverge.
+        let is_on_branch = entry.is_some_and(|entry| entry.hash != prefix.hash);
+        Ok(prefix.sequence.saturating_sub(is_on_branch.into()))
+    }
+
+    /// Returns the sequence before the first message of `log` whose clock is after `deadline`.
+    fn find_posting_cut_off(&self, log: &LogRow, deadline: u64) -> Result<Option<u64>> {
+        let mut cut_off = None;
+        if log.activity_ms > deadline {
+            self.store
+                .visit_entries(log.key, 1..=log.head.sequence, |entry| {
+                    match PayloadHeader::split_payload(&entry.payload) {
+                        Ok((header, _))
+                            if !entry.is_erased
+                                && header.kind == EntryKind::Content
+                                && header.logical_clock > deadline =>
+                        {
+                            cut_off = Some(entry.sequence - 1);
+                            ControlFlow::Break(())
+                        }
+                        _ => ControlFlow::Continue(()),
+                    }
+                })?;
+        }
+        Ok(cut_off)
+    }
+
+    fn may_witness(&self, group_id: GroupId, roster: &Roster) -> Result<bool> {
+        let author = self.get_own_author(group_id)?;
+        Ok(self.get_record(group_id)?.state == GroupState::Member
+            && roster.may_hold_keys(&author)
+            && roster.get_moderation().may_witness(&author))
+    }
+
+    /// Sets the timer of [`Self::append_pending_witnesses`], if it is needed and not set.
+    pub(super) fn schedule_witnesses(&mut self) -> Result<()> {
+        if !self.timers.contains_key(&Timer::Witnesses)
+            && let Some((_, group_id)) = self.store.list_values(PENDING_NAMESPACE, &[])?.pop()
+        {
+            let member_count = self
+                .get_record(group_id)
+                .map_or(0, |record| record.member_count);
+            let limit = (WITNESS_JITTER_PER_MEMBER * member_count as u32).min(WITNESS_JITTER_MAX);
+            let delay = limit.mul_f64(self.rng.random());
+            self.set_timer(Timer::Witnesses, delay);
+        }
+        Ok(())
+    }
+
+    /// Names the accepted prefixes that no other member's witness has covered meanwhile.
+    pub(in crate::app) fn append_pending_witnesses(&mut self) -> Result<()> {
+        for (key, group_id) in self.store.list_values(PENDING_NAMESPACE, &[])? {
+            self.store.delete_value(PENDING_NAMESPACE, &key)?;
+            if self.get_record(group_id).is_err() || self.require_active_device().is_err() {
+                continue;
+            }
+            let ledger = self.load_ledger(group_id)?;
+            let prefixes = self.list_unwitnessed_prefixes(group_id, &ledger.roster)?;
+            if !prefixes.is_empty() && self.may_witness(group_id, &ledger.roster)? {
+                self.append_operation(group_id, OperationBody::Witness(prefixes))?;
+            }
+        }
+        Ok(())
+    }
+
+    fn list_unwitnessed_prefixes(&self, group_id: GroupId, roster: &Roster) -> Result<Vec<CutOff>> {
+        let mut unwitnessed = Vec::new();
+        for log in self
+            .store
+            .list_logs_of_kind(&Topic::Group(group_id), LogKind::Group)?
+        {
+            let log_id = log.head.log_id;
+            if let Some(accepted) = self.store.get_value::<u64>(ACCEPTED_NAMESPACE, &log_id.0)?
+                && let Some(entry) = self
+                    .store
+                    .get_entry(log.key, accepted.min(log.head.sequence))?
+                && let Some(prefixes) =
+                    self.find_late_prefixes(roster, &self.get_log_author(&log)?, &log)?
+                && entry.sequence > prefixes.agreed
+                && unwitnessed.len() < MAX_CUT_OFFS
+            {
+                unwitnessed.push(CutOff {
+                    log_id,
+                    sequence: entry.sequence,
+                    hash: entry.hash,
+                });
+            }
+        }
+        Ok(unwitnessed)
+    }
+}
