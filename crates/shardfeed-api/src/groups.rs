@@ -7,7 +7,7 @@ use shardfeed_node::{
     Node,
     app::{
         feed::PageRequest,
-        groups::{GroupView, MemberView, NewGroup},
+        groups::{GroupUpdate, GroupView, MemberView, NewGroup},
     },
 };
 use utoipa::ToSchema;
@@ -19,13 +19,13 @@ pub(super) fn create_router() -> ApiRouter {
     ApiRouter::new()
         .routes(routes!(create_group, list_groups))
         .routes(routes!(create_direct_group))
-        .routes(routes!(get_group))
+        .routes(routes!(get_group, update_group))
         .routes(routes!(join_group))
         .routes(routes!(decline_invitation))
         .routes(routes!(leave_group))
         .routes(routes!(list_members, invite_member))
         .routes(routes!(exclude_member))
-        .routes(routes!(appoint_admin))
+        .routes(routes!(appoint_admin, demote_admin))
         .routes(routes!(add_mirror))
 }
 
@@ -116,6 +116,19 @@ async fn get_group(
     State(node): State<Node>,
     Path(group_id): Path<GroupId>,
 ) -> ApiResult<GroupView> {
+    Ok(Json(node.get_group(group_id).await?))
+}
+
+/// Rename a group, or set whether only admins may post.
+#[utoipa::path(patch, path = "/v1/groups/{group_id}", tag = "groups",
+    params(("group_id" = String, Path)),
+    request_body = GroupUpdate, responses((status = OK, body = GroupView)))]
+async fn update_group(
+    State(node): State<Node>,
+    Path(group_id): Path<GroupId>,
+    Json(update): Json<GroupUpdate>,
+) -> ApiResult<GroupView> {
+    node.update_group(group_id, update).await?;
     Ok(Json(node.get_group(group_id).await?))
 }
 
@@ -229,5 +242,17 @@ async fn appoint_admin(
     Path((group_id, user_id)): Path<(GroupId, UserId)>,
 ) -> ApiResult<Empty> {
     node.appoint_admin(group_id, user_id).await?;
+    Ok(Json(Empty {}))
+}
+
+/// Make this user, or a junior admin, an ordinary member.
+#[utoipa::path(delete, path = "/v1/groups/{group_id}/admins/{user_id}", tag = "groups",
+    params(("group_id" = String, Path), ("user_id" = String, Path)),
+    responses((status = OK, body = Empty)))]
+async fn demote_admin(
+    State(node): State<Node>,
+    Path((group_id, user_id)): Path<(GroupId, UserId)>,
+) -> ApiResult<Empty> {
+    node.demote_admin(group_id, user_id).await?;
     Ok(Json(Empty {}))
 }

@@ -14,6 +14,7 @@ mod follows;
 mod groups;
 mod json_limits;
 mod metrics;
+mod moderation;
 mod peers;
 mod qr_codes;
 mod status;
@@ -89,6 +90,7 @@ fn create_api() -> ApiRouter {
         .merge(events::create_router())
         .merge(follows::create_router())
         .merge(groups::create_router())
+        .merge(moderation::create_router())
         .merge(metrics::create_router())
         .merge(peers::create_router())
         .merge(status::create_router())

@@ -1,7 +1,10 @@
 //! Private groups.
 
 use shardfeed_core::{GroupId, Hash, UserId};
-use shardfeed_node::app::groups::{GroupState, GroupView, MemberRole, MemberView, NewGroup};
+use shardfeed_node::app::groups::{
+    GroupState, GroupUpdate, GroupView, HiddenMessages, MemberRole, MemberView, NewGroup,
+    UndecidedKind, UndecidedMember,
+};
 
 use crate::{error::Result, node::Node, scalars::Count};
 
@@ -42,12 +45,41 @@ struct GroupView {
     epoch_id: Option<Hash>,
     undecided_count: Count,
     awaits_confirmation: bool,
+    only_admins_post: bool,
+    can_post: bool,
 }
 
 #[uniffi::remote(Record)]
 struct MemberView {
     user_id: UserId,
     role: MemberRole,
+}
+
+#[uniffi::remote(Record)]
+struct GroupUpdate {
+    #[uniffi(default = None)]
+    name: Option<String>,
+    #[uniffi(default = None)]
+    only_admins_post: Option<bool>,
+}
+
+#[uniffi::remote(Enum)]
+enum UndecidedKind {
+    Suspended,
+    Unconfirmed,
+}
+
+#[uniffi::remote(Record)]
+struct UndecidedMember {
+    user_id: UserId,
+    kind: UndecidedKind,
+    author: UserId,
+}
+
+#[uniffi::remote(Record)]
+struct HiddenMessages {
+    entry_ids: Vec<Hash>,
+    authors: Vec<UserId>,
 }
 
 #[uniffi::export(async_runtime = "tokio")]
@@ -115,5 +147,56 @@ impl Node {
     /// Makes a member an admin.
     async fn appoint_admin(&self, group_id: GroupId, user_id: UserId) -> Result<()> {
         Ok(self.0.appoint_admin(group_id, user_id).await?)
+    }
+
+    /// Makes this user, or a junior admin, an ordinary member.
+    async fn demote_admin(&self, group_id: GroupId, user_id: UserId) -> Result<()> {
+        Ok(self.0.demote_admin(group_id, user_id).await?)
+    }
+
+    /// Renames a group, or sets whether only admins may post.
+    async fn update_group(&self, group_id: GroupId, update: GroupUpdate) -> Result<()> {
+        Ok(self.0.update_group(group_id, update).await?)
+    }
+
+    /// Lists the users who await an admin's decision.
+    async fn list_undecided_members(&self, group_id: GroupId) -> Result<Vec<UndecidedMember>> {
+        Ok(self.0.list_undecided_members(group_id).await?)
+    }
+
+    /// Lifts all suspensions by `author`, future ones included.
+    async fn lift_suspensions(&self, group_id: GroupId, author: UserId) -> Result<()> {
+        Ok(self.0.lift_suspensions(group_id, author).await?)
+    }
+
+    /// Hides one message from every member, or shows it again.
+    async fn set_message_hidden(
+        &self,
+        group_id: GroupId,
+        entry_id: Hash,
+        is_hidden: bool,
+    ) -> Result<()> {
+        Ok(self
+            .0
+            .set_message_hidden(group_id, entry_id, is_hidden)
+            .await?)
+    }
+
+    /// Hides all of a user's messages from every member, or shows them again.
+    async fn set_author_hidden(
+        &self,
+        group_id: GroupId,
+        user_id: UserId,
+        is_hidden: bool,
+    ) -> Result<()> {
+        Ok(self
+            .0
+            .set_author_hidden(group_id, user_id, is_hidden)
+            .await?)
+    }
+
+    /// Returns what admins have hidden.
+    async fn get_hidden_messages(&self, group_id: GroupId) -> Result<HiddenMessages> {
+        Ok(self.0.get_hidden_messages(group_id).await?)
     }
 }

@@ -62,6 +62,24 @@ define_reasons! {
     OwnUser: InvalidArgument,
     /// The content of an entry is above its size limit.
     ContentTooLarge: LimitExceeded,
+    /// The name of a group is above its size limit.
+    GroupNameTooLong: LimitExceeded,
+    /// Only an admin of the group may do this.
+    NotAdmin: Forbidden,
+    /// The other user is a more senior admin.
+    SeniorAdmin: Forbidden,
+    /// The group would be left without an admin.
+    LastAdmin: Conflict,
+    /// Only admins may post in the group.
+    OnlyAdminsPost: Forbidden,
+    /// The invitation to the group was not accepted.
+    InvitationNotAccepted: Conflict,
+    /// This device has not yet reached a member of the group.
+    JoinPending: Conflict,
+    /// This user left the group.
+    LeftGroup: Forbidden,
+    /// This user was excluded from the group.
+    ExcludedFromGroup: Forbidden,
     /// The other user is blocked.
     UserBlocked: Conflict,
 }

@@ -3,7 +3,8 @@
 use anyhow::Result;
 use clap::{Args, Subcommand};
 use serde_json::json;
-use shardfeed_core::{GroupId, UserId};
+use shardfeed_core::{GroupId, Hash, UserId};
+use ureq::http::Method;
 
 use super::{
     context::{Context, PageArguments},
@@ -47,6 +48,32 @@ pub(super) enum Command {
     Exclude(Membership),
     /// Make a member an admin
     AddAdmin(Membership),
+    /// Make yourself, or a junior admin, an ordinary member
+    RemoveAdmin(Membership),
+    /// Rename a group, or set who may post
+    Update {
+        group_id: GroupId,
+        /// The name that members see
+        #[arg(long, required_unless_present = "only_admins_post")]
+        name: Option<String>,
+        /// Whether only admins may write messages
+        #[arg(long, value_name = "true|false")]
+        only_admins_post: Option<bool>,
+    },
+    /// List the users who await an admin's decision; invite or exclude each
+    Undecided {
+        group_id: GroupId,
+        #[command(flatten)]
+        page: PageArguments,
+    },
+    /// Readmit everyone whom a removed user or a revoked device of that user suspended
+    LiftSuspensions(Membership),
+    /// Hide messages from every member
+    Hide(Messages),
+    /// Show hidden messages again
+    Unhide(Messages),
+    /// List what admins have hidden
+    Hidden { group_id: GroupId },
     /// Invite a relay to store the group's messages without reading them
     AddMirror(Membership),
 }
@@ -55,6 +82,32 @@ pub(super) enum Command {
 pub(super) struct Membership {
     group_id: GroupId,
     user_id: UserId,
+}
+
+#[derive(Args)]
+pub(super) struct Messages {
+    group_id: GroupId,
+    /// One message
+    #[arg(
+        long,
+        value_name = "ENTRY_ID",
+        required_unless_present = "author",
+        conflicts_with = "author"
+    )]
+    entry: Option<Hash>,
+    /// All messages of a user
+    #[arg(long, value_name = "USER_ID")]
+    author: Option<UserId>,
+}
+
+impl Messages {
+    fn build_path(&self) -> String {
+        let target = match self.entry {
+            Some(entry_id) => format!("entries/{entry_id}"),
+            None => format!("authors/{}", self.author.unwrap_or_default()),
+        };
+        format!("/v1/groups/{}/hidden/{target}", self.group_id)
+    }
 }
 
 pub(super) fn run_command(context: &Context, command: Command) -> Result<()> {
@@ -112,6 +165,39 @@ pub(super) fn run_command(context: &Context, command: Command) -> Result<()> {
         Command::Exclude(Membership { group_id, user_id }) => {
             let response = client.delete(&format!("/v1/groups/{group_id}/members/{user_id}"))?;
             context.print_response(&response, &format!("Excluded {user_id}"))
+        }
+        Command::RemoveAdmin(Membership { group_id, user_id }) => {
+            let response = client.delete(&format!("/v1/groups/{group_id}/admins/{user_id}"))?;
+            context.print_response(&response, &format!("{user_id} is not an admin"))
+        }
+        Command::Update {
+            group_id,
+            name,
+            only_admins_post,
+        } => {
+            let update = json!({"name": name, "only_admins_post": only_admins_post});
+            let group =
+                client.send_json(Method::PATCH, &format!("/v1/groups/{group_id}"), &update)?;
+            context.print_response(&group, &format_fields(&group))
+        }
+        Command::Undecided { group_id, page } => {
+            let path = format!("/v1/groups/{group_id}/undecided");
+            context.print_table(&path, page, "members", &["user_id", "kind", "author"])
+        }
+        Command::LiftSuspensions(Membership { group_id, user_id }) => {
+            let path = format!("/v1/groups/{group_id}/lift-suspensions");
+            let response = client.post(&path, &json!({"author": user_id}))?;
+            context.print_response(&response, &format!("Lifted the suspensions by {user_id}"))
+        }
+        Command::Hide(messages) => {
+            context.print_response(&client.put(&messages.build_path(), &json!({}))?, "Hidden")
+        }
+        Command::Unhide(messages) => {
+            context.print_response(&client.delete(&messages.build_path())?, "Shown again")
+        }
+        Command::Hidden { group_id } => {
+            let hidden = client.get(&format!("/v1/groups/{group_id}/hidden"))?;
+            context.print_response(&hidden, &format_fields(&hidden))
         }
         Command::AddAdmin(Membership { group_id, user_id }) => {
             let response = client.put(

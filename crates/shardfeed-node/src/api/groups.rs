@@ -1,10 +1,10 @@
 //! Private groups.
 
-use shardfeed_core::{GroupId, UserId};
+use shardfeed_core::{GroupId, Hash, UserId};
 
 use crate::{
     Node, Result,
-    app::groups::{GroupView, MemberView, NewGroup},
+    app::groups::{GroupUpdate, GroupView, HiddenMessages, MemberView, NewGroup, UndecidedMember},
 };
 
 impl Node {
@@ -75,6 +75,58 @@ impl Node {
     /// Makes a member an admin.
     pub async fn appoint_admin(&self, group_id: GroupId, user_id: UserId) -> Result<()> {
         self.call(move |app| app.appoint_admin(group_id, user_id))
+            .await
+    }
+
+    /// Makes this user, or a junior admin, an ordinary member.
+    pub async fn demote_admin(&self, group_id: GroupId, user_id: UserId) -> Result<()> {
+        self.call(move |app| app.demote_admin(group_id, user_id))
+            .await
+    }
+
+    /// Renames a group, or sets whether only admins may post.
+    pub async fn update_group(&self, group_id: GroupId, update: GroupUpdate) -> Result<()> {
+        self.call(move |app| app.update_group(group_id, &update))
+            .await
+    }
+
+    /// Lists the users who await an admin's decision.
+    pub async fn list_undecided_members(&self, group_id: GroupId) -> Result<Vec<UndecidedMember>> {
+        self.call(move |app| app.list_undecided_members(group_id))
+            .await
+    }
+
+    /// Lifts all suspensions by `author`, future ones included.
+    pub async fn lift_suspensions(&self, group_id: GroupId, author: UserId) -> Result<()> {
+        self.call(move |app| app.lift_suspensions(group_id, author))
+            .await
+    }
+
+    /// Hides one message from every member, or shows it again.
+    pub async fn set_message_hidden(
+        &self,
+        group_id: GroupId,
+        entry_id: Hash,
+        is_hidden: bool,
+    ) -> Result<()> {
+        self.call(move |app| app.set_message_hidden(group_id, entry_id, is_hidden))
+            .await
+    }
+
+    /// Hides all of a user's messages from every member, or shows them again.
+    pub async fn set_author_hidden(
+        &self,
+        group_id: GroupId,
+        user_id: UserId,
+        is_hidden: bool,
+    ) -> Result<()> {
+        self.call(move |app| app.set_author_hidden(group_id, user_id, is_hidden))
+            .await
+    }
+
+    /// Returns what admins have hidden.
+    pub async fn get_hidden_messages(&self, group_id: GroupId) -> Result<HiddenMessages> {
+        self.call(move |app| app.get_hidden_messages(group_id))
             .await
     }
 }

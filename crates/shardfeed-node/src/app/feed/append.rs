@@ -32,7 +32,9 @@ impl App {
         let previous_position = self.store.read_cursor().position;
         let (leaf, mut writer) = self.open_log(spec)?;
         let latest_clock = match leaf.kind {
-            LeafKind::Group(_) => self.store.read_latest_activity(&leaf.topic())?,
+            LeafKind::Group(_) | LeafKind::Membership(_) => {
+                self.store.read_latest_activity(&leaf.topic())?
+            }
             _ => 0,
         };
         let header = PayloadHeader::new(kind, self.wall_clock_ms, latest_clock);

@@ -129,6 +129,7 @@ impl App {
             }
             Audience::Group(group_id) => *group_id,
         };
+        self.require_posting_right(group_id)?;
         let sealed = contents
             .iter()
             .map(|content| self.seal_group_content(group_id, content.as_ref()));

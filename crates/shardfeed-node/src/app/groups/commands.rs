@@ -5,15 +5,15 @@ use std::collections::BTreeSet;
 use serde::{Deserialize, Serialize};
 use shardfeed_core::crypto::VerifyingKey;
 use shardfeed_core::group::{
-    Claim, EpochKey, GroupDescriptor, GroupKind, MAX_GROUP_NAME_BYTES, Membership, OperationBody,
-    Role, Standing,
+    Claim, EpochKey, GroupDescriptor, GroupKind, Membership, OperationBody, Role, Standing,
 };
 use shardfeed_core::{GroupId, UserId};
 
 use super::GroupState;
 use super::record::GroupRecord;
+use super::settings::parse_group_name;
 use crate::app::App;
-use crate::{Error, Result};
+use crate::{Error, Reason, Result};
 
 /// The roster size at which this device refuses to invite.
 pub(super) const MAX_GROUP_MEMBERS: usize = 10_000;
@@ -32,18 +32,7 @@ pub struct NewGroup {
 impl App {
     /// Creates a group with this user as its admin.
     pub fn create_group(&mut self, group: NewGroup) -> Result<GroupId> {
-        let name = group.name.trim();
-        if name.is_empty() {
-            return Err(Error::InvalidArgument(
-                "name of a group must not be empty".into(),
-            ));
-        }
-        if name.len() > MAX_GROUP_NAME_BYTES {
-            return Err(Error::LimitExceeded(format!(
-                "name has {} bytes, above the limit of {MAX_GROUP_NAME_BYTES}",
-                name.len()
-            )));
-        }
+        let name = parse_group_name(&group.name)?;
         let kind = if group.members_can_invite {
             GroupKind::MembersInvite
         } else {
@@ -234,7 +223,7 @@ impl App {
             .iter()
             .any(|target| !ledger.roster.can_exclude(&author, target))
         {
-            return Err(Error::Forbidden(format!(
+            return Err(Reason::SeniorAdmin.to_error(format!(
                 "user_id {user_id} is a more senior admin of group {group_id} and cannot be excluded by this user"
             )));
         }
@@ -266,20 +255,22 @@ impl GroupRecord {
             GroupState::Member if self.role == Role::Mirror => {
                 Err(Error::Forbidden(describe("this node is only a mirror of")))
             }
-            GroupState::Member => Err(Error::Forbidden(describe("this user is not an admin of"))),
-            GroupState::Invited => Err(Error::Conflict(describe(
-                "this user has not accepted the invitation to",
-            ))),
-            GroupState::Joining => Err(Error::Conflict(describe(
-                "this device has not yet reached a member of",
-            ))),
-            GroupState::Left => Err(Error::Forbidden(describe("this user left"))),
-            GroupState::Excluded => Err(Error::Forbidden(describe("this user was excluded from"))),
+            GroupState::Member => {
+                Err(Reason::NotAdmin.to_error(describe("this user is not an admin of")))
+            }
+            GroupState::Invited => Err(Reason::InvitationNotAccepted
+                .to_error(describe("this user has not accepted the invitation to"))),
+            GroupState::Joining => Err(Reason::JoinPending
+                .to_error(describe("this device has not yet reached a member of"))),
+            GroupState::Left => Err(Reason::LeftGroup.to_error(describe("this user left"))),
+            GroupState::Excluded => {
+                Err(Reason::ExcludedFromGroup.to_error(describe("this user was excluded from")))
+            }
         }
     }
 }
 
-fn create_non_member_error(group_id: GroupId, user_id: UserId) -> Error {
+pub(super) fn create_non_member_error(group_id: GroupId, user_id: UserId) -> Error {
     Error::NotFound(format!(
         "user_id {user_id} is not a member of group {group_id}"
     ))

@@ -36,6 +36,17 @@ pub struct UndecidedMember {
     pub author: UserId,
 }
 
+/// What the admins of a group have hidden.
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct HiddenMessages {
+    /// Single messages.
+    #[schema(value_type = Vec<String>)]
+    pub entry_ids: Vec<Hash>,
+    /// The users all of whose messages are hidden.
+    #[schema(value_type = Vec<String>)]
+    pub authors: Vec<UserId>,
+}
+
 /// Lists one change for each undecided user, ordered by user id.
 pub(super) fn list_undecided(roster: &Roster) -> Vec<(UndecidedKind, LateChange)> {
     let suspensions = roster
@@ -88,6 +99,19 @@ impl App {
         })
     }
 
+    /// Returns what admins have hidden.
+    pub fn get_hidden_messages(&mut self, group_id: GroupId) -> Result<HiddenMessages> {
+        self.get_listed_record(group_id)?;
+        let (ledger, mut hidden) = (self.load_ledger(group_id)?, HiddenMessages::default());
+        for content in ledger.roster.get_moderation().get_hidden_content() {
+            match *content {
+                HiddenContent::Entry(entry_id) => hidden.entry_ids.push(entry_id),
+                HiddenContent::Author(user_id) => hidden.authors.push(user_id),
+            }
+        }
+        Ok(hidden)
+    }
+
     /// Hides one message of the group from every member, or shows it again.
     pub fn set_message_hidden(
         &mut self,
@@ -122,8 +146,7 @@ impl App {
         content: HiddenContent,
         is_hidden: bool,
     ) -> Result<()> {
-        self.get_listed_record(group_id)?
-            .require_role(Role::Admin)?;
+        self.require_group_admin(group_id)?;
         let ledger = self.load_ledger(group_id)?;
         if ledger
             .roster

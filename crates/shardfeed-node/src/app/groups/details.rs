@@ -14,6 +14,9 @@ pub(super) const DETAILS_NAMESPACE: &str = "group details/v1";
 /// Stored beside the [`GroupRecord`](super::record::GroupRecord), unless it is the default.
 #[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
 pub(super) struct GroupDetails {
+    /// The name in the last renaming.
+    pub(super) name: Option<String>,
+    pub(super) only_admins_post: bool,
     pub(super) hidden_entries: BTreeSet<Hash>,
     /// The suspensions and void additions that await an admin.
     pub(super) undecided_count: usize,
@@ -29,7 +32,10 @@ impl App {
             HiddenContent::Entry(entry_id) => Some(*entry_id),
             HiddenContent::Author(_) => None,
         });
+        let name = self.find_group_name(group_id, ledger);
         self.update_details(group_id, |details| {
+            details.name = name;
+            details.only_admins_post = roster.get_moderation().is_posting_restricted();
             details.hidden_entries = hidden_entries.collect();
             details.undecided_count = super::decisions::list_undecided(roster).len();
         })

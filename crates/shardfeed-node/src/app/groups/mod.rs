@@ -28,6 +28,7 @@ mod restart;
 mod review;
 mod revocations;
 mod secret_requests;
+mod settings;
 mod shared_state;
 mod views;
 mod visibility;
@@ -40,8 +41,9 @@ use shardfeed_core::{GroupId, Instant, Topic, UserId};
 use shardfeed_sync::CircuitId;
 
 pub use self::commands::NewGroup;
-pub use self::decisions::{UndecidedKind, UndecidedMember};
+pub use self::decisions::{HiddenMessages, UndecidedKind, UndecidedMember};
 pub use self::record::GroupState;
+pub use self::settings::GroupUpdate;
 pub use self::views::{GroupView, MemberRole, MemberView};
 use super::{Action, App};
 use crate::Result;

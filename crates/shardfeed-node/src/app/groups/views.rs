@@ -64,6 +64,10 @@ pub struct GroupView {
     /// Whether the state is `excluded` only because this user's inviter was removed. An admin can
     /// confirm the invitation.
     pub awaits_confirmation: bool,
+    /// Whether only admins may write messages.
+    pub only_admins_post: bool,
+    /// Whether this user may write a message now.
+    pub can_post: bool,
 }
 
 /// One user on a roster.
@@ -102,7 +106,7 @@ impl App {
         let has_role = record.is_active() || record.state == GroupState::Invited;
         Ok(GroupView {
             group_id,
-            name: descriptor.name.clone(),
+            name: details.name.as_ref().unwrap_or(&descriptor.name).clone(),
             state: record.state,
             member_count: record.member_count,
             mirror_count: record.mirror_count,
@@ -115,6 +119,14 @@ impl App {
                 .as_ref()
                 .map(|invitation| invitation.get_signer().user_id),
             epoch_id: record.current_epoch,
+            only_admins_post: details.only_admins_post,
+            can_post: record
+                .require_role(if details.only_admins_post {
+                    Role::Admin
+                } else {
+                    Role::Member
+                })
+                .is_ok(),
             undecided_count: details.undecided_count,
             awaits_confirmation: record.state == GroupState::Excluded && details.is_invitation_void,
         })

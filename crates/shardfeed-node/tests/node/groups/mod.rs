@@ -13,5 +13,6 @@ mod membership;
 mod mirrors;
 mod new_device;
 mod restarts;
+mod settings;
 mod slow_relay;
 mod turns;

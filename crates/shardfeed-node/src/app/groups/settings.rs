@@ -1,0 +1,132 @@
+//! What admins change about a group: its name, who may post and who is an admin.
+
+use serde::{Deserialize, Serialize};
+use shardfeed_core::group::{
+    AdminAction, Change, GroupKind, MAX_GROUP_NAME_BYTES, Role, Standing, VerifiedOperation,
+};
+use shardfeed_core::{GroupId, UserId};
+
+use super::commands::create_non_member_error;
+use super::ledger::Ledger;
+use crate::{App, Error, Reason, Result};
+
+/// The parameters of [`App::update_group`]. A field that is not set keeps its value.
+#[derive(Debug, Clone, Default, Serialize, Deserialize, utoipa::ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct GroupUpdate {
+    /// The name that members and invitees see.
+    pub name: Option<String>,
+    /// Whether only admins may write messages.
+    pub only_admins_post: Option<bool>,
+}
+
+/// Removes surrounding white space and checks the result.
+pub(super) fn parse_group_name(name: &str) -> Result<&str> {
+    match name.trim() {
+        "" => Err(Error::InvalidArgument(
+            "name of a group must not be empty".into(),
+        )),
+        name if name.len() > MAX_GROUP_NAME_BYTES => {
+            Err(Reason::GroupNameTooLong.to_error(format!(
+                "name has {} bytes, above the limit of {MAX_GROUP_NAME_BYTES}",
+                name.len()
+            )))
+        }
+        name => Ok(name),
+    }
+}
+
+impl App {
+    /// Renames a group, or sets who may post. Of concurrent changes, every member keeps the same one.
+    pub fn update_group(&mut self, group_id: GroupId, update: &GroupUpdate) -> Result<()> {
+        self.require_group_admin(group_id)?;
+        let group = self.get_group(group_id)?;
+        let name = update.name.as_deref().map(parse_group_name).transpose()?;
+        if let Some(name) = name.filter(|name| *name != group.name) {
+            let (_, sealed_name) = self.seal_group_content(group_id, name.as_bytes())?;
+            self.administer_group(group_id, AdminAction::Rename(sealed_name))?;
+        }
+        match update.only_admins_post {
+            Some(is_restricted) if is_restricted != group.only_admins_post => {
+                self.administer_group(group_id, AdminAction::RestrictPosting(is_restricted))
+            }
+            _ => Ok(()),
+        }
+    }
+
+    /// Makes this user, or a junior admin, an ordinary member.
+    pub fn demote_admin(&mut self, group_id: GroupId, user_id: UserId) -> Result<()> {
+        self.require_group_admin(group_id)?;
+        let (author, ledger) = (
+            self.get_record(group_id)?.membership,
+            self.load_ledger(group_id)?,
+        );
+        let target = match ledger.roster.get_user_standing(&user_id) {
+            Standing::Active(membership, Role::Admin) => membership,
+            Standing::Active(..) => return Ok(()),
+            _ => return Err(create_non_member_error(group_id, user_id)),
+        };
+        if target != author && !ledger.roster.can_exclude(&author, &target) {
+            return Err(Reason::SeniorAdmin.to_error(format!(
+                "user_id {user_id} is a more senior admin of group {group_id} and cannot be demoted by this user"
+            )));
+        }
+        if ledger
+            .roster
+            .iter_members()
+            .all(|(membership, role)| role != Role::Admin || membership == target)
+        {
+            return Err(Reason::LastAdmin.to_error(format!(
+                "user_id {user_id} is the only admin of group {group_id}; appoint another one first"
+            )));
+        }
+        self.administer_group(group_id, AdminAction::Demote(target))
+    }
+
+    /// Fails unless this user is an admin of a group that is not a direct conversation.
+    pub(super) fn require_group_admin(&self, group_id: GroupId) -> Result<()> {
+        let record = self.get_listed_record(group_id)?;
+        if let GroupKind::Direct(_) = record.descriptor.kind {
+            return Err(Error::Forbidden(format!(
+                "group {group_id} is a direct conversation and has no settings"
+            )));
+        }
+        record.require_role(Role::Admin)
+    }
+
+    /// Fails if only admins may post in the group and this user is not one.
+    pub(crate) fn require_posting_right(&mut self, group_id: GroupId) -> Result<()> {
+        self.review_changed_roster(group_id)?;
+        let record = self.get_record(group_id)?;
+        record.require_role(Role::Member)?;
+        if self.get_details(group_id)?.only_admins_post && record.role != Role::Admin {
+            return Err(Reason::OnlyAdminsPost
+                .to_error(format!("only admins may post in group {group_id}")));
+        }
+        Ok(())
+    }
+
+    /// Returns the name in the last valid renaming that this device can decrypt.
+    pub(super) fn find_group_name(&self, group_id: GroupId, ledger: &Ledger) -> Option<String> {
+        let mut operations = ledger.roster.iter_valid_operations(&ledger.graph).rev();
+        operations.find_map(|operation| self.open_renaming(group_id, operation))
+    }
+
+    /// Returns the name that `operation` sets, if it is a renaming that this device can decrypt.
+    pub(super) fn open_renaming(
+        &self,
+        group_id: GroupId,
+        operation: &VerifiedOperation,
+    ) -> Option<String> {
+        let Change::Administer(AdminAction::Rename(sealed_name)) = &operation.change else {
+            return None;
+        };
+        let author = operation.source.author.membership.user_id;
+        let name = String::from_utf8(
+            self.open_group_content(group_id, author, sealed_name)
+                .ok()??,
+        )
+        .ok()?;
+        parse_group_name(&name).ok().map(str::to_owned)
+    }
+}
