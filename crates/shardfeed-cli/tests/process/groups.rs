@@ -204,7 +204,8 @@ fn excluded_member_reads_nothing_new_until_it_is_added_again() {
     group.accept_invitation(&member);
     member.send_message(&group.id, "again");
     for node in [&founder, &member] {
-        group.wait_for_texts(node, &["before", "after", "again"]);
+        // The readmitted author had shown its late message, and witnesses it.
+        group.wait_for_texts(node, &["before", "after", "again", "beyond the cut-off"]);
     }
 }
 

@@ -75,7 +75,11 @@ fn group_names_and_invite_codes_are_limited() {
         };
         network.call(node, |app| app.create_group(group))
     });
-    let [Ok(group_id), Err(Error::LimitExceeded(_))] = results else {
+    let [
+        Ok(group_id),
+        Err(Error::Refused(shardfeed_node::Reason::GroupNameTooLong, _)),
+    ] = results
+    else {
         panic!("{results:?}");
     };
     let invitee = network.add_device();
