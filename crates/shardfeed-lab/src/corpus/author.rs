@@ -20,6 +20,8 @@ use crate::plan::{
 
 /// The wall clock of every node at time 0. It is fixed so that all hosts sign the same bytes.
 pub(crate) const START_WALL_CLOCK_MS: u64 = 1_767_225_600_000;
+/// The start of every group's name, for which the files of mirrors are searched.
+pub(crate) const GROUP_NAME_PREFIX: &str = "Generated group ";
 /// The writer generation of every generated device.
 const GENERATION: u64 = 0x5eed_5eed_5eed_5eed;
 
@@ -66,7 +68,7 @@ impl Author {
             - plan.topology.devices.len();
         Self {
             user_ids: vec![OnceLock::new(); user_count],
-            groups: (0..plan.scenario.population.groups)
+            groups: (0..plan.population.count_groups())
                 .map(|_| OnceLock::new())
                 .collect(),
             signed_entries,
@@ -95,13 +97,18 @@ impl Author {
     pub(crate) fn get_group(&self, group: GroupIndex) -> &GroupKeys {
         self.groups[group as usize].get_or_init(|| {
             let rng = &mut derive_rng(self.plan.scenario.seed, "group", &[group]);
-            let founder = self.get_user_id(self.plan.get_founder(group));
-            let descriptor = GroupDescriptor::generate(
-                founder,
-                GroupKind::MembersInvite,
-                format!("Group {group}"),
-                rng,
-            );
+            let (population, founder) = (&self.plan.population, self.plan.get_founder(group));
+            let (kind, name) = match *population.get_group_members(group) {
+                [left, right] if population.is_direct_chat(group) => {
+                    let partner = if left == founder { right } else { left };
+                    (GroupKind::Direct(self.get_user_id(partner)), String::new())
+                }
+                _ => (
+                    GroupKind::MembersInvite,
+                    format!("{GROUP_NAME_PREFIX}{group}"),
+                ),
+            };
+            let descriptor = GroupDescriptor::generate(self.get_user_id(founder), kind, name, rng);
             GroupKeys {
                 id: descriptor.compute_group_id(),
                 announcement_key: descriptor.derive_announcement_key(),

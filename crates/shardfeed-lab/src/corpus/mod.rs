@@ -19,7 +19,7 @@ use shardfeed_node::engine::{Clock, Engine, EngineConfig};
 use shardfeed_store::Store;
 use tokio_util::sync::CancellationToken;
 
-pub(crate) use self::author::{Author, START_WALL_CLOCK_MS, derive_identity};
+pub(crate) use self::author::{Author, GROUP_NAME_PREFIX, START_WALL_CLOCK_MS, derive_identity};
 pub(crate) use self::record::PublicRecord;
 use self::tree::{Position, SignedTree};
 pub(crate) use self::writer::Injections;

@@ -12,7 +12,8 @@ use rayon::prelude::*;
 
 use super::{EntryIndex, Intervals, LinkClass, NodeIndex, Plan};
 
-const SIGNATURE_BYTES: u64 = 64;
+/// The length of the signature of a run.
+pub const SIGNATURE_BYTES: u64 = 64;
 /// The resolution of release and return times.
 const TICK_S: f64 = 0.01;
 

@@ -54,7 +54,7 @@ impl<'a> EntryGenerator<'a> {
                 &mut rng,
             )),
             group_weights: shuffle_zipf_weights(
-                scenario.population.groups,
+                plan.population.count_groups(),
                 scenario.traffic.group_zipf,
                 &mut rng,
             ),

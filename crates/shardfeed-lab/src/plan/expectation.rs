@@ -217,12 +217,17 @@ impl Plan {
             .find_exclusion(entry.target.as_group()?, member)
     }
 
+    /// Whether the subscriber `node` has to show `entry` whatever the faults do.
+    pub fn is_required(&self, node: NodeIndex, entry: &PlannedEntry) -> bool {
+        self.get_requirement(node, entry) == Requirement::Required
+    }
+
     /// Whether the catch-up of the subscriber `node` includes `entry`.
     pub fn is_in_catch_up(&self, node: NodeIndex, entry: &PlannedEntry) -> bool {
         let rejoin = self.faults.get_node(node).rejoin;
         rejoin.is_some_and(|rejoin| entry.time_s < rejoin.at_s)
             && !self.is_held_initially(node, entry)
-            && self.get_requirement(node, entry) == Requirement::Required
+            && self.is_required(node, entry)
             && self.find_subscription_time(node, entry).is_none()
             && (entry.source)
                 .is_some_and(|source| source != node && self.is_reachable_at_rejoin(node, source))

@@ -40,6 +40,8 @@ pub struct NodeFaults {
     pub rejoin: Option<Rejoin>,
     /// The node runs without links.
     pub offline: Intervals,
+    /// In a `sleep` event, the periods in which the node is online between two offline ones.
+    pub wakes: Option<Vec<Range<f64>>>,
     /// The node is suspended.
     pub paused: Intervals,
     /// The node does not run.
@@ -49,6 +51,20 @@ pub struct NodeFaults {
 }
 
 impl NodeFaults {
+    /// Makes the node offline in `period` except for wakes, of which the first starts `phase_s`
+    /// into it. A wake that would outlast `period` does not happen.
+    fn add_sleep(&mut self, period: &Range<f64>, phase_s: f64, awake_s: f64, asleep_s: f64) {
+        let (mut asleep_since_s, mut wake_s) = (period.start, period.start + phase_s);
+        let wakes = self.wakes.get_or_insert_default();
+        while wake_s + awake_s < period.end {
+            self.offline.insert(asleep_since_s..wake_s);
+            wakes.push(wake_s..wake_s + awake_s);
+            asleep_since_s = wake_s + awake_s;
+            wake_s = asleep_since_s + asleep_s;
+        }
+        self.offline.insert(asleep_since_s..period.end);
+    }
+
     /// Returns the earliest time from `time_s` on at which the node executes calls.
     pub fn find_running_time(&self, mut time_s: f64) -> f64 {
         loop {
@@ -111,6 +127,22 @@ impl Faults {
                         node.synced_until_s = -outage_hours * 3600.0;
                         node.rejoin = Some(Rejoin { event: index, at_s });
                         node.offline.insert(f64::NEG_INFINITY..at_s);
+                    }
+                }
+                &EventKind::Sleep {
+                    share,
+                    awake_s,
+                    asleep_s,
+                    ..
+                } => {
+                    let mut members = topology.list_running_members();
+                    members.shuffle(rng);
+                    for &member in &members[..round_share(share, members.len())] {
+                        let phase_s = rng.random_range(0.0..awake_s + asleep_s);
+                        for node in topology.get_member_nodes(member) {
+                            let node = &mut faults.nodes[node as usize];
+                            node.add_sleep(&period, phase_s, awake_s, asleep_s);
+                        }
                     }
                 }
                 EventKind::Partition { valleys, .. } => {

@@ -17,6 +17,7 @@ mod tests;
 mod topology;
 mod traffic;
 
+pub use bound::SIGNATURE_BYTES;
 pub use content::format_purpose;
 pub use expectation::Requirement;
 pub use faults::{DiskLoss, Faults, NodeFaults, Rejoin};
@@ -30,6 +31,7 @@ pub use traffic::{Delivery, PlannedEntry, Target, Traffic};
 
 use std::collections::HashSet;
 
+use rand::RngExt;
 use shardfeed_core::BlobId;
 
 use crate::scenario::{Scenario, ScenarioError};
@@ -73,8 +75,8 @@ pub struct Plan {
 impl Plan {
     /// Generates the plan. Fails if an event needs more participants than the population has.
     pub fn generate(scenario: Scenario) -> Result<Self, ScenarioError> {
-        let population = Population::generate(&scenario);
-        let topology = Topology::generate(&scenario, &population)?;
+        let mut population = Population::generate(&scenario);
+        let topology = Topology::generate(&scenario, &mut population)?;
         let faults = Faults::generate(&scenario, &topology)?;
         let mut plan = Self {
             reachability: Reachability::compute(&topology, &faults),
@@ -134,7 +136,7 @@ impl Plan {
                 .iter()
                 .any(|&member| self.topology.is_running(member))
         };
-        (0..self.scenario.population.groups)
+        (0..self.population.count_groups())
             .filter(is_active)
             .collect()
     }
@@ -147,6 +149,30 @@ impl Plan {
             .get(&group)
             .copied()
             .unwrap_or(members[group as usize % members.len()])
+    }
+
+    /// Returns the relay that mirrors `group`: its founder's own, or another of that valley.
+    pub fn find_mirror(&self, group: GroupIndex) -> Option<NodeIndex> {
+        let share = self.scenario.population.mirror_share;
+        if share == 0.0 || !derive_rng(self.scenario.seed, "mirror", &[group]).random_bool(share) {
+            return None;
+        }
+        let (founder, topology) = (self.get_founder(group), &self.topology);
+        let valley = self.population.get_valley(founder) % self.scenario.count_relay_valleys();
+        let offset = founder.checked_rem(self.scenario.topology.relays_per_valley)?;
+        (topology.get_member_nodes(founder))
+            .find_map(|node| topology.find_relay(node))
+            .or_else(|| topology.list_valley_relays(valley).nth(offset as usize))
+    }
+
+    /// Lists the groups with a running member that `node` mirrors.
+    pub fn list_mirrored_groups(&self, node: NodeIndex) -> Vec<GroupIndex> {
+        if self.scenario.population.mirror_share == 0.0 || !self.topology.relays.contains(&node) {
+            return Vec::new();
+        }
+        let mut groups = self.list_active_groups();
+        groups.retain(|&group| self.find_mirror(group) == Some(node));
+        groups
     }
 
     /// Generates the JSON content of `entry`, with its file's id if it has one.

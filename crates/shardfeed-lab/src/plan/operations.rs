@@ -152,6 +152,7 @@ impl Selector<'_> {
             ..
         } = self.plan;
         let mut groups = self.plan.list_active_groups();
+        groups.retain(|&group| !population.is_direct_chat(group));
         groups.sort_by_key(|&group| {
             population
                 .get_group_members(group)

@@ -89,7 +89,38 @@ impl Population {
         let outside = outside
             .iter()
             .map(|offset| (home.end + offset as u32) % self.config.members);
-        let mut members: Vec<MemberIndex> = local.chain(outside).collect();
+        self.push_group(local.chain(outside).collect());
+    }
+
+    /// Adds the direct chats, which are among the sorted `running` members so that both ends are
+    /// real nodes.
+    pub(super) fn add_direct_chats(&mut self, running: &[MemberIndex]) {
+        let rng = &mut derive_rng(self.seed, "direct chats", &[]);
+        let pair_count = running.len() * running.len().saturating_sub(1) / 2;
+        let expected_count = running.len() as f64 * self.config.direct_chats_per_member / 2.0;
+        let (mut pairs, mut is_local) = (BTreeSet::new(), true);
+        while pairs.len() < pair_count.min(expected_count.round() as usize) {
+            let member = running[rng.random_range(0..running.len())];
+            let valley = self.get_valley_members(self.get_valley(member));
+            let [start, end] = [valley.start, valley.end]
+                .map(|bound| running.partition_point(|&other| other < bound));
+            let candidates = if is_local && rng.random_bool(self.config.locality) {
+                start..end
+            } else {
+                0..running.len()
+            };
+            let partner = running[rng.random_range(candidates)];
+            // After a failed draw the next one is from everybody, in case the valley has no pair left.
+            is_local =
+                partner != member && pairs.insert([member.min(partner), member.max(partner)]);
+        }
+        for pair in pairs {
+            self.push_group(pair.into());
+        }
+    }
+
+    fn push_group(&mut self, mut members: Vec<MemberIndex>) {
+        let group = self.count_groups();
         members.sort_unstable();
         for &member in &members {
             self.member_groups[member as usize].push(group);
@@ -100,6 +131,16 @@ impl Population {
     /// Returns the number of members.
     pub fn count_members(&self) -> u32 {
         self.config.members
+    }
+
+    /// Returns the number of groups, direct chats included.
+    pub fn count_groups(&self) -> u32 {
+        self.group_members.len() as u32
+    }
+
+    /// Whether `group` is one of the direct chats, which follow the other groups.
+    pub fn is_direct_chat(&self, group: GroupIndex) -> bool {
+        group >= self.config.groups
     }
 
     /// Returns the members of `valley`.

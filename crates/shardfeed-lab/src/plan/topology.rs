@@ -82,11 +82,12 @@ pub struct Topology {
 impl Topology {
     pub(super) fn generate(
         scenario: &Scenario,
-        population: &Population,
+        population: &mut Population,
     ) -> Result<Self, ScenarioError> {
         let rng = &mut derive_rng(scenario.seed, "topology", &[]);
         let mut topology = Self::default();
         topology.add_devices(scenario, population, rng)?;
+        population.add_direct_chats(&topology.list_running_members());
         let relay_valleys: Vec<u32> = (0..scenario.count_relay_valleys())
             .flat_map(|valley| {
                 std::iter::repeat_n(valley, scenario.topology.relays_per_valley as usize)
@@ -110,11 +111,7 @@ impl Topology {
         );
         topology.add_access_links(scenario, rng);
         topology.link_corrupt_peers(rng);
-        topology.assign_stand_ins(
-            scenario,
-            population,
-            &mut derive_rng(scenario.seed, "stand-ins", &[]),
-        );
+        topology.assign_stand_ins(population, &mut derive_rng(scenario.seed, "stand-ins", &[]));
         Ok(topology)
     }
 
@@ -293,14 +290,9 @@ impl Topology {
         if far.is_empty() { near } else { far }
     }
 
-    fn assign_stand_ins(
-        &mut self,
-        scenario: &Scenario,
-        population: &Population,
-        rng: &mut SeededRng,
-    ) {
+    fn assign_stand_ins(&mut self, population: &Population, rng: &mut SeededRng) {
         let available_count = self.stand_ins.len();
-        self.group_stand_ins = (0..scenario.population.groups)
+        self.group_stand_ins = (0..population.count_groups())
             .map(|group| {
                 if available_count == 0 || !self.needs_stand_in(population, group) {
                     return Vec::new();

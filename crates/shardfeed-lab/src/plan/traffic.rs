@@ -93,7 +93,7 @@ impl Traffic {
         remove_idle_logs(plan, &mut entries);
         entries.shrink_to_fit();
         let mut public_entries = vec![Vec::new(); plan.scenario.population.members as usize];
-        let mut group_entries = vec![Vec::new(); plan.scenario.population.groups as usize];
+        let mut group_entries = vec![Vec::new(); plan.population.count_groups() as usize];
         for (index, entry) in (0..).zip(&entries) {
             match entry.target {
                 Target::Public(_) => public_entries[entry.author as usize].push(index),

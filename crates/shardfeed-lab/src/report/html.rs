@@ -109,6 +109,9 @@ fn list_totals(report: &Report) -> Vec<(&'static str, String)> {
             "Memory per device",
             format_megabytes(report.device_rss_bytes),
         ),
+        ("Wakes", report.wakes.count.to_string()),
+        ("Missed wakes", report.wakes.missed_count.to_string()),
+        ("Wake to caught up, p99", format_seconds(report.wakes.p99_s)),
         ("Joins", report.invites.count.to_string()),
         (
             "Join to first message, p99",

@@ -10,6 +10,7 @@ mod record;
 mod rejoin;
 mod resources;
 mod scaling;
+mod wakes;
 
 use std::path::PathBuf;
 
@@ -25,6 +26,7 @@ pub use self::record::*;
 pub use self::rejoin::{RejoinReport, RejoinSeries};
 pub use self::resources::{BackhaulReport, HostReport, HostUsage, Phase, RelayRecord, RelayReport};
 pub use self::scaling::{ScalingArguments, plot_scaling};
+pub use self::wakes::{WakeRecord, WakeReport};
 use crate::plan::{Intervals, LinkClass, Plan, Role};
 use crate::scenario::{EventKind, Scenario};
 
@@ -66,6 +68,8 @@ pub struct Report {
     pub violation_count: usize,
     /// One element per `rejoin` event.
     pub rejoins: Vec<RejoinReport>,
+    /// The wakes of `sleep` events.
+    pub wakes: WakeReport,
     /// Completed joins.
     pub invites: InviteReport,
     /// Deliveries to caught-up devices with an uninterrupted path to the source.
@@ -265,6 +269,7 @@ impl Report {
             violation_count: violations.listed.len() + violations.omitted_count,
             violations: violations.listed,
             rejoins,
+            wakes: wakes::summarize_wakes(plan, &record.wakes, run.stop_s),
             invites: InviteReport {
                 count: record.joins.len(),
                 invitation_p99_s: compute_join_p99(|join| join.invitation_s),

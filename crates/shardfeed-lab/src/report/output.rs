@@ -5,7 +5,9 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, bail, ensure};
 
-use super::{HostRecord, InviteReport, LatencyReport, RejoinReport, Report, ReportOptions, html};
+use super::{
+    HostRecord, InviteReport, LatencyReport, RejoinReport, Report, ReportOptions, WakeReport, html,
+};
 use crate::plan::Plan;
 use crate::scenario::Scenario;
 
@@ -55,6 +57,25 @@ impl fmt::Display for Report {
                  to relays",
                 *relay_bytes as f64 / 1e6,
                 *upstream_bytes as f64 / 1e6,
+            )?;
+        }
+        if let WakeReport {
+            count: count @ 1..,
+            p50_s,
+            p99_s,
+            missed_count,
+            overhead_bytes,
+            undelivered_share,
+            undelivered_direct_share,
+        } = self.wakes
+        {
+            writeln!(
+                formatter,
+                "wakes: {count}, {missed_count} missed, p50 {p50_s:.2} s, p99 {p99_s:.2} s, \
+                 {overhead_bytes} bytes of overhead each; undelivered at the end: {:.1}% of \
+                 messages, {:.1}% in direct chats",
+                100.0 * undelivered_share,
+                100.0 * undelivered_direct_share,
             )?;
         }
         if let InviteReport {

@@ -9,7 +9,7 @@ use anyhow::Context;
 use serde::{Deserialize, Serialize};
 use shardfeed_core::codec::{decode_value, encode_value};
 
-use super::{Histogram, HostUsage, LiveRecord, RelayRecord};
+use super::{Histogram, HostUsage, LiveRecord, RelayRecord, WakeRecord};
 use crate::plan::{EntryIndex, LinkClass, NodeIndex, Role};
 
 const FILE_HEADER: &[u8] = b"shardfeed-lab record 3\n";
@@ -212,6 +212,8 @@ pub struct Record {
     pub live_from_rejoining: BTreeMap<EntryIndex, Histogram>,
     /// Live latency by the time of the write.
     pub live_by_time: LiveRecord,
+    /// Empty unless the scenario has a `sleep` event.
+    pub wakes: WakeRecord,
     /// The time to fetch and verify an attached file.
     pub blob_fetches: Histogram,
     /// Fetches that had not finished when the run stopped.
@@ -246,6 +248,7 @@ impl Record {
         self.hosts.extend(other.hosts);
         self.relays.extend(other.relays);
         self.live_by_time.merge(other.live_by_time);
+        self.wakes.merge(other.wakes);
         self.backhaul_bytes.extend(other.backhaul_bytes);
         self.processes.extend(other.processes);
         self.catch_ups.extend(other.catch_ups);

@@ -120,6 +120,17 @@ pub enum EventKind {
         /// The time until the links stay up.
         duration_s: f64,
     },
+    /// Members are offline with all their devices except for a short time in every cycle.
+    Sleep {
+        /// The share of running members.
+        share: f64,
+        /// The connected part of a cycle, which starts at a random phase.
+        awake_s: f64,
+        /// The disconnected part of a cycle.
+        asleep_s: f64,
+        /// The time until the links stay up.
+        duration_s: f64,
+    },
     /// The write rate changes.
     Burst {
         /// The factor applied to the rate.
@@ -136,6 +147,7 @@ impl Event {
             self.kind,
             EventKind::Partition { .. }
                 | EventKind::Flap { .. }
+                | EventKind::Sleep { .. }
                 | EventKind::Pause { .. }
                 | EventKind::Crash { .. }
                 | EventKind::Wipe { .. }
@@ -151,6 +163,7 @@ impl Event {
             | EventKind::Pause { duration_s, .. }
             | EventKind::Crash { duration_s, .. }
             | EventKind::Flap { duration_s, .. }
+            | EventKind::Sleep { duration_s, .. }
             | EventKind::Burst { duration_s, .. } => self.at_s + duration_s,
             _ => self.at_s,
         }

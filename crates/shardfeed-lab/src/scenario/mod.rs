@@ -4,6 +4,7 @@ mod event;
 mod overrides;
 mod validation;
 
+use std::ops::Range;
 use std::path::{Path, PathBuf};
 
 use serde::{Deserialize, Serialize};
@@ -84,6 +85,14 @@ impl Scenario {
         Ok(scenario)
     }
 
+    /// Returns the period from the start of the first `sleep` event to the end of the last.
+    pub fn find_sleep_period(&self) -> Option<Range<f64>> {
+        (self.events.iter())
+            .filter(|event| matches!(event.kind, EventKind::Sleep { .. }))
+            .map(|event| event.at_s..event.get_end_s().min(self.run.duration_s))
+            .reduce(|left, right| left.start.min(right.start)..left.end.max(right.end))
+    }
+
     /// Returns the number of valleys that have relays.
     pub fn count_relay_valleys(&self) -> u32 {
         let valley_count = self.population.valleys;
@@ -107,6 +116,10 @@ pub struct PopulationConfig {
     pub groups: u32,
     /// The mean number of groups of a member.
     pub groups_per_member: f64,
+    /// The mean number of groups of two that a running member has with other running members.
+    pub direct_chats_per_member: f64,
+    /// The share of groups that have a relay of their founder's valley as a mirror.
+    pub mirror_share: f64,
     /// The size limit of a group.
     pub group_size_max: u32,
     /// The Zipf exponent of group sizes.
@@ -128,6 +141,8 @@ impl Default for PopulationConfig {
             follow_zipf: 0.8,
             groups: 0,
             groups_per_member: 1.0,
+            direct_chats_per_member: 0.0,
+            mirror_share: 0.0,
             group_size_max: 1000,
             group_size_zipf: 0.4,
             valleys: 1,

@@ -114,6 +114,12 @@ fn list_population_bounds(scenario: &Scenario) -> Vec<Bound> {
             config.group_size_max.into(),
             2.0..=MAX_MEMBERS,
         ),
+        (
+            "direct_chats_per_member",
+            config.direct_chats_per_member,
+            0.0..=MAX_MEMBERSHIPS / members,
+        ),
+        ("mirror_share", config.mirror_share, SHARE),
         ("group_size_zipf", config.group_size_zipf, ZIPF_EXPONENT),
         ("valleys", config.valleys.into(), 1.0..=members),
         ("locality", config.locality, SHARE),
@@ -208,6 +214,17 @@ fn list_event_bounds(scenario: &Scenario, event: &Event) -> Vec<Bound> {
             ("share", share, SHARE),
             ("up_s", up_s, 0.1..=*PERIOD_S.end()),
             ("down_s", down_s, 0.1..=*PERIOD_S.end()),
+            length,
+        ],
+        EventKind::Sleep {
+            share,
+            awake_s,
+            asleep_s,
+            ..
+        } => vec![
+            ("share", share, SHARE),
+            ("awake_s", awake_s, 0.1..=*PERIOD_S.end()),
+            ("asleep_s", asleep_s, 0.1..=*PERIOD_S.end()),
             length,
         ],
         EventKind::Burst { multiplier, .. } => vec![("multiplier", multiplier, 0.0..=1e6), length],

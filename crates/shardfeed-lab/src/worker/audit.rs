@@ -117,10 +117,19 @@ impl Auditor<'_> {
     /// Returns the entries of `commits` that are shown, each with its arrival time. Entries that
     /// are still hidden stay in `commits`.
     pub(super) fn read_commits(&mut self, commits: &Mutex<Commits>) -> Result<Vec<Arrival>> {
-        let logs: Vec<_> = std::mem::take(&mut commits.lock().logs)
-            .into_iter()
-            .collect();
+        let logs = std::mem::take(&mut commits.lock().logs);
+        let has_sleep = self.worker.plan.scenario.find_sleep_period().is_some();
         let mut arrivals = Vec::new();
+        // A relay cannot read the groups that it mirrors.
+        let is_relay = self.worker.plan.topology.relays.contains(&self.node);
+        let (mirrored, logs): (Vec<_>, Vec<_>) = (logs.into_iter())
+            .partition(|((topic, _), _)| is_relay && matches!(topic, Topic::Group(_)));
+        for ((_, log_id), (_, log_commits)) in mirrored.into_iter().filter(|_| has_sleep) {
+            let wakes = &mut self.worker.record.lock().wakes;
+            for (sequence, time_s) in log_commits {
+                wakes.add_mirror_commit(log_id, sequence, time_s.unwrap_or(0.0));
+            }
+        }
         for logs in logs.chunks(LOGS_PER_QUERY) {
             let ranges =
                 logs.iter()
@@ -141,11 +150,19 @@ impl Auditor<'_> {
                         .iter()
                         .find(|(sequence, _)| *sequence >= entry.sequence);
                     let time_s = commit.and_then(|commit| commit.1).unwrap_or(now_s);
-                    arrivals.extend(self.identify_entry(entry).map(|(entry, blob_id)| Arrival {
+                    let position = (entry.log_id, entry.sequence);
+                    let Some((entry, blob_id)) = self.identify_entry(entry) else {
+                        continue;
+                    };
+                    if has_sleep {
+                        let wakes = &mut self.worker.record.lock().wakes;
+                        wakes.add_arrival(entry, position, self.node, time_s);
+                    }
+                    arrivals.push(Arrival {
                         entry,
                         blob_id,
                         time_s,
-                    }));
+                    });
                 }
                 // The node also has groups that the plan lacks, such as that of its user's devices.
                 if tail.is_incomplete
@@ -179,13 +196,14 @@ impl Auditor<'_> {
         }
     }
 
-    /// Lists the topics of the planned groups of which the node is a member at any time.
+    /// Lists the topics of the planned groups of which the node is a member or mirror at any time.
     fn list_group_topics(&self) -> Vec<Topic> {
         let groups = self
             .worker
             .plan
             .list_subscribed_groups(self.node)
-            .into_iter();
+            .into_iter()
+            .chain(self.worker.plan.list_mirrored_groups(self.node));
         groups
             .map(|group| Topic::Group(self.worker.author.get_group(group).id))
             .collect()

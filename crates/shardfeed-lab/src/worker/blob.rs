@@ -54,11 +54,13 @@ pub(super) async fn fetch_blob(
         worker.record.lock().unfinished_blob_count += 1;
         return;
     };
-    worker
-        .record
-        .lock()
-        .blob_fetches
-        .add_sample(worker.clock.read_time_s() - start_s);
+    let (now_s, mut record) = (worker.clock.read_time_s(), worker.record.lock());
+    record.blob_fetches.add_sample(now_s - start_s);
+    let planned = worker.plan.traffic.get_entry(entry);
+    if worker.plan.faults.get_node(node).wakes.is_some() && planned.source != Some(node) {
+        (record.wakes).add_file_bytes(now_s as usize, planned.blob_bytes.into());
+    }
+    drop(record);
     let mut expected = blake3::Hasher::new();
     for chunk in worker.plan.generate_blob(entry) {
         expected.update(&chunk);

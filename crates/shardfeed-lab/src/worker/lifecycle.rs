@@ -24,7 +24,7 @@ use crate::report::Check;
 use crate::run::timeline::read_unix_ms;
 
 impl NodeRunner {
-    fn get_directory(&self) -> PathBuf {
+    pub(super) fn get_directory(&self) -> PathBuf {
         get_node_directory(&self.worker.config.data_directory, self.index)
     }
 

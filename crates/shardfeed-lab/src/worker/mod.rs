@@ -7,6 +7,7 @@ mod clock;
 mod commit_log;
 mod join;
 mod lifecycle;
+mod mirror_audit;
 mod network;
 mod runner;
 mod running_node;

@@ -174,6 +174,7 @@ fn create_shaping(worker: &Arc<Worker>, local: NodeIndex, remote: NodeIndex) -> 
     // The sender has paced what a device's own relay sends, so those bytes only use up the rate.
     let charged_ingress =
         shared_ingress.take_if(|_| plan.topology.find_relay(local) == Some(remote));
+    let is_sleeper = plan.faults.get_node(local).wakes.is_some();
     let is_from_uplink = class == LinkClass::Access && plan.topology.relays.contains(&remote);
     let outages = plan.list_link_outages(local, remote);
     let next_offline = plan
@@ -200,6 +201,9 @@ fn create_shaping(worker: &Arc<Worker>, local: NodeIndex, remote: NodeIndex) -> 
             record.add_received_bytes(key, second, byte_count as u64);
             if let Some(pacer) = &charged_ingress {
                 pacer.reserve_bytes(byte_count);
+            }
+            if is_sleeper {
+                record.wakes.add_received_bytes(second, byte_count as u64);
             }
             if is_from_uplink {
                 record.add_uplink_bytes(remote, second, byte_count as u64);

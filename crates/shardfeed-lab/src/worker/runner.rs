@@ -15,7 +15,7 @@ use super::audit::{Arrival, Auditor, Commits};
 use super::running_node::RunningNode;
 use super::steps::{Action, Steps};
 use super::tracker::Tracker;
-use super::{Worker, blob, join};
+use super::{Worker, blob, join, mirror_audit};
 use crate::plan::{
     DELIVERY_DEADLINE_S, EntryIndex, MemberIndex, NodeIndex, Plan, Requirement, Role,
 };
@@ -96,6 +96,16 @@ impl NodeRunner {
         }
         if let Some(node) = self.node.take() {
             self.record_failure(node.shut_down().await);
+        }
+        if self.is_checked() {
+            let result =
+                mirror_audit::find_leak(&self.worker.plan, self.index, &self.get_directory());
+            if let Ok(Some(leak)) = &result {
+                let message = format_args!("is a mirror and stores {leak}");
+                self.worker
+                    .add_violation(Check::Privacy, self.index, message);
+            }
+            self.record_failure(result.map(drop));
         }
     }
 

@@ -219,3 +219,18 @@ fn relay_load_fetches_each_entry_once() {
         "{stdout}"
     );
 }
+
+#[test]
+fn sleeping_devices_report_their_wakes() {
+    let directory = tempfile::tempdir().unwrap();
+    let scenario = SCENARIO.replace("small.toml", "sleep.toml");
+    let output = run_lab(
+        directory.path(),
+        &format!("run {scenario} --report report.json"),
+    );
+    assert!(output.status.success(), "{output:?}");
+    let wakes = &read_report(directory.path())["wakes"];
+    assert!(wakes["count"].as_u64() >= Some(12), "{wakes}");
+    assert!(wakes["p99_s"].as_f64() > Some(0.0), "{wakes}");
+    assert!(wakes["overhead_bytes"].as_u64() > Some(0), "{wakes}");
+}
