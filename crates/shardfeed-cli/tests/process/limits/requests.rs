@@ -108,7 +108,7 @@ fn topics_advertised_by_an_unpinned_relay_are_limited() {
 fn unread_resets_of_excess_circuits_are_limited() {
     let relay = start_capped_relay();
     RawPeer::connect(&relay, false).flood_until_closed(Protocol::Router, |message, index| {
-        let (open_tag, nearest_relay_tag) = (15_u8, 2_u8);
+        let (open_tag, nearest_relay_tag) = (13_u8, 2_u8);
         message.extend(encode_value(&(
             open_tag,
             1 << 63 | index << 1,
@@ -121,7 +121,7 @@ fn unread_resets_of_excess_circuits_are_limited() {
 
 /// Declares a public channel and reports a digest for it.
 fn write_declaration(message: &mut Vec<u8>, index: u64, selection: Selection) {
-    let (declare_tag, report_tag) = (6_u8, 7_u8);
+    let (declare_tag, report_tag) = (4_u8, 5_u8);
     let subscription = Subscription {
         topic: Topic::User(create_user_id(index)),
         selection,
