@@ -8,7 +8,7 @@ use shardfeed_core::{DeviceId, Hash, crypto::EncryptionKey};
 use shardfeed_node::{
     Error, Node,
     app::{
-        feed::PageRequest,
+        feed::{LateEntryList, PageRequest},
         identity::{DeviceView, IdentitySource},
     },
 };
@@ -26,6 +26,9 @@ pub(super) fn create_router() -> ApiRouter {
         .routes(routes!(rename_device, revoke_device))
         .routes(routes!(retire_device))
         .routes(routes!(confirm_device))
+        .routes(routes!(list_late_entries))
+        .routes(routes!(keep_late_entries))
+        .routes(routes!(delete_late_entries))
         .routes(routes!(get_recovery_phrase, confirm_recovery_phrase))
 }
 
@@ -85,8 +88,7 @@ struct PhraseQuery {
 #[into_params(parameter_in = Query)]
 #[serde(deny_unknown_fields)]
 struct RevocationQuery {
-    /// Also revoke every device that this former primary linked. Without it, only those whose links
-    /// became known after it was replaced are revoked.
+    /// Also revoke every device that this former primary linked. Without it, they are suspended.
     #[serde(default)]
     include_linked: bool,
 }
@@ -96,10 +98,18 @@ struct Revocation {
     /// The revoked devices.
     #[schema(value_type = Vec<String>)]
     device_ids: Vec<DeviceId>,
-    /// The devices that keep their access although a revoked device linked them. A thief may have
-    /// added one: revoke or confirm each.
+    /// The devices that are suspended because a revoked device linked them. A thief may have added
+    /// one: revoke or confirm each.
     #[schema(value_type = Vec<String>)]
     unreviewed_device_ids: Vec<DeviceId>,
+}
+
+#[derive(Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+struct LateEntryIds {
+    /// Up to 1,000 ids from `GET /v1/late-entries`.
+    #[schema(value_type = Vec<String>)]
+    entry_ids: Vec<Hash>,
 }
 
 /// Exactly one field is required.
@@ -197,7 +207,8 @@ async fn rename_device(
 
 /// Revoke a lost or stolen device.
 ///
-/// It gets no later secret. Of its entries, only those that this device holds now stay visible.
+/// It gets no later secret. Peers keep showing what they have shown. Its public entries that this
+/// device does not hold yet are late; see `GET /v1/late-entries`.
 #[utoipa::path(delete, path = "/v1/devices/{device_id}", tag = "devices", params(("device_id" = String, Path), RevocationQuery), responses((status = OK, body = Revocation)))]
 async fn revoke_device(
     State(node): State<Node>,
@@ -215,13 +226,44 @@ async fn revoke_device(
     }))
 }
 
-/// Confirm that a device which a revoked device linked is the user's own.
+/// Confirm that a suspended device is the user's own, which gives it its access back.
 #[utoipa::path(post, path = "/v1/devices/{device_id}/confirm", tag = "devices", params(("device_id" = String, Path)), responses((status = OK, body = Empty)))]
 async fn confirm_device(
     State(node): State<Node>,
     Path(device_id): Path<DeviceId>,
 ) -> ApiResult<Empty> {
     node.confirm_device(device_id).await?;
+    Ok(Json(Empty {}))
+}
+
+/// List the public entries that revoked or suspended devices wrote beyond their cut-offs.
+///
+/// Only peers that had accepted such an entry before the revocation show it.
+#[utoipa::path(get, path = "/v1/late-entries", tag = "devices", params(PageRequest), responses((status = OK, body = LateEntryList)))]
+async fn list_late_entries(
+    State(node): State<Node>,
+    Query(page): Query<PageRequest>,
+) -> ApiResult<LateEntryList> {
+    Ok(Json(node.list_late_entries(page).await?))
+}
+
+/// Show late entries, and those before them in their logs, to everyone. Only the primary device can.
+#[utoipa::path(post, path = "/v1/late-entries/keep", tag = "devices", request_body = LateEntryIds, responses((status = OK, body = Empty)))]
+async fn keep_late_entries(
+    State(node): State<Node>,
+    Json(body): Json<LateEntryIds>,
+) -> ApiResult<Empty> {
+    node.keep_late_entries(body.entry_ids).await?;
+    Ok(Json(Empty {}))
+}
+
+/// Delete late entries on every peer.
+#[utoipa::path(post, path = "/v1/late-entries/delete", tag = "devices", request_body = LateEntryIds, responses((status = OK, body = Empty)))]
+async fn delete_late_entries(
+    State(node): State<Node>,
+    Json(body): Json<LateEntryIds>,
+) -> ApiResult<Empty> {
+    node.delete_late_entries(body.entry_ids).await?;
     Ok(Json(Empty {}))
 }
 

@@ -1,6 +1,7 @@
 //! The user's devices and recovery phrase.
 
-use shardfeed_core::{DeviceId, tree::RecoveryPhrase};
+use shardfeed_core::{DeviceId, Hash, tree::RecoveryPhrase};
+use shardfeed_node::app::feed::{Entry, LateEntry, LateEntryList, PageRequest};
 use shardfeed_node::app::identity::{DeviceState, DeviceView, LinkCode};
 
 use crate::{error::Result, node::Node};
@@ -8,6 +9,7 @@ use crate::{error::Result, node::Node};
 #[uniffi::remote(Enum)]
 enum DeviceState {
     Live,
+    Suspended,
     Retired,
     Revoked,
 }
@@ -21,6 +23,18 @@ struct DeviceView {
     is_local: bool,
     linked_by: Option<DeviceId>,
     needs_review: bool,
+}
+
+#[uniffi::remote(Record)]
+struct LateEntry {
+    entry: Entry,
+    device_id: DeviceId,
+}
+
+#[uniffi::remote(Record)]
+struct LateEntryList {
+    entries: Vec<LateEntry>,
+    next: Option<String>,
 }
 
 #[uniffi::export(async_runtime = "tokio")]
@@ -51,9 +65,24 @@ impl Node {
         Ok(self.0.revoke_device(device_id).await?)
     }
 
-    /// Clears `needs_review` for a device that the user recognises.
+    /// Ends the suspension of a device that the user recognises.
     async fn confirm_device(&self, device_id: DeviceId) -> Result<()> {
         Ok(self.0.confirm_device(device_id).await?)
+    }
+
+    /// Lists the public entries that revoked or suspended devices wrote beyond their cut-offs.
+    async fn list_late_entries(&self, page: PageRequest) -> Result<LateEntryList> {
+        Ok(self.0.list_late_entries(page).await?)
+    }
+
+    /// Shows late entries, and those before them in their logs, to everyone.
+    async fn keep_late_entries(&self, entry_ids: Vec<Hash>) -> Result<()> {
+        Ok(self.0.keep_late_entries(entry_ids).await?)
+    }
+
+    /// Deletes late entries on every peer.
+    async fn delete_late_entries(&self, entry_ids: Vec<Hash>) -> Result<()> {
+        Ok(self.0.delete_late_entries(entry_ids).await?)
     }
 
     /// Makes this device the primary.

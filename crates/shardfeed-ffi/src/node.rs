@@ -49,6 +49,7 @@ struct Status {
     user_id: UserId,
     device_id: DeviceId,
     is_linked: bool,
+    is_suspended: bool,
     is_relay: bool,
     entry_count: u64,
     log_count: u64,

@@ -1,6 +1,6 @@
 //! Which data from peers is stored: the block list, the admission list, quotas and the disk cap.
 
-use shardfeed_core::UserId;
+use shardfeed_core::{DeviceId, UserId};
 
 use crate::authors::AuthorRow;
 use crate::{AuthorUsage, Store, StoreError};
@@ -163,6 +163,26 @@ impl Store {
         Ok(self
             .policy
             .check_usage(self.get_author_usage(author)?, adds_log))
+    }
+
+    /// Whether data of `author` that only the per-author limits refuse is stored nevertheless. A user
+    /// with a revoked device has a second quota that this device cannot use. `device_id` is the signer.
+    pub(crate) fn is_within_revocation_reserve(
+        &self,
+        author: &UserId,
+        device_id: Option<DeviceId>,
+        adds_log: bool,
+    ) -> Result<bool, StoreError> {
+        let usage = self.get_author_usage(author)?;
+        let halved_usage = AuthorUsage {
+            stored_bytes: usage.stored_bytes / 2,
+            log_count: usage.log_count / 2,
+        };
+        Ok(matches!(
+            self.check_admission(author, adds_log)?,
+            Some(Refusal::AuthorBytes(_) | Refusal::AuthorLogCount(_))
+        ) && self.policy.check_usage(halved_usage, adds_log).is_none()
+            && self.is_other_device_revoked(author, device_id)?)
     }
 
     /// Whether `user_id` is on the block list.

@@ -9,7 +9,7 @@ use std::{
 use anyhow::{Context as _, Result};
 use clap::{Args, Subcommand};
 use serde_json::{Value, json};
-use shardfeed_core::DeviceId;
+use shardfeed_core::{DeviceId, Hash};
 use ureq::http::Method;
 
 use super::context::{Context, PageArguments};
@@ -60,18 +60,32 @@ pub(super) enum Command {
         /// The device to retire
         device_id: DeviceId,
     },
-    /// Shut out a lost or stolen device; its later entries are not shown
+    /// Shut out a lost or stolen device; no further entry of it is shown
     Revoke {
         /// The device to revoke
         device_id: DeviceId,
-        /// Also revoke every device that it linked while it was the primary [default: ask on a terminal, else warn]
+        /// Also revoke every device that it linked while it was the primary [default: suspend them, and ask on a terminal]
         #[arg(long)]
         include_linked: bool,
     },
-    /// Keep a device that a revoked device linked
+    /// Give a suspended device its access back
     Confirm {
         /// The device that you recognise
         device_id: DeviceId,
+    },
+    /// List the posts that a revocation or suspension did not cover
+    Late(PageArguments),
+    /// Show late entries, and those before them in their logs, to everyone
+    KeepLate {
+        /// Ids from `shardfeed device late`
+        #[arg(required = true)]
+        entry_ids: Vec<Hash>,
+    },
+    /// Delete late entries on every peer
+    DeleteLate {
+        /// Ids from `shardfeed device late`
+        #[arg(required = true)]
+        entry_ids: Vec<Hash>,
     },
     /// Make this device the primary, which links and removes the others
     ClaimPrimary {
@@ -156,6 +170,20 @@ pub(super) fn run_command(context: &Context, command: Command) -> Result<()> {
             &confirm_device(&client, &device_id.to_string())?,
             &format!("Confirmed {device_id}"),
         ),
+        Command::Late(page) => context.print_table(
+            "/v1/late-entries",
+            page,
+            "entries",
+            &["entry_id", "device_id", "purpose", "content"],
+        ),
+        Command::KeepLate { entry_ids } => context.print_response(
+            &client.post("/v1/late-entries/keep", &json!({"entry_ids": entry_ids}))?,
+            "Kept the entries",
+        ),
+        Command::DeleteLate { entry_ids } => context.print_response(
+            &client.post("/v1/late-entries/delete", &json!({"entry_ids": entry_ids}))?,
+            "Deleted the entries",
+        ),
         Command::ClaimPrimary { recover_file } => {
             let phrase = read_phrase(&recover_file)?;
             let response = client.post("/v1/devices/primary", &json!({"phrase": phrase}))?;
@@ -165,7 +193,7 @@ pub(super) fn run_command(context: &Context, command: Command) -> Result<()> {
 }
 
 pub(super) fn describe_unreviewed_device(device_id: &str) -> String {
-    format!("Device {device_id} was linked by a revoked device and still has access.")
+    format!("Device {device_id} is suspended because a revoked device linked it.")
 }
 
 /// Asks whether to revoke or confirm `device_id`. Without a terminal or an answer, it only warns.

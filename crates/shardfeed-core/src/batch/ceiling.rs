@@ -29,6 +29,12 @@ impl InboxCeiling {
         compute_hash("shardfeed v1 inbox ceiling", &[&level.to_le_bytes()])
     }
 
+    /// Returns the key by which ceilings merge. A revoked device has no certificate as recent as its
+    /// revocation, so any ceiling that it signs can be replaced.
+    pub fn get_precedence(&self) -> (u64, u32) {
+        (self.proof.certificate.root_entry.rank(), self.level)
+    }
+
     /// Returns the greatest priority that the inbox accepts.
     pub fn get_max_priority(&self) -> u64 {
         INITIAL_PRIORITY_CEILING + u64::from(self.level) * PRIORITIES_PER_LEVEL

@@ -1,10 +1,12 @@
 //! Hashing, signatures and encryption.
 
 mod aead;
+mod multi_recipient;
 mod public_key_encryption;
 mod signature;
 
 pub use aead::{AeadKey, TAG_BYTES, open_deterministic, seal_deterministic};
+pub use multi_recipient::MultiRecipientCiphertext;
 pub use public_key_encryption::{DecryptionKey, EncryptionKey, HPKE_OVERHEAD_BYTES};
 pub use signature::{
     Signature, SignatureCheck, SigningKey, VerifyingKey, verify_each, verify_signatures,

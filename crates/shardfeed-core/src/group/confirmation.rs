@@ -6,8 +6,8 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use super::{Author, Change, VerifiedOperation};
-use crate::tree::DeviceCertificate;
+use super::{Author, Change, OperationError, Revocation, VerifiedOperation};
+use crate::tree::{DeviceCertificate, DeviceStatus};
 use crate::{DeviceId, UserId};
 
 /// The primary device that signed a certificate.
@@ -29,6 +29,33 @@ impl From<&DeviceCertificate> for Certifier {
     }
 }
 
+/// A verified [`OperationBody::ResumeDevice`](super::OperationBody::ResumeDevice).
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct Resumption {
+    user_id: UserId,
+    device_id: DeviceId,
+    /// The number of the delegation under which the user confirmed the device.
+    delegation: u32,
+    certifier: Certifier,
+}
+
+impl Resumption {
+    pub(super) fn verify(proof: DeviceCertificate) -> Result<Self, OperationError> {
+        let certifier = Certifier::from(&proof);
+        let certificate = proof.verify()?;
+        let authority = certificate.authority();
+        match certificate.record().map(|record| &record.status) {
+            Some(DeviceStatus::Confirmed(number)) => Ok(Self {
+                user_id: authority.user_id,
+                device_id: authority.device_id,
+                delegation: certifier.delegation.min(*number),
+                certifier,
+            }),
+            _ => Err(OperationError::DeviceNotConfirmed),
+        }
+    }
+}
+
 /// The statements of primaries in a set of operations. Each is signed under a delegation, so it
 /// counts whether or not its operation has authority.
 #[derive(Debug, Clone, Default, PartialEq, Eq)]
@@ -36,6 +63,7 @@ pub(super) struct Confirmations {
     certifiers: BTreeMap<(UserId, DeviceId), BTreeSet<Certifier>>,
     /// The latest delegation under which each device was revoked.
     revocations: BTreeMap<(UserId, DeviceId), u32>,
+    resumptions: BTreeMap<(UserId, DeviceId), Vec<Resumption>>,
 }
 
 impl Confirmations {
@@ -62,6 +90,14 @@ impl Confirmations {
             (Change::ConfirmDevice(certifier), _) => {
                 confirm_device(signer.membership.user_id, signer.device_id, *certifier)
             }
+            (Change::ResumeDevice(resumption), _) => {
+                let target = (resumption.user_id, resumption.device_id);
+                confirm_device(target.0, target.1, resumption.certifier);
+                self.resumptions
+                    .entry(target)
+                    .or_default()
+                    .push(*resumption);
+            }
             (Change::RevokeDevice(revocation), _) if revocation.requires_confirmation() => {
                 for device_id in &revocation.confirmed_devices {
                     confirm_device(revocation.user_id, *device_id, revocation.certifier);
@@ -83,6 +119,17 @@ impl Confirmations {
     ) -> bool {
         certifier.delegation >= delegation
             || self.revocations.get(&(user_id, certifier.device_id)) <= Some(&certifier.delegation)
+    }
+
+    /// Whether `revocation` is a suspension that a primary which is not revoked has ended.
+    pub(super) fn is_resumed(&self, revocation: &Revocation) -> bool {
+        let target = (revocation.user_id, revocation.device_id);
+        let mut resumptions = self.resumptions.get(&target).into_iter().flatten();
+        revocation.is_suspension
+            && resumptions.any(|resumption| {
+                resumption.delegation >= revocation.certifier.delegation
+                    && self.is_trusted(target.0, resumption.certifier, u32::MAX)
+            })
     }
 
     /// Whether the device of `author` outlasts a revocation of another one under `delegation`.

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use super::confirmation::Confirmations;
+use super::confirmation::{Confirmations, Resumption};
 use super::{
     AdminAction, Attestation, Author, Certifier, Claim, CutOff, EpochId, Membership, Operation,
     OperationBody, OperationError, Role,
@@ -40,6 +40,8 @@ pub struct Revocation {
     pub certifier: Certifier,
     /// Whether the device was only retired.
     pub is_retirement: bool,
+    /// Whether the device was only suspended.
+    pub is_suspension: bool,
     /// What is kept of the logs that the revocation applies to, or `None` to keep everything.
     pub cut_offs: Option<Vec<CutOff>>,
     /// The devices that `certifier` vouches for.
@@ -70,6 +72,7 @@ impl Revocation {
             device_id: record.device_id,
             certifier,
             is_retirement: record.status == DeviceStatus::Retired,
+            is_suspension: !record.status.is_removed(),
             cut_offs: cut_offs.filter(|_| is_certifier),
             confirmed_devices,
         })
@@ -77,7 +80,7 @@ impl Revocation {
 
     /// Whether the revoked device may have been a primary, whose certificates are now void.
     pub(super) fn requires_confirmation(&self) -> bool {
-        !self.is_retirement && self.certifier.delegation > 0
+        !self.is_retirement && !self.is_suspension && self.certifier.delegation > 0
     }
 
     /// Whether `author` is the removed device, or may have been linked by it.
@@ -121,6 +124,8 @@ pub enum Change {
     RevokeDevice(Revocation),
     /// The author shows its certificate.
     ConfirmDevice(Certifier),
+    /// The author copies the end of a device's suspension from a root metafeed.
+    ResumeDevice(Resumption),
     /// The author starts an epoch.
     StartEpoch {
         /// Commits to the epoch's keys.
@@ -228,6 +233,7 @@ impl VerifiedOperation {
             OperationBody::ConfirmDevice(proof) => {
                 Change::ConfirmDevice(verify_certifier(&source.author, *proof)?)
             }
+            OperationBody::ResumeDevice(proof) => Change::ResumeDevice(Resumption::verify(*proof)?),
             OperationBody::StartEpoch {
                 epoch_id,
                 removal_digest,

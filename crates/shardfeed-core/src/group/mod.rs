@@ -23,7 +23,7 @@ mod suspension;
 mod tests;
 
 pub use attestation::{Attestation, Claim};
-pub use confirmation::Certifier;
+pub use confirmation::{Certifier, Resumption};
 pub use descriptor::{GroupDescriptor, GroupKind, MAX_GROUP_NAME_BYTES};
 pub use envelope::{Envelope, MAX_ENVELOPE_RECIPIENTS};
 pub use graph::{Change, OperationGraph, OperationSource, Revocation, VerifiedOperation};

@@ -147,6 +147,8 @@ pub enum OperationBody {
     Witness(Vec<CutOff>),
     /// Changes the group as an admin.
     Administer(AdminAction),
+    /// Ends the suspension of a device, with the certificate that shows it as confirmed.
+    ResumeDevice(Box<DeviceCertificate>),
 }
 
 /// The body of an entry in a membership log. Its id is the entry's hash.
@@ -173,6 +175,9 @@ pub enum OperationError {
     /// The certificate shows a device that was not removed.
     #[error("the certificate in a revocation does not show a removed device")]
     DeviceNotRemoved,
+    /// The certificate shows a device that was not confirmed.
+    #[error("the certificate in a resumption does not show a confirmed device")]
+    DeviceNotConfirmed,
 }
 
 impl Operation {

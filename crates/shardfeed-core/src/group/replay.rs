@@ -124,9 +124,10 @@ impl Replay {
                         .is_some_and(|grant| grant.can_exclude(self.grants.get(membership)))
             }
             Change::Administer(_) => signer_role == Some(Role::Admin),
-            Change::RevokeDevice(_) | Change::ConfirmDevice(_) | Change::Witness(_) => {
-                signer_role.is_some()
-            }
+            Change::RevokeDevice(_)
+            | Change::ConfirmDevice(_)
+            | Change::ResumeDevice(_)
+            | Change::Witness(_) => signer_role.is_some(),
             Change::StartEpoch { .. }
             | Change::RequestSecrets { .. }
             | Change::GrantSecrets { .. } => signer_role >= Some(Role::Member),

@@ -285,7 +285,8 @@ impl Roster {
 
     /// Iterates over the valid removals of the user's devices.
     pub fn iter_revocations(&self, user_id: &UserId) -> impl Iterator<Item = &Revocation> {
-        self.revocations.get(user_id).into_iter().flatten()
+        let revocations = self.revocations.get(user_id).into_iter().flatten();
+        revocations.filter(|revocation| !self.confirmations.is_resumed(revocation))
     }
 
     /// Whether the device of `author` was removed, or may have been linked by a revoked primary.

@@ -86,7 +86,13 @@ impl VerifiedCertificate {
 
     /// Whether the device was retired or revoked.
     pub fn is_removed(&self) -> bool {
-        self.record().is_some_and(|record| !record.status.is_live())
+        self.record()
+            .is_some_and(|record| record.status.is_removed())
+    }
+
+    /// Whether the device may act for the user.
+    pub fn is_live(&self) -> bool {
+        self.record().is_some_and(|record| record.status.is_live())
     }
 
     /// Returns whom the certificate concerns and how recent it is.
@@ -148,7 +154,7 @@ impl AuthorityProof {
         certificate
             .record()
             .ok_or(TreeError::UnknownDevice(authority.device_id))?;
-        if certificate.is_removed() {
+        if !certificate.is_live() {
             return Err(TreeError::RemovedDevice(authority.device_id));
         }
         VerifyingKey::from(authority.device_id).verify_hash(

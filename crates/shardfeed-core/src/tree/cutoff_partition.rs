@@ -1,7 +1,8 @@
 //! Cut-offs that do not fit the record of their revoked device.
 //!
 //! They are split by log id into further rows of the device table, so they are proved, replicated
-//! and settled like any revocation.
+//! and settled like any revocation. The indexes after the partitions hold extensions: later
+//! cut-offs, with which the user keeps late entries.
 
 use super::{Cutoff, DeviceRecord, DeviceStatus};
 use crate::crypto::{EncryptionKey, compute_hash};
@@ -14,7 +15,7 @@ const PARTITION_COUNT: u8 = 64;
 pub struct CutoffPartition {
     /// The revoked device.
     pub device_id: DeviceId,
-    /// The first byte of the log ids, modulo the number of partitions.
+    /// The first byte of the log ids, modulo the number of partitions, or the index of an extension.
     pub index: u8,
 }
 
@@ -27,13 +28,23 @@ impl CutoffPartition {
         }
     }
 
+    /// Iterates over the rows that can extend the cut-offs of `device_id`, in order of use.
+    pub fn iter_extensions(device_id: DeviceId) -> impl Iterator<Item = Self> {
+        (PARTITION_COUNT..=u8::MAX).map(move |index| Self { device_id, index })
+    }
+
+    /// Whether the row is an extension, which can name any log of the device.
+    pub fn is_extension(&self) -> bool {
+        self.index >= PARTITION_COUNT
+    }
+
     /// Returns the partition that `record` holds, or `None` for the record of a device.
     pub fn from_record(record: &DeviceRecord) -> Option<Self> {
         let partition = Self {
             device_id: DeviceId(record.encryption_key.0),
             index: record.device_id.0[31],
         };
-        (!record.status.is_live() && partition.compute_row_id() == record.device_id)
+        (record.status.is_removed() && partition.compute_row_id() == record.device_id)
             .then_some(partition)
     }
 

@@ -70,11 +70,16 @@ impl Record for Cutoff {
     }
 }
 
-/// A device's authority. It only ever decreases, in the order of the variants.
+/// A device's authority. Only a suspension is reversible.
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub enum DeviceStatus {
     /// The device writes for the user and receives secrets.
     Live,
+    /// A revoked primary linked the device, and the user has not reviewed it. It receives no
+    /// secrets, and its public logs end at these sorted cut-offs.
+    Suspended(Vec<Cutoff>),
+    /// The device is live again: the primary with this delegation number ended its suspension.
+    Confirmed(u32),
     /// The device is out of use. It receives no more secrets; its public entries stay valid.
     Retired,
     /// The device is not trusted. Its public logs end at these sorted cut-offs, and a log without
@@ -85,24 +90,35 @@ pub enum DeviceStatus {
 impl DeviceStatus {
     /// Whether the device may act for the user.
     pub fn is_live(&self) -> bool {
-        *self == Self::Live
+        matches!(self, Self::Live | Self::Confirmed(_))
     }
 
-    /// Returns the cut-off that a revocation names for `log_id`.
-    pub fn find_cutoff(&self, log_id: &LogId) -> Option<&Cutoff> {
+    /// Whether the device was retired or revoked.
+    pub fn is_removed(&self) -> bool {
+        matches!(self, Self::Retired | Self::Revoked(_))
+    }
+
+    /// Returns the cut-offs, if the status limits the device's public logs.
+    pub fn get_cutoffs(&self) -> Option<&[Cutoff]> {
         match self {
-            Self::Revoked(cutoffs) => find_cutoff(cutoffs, &log_id.0[..8]),
+            Self::Suspended(cutoffs) | Self::Revoked(cutoffs) => Some(cutoffs),
             _ => None,
         }
     }
 
-    /// Returns the last sequence of `log_id` that may be shown, or `None` if there is no limit.
-    pub fn get_visible_limit(&self, log_id: &LogId) -> Option<u64> {
-        matches!(self, Self::Revoked(_))
-            .then(|| self.find_cutoff(log_id).map_or(0, |cutoff| cutoff.sequence))
+    /// Returns the cut-off that the status names for `log_id`.
+    pub fn find_cutoff(&self, log_id: &LogId) -> Option<&Cutoff> {
+        find_cutoff(self.get_cutoffs()?, &log_id.0[..8])
     }
 
-    /// Returns the authority that both statuses grant. It combines the branches of a forked root.
+    /// Returns the last sequence of `log_id` that has authority, or `None` if there is no limit.
+    pub fn get_visible_limit(&self, log_id: &LogId) -> Option<u64> {
+        self.get_cutoffs()
+            .map(|_| self.find_cutoff(log_id).map_or(0, |cutoff| cutoff.sequence))
+    }
+
+    /// Returns the authority that both statuses grant. It combines the branches of a forked root;
+    /// `other` cannot change a review that `self` records.
     pub fn intersect(&self, other: &Self) -> Self {
         match (self, other) {
             (Self::Revoked(left), Self::Revoked(right)) => Self::Revoked(
@@ -110,8 +126,11 @@ impl DeviceStatus {
                     .filter_map(|cutoff| Some(*cutoff.min(find_cutoff(right, &cutoff.log_prefix)?)))
                     .collect(),
             ),
-            (Self::Revoked(_), _) | (_, Self::Live) => self.clone(),
-            _ => other.clone(),
+            (Self::Revoked(_), _) => self.clone(),
+            (_, Self::Retired | Self::Revoked(_)) | (Self::Live, Self::Suspended(_)) => {
+                other.clone()
+            }
+            _ => self.clone(),
         }
     }
 }
@@ -125,6 +144,14 @@ impl Record for DeviceStatus {
                 output.push(2);
                 write_list(output, cutoffs);
             }
+            Self::Suspended(cutoffs) => {
+                output.push(3);
+                write_list(output, cutoffs);
+            }
+            Self::Confirmed(delegation_number) => {
+                output.push(4);
+                output.extend(delegation_number.to_le_bytes());
+            }
         }
     }
 
@@ -133,6 +160,8 @@ impl Record for DeviceStatus {
             0 => Ok(Self::Live),
             1 => Ok(Self::Retired),
             2 => read_list(reader, "cut-off count", MAX_CUTOFFS).map(Self::Revoked),
+            3 => read_list(reader, "cut-off count", MAX_CUTOFFS).map(Self::Suspended),
+            4 => Ok(Self::Confirmed(u32::from_le_bytes(reader.read_array()?))),
             _ => Err(DecodeError::Invalid("device status")),
         }
     }

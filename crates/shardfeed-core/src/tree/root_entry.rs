@@ -79,8 +79,13 @@ pub enum RootOperation {
         /// intersection of the statuses holds.
         records: Vec<DeviceRecord>,
     },
-    /// Adds one partition of the cut-offs of a device that a later entry revokes.
+    /// Adds one partition of the cut-offs of a device that a later entry revokes, or an extension
+    /// of those of a revoked one.
     AddCutoffs(CutoffPartition, Vec<Cutoff>),
+    /// Marks a live device as [`DeviceStatus::Suspended`].
+    SuspendDevice(DeviceId, Vec<Cutoff>),
+    /// Marks a device that was not removed as [`DeviceStatus::Confirmed`].
+    ConfirmDevice(DeviceId),
 }
 
 impl RootOperation {
@@ -91,7 +96,9 @@ impl RootOperation {
             MAX_OPERATION_BYTES,
         )?;
         match self {
-            Self::RevokeDevice(_, cutoffs) | Self::AddCutoffs(_, cutoffs) => {
+            Self::RevokeDevice(_, cutoffs)
+            | Self::SuspendDevice(_, cutoffs)
+            | Self::AddCutoffs(_, cutoffs) => {
                 check_limit("cut-off count", cutoffs.len() as u64, MAX_CUTOFFS)
             }
             Self::SettleFork { records, .. } => check_limit(
@@ -136,6 +143,15 @@ impl Record for RootOperation {
                 output.push(partition.index);
                 write_list(output, cutoffs);
             }
+            Self::SuspendDevice(device_id, cutoffs) => {
+                output.push(6);
+                output.extend(device_id.0);
+                write_list(output, cutoffs);
+            }
+            Self::ConfirmDevice(device_id) => {
+                output.push(7);
+                output.extend(device_id.0);
+            }
         }
     }
 
@@ -162,6 +178,11 @@ impl Record for RootOperation {
                 },
                 read_list(reader, "cut-off count", MAX_CUTOFFS)?,
             ),
+            6 => Self::SuspendDevice(
+                DeviceId(reader.read_array()?),
+                read_list(reader, "cut-off count", MAX_CUTOFFS)?,
+            ),
+            7 => Self::ConfirmDevice(DeviceId(reader.read_array()?)),
             _ => return Err(DecodeError::Invalid("root operation")),
         })
     }

@@ -119,6 +119,9 @@ impl RootState {
         let number = compute_next_number(self.delegation(), wall_clock_ms);
         let delegation = user.sign_delegation(number, device.device_id());
         let operation = match self.get_device(&device.device_id()) {
+            Some(record) if !record.status.is_live() => {
+                RootOperation::ConfirmDevice(record.device_id)
+            }
             Some(_) => RootOperation::ChangePrimary,
             None => device.build_link_operation(),
         };
@@ -146,7 +149,9 @@ impl RootState {
     /// table already reflects it.
     pub fn merge_record(&self, record: &DeviceRecord) -> Option<DeviceRecord> {
         let Some(current) = self.get_device(&record.device_id) else {
-            return Some(record.clone());
+            // Another primary's confirmation must not outrank a suspension on this chain.
+            let status = DeviceStatus::Live.intersect(&record.status);
+            return Some(DeviceRecord { status, ..*record });
         };
         let status = current.status.intersect(&record.status);
         (status != current.status).then_some(DeviceRecord { status, ..*current })
@@ -196,7 +201,7 @@ impl RootState {
             return Err(TreeError::SupersededDelegation(delegation.number));
         }
         let mut table = self.table.clone();
-        for record in self.list_changed_records(operation)? {
+        for record in self.list_changed_records(delegation, operation)? {
             table.insert(record);
         }
         match table.get(&delegation.primary) {
@@ -207,6 +212,7 @@ impl RootState {
 
     fn list_changed_records(
         &self,
+        delegation: &Delegation,
         operation: &RootOperation,
     ) -> Result<Vec<DeviceRecord>, TreeError> {
         Ok(match operation {
@@ -221,10 +227,16 @@ impl RootState {
                 }]
             }
             RootOperation::RetireDevice(device_id) => {
-                vec![self.reduce_status(*device_id, DeviceStatus::Retired)?]
+                vec![self.change_status(*device_id, DeviceStatus::Retired)?]
             }
             RootOperation::RevokeDevice(device_id, cutoffs) => {
-                vec![self.reduce_status(*device_id, DeviceStatus::Revoked(cutoffs.clone()))?]
+                vec![self.change_status(*device_id, DeviceStatus::Revoked(cutoffs.clone()))?]
+            }
+            RootOperation::SuspendDevice(device_id, cutoffs) => {
+                vec![self.change_status(*device_id, DeviceStatus::Suspended(cutoffs.clone()))?]
+            }
+            RootOperation::ConfirmDevice(device_id) => {
+                vec![self.change_status(*device_id, DeviceStatus::Confirmed(delegation.number))?]
             }
             RootOperation::AddCutoffs(partition, cutoffs) => {
                 Vec::from_iter(self.merge_record(&partition.build_record(cutoffs.clone())))
@@ -237,7 +249,7 @@ impl RootState {
         })
     }
 
-    fn reduce_status(
+    fn change_status(
         &self,
         device_id: DeviceId,
         status: DeviceStatus,
@@ -245,7 +257,11 @@ impl RootState {
         let current = self
             .get_device(&device_id)
             .ok_or(TreeError::UnknownDevice(device_id))?;
-        if current.status == status || matches!(current.status, DeviceStatus::Revoked(_)) {
+        let is_revoked_after_retirement = matches!(
+            (&current.status, &status),
+            (DeviceStatus::Retired, DeviceStatus::Revoked(_))
+        );
+        if current.status.is_removed() && !is_revoked_after_retirement {
             return Err(TreeError::RemovedDevice(device_id));
         }
         Ok(DeviceRecord { status, ..*current })

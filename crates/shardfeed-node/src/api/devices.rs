@@ -1,9 +1,10 @@
 //! The user's devices and recovery phrase.
 
-use shardfeed_core::{DeviceId, crypto::EncryptionKey, tree::RecoveryPhrase};
+use shardfeed_core::{DeviceId, Hash, crypto::EncryptionKey, tree::RecoveryPhrase};
 
 use crate::{
     Node, Result,
+    app::feed::{LateEntryList, PageRequest},
     app::identity::{DeviceView, IdentitySource, LinkCode},
 };
 
@@ -40,7 +41,7 @@ impl Node {
         self.call(move |app| app.retire_device(device_id)).await
     }
 
-    /// Shuts out a lost or stolen device. Its later entries are not shown.
+    /// Shuts out a lost or stolen device. No further entry of it is shown.
     pub async fn revoke_device(&self, device_id: DeviceId) -> Result<()> {
         self.call(move |app| app.revoke_device(device_id)).await
     }
@@ -55,9 +56,26 @@ impl Node {
             .await
     }
 
-    /// Clears [`DeviceView::needs_review`] for a device that the user recognises.
+    /// Ends the suspension of a device that the user recognises.
     pub async fn confirm_device(&self, device_id: DeviceId) -> Result<()> {
         self.call(move |app| app.confirm_device(device_id)).await
+    }
+
+    /// See [`App::list_late_entries`](crate::App::list_late_entries).
+    pub async fn list_late_entries(&self, page: PageRequest) -> Result<LateEntryList> {
+        self.call(move |app| app.list_late_entries(&page)).await
+    }
+
+    /// See [`App::keep_late_entries`](crate::App::keep_late_entries).
+    pub async fn keep_late_entries(&self, entry_ids: Vec<Hash>) -> Result<()> {
+        self.call(move |app| app.keep_late_entries(&entry_ids))
+            .await
+    }
+
+    /// Deletes late entries on every peer.
+    pub async fn delete_late_entries(&self, entry_ids: Vec<Hash>) -> Result<()> {
+        self.call(move |app| app.delete_late_entries(&entry_ids))
+            .await
     }
 
     /// Links or recovers a running device that has stored nothing, and discards its unused user.

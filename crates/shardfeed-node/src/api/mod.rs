@@ -13,6 +13,7 @@ mod timeline;
 use serde::Serialize;
 use shardfeed_core::{DeviceId, UserId};
 
+use crate::app::identity::DeviceState;
 use crate::engine::{PeerAddress, PeerSource, PeerStatus};
 use crate::{Error, Node, Result};
 
@@ -25,9 +26,11 @@ pub struct Status {
     /// This device.
     #[schema(value_type = String)]
     pub device_id: DeviceId,
-    /// Whether the user's root lists this device as live. It is false until linking or recovery
-    /// completes, and after revocation.
+    /// Whether the user's root lists this device. It is false until linking or recovery completes,
+    /// and after retirement or revocation.
     pub is_linked: bool,
+    /// Whether this device waits for the user to confirm it on the primary device.
+    pub is_suspended: bool,
     /// Whether the node is a relay.
     pub is_relay: bool,
     /// The number of application entries.
@@ -58,10 +61,12 @@ impl Node {
             let peers = engine.list_peers();
             engine.call(|app| {
                 let storage = app.get_storage_status()?;
+                let is_suspended = app.get_local_device_state() == Some(DeviceState::Suspended);
                 Ok(Status {
                     user_id: app.get_user_id(),
                     device_id: app.get_device_id(),
-                    is_linked: app.is_device_linked(),
+                    is_linked: app.is_device_linked() || is_suspended,
+                    is_suspended,
                     is_relay: app.config.is_relay,
                     entry_count: app.count_entries()?,
                     log_count: app.store.count_logs(),

@@ -23,8 +23,15 @@ use crate::migration::emulate_current_schema;
 use crate::{DATABASE_FILE_NAME, Store, StoreError};
 
 pub(crate) const DAMAGED_DIRECTORY_NAME: &str = "damaged";
+const REBUILD_NAMESPACE: &str = "volatile/rebuilt";
 
 impl Store {
+    /// Returns whether the store was rebuilt since the last call, which lost its volatile values.
+    pub fn take_rebuild_mark(&mut self) -> Result<bool, StoreError> {
+        Ok(self.get_value::<()>(REBUILD_NAMESPACE, &[])?.is_some()
+            && self.delete_value(REBUILD_NAMESPACE, &[])?)
+    }
+
     /// Closes and reopens the database, which rebuilds it if a read returned
     /// [`StoreError::Damaged`]. It discards uncommitted writes and settings such as the policy.
     /// If it fails, so does every later write. It does nothing to a store in memory.
@@ -98,6 +105,7 @@ impl Store {
             store.put_encoded_value(&namespace, &key, &value)?;
         }
         store.salvage_data(&mut damaged)?;
+        store.put_value(REBUILD_NAMESPACE, &[], &())?;
         store.commit()?;
         drop(damaged);
 

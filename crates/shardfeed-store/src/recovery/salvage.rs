@@ -57,7 +57,10 @@ impl Store {
                 self.transfer_logs(damaged, topic, log, 1).ok();
             }
         }
-        for log in logs.iter().filter(|log| log.kind == LogKind::Group) {
+        for log in logs
+            .iter()
+            .filter(|log| log.kind == LogKind::Group || log.visible_limit.is_some())
+        {
             if let Some(mut salvaged) = self.get_log(&topic, &log.head.log_id)? {
                 self.set_visible_limit(&mut salvaged, log.visible_limit)?;
                 self.set_late_cut_off(

@@ -1,34 +1,36 @@
-//! The visible limits that a revocation puts on public logs.
+//! The limits that a revocation or a suspension puts on public logs.
+//!
+//! Entries beyond a cut-off are late. Those that were shown before the cut-off arrived stay
+//! visible, and no other is shown until an extension covers it.
 
-use shardfeed_core::tree::{CutoffPartition, DeviceStatus, VerifiedCertificate};
-use shardfeed_core::{Topic, UserId};
+use shardfeed_core::Topic;
+use shardfeed_core::tree::{Cutoff, CutoffPartition, DeviceStatus, VerifiedCertificate};
 
 use super::devices::get_partition;
 use crate::{LogKind, LogRow, Store, StoreError};
 
-fn is_partitioned(status: &DeviceStatus) -> bool {
-    matches!(status, DeviceStatus::Revoked(cutoffs) if cutoffs.is_empty())
-}
-
 impl Store {
-    /// Sets the visible limits of the public logs of the device or partition of `certificate`.
+    /// Sets the limits of the public logs of the device or partition of `certificate`.
     pub(super) fn apply_certificate(
         &mut self,
         certificate: &VerifiedCertificate,
     ) -> Result<(), StoreError> {
         let (user_id, partition) = (certificate.authority().user_id, get_partition(certificate));
-        let device_id = partition.map_or(certificate.proof().device_id(), |partition| {
-            partition.device_id
-        });
-        if let Some(partition) = partition
-            && !self.is_partition_in_use(&user_id, partition)?
-        {
+        let device_certificate = match partition {
+            Some(partition) => self.read_tracked_certificate(&user_id, &partition.device_id)?,
+            None => Some(certificate.clone()),
+        };
+        let Some(certificate) = device_certificate else {
+            return Ok(());
+        };
+        let device_id = certificate.proof().device_id();
+        let status = self.compute_effective_status(&certificate)?;
+        if partition.is_some() && !matches!(status, DeviceStatus::Revoked(_)) {
             return Ok(());
         }
-        let status = self.compute_effective_status(certificate)?;
         for mut log in self.list_logs_of_kind(&Topic::User(user_id), LogKind::Public)? {
             let log_partition = CutoffPartition::for_log(device_id, &log.head.log_id);
-            if partition.is_none_or(|partition| partition == log_partition)
+            if partition.is_none_or(|row| row.is_extension() || row == log_partition)
                 && self.describe_leaf(&log)?.shard.device_id == device_id
             {
                 self.apply_cutoff(&mut log, &status)?;
@@ -37,54 +39,59 @@ impl Store {
         Ok(())
     }
 
-    fn is_partition_in_use(
-        &self,
-        user_id: &UserId,
-        partition: CutoffPartition,
-    ) -> Result<bool, StoreError> {
-        self.read_tracked_certificate(user_id, &partition.device_id)?
-            .map_or(Ok(false), |certificate| {
-                Ok(is_partitioned(
-                    &self.compute_effective_status(&certificate)?,
-                ))
-            })
-    }
-
-    fn read_partition_status(&self, log: &LogRow) -> Result<Option<DeviceStatus>, StoreError> {
-        let partition =
-            CutoffPartition::for_log(self.describe_leaf(log)?.shard.device_id, &log.head.log_id);
-        self.read_tracked_certificate(&log.author, &partition.compute_row_id())?
-            .map(|certificate| self.compute_effective_status(&certificate))
-            .transpose()
-    }
-
-    /// Sets the visible limit of the public `log`, whose device has `status`.
+    /// Sets the visible limit and the late mark of the public `log`, whose device has `status`.
     pub(super) fn apply_cutoff(
         &mut self,
         log: &mut LogRow,
         status: &DeviceStatus,
     ) -> Result<(), StoreError> {
-        let partition_status = if is_partitioned(status) {
-            self.read_partition_status(log)?
-        } else {
-            None
-        };
-        let status = partition_status.as_ref().unwrap_or(status);
-        let Some(cutoff) = status.find_cutoff(&log.head.log_id) else {
-            return self.set_visible_limit(log, status.get_visible_limit(&log.head.log_id));
-        };
-        let mut hashes = Vec::new();
-        for chain in self.list_branches(log)?.iter().chain([&*log]) {
-            hashes.extend(self.find_entry_hash(chain, cutoff.sequence)?);
+        if status.get_cutoffs().is_none() {
+            return self.set_visible_limit(log, None);
         }
-        let limit = if hashes.iter().any(|hash| cutoff.matches_hash(hash)) {
-            cutoff.sequence
-        } else if hashes.is_empty() {
+        let (mut visible_length, mut valid_length) = (log.get_visible_length(), 0);
+        for cutoff in self.list_cutoffs(log, status)? {
+            let mut hashes = Vec::new();
+            for chain in self.list_branches(log)?.iter().chain([&*log]) {
+                hashes.extend(self.find_entry_hash(chain, cutoff.sequence)?);
+            }
+            let is_stored = hashes.iter().any(|hash| cutoff.matches_hash(hash));
             // Until the named entry arrives, a new entry may have been signed after the revocation.
-            log.get_visible_length()
-        } else {
-            0
+            if is_stored {
+                visible_length = visible_length.max(cutoff.sequence);
+            }
+            if is_stored || hashes.is_empty() {
+                valid_length = valid_length.max(cutoff.sequence);
+            }
+        }
+        self.set_late_cut_off(log, Some(valid_length))?;
+        self.set_visible_limit(log, Some(visible_length))
+    }
+
+    /// Lists the cut-off that `status` or its partition names for `log`, and the extensions of it.
+    fn list_cutoffs(&self, log: &LogRow, status: &DeviceStatus) -> Result<Vec<Cutoff>, StoreError> {
+        let (log_id, device_id) = (&log.head.log_id, self.describe_leaf(log)?.shard.device_id);
+        let find_row_cutoff = |row: &VerifiedCertificate| -> Result<_, StoreError> {
+            Ok(self
+                .compute_effective_status(row)?
+                .find_cutoff(log_id)
+                .copied())
         };
-        self.set_visible_limit(log, Some(limit))
+        let mut cutoffs = Vec::from_iter(status.find_cutoff(log_id).copied());
+        let row_id = CutoffPartition::for_log(device_id, log_id).compute_row_id();
+        if *status == DeviceStatus::Revoked(Vec::new())
+            && let Some(row) = self.read_tracked_certificate(&log.author, &row_id)?
+        {
+            cutoffs.extend(find_row_cutoff(&row)?);
+        }
+        if log.head.sequence > cutoffs.first().map_or(0, |cutoff| cutoff.sequence) {
+            for row in self.list_tracked_certificates(&log.author)? {
+                if get_partition(&row)
+                    .is_some_and(|row| row.is_extension() && row.device_id == device_id)
+                {
+                    cutoffs.extend(find_row_cutoff(&row)?);
+                }
+            }
+        }
+        Ok(cutoffs)
     }
 }

@@ -38,7 +38,8 @@ pub(super) fn trust_certificate(
 }
 
 /// Computes the head of a device's status marker. A later delegation outranks an earlier one; under
-/// one delegation a revocation outranks a link, and the one that preserves fewer entries wins.
+/// one delegation the order is link, suspension, confirmation, retirement and revocation, and of two
+/// revocations the one that preserves fewer entries wins.
 pub(super) fn compute_status_head(certificate: &VerifiedCertificate) -> Head {
     let authority = certificate.authority();
     let (severity, hash) = match certificate.record().map(|record| &record.status) {
@@ -47,12 +48,17 @@ pub(super) fn compute_status_head(certificate: &VerifiedCertificate) -> Head {
                 .iter()
                 .map(|cutoff| cutoff.sequence)
                 .fold(0, u64::saturating_add);
-            let severity = u64::from(u32::MAX).saturating_sub(preserved_count).max(2);
+            let severity = u64::from(u32::MAX).saturating_sub(preserved_count).max(5);
             (
                 severity,
                 compute_hash("shardfeed v1 device status", &[&status.to_bytes()]),
             )
         }
+        Some(DeviceStatus::Retired) => (4, Hash::default()),
+        Some(DeviceStatus::Confirmed(number)) if *number == authority.delegation_number => {
+            (3, Hash::default())
+        }
+        Some(DeviceStatus::Suspended(_)) => (2, Hash::default()),
         _ => (1, Hash::default()),
     };
     Head {
@@ -75,12 +81,7 @@ pub(super) fn is_revocation(certificate: &VerifiedCertificate) -> bool {
 /// Orders the certificates of one device. A removal on any branch outranks a later link.
 fn compute_strength(certificate: &VerifiedCertificate) -> impl Ord + use<> {
     let entry = certificate.root_entry();
-    (
-        compute_status_head(certificate),
-        certificate.is_removed(),
-        entry.rank(),
-        entry.hash(),
-    )
+    (compute_status_head(certificate), entry.rank(), entry.hash())
 }
 
 impl Store {
@@ -203,7 +204,7 @@ impl Store {
             {
                 let certificate = self.certify_device(user_id, device_id)?;
                 recipients.extend(certificate.filter(|certificate| {
-                    certificate.root_entry().hash() == head.hash() && !certificate.is_removed()
+                    certificate.root_entry().hash() == head.hash() && certificate.is_live()
                 }));
             }
         }
@@ -221,6 +222,28 @@ impl Store {
         )?
         .map(|bytes| trust_certificate(Record::from_bytes(&bytes)?))
         .transpose()
+    }
+
+    /// Whether the user has a revoked device and `device_id` is not one.
+    pub(crate) fn is_other_device_revoked(
+        &self,
+        user_id: &UserId,
+        device_id: Option<DeviceId>,
+    ) -> Result<bool, StoreError> {
+        let mut has_revoked_device = false;
+        for certificate in self.list_device_certificates(user_id)? {
+            if self
+                .compute_effective_status(&certificate)?
+                .get_cutoffs()
+                .is_some()
+            {
+                if Some(certificate.proof().device_id()) == device_id {
+                    return Ok(false);
+                }
+                has_revoked_device = true;
+            }
+        }
+        Ok(has_revoked_device)
     }
 
     /// Whether a change of the device's status affects stored logs.
@@ -298,7 +321,7 @@ impl Store {
         if let Some(tracked) = &tracked {
             if compute_strength(tracked) >= compute_strength(certificate) {
                 let is_retained = self.retain_superseded_removal(certificate, tracked, origin)?;
-                if is_retained {
+                if is_retained || self.is_status_marker_behind(tracked)? {
                     self.publish_status(tracked, origin)?;
                 }
                 return Ok(is_retained);
@@ -337,11 +360,7 @@ impl Store {
         origin: Origin,
     ) -> Result<(), StoreError> {
         let authority = certificate.authority();
-        let status = self.compute_effective_status(certificate)?;
-        if !matches!(status, DeviceStatus::Revoked(_))
-            && authority.delegation_number == 0
-            && !self.is_root_forked(&authority.user_id)?
-        {
+        if !self.needs_status_marker(certificate)? {
             return Ok(());
         }
         let (owner, marker) = (
@@ -350,6 +369,27 @@ impl Store {
         );
         self.advance_marker(owner, compute_status_head(certificate), &marker, origin)?;
         self.apply_certificate(certificate)
+    }
+
+    fn needs_status_marker(&self, certificate: &VerifiedCertificate) -> Result<bool, StoreError> {
+        let user_id = &certificate.root_entry().user_id;
+        Ok(is_revocation(certificate)
+            || self.get_delegation_number(user_id)? > 0
+            || certificate.authority().delegation_number > 0
+            || self.is_root_forked(user_id)?)
+    }
+
+    /// A store of release 0.1.0 lacks some markers, and has lower ones for retirements.
+    fn is_status_marker_behind(
+        &self,
+        certificate: &VerifiedCertificate,
+    ) -> Result<bool, StoreError> {
+        let head = compute_status_head(certificate);
+        let topic = Topic::User(certificate.root_entry().user_id);
+        Ok(self.needs_status_marker(certificate)?
+            && self
+                .get_log(&topic, &head.log_id)?
+                .is_none_or(|row| row.head < head))
     }
 
     /// A losing branch is not a head, so only status markers carry its links to the primary.
@@ -371,7 +411,7 @@ impl Store {
         }))
     }
 
-    /// A void certificate shows nothing until one under a later delegation replaces it.
+    /// A void certificate shows nothing new until one under a later delegation replaces it.
     pub(super) fn compute_effective_status(
         &self,
         certificate: &VerifiedCertificate,

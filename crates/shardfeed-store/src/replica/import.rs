@@ -196,6 +196,28 @@ impl Importer<'_, '_> {
         Ok(refusal.is_none())
     }
 
+    /// Like [`Self::is_admitted`], for data that `device_id` signed.
+    fn is_device_admitted(
+        &mut self,
+        author: UserId,
+        device_id: Option<DeviceId>,
+        adds_log: bool,
+    ) -> Result<bool, StoreError> {
+        Ok(self.is_admitted(author, adds_log)?
+            || self
+                .store
+                .is_within_revocation_reserve(&author, device_id, adds_log)?)
+    }
+
+    /// Like [`Self::is_admitted`], for entries of the leaf `log`.
+    pub(super) fn is_leaf_admitted(&mut self, log: &LogRow) -> Result<bool, StoreError> {
+        if self.is_admitted(log.author, false)? {
+            return Ok(true);
+        }
+        let device_id = self.store.describe_leaf(log)?.shard.device_id;
+        self.is_device_admitted(log.author, Some(device_id), false)
+    }
+
     /// Classifies a record of an unknown log. Requesting it again cannot help if the policy
     /// refuses the log's announcement, or if a file holds more purposes than are selected.
     pub(super) fn classify_unknown_log(&mut self) -> Result<Insertion, StoreError> {
@@ -266,14 +288,15 @@ impl Importer<'_, '_> {
         for proof in &proofs.devices {
             let certificate = verify_certificate(entry, proof)?;
             // A full quota must not keep out the revocation of the device that filled it.
-            let insertion = if self.is_admitted(user_id, false)?
-                || self.store.is_device_tracked(&user_id, &proof.device_id())?
-            {
-                self.store
-                    .insert_device_certificate(&certificate, self.batch.origin)?
-            } else {
-                Insertion::Refused
-            };
+            let insertion =
+                if self.is_device_admitted(user_id, Some(entry.delegation.primary), false)?
+                    || self.store.is_device_tracked(&user_id, &proof.device_id())?
+                {
+                    self.store
+                        .insert_device_certificate(&certificate, self.batch.origin)?
+                } else {
+                    Insertion::Refused
+                };
             self.count_insertion(insertion);
         }
         Ok(self.store.save_root_history(entry, &proofs.histories)?)
@@ -293,7 +316,7 @@ impl Importer<'_, '_> {
     fn import_root_entry(&mut self, entry: &VerifiedRootEntry) -> Result<Insertion, ReplicaError> {
         self.check_topic(Topic::User(entry.user_id), "root entry")?;
         if !self.batch.filter.covers_scope(&Scope::Complete)
-            || !self.is_admitted(entry.user_id, false)?
+            || !self.is_device_admitted(entry.user_id, Some(entry.delegation.primary), false)?
         {
             return Ok(Insertion::Refused);
         }
@@ -304,7 +327,7 @@ impl Importer<'_, '_> {
         let shard = entries[0].shard;
         self.check_topic(shard.topic(), "shard entry")?;
         let insertions = if !self.batch.filter.covers_scope(&compute_shard_scope(&shard))
-            || !self.is_admitted(shard.user_id, true)?
+            || !self.is_device_admitted(shard.user_id, Some(shard.device_id), true)?
         {
             vec![Insertion::Refused; entries.len()]
         } else {
@@ -357,7 +380,7 @@ impl Importer<'_, '_> {
                 .batch
                 .filter
                 .covers_scope(&compute_leaf_scope(&leaf.kind))
-                && self.is_admitted(user_id, true)?
+                && self.is_device_admitted(user_id, Some(device_id), true)?
             {
                 let proof = member_proofs.remove(&(user_id, device_id));
                 let certificate = proof
@@ -439,7 +462,7 @@ impl Importer<'_, '_> {
         let Some(log) = self.find_leaf(&proof.log_id)? else {
             return Ok(self.classify_unknown_log()?);
         };
-        if !self.batch.filter.covers_scope(&log.scope) || !self.is_admitted(log.author, false)? {
+        if !self.batch.filter.covers_scope(&log.scope) || !self.is_leaf_admitted(&log)? {
             return Ok(Insertion::Refused);
         }
         let proof = proof
@@ -452,7 +475,7 @@ impl Importer<'_, '_> {
     fn import_inbox_ceiling(&mut self, ceiling: &InboxCeiling) -> Result<Insertion, ReplicaError> {
         let owner = ceiling.verify_owner().map_err(ImportError::from)?;
         self.check_topic(Topic::Inbox(owner), "inbox ceiling")?;
-        if !self.is_admitted(owner, true)? {
+        if !self.is_device_admitted(owner, None, true)? {
             return Ok(Insertion::Refused);
         }
         Ok(self
@@ -464,7 +487,7 @@ impl Importer<'_, '_> {
         let Topic::Inbox(recipient) = self.batch.topic else {
             return Err(ImportError::WrongTopic("envelope").into());
         };
-        if !self.is_admitted(recipient, true)? {
+        if !self.is_device_admitted(recipient, None, true)? {
             return Ok(Insertion::Refused);
         }
         Ok(self

@@ -63,7 +63,7 @@ impl Importer<'_, '_> {
         Ok(match self.resolve_run(run)? {
             Ok((log, _))
                 if !self.batch.filter.covers_scope(&log.scope)
-                    || !self.is_admitted(log.author, false)? =>
+                    || !self.is_leaf_admitted(&log)? =>
             {
                 Err(Insertion::Refused)
             }

@@ -6,7 +6,7 @@
 use shardfeed_core::batch::{Envelope, INITIAL_PRIORITY_CEILING, InboxCeiling, MAX_ENVELOPE_BYTES};
 use shardfeed_core::crypto::compute_hash;
 use shardfeed_core::replica::{Head, Origin};
-use shardfeed_core::{LogId, Topic, UserId};
+use shardfeed_core::{Hash, LogId, Topic, UserId};
 
 use super::markers::{Marker, MarkerOwner};
 use super::{Insertion, build_empty_head};
@@ -87,26 +87,47 @@ impl Store {
         {
             return Ok(None);
         }
-        let level = self
-            .read_inbox_ceiling(recipient)?
-            .map_or(0, |ceiling| ceiling.level);
+        let stored = self.read_inbox_ceiling(recipient)?;
+        let (rank, level) = stored.map_or((0, 0), |ceiling| ceiling.get_precedence());
+        let head = self.get_root_head(recipient)?;
+        // Only a dishonest device gets this far. Level 0 drops the envelopes that it admitted.
+        if level > u32::MAX / 2 && head.is_some_and(|head| head.rank() > rank) {
+            return Ok(Some(0));
+        }
         Ok(level.checked_add(1))
     }
 
-    /// Stores the `ceiling` that `recipient` signed, unless a higher one is stored.
+    /// Stores the `ceiling` that `recipient` signed, unless one that precedes it is stored.
     pub fn insert_inbox_ceiling(
         &mut self,
         recipient: &UserId,
         ceiling: &InboxCeiling,
         origin: Origin,
     ) -> Result<Insertion, StoreError> {
-        let head = Head {
-            sequence: ceiling.level.into(),
-            ..build_empty_head(compute_ceiling_id(recipient))
+        let (rank, level) = ceiling.get_precedence();
+        let mut head = Head {
+            log_id: compute_ceiling_id(recipient),
+            sequence: rank,
+            hash: Hash::default(),
         };
+        head.hash.0[..4].copy_from_slice(&level.to_be_bytes());
+        if let Some(row) = self.get_log(&Topic::Inbox(*recipient), &head.log_id)? {
+            let stored = self.read_inbox_ceiling(recipient)?;
+            if row.head == head
+                || stored.is_some_and(|stored| stored.get_precedence() > (rank, level))
+            {
+                return Ok(Insertion::Duplicate);
+            }
+            self.delete_log(&row)?;
+        }
+        for row in self.list_envelope_rows(recipient)? {
+            if row.head.sequence > ceiling.get_max_priority() {
+                self.delete_log(&row)?;
+            }
+        }
         let marker = Marker::InboxCeiling(Box::new(ceiling.clone()));
-        self.advance_marker(MarkerOwner::for_inbox(*recipient), head, &marker, origin)
-            .map(Insertion::from_changed)
+        self.insert_marker(MarkerOwner::for_inbox(*recipient), head, &marker, origin)?;
+        Ok(Insertion::Stored)
     }
 
     fn read_inbox_ceiling(&self, recipient: &UserId) -> Result<Option<InboxCeiling>, StoreError> {

@@ -3,7 +3,7 @@
 //! The root's row holds the chain with the best head. One unlisted row holds the latest competing
 //! branch; the two swap their entries when that branch overtakes the chain.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::ops::ControlFlow;
 
 use shardfeed_core::replica::{Head, Origin};
@@ -66,6 +66,8 @@ fn list_changed_devices(entry: &RootEntry) -> Vec<DeviceId> {
     match &entry.operation {
         RootOperation::LinkDevice(device_id, _)
         | RootOperation::RetireDevice(device_id)
+        | RootOperation::ConfirmDevice(device_id)
+        | RootOperation::SuspendDevice(device_id, _)
         | RootOperation::RevokeDevice(device_id, _) => vec![*device_id],
         RootOperation::AddCutoffs(partition, _) => vec![partition.compute_row_id()],
         RootOperation::ChangePrimary => Vec::new(),
@@ -140,18 +142,30 @@ impl Store {
             .transpose()
     }
 
-    /// Lists each device that the best whole chain of `user_id` links, with the entry's signer.
+    /// Maps each device on the best whole chain of `user_id` to two primaries: the one that linked it
+    /// or adopted it from another branch, and the one that last vouched for it.
     pub fn list_device_links(
         &self,
         user_id: &UserId,
-    ) -> Result<Vec<(DeviceId, DeviceId)>, StoreError> {
-        let (Some(root), mut links) = (self.get_root_row(user_id)?, Vec::new()) else {
-            return Ok(Vec::new());
+    ) -> Result<BTreeMap<DeviceId, (DeviceId, DeviceId)>, StoreError> {
+        let (Some(root), mut links) = (self.get_root_row(user_id)?, BTreeMap::new()) else {
+            return Ok(BTreeMap::new());
         };
         for row in self.read_entries(root.key, 1..=root.head.sequence)? {
             let entry = RootEntry::from_bytes(&row.payload)?;
-            if let RootOperation::LinkDevice(device_id, _) = entry.operation {
-                links.push((device_id, entry.delegation.primary));
+            let device_ids = match &entry.operation {
+                RootOperation::LinkDevice(device_id, _)
+                | RootOperation::ConfirmDevice(device_id) => vec![*device_id],
+                RootOperation::SettleFork { records, .. } => records
+                    .iter()
+                    .map(|record| record.device_id)
+                    .filter(|device_id| !links.contains_key(device_id))
+                    .collect(),
+                _ => continue,
+            };
+            let signer_id = entry.delegation.primary;
+            for device_id in device_ids {
+                links.entry(device_id).or_insert((signer_id, signer_id)).1 = signer_id;
             }
         }
         Ok(links)

@@ -153,6 +153,7 @@ impl View {
                 delegation,
             },
             is_retirement: false,
+            is_suspension: false,
             cut_offs: Some(self.list_cut_offs(target)),
             confirmed_devices: vec![author.device_id],
         };

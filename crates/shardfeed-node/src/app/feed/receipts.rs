@@ -12,14 +12,36 @@ use crate::{App, Event, Result};
 
 const NAMESPACE: &str = "volatile/unconfirmed";
 
-/// For each topic, the arrival positions of the local writes that no peer has confirmed.
-pub(super) type UnconfirmedWrites = BTreeMap<Topic, RangeInclusive<u64>>;
+/// The local writes that no peer has confirmed.
+#[derive(Default)]
+pub(super) struct UnconfirmedWrites {
+    /// Their arrival positions in each topic.
+    positions: BTreeMap<Topic, RangeInclusive<u64>>,
+    /// A receipt for an earlier position dates from when this device's logs were withheld.
+    link_position: u64,
+}
 
 impl App {
     pub(super) fn load_unconfirmed_writes(&mut self) -> Result<()> {
         let values = self.store.list_values(NAMESPACE, &[])?;
-        self.feed.unconfirmed = values.into_iter().map(|(_, value)| value).collect();
+        self.feed.unconfirmed.positions = values.into_iter().map(|(_, value)| value).collect();
+        if self.store.take_rebuild_mark()? {
+            let groups = self
+                .store
+                .list_stored_groups()?
+                .into_iter()
+                .map(Topic::Group);
+            for topic in groups.chain([Topic::User(self.get_user_id())]) {
+                let position = self.store.read_topic_position(&topic)?;
+                self.set_unconfirmed(topic, 1..=position)?;
+            }
+        }
         Ok(())
+    }
+
+    /// Called when this device is linked, which releases its logs to peers.
+    pub(crate) fn ignore_earlier_receipts(&mut self) {
+        self.feed.unconfirmed.link_position = self.store.read_cursor().position;
     }
 
     /// Records that the changes of `topic` after `previous_position` were written here.
@@ -31,17 +53,29 @@ impl App {
         let first = self
             .feed
             .unconfirmed
+            .positions
             .get(&topic)
             .map_or(previous_position + 1, |positions| *positions.start());
-        let last = self.store.read_topic_position(&topic)?;
+        let last = match self.get_local_device_state() {
+            Some(_) => self.store.read_topic_position(&topic)?,
+            // A withheld log does not advance its topic.
+            None => self.store.read_cursor().position,
+        };
         self.set_unconfirmed(topic, first..=last)
     }
 
     /// A peer durably holds this device's data of `topic` up to the arrival `position`.
     pub(crate) fn handle_peer_stored(&mut self, topic: Topic, position: u64) -> Result<()> {
+        let link_position = self.feed.unconfirmed.link_position;
+        if self.get_local_device_state().is_none()
+            || position < link_position.min(self.store.read_topic_position(&topic)?)
+        {
+            return Ok(());
+        }
         let Some(positions) = self
             .feed
             .unconfirmed
+            .positions
             .get(&topic)
             .filter(|positions| *positions.start() <= position)
         else {
@@ -53,18 +87,18 @@ impl App {
     }
 
     pub(super) fn is_stored_elsewhere(&self, item: &ContentEntry) -> bool {
-        let positions = self.feed.unconfirmed.get(&item.log.topic);
+        let positions = self.feed.unconfirmed.positions.get(&item.log.topic);
         item.log.author != self.get_user_id()
             || positions.is_none_or(|positions| !positions.contains(&item.cursor.position))
     }
 
     /// Whether no peer has confirmed some entry of `topic` that was written here.
     pub(crate) fn has_unconfirmed_writes(&self, topic: &Topic) -> bool {
-        self.feed.unconfirmed.contains_key(topic)
+        self.feed.unconfirmed.positions.contains_key(topic)
     }
 
     pub(super) fn clear_unconfirmed(&mut self, topic: Topic) -> Result<()> {
-        if self.feed.unconfirmed.remove(&topic).is_some() {
+        if self.feed.unconfirmed.positions.remove(&topic).is_some() {
             self.store.delete_value(NAMESPACE, &encode_value(&topic))?;
         }
         Ok(())
@@ -76,7 +110,7 @@ impl App {
         }
         self.store
             .put_value(NAMESPACE, &encode_value(&topic), &(topic, &positions))?;
-        self.feed.unconfirmed.insert(topic, positions);
+        self.feed.unconfirmed.positions.insert(topic, positions);
         Ok(())
     }
 }

@@ -66,6 +66,7 @@ impl App {
                 repeat_count: 0,
             },
         )?;
+        self.set_root_watch(group_id, membership.user_id, role != Role::Mirror)?;
         self.update_invitee_subscriptions(membership.user_id);
         self.seal_offers(membership.user_id)?;
         Ok(invitation)
@@ -105,7 +106,7 @@ impl App {
         }
     }
 
-    fn list_offers(&self, user_id: UserId) -> Vec<(GroupId, Offer)> {
+    pub(super) fn list_offers(&self, user_id: UserId) -> Vec<(GroupId, Offer)> {
         let range = (user_id, GroupId([0; 32]))..=(user_id, GroupId([u8::MAX; 32]));
         self.groups
             .offers
@@ -114,9 +115,21 @@ impl App {
             .collect()
     }
 
+    pub(super) fn update_root_interest(&mut self, user_id: UserId) {
+        let is_interested = !self.list_offers(user_id).is_empty()
+            || self.groups.root_watches.contains_user(user_id);
+        self.set_root_interest(user_id, is_interested);
+    }
+
+    /// Lists the devices of `user_id` to which the invitation to the group was sealed.
+    pub(super) fn list_offered_devices(&self, group_id: GroupId, user_id: UserId) -> &[DeviceId] {
+        let offer = self.groups.offers.get(&(user_id, group_id));
+        offer.map_or(&[], |offer| &offer.sealed_devices)
+    }
+
     fn update_invitee_subscriptions(&mut self, user_id: UserId) {
         let has_offer = !self.list_offers(user_id).is_empty();
-        self.set_root_interest(user_id, has_offer);
+        self.update_root_interest(user_id);
         let topic = Topic::Inbox(user_id);
         self.push_action(if has_offer {
             Action::Subscribe {

@@ -106,16 +106,28 @@ impl App {
         if user_id != self.get_user_id() {
             return self.repeat_evicted_offers(user_id);
         }
-        let decryption_key = self.get_device_keys().derive_decryption_key();
         for change in heads {
-            let sealed = self.store.get_envelope(&user_id, &change.head.log_id)?;
-            if let Some(envelope) =
-                sealed.and_then(|sealed| Envelope::open(&user_id, &decryption_key, &sealed))
-            {
-                self.receive_envelope(envelope)?;
+            if let Some(sealed) = self.store.get_envelope(&user_id, &change.head.log_id)? {
+                self.open_envelope(&sealed)?;
             }
         }
         Ok(())
+    }
+
+    /// Opens the stored envelopes again, after a recovery yielded the key of another device.
+    pub(crate) fn review_own_inbox(&mut self) -> Result<()> {
+        let envelopes = self.store.list_envelopes(&self.get_user_id())?;
+        envelopes
+            .iter()
+            .try_for_each(|(_, sealed)| self.open_envelope(sealed))
+    }
+
+    fn open_envelope(&mut self, sealed: &[u8]) -> Result<()> {
+        let (user_id, keys) = (self.get_user_id(), self.list_decryption_keys()?);
+        let envelope = keys
+            .iter()
+            .find_map(|key| Envelope::open(&user_id, key, sealed));
+        envelope.map_or(Ok(()), |envelope| self.receive_envelope(envelope))
     }
 
     pub(super) fn receive_envelope(

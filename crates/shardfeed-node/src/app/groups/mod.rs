@@ -27,6 +27,7 @@ mod removal_checks;
 mod restart;
 mod review;
 mod revocations;
+mod root_watches;
 mod secret_requests;
 mod settings;
 mod shared_state;
@@ -44,6 +45,7 @@ pub use self::commands::NewGroup;
 pub use self::decisions::{HiddenMessages, UndecidedKind, UndecidedMember};
 pub use self::record::GroupState;
 pub use self::settings::GroupUpdate;
+pub(crate) use self::shared_state::Settings;
 pub use self::views::{GroupView, MemberRole, MemberView};
 use super::{Action, App};
 use crate::Result;
@@ -56,6 +58,7 @@ pub(crate) struct Groups {
     control_sessions: BTreeMap<CircuitId, control::ControlSession>,
     /// The invitations that this device issued and that their invitees have not answered.
     offers: BTreeMap<(UserId, GroupId), invitations::Offer>,
+    root_watches: root_watches::RootWatches,
     /// When a member starts an epoch, a former member checks its removal or a group restarts.
     deadlines: BTreeMap<GroupId, Instant>,
     /// The unfinished joins that the user requested on this device since it started.
@@ -77,6 +80,7 @@ impl App {
             });
         }
         self.schedule_witnesses()?;
+        self.start_root_watches()?;
         self.start_offers()
     }
 

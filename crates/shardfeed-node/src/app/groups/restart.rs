@@ -65,7 +65,7 @@ impl App {
         let (user_id, own_id) = (self.get_user_id(), self.get_device_id());
         let devices = self.list_devices()?;
         let has_other_holder = devices.iter().any(|device| {
-            device.state == DeviceState::Live
+            device.state <= DeviceState::Suspended
                 && !device.is_local
                 && device
                     .linked_by

@@ -108,7 +108,7 @@ impl App {
         self.clear_unshared_mark(group_id, &ledger)?;
         self.reinstate_members(group_id, &ledger)?;
         self.exchange_secrets(group_id, &ledger)?;
-        self.restore_root_revocations(&ledger)
+        self.review_revocations(group_id, &ledger)
     }
 
     /// Opens, updates or closes the control channel and the data subscription.

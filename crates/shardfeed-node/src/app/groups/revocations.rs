@@ -4,70 +4,139 @@
 //! learns of it from the root stops using the current epoch, and copies it only if the revoking
 //! device's operation does not arrive in time.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
-use shardfeed_core::group::{Author, Change, OperationBody, Revocation, Role, Standing};
+use shardfeed_core::group::{Author, Change, OperationBody, Role, Standing};
 use shardfeed_core::replica::HeadChange;
-use shardfeed_core::tree::{DeviceCertificate, DeviceRecord, DeviceStatus};
+use shardfeed_core::tree::{DeviceCertificate, DeviceStatus};
 use shardfeed_core::{DeviceId, GroupId, Topic, UserId};
 
-use shardfeed_store::LogKind;
+use shardfeed_store::{LogFilter, LogKind, LogRow};
 
 use super::GroupState;
 use super::ledger::{Ledger, is_leaf};
+use super::record::GroupRecord;
 use crate::Result;
 use crate::app::App;
 
 /// The devices that were revoked on this device, which therefore names their cut-offs.
 const REVOKED_NAMESPACE: &str = "group revocations/v1";
+/// More logs of one user than any storage policy accepts by default.
+const MAX_AUTHOR_LOGS: usize = 1 << 20;
 
 impl App {
-    /// Called after this device retired or revoked `device_id` in its user's root.
-    pub(crate) fn handle_device_revoked(&mut self, device_id: DeviceId) -> Result<()> {
-        let user_id = self.get_user_id();
-        let certificate = self.store.certify_device(&user_id, device_id)?;
-        if let Some(DeviceRecord {
-            status: DeviceStatus::Revoked(_),
-            ..
-        }) = certificate
-            .as_ref()
-            .and_then(|certificate| certificate.record())
-        {
-            self.store.put_value(REVOKED_NAMESPACE, &device_id.0, &())?;
+    /// Called after this device suspended, retired or revoked `device_ids` in its user's root.
+    pub(crate) fn handle_devices_removed(&mut self, device_ids: &[DeviceId]) -> Result<()> {
+        for device_id in device_ids {
+            let certificate = self.store.certify_device(&self.get_user_id(), *device_id)?;
+            let record = certificate
+                .as_ref()
+                .and_then(|certificate| certificate.record());
+            if record.is_some_and(|record| matches!(record.status, DeviceStatus::Revoked(_))) {
+                self.store.put_value(REVOKED_NAMESPACE, &device_id.0, &())?;
+            }
         }
-        // The device also knows the control secrets of groups that the user may join later.
-        for group_id in self.groups.by_id.keys().copied().collect::<Vec<_>>() {
+        // The devices also know the control secrets of groups that the user may join later.
+        let group_ids = Vec::from_iter(self.groups.by_id.keys().copied());
+        self.bar_devices(&group_ids, device_ids)
+    }
+
+    /// Copies the removals of the user's `device_ids` into each of `group_ids`, now or on joining it.
+    pub(crate) fn bar_devices(
+        &mut self,
+        group_ids: &[GroupId],
+        device_ids: &[DeviceId],
+    ) -> Result<()> {
+        let user_id = self.get_user_id();
+        for &group_id in group_ids {
+            if device_ids.is_empty() || !self.groups.by_id.contains_key(&group_id) {
+                continue;
+            }
+            let mut removals = Vec::new();
+            let ledger = self.load_ledger(group_id)?;
+            for &device_id in device_ids {
+                let mut copies = ledger.roster.iter_revocations(&user_id);
+                let needs_cut_offs = self.may_name_cut_offs(group_id, user_id, device_id)?;
+                if !copies.any(|copy| {
+                    copy.device_id == device_id && (copy.cut_offs.is_some() || !needs_cut_offs)
+                }) {
+                    removals.push((user_id, device_id));
+                }
+            }
             self.update_record(group_id, |record| {
-                record.uncopied_revocations.insert((user_id, device_id))
+                record.uncopied_revocations.extend(removals)
             })?;
-            if self
-                .get_record(group_id)?
-                .require_role(Role::Member)
-                .is_ok()
+            self.copy_urgent_revocations(group_id)?;
+        }
+        Ok(())
+    }
+
+    /// Brings the roster of a group that this device is a member of in line with the roots.
+    pub(super) fn review_revocations(&mut self, group_id: GroupId, ledger: &Ledger) -> Result<()> {
+        self.review_root_watches(group_id, ledger)?;
+        self.restore_root_removals(ledger)?;
+        self.resume_confirmed_devices(group_id)?;
+        self.copy_urgent_revocations(group_id)
+    }
+
+    /// Copies revocations at once on the primary, for which other members wait, and on a mirror,
+    /// which tells the members that visit it.
+    fn copy_urgent_revocations(&mut self, group_id: GroupId) -> Result<()> {
+        let (record, user_id) = (self.get_record(group_id)?, self.get_user_id());
+        let mut uncopied = record.uncopied_revocations.iter();
+        if record.state != GroupState::Member || uncopied.len() == 0 {
+            Ok(())
+        } else if record.role == Role::Mirror {
+            self.copy_revocations(group_id)?;
+            self.review_group(group_id)
+        } else if self.is_primary() && uncopied.any(|(owner_id, _)| *owner_id == user_id) {
+            self.start_epoch(group_id)
+        } else {
+            Ok(())
+        }
+    }
+
+    /// Copies into the user's root the removals that a recovery from an outdated root missed.
+    /// The roster's cut-offs separate them from those that a stolen primary signed afterwards.
+    fn restore_root_removals(&mut self, ledger: &Ledger) -> Result<()> {
+        if !self.is_successor_primary() {
+            return Ok(());
+        }
+        for operation in ledger.roster.iter_valid_operations(&ledger.graph) {
+            if let Change::RevokeDevice(revocation) = &operation.change
+                && !revocation.is_suspension
+                && revocation.user_id == self.get_user_id()
+                && operation.source.author.membership.user_id == revocation.user_id
             {
-                self.start_epoch(group_id)?;
+                self.restore_removal(revocation.device_id, revocation.is_retirement)?;
             }
         }
         Ok(())
     }
 
-    /// Copies into the user's root the revocations that a recovery from an outdated root missed.
-    /// The roster's cut-offs separate them from those that a stolen primary signed afterwards.
-    pub(super) fn restore_root_revocations(&mut self, ledger: &Ledger) -> Result<()> {
-        if !self.is_successor_primary() {
-            return Ok(());
-        }
-        for operation in ledger.roster.iter_valid_operations(&ledger.graph) {
-            if let Change::RevokeDevice(Revocation {
-                user_id, device_id, ..
-            }) = operation.change
-                && user_id == self.get_user_id()
-                && operation.source.author.membership.user_id == user_id
+    /// Ends the roster's suspensions of the devices that the user has confirmed since.
+    fn resume_confirmed_devices(&mut self, group_id: GroupId) -> Result<()> {
+        let (user_id, ledger) = (self.get_user_id(), self.load_ledger(group_id)?);
+        let mut certificates = BTreeMap::new();
+        for suspension in ledger.roster.iter_revocations(&user_id) {
+            if suspension.is_suspension
+                && self.is_primary()
+                && let Some(certificate) =
+                    self.store.certify_device(&user_id, suspension.device_id)?
+                && let Some(DeviceStatus::Confirmed(number)) =
+                    certificate.record().map(|record| &record.status)
+                && *number >= suspension.certifier.delegation
+                && let certificate = DeviceCertificate::from(&certificate)
+                && ledger
+                    .roster
+                    .is_certifier_trusted(user_id, (&certificate).into())
             {
-                self.restore_revocation(device_id)?;
+                certificates.insert(suspension.device_id, certificate);
             }
         }
-        Ok(())
+        certificates.into_values().try_for_each(|certificate| {
+            self.append_operation(group_id, OperationBody::ResumeDevice(Box::new(certificate)))
+        })
     }
 
     pub(super) fn list_active_group_ids(&self) -> Vec<GroupId> {
@@ -90,11 +159,61 @@ impl App {
         if !(is_own_user || has_other_groups) || !self.has_root_change(user_id, heads)? {
             return Ok(());
         }
-        self.seal_offers(user_id)?;
-        for group_id in self.list_active_group_ids() {
+        if is_own_user {
+            return self.review_own_devices();
+        }
+        let filter = LogFilter {
+            author: Some(user_id),
+            ..LogFilter::default()
+        };
+        let logs = self.store.list_logs(&filter, None, MAX_AUTHOR_LOGS)?.items;
+        let mut group_ids = BTreeSet::from_iter(logs.iter().filter_map(LogRow::get_group_id));
+        group_ids.extend(
+            self.list_offers(user_id)
+                .into_iter()
+                .map(|(group_id, _)| group_id),
+        );
+        for group_id in group_ids {
+            if self.get_record(group_id).is_ok_and(GroupRecord::is_active) {
+                let mut device_ids = self.list_joined_devices(group_id, user_id)?;
+                device_ids.extend(self.list_offered_devices(group_id, user_id));
+                self.check_revocations(group_id, user_id, &device_ids)?;
+            }
+        }
+        self.seal_offers(user_id)
+    }
+
+    /// Reacts to a change of this user's root, which may have linked, suspended or revoked this device.
+    fn review_own_devices(&mut self) -> Result<()> {
+        let user_id = self.get_user_id();
+        let writers = self.store.list_device_certificates(&user_id)?;
+        let is_confirmed = |device_id: DeviceId| {
+            let mut records = writers.iter().filter_map(|writer| writer.record());
+            records.any(|record| {
+                record.device_id == device_id && matches!(record.status, DeviceStatus::Confirmed(_))
+            })
+        };
+        for group_id in Vec::from_iter(self.groups.by_id.keys().copied()) {
+            let is_resumed = is_confirmed(self.get_device_id());
+            let is_changed = self.update_record(group_id, |record| {
+                let previous = (record.state, record.uncopied_revocations.len());
+                record
+                    .uncopied_revocations
+                    .retain(|(_, device_id)| !is_confirmed(*device_id));
+                // No admin excluded the user: the roster showed this device as suspended.
+                if is_resumed && record.state == GroupState::Excluded && record.remover.is_none() {
+                    record.state = GroupState::Joining;
+                }
+                previous != (record.state, record.uncopied_revocations.len())
+            })?;
+            if is_changed {
+                self.review_group(group_id)?;
+            }
+            if !self.get_record(group_id)?.is_active() {
+                continue;
+            }
             // A device announces a log when it joins a group, but it is in its own user's from the start.
-            let device_ids: Vec<_> = if self.is_own_devices_group(group_id) && is_own_user {
-                let writers = self.store.list_device_certificates(&user_id)?;
+            let device_ids: Vec<_> = if self.is_own_devices_group(group_id) {
                 writers
                     .iter()
                     .map(|writer| writer.proof().device_id())
@@ -103,15 +222,13 @@ impl App {
                 self.list_joined_devices(group_id, user_id)?
             };
             self.check_revocations(group_id, user_id, &device_ids)?;
-            if is_own_user {
-                // This device may have been linked or revoked.
-                if self.get_record(group_id)?.state == GroupState::Member {
-                    self.confirm_own_device(group_id)?;
-                    self.review_changed_roster(group_id)?;
-                }
-                self.update_group_channels(group_id)?;
-                self.prioritize_pending_join(group_id)?;
+            if self.get_record(group_id)?.state == GroupState::Member {
+                self.confirm_own_device(group_id)?;
+                self.resume_confirmed_devices(group_id)?;
+                self.review_changed_roster(group_id)?;
             }
+            self.update_group_channels(group_id)?;
+            self.prioritize_pending_join(group_id)?;
         }
         Ok(())
     }
@@ -131,7 +248,11 @@ impl App {
         Ok(false)
     }
 
-    fn list_joined_devices(&self, group_id: GroupId, user_id: UserId) -> Result<Vec<DeviceId>> {
+    pub(super) fn list_joined_devices(
+        &self,
+        group_id: GroupId,
+        user_id: UserId,
+    ) -> Result<Vec<DeviceId>> {
         let logs = self
             .store
             .list_author_logs(&Topic::Group(group_id), &user_id)?;
@@ -141,7 +262,7 @@ impl App {
             .collect()
     }
 
-    /// Suspends the current epoch if the root, but not the roster, shows one of `device_ids` as removed.
+    /// Suspends the current epoch if the root, but not the roster, bars one of `device_ids`.
     pub(super) fn check_revocations(
         &mut self,
         group_id: GroupId,
@@ -149,6 +270,9 @@ impl App {
         device_ids: &[DeviceId],
     ) -> Result<()> {
         let ledger = self.load_ledger(group_id)?;
+        if self.groups.root_watches.contains_user(user_id) {
+            self.review_root_watches(group_id, &ledger)?;
+        }
         let mut uncopied = Vec::new();
         for device_id in device_ids {
             if matches!(
@@ -158,7 +282,10 @@ impl App {
                 .get_record(group_id)?
                 .uncopied_revocations
                 .contains(&(user_id, *device_id))
-                && self.is_device_removed(&user_id, device_id)?
+                && self
+                    .store
+                    .certify_device(&user_id, *device_id)?
+                    .is_some_and(|certificate| !certificate.is_live())
             {
                 uncopied.push((user_id, *device_id));
             }
@@ -258,7 +385,8 @@ impl App {
         user_id: UserId,
         device_id: DeviceId,
     ) -> Result<()> {
-        let Some(certificate) = self.store.certify_device(&user_id, device_id)? else {
+        let certificate = self.store.certify_device(&user_id, device_id)?;
+        let Some(certificate) = certificate.filter(|certificate| !certificate.is_live()) else {
             return Ok(());
         };
         let mut confirmed_devices = BTreeSet::new();

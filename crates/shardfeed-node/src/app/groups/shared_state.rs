@@ -16,8 +16,10 @@ use crate::{Event, Result};
 
 const REGISTER_NAMESPACE: &str = "shared state/v1";
 const SHARED_STATE_VERSION: u8 = 1;
+/// An entry ends once its registers reach this size.
+const ENTRY_TARGET_BYTES: usize = 24 << 10;
 
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 enum Setting {
     Follow(UserId, Option<Selection>),
     Block(UserId, bool),
@@ -28,7 +30,7 @@ enum Setting {
 }
 
 /// What another device of the user needs to join or leave a group. It holds no epoch key.
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 pub(super) struct SharedGroup {
     pub(super) descriptor: GroupDescriptor,
     pub(super) membership: Membership,
@@ -38,13 +40,44 @@ pub(super) struct SharedGroup {
     pub(super) invitation: Option<Box<Attestation>>,
 }
 
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 struct Register {
     version: u64,
     setting: Setting,
 }
 
+/// The registers of one entry.
+#[derive(Default)]
+pub(crate) struct Settings(Vec<Register>);
+
+impl Settings {
+    /// Decodes an entry of the own-devices group or the keyring. An unknown format has no registers.
+    pub(crate) fn decode(bytes: &[u8]) -> Self {
+        let Ok((SHARED_STATE_VERSION, registers)) = decode_value(bytes) else {
+            tracing::warn!("skipping another device's settings in an unknown format");
+            return Self::default();
+        };
+        Self(registers)
+    }
+
+    pub(crate) fn extend(&mut self, other: Self) {
+        self.0.extend(other.0);
+    }
+
+    /// Lists the groups whose control secrets the registers hold.
+    pub(crate) fn list_group_ids(&self) -> Vec<GroupId> {
+        self.0.iter().filter_map(Register::get_group_id).collect()
+    }
+}
+
 impl Register {
+    fn get_group_id(&self) -> Option<GroupId> {
+        match &self.setting {
+            Setting::Group(group) => Some(group.descriptor.compute_group_id()),
+            _ => None,
+        }
+    }
+
     fn for_unshared_group(group_id: GroupId, is_unshared: bool) -> Self {
         Self {
             version: (!is_unshared).into(),
@@ -274,30 +307,71 @@ impl App {
     /// Publishes every setting, for example those that the user changed before pairing.
     pub(crate) fn publish_stored_settings(&mut self) -> Result<()> {
         let registers = self.store.list_values(REGISTER_NAMESPACE, &[])?;
-        registers
-            .into_iter()
-            .try_for_each(|(_, register)| self.append_registers(vec![register]))
+        self.publish_settings(Settings(
+            registers
+                .into_iter()
+                .map(|(_, register)| register)
+                .collect(),
+        ))
     }
 
-    /// Merges settings from another device or from the keyring. An unknown format is skipped.
+    /// Publishes `settings`, which this device has already merged.
+    pub(crate) fn publish_settings(&mut self, settings: Settings) -> Result<()> {
+        let (mut registers, mut byte_count) = (Vec::new(), 0);
+        let mut remaining = settings.0.into_iter().peekable();
+        while self.require_active_device().is_ok()
+            && let Some(register) = remaining.next()
+        {
+            byte_count += encode_value(&register).len();
+            registers.push(register);
+            if byte_count >= ENTRY_TARGET_BYTES || remaining.peek().is_none() {
+                self.append_registers(std::mem::take(&mut registers))?;
+                byte_count = 0;
+            }
+        }
+        Ok(())
+    }
+
+    /// Keeps at most `limit` registers of `settings`: those of groups that this device does not know.
+    pub(crate) fn retain_unknown_groups(&self, settings: &mut Settings, limit: usize) {
+        settings.0.retain(|register| match &register.setting {
+            Setting::Group(group) => {
+                group.state == GroupState::Joining
+                    && !self
+                        .get_record(group.descriptor.compute_group_id())
+                        .is_ok_and(|record| record.state != GroupState::Invited)
+            }
+            _ => false,
+        });
+        settings.0.truncate(limit);
+    }
+
+    /// Merges an entry of the own-devices group.
     pub(crate) fn import_shared_state(&mut self, bytes: &[u8]) -> Result<()> {
-        let Ok((SHARED_STATE_VERSION, registers)) = decode_value::<(u8, Vec<Register>)>(bytes)
-        else {
-            tracing::warn!("skipping another device's settings in an unknown format");
-            return Ok(());
-        };
-        for register in registers {
+        self.merge_settings(Settings::decode(bytes)).map(drop)
+    }
+
+    /// Applies and returns those of `settings` that win over the stored ones.
+    pub(crate) fn merge_settings(&mut self, settings: Settings) -> Result<Settings> {
+        let mut changed = Settings::default();
+        for register in settings.0 {
             if self.merge_register(&register)? {
-                match register.setting {
-                    Setting::Follow(user_id, selection) => self.apply_follow(user_id, selection)?,
-                    Setting::Block(user_id, is_blocked) => self.apply_block(user_id, is_blocked)?,
-                    Setting::Group(group) => self.apply_shared_group(*group)?,
-                    Setting::DeviceName(..) => self.push_action(Action::Emit(Event::Devices)),
-                    Setting::UnsharedGroup(group_id, _) => {
-                        if self.groups.by_id.contains_key(&group_id) {
-                            self.review_group(group_id)?;
-                        }
-                    }
+                self.apply_setting(register.setting.clone())?;
+                changed.0.push(register);
+            }
+        }
+        Ok(changed)
+    }
+
+    fn apply_setting(&mut self, setting: Setting) -> Result<()> {
+        match setting {
+            Setting::Follow(user_id, selection) => self.apply_follow(user_id, selection)?,
+            Setting::Block(user_id, is_blocked) => self.apply_block(user_id, is_blocked)?,
+            Setting::Group(group) => self.apply_shared_group(*group)?,
+            Setting::DeviceName(..) => self.push_action(Action::Emit(Event::Devices)),
+            Setting::UnsharedGroup(group_id, _) => {
+                if self.groups.by_id.contains_key(&group_id) {
+                    self.review_group(group_id)?;
                 }
             }
         }
@@ -306,6 +380,14 @@ impl App {
 
     fn apply_shared_group(&mut self, group: SharedGroup) -> Result<()> {
         let group_id = group.descriptor.compute_group_id();
+        // The keyring's copy of a register has no invitation, and may arrive first.
+        if self.get_record(group_id).is_ok_and(|record| {
+            record.invitation.is_none() && record.membership == group.membership
+        }) {
+            self.update_record(group_id, |record| {
+                record.invitation = group.invitation.clone()
+            })?;
+        }
         // An established device would compete with the one at which the user waits for the join.
         if self.advance_membership(group)? && !self.has_joined_group() {
             self.prioritize_pending_join(group_id)?;

@@ -1,8 +1,11 @@
 //! Listing, naming, linking and removing the user's devices.
 
+use std::collections::BTreeMap;
+
 use serde::Serialize;
 use shardfeed_core::DeviceId;
 use shardfeed_core::crypto::{EncryptionKey, VerifyingKey};
+use shardfeed_core::replica::Origin;
 use shardfeed_core::tree::{DeviceRecord, DeviceStatus, RootOperation, TreeError};
 
 use super::revocation::Linkers;
@@ -22,16 +25,20 @@ const PROVISIONED_NAMESPACE: &str = "provisioned devices/v1";
 pub enum DeviceState {
     /// It writes for the user and receives secrets.
     Live,
+    /// A revoked device linked it. Until the user confirms it, it receives no secrets and its new
+    /// entries are not shown.
+    Suspended,
     /// It receives no more secrets. Its entries stay visible, also those that arrive later.
     Retired,
-    /// It receives no more secrets, and what it wrote after the revocation is not shown.
+    /// It receives no more secrets, and no further entry of it is shown unless the user keeps it.
     Revoked,
 }
 
 impl From<&DeviceStatus> for DeviceState {
     fn from(status: &DeviceStatus) -> Self {
         match status {
-            DeviceStatus::Live => Self::Live,
+            DeviceStatus::Live | DeviceStatus::Confirmed(_) => Self::Live,
+            DeviceStatus::Suspended(_) => Self::Suspended,
             DeviceStatus::Retired => Self::Retired,
             DeviceStatus::Revoked(_) => Self::Revoked,
         }
@@ -55,8 +62,7 @@ pub struct DeviceView {
     /// The primary device that linked it, or null if it was linked with the recovery phrase.
     #[schema(value_type = Option<String>)]
     pub linked_by: Option<DeviceId>,
-    /// Whether it is live although the device that linked it was revoked, so that it may be a
-    /// thief's. The user should revoke or confirm it. Only the primary device reports this.
+    /// Whether it is suspended. It may be a thief's, so the user should revoke or confirm it.
     pub needs_review: bool,
 }
 
@@ -64,10 +70,22 @@ impl App {
     /// Lists every device that was ever linked, ordered by id.
     pub fn list_devices(&self) -> Result<Vec<DeviceView>> {
         let linkers = self.list_linkers()?;
-        self.identity
-            .root
-            .list_devices()
-            .map(|record| self.describe_device(record, &linkers))
+        // A removal on another branch of the root applies before the primary has copied it.
+        let mut removals = BTreeMap::new();
+        for certificate in self.list_branch_certificates()? {
+            let record = certificate
+                .record()
+                .filter(|record| record.status.is_removed());
+            removals.extend(record.map(|record| (record.device_id, record.clone())));
+        }
+        let root = &self.identity.root;
+        root.list_devices()
+            .map(|record| {
+                let removal = removals
+                    .get(&record.device_id)
+                    .and_then(|removal| root.merge_record(removal));
+                self.describe_device(removal.as_ref().unwrap_or(record), &linkers)
+            })
             .collect()
     }
 
@@ -109,7 +127,8 @@ impl App {
         if self.get_device_state(device_id)? >= DeviceState::Retired {
             return Ok(());
         }
-        self.remove_device(device_id, RootOperation::RetireDevice(device_id))
+        self.append_root_entry(RootOperation::RetireDevice(device_id))?;
+        self.announce_removals(&[device_id])
     }
 
     pub(super) fn get_device_state(&self, device_id: DeviceId) -> Result<DeviceState> {
@@ -121,7 +140,7 @@ impl App {
 
     fn describe_device(&self, record: &DeviceRecord, linkers: &Linkers) -> Result<DeviceView> {
         let device_id = record.device_id;
-        let linked_by = linkers.get(&device_id).map(|(linker_id, _)| *linker_id);
+        let linked_by = linkers.get(&device_id).copied();
         Ok(DeviceView {
             device_id,
             name: self.get_device_name(device_id)?,
@@ -133,21 +152,32 @@ impl App {
                 .is_some_and(|delegation| delegation.primary == device_id),
             is_local: device_id == self.get_device_id(),
             linked_by,
-            needs_review: self.needs_review(record, linked_by)?,
+            needs_review: matches!(record.status, DeviceStatus::Suspended(_)),
         })
     }
 
-    pub(super) fn remove_device(
-        &mut self,
-        device_id: DeviceId,
-        operation: RootOperation,
-    ) -> Result<()> {
-        let may_hold_secrets = self.may_hold_secrets(device_id)?;
-        self.append_root_entry(operation)?;
-        if may_hold_secrets {
-            self.handle_device_revoked(device_id)?;
+    /// Lists the devices that are suspended, retired or revoked.
+    pub(crate) fn list_inactive_device_ids(&self) -> Vec<DeviceId> {
+        let records = self.identity.root.list_devices();
+        let inactive = records.filter(|record| !record.status.is_live());
+        inactive.map(|record| record.device_id).collect()
+    }
+
+    /// Tells followers and groups that `device_ids` are no longer live.
+    pub(super) fn announce_removals(&mut self, device_ids: &[DeviceId]) -> Result<()> {
+        let mut holder_ids = Vec::new();
+        for &device_id in device_ids {
+            if self.may_hold_secrets(device_id)?
+                && let Some(certificate) =
+                    self.store.certify_device(&self.get_user_id(), device_id)?
+            {
+                // Without it, the status of a device whose public logs never arrived has no head.
+                self.store
+                    .insert_device_certificate(&certificate, Origin::Local)?;
+                holder_ids.push(device_id);
+            }
         }
-        Ok(())
+        self.handle_devices_removed(&holder_ids)
     }
 
     /// A device that was linked by public key gets secrets only by joining a group, for which it

@@ -1,37 +1,54 @@
-//! The keyring: a public log of the user's settings that only the recovery phrase opens.
+//! The keyring: a public log of the user's settings, sealed to the recovery phrase and to the
+//! devices that were live when each entry was written.
 //!
-//! Relays store it, so a user who loses their only device gets their follows and groups back.
+//! Relays store it. A user who loses their only device gets their follows and groups back, and a
+//! primary learns the groups of a device with which it was never online.
 
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use shardfeed_core::DeviceId;
-use shardfeed_core::codec::{Reader, write_bytes};
-use shardfeed_core::crypto::DecryptionKey;
+use shardfeed_core::Topic;
+use shardfeed_core::codec::{Reader, decode_value, encode_value, write_bytes};
+use shardfeed_core::crypto::{DecryptionKey, MultiRecipientCiphertext};
 use shardfeed_core::log::{EntryKind, PayloadHeader};
 use shardfeed_core::replica::{Origin, TopicChange};
-use shardfeed_core::tree::{KEYRING_PURPOSE, LeafSpec, UserKeys};
-use shardfeed_store::{EntryRow, LogKind, LogRow, Scope};
+use shardfeed_core::tree::{DeviceRecord, KEYRING_PURPOSE, LeafSpec, UserKeys};
+use shardfeed_store::{IDENTITY_NAMESPACE, LogKind, LogRow, Scope};
+use zeroize::Zeroizing;
 
-use crate::{App, Error, Result};
+use crate::app::groups::Settings;
+use crate::{App, Result};
 
 const SEAL_CONTEXT: &[u8] = b"shardfeed v1 keyring";
 /// A follow and a group membership both pad to this size, so a relay cannot tell them apart.
 const PADDED_BYTES_MIN: usize = 256;
-/// How long a recovered device waits for keyring entries that its first peers lacked.
+/// How long after its first sync a recovered device waits for keyring entries that its peer lacked.
 const KEY_LIFETIME: Duration = Duration::from_hours(24);
 /// Maps each keyring log to the last sequence imported from it.
 const PROGRESS_NAMESPACE: &str = "keyring progress/v1";
+/// The same for the entries beyond a cut-off.
+const LATE_PROGRESS_NAMESPACE: &str = "late keyring progress/v1";
+/// Maps a revoked device to the number of groups taken from its entries beyond the cut-off.
+const LATE_GROUP_NAMESPACE: &str = "late keyring groups/v1";
+/// A thief can keep writing such entries.
+const MAX_LATE_GROUPS: usize = 64;
+/// Set once the keyring holds this device's decryption key.
+const SAVED_KEY_NAMESPACE: &str = "keyring device key/v1";
+/// Names the decryption keys of the user's other devices. They expire with the keyring key.
+const RECOVERED_KEYS_NAME: &[u8] = b"recovered device keys v1";
+/// Starts a plaintext that holds a decryption key. Settings start with their version.
+const DEVICE_KEY_TAG: u8 = 0;
 
-/// The means of a recovered device to read the keyring. It expires, so that the device cannot read
-/// later entries if it is stolen in turn.
+/// The means of a recovered device to read the whole keyring. It expires, so that the device cannot
+/// read later entries if it is stolen in turn.
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub(super) struct KeyringAccess {
     key: DecryptionKey,
     remaining_time: Duration,
     /// Whether the device has synced with a peer that replicates keyrings. Followers do not.
     has_synced: bool,
-    /// The devices revoked before that. Their cut-offs could not name their keyring logs.
+    /// The devices that were revoked during the recovery. Their cut-offs may precede their keyring.
     uncut_device_ids: Vec<DeviceId>,
 }
 
@@ -46,52 +63,91 @@ impl From<&UserKeys> for KeyringAccess {
     }
 }
 
-fn open_entry(key: &DecryptionKey, entry: &EntryRow) -> Option<Vec<u8>> {
-    let (_, sealed) = PayloadHeader::split_payload(&entry.payload).ok()?;
-    let padded = key.open(SEAL_CONTEXT, sealed).ok()?;
-    Reader::new(&padded)
-        .read_bytes("keyring entry", padded.len())
-        .ok()
-        .map(Vec::from)
+/// A keyring entry that this device opened.
+struct OpenedEntry {
+    plaintext: Zeroizing<Vec<u8>>,
+    /// `None` for an entry of release 0.1.0, which only the phrase opens.
+    ciphertext: Option<MultiRecipientCiphertext>,
+}
+
+impl OpenedEntry {
+    fn is_sealed_to(&self, device_id: DeviceId) -> bool {
+        let ciphertext = self.ciphertext.as_ref();
+        ciphertext.is_some_and(|ciphertext| ciphertext.has_recipient(&device_id.0))
+    }
 }
 
 impl App {
-    /// Appends `settings`, an input of [`Self::import_shared_state`], to this device's keyring log.
+    /// Appends the encoded `settings` to this device's keyring log.
     pub(crate) fn append_keyring(&mut self, settings: &[u8]) -> Result<()> {
+        self.save_decryption_key()?;
+        let devices = self.store.list_recipient_devices(&self.get_user_id())?;
+        self.append_keyring_entry(settings, &devices)
+    }
+
+    /// Lets the phrase open what is sealed to this device: invitations, and keys on mirrors.
+    pub(crate) fn save_decryption_key(&mut self) -> Result<()> {
+        if self.identity.record.get_account().is_none()
+            || self
+                .store
+                .get_value::<()>(SAVED_KEY_NAMESPACE, &[])?
+                .is_some()
+        {
+            return Ok(());
+        }
+        self.store.put_value(SAVED_KEY_NAMESPACE, &[], &())?;
+        let key = self.identity.device.derive_decryption_key();
+        self.append_keyring_entry(&Zeroizing::new(encode_value(&(DEVICE_KEY_TAG, key))), &[])
+    }
+
+    /// Lists this device's decryption key and, during a recovery, those of the user's other devices.
+    pub(crate) fn list_decryption_keys(&self) -> Result<Vec<DecryptionKey>> {
+        let recovered = self
+            .store
+            .get_value(IDENTITY_NAMESPACE, RECOVERED_KEYS_NAME)?;
+        Ok(recovered.unwrap_or_else(|| vec![self.identity.device.derive_decryption_key()]))
+    }
+
+    fn append_keyring_entry(&mut self, plaintext: &[u8], devices: &[DeviceRecord]) -> Result<()> {
         let Some(account) = self.identity.record.get_account() else {
             return Ok(());
         };
-        let mut padded = Vec::new();
-        write_bytes(&mut padded, settings);
-        padded.resize(padded.len().max(PADDED_BYTES_MIN).next_power_of_two(), 0);
-        let sealed = account
-            .keyring_key
-            .seal(SEAL_CONTEXT, &padded, &mut self.rng)
-            .map_err(|error| Error::Conflict(format!("cannot seal to the keyring key: {error}")))?;
+        let mut padded = Zeroizing::new(Vec::new());
+        write_bytes(&mut padded, plaintext);
+        let padded_length = padded.len().max(PADDED_BYTES_MIN).next_power_of_two();
+        padded.resize(padded_length, 0);
+        let recipients = devices
+            .iter()
+            .map(|device| (device.device_id.0, device.encryption_key))
+            .chain([(self.get_user_id().0, account.keyring_key)]);
+        let sealed =
+            MultiRecipientCiphertext::seal(SEAL_CONTEXT, &padded, recipients, &mut self.rng);
         self.append_entries(
             &LeafSpec::for_purpose(KEYRING_PURPOSE),
             EntryKind::Content,
-            &[sealed],
+            &[encode_value(&sealed)],
         )
         .map(drop)
     }
 
-    /// Imports the keyring entries that became visible with `change` of the user's topic.
+    /// Imports the keyring entries that arrived or became valid with `change` of the user's topic.
     pub(super) fn review_keyring(&mut self, change: &TopicChange) -> Result<()> {
-        let access = self.identity.record.keyring_access.as_ref();
-        let Some(access) = access.filter(|_| change.origin != Origin::Local).cloned() else {
+        if change.origin == Origin::Local {
             return Ok(());
-        };
-        for log in self
-            .store
-            .list_logs_of_kind(&change.topic, LogKind::Public)?
-        {
-            // The keyring is the only public log with this scope.
-            if log.scope == Scope::Complete {
-                self.import_keyring_log(&log, &access)?;
+        }
+        self.import_keyring()
+    }
+
+    /// Reads the whole keyring again, with the key that the phrase of `user` yields.
+    pub(super) fn unlock_keyring(&mut self, user: &UserKeys) -> Result<()> {
+        self.identity.record.keyring_access = Some(user.into());
+        self.save_identity()?;
+        for namespace in [PROGRESS_NAMESPACE, LATE_PROGRESS_NAMESPACE] {
+            for (name, _) in self.store.list_values::<u64>(namespace, &[])? {
+                self.store.delete_value(namespace, &name)?;
             }
         }
-        Ok(())
+        self.import_keyring()
     }
 
     /// Whether this device was recovered and has not yet synced with a peer that holds keyrings.
@@ -108,54 +164,174 @@ impl App {
         self.save_identity()
     }
 
-    /// Keeps the keyring of `device_id` readable if it is revoked before that keyring has arrived.
+    /// Keeps the keyring of `device_id` readable if it is revoked before any of it has arrived.
     pub(super) fn preserve_unread_keyring(&mut self, device_id: DeviceId) -> Result<()> {
+        let mut has_entries = false;
+        for log in self.list_keyring_logs()? {
+            has_entries |= log.head.sequence > 0
+                && self.store.describe_leaf(&log)?.shard.device_id == device_id;
+        }
         match &mut self.identity.record.keyring_access {
-            Some(access) if !access.has_synced => access.uncut_device_ids.push(device_id),
+            Some(access) if !has_entries => access.uncut_device_ids.push(device_id),
             _ => return Ok(()),
         }
         self.save_identity()
     }
 
-    pub(super) fn expire_keyring_key(&mut self, elapsed_time: Duration) {
-        self.identity.record.keyring_access.take_if(|access| {
-            access.remaining_time = access.remaining_time.saturating_sub(elapsed_time);
+    pub(super) fn expire_keyring_key(&mut self, elapsed_time: Duration) -> Result<()> {
+        let expired = self.identity.record.keyring_access.take_if(|access| {
+            if access.has_synced {
+                access.remaining_time = access.remaining_time.saturating_sub(elapsed_time);
+            }
             access.remaining_time.is_zero()
         });
+        if expired.is_some() {
+            self.store
+                .delete_value(IDENTITY_NAMESPACE, RECOVERED_KEYS_NAME)?;
+        }
+        Ok(())
     }
 
-    fn import_keyring_log(&mut self, log: &LogRow, access: &KeyringAccess) -> Result<()> {
+    fn list_keyring_logs(&self) -> Result<Vec<LogRow>> {
+        let topic = Topic::User(self.get_user_id());
+        let mut logs = self.store.list_logs_of_kind(&topic, LogKind::Public)?;
+        // The keyring is the only public log with this scope.
+        logs.retain(|log| log.scope == Scope::Complete);
+        Ok(logs)
+    }
+
+    pub(super) fn import_keyring(&mut self) -> Result<()> {
+        let mut unshared = Settings::default();
+        for log in self.list_keyring_logs()? {
+            self.import_keyring_log(&log, &mut unshared)?;
+        }
+        self.publish_settings(unshared)
+    }
+
+    /// Adds to `unshared` the new settings that some live device cannot read from `log`.
+    fn import_keyring_log(&mut self, log: &LogRow, unshared: &mut Settings) -> Result<()> {
         let name = &log.head.log_id.0;
-        let imported_count: u64 = self.store.get_value(PROGRESS_NAMESPACE, name)?.unwrap_or(0);
-        let is_uncut = access
-            .uncut_device_ids
-            .contains(&self.store.describe_leaf(log)?.shard.device_id);
-        let visible_count = if is_uncut {
-            log.head.sequence
-        } else {
-            log.get_visible_length()
-        };
-        if visible_count <= imported_count {
+        let read_progress =
+            |namespace| -> Result<u64> { Ok(self.store.get_value(namespace, name)?.unwrap_or(0)) };
+        let imported_count = read_progress(PROGRESS_NAMESPACE)?;
+        if imported_count >= log.head.sequence {
             return Ok(());
         }
-        for sequence in imported_count + 1..=visible_count {
-            match self
-                .store
-                .get_entry(log.key, sequence)?
-                .and_then(|entry| open_entry(&access.key, &entry))
-            {
-                Some(settings) => self.import_shared_state(&settings)?,
-                None => {
-                    tracing::warn!(log_id = %log.head.log_id, sequence, "skipping an unreadable keyring entry")
-                }
+        let scanned_count = read_progress(LATE_PROGRESS_NAMESPACE)?;
+        let writer_id = self.store.describe_leaf(log)?.shard.device_id;
+        let access = self.identity.record.keyring_access.as_ref();
+        let visible_count = log.get_visible_length();
+        let valid_count = match access {
+            Some(access) if access.uncut_device_ids.contains(&writer_id) => log.head.sequence,
+            _ => visible_count,
+        };
+        let late_sequences =
+            valid_count.max(imported_count).max(scanned_count) + 1..=log.head.sequence;
+        if valid_count > imported_count {
+            self.store
+                .put_value(PROGRESS_NAMESPACE, name, &valid_count)?;
+        }
+        if !late_sequences.is_empty() {
+            self.store
+                .put_value(LATE_PROGRESS_NAMESPACE, name, &log.head.sequence)?;
+        }
+        let recipients = self.store.list_recipient_devices(&self.get_user_id())?;
+        for sequence in (imported_count + 1..=valid_count).chain(late_sequences) {
+            let Some(entry) = self.open_keyring_entry(log, sequence)? else {
+                continue;
+            };
+            if let Ok((DEVICE_KEY_TAG, key)) = decode_value(&entry.plaintext) {
+                self.insert_recovered_key(writer_id, key)?;
+                continue;
+            }
+            let mut settings = Settings::decode(&entry.plaintext);
+            if sequence > valid_count {
+                self.limit_late_settings(writer_id, &mut settings)?;
+            }
+            let group_ids = settings.list_group_ids();
+            let changed = self.merge_settings(settings)?;
+            if !group_ids.is_empty() && self.is_primary() {
+                let mut device_ids = self.list_inactive_device_ids();
+                device_ids
+                    .retain(|device_id| *device_id == writer_id || entry.is_sealed_to(*device_id));
+                self.bar_devices(&group_ids, &device_ids)?;
+            }
+            let is_readable_by_all = sequence <= visible_count
+                && entry.is_sealed_to(self.get_device_id())
+                && recipients
+                    .iter()
+                    .all(|device| entry.is_sealed_to(device.device_id));
+            let is_responsible = self.is_primary() || self.identity.record.keyring_access.is_some();
+            if !is_readable_by_all && is_responsible {
+                unshared.extend(changed);
             }
         }
-        if is_uncut {
-            // No other device, and no later recovery, reads past the cut-off.
-            self.publish_stored_settings()?;
-        }
+        Ok(())
+    }
+
+    /// Of the settings beyond the cut-off of `writer_id`, keeps only groups that this device does not
+    /// know. The revocation has to reach those.
+    fn limit_late_settings(&mut self, writer_id: DeviceId, settings: &mut Settings) -> Result<()> {
+        let group_count = self
+            .store
+            .get_value(LATE_GROUP_NAMESPACE, &writer_id.0)?
+            .unwrap_or(0);
+        self.retain_unknown_groups(settings, MAX_LATE_GROUPS.saturating_sub(group_count));
+        let new_count = group_count + settings.list_group_ids().len();
         Ok(self
             .store
-            .put_value(PROGRESS_NAMESPACE, name, &visible_count)?)
+            .put_value(LATE_GROUP_NAMESPACE, &writer_id.0, &new_count)?)
+    }
+
+    fn insert_recovered_key(&mut self, device_id: DeviceId, key: DecryptionKey) -> Result<()> {
+        let mut keys = self.list_decryption_keys()?;
+        let encryption_key = key.encryption_key();
+        let certificate = self.store.certify_device(&self.get_user_id(), device_id)?;
+        let record = certificate
+            .as_ref()
+            .and_then(|certificate| certificate.record());
+        if self.identity.record.keyring_access.is_none()
+            || record.is_none_or(|record| record.encryption_key != encryption_key)
+            || keys
+                .iter()
+                .any(|held| held.encryption_key() == encryption_key)
+        {
+            return Ok(());
+        }
+        keys.push(key);
+        self.store
+            .put_value(IDENTITY_NAMESPACE, RECOVERED_KEYS_NAME, &keys)?;
+        self.review_own_inbox()
+    }
+
+    fn open_keyring_entry(&self, log: &LogRow, sequence: u64) -> Result<Option<OpenedEntry>> {
+        let entry = self.store.get_entry(log.key, sequence)?;
+        Ok(entry.and_then(|entry| {
+            let (_, sealed) = PayloadHeader::split_payload(&entry.payload).ok()?;
+            let phrase_key = self
+                .identity
+                .record
+                .keyring_access
+                .as_ref()
+                .map(|access| &access.key);
+            let ciphertext = decode_value::<MultiRecipientCiphertext>(sealed).ok();
+            let padded = match (&ciphertext, phrase_key) {
+                (Some(ciphertext), Some(key)) => {
+                    ciphertext.open(SEAL_CONTEXT, &log.author.0, key)?
+                }
+                (Some(ciphertext), None) => {
+                    let key = self.identity.device.derive_decryption_key();
+                    ciphertext.open(SEAL_CONTEXT, &self.get_device_id().0, &key)?
+                }
+                (None, key) => Zeroizing::new(key?.open(SEAL_CONTEXT, sealed).ok()?),
+            };
+            let plaintext = Reader::new(&padded)
+                .read_bytes("keyring entry", padded.len())
+                .ok()?;
+            Some(OpenedEntry {
+                plaintext: Zeroizing::new(plaintext.to_vec()),
+                ciphertext,
+            })
+        }))
     }
 }

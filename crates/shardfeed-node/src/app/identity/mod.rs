@@ -119,15 +119,23 @@ impl App {
         ))
     }
 
-    /// Fails if this device was retired or revoked. A device that is not linked yet may write.
+    /// Fails if this device was suspended, retired or revoked. A device that is not linked yet may write.
     pub(crate) fn require_active_device(&self) -> Result<()> {
         let device_id = self.get_device_id();
-        if self.identity.certificate.is_some() && !self.is_device_linked() {
-            return Err(Error::Forbidden(format!(
+        match self.get_local_device_state() {
+            None | Some(DeviceState::Live) => Ok(()),
+            Some(DeviceState::Suspended) => Err(Error::Forbidden(format!(
+                "this device ({device_id}) is suspended because the device that linked it was revoked; confirm it on the primary device"
+            ))),
+            Some(_) => Err(Error::Forbidden(format!(
                 "this device ({device_id}) was retired or revoked; link a new data directory to write again"
-            )));
+            ))),
         }
-        Ok(())
+    }
+
+    /// Returns what this device may do, or `None` until it is linked.
+    pub fn get_local_device_state(&self) -> Option<DeviceState> {
+        Some((&self.identity.certificate.as_ref()?.record()?.status).into())
     }
 
     pub(super) fn start_identity(&mut self) -> Result<()> {
@@ -148,7 +156,7 @@ impl App {
             return self.check_stalled_root_fetch();
         }
         self.expire_link_codes(EXPIRY_INTERVAL);
-        self.expire_keyring_key(EXPIRY_INTERVAL);
+        self.expire_keyring_key(EXPIRY_INTERVAL)?;
         if self.identity.record.is_catching_up {
             self.check_stalled_root_fetch()?;
         }
@@ -200,7 +208,7 @@ impl App {
         self.identity
             .certificate
             .as_ref()
-            .filter(|certificate| !certificate.is_removed())
+            .filter(|certificate| certificate.is_live())
     }
 
     fn schedule_identity_timer(&mut self) {

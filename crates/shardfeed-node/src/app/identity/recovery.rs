@@ -5,7 +5,7 @@ use std::time::Duration;
 use shardfeed_core::Topic;
 use shardfeed_core::tree::{RecoveryPhrase, RootState, UserKeys};
 
-use super::revocation::LinkOrigin;
+use super::DeviceState;
 use super::root::convert_root_error;
 use crate::{App, Error, Result};
 
@@ -27,7 +27,7 @@ impl App {
         self.save_identity()
     }
 
-    /// Makes this device the primary, and links it again if a recovery has voided its link. The
+    /// Makes this device the primary, and links it again if it is suspended or its link is void. The
     /// former primary stays linked until it is revoked.
     pub fn claim_primary(&mut self, phrase: &RecoveryPhrase) -> Result<()> {
         let user = UserKeys::from_phrase(phrase);
@@ -38,7 +38,9 @@ impl App {
                 self.get_user_id()
             )));
         }
-        self.require_active_device()?;
+        if self.get_local_device_state() != Some(DeviceState::Suspended) {
+            self.require_active_device()?;
+        }
         self.require_compared_root()?;
         let record = &self.identity.record;
         if record.get_account().is_none() || record.takeover_phrase.is_some() {
@@ -53,7 +55,8 @@ impl App {
         {
             return Ok(());
         }
-        self.replace_primary(&user)
+        self.replace_primary(&user)?;
+        self.unlock_keyring(&user)
     }
 
     /// Links a device that started from the phrase, and erases the phrase.
@@ -95,6 +98,6 @@ impl App {
             RootState::restart_chain(head.as_ref(), user, device, wall_clock_ms)
         };
         self.insert_own_root_entry(&entry.map_err(convert_root_error)?)?;
-        self.settle_branches(LinkOrigin::BeforeTakeover)
+        self.settle_root_fork()
     }
 }

@@ -1,68 +1,60 @@
-//! Revoking a device, and the devices that it linked.
+//! Revoking a device, and suspending the devices that it linked until the user has reviewed them.
 
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
 
-use serde::{Deserialize, Serialize};
 use shardfeed_core::replica::Head;
-use shardfeed_core::tree::{Cutoff, CutoffPartition, DeviceRecord, MAX_CUTOFFS, RootOperation};
+use shardfeed_core::tree::{
+    Cutoff, CutoffPartition, DeviceRecord, DeviceStatus, MAX_CUTOFFS, RootOperation,
+};
 use shardfeed_core::{DeviceId, Topic};
 use shardfeed_store::LogKind;
 
 use super::DeviceState;
-use crate::{App, Result};
+use crate::{App, Error, Result};
 
 /// More cut-offs go into partitions, because every group copies the revocation and every invite
 /// code carries the newest root entry.
 const MAX_INLINE_CUTOFFS: usize = 128;
-/// Maps a device that was copied from another primary's branch to that primary and a [`LinkOrigin`].
+/// A revoked primary can certify any number of devices. No more are adopted while this many wait
+/// for a review.
+const MAX_SUSPENDED_DEVICES: usize = 16;
+/// Maps a device that was copied from another primary's branch to that primary.
 const ADOPTED_NAMESPACE: &str = "adopted devices/v1";
-/// The devices that the user confirmed on this device. It is not a shared setting, because a
-/// thief's device could write those.
+/// The devices that the user confirmed with release 0.1.0, whose root had no such operation.
 const CONFIRMED_NAMESPACE: &str = "confirmed devices/v1";
 
-/// When this device learned of a link by another primary.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
-pub(super) enum LinkOrigin {
-    BeforeTakeover,
-    /// The other primary may have signed the link after it was replaced.
-    AfterTakeover,
-}
-
 /// Maps a device to the primary that linked it.
-pub(super) type Linkers = BTreeMap<DeviceId, (DeviceId, LinkOrigin)>;
+pub(super) type Linkers = BTreeMap<DeviceId, DeviceId>;
 
 impl App {
-    /// Shuts out a lost or stolen device; see [`DeviceState::Revoked`]. Of its entries, those that
-    /// this device holds now stay visible.
+    /// Shuts out a lost or stolen device; see [`DeviceState::Revoked`]. Its entries that this device
+    /// does not hold yet are late; see [`Self::list_late_entries`].
     ///
-    /// A former primary is revoked together with the devices whose links became known only after it
-    /// was replaced, or with all that it linked if `include_linked`. Returns the revoked devices.
-    /// The others that it linked are listed with [`needs_review`](super::DeviceView::needs_review).
+    /// The devices that it linked are revoked too if `include_linked`, and otherwise suspended.
+    /// Returns the revoked devices.
     pub fn revoke_device_with_links(
         &mut self,
         device_id: DeviceId,
         include_linked: bool,
     ) -> Result<Vec<DeviceId>> {
         self.require_primary()?;
-        let linkers = if include_linked {
-            self.list_linkers()?
-        } else {
-            self.list_adoptions()?
-        };
         let mut device_ids = vec![device_id];
-        for (linked_id, (linker_id, origin)) in linkers {
-            if linker_id == device_id
-                && (include_linked || origin == LinkOrigin::AfterTakeover)
-                && self.identity.root.get_device(&linked_id).is_some()
-                && linked_id != self.get_device_id()
-            {
-                device_ids.push(linked_id);
+        if include_linked {
+            let linkers = self.list_linkers()?.into_iter();
+            device_ids.extend(linkers.filter_map(|(linked_id, linker_id)| {
+                (linker_id == device_id && linked_id != self.get_device_id()).then_some(linked_id)
+            }));
+        }
+        let mut removed_ids = Vec::new();
+        for &device_id in &device_ids {
+            if self.get_device_state(device_id)? != DeviceState::Revoked {
+                self.append_device_revocation(device_id)?;
+                removed_ids.push(device_id);
             }
         }
-        for device_id in &device_ids {
-            self.append_device_revocation(*device_id)?;
-        }
+        removed_ids.extend(self.append_suspensions()?);
+        self.announce_removals(&removed_ids)?;
         Ok(device_ids)
     }
 
@@ -71,30 +63,25 @@ impl App {
         self.revoke_device_with_links(device_id, false).map(drop)
     }
 
-    /// Records that the user recognises `device_id`, which a revoked primary may have linked.
+    /// Ends the suspension of `device_id`, which the user recognises.
     pub fn confirm_device(&mut self, device_id: DeviceId) -> Result<()> {
         self.require_primary()?;
-        self.get_device_state(device_id)?;
-        Ok(self
-            .store
-            .put_value(CONFIRMED_NAMESPACE, &device_id.0, &())?)
-    }
-
-    pub(super) fn needs_review(
-        &self,
-        record: &DeviceRecord,
-        linked_by: Option<DeviceId>,
-    ) -> Result<bool> {
-        let device_id = record.device_id;
-        let linker_state = linked_by.and_then(|linker_id| self.get_device_state(linker_id).ok());
-        Ok(linker_state == Some(DeviceState::Revoked)
-            && record.status.is_live()
-            && device_id != self.get_device_id()
-            && self.is_successor_primary()
-            && self
-                .store
-                .get_value::<()>(CONFIRMED_NAMESPACE, &device_id.0)?
-                .is_none())
+        if self.get_device_state(device_id)? >= DeviceState::Retired {
+            return Err(Error::Conflict(format!(
+                "device {device_id} was retired or revoked, which cannot be undone"
+            )));
+        }
+        let root = &self.identity.root;
+        let confirmed = root
+            .delegation()
+            .map(|delegation| DeviceStatus::Confirmed(delegation.number));
+        if root.get_device(&device_id).map(|record| &record.status) != confirmed.as_ref() {
+            self.append_root_entry(RootOperation::ConfirmDevice(device_id))?;
+            self.import_keyring()?;
+            // The device could not open what was written during its suspension.
+            self.publish_stored_settings()?;
+        }
+        Ok(())
     }
 
     /// Whether this device has replaced another primary, and so may lack one of its revocations.
@@ -104,75 +91,163 @@ impl App {
         })
     }
 
-    /// Revokes `device_id`, which a group's roster shows as revoked, if the root lists it as live.
-    pub(crate) fn restore_revocation(&mut self, device_id: DeviceId) -> Result<()> {
+    /// Removes `device_id` again, if the root lacks a removal that a group's roster shows.
+    pub(crate) fn restore_removal(
+        &mut self,
+        device_id: DeviceId,
+        is_retirement: bool,
+    ) -> Result<()> {
         let record = self.identity.root.get_device(&device_id);
-        if record.is_some_and(|record| record.status.is_live())
-            && device_id != self.get_device_id()
-            && self.require_current_root().is_ok()
+        if record.is_none_or(|record| record.status.is_removed())
+            || device_id == self.get_device_id()
+            || self.require_current_root().is_err()
         {
-            self.append_device_revocation(device_id)?;
+            return Ok(());
         }
-        Ok(())
+        if is_retirement {
+            self.retire_device(device_id)
+        } else {
+            self.revoke_device(device_id)
+        }
     }
 
     pub(super) fn record_adoption(
         &mut self,
         device_id: DeviceId,
         linker_id: DeviceId,
-        origin: LinkOrigin,
     ) -> Result<()> {
-        if linker_id != device_id {
-            self.store.put_value(
-                ADOPTED_NAMESPACE,
-                &device_id.0,
-                &(device_id, (linker_id, origin)),
-            )?;
-        }
-        Ok(())
+        // The last field is unused. It keeps the format of release 0.1.0.
+        let adoption = (device_id, linker_id, 0_u8);
+        Ok(self
+            .store
+            .put_value(ADOPTED_NAMESPACE, &device_id.0, &adoption)?)
     }
 
     /// A device that linked itself with the recovery phrase has no linker.
     pub(super) fn list_linkers(&self) -> Result<Linkers> {
-        let mut linkers = self.list_adoptions()?;
-        for (device_id, linker_id) in self.store.list_device_links(&self.get_user_id())? {
-            if linker_id != device_id {
-                linkers.insert(device_id, (linker_id, LinkOrigin::BeforeTakeover));
-            }
+        let links = self.store.list_device_links(&self.get_user_id())?;
+        let mut linkers = Linkers::from_iter(
+            links
+                .into_iter()
+                .map(|(device_id, (linker_id, _))| (device_id, linker_id)),
+        );
+        for (_, (device_id, linker_id, _)) in self
+            .store
+            .list_values::<(_, _, u8)>(ADOPTED_NAMESPACE, &[])?
+        {
+            linkers
+                .entry(device_id)
+                .and_modify(|held_id| *held_id = linker_id);
         }
+        linkers.retain(|device_id, linker_id| device_id != linker_id);
         Ok(linkers)
     }
 
-    fn list_adoptions(&self) -> Result<Linkers> {
-        let values = self
-            .store
-            .list_values::<(DeviceId, (DeviceId, LinkOrigin))>(ADOPTED_NAMESPACE, &[])?;
-        Ok(values.into_iter().map(|(_, adoption)| adoption).collect())
+    /// Lists as suspended the devices whose links arrived after their linker was revoked. A recovery
+    /// from an outdated root may have missed one of the user's own.
+    pub(super) fn adopt_void_devices(&mut self) -> Result<()> {
+        for certificate in self.store.list_device_certificates(&self.get_user_id())? {
+            let root = &self.identity.root;
+            if let Some(record) = certificate.record()
+                && record.status.is_live()
+                && root.get_device(&record.device_id).is_none()
+                && root
+                    .list_devices()
+                    .filter(|record| matches!(record.status, DeviceStatus::Suspended(_)))
+                    .count()
+                    < MAX_SUSPENDED_DEVICES
+            {
+                let entry = certificate.root_entry();
+                self.record_adoption(record.device_id, entry.delegation.primary)?;
+                let status = DeviceStatus::Suspended(Vec::new());
+                self.append_root_entry(RootOperation::SettleFork {
+                    branch_hash: entry.hash(),
+                    records: vec![DeviceRecord { status, ..*record }],
+                })?;
+            }
+        }
+        Ok(())
+    }
+
+    pub(super) fn suspend_unreviewed_devices(&mut self) -> Result<()> {
+        let device_ids = self.append_suspensions()?;
+        self.announce_removals(&device_ids)
+    }
+
+    /// Suspends and returns the live devices for which only a revoked primary vouches.
+    fn append_suspensions(&mut self) -> Result<Vec<DeviceId>> {
+        if !self.is_successor_primary() || self.list_inactive_device_ids().is_empty() {
+            return Ok(Vec::new());
+        }
+        let (linkers, mut device_ids) = (self.list_linkers()?, Vec::new());
+        for (device_id, (_, confirmer_id)) in self.store.list_device_links(&self.get_user_id())? {
+            let voucher_id = match self
+                .identity
+                .root
+                .get_device(&device_id)
+                .map(|record| &record.status)
+            {
+                Some(DeviceStatus::Live)
+                    if self
+                        .store
+                        .get_value::<()>(CONFIRMED_NAMESPACE, &device_id.0)?
+                        .is_none() =>
+                {
+                    linkers.get(&device_id).copied()
+                }
+                Some(DeviceStatus::Confirmed(_)) => Some(confirmer_id),
+                _ => None,
+            };
+            let voucher_state =
+                voucher_id.and_then(|voucher_id| self.get_device_state(voucher_id).ok());
+            if voucher_state == Some(DeviceState::Revoked) && device_id != self.get_device_id() {
+                let mut heads = self.list_shown_heads(device_id)?;
+                heads.truncate(MAX_INLINE_CUTOFFS);
+                self.append_root_entry(RootOperation::SuspendDevice(
+                    device_id,
+                    Cutoff::from_heads(heads),
+                ))?;
+                device_ids.push(device_id);
+            }
+        }
+        Ok(device_ids)
     }
 
     fn append_device_revocation(&mut self, device_id: DeviceId) -> Result<()> {
-        if self.get_device_state(device_id)? == DeviceState::Revoked {
-            return Ok(());
-        }
         self.preserve_unread_keyring(device_id)?;
-        let mut heads = self.list_public_heads(device_id)?;
+        let mut heads = self.list_shown_heads(device_id)?;
         if heads.len() > MAX_INLINE_CUTOFFS {
             self.append_cutoff_partitions(device_id, std::mem::take(&mut heads))?;
         }
-        self.remove_device(
+        self.append_root_entry(RootOperation::RevokeDevice(
             device_id,
-            RootOperation::RevokeDevice(device_id, Cutoff::from_heads(heads)),
-        )
+            Cutoff::from_heads(heads),
+        ))
+    }
+
+    /// Extends the cut-offs of the revoked `device_id` to `heads`.
+    pub(crate) fn extend_cutoffs(&mut self, device_id: DeviceId, heads: Vec<Head>) -> Result<()> {
+        self.require_primary()?;
+        if self.get_device_state(device_id)? != DeviceState::Revoked {
+            return Err(Error::Conflict(format!(
+                "device {device_id} is suspended; confirm it to keep all of its entries, or revoke it first"
+            )));
+        }
+        let root = &self.identity.root;
+        let row = CutoffPartition::iter_extensions(device_id)
+            .find(|row| root.get_device(&row.compute_row_id()).is_none())
+            .ok_or_else(|| {
+                Error::LimitExceeded(format!(
+                    "the cut-offs of device {device_id} have reached the limit of {} extensions",
+                    CutoffPartition::iter_extensions(device_id).count()
+                ))
+            })?;
+        self.append_root_entry(RootOperation::AddCutoffs(row, Cutoff::from_heads(heads)))
     }
 
     /// A full partition preserves its longest logs, so a stolen device that chooses log ids to fill
     /// one cannot obstruct its revocation.
-    fn append_cutoff_partitions(
-        &mut self,
-        device_id: DeviceId,
-        mut heads: Vec<Head>,
-    ) -> Result<()> {
-        heads.sort_by_key(|head| Reverse(head.sequence));
+    fn append_cutoff_partitions(&mut self, device_id: DeviceId, heads: Vec<Head>) -> Result<()> {
         let mut partitions = BTreeMap::<_, Vec<_>>::new();
         for head in heads {
             partitions
@@ -186,17 +261,25 @@ impl App {
         })
     }
 
-    fn list_public_heads(&self, device_id: DeviceId) -> Result<Vec<Head>> {
+    /// Lists the last visible entry of each public log of `device_id`, longest log first.
+    fn list_shown_heads(&self, device_id: DeviceId) -> Result<Vec<Head>> {
         let mut heads = Vec::new();
         for log in self
             .store
             .list_logs_of_kind(&Topic::User(self.get_user_id()), LogKind::Public)?
         {
-            if log.head.sequence > 0 && self.store.describe_leaf(&log)?.shard.device_id == device_id
+            let sequence = log.get_visible_length();
+            if self.store.describe_leaf(&log)?.shard.device_id == device_id
+                && let Some(entry) = self.store.get_entry(log.key, sequence)?
             {
-                heads.push(log.head);
+                heads.push(Head {
+                    sequence,
+                    hash: entry.hash,
+                    ..log.head
+                });
             }
         }
+        heads.sort_by_key(|head| Reverse(head.sequence));
         Ok(heads)
     }
 }

@@ -5,7 +5,6 @@ use shardfeed_core::tree::{
     RootOperation, RootState, TreeError, UserKeys, VerifiedCertificate, VerifiedRootEntry,
 };
 
-use super::revocation::LinkOrigin;
 use crate::app::{Action, App};
 use crate::{Error, Event, Result};
 
@@ -34,6 +33,12 @@ impl App {
         let (_, entry) =
             RootState::create_user(&UserKeys::from_phrase(phrase), &self.identity.device);
         self.insert_own_root_entry(&entry)
+    }
+
+    /// Whether the root delegates to this device.
+    pub(crate) fn is_primary(&self) -> bool {
+        let delegation = self.identity.root.delegation();
+        delegation.is_some_and(|delegation| delegation.primary == self.get_device_id())
     }
 
     /// Fails unless the root delegates to this device.
@@ -105,7 +110,11 @@ impl App {
     }
 
     pub(super) fn reload_root(&mut self) -> Result<()> {
+        let was_linked = self.identity.certificate.is_some();
         if self.load_root()? {
+            if !was_linked {
+                self.ignore_earlier_receipts();
+            }
             self.push_action(Action::Emit(Event::Devices));
         }
         Ok(())
@@ -124,11 +133,6 @@ impl App {
     /// The entries are a deterministic function of the branches, so two copies of one primary
     /// write identical entries and do not fork the root again.
     pub(super) fn settle_root_fork(&mut self) -> Result<()> {
-        self.settle_branches(LinkOrigin::AfterTakeover)
-    }
-
-    /// `link_origin` applies to the devices that other primaries linked.
-    pub(super) fn settle_branches(&mut self, link_origin: LinkOrigin) -> Result<()> {
         if self
             .require_primary()
             .and(self.require_current_root())
@@ -145,18 +149,19 @@ impl App {
                 continue;
             };
             if root.get_device(&record.device_id).is_none() && record.status.is_live() {
-                self.record_adoption(record.device_id, entry.delegation.primary, link_origin)?;
+                self.record_adoption(record.device_id, entry.delegation.primary)?;
             }
             self.append_root_entry(RootOperation::SettleFork {
                 branch_hash: entry.hash(),
                 records: vec![record.clone()],
             })?;
         }
-        Ok(())
+        self.adopt_void_devices()?;
+        self.suspend_unreviewed_devices()
     }
 
     /// Lists the certificates that are valid on any branch.
-    fn list_branch_certificates(&self) -> Result<Vec<VerifiedCertificate>> {
+    pub(super) fn list_branch_certificates(&self) -> Result<Vec<VerifiedCertificate>> {
         let mut certificates = Vec::new();
         for tracked in self.store.list_tracked_certificates(&self.get_user_id())? {
             if !self.store.is_certificate_void(&tracked)? {

@@ -175,6 +175,8 @@ fn revoking_a_stolen_primary_bars_a_device_that_it_linked_and_that_joined() {
     fixture.network.run_for(DELIVERY_TIMEOUT);
     fixture.network.disconnect(tablet, LEFT_RELAY);
     revoke_device(&mut fixture, recovered, FOUNDER);
+    let tablet_id = fixture.call(tablet, |app, _| Ok(app.get_device_id()));
+    fixture.call(recovered, |app, _| app.confirm_device(tablet_id));
     fixture.assert_agreement(&[recovered, member]);
     let group_id = fixture.group_id;
     assert_eq!(

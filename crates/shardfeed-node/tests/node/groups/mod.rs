@@ -4,6 +4,7 @@ mod backhaul;
 mod concurrent_joins;
 mod control;
 mod departures;
+mod device_removals;
 mod devices;
 mod fixture;
 mod inboxes;

@@ -7,7 +7,9 @@ use serde_json::json;
 use shardfeed_core::tree::DeviceKeys;
 use shardfeed_core::{DeviceId, SeededRng, UserId};
 use shardfeed_node::app::AppConfig;
-use shardfeed_node::app::feed::{Audience, EntryQuery, LogKind, LogQuery, NewEntry, PageRequest};
+use shardfeed_node::app::feed::{
+    Audience, EntryQuery, LogKind, LogQuery, NewEntry, PageRequest, TimelineEntry, TimelineQuery,
+};
 use shardfeed_node::app::identity::{DeviceState, IdentitySource};
 use shardfeed_node::testing::{Network, NodeIndex};
 use shardfeed_node::{App, Result};
@@ -19,7 +21,7 @@ pub(super) const FOLLOWER: NodeIndex = NodeIndex(2);
 
 pub(super) struct Fixture {
     pub(super) network: Network,
-    author: UserId,
+    pub(super) author: UserId,
 }
 
 impl Fixture {
@@ -135,6 +137,28 @@ impl Fixture {
     #[track_caller]
     pub(super) fn publish_post(&mut self, node: NodeIndex, text: &str) {
         self.publish_text(node, "posts", text).unwrap();
+    }
+
+    /// Lists the sorted texts of the posts on `node` for which `predicate` holds.
+    pub(super) fn list_posts(
+        &mut self,
+        node: NodeIndex,
+        predicate: impl Fn(&TimelineEntry) -> bool,
+    ) -> Vec<String> {
+        let timeline = self.call(node, |app| {
+            app.list_timeline(&TimelineQuery::default(), &PageRequest::default())
+        });
+        let posts = timeline.entries.into_iter().filter(predicate);
+        let mut texts: Vec<_> = posts
+            .map(|post| {
+                post.entry.parse_content()["text"]
+                    .as_str()
+                    .unwrap()
+                    .to_owned()
+            })
+            .collect();
+        texts.sort();
+        texts
     }
 
     /// Makes `node` follow a new user, and returns that user.

@@ -92,9 +92,11 @@ fn secondary_device_takes_over_with_the_phrase_under_any_clock() {
             app.claim_primary(&phrase)
                 .and_then(|()| app.revoke_device(primary_id))
         });
+        fixture.network.disconnect(PRIMARY, RELAY);
         fixture.publish_post(secondary, "owner");
         fixture.publish_post(PRIMARY, "hidden");
         fixture.run_sync();
+        fixture.connect_and_sync(PRIMARY, RELAY);
         assert_eq!(
             fixture.get_device_state(PRIMARY, primary_id),
             Some(DeviceState::Revoked)

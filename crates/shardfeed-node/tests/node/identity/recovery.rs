@@ -15,7 +15,11 @@ fn stolen_primary_cannot_undo_the_recovery_with_a_longer_root() {
     let recovered = fixture.start_recovery();
     fixture.connect_and_sync(recovered, RELAY);
     let [stolen_id, secondary_id] = [PRIMARY, secondary].map(|node| fixture.get_device_id(node));
-    fixture.call(recovered, |app| app.revoke_device(stolen_id));
+    fixture.call(recovered, |app| {
+        app.revoke_device(stolen_id)
+            .and_then(|()| app.confirm_device(secondary_id))
+    });
+    fixture.run_sync();
 
     fixture.call(PRIMARY, |app| app.revoke_device(secondary_id));
     let added_ids: Vec<_> = (0..10)
@@ -51,9 +55,11 @@ fn recovery_from_a_follower_keeps_every_device_status() {
         app.retire_device(revoked_id)
             .and_then(|()| app.revoke_device(revoked_id))
     });
+    fixture.network.disconnect(revoked, RELAY);
     fixture.publish_post(revoked, "hidden");
     let followed = fixture.follow_new_user(PRIMARY);
     fixture.run_sync();
+    fixture.connect_and_sync(revoked, RELAY);
     let (recovered, lost_id) = (fixture.start_recovery(), fixture.get_device_id(PRIMARY));
     fixture.network.stop_node(PRIMARY);
     fixture.network.disconnect(FOLLOWER, RELAY);
@@ -118,5 +124,50 @@ fn concurrent_recoveries_end_with_one_primary_and_both_devices() {
             fixture.link_keys(nodes[0], 1).is_ok(),
             fixture.link_keys(nodes[1], 1).is_ok()
         );
+    }
+}
+
+#[test]
+fn revoking_the_lost_phone_suspends_the_laptop_until_it_is_confirmed() {
+    // In the second case the laptop's link arrives only after the revocation of its linker.
+    for (seed, is_link_known) in [(5, true), (6, false)] {
+        let mut fixture = Fixture::new(seed);
+        let first_peer = fixture.network.add_relay();
+        if !is_link_known {
+            fixture.connect_and_sync(first_peer, RELAY);
+            fixture.network.disconnect(first_peer, RELAY);
+        }
+        let laptop = fixture.pair_device();
+        fixture.publish_post(laptop, "a");
+        fixture.run_sync();
+        let [phone_id, laptop_id] = [PRIMARY, laptop].map(|node| fixture.get_device_id(node));
+        let recovered = fixture.start_recovery();
+        fixture.network.stop_node(PRIMARY);
+        fixture.network.disconnect(laptop, RELAY);
+        fixture.connect_and_sync(recovered, first_peer);
+        if is_link_known {
+            fixture.connect_and_sync(first_peer, RELAY);
+        }
+        let revoked_ids = fixture.call(recovered, |app| {
+            app.revoke_device_with_links(phone_id, false)
+        });
+        assert_eq!(revoked_ids, [phone_id]);
+        fixture.connect_and_sync(recovered, RELAY);
+        fixture.publish_post(laptop, "b");
+        let followed = fixture.follow_new_user(recovered);
+        fixture.connect_and_sync(laptop, RELAY);
+        assert_eq!(
+            fixture.get_device_state(laptop, laptop_id),
+            Some(DeviceState::Suspended)
+        );
+        assert_eq!(fixture.list_follows(laptop), []);
+        fixture.assert_view(&[FOLLOWER], &["a"], &[]);
+
+        fixture.call(recovered, |app| app.confirm_device(laptop_id));
+        fixture.run_sync();
+        fixture.publish_post(laptop, "c");
+        fixture.run_sync();
+        fixture.assert_view(&[recovered, laptop, FOLLOWER], &["a", "b", "c"], &[]);
+        assert_eq!(fixture.list_follows(laptop), [followed]);
     }
 }

@@ -59,7 +59,11 @@ fn revocation_known_to_one_node_outlives_an_outdated_recovery() {
         assert!(!fixture.is_linked(stolen));
 
         fixture.connect_and_sync(recovered, informed);
-        fixture.assert_view(&[recovered, informed], &["kept"], &[]);
+        fixture.assert_view(&[informed], &["kept"], &[]);
+        assert_eq!(
+            fixture.list_posts(recovered, |post| !post.entry.late),
+            ["kept"]
+        );
         let stolen_id = fixture.get_device_id(stolen);
         assert_eq!(
             fixture.get_device_state(recovered, stolen_id),
@@ -94,7 +98,7 @@ fn group_restores_a_revocation_whose_signer_was_revoked() {
 }
 
 #[test]
-fn devices_linked_by_a_stolen_primary_are_revoked_with_it() {
+fn devices_linked_by_a_stolen_primary_are_revoked_only_on_request() {
     for include_linked in [false, true] {
         let mut fixture = Fixture::new(3);
         let earlier_id = fixture.link_keys(PRIMARY, 1).unwrap();
@@ -118,11 +122,15 @@ fn devices_linked_by_a_stolen_primary_are_revoked_with_it() {
         fixture.call(recovered, |app| {
             app.revoke_device_with_links(stolen_id, include_linked)
         });
+        let expected = if include_linked {
+            DeviceState::Revoked
+        } else {
+            DeviceState::Suspended
+        };
         assert_eq!(
             [later_id, earlier_id, own_id]
-                .map(|device_id| fixture.get_device_state(recovered, device_id)
-                    == Some(DeviceState::Revoked)),
-            [true, include_linked, false]
+                .map(|device_id| fixture.get_device_state(recovered, device_id)),
+            [expected, expected, DeviceState::Live].map(Some)
         );
     }
 }
@@ -148,6 +156,7 @@ fn revocation_preserves_more_logs_than_one_record_holds() {
     for purpose in ["7", "new"] {
         fixture.publish_text(stolen, purpose, "hidden").unwrap();
     }
+    fixture.run_sync();
     fixture.connect_and_sync(stolen, RELAY);
     for node in [PRIMARY, RELAY, FOLLOWER] {
         assert_eq!(

@@ -81,14 +81,14 @@ fn write_random_record(nodes: &mut [(Author, Subscription)], rng: &mut SeededRng
     }
 }
 
-fn list_visible_lengths(author: &Author) -> Vec<(LogId, u64)> {
+fn list_valid_lengths(author: &Author) -> Vec<(LogId, u64)> {
     let logs = author
         .store
         .list_logs_of_kind(&author.topic(), LogKind::Public)
         .unwrap();
     let mut lengths: Vec<_> = logs
         .iter()
-        .map(|log| (log.head.log_id, log.get_visible_length()))
+        .map(|log| (log.head.log_id, get_valid_length(&author.store, log)))
         .collect();
     lengths.sort();
     lengths
@@ -120,9 +120,9 @@ fn check_seed(seed: u64) {
         let (left, right, subscription) = select_pair(&mut nodes, [0, index]).unwrap();
         sync_stores(left, right, &subscription);
     }
-    let expected = list_visible_lengths(&nodes[0].0);
+    let expected = list_valid_lengths(&nodes[0].0);
     for (author, _) in &nodes {
-        let actual = list_visible_lengths(author);
+        let actual = list_valid_lengths(author);
         assert!(
             actual.iter().all(|length| expected.contains(length)),
             "{actual:?} differs from {expected:?}"

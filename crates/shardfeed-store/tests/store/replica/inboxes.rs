@@ -88,3 +88,45 @@ fn only_the_owner_raises_the_ceiling() {
         None
     );
 }
+
+#[test]
+fn ceiling_under_a_later_root_entry_replaces_the_greatest_level() {
+    let mut author = Author::create_user(1);
+    let (user_id, subscription) = (author.user_id, Topic::Inbox(author.user_id).into());
+    let sign_ceiling = |author: &mut Author, level| {
+        let certificate = author
+            .store
+            .certify_device(&user_id, author.device.device_id());
+        let certificate = (&certificate.unwrap().unwrap()).into();
+        let challenge = InboxCeiling::compute_challenge(level);
+        let proof = AuthorityProof::new(certificate, &author.device, &challenge);
+        InboxCeiling { level, proof }
+    };
+    let (ceiling, mut writer) = (sign_ceiling(&mut author, u32::MAX), BatchWriter::default());
+    writer.write_inbox_ceiling(&ceiling);
+    for index in 0..MAX_INBOX_ENVELOPES {
+        writer.write_envelope(&Envelope {
+            priority: ceiling.get_max_priority(),
+            sealed: index.to_le_bytes().into(),
+        });
+    }
+    let (flood, mut relay) = (writer.into_bytes(), create_store());
+    relay
+        .import_batch(&subscription, &flood, Origin::Link(1))
+        .unwrap();
+    sync_stores(&mut relay, &mut author.store, &subscription);
+
+    author.link_device(2);
+    let level = author.store.find_required_inbox_level(&user_id).unwrap();
+    let ceiling = sign_ceiling(&mut author, level.unwrap());
+    author
+        .store
+        .insert_inbox_ceiling(&user_id, &ceiling, Origin::Local)
+        .unwrap();
+    sync_stores(&mut relay, &mut author.store, &subscription);
+    relay
+        .import_batch(&subscription, &flood, Origin::Link(1))
+        .unwrap();
+    relay.insert_envelope(&user_id, b"invitation").unwrap();
+    assert_eq!(relay.list_envelopes(&user_id).unwrap().len(), 1);
+}

@@ -142,6 +142,17 @@ fn read_texts(store: &Store, log: &LogRow, last_sequence: u64) -> Vec<String> {
         .collect()
 }
 
+/// Returns the length of the prefix that is shown and not late.
+fn get_valid_length(store: &Store, log: &LogRow) -> u64 {
+    let is_valid = |sequence: &u64| !store.is_late(log, *sequence).unwrap();
+    (1..=log.get_visible_length()).take_while(is_valid).count() as u64
+}
+
+fn read_valid_texts(store: &Store, topic: Topic, log_id: LogId) -> Vec<String> {
+    let log = get_log(store, topic, log_id);
+    read_texts(store, &log, get_valid_length(store, &log))
+}
+
 fn read_visible_texts(store: &Store, topic: Topic, log_id: LogId) -> Vec<String> {
     let log = get_log(store, topic, log_id);
     read_texts(store, &log, log.get_visible_length())

@@ -62,7 +62,7 @@ fn root_head_carries_the_live_devices_for_invitations() {
 }
 
 #[test]
-fn revocation_hides_later_entries_even_behind_a_newer_head() {
+fn revocation_makes_later_entries_late_even_behind_a_newer_head() {
     let mut primary = Author::create_user(1);
     let mut stolen = primary.link_device(2);
     let log_id = stolen.write_public("posts", &["before"]);
@@ -90,12 +90,12 @@ fn revocation_hides_later_entries_even_behind_a_newer_head() {
     );
     sync_stores(&mut follower, &mut informed, &subscription);
     for store in [&follower, &informed] {
-        assert_eq!(
-            read_visible_texts(store, primary.topic(), log_id),
-            ["before"]
-        );
-        assert!(read_visible_texts(store, primary.topic(), later_id).is_empty());
+        assert_eq!(read_valid_texts(store, primary.topic(), log_id), ["before"]);
+        assert!(read_valid_texts(store, primary.topic(), later_id).is_empty());
     }
+    let shown =
+        [&follower, &informed].map(|store| read_visible_texts(store, primary.topic(), log_id));
+    assert_eq!(shown, [&["before", "after"][..], &["before"]]);
 }
 
 #[test]
@@ -159,7 +159,7 @@ fn new_delegation_voids_the_longer_branch_of_a_stolen_primary() {
             read_visible_texts(store, owner.topic(), owner_log),
             ["owner"]
         );
-        assert!(read_visible_texts(store, owner.topic(), accomplice_log).is_empty());
+        assert!(read_valid_texts(store, owner.topic(), accomplice_log).is_empty());
         assert_eq!(get_root_fork(store, &owner), None);
     }
 }
@@ -188,7 +188,7 @@ fn revocation_on_the_losing_branch_of_a_forked_root_holds() {
     pull_compact(&mut follower, &mut stolen.store, &sparse);
     pull_compact(&mut follower, &mut winning.store, &sparse);
     assert_eq!(get_root_fork(&follower, &winning), Some(3));
-    assert!(read_visible_texts(&follower, winning.topic(), log_id).is_empty());
+    assert!(read_valid_texts(&follower, winning.topic(), log_id).is_empty());
 }
 
 /// Returns a follower that got the head of `shorter`, and then that of `longer` from another follower.

@@ -1,0 +1,88 @@
+//! Watches the root of a member whose primary device may not know the group.
+//!
+//! That primary cannot copy a revocation into the group. Only an inviter and its invitee watch each
+//! other, because subscriptions to the roots of all members would show the roster to a relay.
+
+use std::collections::BTreeSet;
+
+use shardfeed_core::group::Standing;
+use shardfeed_core::{GroupId, UserId};
+
+use super::ledger::Ledger;
+use crate::{App, Result};
+
+const NAMESPACE: &str = "group root watches/v1";
+
+/// The watched users, each with the group for which it is watched.
+#[derive(Default)]
+pub(super) struct RootWatches(BTreeSet<(UserId, GroupId)>);
+
+impl RootWatches {
+    pub(super) fn contains_user(&self, user_id: UserId) -> bool {
+        let next = self.0.range((user_id, GroupId([0; 32]))..).next();
+        next.is_some_and(|(watched_id, _)| *watched_id == user_id)
+    }
+}
+
+impl App {
+    pub(super) fn start_root_watches(&mut self) -> Result<()> {
+        for (_, (user_id, group_id)) in self.store.list_values(NAMESPACE, &[])? {
+            self.groups.root_watches.0.insert((user_id, group_id));
+            self.update_root_interest(user_id);
+        }
+        Ok(())
+    }
+
+    /// Starts or ends the watch of `user_id` for the group. A relay holds every root anyway.
+    pub(super) fn set_root_watch(
+        &mut self,
+        group_id: GroupId,
+        user_id: UserId,
+        is_watched: bool,
+    ) -> Result<()> {
+        let (watch, name) = ((user_id, group_id), [user_id.0, group_id.0]);
+        if is_watched && !self.config.is_relay && self.groups.root_watches.0.insert(watch) {
+            self.store
+                .put_value(NAMESPACE, name.as_flattened(), &watch)?;
+        } else if !is_watched && self.groups.root_watches.0.remove(&watch) {
+            self.store.delete_value(NAMESPACE, name.as_flattened())?;
+        }
+        self.update_root_interest(user_id);
+        Ok(())
+    }
+
+    /// Watches the inviter if it used a secondary device, and ends the watches that are not needed.
+    pub(super) fn review_root_watches(&mut self, group_id: GroupId, ledger: &Ledger) -> Result<()> {
+        let record = self.get_record(group_id)?;
+        let is_active = record.is_active();
+        let inviter_id = record.invitation.as_ref().and_then(|invitation| {
+            let certificate = &invitation.proof.certificate;
+            (certificate.proof.device_id() != certificate.root_entry.delegation.primary)
+                .then_some(certificate.root_entry.user_id)
+        });
+        let watches = self.groups.root_watches.0.iter();
+        let watched_ids = watches
+            .filter(|watch| watch.1 == group_id)
+            .map(|watch| watch.0);
+        for user_id in BTreeSet::from_iter(watched_ids.chain(inviter_id)) {
+            let is_watched = is_active
+                && matches!(
+                    ledger.roster.get_user_standing(&user_id),
+                    Standing::Active(..)
+                )
+                && !self.has_primary_joined(group_id, user_id)?;
+            self.set_root_watch(group_id, user_id, is_watched)?;
+        }
+        Ok(())
+    }
+
+    fn has_primary_joined(&self, group_id: GroupId, user_id: UserId) -> Result<bool> {
+        for device_id in self.list_joined_devices(group_id, user_id)? {
+            let certificate = self.store.read_member_certificate(&user_id, &device_id)?;
+            if certificate.is_some_and(|held| held.root_entry.delegation.primary == device_id) {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+}
