@@ -11,7 +11,7 @@ use axum::{
 use futures_util::{StreamExt, stream};
 use serde::{Deserialize, Serialize};
 use shardfeed_core::{BlobId, GroupId};
-use shardfeed_node::{BlobLocation, BlobReader, BlobWriter, Error, Node};
+use shardfeed_node::{BlobLocation, BlobReader, BlobWriter, Error, Node, api::StoredBlob};
 use utoipa::{IntoParams, ToSchema};
 use utoipa_axum::routes;
 
@@ -31,15 +31,22 @@ struct UploadQuery {
     /// Makes the file private to this group.
     #[param(value_type = Option<String>)]
     group_id: Option<GroupId>,
+    /// Stores a photo byte for byte, with its location and other metadata.
+    #[serde(default)]
+    keep_metadata: bool,
 }
 
 #[derive(Serialize, ToSchema)]
 struct UploadResponse {
     #[schema(value_type = String)]
     blob_id: BlobId,
+    /// The stored size in bytes.
+    size: u64,
 }
 
 /// Store a file of up to 1 GiB on this device.
+///
+/// A photo loses its location and other identifying metadata, and keeps its orientation.
 #[utoipa::path(post, path = "/v1/blobs", tag = "blobs", params(UploadQuery),
     request_body(content(("application/octet-stream"))),
     responses((status = OK, body = UploadResponse)))]
@@ -50,6 +57,9 @@ async fn upload_blob(
 ) -> ApiResult<UploadResponse> {
     BlobWriter::check_size(body.size_hint().lower())?;
     let mut writer = node.create_blob(query.group_id).await?;
+    if query.keep_metadata {
+        writer.keep_metadata();
+    }
     let mut chunks = body.into_data_stream();
     while let Some(chunk) = chunks.next().await {
         let chunk = chunk.map_err(|error| {
@@ -57,9 +67,8 @@ async fn upload_blob(
         })?;
         writer.write_bytes(&chunk).await?;
     }
-    Ok(Json(UploadResponse {
-        blob_id: writer.finish().await?,
-    }))
+    let StoredBlob { blob_id, size } = writer.finish_with_size().await?;
+    Ok(Json(UploadResponse { blob_id, size }))
 }
 
 /// Stream a file, fetching from peers whatever is not on this device.

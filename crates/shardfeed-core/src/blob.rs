@@ -8,7 +8,7 @@ use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{BlobId, GroupId, Hash, codec::Reader, crypto::compute_hash};
+use crate::{BlobId, GroupId, Hash, Secret, codec::Reader, crypto::compute_hash};
 
 /// The largest file.
 pub const MAX_BLOB_BYTES: u64 = 1 << 30;
@@ -20,6 +20,8 @@ pub const FANOUT: u32 = (BLOCK_BYTES / HASH_BYTES) as u32;
 const FORMAT_VERSION: u8 = 1;
 const HASH_BYTES: usize = 32;
 const HEADER_BYTES: u64 = 1 + 8 + 32;
+/// The version and the size, which stay readable in a sealed copy.
+const UNSEALED_HEADER_BYTES: u64 = 1 + 8;
 /// A private id is this many bytes of its hash, followed by a check value of its group.
 const PRIVATE_HASH_BYTES: usize = 27;
 
@@ -37,6 +39,16 @@ pub enum Block {
     },
 }
 
+impl Block {
+    /// Returns the block that holds the byte at `offset` of the file.
+    pub fn at_offset(offset: u64) -> Self {
+        Self::Node {
+            level: 0,
+            index: (offset / BLOCK_BYTES as u64) as u32,
+        }
+    }
+}
+
 /// The bytes are not that block of the file, or its parent has not been verified.
 #[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
 #[error("{block:?} of blob {blob_id} failed verification")]
@@ -52,6 +64,12 @@ impl BlobId {
         self.bind_to_group(group_id) == *self
     }
 
+    /// Returns the id under which a mirror of `group_id` stores the sealed copy named `alias`. It
+    /// collides with no file and with no copy of another group.
+    pub fn for_sealed_copy(group_id: GroupId, alias: Self) -> Self {
+        Self(compute_hash("sealed blob id", &[&group_id.0, &alias.0]).0).bind_to_group(group_id)
+    }
+
     fn bind_to_group(mut self, group_id: GroupId) -> Self {
         let (prefix, suffix) = self.0.split_at_mut(PRIVATE_HASH_BYTES);
         suffix.copy_from_slice(
@@ -65,6 +83,37 @@ impl BlobId {
             None => Self(compute_hash("public blob id", &[header]).0),
             Some(group_id) => Self(compute_hash("private blob id", &[&group_id.0, header]).0)
                 .bind_to_group(group_id),
+        }
+    }
+}
+
+/// Converts between a file's stored form and the sealed copy that a mirror holds. Both have the
+/// same layout, and only a reader of the unsealed blocks can verify them.
+#[derive(Clone)]
+pub struct BlobSeal(Secret);
+
+impl BlobSeal {
+    /// Derives the seal of `blob_id` from the file key of the epoch of the message that names it.
+    pub fn new(file_key: &Secret, blob_id: BlobId) -> Self {
+        Self(file_key.derive_secret("sealed file key", &blob_id.0))
+    }
+
+    /// Returns the name of the sealed copy, which reveals nothing of the file's id.
+    pub fn derive_alias(&self) -> BlobId {
+        BlobId(self.0.compute_mac("sealed file alias", &[]).0)
+    }
+
+    /// Seals or unseals the `bytes` at `offset` of the stored form. An id fixes its content, so a
+    /// keystream never covers two plaintexts.
+    pub fn apply_keystream(&self, offset: u64, bytes: &mut [u8]) {
+        let key = self.0.derive_secret("sealed file keystream", &[]);
+        let mut reader = blake3::Hasher::new_keyed(key.as_bytes()).finalize_xof();
+        reader.set_position(offset);
+        let mut keystream = vec![0; bytes.len()];
+        reader.fill(&mut keystream);
+        let unsealed_count = UNSEALED_HEADER_BYTES.saturating_sub(offset) as usize;
+        for (byte, mask) in bytes.iter_mut().zip(keystream).skip(unsealed_count) {
+            *byte ^= mask;
         }
     }
 }
@@ -129,6 +178,11 @@ fn hash_level(bytes: &[u8]) -> Vec<u8> {
         .collect()
 }
 
+/// Ciphertext has no eight zero bytes in a row, and an unwritten part of a sparse file has.
+fn has_hole(sealed_bytes: &[u8]) -> bool {
+    sealed_bytes.as_chunks().0.contains(&[0; 8])
+}
+
 struct Level {
     /// The level's position in the stored form.
     range: Range<u64>,
@@ -140,6 +194,7 @@ struct Level {
 pub struct BlobVerifier {
     blob_id: BlobId,
     group_id: Option<GroupId>,
+    is_sealed: bool,
     /// Empty until the header is verified.
     levels: Vec<Level>,
 }
@@ -150,7 +205,17 @@ impl BlobVerifier {
         Self {
             blob_id,
             group_id,
+            is_sealed: false,
             levels: Vec::new(),
+        }
+    }
+
+    /// Creates a verifier for a copy under a [`BlobSeal`]. It checks only the length of each block,
+    /// and that the block has no hole.
+    pub fn for_sealed_copy(blob_id: BlobId) -> Self {
+        Self {
+            is_sealed: true,
+            ..Self::new(blob_id, None)
         }
     }
 
@@ -159,6 +224,15 @@ impl BlobVerifier {
         self.levels
             .first()
             .map(|level| level.range.end - level.range.start)
+    }
+
+    /// Returns the block that holds the file's last byte, once the header is verified.
+    pub fn find_last_block(&self) -> Option<Block> {
+        Some(
+            self.size()?
+                .checked_sub(1)
+                .map_or(Block::Header, Block::at_offset),
+        )
     }
 
     /// Returns the highest ancestor of `block` that has yet to be verified.
@@ -210,10 +284,12 @@ impl BlobVerifier {
             reader.read_u8().ok()?,
             u64::from_le_bytes(reader.read_array().ok()?),
         );
-        if version != FORMAT_VERSION
-            || length > MAX_BLOB_BYTES
-            || BlobId::from_header(bytes, self.group_id) != self.blob_id
-        {
+        let is_authentic = if self.is_sealed {
+            !has_hole(&bytes[UNSEALED_HEADER_BYTES as usize..])
+        } else {
+            BlobId::from_header(bytes, self.group_id) == self.blob_id
+        };
+        if version != FORMAT_VERSION || length > MAX_BLOB_BYTES || !is_authentic {
             return None;
         }
         self.levels.clear();
@@ -234,7 +310,15 @@ impl BlobVerifier {
     }
 
     fn verify_node(&mut self, level: u8, index: u32, bytes: &[u8]) -> bool {
-        let is_valid = self.get_expected_hash(level, index) == Some(&hash_block(bytes).0);
+        let is_valid = self
+            .get_expected_hash(level, index)
+            .is_some_and(|expected| {
+                if self.is_sealed {
+                    !has_hole(bytes)
+                } else {
+                    expected == hash_block(bytes).0
+                }
+            });
         if is_valid && level > 0 {
             self.levels[usize::from(level) - 1].parent = Some((index, bytes.to_vec()));
         }
@@ -352,6 +436,26 @@ mod tests {
                 is_expected
             );
         }
+    }
+
+    #[test]
+    fn a_sealed_copy_keeps_the_layout_and_hides_the_content() {
+        let (blob_id, content, stored) = create_blob(2 * BLOCK_BYTES + 5, Some(GROUP_ID));
+        let seal = BlobSeal::new(&Secret::from_bytes([1; 32]), blob_id);
+        let mut sealed = stored.clone();
+        seal.apply_keystream(0, &mut sealed);
+        let read_sealed =
+            |sealed: &[u8]| read_content(BlobVerifier::for_sealed_copy(blob_id), sealed);
+        let mut ciphertext = read_sealed(&sealed).unwrap();
+        assert!(
+            !sealed
+                .windows(16)
+                .any(|window| window == &content[..16] || window == &stored[9..25])
+        );
+        seal.apply_keystream(BlobHasher::DATA_OFFSET, &mut ciphertext);
+        assert!(ciphertext == content);
+        sealed[4096..8192].fill(0);
+        assert!(read_sealed(&sealed).is_err());
     }
 
     #[test]

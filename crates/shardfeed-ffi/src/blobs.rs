@@ -55,6 +55,12 @@ impl Node {
 
 #[uniffi::export(async_runtime = "tokio")]
 impl BlobWriter {
+    /// Stores a photo byte for byte. By default it loses its location and other metadata.
+    async fn keep_metadata(&self) -> Result<()> {
+        require_unfinished(self.0.lock().await.as_mut())?.keep_metadata();
+        Ok(())
+    }
+
     /// Appends `chunk` to the file.
     async fn write_bytes(&self, chunk: Vec<u8>) -> Result<()> {
         Ok(require_unfinished(self.0.lock().await.as_mut())?

@@ -11,8 +11,10 @@ pub mod runtime;
 #[cfg(feature = "testing")]
 pub mod testing;
 
+pub use api::{BlobReader, BlobWriter};
 pub use app::App;
+pub use engine::BlobLocation;
 pub use error::{Error, Result};
 pub use event::Event;
 pub use reason::{ErrorKind, Reason};
-pub use runtime::{BlobLocation, BlobReader, BlobWriter, Node, NodeConfig};
+pub use runtime::{Node, NodeConfig};

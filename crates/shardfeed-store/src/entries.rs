@@ -178,6 +178,7 @@ impl Store {
         else {
             return Ok(false);
         };
+        self.record_shrunk_log(log);
         self.release_entries(&log.into(), &(sequence..=sequence))?;
         self.add_usage(
             log.author_key,
@@ -206,6 +207,7 @@ impl Store {
         log: &LogRow,
         sequences: RangeInclusive<u64>,
     ) -> Result<(), StoreError> {
+        self.record_shrunk_log(log);
         self.delete_entry_rows(&log.into(), sequences).map(drop)
     }
 

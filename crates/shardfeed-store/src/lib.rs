@@ -8,7 +8,7 @@
 
 mod authors;
 mod backup;
-mod blob_store;
+mod blobs;
 mod database;
 mod directory;
 mod entries;
@@ -32,7 +32,10 @@ mod transaction;
 
 pub use authors::AuthorUsage;
 pub use backup::Snapshot;
-pub use blob_store::{BlobArea, BlobStore, BlobUpload};
+pub use blobs::{
+    BlobArea, BlobPath, BlobStorage, BlobStore, BlobUpload, DEFAULT_BLOB_CACHE_BYTES,
+    DatabaseStorage, MIN_BLOB_BYTES, copy_durable_blobs,
+};
 pub use directory::{DATABASE_FILE_NAME, LOCK_FILE_NAME};
 pub use entries::EntryRow;
 pub use error::StoreError;
@@ -67,8 +70,9 @@ pub struct Store {
     page_bytes: u64,
     /// Whether [`Store::run_maintenance`] may have work.
     needs_maintenance: bool,
-    /// Entries as they were before a tombstone erased them.
-    erased_entries: Vec<ContentEntry>,
+    blobs: std::sync::Arc<BlobStore>,
+    /// The logs of which an entry was erased or deleted.
+    shrunk_logs: std::collections::BTreeMap<(shardfeed_core::Topic, shardfeed_core::LogId), LogRow>,
     new_forks: Vec<shardfeed_core::LogId>,
     policy: StoragePolicy,
     /// The user whose data `policy` does not limit.

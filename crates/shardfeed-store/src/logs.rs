@@ -278,6 +278,7 @@ impl Store {
 
     /// Deletes `log` with its certificate and records, but not its entries.
     pub(crate) fn delete_log_row(&mut self, log: &LogRow) -> Result<(), StoreError> {
+        self.record_shrunk_log(log);
         let certificate_bytes = self.get_certificate(log.key)?.len() as i64;
         for sql in [
             "DELETE FROM certificates WHERE log = ?",

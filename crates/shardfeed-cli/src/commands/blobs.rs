@@ -24,6 +24,9 @@ pub(super) enum Command {
         /// Make the file private to this group [default: public]
         #[arg(long = "group")]
         group_id: Option<GroupId>,
+        /// Store a photo unchanged, with its location and other metadata
+        #[arg(long)]
+        keep_metadata: bool,
     },
     /// Fetch a file; repeat the command to resume
     Get {
@@ -40,7 +43,11 @@ pub(super) enum Command {
 
 pub(super) fn run_command(context: &Context, command: Command) -> Result<()> {
     match command {
-        Command::Add { file, group_id } => upload_file(context, &file, group_id),
+        Command::Add {
+            file,
+            group_id,
+            keep_metadata,
+        } => upload_file(context, &file, group_id, keep_metadata),
         Command::Get {
             blob_id,
             output_file,
@@ -61,7 +68,12 @@ pub(super) fn run_command(context: &Context, command: Command) -> Result<()> {
     }
 }
 
-fn upload_file(context: &Context, input_path: &Path, group_id: Option<GroupId>) -> Result<()> {
+fn upload_file(
+    context: &Context,
+    input_path: &Path,
+    group_id: Option<GroupId>,
+    keep_metadata: bool,
+) -> Result<()> {
     let metadata = input_path
         .metadata()
         .with_context(|| format!("cannot read {input_path:?}"))?;
@@ -79,7 +91,10 @@ fn upload_file(context: &Context, input_path: &Path, group_id: Option<GroupId>) 
     let file = File::open(input_path).with_context(|| format!("cannot open {input_path:?}"))?;
     let path = append_query(
         "/v1/blobs",
-        [("group_id", group_id.map(|id| id.to_string()))],
+        [
+            ("group_id", group_id.map(|id| id.to_string())),
+            ("keep_metadata", Some(keep_metadata.to_string())),
+        ],
     );
     context.print_field(
         &read_json(client.send(Method::POST, &path, None, file)?)?,

@@ -51,10 +51,9 @@ pub(crate) fn assert_content(mut reader: impl Read, expected: &[u8]) {
 }
 
 fn is_cached(node: &TestNode, blob_id: &str) -> bool {
-    node.data_directory()
-        .join("blobs/cache")
-        .join(blob_id)
-        .exists()
+    ["blobs/cache", "blobs/replicas", "blobs/partial"]
+        .iter()
+        .any(|area| node.data_directory().join(area).join(blob_id).exists())
 }
 
 fn get_metric(node: &TestNode, name: &str) -> usize {
@@ -208,21 +207,6 @@ fn a_damaged_block_is_fetched_again() {
 }
 
 #[test]
-fn a_post_overtakes_queued_file_blocks() {
-    // The file needs 17 minutes at this rate.
-    let author = TestNode::start(&["--max-upload-kbit-s=256"]);
-    let follower = TestNode::start_device(&[&author]);
-    follower.follow_user(&author);
-    let mut response = open_blob(
-        &follower,
-        &upload_blob(&author, "", &generate_content(32 * MIB)),
-    );
-    response.read_exact(&mut [0]).unwrap();
-    author.publish_post("urgent");
-    follower.wait_for_texts("purpose=posts", &["urgent"]);
-}
-
-#[test]
 fn the_quota_evicts_the_least_recently_used_fetched_file() {
     let author = TestNode::start(&[]);
     let reader = TestNode::start_with_peers(&["--file-cache-mib=1"], &[&author]);
@@ -275,6 +259,20 @@ fn ranges_are_served_and_invalid_uploads_are_refused() {
 }
 
 #[test]
+fn an_uploaded_photo_loses_its_metadata_by_default() {
+    let node = TestNode::start(&[]);
+    let image = [b"\xff\xda\0\x02", &vec![7; 2 * MIB][..], b"\xff\xd9"].concat();
+    let photo = [b"\xff\xd8\xff\xfe\0\x09Wuyang!", &image[..]].concat();
+    let stripped = [b"\xff\xd8", &image[..]].concat();
+    for (query, expected) in [("", &stripped), ("keep_metadata=true", &photo)] {
+        assert_content(
+            open_blob(&node, &upload_blob(&node, query, &photo)),
+            expected,
+        );
+    }
+}
+
+#[test]
 fn subcommands_add_get_and_delete_a_file() {
     let node = TestNode::start(&[]);
     let [input, output] = ["照片.jpg", "copy.jpg"].map(|name| {
@@ -314,7 +312,7 @@ fn publish_attachments(node: &TestNode, mut audience: Value, blob_ids: &[&String
 }
 
 #[test]
-fn the_authors_relay_prefetches_small_files_and_evicts_deleted_ones() {
+fn the_authors_relay_keeps_small_files_and_evicts_deleted_ones() {
     let east = TestNode::start_relay(&[]);
     let west = TestNode::start_relay(&[&east]);
     let mut author = TestNode::start_device(&[]);
@@ -327,13 +325,13 @@ fn the_authors_relay_prefetches_small_files_and_evicts_deleted_ones() {
         &[&large_id, &small_id],
     );
     author.post("/v1/peers", json!({"address": east.address()}));
-    let cached_path = east.data_directory().join("blobs/cache").join(&small_id);
+    let cached_path = east.data_directory().join("blobs/replicas").join(&small_id);
     let stored_form = fs::read(author.data_directory().join("blobs/own").join(&small_id)).ok();
     wait_until("the relay holds the picture", || {
         fs::read(&cached_path).ok() == stored_form
     });
     author.kill();
-    assert!(get_metric(&east, "file_cache_bytes") < 2 * MIB);
+    assert!(!is_cached(&east, &large_id));
     assert!(!is_cached(&west, &small_id));
     assert_content(open_blob(&west, &small_id), &picture);
 

@@ -4,15 +4,18 @@
 //! method waits for a peer. [`Node::call`] reaches every other operation, and runs several in one
 //! transaction.
 
+mod blobs;
 mod devices;
 mod feed;
 mod groups;
+mod photo;
 mod storage;
 mod timeline;
 
 use serde::Serialize;
 use shardfeed_core::{DeviceId, UserId};
 
+pub use self::blobs::{BlobReader, BlobWriter, StoredBlob};
 use crate::app::identity::DeviceState;
 use crate::engine::{PeerAddress, PeerSource, PeerStatus};
 use crate::{Error, Node, Result};
@@ -37,7 +40,7 @@ pub struct Status {
     pub entry_count: u64,
     /// The number of logs.
     pub log_count: u64,
-    /// The size of the store, without files.
+    /// The size of the store, with files.
     pub store_bytes: u64,
     /// Whether the last write failed for lack of disk space.
     pub disk_full: bool,

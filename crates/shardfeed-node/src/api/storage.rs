@@ -5,9 +5,10 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use shardfeed_core::UserId;
-use shardfeed_store::StoreError;
+use shardfeed_store::{StoreError, copy_durable_blobs};
 
 use crate::app::feed::{AdmissionList, BlockList, PageRequest, StorageLimits, StorageStatus};
+use crate::runtime::run_blocking;
 use crate::{Error, Node, Result};
 
 /// The pause before another attempt to take a snapshot.
@@ -65,12 +66,15 @@ impl Node {
                 None => tokio::time::sleep(SNAPSHOT_RETRY_INTERVAL).await,
             }
         };
-        let copy = self.blobs.call_store(move |blobs| {
+        let data_directory = self
+            .call(|app| Ok(app.store.get_directory().map(PathBuf::from)))
+            .await?;
+        let copy = run_blocking(move || {
             Ok(snapshot.write_backup(&output_directory)?
-                + blobs.copy_own_blobs(&output_directory)?)
+                + copy_durable_blobs(&data_directory.unwrap_or_default(), &output_directory)?)
         });
         match copy.await {
-            Ok(Err(StoreError::Io { path, source })) => Err(match source.kind() {
+            Some(Err(StoreError::Io { path, source })) => Err(match source.kind() {
                 io::ErrorKind::AlreadyExists => {
                     Error::Conflict(format!("{} already exists", path.display()))
                 }
@@ -79,8 +83,8 @@ impl Node {
                     path.display()
                 )),
             }),
-            Ok(result) => Ok(result?),
-            Err(_) => Err(Error::Stopped),
+            Some(result) => Ok(result?),
+            None => Err(Error::Stopped),
         }
     }
 }

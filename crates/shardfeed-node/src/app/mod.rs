@@ -1,6 +1,7 @@
 //! Application state and operations, without networking.
 
 mod action;
+pub(crate) mod attachments;
 pub mod feed;
 pub mod groups;
 pub mod identity;
@@ -41,6 +42,7 @@ pub struct App {
     pub(crate) identity: Identity,
     pub(crate) feed: feed::Feed,
     pub(crate) groups: groups::Groups,
+    attachments: attachments::Attachments,
     actions: Vec<Action>,
     timers: BTreeMap<Timer, Instant>,
 }
@@ -65,6 +67,7 @@ impl App {
             identity,
             feed: feed::Feed::default(),
             groups: groups::Groups::default(),
+            attachments: attachments::Attachments::default(),
             actions: Vec::new(),
             timers: BTreeMap::new(),
         };
@@ -94,7 +97,8 @@ impl App {
     fn start_modules(&mut self) -> Result<()> {
         self.start_identity()?;
         self.start_feed()?;
-        self.start_groups()
+        self.start_groups()?;
+        self.start_attachments()
     }
 
     pub(crate) fn set_clock(&mut self, now: Instant, wall_clock_ms: u64) {
@@ -177,7 +181,7 @@ impl App {
             let changes = self.store.take_unreviewed_changes();
             if changes.is_empty() {
                 self.schedule_maintenance();
-                return result;
+                return result.and(self.review_attachments());
             }
             result = result
                 .and(self.review_identity_changes(&changes))

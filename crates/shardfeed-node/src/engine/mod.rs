@@ -30,7 +30,6 @@ use shardfeed_core::replica::TopicChange;
 use shardfeed_core::{Instant, SeededRng};
 use shardfeed_store::{Store, StoreError};
 pub use shardfeed_sync::LinkId;
-use shardfeed_sync::files::{RouteEvent, RouteId};
 use shardfeed_sync::link::EgressScheduler;
 use shardfeed_sync::router::{Router, RouterConfig};
 use shardfeed_sync::session::{Replicator, ReplicatorConfig, SessionId};
@@ -41,7 +40,7 @@ pub use self::connections::{MAX_DEVICE_LINKS, MAX_PENDING_HANDSHAKES, MAX_RELAY_
 use self::failure::LinkFailure;
 pub use self::failure::PeerErrorCode;
 use self::files::Files;
-pub(crate) use self::files::RouteCommand;
+pub use self::files::{BlobLocation, FileChunk, FileHandle, MAX_REPLICA_BYTES};
 use self::forwarder::DeferredWork;
 pub use self::forwarder::Forwarder;
 pub use self::input::{Input, InputPermit, StepConfig, Stopwatch};
@@ -97,8 +96,6 @@ pub enum Output {
     Committed(Vec<TopicChange>),
     /// Deliver the event to the application.
     Event(Event),
-    /// Deliver the event to the handler of a file route.
-    Route(RouteId, RouteEvent),
 }
 
 /// One node: its links, sync sessions, router, application and store.
@@ -145,7 +142,7 @@ impl Engine {
             replicator,
             router,
             channels: Channels::default(),
-            files: Files::new(),
+            files: Files::default(),
             ready_sessions: BTreeSet::new(),
             outputs: VecDeque::new(),
             traffic: TrafficCounters::default(),
@@ -220,7 +217,7 @@ impl Engine {
             self.links.poll_timeout(),
             self.replicator.poll_timeout(),
             self.router.poll_timeout(),
-            self.files.router.poll_timeout(),
+            self.poll_file_timeout(),
             self.poll_dial_timeout(),
         ]
         .into_iter()
@@ -254,7 +251,7 @@ impl Engine {
             self.replicator.handle_timeout(now, &mut self.app.store);
         }
         self.split().0.handle_timeout(now);
-        self.files.router.handle_timeout(now);
+        self.run_file_step();
         self.dial_due_peers();
     }
 

@@ -148,11 +148,7 @@ impl Engine {
                     self.get_forwarder().handle_router_message(link, &message)
                 }
                 LinkNotice::FileMessage(message) => {
-                    if let Err(error) =
-                        self.files
-                            .router
-                            .handle_message(self.app.now, link, &message)
-                    {
+                    if let Err(error) = self.files.handle_message(self.app.now, link, &message) {
                         self.reject_link(link, &error);
                     }
                 }

@@ -26,7 +26,6 @@ impl Engine {
     }
 
     pub(super) fn transmit_messages(&mut self) {
-        self.flush_file_outputs();
         let (mut forwarder, mut storer) = self.split();
         while let Some(link) = forwarder.deferred.session_turns.pop_first() {
             forwarder.queue_bulk_messages(link, Source::Session(&mut storer));

@@ -6,10 +6,9 @@ use std::sync::mpsc::RecvTimeoutError;
 use std::time::Duration;
 
 use shardfeed_core::{PeerKey, SeededRng};
-use shardfeed_store::{BlobStore, Store, StoreError};
+use shardfeed_store::{Store, StoreError};
 use tokio::sync::{broadcast, mpsc, oneshot};
 
-use super::blobs::BlobService;
 use super::clock::SystemClock;
 use super::connection::{accept_streams, dial_stream};
 use super::discovery::Discovery;
@@ -42,7 +41,6 @@ pub(super) struct Driver {
     step_started_at: tokio::time::Instant,
     events: broadcast::Sender<Event>,
     commit_observer: Option<CommitObserver>,
-    pub(super) blobs: Arc<BlobService>,
 }
 
 impl Driver {
@@ -50,7 +48,6 @@ impl Driver {
         config: NodeConfig,
         transport: Arc<dyn Transport>,
         events: broadcast::Sender<Event>,
-        requests: mpsc::WeakSender<Request>,
     ) -> Result<Box<Self>> {
         let is_relay = config.engine.app.is_relay;
         let mut rng = SeededRng::from_system();
@@ -62,8 +59,7 @@ impl Driver {
             store.set_cache_size(size_bytes)?;
         }
         let clock = SystemClock::new(config.wall_clock_offset_ms);
-        let blob_store = BlobStore::open(&config.data_directory, config.blob_cache_bytes);
-        let blobs = BlobService::new(blob_store, is_relay, requests);
+        store.get_blobs().set_cache_quota(config.blob_cache_bytes);
         let mut engine = Engine::open(config.engine, store, rng, clock.read_clock())?;
         engine.set_stopwatch(Arc::new(move || clock.read_time()));
         Ok(Box::new(Self {
@@ -74,7 +70,6 @@ impl Driver {
             step_started_at: tokio::time::Instant::now(),
             events,
             commit_observer: config.commit_observer,
-            blobs,
         }))
     }
 
@@ -90,7 +85,6 @@ impl Driver {
     ) {
         let listener = accept_streams(self.transport.clone(), self.streams.input_sender.clone());
         let input_sender = self.streams.input_sender.clone();
-        let blobs = self.blobs.clone();
         let browser = async {
             if let Some(discovery) = discovery {
                 discovery.report_peers(input_sender).await;
@@ -109,7 +103,6 @@ impl Driver {
             _ = async { tokio::join!(listener, browser) } => {}
             () = steps => {}
         }
-        blobs.close_routes();
     }
 
     async fn wait_for_work(
@@ -198,23 +191,7 @@ impl Driver {
                     observer(&changes);
                 }
             }
-            Output::Event(event) => {
-                match &event {
-                    Event::Group { group_id } => self.blobs.handle_group_change(*group_id),
-                    Event::AttachmentsDeleted { author, blob_ids } => {
-                        self.blobs.handle_deletion(*author, blob_ids.clone())
-                    }
-                    Event::Entries {
-                        author: Some(author),
-                        ..
-                    } if self.engine.is_access_relay(*author) => {
-                        self.blobs.schedule_prefetch(*author)
-                    }
-                    _ => {}
-                }
-                drop(self.events.send(event));
-            }
-            Output::Route(route, event) => self.blobs.handle_route_event(route, event),
+            Output::Event(event) => drop(self.events.send(event)),
         }
     }
 }
@@ -263,7 +240,7 @@ pub(super) async fn submit_call<T: Send + 'static>(
 }
 
 /// Runs `work` on the blocking pool. Returns `None` if the runtime is shutting down.
-pub(super) async fn run_blocking<T: Send + 'static>(
+pub(crate) async fn run_blocking<T: Send + 'static>(
     work: impl FnOnce() -> T + Send + 'static,
 ) -> Option<T> {
     let span = tracing::Span::current();

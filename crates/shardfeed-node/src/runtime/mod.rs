@@ -1,7 +1,6 @@
 //! Runs an [`Engine`] on tokio. A node has no threads and no global state of its own: it is a few
 //! tasks, and its steps run on the runtime's blocking pool.
 
-mod blobs;
 mod clock;
 mod connection;
 mod dial;
@@ -17,12 +16,12 @@ use std::sync::Arc;
 
 use shardfeed_core::PeerKey;
 use shardfeed_core::replica::TopicChange;
+pub use shardfeed_store::DEFAULT_BLOB_CACHE_BYTES;
 use tokio::sync::{broadcast, mpsc};
 use tracing::Instrument;
 
-use self::blobs::BlobService;
-pub use self::blobs::{BlobLocation, BlobReader, BlobWriter, DEFAULT_BLOB_CACHE_BYTES};
 use self::discovery::Discovery;
+pub(crate) use self::driver::run_blocking;
 use self::driver::{Driver, Request};
 pub use self::transport::{BoxedFuture, BoxedStream, Stream, TcpTransport, Transport};
 use crate::engine::{Engine, EngineConfig, PeerAddress, PeerSource, PeerStatus, TrafficCounters};
@@ -82,7 +81,18 @@ pub struct Node {
     events: Arc<broadcast::Receiver<Event>>,
     listen_address: Option<SocketAddr>,
     peer_key: PeerKey,
-    pub(crate) blobs: Arc<BlobService>,
+}
+
+/// A handle that does not keep its node running.
+pub(crate) struct WeakNode(mpsc::WeakSender<Request>);
+
+impl WeakNode {
+    pub(crate) async fn call_engine<T: Send + 'static>(
+        &self,
+        operation: impl FnOnce(&mut Engine) -> Result<T> + Send + 'static,
+    ) -> Result<T> {
+        driver::submit_call(&self.0.upgrade().ok_or(Error::Stopped)?, operation).await
+    }
 }
 
 impl Node {
@@ -110,13 +120,10 @@ impl Node {
         let discovery_address = listen_address.filter(|_| config.discovery);
         let (requests, request_receiver) = mpsc::channel(REQUEST_QUEUE_LENGTH);
         let (event_sender, events) = broadcast::channel(EVENT_QUEUE_LENGTH);
-        let weak_requests = requests.downgrade();
-        let driver = driver::run_blocking(move || {
-            Driver::open(config, transport, event_sender, weak_requests)
-        })
-        .await
-        .ok_or(Error::Stopped)??;
-        let (peer_key, blobs) = (driver.get_peer_key(), driver.blobs.clone());
+        let driver = driver::run_blocking(move || Driver::open(config, transport, event_sender))
+            .await
+            .ok_or(Error::Stopped)??;
+        let peer_key = driver.get_peer_key();
         let discovery = discovery_address.and_then(|address| {
             Discovery::start(address)
                 .inspect_err(|error| tracing::warn!(%error, "cannot start mDNS discovery"))
@@ -128,7 +135,6 @@ impl Node {
             events: Arc::new(events),
             listen_address,
             peer_key,
-            blobs,
         })
     }
 
@@ -146,6 +152,10 @@ impl Node {
         operation: impl FnOnce(&mut Engine) -> Result<T> + Send + 'static,
     ) -> Result<T> {
         driver::submit_call(&self.requests, operation).await
+    }
+
+    pub(crate) fn downgrade(&self) -> WeakNode {
+        WeakNode(self.requests.downgrade())
     }
 
     /// Returns a stream of future events. A receiver that lags should query the state again.

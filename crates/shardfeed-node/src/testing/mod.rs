@@ -13,6 +13,7 @@
 
 mod bundles;
 mod faults;
+mod files;
 mod services;
 mod streams;
 
@@ -23,6 +24,7 @@ use rand::SeedableRng;
 use shardfeed_core::{Instant, SeededRng};
 use shardfeed_store::StoreError;
 
+pub use self::files::Download;
 pub use self::services::ServiceEnd;
 pub use self::streams::PathConditions;
 use self::streams::{Delivery, Streams};
@@ -352,7 +354,7 @@ impl Network {
                     self.streams.send_bytes(self.now, (node, link), bytes)
                 }
                 Output::Close(link) => self.streams.close_stream(self.now, (node, link)),
-                Output::Committed(_) | Output::Route(..) => {}
+                Output::Committed(_) => {}
                 Output::Event(event) => simulated.events.push(event),
             }
         }

@@ -3,6 +3,7 @@
 //! The indexes behind them are derived from `entries` after the fact, in arrival order, so that
 //! an import writes only one index.
 
+mod arrivals;
 mod log_list;
 mod postings;
 mod relations;

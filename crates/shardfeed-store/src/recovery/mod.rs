@@ -17,6 +17,7 @@ use shardfeed_core::SeededRng;
 
 pub(crate) use self::key_copy::KeyCopyState;
 pub use self::key_copy::{IDENTITY_NAMESPACE, VOLATILE_NAMESPACE_PREFIX};
+use crate::blobs::{BlobStore, DirectoryStorage};
 use crate::database::Database;
 use crate::directory::{LockedDirectory, WAL_FILE_NAME, remove_file, sync_directory};
 use crate::migration::emulate_current_schema;
@@ -43,7 +44,9 @@ impl Store {
                 .unwrap_or_default()
                 .unwrap_or(2048);
             self.database = Database::new(Connection::open_in_memory()?, None);
+            let blobs = self.blobs.clone();
             *self = Self::open_or_rebuild(directory, rng)?;
+            self.blobs = blobs;
             self.set_cache_size(cache_size.unsigned_abs() * 1024)?;
         }
         Ok(())
@@ -64,6 +67,7 @@ impl Store {
             }
             result => result?,
         };
+        store.blobs = BlobStore::new(DirectoryStorage::new(&directory.path));
         store.directory = Some(directory);
         Ok(store)
     }

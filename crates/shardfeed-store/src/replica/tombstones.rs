@@ -13,7 +13,7 @@ use shardfeed_core::tree::{LeafWitness, Record};
 
 use super::Insertion;
 use super::runs::RunRow;
-use crate::{ContentEntry, EntryCursor, EntryRow, LogKind, LogRow, RecordOwner, Store, StoreError};
+use crate::{EntryRow, LogKind, LogRow, RecordOwner, Store, StoreError};
 
 /// A topic's record of a tombstone's proof.
 const PROOF_PREFIX: u8 = b't';
@@ -21,10 +21,6 @@ const PROOF_PREFIX: u8 = b't';
 const PENDING_PREFIX: u8 = b'p';
 /// A log's record of a tombstone beyond its visible limit.
 const SUSPENDED_PREFIX: &[u8] = b"suspended";
-
-/// These bound the memory behind [`Store::take_erased_entries`].
-const MAX_REPORTED_ERASURES: usize = 1_024;
-const MAX_REPORTED_PAYLOAD_BYTES: usize = 32 << 10;
 
 pub(super) fn parse_tombstone(row: &EntryRow<impl AsRef<[u8]>>) -> Option<Tombstone> {
     parse_payload(row.payload.as_ref()).filter(|_| !row.is_erased)
@@ -77,21 +73,6 @@ fn extract_proof(run: &VerifiedRun, row: &RunRow<'_>) -> Option<Run> {
 }
 
 impl Store {
-    /// Returns the entries that tombstones erased since the last call, with their former payloads.
-    pub fn take_erased_entries(&mut self) -> Result<Vec<ContentEntry>, StoreError> {
-        let mut items = Vec::new();
-        for item in std::mem::take(&mut self.erased_entries) {
-            // A rollback may have undone the erasure.
-            if self
-                .get_entry(item.log.key, item.entry.sequence)?
-                .is_some_and(|entry| entry.is_erased)
-            {
-                items.push(item);
-            }
-        }
-        Ok(items)
-    }
-
     /// Returns the proof that the entry of `log` at `sequence` was deleted by its author.
     pub(super) fn read_deletion_proof(
         &self,
@@ -222,16 +203,6 @@ impl Store {
                 sequence,
                 &PayloadDigest::from_payload(&entry.payload).to_bytes(),
             )?;
-            if !entry.is_erased
-                && entry.payload.len() <= MAX_REPORTED_PAYLOAD_BYTES
-                && self.erased_entries.len() < MAX_REPORTED_ERASURES
-            {
-                self.erased_entries.push(ContentEntry {
-                    log: log.clone(),
-                    entry,
-                    cursor: EntryCursor::default(),
-                });
-            }
         }
         Ok(())
     }

@@ -21,9 +21,10 @@ use crate::{LinkId, Priority, TokenBucket};
 
 /// The most requests of a route that may await their response.
 pub const MAX_WINDOW: usize = 32;
-/// A route that has no offer after this time is removed.
-pub const QUERY_LIFETIME: Duration = Duration::from_secs(10);
-const IDLE_TIMEOUT: Duration = Duration::from_secs(60);
+/// A route of another node that has no offer after this time is removed.
+const QUERY_LIFETIME: Duration = Duration::from_secs(10);
+/// A route without a request for this long is removed.
+pub const IDLE_TIMEOUT: Duration = Duration::from_secs(150);
 const SWEEP_INTERVAL: Duration = Duration::from_secs(2);
 const MAX_HOP_COUNT: u8 = 32;
 const MAX_ROUTES: usize = 16_384;
@@ -217,8 +218,11 @@ impl FileRouter {
         self.remove_route(id, Hop::Local);
     }
 
-    /// Returns when [`Self::handle_timeout`] is next needed.
+    /// Returns when [`Self::handle_timeout`] or [`Self::poll_output`] is next needed.
     pub fn poll_timeout(&self) -> Option<Instant> {
+        if !self.outputs.is_empty() {
+            return Some(Instant::ZERO);
+        }
         (!self.routes.is_empty()).then_some(self.sweep_at)
     }
 
@@ -256,7 +260,13 @@ impl FileRouter {
             hop_count,
             is_intercepted: false,
             pending_request_count: 0,
-            expires_at: now + QUERY_LIFETIME,
+            // On a slow link, the offer for an own query waits behind the blocks of other routes.
+            expires_at: now
+                + if requester == Hop::Local {
+                    IDLE_TIMEOUT
+                } else {
+                    QUERY_LIFETIME
+                },
         };
         self.routes.insert(id, route);
     }

@@ -121,7 +121,7 @@ fn truncated_and_oversized_messages_are_errors() {
     let message = encode_message(ROUTE, Kind::Request, &[0; 128]);
     assert!(decode_message(&message).is_ok());
     assert!((0..message.len()).all(|length| decode_message(&message[..length]).is_err()));
-    assert!(decode_message(&encode_message(ROUTE, Kind::Request, &[0; 129])).is_err());
+    assert!(decode_message(&encode_message(ROUTE, Kind::Request, &[0; 193])).is_err());
 }
 
 /// Sends `query_count` new queries on `link` and returns how many became routes.

@@ -9,7 +9,7 @@ use shardfeed_core::{
 
 const MAX_HEADER_BYTES: usize = 64;
 /// The largest body of a query or request, and the most that a response adds to its block.
-const MAX_CONTROL_BODY_BYTES: usize = 128;
+const MAX_CONTROL_BODY_BYTES: usize = 192;
 
 /// A random number that names one search and the transfer that follows it, on every hop.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]

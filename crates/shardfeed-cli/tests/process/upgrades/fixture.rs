@@ -98,7 +98,10 @@ pub(super) fn read_responses(node: &TestNode, group_id: &str) -> Responses {
 fn assert_superset(actual: &Value, expected: &Value, path: &str) {
     match (actual, expected) {
         (Value::Object(_), Value::Object(fields)) => {
-            for (key, field) in fields {
+            // Release 0.1.0 reported an entry as stored elsewhere whoever held its attachments.
+            let has_attachments = !expected["content"]["attachments"].is_null();
+            let is_compared = |key: &str| !(has_attachments && key == "stored_elsewhere");
+            for (key, field) in fields.iter().filter(|(key, _)| is_compared(key)) {
                 assert_superset(&actual[key], field, &format!("{path}.{key}"));
             }
         }

@@ -23,7 +23,7 @@ pub struct Plaintext {
 
 impl App {
     /// Decrypts an entry. Returns `None` if this device has no key for it.
-    pub fn read_plaintext(&mut self, item: &ContentEntry) -> Result<Option<Plaintext>> {
+    pub fn read_plaintext(&self, item: &ContentEntry) -> Result<Option<Plaintext>> {
         let (header, body) =
             PayloadHeader::split_payload(&item.entry.payload).map_err(StoreError::from)?;
         let content = match item.log.topic {

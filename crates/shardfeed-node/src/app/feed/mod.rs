@@ -1,7 +1,6 @@
 //! Publishing, follows and queries.
 
 mod append;
-mod attachments;
 mod branches;
 mod closing;
 mod content;
@@ -97,6 +96,6 @@ impl App {
         for log_id in self.store.take_new_forks() {
             self.push_action(Action::Emit(Event::Fork { log_id }));
         }
-        self.report_deleted_attachments()
+        Ok(())
     }
 }

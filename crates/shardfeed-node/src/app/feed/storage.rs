@@ -42,7 +42,7 @@ impl StorageLimits {
 /// The size of the store and its limits.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, utoipa::ToSchema)]
 pub struct StorageStatus {
-    /// The size of the database pages in use.
+    /// The size of the database pages in use and of all files.
     pub used_bytes: u64,
     /// Whether the last write failed for lack of disk space.
     pub disk_full: bool,
@@ -128,7 +128,7 @@ impl App {
     pub fn get_storage_status(&self) -> Result<StorageStatus> {
         let policy = self.store.get_policy();
         Ok(StorageStatus {
-            used_bytes: self.store.get_used_bytes()?,
+            used_bytes: self.store.get_used_bytes()? + self.store.get_blobs().get_used_bytes(),
             disk_full: self.store.is_disk_full(),
             store_bytes_max: policy.store_bytes_max,
             author_bytes_max: policy.author_bytes_max,

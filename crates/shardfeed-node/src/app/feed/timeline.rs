@@ -220,7 +220,8 @@ impl App {
             reply_count: replies.len(),
             like_count,
             own_like_id,
-            stored_elsewhere: self.is_stored_elsewhere(item),
+            stored_elsewhere: self.is_stored_elsewhere(item)
+                && self.are_attachments_stored_elsewhere(item)?,
             forked: item.log.fork_sequence.is_some(),
             entry,
         })

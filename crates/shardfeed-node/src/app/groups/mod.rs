@@ -15,6 +15,7 @@ mod control_verdict;
 mod decisions;
 mod departure;
 mod details;
+mod file_keys;
 mod handover;
 mod invitations;
 mod joining;

@@ -52,7 +52,8 @@ impl App {
         let first_sequence = reviewed_sequence.min(log.get_visible_length()) + 1;
         let sequences = first_sequence..=limit.unwrap_or(u64::MAX).min(log.head.sequence);
         let mut shared_changes = Vec::new();
-        if !sequences.is_empty() {
+        // A mirror shows nothing, and a limit would keep it from applying tombstones.
+        if !sequences.is_empty() && !self.is_file_mirror(group_id) {
             let keys = &self.get_record(group_id)?.keys;
             self.store.visit_entries(log.key, sequences, |entry| {
                 if !entry.is_erased

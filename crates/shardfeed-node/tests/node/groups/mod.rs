@@ -6,6 +6,7 @@ mod control;
 mod departures;
 mod device_removals;
 mod devices;
+mod files;
 mod fixture;
 mod inboxes;
 mod lan_sharing;

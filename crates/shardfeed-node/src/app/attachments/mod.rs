@@ -1,0 +1,82 @@
+//! Which entries name which files in `attachments`, who else stores them, and which files no entry
+//! needs any more.
+
+mod reference;
+mod release;
+mod scan;
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use shardfeed_core::{GroupId, Hash, Instant, Topic};
+
+pub(crate) use self::reference::{EntryAddress, Keeper, Reference};
+use self::release::Release;
+use self::scan::Scans;
+use crate::{App, Result};
+
+/// The module's state in memory.
+#[derive(Default)]
+pub(crate) struct Attachments {
+    scans: Scans,
+    /// Committed deletions of files that have yet to be carried out.
+    releases: BTreeSet<Release>,
+    /// References in this user's entries that may need a transfer.
+    unreviewed: Vec<Reference>,
+    /// The roster fingerprint of each group in which this user has attached a file.
+    rosters: BTreeMap<GroupId, Option<Hash>>,
+}
+
+impl App {
+    pub(super) fn start_attachments(&mut self) -> Result<()> {
+        self.attachments = Attachments::default();
+        self.load_scans()?;
+        self.load_releases()?;
+        self.review_own_references(None)
+    }
+
+    /// Updates the references in the transaction that changed their entries.
+    pub(super) fn review_attachments(&mut self) -> Result<()> {
+        self.release_removed_entries()?;
+        self.scan_own_entries()?;
+        let rosters = self.attachments.rosters.iter();
+        let changed = rosters.filter(|(group_id, fingerprint)| {
+            self.get_roster_fingerprint(**group_id) != **fingerprint
+        });
+        for group_id in Vec::from_iter(changed.map(|(group_id, _)| *group_id)) {
+            self.attachments.rosters.remove(&group_id);
+            self.review_own_references(Some(Topic::Group(group_id)))?;
+        }
+        Ok(())
+    }
+
+    /// Returns the references in this user's entries that are new, or whose keepers may have changed.
+    pub(crate) fn take_unreviewed_references(&mut self) -> Vec<Reference> {
+        std::mem::take(&mut self.attachments.unreviewed)
+    }
+
+    /// Returns when the engine should next take references, scan entries or delete files.
+    pub(crate) fn poll_attachments_timeout(&self) -> Option<Instant> {
+        let has_work = !self.attachments.unreviewed.is_empty()
+            || (!self.attachments.releases.is_empty() && self.are_scans_complete());
+        has_work.then_some(self.now).or(self.poll_scan_timeout())
+    }
+
+    /// Marks this user's references in `topic`, or in all topics, as unreviewed.
+    pub(crate) fn review_own_references(&mut self, topic: Option<Topic>) -> Result<()> {
+        for reference in self.list_topic_references(true, topic)? {
+            self.queue_reference(reference);
+        }
+        Ok(())
+    }
+
+    fn queue_reference(&mut self, reference: Reference) {
+        if let Some(group_id) = reference.entry.get_group_id() {
+            let fingerprint = self.get_roster_fingerprint(group_id);
+            self.attachments
+                .rosters
+                .entry(group_id)
+                .or_insert(fingerprint);
+        }
+        self.attachments.unreviewed.push(reference);
+    }
+}

@@ -1,0 +1,206 @@
+//! The stored index between entries and files.
+
+use serde::{Deserialize, Serialize};
+use shardfeed_core::codec::encode_value;
+use shardfeed_core::{BlobId, GroupId, LogId, PeerKey, Topic, UserId};
+use shardfeed_store::{ContentEntry, EntryCursor};
+
+use crate::app::Action;
+use crate::{App, Event, Result};
+
+/// Keyed by [`Reference::encode_key`].
+const REFERENCE_NAMESPACE: &str = "volatile/files/references";
+/// Keyed by the blob id and then the reference's key, which is also the value.
+const BLOB_NAMESPACE: &str = "volatile/files/blobs";
+/// Later elements of `attachments` are fetched on demand, but not kept on other nodes.
+const ATTACHMENT_COUNT_MAX: usize = 256;
+/// A keeper names itself, so a faulty one could extend the list without end.
+const KEEPER_COUNT_MAX: usize = 32;
+
+/// Identifies an entry on every node.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct EntryAddress {
+    pub(crate) topic: Topic,
+    pub(crate) log_id: LogId,
+    pub(crate) sequence: u64,
+}
+
+/// A node that confirmed a durable copy of a file.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum Keeper {
+    Device,
+    Relay(PeerKey),
+    Mirror(UserId),
+}
+
+/// One file of one entry.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Reference {
+    /// Whether this device's user wrote the entry.
+    pub(crate) is_own: bool,
+    pub(crate) entry: EntryAddress,
+    pub(crate) blob_id: BlobId,
+    /// For an own entry, the other nodes that store the file.
+    pub(crate) keepers: Vec<Keeper>,
+    /// For another user's entry, the size of the file if this node agreed to keep it.
+    pub(crate) kept_bytes: u64,
+}
+
+impl EntryAddress {
+    pub(super) fn from_entry(item: &ContentEntry) -> Self {
+        Self {
+            topic: item.log.topic,
+            log_id: item.log.head.log_id,
+            sequence: item.entry.sequence,
+        }
+    }
+
+    pub(crate) fn get_group_id(&self) -> Option<GroupId> {
+        match self.topic {
+            Topic::Group(group_id) => Some(group_id),
+            _ => None,
+        }
+    }
+}
+
+impl Reference {
+    /// Whether `keeper` is new and the list has room for it.
+    pub(crate) fn accepts_keeper(&self, keeper: &Keeper) -> bool {
+        !self.keepers.contains(keeper) && self.keepers.len() < KEEPER_COUNT_MAX
+    }
+
+    /// Every prefix of the fields is a prefix of the key.
+    pub(crate) fn encode_key(&self) -> Vec<u8> {
+        encode_value(&(self.is_own, self.entry, self.blob_id))
+    }
+}
+
+fn parse_attachments(content: &[u8]) -> Vec<BlobId> {
+    const FIELD: &str = "attachments";
+    if !str::from_utf8(content).is_ok_and(|text| text.contains(FIELD)) {
+        return Vec::new();
+    }
+    let content: serde_json::Value = serde_json::from_slice(content).unwrap_or_default();
+    let attachments = content[FIELD].as_array().into_iter().flatten();
+    let blob_ids =
+        attachments.filter_map(|attachment| attachment["blob_id"].as_str()?.parse().ok());
+    blob_ids.take(ATTACHMENT_COUNT_MAX).collect()
+}
+
+impl App {
+    /// Whether another node stores every attachment of `item`. For another user's entry it does.
+    pub(crate) fn are_attachments_stored_elsewhere(&self, item: &ContentEntry) -> Result<bool> {
+        if item.log.author != self.get_user_id() {
+            return Ok(true);
+        }
+        for blob_id in self.read_attachments(item)?.unwrap_or_default() {
+            let reference = self.load_reference(item, blob_id)?;
+            if reference.keepers.is_empty() {
+                return Ok(false);
+            }
+        }
+        Ok(true)
+    }
+
+    /// Returns the files that `item` names, or `None` if this device has no key for it.
+    pub(crate) fn read_attachments(&self, item: &ContentEntry) -> Result<Option<Vec<BlobId>>> {
+        let plaintext = self.read_plaintext(item)?;
+        Ok(plaintext.map(|plaintext| parse_attachments(&plaintext.content)))
+    }
+
+    /// Returns the entry at `address` if it is shown.
+    pub(crate) fn get_shown_entry(&self, address: EntryAddress) -> Result<Option<ContentEntry>> {
+        let log = self.store.get_log(&address.topic, &address.log_id)?;
+        let Some(log) = log.filter(|log| address.sequence <= log.get_visible_length()) else {
+            return Ok(None);
+        };
+        let entry = self.store.get_entry(log.key, address.sequence)?;
+        Ok(entry
+            .filter(|entry| !entry.is_erased)
+            .map(|entry| ContentEntry {
+                log,
+                entry,
+                cursor: EntryCursor::default(),
+            }))
+    }
+
+    /// Returns the stored reference from `item` to `blob_id`, or a new one that is not saved yet.
+    pub(crate) fn load_reference(&self, item: &ContentEntry, blob_id: BlobId) -> Result<Reference> {
+        let reference = Reference {
+            is_own: item.log.author == self.get_user_id(),
+            entry: EntryAddress::from_entry(item),
+            blob_id,
+            keepers: Vec::new(),
+            kept_bytes: 0,
+        };
+        Ok(self
+            .get_reference(&reference.encode_key())?
+            .unwrap_or(reference))
+    }
+
+    pub(crate) fn get_reference(&self, key: &[u8]) -> Result<Option<Reference>> {
+        Ok(self.store.get_value(REFERENCE_NAMESPACE, key)?)
+    }
+
+    pub(crate) fn save_reference(&mut self, reference: &Reference) -> Result<()> {
+        let key = reference.encode_key();
+        self.store.put_value(REFERENCE_NAMESPACE, &key, reference)?;
+        let blob_key = [&reference.blob_id.0[..], &key].concat();
+        Ok(self.store.put_value(BLOB_NAMESPACE, &blob_key, &key)?)
+    }
+
+    /// Records that `keeper` stores the file of the reference at `key`.
+    pub(crate) fn add_keeper(&mut self, key: &[u8], keeper: Keeper) -> Result<()> {
+        if let Some(mut reference) = self.get_reference(key)?
+            && reference.accepts_keeper(&keeper)
+        {
+            reference.keepers.push(keeper);
+            self.save_reference(&reference)?;
+            self.push_action(Action::Emit(Event::Stored));
+        }
+        Ok(())
+    }
+
+    pub(super) fn delete_reference(&mut self, reference: &Reference) -> Result<()> {
+        let key = reference.encode_key();
+        self.store.delete_value(REFERENCE_NAMESPACE, &key)?;
+        let blob_key = [&reference.blob_id.0[..], &key].concat();
+        Ok(self
+            .store
+            .delete_value(BLOB_NAMESPACE, &blob_key)
+            .map(drop)?)
+    }
+
+    /// Lists the references to `blob_id`.
+    pub(crate) fn list_blob_references(&self, blob_id: BlobId) -> Result<Vec<Reference>> {
+        let keys = self
+            .store
+            .list_values::<Vec<u8>>(BLOB_NAMESPACE, &blob_id.0)?;
+        keys.iter()
+            .filter_map(|(_, key)| self.get_reference(key).transpose())
+            .collect()
+    }
+
+    /// Lists the references of this user or of the others, in `topic` or in all topics.
+    pub(crate) fn list_topic_references(
+        &self,
+        is_own: bool,
+        topic: Option<Topic>,
+    ) -> Result<Vec<Reference>> {
+        match topic {
+            Some(topic) => self.list_references(&(is_own, topic)),
+            None => self.list_references(&is_own),
+        }
+    }
+
+    /// `leading_fields` are the first fields of [`Reference::encode_key`].
+    pub(super) fn list_references(
+        &self,
+        leading_fields: &impl Serialize,
+    ) -> Result<Vec<Reference>> {
+        let values = self
+            .store
+            .list_values(REFERENCE_NAMESPACE, &encode_value(leading_fields))?;
+        Ok(values.into_iter().map(|(_, reference)| reference).collect())
+    }
+}

@@ -1,0 +1,127 @@
+//! Deletes the files of entries that were deleted, evicted or purged.
+//!
+//! The transaction that removes an entry records a release. The files are deleted after its commit
+//! and once all references are known, because equal files have one id.
+
+use serde::{Deserialize, Serialize};
+use shardfeed_core::codec::encode_value;
+use shardfeed_core::{BlobId, GroupId};
+use shardfeed_store::{BlobArea, LogRow};
+
+use crate::app::Action;
+use crate::{App, Event, Result};
+
+const NAMESPACE: &str = "volatile/files/releases";
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(super) enum Release {
+    /// This user deleted an entry that named the file.
+    Upload(BlobId),
+    /// Any other entry that named the file is gone. Anyone can name any file, so an upload stays.
+    Copy(BlobId),
+    /// The user left the group.
+    Group(GroupId),
+}
+
+impl App {
+    pub(super) fn load_releases(&mut self) -> Result<()> {
+        let saved = self.store.list_values(NAMESPACE, &[])?;
+        self.attachments.releases = saved.into_iter().map(|(_, release)| release).collect();
+        for group_id in self.list_known_group_ids() {
+            self.release_group_if_purged(group_id)?;
+        }
+        Ok(())
+    }
+
+    pub(super) fn release_removed_entries(&mut self) -> Result<()> {
+        for log in self.store.take_shrunk_logs() {
+            self.release_log_references(&log)?;
+            if let Some(group_id) = log.get_group_id() {
+                self.release_group_if_purged(group_id)?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Deletes all files of the group if the user has left it. A restart repeats this.
+    fn release_group_if_purged(&mut self, group_id: GroupId) -> Result<()> {
+        if self.is_group_purged(group_id)? {
+            self.attachments.releases.insert(Release::Group(group_id));
+        }
+        Ok(())
+    }
+
+    fn release_log_references(&mut self, log: &LogRow) -> Result<()> {
+        let is_own = log.author == self.get_user_id();
+        let current = self.store.get_log(&log.topic, &log.head.log_id)?;
+        let mut deleted_ids = Vec::new();
+        for reference in self.list_references(&(is_own, log.topic, log.head.log_id))? {
+            let entry = match &current {
+                Some(log) => self.store.get_entry(log.key, reference.entry.sequence)?,
+                None => None,
+            };
+            let release = match entry {
+                Some(entry) if !entry.is_erased => continue,
+                Some(_) if is_own => Release::Upload(reference.blob_id),
+                _ => Release::Copy(reference.blob_id),
+            };
+            deleted_ids.extend(entry.map(|_| reference.blob_id));
+            self.delete_reference(&reference)?;
+            self.store
+                .put_value(NAMESPACE, &encode_value(&release), &release)?;
+            self.attachments.releases.insert(release);
+        }
+        if !deleted_ids.is_empty() {
+            self.push_action(Action::Emit(Event::AttachmentsDeleted {
+                author: log.author,
+                blob_ids: deleted_ids,
+            }));
+        }
+        Ok(())
+    }
+
+    /// Carries out the committed releases, and returns the files that no entry needs.
+    pub(crate) fn delete_released_files(&mut self) -> Result<Vec<BlobId>> {
+        let mut unused_ids = Vec::new();
+        if self.attachments.releases.is_empty() || !self.are_scans_complete() {
+            return Ok(unused_ids);
+        }
+        let blobs = self.store.get_blobs().clone();
+        for release in std::mem::take(&mut self.attachments.releases) {
+            match release {
+                Release::Group(group_id) if !self.is_group_purged(group_id)? => {}
+                Release::Group(group_id) => {
+                    for blob_id in blobs.list_group_files(group_id) {
+                        blobs.remove_files(blob_id, &BlobArea::READABLE)?;
+                        unused_ids.push(blob_id);
+                    }
+                }
+                Release::Upload(blob_id) | Release::Copy(blob_id) => {
+                    let references = self.list_blob_references(blob_id)?;
+                    if release == Release::Upload(blob_id)
+                        && !references.iter().any(|reference| reference.is_own)
+                        && !blobs.is_unattached_upload(blob_id)
+                    {
+                        let own_path = (BlobArea::Own, blob_id);
+                        if blobs.contains(own_path)
+                            && references.iter().any(|reference| reference.kept_bytes > 0)
+                        {
+                            blobs.persist_file(own_path, (BlobArea::Replica, blob_id))?;
+                        }
+                        blobs.remove_files(blob_id, &[BlobArea::Own])?;
+                    }
+                    if references.is_empty() {
+                        blobs.remove_files(
+                            blob_id,
+                            &[BlobArea::Replica, BlobArea::Cache, BlobArea::Partial],
+                        )?;
+                        unused_ids.push(blob_id);
+                    }
+                    self.store
+                        .delete_value(NAMESPACE, &encode_value(&release))?;
+                }
+            }
+        }
+        Ok(unused_ids)
+    }
+}

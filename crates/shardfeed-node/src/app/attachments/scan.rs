@@ -1,0 +1,168 @@
+//! Finds the references in entries that have arrived.
+//!
+//! This user's entries are scanned in the transaction that stores them. Other entries are scanned in
+//! the background, and only on a node that holds or fetches a file, so that a catch-up pays nothing.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+use shardfeed_core::{GroupId, Instant, UserId};
+
+use crate::{App, Result};
+
+const NAMESPACE: &str = "volatile/files/scans";
+/// New entries wait this long for the background scan, so that one slice covers many commits.
+const SCAN_DELAY: Duration = Duration::from_millis(500);
+/// A scan that finds nothing is saved only after this many positions, which a restart repeats.
+const UNSAVED_POSITION_COUNT_MAX: u64 = 4_096;
+
+#[derive(Default)]
+pub(super) struct Scans {
+    own: Scan,
+    all: Scan,
+    is_requested: bool,
+    due_at: Option<Instant>,
+}
+
+#[derive(Default, Clone, Serialize, Deserialize)]
+struct Scan {
+    /// The last arrival position that was scanned.
+    position: u64,
+    saved_position: u64,
+    /// For each group with an undecryptable entry: the position before the first one, and the
+    /// number of readable epochs at that time.
+    gaps: BTreeMap<GroupId, (u64, usize)>,
+}
+
+impl App {
+    pub(super) fn load_scans(&mut self) -> Result<()> {
+        let load_scan = |author| self.store.get_value(NAMESPACE, get_scan_key(&author));
+        let (own, all) = (load_scan(Some(self.get_user_id()))?, load_scan(None)?);
+        self.attachments.scans = Scans {
+            own: own.unwrap_or_default(),
+            all: all.unwrap_or_default(),
+            is_requested: false,
+            due_at: Some(self.now),
+        };
+        Ok(())
+    }
+
+    /// Scans other users' entries at once and from now on, because a file is about to be fetched.
+    pub(crate) fn request_attachment_scan(&mut self) {
+        self.attachments.scans.is_requested = true;
+        self.attachments.scans.due_at = Some(self.now);
+    }
+
+    pub(super) fn scan_own_entries(&mut self) -> Result<()> {
+        if self.store.has_uncommitted_writes() {
+            self.attachments.scans.own =
+                self.run_scan_slice(self.attachments.scans.own.clone(), Some(self.get_user_id()))?;
+        }
+        if !self.are_scans_complete() {
+            self.attachments
+                .scans
+                .due_at
+                .get_or_insert(self.now + SCAN_DELAY);
+        }
+        Ok(())
+    }
+
+    /// Runs one slice of each scan, if it is due.
+    pub(crate) fn handle_scan_timeout(&mut self) -> Result<()> {
+        let now = self.now;
+        if self
+            .attachments
+            .scans
+            .due_at
+            .take_if(|due_at| *due_at <= now)
+            .is_none()
+            || self.store.is_disk_full()
+        {
+            return Ok(());
+        }
+        self.attachments.scans.own =
+            self.run_scan_slice(self.attachments.scans.own.clone(), Some(self.get_user_id()))?;
+        if self.needs_full_scan() {
+            self.attachments.scans.all =
+                self.run_scan_slice(self.attachments.scans.all.clone(), None)?;
+        }
+        self.attachments.scans.due_at = (!self.are_scans_complete()).then_some(now);
+        Ok(())
+    }
+
+    pub(super) fn poll_scan_timeout(&self) -> Option<Instant> {
+        self.attachments.scans.due_at
+    }
+
+    /// Whether every reference that matters on this node is known.
+    pub(super) fn are_scans_complete(&self) -> bool {
+        let is_complete = |scan: &Scan| {
+            scan.position >= self.store.get_last_position()
+                && scan
+                    .gaps
+                    .iter()
+                    .all(|(group_id, gap)| !self.has_new_key(*group_id, *gap))
+        };
+        let scans = &self.attachments.scans;
+        is_complete(&scans.own) && (!self.needs_full_scan() || is_complete(&scans.all))
+    }
+
+    fn needs_full_scan(&self) -> bool {
+        self.attachments.scans.is_requested || self.store.get_blobs().get_used_bytes() > 0
+    }
+
+    fn has_new_key(&self, group_id: GroupId, (_, epoch_count): (u64, usize)) -> bool {
+        self.count_readable_epochs(group_id) != epoch_count
+    }
+
+    fn run_scan_slice(&mut self, mut scan: Scan, author: Option<UserId>) -> Result<Scan> {
+        for (_, (position, _)) in scan
+            .gaps
+            .extract_if(.., |group_id, gap| self.has_new_key(*group_id, *gap))
+        {
+            scan.position = scan.position.min(position);
+        }
+        if scan.position >= self.store.get_last_position() {
+            return Ok(scan);
+        }
+        let (items, end) = self.store.list_arrivals(scan.position, author)?;
+        let mut has_written = false;
+        for item in items {
+            let group_id = item.log.get_group_id();
+            if (item.log.author == self.get_user_id()) != author.is_some()
+                || group_id.is_some_and(|group_id| self.is_file_mirror(group_id))
+            {
+                continue;
+            }
+            let blob_ids = self.read_attachments(&item)?;
+            if let (None, Some(group_id)) = (&blob_ids, group_id) {
+                let gap = (
+                    item.cursor.position - 1,
+                    self.count_readable_epochs(group_id),
+                );
+                scan.gaps.entry(group_id).or_insert(gap);
+            }
+            for blob_id in blob_ids.unwrap_or_default() {
+                let reference = self.load_reference(&item, blob_id)?;
+                self.save_reference(&reference)?;
+                has_written = true;
+                if reference.is_own {
+                    self.store.get_blobs().mark_attached(blob_id);
+                    self.queue_reference(reference);
+                }
+            }
+        }
+        scan.position = end;
+        if has_written || end.abs_diff(scan.saved_position) >= UNSAVED_POSITION_COUNT_MAX {
+            scan.saved_position = end;
+            self.store
+                .put_value(NAMESPACE, get_scan_key(&author), &scan)?;
+        }
+        Ok(scan)
+    }
+}
+
+fn get_scan_key(author: &Option<UserId>) -> &[u8] {
+    author.as_ref().map_or(&[], |author| &author.0)
+}

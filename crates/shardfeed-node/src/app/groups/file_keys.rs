@@ -1,0 +1,94 @@
+//! What the transfer of files needs to know of a group.
+
+use shardfeed_core::blob::BlobSeal;
+use shardfeed_core::group::Role;
+use shardfeed_core::log::PayloadHeader;
+use shardfeed_core::{BlobId, GroupId, Hash, Secret, Topic, UserId};
+use shardfeed_store::{ContentEntry, LogKind};
+
+use super::GroupState;
+use crate::{App, Result};
+
+/// The keys of the current epoch under which a group's file messages travel.
+pub(crate) struct FileKeys {
+    /// Between members. A mirror lacks it.
+    pub(crate) member_key: Option<Secret>,
+    /// Between a member and a mirror.
+    pub(crate) mirror_key: Secret,
+}
+
+impl App {
+    /// Fails unless this node is a member or a mirror. Returns `None` while it lacks the epoch.
+    pub(crate) fn derive_file_keys(&mut self, group_id: GroupId) -> Result<Option<FileKeys>> {
+        self.review_changed_roster(group_id)?;
+        let record = self.get_record(group_id)?;
+        record.require_role(Role::Mirror)?;
+        Ok(record.get_current_key().map(|key| FileKeys {
+            member_key: key.derive_file_key(),
+            mirror_key: key.derive_sync_key().derive_secret("mirror file key", &[]),
+        }))
+    }
+
+    /// Returns the seal of the attachment `blob_id` of a message that this device can read.
+    pub(crate) fn derive_blob_seal(
+        &self,
+        item: &ContentEntry,
+        blob_id: BlobId,
+    ) -> Option<BlobSeal> {
+        let keys = &self.get_record(item.log.get_group_id()?).ok()?.keys;
+        let (_, body) = PayloadHeader::split_payload(&item.entry.payload).ok()?;
+        let (_, key) = keys
+            .iter()
+            .find(|(_, key)| key.open_content(&item.log.author, body).is_some())?;
+        Some(BlobSeal::new(&key.derive_file_key()?, blob_id))
+    }
+
+    /// Lists the mirrors that should hold the group's attachments.
+    pub(crate) fn list_file_mirrors(&mut self, group_id: GroupId) -> Result<Vec<UserId>> {
+        if self.get_record(group_id)?.mirror_count == 0 {
+            return Ok(Vec::new());
+        }
+        let ledger = self.load_ledger(group_id)?;
+        let mirrors = ledger
+            .roster
+            .iter_members()
+            .filter(|(_, role)| *role == Role::Mirror);
+        Ok(mirrors.map(|(membership, _)| membership.user_id).collect())
+    }
+
+    /// Returns a value that changes with the group's roster.
+    pub(crate) fn get_roster_fingerprint(&self, group_id: GroupId) -> Option<Hash> {
+        Some(self.get_record(group_id).ok()?.membership_fingerprint)
+    }
+
+    /// Counts the epochs whose messages this device can read.
+    pub(crate) fn count_readable_epochs(&self, group_id: GroupId) -> usize {
+        let keys = self
+            .get_record(group_id)
+            .into_iter()
+            .flat_map(|record| record.keys.iter());
+        keys.filter(|(_, key)| key.can_read()).count()
+    }
+
+    /// Whether this node is a mirror of the group.
+    pub(crate) fn is_file_mirror(&self, group_id: GroupId) -> bool {
+        self.get_record(group_id)
+            .is_ok_and(|record| record.role == Role::Mirror)
+    }
+
+    /// Whether the user left the group and its messages are deleted.
+    pub(crate) fn is_group_purged(&self, group_id: GroupId) -> Result<bool> {
+        Ok(self
+            .get_record(group_id)
+            .is_ok_and(|record| record.state == GroupState::Left)
+            && self
+                .store
+                .list_logs_of_kind(&Topic::Group(group_id), LogKind::Group)?
+                .is_empty())
+    }
+
+    /// Lists the groups of this device, in every state.
+    pub(crate) fn list_known_group_ids(&self) -> Vec<GroupId> {
+        self.groups.by_id.keys().copied().collect()
+    }
+}

@@ -1,0 +1,592 @@
+//! Runs all downloads. Those on one link share its window, and a timeout counts only while the link
+//! delivers nothing that was requested earlier.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::sync::{Arc, Weak};
+use std::time::Duration;
+
+use serde::Deserialize;
+use shardfeed_core::blob::{BLOCK_BYTES, BlobSeal, Block};
+use shardfeed_core::{BlobId, GroupId, Instant, Topic, UserId};
+use shardfeed_store::BlobArea;
+use shardfeed_sync::LinkId;
+use shardfeed_sync::files::{MAX_WINDOW, RouteEvent, RouteId, Scope};
+
+use super::copy::LocalCopy;
+use super::download::{Download, Holder, OwnRoute, SEARCH_TIMEOUT, Source};
+use super::message::{Audience, Query};
+use crate::engine::Engine;
+use crate::{Error, Result};
+
+/// The wait for an offer before the next query. It doubles up to [`SEARCH_TIMEOUT`].
+const QUERY_INTERVAL_MIN: Duration = Duration::from_secs(1);
+/// A link's window shrinks while responses take longer than this, which keeps queues short.
+const TARGET_LATENCY: Duration = Duration::from_secs(1);
+const LINK_WINDOW_MIN: usize = 2;
+const LINK_WINDOW_MAX: usize = 2 * MAX_WINDOW;
+/// Below this many pending requests on its link, a download that has none may send one. A slow
+/// holder then cannot take the whole window.
+const LINK_DOWNLOAD_COUNT: usize = 4;
+
+/// Where to look for a file. Both fields are optional.
+#[derive(Debug, Clone, Copy, Default, Deserialize, utoipa::IntoParams)]
+#[into_params(parameter_in = Query)]
+#[serde(deny_unknown_fields)]
+pub struct BlobLocation {
+    /// The group of a private file. By default it is determined from the id.
+    #[param(value_type = Option<String>)]
+    pub group_id: Option<GroupId>,
+    /// Who published a public file. Without it the search is a broadcast, which relays rate-limit.
+    #[param(value_type = Option<String>)]
+    pub author: Option<UserId>,
+}
+
+/// An open file. Dropping its last clone cancels the download; the fetched blocks stay cached.
+#[derive(Debug, Clone)]
+pub struct FileHandle(Arc<DownloadId>);
+
+/// The result of [`Engine::read_file`].
+#[derive(Debug)]
+pub struct FileChunk {
+    /// The size of the whole file.
+    pub size: u64,
+    /// Verified bytes from the start of the range. They are empty only if the range is.
+    pub bytes: Vec<u8>,
+}
+
+type DownloadId = u64;
+type Reply = Box<dyn FnOnce(Result<FileChunk>) + Send>;
+
+enum Consumer {
+    Reader {
+        handle: Weak<DownloadId>,
+        reply: Option<Reply>,
+        /// Set from an error until the next read.
+        is_paused: bool,
+    },
+    /// The file becomes durable in `area`.
+    Storage {
+        topic: Topic,
+        area: BlobArea,
+        size_max: u64,
+    },
+}
+
+struct Job {
+    download: Download,
+    consumer: Consumer,
+    /// When it last sent a request, so that jobs take turns.
+    requested_at: Instant,
+    /// Whether it has work that needs no input.
+    is_runnable: bool,
+}
+
+#[derive(Default)]
+pub(super) struct Downloads {
+    jobs: BTreeMap<DownloadId, Job>,
+    routes: BTreeMap<RouteId, DownloadId>,
+    link_windows: BTreeMap<LinkId, usize>,
+    last_id: DownloadId,
+}
+
+impl Downloads {
+    pub(super) fn owns_route(&self, route: RouteId) -> bool {
+        self.routes.contains_key(&route)
+    }
+
+    pub(super) fn handle_link_up(&mut self) {
+        for job in self.jobs.values_mut() {
+            if let Holder::Searching(search) = &mut job.download.holder {
+                search.next_query_at = search
+                    .next_query_at
+                    .min(search.started_at + QUERY_INTERVAL_MIN);
+            }
+        }
+    }
+
+    pub(super) fn handle_link_down(&mut self, link: LinkId) {
+        self.link_windows.remove(&link);
+    }
+
+    pub(super) fn poll_timeout(&self) -> Option<Instant> {
+        let get_deadline = |job: &Job| match &job.download.holder {
+            _ if job.is_runnable => Some(Instant::ZERO),
+            Holder::Searching(search) => Some(search.next_query_at.min(search.expires_at)),
+            _ => job.download.get_response_deadline(),
+        };
+        self.jobs.values().filter_map(get_deadline).min()
+    }
+
+    /// Iterates over the files that are being fetched into durable storage, with their topics.
+    pub(super) fn iter_retained(&self) -> impl Iterator<Item = (BlobId, Topic)> {
+        self.jobs.values().filter_map(|job| match job.consumer {
+            Consumer::Storage { topic, .. } => Some((job.download.copy.get_blob_id(), topic)),
+            Consumer::Reader { .. } => None,
+        })
+    }
+
+    /// Fetches `copy` into `area`, unless that is under way. [`Engine::handle_retained`] follows.
+    pub(super) fn retain_file(
+        &mut self,
+        copy: LocalCopy,
+        source: Source,
+        topic: Topic,
+        area: BlobArea,
+        size_max: u64,
+    ) {
+        if self
+            .iter_retained()
+            .all(|(blob_id, _)| blob_id != copy.get_blob_id())
+        {
+            let download = Download::new(copy.into_retained(), source, 0..u64::MAX);
+            self.insert_job(
+                download,
+                Consumer::Storage {
+                    topic,
+                    area,
+                    size_max,
+                },
+            );
+        }
+    }
+
+    fn insert_job(&mut self, download: Download, consumer: Consumer) {
+        self.last_id += 1;
+        let job = Job {
+            download,
+            consumer,
+            requested_at: Instant::ZERO,
+            is_runnable: true,
+        };
+        self.jobs.insert(self.last_id, job);
+    }
+
+    /// Returns when the oldest request that awaits its response was sent.
+    fn get_oldest_request_time(&self) -> Option<Instant> {
+        let transfers = self
+            .jobs
+            .values()
+            .filter_map(|job| job.download.get_transfer());
+        transfers
+            .filter_map(|transfer| Some(transfer.pending.front()?.1))
+            .min()
+    }
+
+    /// A response on `link` is progress for everything that was queued behind its request.
+    fn record_response(
+        &mut self,
+        now: Instant,
+        link: LinkId,
+        requested_at: Instant,
+        byte_count: usize,
+    ) {
+        let window = self.link_windows.entry(link).or_insert(LINK_WINDOW_MIN);
+        // A short response says nothing of the link's rate.
+        let resized = if now - requested_at < TARGET_LATENCY {
+            *window + usize::from(byte_count >= BLOCK_BYTES)
+        } else {
+            *window - 1
+        };
+        *window = resized.clamp(LINK_WINDOW_MIN, LINK_WINDOW_MAX);
+        for job in self.jobs.values_mut() {
+            match &mut job.download.holder {
+                Holder::Searching(search) if requested_at <= search.started_at => {
+                    search.expires_at = search.expires_at.max(now + SEARCH_TIMEOUT);
+                }
+                Holder::Connected(transfer)
+                    if transfer.link == link
+                        && transfer
+                            .pending
+                            .front()
+                            .is_some_and(|(_, sent_at)| requested_at <= *sent_at) =>
+                {
+                    transfer.progress_at = now;
+                }
+                _ => {}
+            }
+        }
+    }
+}
+
+impl Engine {
+    /// Opens a file. Whatever is not on this node is fetched from peers as it is read.
+    pub fn open_file(&mut self, blob_id: BlobId, location: BlobLocation) -> Result<FileHandle> {
+        self.reload_if_stale()?;
+        let mut group_ids = self.app.list_known_group_ids().into_iter();
+        let group_id = location
+            .group_id
+            .or_else(|| group_ids.find(|group_id| blob_id.is_in_group(*group_id)));
+        if let Some(group_id) = group_id.filter(|group_id| !blob_id.is_in_group(*group_id)) {
+            return Err(Error::NotFound(format!(
+                "blob {blob_id} is not a file of group {group_id}"
+            )));
+        }
+        self.app.request_attachment_scan();
+        let source = Source {
+            audience: group_id.map_or(Audience::Public, Audience::Members),
+            blob_id,
+            author: location.author,
+        };
+        let download = Download::new(self.open_copy(blob_id, group_id), source, 0..0);
+        let handle = Arc::new(self.files.downloads.last_id + 1);
+        self.files.downloads.insert_job(
+            download,
+            Consumer::Reader {
+                handle: Arc::downgrade(&handle),
+                reply: None,
+                is_paused: true,
+            },
+        );
+        Ok(FileHandle(handle))
+    }
+
+    /// Calls `reply` in a later step with the first bytes of `range`, and reads ahead within it. For
+    /// an empty range it waits until the file's size and a holder of its end are known. After an
+    /// error the read can be repeated.
+    pub fn read_file(
+        &mut self,
+        handle: &FileHandle,
+        range: Range<u64>,
+        reply: impl FnOnce(Result<FileChunk>) + Send + 'static,
+    ) {
+        let id = *handle.0;
+        let Some(mut job) = self.files.downloads.jobs.remove(&id) else {
+            return reply(Err(Error::NotFound(
+                "the file was deleted while it was read".into(),
+            )));
+        };
+        if !job.download.is_reading(&range) {
+            if job.download.count_pending() > 0 {
+                self.release_holder(&mut job.download);
+            }
+            job.download.select_range(range);
+        }
+        job.consumer = Consumer::Reader {
+            handle: Arc::downgrade(&handle.0),
+            reply: Some(Box::new(reply)),
+            is_paused: false,
+        };
+        job.is_runnable = true;
+        self.files.downloads.jobs.insert(id, job);
+    }
+
+    /// Deletes this node's copy of a file. Copies on other nodes remain.
+    pub fn delete_file(&mut self, blob_id: BlobId) -> Result<()> {
+        self.cancel_downloads(&[blob_id]);
+        let is_deleted = self
+            .app
+            .store
+            .get_blobs()
+            .remove_files(blob_id, &BlobArea::READABLE)?;
+        is_deleted
+            .then_some(())
+            .ok_or_else(|| Error::NotFound(format!("blob {blob_id} is not on this device")))
+    }
+
+    pub(super) fn open_copy(&self, blob_id: BlobId, group_id: Option<GroupId>) -> LocalCopy {
+        LocalCopy::new(self.app.store.get_blobs().clone(), blob_id, group_id)
+    }
+
+    /// Ends the transfers of deleted files, which would otherwise write them again.
+    pub(super) fn cancel_downloads(&mut self, blob_ids: &[BlobId]) {
+        let is_deleted =
+            |_: &DownloadId, job: &mut Job| blob_ids.contains(&job.download.copy.get_blob_id());
+        for (_, mut job) in Vec::from_iter(self.files.downloads.jobs.extract_if(.., is_deleted)) {
+            let error =
+                Error::NotFound(format!("blob {} was deleted", job.download.source.blob_id));
+            self.fail_job(&mut job, error);
+        }
+        self.close_served_routes(blob_ids);
+    }
+
+    pub(super) fn advance_downloads(&mut self) {
+        let oldest_request_time = self.files.downloads.get_oldest_request_time();
+        for id in Vec::from_iter(self.files.downloads.jobs.keys().copied()) {
+            self.update_job(id, |engine, job| {
+                engine.advance_job(id, job, oldest_request_time)
+            });
+        }
+        self.send_requests();
+    }
+
+    pub(super) fn handle_download_event(&mut self, route: RouteId, event: RouteEvent) {
+        let (id, now) = (self.files.downloads.routes[&route], self.app.now);
+        self.update_job(id, |engine, job| {
+            let download = &mut job.download;
+            match (event, &mut download.holder) {
+                (RouteEvent::Connected(link), Holder::Searching(search)) => {
+                    let offered = search
+                        .routes
+                        .extract_if(.., |own_route| own_route.id == route)
+                        .next();
+                    if let Some(offered) = offered {
+                        engine.release_holder(download);
+                        download.connect_holder(now, offered, link);
+                    }
+                }
+                (RouteEvent::Message(body), Holder::Connected(transfer)) => {
+                    let link = transfer.link;
+                    match download.handle_response(now, &body) {
+                        Some(requested_at) => engine.files.downloads.record_response(
+                            now,
+                            link,
+                            requested_at,
+                            body.len(),
+                        ),
+                        None => engine.replace_holder(download, false)?,
+                    }
+                }
+                (RouteEvent::Closed, Holder::Connected(transfer))
+                    if transfer.pending.is_empty() =>
+                {
+                    engine.release_holder(download);
+                }
+                (RouteEvent::Closed, Holder::Connected(_)) => {
+                    engine.replace_holder(download, true)?
+                }
+                _ => {}
+            }
+            Ok(true)
+        });
+    }
+
+    /// Runs `update`, which returns whether the job continues. A failed reader may read again.
+    fn update_job(
+        &mut self,
+        id: DownloadId,
+        update: impl FnOnce(&mut Self, &mut Job) -> Result<bool>,
+    ) {
+        let Some(mut job) = self.files.downloads.jobs.remove(&id) else {
+            return;
+        };
+        let is_kept = update(self, &mut job).unwrap_or_else(|error| {
+            self.fail_job(&mut job, error);
+            matches!(job.consumer, Consumer::Reader { .. })
+        });
+        if is_kept {
+            self.files.downloads.jobs.insert(id, job);
+        } else {
+            self.release_holder(&mut job.download);
+        }
+    }
+
+    fn fail_job(&mut self, job: &mut Job, error: Error) {
+        self.release_holder(&mut job.download);
+        job.download.reset_failures();
+        job.is_runnable = false;
+        match &mut job.consumer {
+            Consumer::Reader {
+                reply, is_paused, ..
+            } => {
+                *is_paused = true;
+                if let Some(reply) = reply.take() {
+                    reply(Err(error));
+                }
+            }
+            Consumer::Storage { .. } => {
+                tracing::debug!(%error, "cannot fetch a file to keep");
+                self.handle_retained(job.download.copy.get_blob_id(), false);
+            }
+        }
+    }
+
+    fn advance_job(
+        &mut self,
+        id: DownloadId,
+        job: &mut Job,
+        oldest_request_time: Option<Instant>,
+    ) -> Result<bool> {
+        let download = &mut job.download;
+        job.is_runnable = false;
+        match &mut job.consumer {
+            Consumer::Reader { handle, .. } if handle.strong_count() == 0 => return Ok(false),
+            Consumer::Reader {
+                is_paused: true, ..
+            } => return Ok(true),
+            Consumer::Reader { reply, .. } => {
+                download.read_local_blocks();
+                if reply.is_some()
+                    && let Some((size, bytes)) = download.take_bytes()
+                    && let Some(reply) = reply.take()
+                {
+                    reply(Ok(FileChunk { size, bytes }));
+                }
+            }
+            Consumer::Storage { area, size_max, .. } => {
+                download.read_local_blocks();
+                download.copy.check_writes()?;
+                if download.copy.get_size() > Some(*size_max) {
+                    return Err(Error::LimitExceeded(format!(
+                        "the file is above {size_max} bytes"
+                    )));
+                }
+                if let Some((_, bytes)) = download.take_bytes() {
+                    if bytes.is_empty() {
+                        download.copy.persist(*area)?;
+                        self.handle_retained(download.copy.get_blob_id(), true);
+                        return Ok(false);
+                    }
+                    job.is_runnable = download.count_pending() == 0;
+                }
+            }
+        }
+        let now = self.app.now;
+        if download
+            .get_response_deadline()
+            .is_some_and(|deadline| deadline <= now)
+        {
+            download.extend_response_timeout();
+            self.replace_holder(download, true)?;
+            download.read_local_blocks();
+        }
+        let may_broadcast = matches!(job.consumer, Consumer::Reader { .. });
+        self.advance_search(id, download, may_broadcast, oldest_request_time)
+            .map(|()| true)
+    }
+
+    fn advance_search(
+        &mut self,
+        id: DownloadId,
+        download: &mut Download,
+        may_broadcast: bool,
+        oldest_request_time: Option<Instant>,
+    ) -> Result<()> {
+        let (now, source) = (self.app.now, download.source);
+        let Some(block) = download.get_needed_block() else {
+            return Ok(());
+        };
+        if matches!(download.holder, Holder::Unneeded) {
+            download.start_search(now);
+        }
+        let Holder::Searching(search) = &mut download.holder else {
+            return Ok(());
+        };
+        if search.expires_at <= now {
+            // The offer may be queued behind the response to an earlier request.
+            if oldest_request_time.is_none_or(|requested_at| requested_at > search.started_at) {
+                return Err(create_unreachable_error(source.blob_id));
+            }
+            search.expires_at = now + QUERY_INTERVAL_MIN;
+        }
+        if search.next_query_at > now {
+            return Ok(());
+        }
+        let is_broadcast = may_broadcast && !search.query_count.is_multiple_of(2);
+        let scope = source
+            .author
+            .filter(|_| !is_broadcast)
+            .map_or(Scope::Broadcast, Scope::Author);
+        let excluded_links = std::mem::take(&mut download.failed_links);
+        let mirror = self.find_sealed_copy(source, search.query_count)?;
+        let mirror = mirror
+            .map(|(group_id, seal)| (Audience::Mirrors(group_id), seal.derive_alias(), Some(seal)));
+        for (audience, blob_id, seal) in [(source.audience, source.blob_id, None)]
+            .into_iter()
+            .chain(mirror)
+        {
+            let query = Query::Fetch { blob_id, block };
+            let (route, codec) = self.start_query(audience, scope, &query, &excluded_links)?;
+            self.files.downloads.routes.insert(route, id);
+            search.routes.push(OwnRoute {
+                id: route,
+                codec,
+                seal,
+            });
+        }
+        let interval = QUERY_INTERVAL_MIN * 2_u32.saturating_pow(search.query_count);
+        search.next_query_at = now + interval.min(SEARCH_TIMEOUT);
+        search.query_count += 1;
+        Ok(())
+    }
+
+    /// Returns the group and the seal of a mirror's copy. If several messages name the file,
+    /// successive values of `query_count` try each.
+    fn find_sealed_copy(
+        &mut self,
+        source: Source,
+        query_count: u32,
+    ) -> Result<Option<(GroupId, BlobSeal)>> {
+        let mut references = self.app.list_blob_references(source.blob_id)?;
+        references.retain(|reference| {
+            reference.entry.get_group_id().is_some_and(|group_id| {
+                self.app
+                    .list_file_mirrors(group_id)
+                    .is_ok_and(|mirrors| !mirrors.is_empty())
+                    && self.get_group_access(Audience::Mirrors(group_id)).is_ok()
+            })
+        });
+        let Some(reference) = references.iter().cycle().nth(query_count as usize) else {
+            return Ok(None);
+        };
+        let item = self.app.get_shown_entry(reference.entry)?;
+        let seal = item.and_then(|item| self.app.derive_blob_seal(&item, source.blob_id));
+        Ok(reference.entry.get_group_id().zip(seal))
+    }
+
+    /// Fills the window of each link. The job with the fewest pending requests goes first.
+    fn send_requests(&mut self) {
+        let (now, downloads) = (self.app.now, &mut self.files.downloads);
+        let mut link_jobs = BTreeMap::<LinkId, Vec<&mut Job>>::new();
+        for job in downloads.jobs.values_mut() {
+            if let Some(link) = job.download.get_transfer().map(|transfer| transfer.link) {
+                link_jobs.entry(link).or_default().push(job);
+            }
+        }
+        for (link, mut jobs) in link_jobs {
+            let window = downloads
+                .link_windows
+                .get(&link)
+                .copied()
+                .unwrap_or(LINK_WINDOW_MIN);
+            let mut pending_count: usize =
+                jobs.iter().map(|job| job.download.count_pending()).sum();
+            while let Some((job, block)) = select_request(&mut jobs)
+                && let Holder::Connected(transfer) = &mut job.download.holder
+                && (pending_count < window
+                    || (transfer.pending.is_empty() && pending_count < LINK_DOWNLOAD_COUNT))
+            {
+                transfer.pending.push_back((block, now));
+                (job.requested_at, pending_count) = (now, pending_count + 1);
+                let body = transfer.route.codec.encode_body(&block, &[]);
+                self.files
+                    .routes
+                    .router
+                    .send_request(now, transfer.route.id, &body);
+            }
+        }
+    }
+
+    fn replace_holder(&mut self, download: &mut Download, is_route_lost: bool) -> Result<()> {
+        let may_continue = download.record_failure(self.app.now, is_route_lost);
+        self.release_holder(download);
+        may_continue
+            .then_some(())
+            .ok_or_else(|| create_unreachable_error(download.source.blob_id))
+    }
+
+    /// Closes the routes of `download`.
+    fn release_holder(&mut self, download: &mut Download) {
+        let routes = match std::mem::replace(&mut download.holder, Holder::Unneeded) {
+            Holder::Unneeded => Vec::new(),
+            Holder::Searching(search) => search.routes,
+            Holder::Connected(transfer) => vec![transfer.route],
+        };
+        for route in routes {
+            self.files.downloads.routes.remove(&route.id);
+            self.files.routes.router.close_route(route.id);
+        }
+    }
+}
+
+fn select_request<'a>(jobs: &'a mut [&mut Job]) -> Option<(&'a mut Job, Block)> {
+    let requests = jobs.iter_mut().filter_map(|job| {
+        let block = job.download.get_next_request()?;
+        Some((&mut **job, block))
+    });
+    requests.min_by_key(|(job, _)| (job.download.count_pending(), job.requested_at))
+}
+
+fn create_unreachable_error(blob_id: BlobId) -> Error {
+    Error::NotFound(format!("no reachable peer holds blob {blob_id}"))
+}

@@ -1,0 +1,96 @@
+//! The bodies that the two ends of a route exchange.
+
+use serde::{Deserialize, Serialize, de::DeserializeOwned};
+use shardfeed_core::blob::Block;
+use shardfeed_core::codec::{Reader, decode_value, encode_value, write_bytes};
+use shardfeed_core::crypto::{open_deterministic, seal_deterministic};
+use shardfeed_core::{BlobId, GroupId, LogId, Secret, UserId};
+use shardfeed_sync::files::RouteId;
+
+/// Who can read a route's bodies.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub(super) enum Audience {
+    Public,
+    Members(GroupId),
+    /// The members and the mirrors. Ids are aliases, and blocks are sealed.
+    Mirrors(GroupId),
+}
+
+impl Audience {
+    pub(super) fn get_group_id(self) -> Option<GroupId> {
+        match self {
+            Self::Public => None,
+            Self::Members(group_id) | Self::Mirrors(group_id) => Some(group_id),
+        }
+    }
+}
+
+#[derive(Debug, Clone, Copy, Serialize, Deserialize)]
+pub(super) enum Query {
+    /// Asks for a holder of `block` and of the file's last block. Requests then name blocks.
+    Fetch { blob_id: BlobId, block: Block },
+    /// Asks for a node that will keep the file. One empty request follows, and its response names
+    /// the keeper once the copy is durable.
+    Keep(KeepQuery),
+}
+
+#[derive(Debug, Clone, Copy, Serialize, Deserialize)]
+pub(super) struct KeepQuery {
+    pub(super) target: KeepTarget,
+    pub(super) blob_id: BlobId,
+    pub(super) size: u64,
+    /// With `sequence`, the entry that names the file, in the topic of the query's scope.
+    pub(super) log_id: LogId,
+    pub(super) sequence: u64,
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) enum KeepTarget {
+    /// Any node that can read the entry.
+    Reader,
+    Relay,
+    Mirror(UserId),
+}
+
+/// Encodes and decodes the bodies of one route.
+#[derive(Clone, PartialEq)]
+pub(super) struct Codec {
+    pub(super) audience: Audience,
+    key: Option<Secret>,
+}
+
+impl Codec {
+    /// Derives a key for this route alone, so that forwarders cannot match two transfers of a file.
+    pub(super) fn new(audience: Audience, group_key: Option<&Secret>, route: RouteId) -> Self {
+        Self {
+            audience,
+            key: group_key.map(|key| key.derive_secret("file route key", &route.0)),
+        }
+    }
+
+    /// Encodes a value followed by the bytes of a block, if any.
+    pub(super) fn encode_body(&self, value: &impl Serialize, block_bytes: &[u8]) -> Vec<u8> {
+        let mut body = Vec::new();
+        write_bytes(&mut body, &encode_value(value));
+        body.extend_from_slice(block_bytes);
+        match &self.key {
+            Some(key) => seal_deterministic(key, &[], &body),
+            None => body,
+        }
+    }
+
+    pub(super) fn decode_body<T: DeserializeOwned>(&self, body: &[u8]) -> Option<(T, Vec<u8>)> {
+        let opened = self
+            .key
+            .as_ref()
+            .map(|key| open_deterministic(key, &[], body));
+        let opened = opened.transpose().ok()?;
+        let body = opened.as_deref().unwrap_or(body);
+        let mut reader = Reader::new(body);
+        let value = reader.read_bytes("file body value length", body.len());
+        Some((
+            value.and_then(decode_value).ok()?,
+            reader.read_remaining().to_vec(),
+        ))
+    }
+}

@@ -1,0 +1,132 @@
+//! Fetching, serving, replicating and deleting files, as a part of the engine's step.
+
+mod copy;
+mod download;
+mod downloads;
+mod message;
+mod replication;
+mod routes;
+mod serve;
+
+use std::collections::BTreeMap;
+
+use shardfeed_core::Instant;
+use shardfeed_sync::files::{FileOutput, RouteEvent, RouteId};
+use shardfeed_sync::{LinkId, PeerInfo};
+
+use self::downloads::Downloads;
+pub use self::downloads::{BlobLocation, FileChunk, FileHandle};
+use self::replication::Replication;
+use self::routes::Routes;
+use self::serve::ServedRoute;
+use super::{Engine, log_failure};
+
+/// The largest file that a node keeps for another user.
+pub const MAX_REPLICA_BYTES: u64 = 8 << 20;
+
+#[derive(Default)]
+pub(super) struct Files {
+    routes: Routes,
+    downloads: Downloads,
+    /// The routes of other nodes that end at or pass through this one.
+    served: BTreeMap<RouteId, ServedRoute>,
+    replication: Replication,
+}
+
+impl Files {
+    pub(super) fn handle_link_up(&mut self, link: LinkId, peer: &PeerInfo) {
+        self.routes.handle_link_up(link, peer);
+        self.downloads.handle_link_up();
+        self.replication.handle_link_up(peer);
+    }
+
+    pub(super) fn handle_link_down(&mut self, link: LinkId) {
+        self.routes.handle_link_down(link);
+        self.downloads.handle_link_down(link);
+    }
+
+    /// After an error the link must be closed.
+    pub(super) fn handle_message(
+        &mut self,
+        now: Instant,
+        link: LinkId,
+        message: &[u8],
+    ) -> Result<(), shardfeed_core::codec::DecodeError> {
+        self.routes.router.handle_message(now, link, message)
+    }
+}
+
+impl Engine {
+    /// Does all pending work on files. What it queues on links leaves after the step's commit.
+    pub(super) fn run_file_step(&mut self) {
+        if self.reload_at.is_some() {
+            return;
+        }
+        log_failure(
+            "scan entries for attachments",
+            self.app.handle_scan_timeout(),
+        );
+        match self.app.delete_released_files() {
+            Ok(blob_ids) => self.cancel_downloads(&blob_ids),
+            Err(error) => tracing::error!(%error, "cannot delete unused files"),
+        }
+        self.files.routes.router.handle_timeout(self.app.now);
+        loop {
+            self.handle_route_outputs();
+            log_failure("replicate files", self.advance_replication());
+            self.advance_downloads();
+            if !self.handle_route_outputs() {
+                return;
+            }
+        }
+    }
+
+    pub(super) fn poll_file_timeout(&self) -> Option<Instant> {
+        let deadlines = [
+            self.files.routes.router.poll_timeout(),
+            self.files.downloads.poll_timeout(),
+            self.files.replication.poll_timeout(),
+            self.app.poll_attachments_timeout(),
+        ];
+        deadlines
+            .into_iter()
+            .flatten()
+            .min()
+            .filter(|_| self.reload_at.is_none())
+    }
+
+    /// Returns whether any output was an event.
+    fn handle_route_outputs(&mut self) -> bool {
+        let mut has_events = false;
+        while let Some((route, output)) = self.files.routes.router.poll_output() {
+            match output {
+                FileOutput::Transmit {
+                    link,
+                    priority,
+                    message,
+                    is_forwarded,
+                } => {
+                    self.transmit_file_message(route, link, priority, message, is_forwarded);
+                }
+                FileOutput::Event(event) => {
+                    has_events = true;
+                    self.handle_route_event(route, event);
+                }
+            }
+        }
+        has_events
+    }
+
+    fn handle_route_event(&mut self, route: RouteId, event: RouteEvent) {
+        if self.files.downloads.owns_route(route) {
+            self.handle_download_event(route, event);
+        } else if self.files.replication.owns_route(route) {
+            log_failure(
+                "record a file's keeper",
+                self.handle_replication_event(route, event),
+            );
+        } else {
+            self.handle_served_event(route, event);
+        }
+    }
+}

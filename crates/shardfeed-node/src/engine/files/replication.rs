@@ -1,0 +1,405 @@
+//! Gets the files of this user's entries onto every device of the user, the user's relay and the
+//! group's mirrors. The author's devices repeat their requests until they hold a confirmation.
+
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use shardfeed_core::blob::BlobSeal;
+use shardfeed_core::{BlobId, GroupId, Instant, PeerKey, Topic};
+use shardfeed_store::BlobArea;
+use shardfeed_sync::files::{RouteEvent, RouteId, Scope};
+use shardfeed_sync::{LinkKind, PeerInfo};
+
+use super::MAX_REPLICA_BYTES;
+use super::download::Source;
+use super::message::{Audience, Codec, KeepQuery, KeepTarget, Query};
+use crate::app::attachments::{Keeper, Reference};
+use crate::engine::Engine;
+use crate::{Error, Result};
+
+const ACTIVE_TASK_COUNT_MAX: usize = 4;
+/// The delay of a first attempt, in which the entry reaches its keeper. It doubles with each failure.
+const RETRY_DELAY_MIN: Duration = Duration::from_millis(250);
+/// The longest delay is this, or [`RETRY_DELAY_PER_TASK`] for each task, which bounds idle traffic.
+const RETRY_DELAY_MAX: Duration = Duration::from_secs(20);
+const RETRY_DELAY_PER_TASK: Duration = Duration::from_secs(5);
+/// The wait for an offer. It doubles with each failure up to the maximum.
+const OFFER_TIMEOUT_MIN: Duration = Duration::from_secs(1);
+const OFFER_TIMEOUT_MAX: Duration = Duration::from_secs(8);
+/// Until a relay or mirror has failed this often, no other reader is asked to keep the file.
+const PREFERRED_ATTEMPT_COUNT: u32 = 3;
+
+type TaskKey = Vec<u8>;
+
+/// A reference that may need a transfer.
+struct Task {
+    blob_id: BlobId,
+    topic: Topic,
+    /// Newer tasks go first.
+    serial: u64,
+    failure_count: u32,
+    due_at: Instant,
+    /// The name and the seal of the file on the group's mirrors, once one was asked.
+    alias: Option<(BlobId, BlobSeal)>,
+}
+
+enum Attempt {
+    Fetch(BlobId),
+    Keep {
+        route: RouteId,
+        codec: Codec,
+        offer_deadline: Option<Instant>,
+    },
+}
+
+#[derive(Default)]
+pub(super) struct Replication {
+    tasks: BTreeMap<TaskKey, Task>,
+    attempts: BTreeMap<TaskKey, Attempt>,
+    /// The fetches that ended since the last step, and whether each succeeded.
+    fetch_results: Vec<(TaskKey, bool)>,
+    /// No task without an attempt is due before this time.
+    next_due_at: Option<Instant>,
+    last_serial: u64,
+    /// The relays that this node has been connected to since its start.
+    known_relays: BTreeSet<PeerKey>,
+    has_new_relay: bool,
+    has_new_link: bool,
+}
+
+impl Replication {
+    pub(super) fn owns_route(&self, route: RouteId) -> bool {
+        self.find_route_task(route).is_some()
+    }
+
+    pub(super) fn handle_link_up(&mut self, peer: &PeerInfo) {
+        self.has_new_link |= !self.tasks.is_empty() && peer.kind != LinkKind::Downlink;
+        self.has_new_relay |= peer.kind.is_trusted() && self.known_relays.insert(peer.key);
+    }
+
+    /// Another node fetches `blob_id`, so it may be about to keep it.
+    pub(super) fn handle_demand(&mut self, blob_id: BlobId) {
+        self.wake_tasks(Instant::ZERO, |task| task.blob_id == blob_id);
+    }
+
+    pub(super) fn handle_retained(&mut self, blob_id: BlobId, is_durable: bool) {
+        let is_ended = |_: &TaskKey, attempt: &mut Attempt| matches!(attempt, Attempt::Fetch(id) if *id == blob_id);
+        let ended = self.attempts.extract_if(.., is_ended);
+        self.fetch_results
+            .extend(ended.map(|(key, _)| (key, is_durable)));
+    }
+
+    /// Returns the file that this device offered to a mirror of `group_id` as `alias`.
+    pub(super) fn find_alias(
+        &self,
+        group_id: GroupId,
+        alias: BlobId,
+    ) -> Option<(BlobId, BlobSeal)> {
+        self.tasks
+            .values()
+            .filter(|task| task.topic == Topic::Group(group_id))
+            .find_map(|task| {
+                let (_, seal) = task.alias.as_ref().filter(|(name, _)| *name == alias)?;
+                Some((task.blob_id, seal.clone()))
+            })
+    }
+
+    pub(super) fn poll_timeout(&self) -> Option<Instant> {
+        if self.has_new_link || self.has_new_relay || !self.fetch_results.is_empty() {
+            return Some(Instant::ZERO);
+        }
+        let next_start = self
+            .next_due_at
+            .filter(|_| self.attempts.len() < ACTIVE_TASK_COUNT_MAX);
+        self.iter_offer_deadlines()
+            .map(|(_, deadline)| deadline)
+            .chain(next_start)
+            .min()
+    }
+
+    fn iter_offer_deadlines(&self) -> impl Iterator<Item = (&TaskKey, Instant)> {
+        self.attempts
+            .iter()
+            .filter_map(|(key, attempt)| match attempt {
+                Attempt::Keep { offer_deadline, .. } => Some((key, (*offer_deadline)?)),
+                Attempt::Fetch(_) => None,
+            })
+    }
+
+    fn find_route_task(&self, expected: RouteId) -> Option<&TaskKey> {
+        let has_route = |attempt: &Attempt| matches!(attempt, Attempt::Keep { route, .. } if *route == expected);
+        self.attempts
+            .iter()
+            .find(|(_, attempt)| has_route(attempt))
+            .map(|(key, _)| key)
+    }
+
+    fn insert_task(&mut self, now: Instant, reference: &Reference) {
+        self.last_serial += 1;
+        let due_at = now + RETRY_DELAY_MIN;
+        self.tasks.entry(reference.encode_key()).or_insert(Task {
+            blob_id: reference.blob_id,
+            topic: reference.entry.topic,
+            serial: self.last_serial,
+            failure_count: 0,
+            due_at,
+            alias: None,
+        });
+        self.schedule_start(due_at);
+    }
+
+    fn schedule_start(&mut self, due_at: Instant) {
+        self.next_due_at = Some(self.next_due_at.map_or(due_at, |next| next.min(due_at)));
+    }
+
+    /// Makes the matching tasks due at `due_at`. Those that have failed most still go last.
+    fn wake_tasks(&mut self, due_at: Instant, is_match: impl Fn(&Task) -> bool) {
+        for task in self.tasks.values_mut().filter(|task| is_match(task)) {
+            task.due_at = task.due_at.min(due_at);
+            self.next_due_at = Some(self.next_due_at.map_or(due_at, |next| next.min(due_at)));
+        }
+    }
+
+    /// Schedules the next attempt of a task. A success after failures suggests that a keeper or a
+    /// holder has returned, so the topic's other tasks follow at once.
+    fn finish_attempt(&mut self, now: Instant, key: &TaskKey, is_success: bool) {
+        let delay_max = RETRY_DELAY_MAX.max(RETRY_DELAY_PER_TASK * self.tasks.len() as u32);
+        let Some(task) = self.tasks.get_mut(key) else {
+            return;
+        };
+        let (topic, has_recovered) = (task.topic, is_success && task.failure_count > 0);
+        (task.failure_count, task.due_at) = if is_success {
+            (0, now)
+        } else {
+            let delay = RETRY_DELAY_MIN * 2_u32.saturating_pow(task.failure_count);
+            (task.failure_count + 1, now + delay.min(delay_max))
+        };
+        let due_at = task.due_at;
+        self.schedule_start(due_at);
+        if has_recovered {
+            self.wake_tasks(now, |task| task.topic == topic);
+        }
+    }
+
+    fn select_due_task(&mut self, now: Instant) -> Option<TaskKey> {
+        if self.attempts.len() >= ACTIVE_TASK_COUNT_MAX || self.next_due_at? > now {
+            return None;
+        }
+        let idle_tasks = || {
+            self.tasks
+                .iter()
+                .filter(|(key, _)| !self.attempts.contains_key(*key))
+        };
+        let due_tasks = idle_tasks().filter(|(_, task)| task.due_at <= now);
+        let selected = due_tasks.min_by_key(|(_, task)| (task.failure_count, Reverse(task.serial)));
+        if selected.is_none() {
+            self.next_due_at = idle_tasks().map(|(_, task)| task.due_at).min();
+        }
+        selected.map(|(key, _)| key.clone())
+    }
+}
+
+impl Engine {
+    pub(super) fn advance_replication(&mut self) -> Result<()> {
+        let now = self.app.now;
+        if std::mem::take(&mut self.files.replication.has_new_link) {
+            for task in self.files.replication.tasks.values_mut() {
+                task.failure_count = 0;
+            }
+            self.files
+                .replication
+                .wake_tasks(now + RETRY_DELAY_MIN, |_| true);
+        }
+        if std::mem::take(&mut self.files.replication.has_new_relay) {
+            self.app
+                .review_own_references(Some(Topic::User(self.app.get_user_id())))?;
+        }
+        for reference in self.app.take_unreviewed_references() {
+            let is_settled = !reference.keepers.is_empty()
+                && self
+                    .list_missing_keepers(&reference)
+                    .is_ok_and(|targets| targets.is_empty());
+            if !is_settled {
+                self.files.replication.insert_task(now, &reference);
+            }
+        }
+        for (key, is_durable) in std::mem::take(&mut self.files.replication.fetch_results) {
+            self.files.replication.finish_attempt(now, &key, is_durable);
+            if is_durable {
+                self.app.add_keeper(&key, Keeper::Device)?;
+            }
+        }
+        let expired = self
+            .files
+            .replication
+            .iter_offer_deadlines()
+            .filter(|(_, deadline)| *deadline <= now);
+        for key in Vec::from_iter(expired.map(|(key, _)| key.clone())) {
+            self.end_keep_attempt(&key, false);
+        }
+        while let Some(key) = self.files.replication.select_due_task(now) {
+            match self.start_attempt(&key) {
+                Ok(Some(attempt)) => drop(self.files.replication.attempts.insert(key, attempt)),
+                Ok(None) => drop(self.files.replication.tasks.remove(&key)),
+                Err(error) => {
+                    tracing::debug!(%error, "cannot replicate a file yet");
+                    self.files.replication.finish_attempt(now, &key, false);
+                }
+            }
+        }
+        Ok(())
+    }
+
+    pub(super) fn handle_replication_event(
+        &mut self,
+        route: RouteId,
+        event: RouteEvent,
+    ) -> Result<()> {
+        let key = self
+            .files
+            .replication
+            .find_route_task(route)
+            .cloned()
+            .unwrap_or_default();
+        let Some(Attempt::Keep {
+            codec,
+            offer_deadline,
+            ..
+        }) = self.files.replication.attempts.get_mut(&key)
+        else {
+            return Ok(());
+        };
+        let keeper = match event {
+            RouteEvent::Connected(_) => {
+                // The router closes the route if the keeper takes too long; the keeper goes on.
+                *offer_deadline = None;
+                let body = codec.encode_body(&(), &[]);
+                self.files
+                    .routes
+                    .router
+                    .send_request(self.app.now, route, &body);
+                return Ok(());
+            }
+            RouteEvent::Message(body) => {
+                codec.decode_body::<Keeper>(&body).map(|(keeper, _)| keeper)
+            }
+            _ => None,
+        };
+        let previous = self.app.get_reference(&key)?;
+        let is_new = |keeper: &Keeper| {
+            previous
+                .as_ref()
+                .is_some_and(|reference| reference.accepts_keeper(keeper))
+        };
+        let keeper = keeper.filter(is_new);
+        self.end_keep_attempt(&key, keeper.is_some());
+        keeper.map_or(Ok(()), |keeper| self.app.add_keeper(&key, keeper))
+    }
+
+    fn end_keep_attempt(&mut self, key: &TaskKey, is_success: bool) {
+        if let Some(Attempt::Keep { route, .. }) = self.files.replication.attempts.remove(key) {
+            self.files.routes.router.close_route(route);
+        }
+        self.files
+            .replication
+            .finish_attempt(self.app.now, key, is_success);
+    }
+
+    /// Lists the relay or the mirrors that should keep the file and have not confirmed it.
+    fn list_missing_keepers(&mut self, reference: &Reference) -> Result<Vec<KeepTarget>> {
+        let is_confirmed = |keeper| reference.keepers.contains(&keeper);
+        if let Some(group_id) = reference.entry.get_group_id() {
+            let mirrors = self.app.list_file_mirrors(group_id)?.into_iter();
+            return Ok(mirrors
+                .filter(|mirror| !is_confirmed(Keeper::Mirror(*mirror)))
+                .map(KeepTarget::Mirror)
+                .collect());
+        }
+        let relays = Vec::from_iter(self.files.routes.iter_trusted_relays());
+        let is_on_relay = reference.keepers.iter().any(|keeper| {
+            matches!(keeper, Keeper::Relay(key) if relays.is_empty() || relays.contains(key))
+        });
+        Ok(Vec::from_iter((!is_on_relay).then_some(KeepTarget::Relay)))
+    }
+
+    /// Returns `None` if the task has nothing left to do.
+    fn start_attempt(&mut self, key: &TaskKey) -> Result<Option<Attempt>> {
+        let Some(reference) = self.app.get_reference(key)? else {
+            return Ok(None);
+        };
+        let item = self
+            .app
+            .get_shown_entry(reference.entry)?
+            .ok_or_else(|| Error::Conflict("the entry is not shown yet".into()))?;
+        let (blob_id, group_id, author) = (
+            reference.blob_id,
+            reference.entry.get_group_id(),
+            item.log.author,
+        );
+        let audience = group_id.map_or(Audience::Public, Audience::Members);
+        let mut copy = self.open_copy(blob_id, group_id);
+        let Some(size) = copy.read_durable_size() else {
+            // With a keeper, the user has deleted this device's copy.
+            if !reference.keepers.is_empty() {
+                return Ok(None);
+            }
+            let source = Source {
+                audience,
+                blob_id,
+                author: Some(author),
+            };
+            let size_max = self.get_free_bytes()?;
+            self.files.downloads.retain_file(
+                copy,
+                source,
+                reference.entry.topic,
+                BlobArea::Own,
+                size_max,
+            );
+            return Ok(Some(Attempt::Fetch(blob_id)));
+        };
+        let mut targets = self.list_missing_keepers(&reference)?;
+        targets.retain(|_| size <= MAX_REPLICA_BYTES);
+        let failure_count = self.files.replication.tasks[key].failure_count;
+        if reference.keepers.is_empty()
+            && (targets.is_empty() || failure_count >= PREFERRED_ATTEMPT_COUNT)
+        {
+            targets.push(KeepTarget::Reader);
+        }
+        let Some(&target) = targets.get(failure_count as usize % targets.len().max(1)) else {
+            return Ok(None);
+        };
+        let (audience, blob_id) = match (
+            target,
+            group_id.zip(self.app.derive_blob_seal(&item, blob_id)),
+        ) {
+            (KeepTarget::Mirror(_), Some((group_id, seal))) => {
+                let alias = seal.derive_alias();
+                self.files
+                    .replication
+                    .tasks
+                    .entry(key.clone())
+                    .and_modify(|task| task.alias = Some((alias, seal)));
+                (Audience::Mirrors(group_id), alias)
+            }
+            _ => (audience, blob_id),
+        };
+        let (log_id, sequence) = (reference.entry.log_id, reference.entry.sequence);
+        let query = Query::Keep(KeepQuery {
+            target,
+            blob_id,
+            size,
+            log_id,
+            sequence,
+        });
+        let (route, codec) = self.start_query(audience, Scope::Author(author), &query, &[])?;
+        let timeout =
+            (OFFER_TIMEOUT_MIN * 2_u32.saturating_pow(failure_count)).min(OFFER_TIMEOUT_MAX);
+        Ok(Some(Attempt::Keep {
+            route,
+            codec,
+            offer_deadline: Some(self.app.now + timeout),
+        }))
+    }
+}

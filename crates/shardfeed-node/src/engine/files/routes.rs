@@ -1,0 +1,252 @@
+//! Connects the file router to the links: where queries go, and how much may be queued.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use rand::RngExt;
+use shardfeed_core::{GroupId, PeerKey, Secret, Topic};
+use shardfeed_sync::files::{FileRouter, RouteId, Scope};
+use shardfeed_sync::link::Protocol;
+use shardfeed_sync::{LinkId, PeerInfo, Priority, TokenBucket};
+
+use super::message::{Audience, Codec, Query};
+use crate::engine::Engine;
+use crate::engine::channels::Content;
+use crate::{Error, Result};
+
+/// The most file bytes queued on one link, and on all links. A route that exceeds either is closed.
+const MAX_LINK_QUEUE_BYTES: usize = 8 << 20;
+const MAX_TOTAL_QUEUE_BYTES: usize = 64 << 20;
+/// Queries and requests are dropped while a link has this many interactive bytes queued.
+const MAX_CONTROL_QUEUE_BYTES: usize = 128 * 1024;
+/// The budget for copies of broadcast queries. With 4,000 links it allows one query per 40 s.
+const BROADCAST_COPIES_PER_SECOND: u64 = 100;
+const BROADCAST_BURST_COPIES: u64 = 10_000;
+
+pub(super) struct Routes {
+    pub(super) router: FileRouter,
+    /// The links to relays, with the relay's key if this node chose it.
+    relay_links: BTreeMap<LinkId, Option<PeerKey>>,
+    broadcast_tokens: TokenBucket,
+    /// An upper bound of each link's queued file bytes, and their sum.
+    queued_bytes: BTreeMap<LinkId, usize>,
+    total_queued_bytes: usize,
+}
+
+impl Default for Routes {
+    fn default() -> Self {
+        Self {
+            router: FileRouter::default(),
+            relay_links: BTreeMap::new(),
+            broadcast_tokens: TokenBucket::new(BROADCAST_COPIES_PER_SECOND, BROADCAST_BURST_COPIES),
+            queued_bytes: BTreeMap::new(),
+            total_queued_bytes: 0,
+        }
+    }
+}
+
+impl Routes {
+    pub(super) fn handle_link_up(&mut self, link: LinkId, peer: &PeerInfo) {
+        self.router.handle_link_up(link, peer.kind.is_trusted());
+        if peer.kind.is_peer_relay() {
+            self.relay_links
+                .insert(link, peer.kind.is_trusted().then_some(peer.key));
+        }
+    }
+
+    pub(super) fn handle_link_down(&mut self, link: LinkId) {
+        self.router.handle_link_down(link);
+        self.relay_links.remove(&link);
+        self.total_queued_bytes -= self.queued_bytes.remove(&link).unwrap_or(0);
+    }
+
+    /// Iterates over the connected relays that this node chose.
+    pub(super) fn iter_trusted_relays(&self) -> impl Iterator<Item = PeerKey> {
+        self.relay_links.values().flatten().copied()
+    }
+}
+
+impl Engine {
+    /// Returns the scope and the current key of a private `audience`, or `None` for the public.
+    pub(super) fn get_group_access(
+        &mut self,
+        audience: Audience,
+    ) -> Result<Option<(Scope, Secret)>> {
+        let Some(group_id) = audience.get_group_id() else {
+            return Ok(None);
+        };
+        let key = self
+            .app
+            .derive_file_keys(group_id)?
+            .and_then(|keys| match audience {
+                Audience::Mirrors(_) => Some(keys.mirror_key),
+                _ => keys.member_key,
+            });
+        let channel = self.channels.subscribed.get(&Topic::Group(group_id));
+        let scope = channel.and_then(|channel| self.router.get_channel_scope(*channel));
+        scope.zip(key).map(Some).ok_or_else(|| {
+            Error::Conflict(format!(
+                "this device is waiting for the current key of group {group_id}"
+            ))
+        })
+    }
+
+    pub(super) fn create_codec(&mut self, audience: Audience, route: RouteId) -> Result<Codec> {
+        let key = self.get_group_access(audience)?.map(|(_, key)| key);
+        Ok(Codec::new(audience, key.as_ref(), route))
+    }
+
+    /// Sends `query` on a new route: in the group's channel, or in `public_scope` if it has no group.
+    pub(super) fn start_query(
+        &mut self,
+        audience: Audience,
+        public_scope: Scope,
+        query: &Query,
+        excluded_links: &[LinkId],
+    ) -> Result<(RouteId, Codec)> {
+        let route = RouteId(self.app.rng.random());
+        let (scope, key) = self.get_group_access(audience)?.unzip();
+        let (scope, codec) = (
+            scope.unwrap_or(public_scope),
+            Codec::new(audience, key.as_ref(), route),
+        );
+        let mut links = self.select_query_links(scope, true);
+        links.retain(|link| !excluded_links.contains(link));
+        let body = codec.encode_body(query, &[]);
+        self.files
+            .routes
+            .router
+            .start_query(self.app.now, route, scope, &body, &links);
+        Ok((route, codec))
+    }
+
+    /// Returns `None` if the query is malformed or this node lacks its key.
+    pub(super) fn open_query(
+        &mut self,
+        route: RouteId,
+        scope: Scope,
+        body: &[u8],
+    ) -> Option<(Codec, Query)> {
+        let audiences = match scope {
+            Scope::Channel(_) => {
+                let group_id = self.find_scope_group(scope)?;
+                vec![Audience::Members(group_id), Audience::Mirrors(group_id)]
+            }
+            _ => vec![Audience::Public],
+        };
+        audiences.into_iter().find_map(|audience| {
+            let codec = self.create_codec(audience, route).ok()?;
+            codec.decode_body(body).map(|(query, _)| (codec, query))
+        })
+    }
+
+    /// Returns the group that `scope` addresses, if this node replicates it.
+    fn find_scope_group(&self, scope: Scope) -> Option<GroupId> {
+        match self
+            .channels
+            .get_content(self.router.find_scope_channel(scope)?)?
+        {
+            Content::Topic(subscription) if let Topic::Group(group_id) = subscription.topic => {
+                Some(group_id)
+            }
+            _ => None,
+        }
+    }
+
+    pub(super) fn select_query_links(&mut self, scope: Scope, is_own_query: bool) -> Vec<LinkId> {
+        let mut links: BTreeSet<_> = self.router.iter_scope_links(scope).collect();
+        let (topic, is_for_all_links) = match scope {
+            // A device also asks its neighbours, which may have fetched the file already.
+            Scope::Author(user_id) => (
+                Some(Topic::Inbox(user_id)),
+                is_own_query && !self.app.config.is_relay,
+            ),
+            Scope::Channel(_) => (self.find_scope_group(scope).map(Topic::Group), false),
+            Scope::Broadcast => (
+                None,
+                self.files.routes.broadcast_tokens.has_tokens(self.app.now),
+            ),
+        };
+        if let Some(topic) = topic {
+            links.extend(self.replicator.list_sharing_links(&topic));
+        }
+        if is_for_all_links {
+            links.extend(self.connections.list_links());
+            self.files
+                .routes
+                .broadcast_tokens
+                .consume_tokens(self.app.now, links.len() as u64);
+        } else if !matches!(scope, Scope::Channel(_)) {
+            links.extend(self.files.routes.relay_links.keys());
+        }
+        // Failing to queue one copy would close the route on every link.
+        links
+            .into_iter()
+            .filter(|link| self.has_file_queue_capacity(*link, Priority::Interactive))
+            .collect()
+    }
+
+    /// Queues a message of `route` on its link, or closes the route if a limit is reached.
+    pub(super) fn transmit_file_message(
+        &mut self,
+        route: RouteId,
+        link: LinkId,
+        priority: Priority,
+        message: Vec<u8>,
+        is_forwarded: bool,
+    ) {
+        let is_allowed = !is_forwarded
+            || self
+                .router
+                .admit_forwarded_bytes(self.app.now, message.len());
+        if !(is_allowed && self.queue_file_message(link, priority, message)) {
+            self.files.routes.router.close_route(route);
+        }
+    }
+
+    fn queue_file_message(&mut self, link: LinkId, priority: Priority, message: Vec<u8>) -> bool {
+        if !self.has_file_queue_capacity(link, priority) {
+            return false;
+        }
+        let Some(state) = self.links.get_link_mut(link) else {
+            return false;
+        };
+        let result = state.send_message(priority, Protocol::File, message);
+        let queued_bytes = state.get_queued_bytes(Priority::File);
+        self.files.routes.total_queued_bytes += queued_bytes;
+        self.files.routes.total_queued_bytes -= self
+            .files
+            .routes
+            .queued_bytes
+            .insert(link, queued_bytes)
+            .unwrap_or(0);
+        result.is_ok()
+    }
+
+    fn has_file_queue_capacity(&mut self, link: LinkId, priority: Priority) -> bool {
+        let get_queued_bytes = |link| {
+            self.links
+                .get_link(link)
+                .map_or(0, |state| state.get_queued_bytes(priority))
+        };
+        if self.connections.get_peer(link).is_none() {
+            return false;
+        }
+        if priority != Priority::File {
+            return get_queued_bytes(link) < MAX_CONTROL_QUEUE_BYTES;
+        }
+        if self.files.routes.total_queued_bytes >= MAX_TOTAL_QUEUE_BYTES {
+            self.files.routes.queued_bytes.retain(|link, queued_bytes| {
+                *queued_bytes = get_queued_bytes(*link);
+                *queued_bytes > 0
+            });
+            self.files.routes.total_queued_bytes = self.files.routes.queued_bytes.values().sum();
+        }
+        // An empty queue always takes one block, so peers that stop reading cannot block the others.
+        let limit = if self.files.routes.total_queued_bytes < MAX_TOTAL_QUEUE_BYTES {
+            MAX_LINK_QUEUE_BYTES
+        } else {
+            1
+        };
+        get_queued_bytes(link) < limit
+    }
+}

@@ -1,0 +1,336 @@
+//! Answers or forwards the queries of other nodes.
+
+use shardfeed_core::blob::{BlobSeal, Block};
+use shardfeed_core::{BlobId, Topic};
+use shardfeed_store::{BlobArea, MIN_BLOB_BYTES};
+use shardfeed_sync::files::{RouteEvent, RouteId, Scope};
+
+use super::MAX_REPLICA_BYTES;
+use super::copy::LocalCopy;
+use super::download::Source;
+use super::message::{Audience, Codec, KeepQuery, KeepTarget, Query};
+use crate::Result;
+use crate::app::attachments::{EntryAddress, Keeper, Reference};
+use crate::engine::Engine;
+
+/// The most files that are fetched for keeping at one time, for one topic and in all.
+const TOPIC_RETENTION_COUNT_MAX: usize = 4;
+const RETENTION_COUNT_MAX: usize = 256;
+
+pub(super) struct ServedRoute {
+    codec: Codec,
+    copy: LocalCopy,
+    role: Role,
+}
+
+enum Role {
+    /// Answers requests, under `seal` if the requester is a mirror.
+    Holder { seal: Option<BlobSeal> },
+    /// Caches the public blocks that pass through, so that their holder uploads them only once.
+    Cache,
+    /// Offered to keep the file, and waits for the request.
+    Candidate(KeepQuery, EntryAddress),
+    /// Fetches the file, and responds once it is durable.
+    Keeper,
+}
+
+impl Engine {
+    pub(super) fn handle_served_event(&mut self, route: RouteId, event: RouteEvent) {
+        let served = match (event, self.files.served.remove(&route)) {
+            (RouteEvent::Query(scope, body), _) => self.handle_query(route, scope, &body),
+            (RouteEvent::Message(body), Some(served)) => {
+                let served = self.handle_served_message(route, served, &body);
+                if served.is_none() {
+                    self.files.routes.router.close_route(route);
+                }
+                served
+            }
+            _ => None,
+        };
+        self.files
+            .served
+            .extend(served.map(|served| (route, served)));
+    }
+
+    /// Reports to every node that waits for it whether `blob_id` has become durable here.
+    pub(super) fn handle_retained(&mut self, blob_id: BlobId, is_durable: bool) {
+        let is_waiting = |_: &RouteId, served: &mut ServedRoute| {
+            matches!(served.role, Role::Keeper) && served.copy.get_blob_id() == blob_id
+        };
+        for (route, served) in Vec::from_iter(self.files.served.extract_if(.., is_waiting)) {
+            if is_durable {
+                self.confirm_copy(route, &served.codec);
+            } else {
+                self.files.routes.router.close_route(route);
+            }
+        }
+        self.files.replication.handle_retained(blob_id, is_durable);
+    }
+
+    pub(super) fn close_served_routes(&mut self, blob_ids: &[BlobId]) {
+        let is_deleted =
+            |_: &RouteId, served: &mut ServedRoute| blob_ids.contains(&served.copy.get_blob_id());
+        for (route, _) in self.files.served.extract_if(.., is_deleted) {
+            self.files.routes.router.close_route(route);
+        }
+    }
+
+    fn handle_query(&mut self, route: RouteId, scope: Scope, body: &[u8]) -> Option<ServedRoute> {
+        let mut intercepted = None;
+        match self.open_query(route, scope, body) {
+            Some((codec, Query::Fetch { blob_id, block })) => {
+                let (mut copy, seal) = self.open_requested_copy(codec.audience, blob_id);
+                let is_complete = !matches!(codec.audience, Audience::Mirrors(_))
+                    || copy.read_durable_size().is_some();
+                if is_complete && copy.has_last_block() && copy.read_block(block).is_ok() {
+                    self.files.replication.handle_demand(copy.get_blob_id());
+                    self.files.routes.router.accept_query(self.app.now, route);
+                    return Some(ServedRoute {
+                        codec,
+                        copy,
+                        role: Role::Holder { seal },
+                    });
+                }
+                if self.app.config.is_relay && codec.audience == Audience::Public {
+                    self.app.request_attachment_scan();
+                    intercepted = Some(ServedRoute {
+                        codec,
+                        copy,
+                        role: Role::Cache,
+                    });
+                }
+            }
+            Some((codec, Query::Keep(query))) => {
+                let (mut copy, _) = self.open_requested_copy(codec.audience, query.blob_id);
+                if let Some(entry) = locate_entry(scope, codec.audience, &query)
+                    && let Ok(Some(_)) = self.admit_copy(codec.audience, &query, entry, &mut copy)
+                {
+                    self.files.routes.router.accept_query(self.app.now, route);
+                    return Some(ServedRoute {
+                        codec,
+                        copy,
+                        role: Role::Candidate(query, entry),
+                    });
+                }
+                // The author's own relay will accept once it has the entry, which spares the backhaul.
+                if query.target == KeepTarget::Relay && self.app.config.is_relay {
+                    return None;
+                }
+            }
+            None => {}
+        }
+        let links = self.select_query_links(scope, false);
+        self.files
+            .routes
+            .router
+            .forward_query(route, scope, body, &links, intercepted.is_some());
+        intercepted
+    }
+
+    fn open_requested_copy(
+        &self,
+        audience: Audience,
+        blob_id: BlobId,
+    ) -> (LocalCopy, Option<BlobSeal>) {
+        let Audience::Mirrors(group_id) = audience else {
+            return (self.open_copy(blob_id, audience.get_group_id()), None);
+        };
+        match self.files.replication.find_alias(group_id, blob_id) {
+            Some((blob_id, seal)) => (self.open_copy(blob_id, Some(group_id)), Some(seal)),
+            None => (
+                LocalCopy::for_alias(self.app.store.get_blobs().clone(), blob_id, group_id),
+                None,
+            ),
+        }
+    }
+
+    /// Returns `None` if the route must close.
+    fn handle_served_message(
+        &mut self,
+        route: RouteId,
+        mut served: ServedRoute,
+        body: &[u8],
+    ) -> Option<ServedRoute> {
+        // A removal starts a new epoch, which ends the routes of the old one.
+        if self.create_codec(served.codec.audience, route).ok()? != served.codec {
+            return None;
+        }
+        let (block, bytes) = match &served.role {
+            Role::Holder { seal } => {
+                let (block, _) = served.codec.decode_body::<Block>(body)?;
+                let mut bytes = served.copy.read_block(block).unwrap_or_default();
+                if let Some(seal) = seal {
+                    served.copy.apply_seal(seal, block, &mut bytes);
+                }
+                (block, bytes)
+            }
+            Role::Cache => {
+                let (block, bytes) = served.codec.decode_body::<Block>(body)?;
+                // In a resumed transfer the relay may not see the ancestors; only the requester verifies then.
+                if !bytes.is_empty() && served.copy.load_ancestors(block).is_ok() {
+                    let result = served.copy.insert_block(block, &bytes);
+                    result
+                        .inspect_err(|error| tracing::warn!(%error, "closing a file route"))
+                        .ok()?;
+                }
+                (block, bytes)
+            }
+            &Role::Candidate(query, entry) => {
+                let result = self.start_keeping(route, &mut served, &query, entry);
+                return result.is_ok_and(|is_started| is_started).then_some(served);
+            }
+            Role::Keeper => return None,
+        };
+        let response = served.codec.encode_body(&block, &bytes);
+        self.files.routes.router.send_response(route, &response);
+        Some(served)
+    }
+
+    fn start_keeping(
+        &mut self,
+        route: RouteId,
+        served: &mut ServedRoute,
+        query: &KeepQuery,
+        entry: EntryAddress,
+    ) -> Result<bool> {
+        let audience = served.codec.audience;
+        let Some(reference) = self.admit_copy(audience, query, entry, &mut served.copy)? else {
+            return Ok(false);
+        };
+        self.app.save_reference(&reference)?;
+        served.role = Role::Keeper;
+        if served.copy.read_durable_size().is_some() {
+            self.confirm_copy(route, &served.codec);
+            return Ok(true);
+        }
+        let author = match entry.topic {
+            Topic::User(author) => Some(author),
+            _ => None,
+        };
+        let source = Source {
+            audience,
+            blob_id: query.blob_id,
+            author,
+        };
+        let area = if reference.is_own {
+            BlobArea::Own
+        } else {
+            BlobArea::Replica
+        };
+        let (copy, _) = self.open_requested_copy(audience, query.blob_id);
+        self.files
+            .downloads
+            .retain_file(copy, source, entry.topic, area, query.size);
+        Ok(true)
+    }
+
+    fn confirm_copy(&mut self, route: RouteId, codec: &Codec) {
+        let keeper = match codec.audience {
+            Audience::Mirrors(_) => Keeper::Mirror(self.app.get_user_id()),
+            Audience::Public if self.app.config.is_relay => Keeper::Relay(self.get_peer_key()),
+            _ => Keeper::Device,
+        };
+        self.files
+            .routes
+            .router
+            .send_response(route, &codec.encode_body(&keeper, &[]));
+    }
+
+    /// Returns the reference to save if this node is the query's target and has room for the file.
+    fn admit_copy(
+        &mut self,
+        audience: Audience,
+        query: &KeepQuery,
+        entry: EntryAddress,
+        copy: &mut LocalCopy,
+    ) -> Result<Option<Reference>> {
+        let Some(item) = self.app.get_shown_entry(entry)? else {
+            return Ok(None);
+        };
+        let is_target = match (query.target, audience) {
+            // A mirror cannot read which files the entry names.
+            (KeepTarget::Mirror(user_id), Audience::Mirrors(group_id)) => {
+                user_id == self.app.get_user_id() && self.app.is_file_mirror(group_id)
+            }
+            (KeepTarget::Mirror(_), _) | (_, Audience::Mirrors(_)) => false,
+            (KeepTarget::Relay, _) if !self.app.config.is_relay => false,
+            _ => self
+                .app
+                .read_attachments(&item)?
+                .is_some_and(|blob_ids| blob_ids.contains(&query.blob_id)),
+        };
+        if !is_target || self.app.store.is_blocked(&item.log.author)? {
+            return Ok(None);
+        }
+        let mut reference = self.app.load_reference(&item, copy.get_blob_id())?;
+        let added_bytes = query
+            .size
+            .max(MIN_BLOB_BYTES)
+            .saturating_sub(reference.kept_bytes);
+        let retained = Vec::from_iter(self.files.downloads.iter_retained());
+        let is_busy = retained
+            .iter()
+            .all(|(blob_id, _)| *blob_id != reference.blob_id)
+            && (retained.len() >= RETENTION_COUNT_MAX
+                || retained
+                    .iter()
+                    .filter(|(_, topic)| *topic == entry.topic)
+                    .count()
+                    >= TOPIC_RETENTION_COUNT_MAX);
+        let has_room = if reference.is_own {
+            query.size <= self.get_free_bytes()?
+        } else {
+            reference.kept_bytes += added_bytes;
+            query.size <= MAX_REPLICA_BYTES
+                && added_bytes <= self.get_free_replica_bytes(entry.topic)?
+        };
+        Ok((copy.read_durable_size().is_some() || (has_room && !is_busy)).then_some(reference))
+    }
+
+    /// Returns the part of the storage budget that nothing but the cache uses.
+    pub(super) fn get_free_bytes(&self) -> Result<u64> {
+        let (store, blobs) = (&self.app.store, self.app.store.get_blobs());
+        let file_bytes = blobs
+            .get_used_bytes()
+            .saturating_sub(blobs.get_area_bytes(BlobArea::Cache));
+        Ok(store
+            .get_policy()
+            .store_bytes_max
+            .saturating_sub(store.get_used_bytes()? + file_bytes))
+    }
+
+    /// Other users' files may take half of a relay's budget, or as much as a device's cache. One
+    /// author or group may take as much as one author's entries.
+    fn get_free_replica_bytes(&self, topic: Topic) -> Result<u64> {
+        let (policy, blobs) = (self.app.store.get_policy(), self.app.store.get_blobs());
+        let node_limit = if self.app.config.is_relay {
+            u64::MAX
+        } else {
+            blobs.get_cache_quota()
+        };
+        let node_bytes =
+            blobs.get_area_bytes(BlobArea::Replica) + blobs.get_area_bytes(BlobArea::Partial);
+        let references = self.app.list_topic_references(false, Some(topic))?;
+        let topic_bytes = references
+            .iter()
+            .map(|reference| reference.kept_bytes)
+            .fold(0, u64::saturating_add);
+        Ok(node_limit
+            .min(policy.store_bytes_max / 2)
+            .saturating_sub(node_bytes)
+            .min(policy.author_bytes_max.saturating_sub(topic_bytes))
+            .min(self.get_free_bytes()?))
+    }
+}
+
+fn locate_entry(scope: Scope, audience: Audience, query: &KeepQuery) -> Option<EntryAddress> {
+    let topic = match scope {
+        Scope::Author(author) => Topic::User(author),
+        _ => Topic::Group(audience.get_group_id()?),
+    };
+    Some(EntryAddress {
+        topic,
+        log_id: query.log_id,
+        sequence: query.sequence,
+    })
+}

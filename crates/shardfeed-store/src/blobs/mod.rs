@@ -1,0 +1,324 @@
+//! Files. They are outside the database, so they never lengthen its transactions.
+//!
+//! Readers verify every block, so an incomplete file needs no fsync and no record of which blocks
+//! it has.
+
+mod database_storage;
+mod directory_storage;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
+use std::sync::{Arc, Mutex, MutexGuard, OnceLock, PoisonError};
+
+use shardfeed_core::blob::BlobHasher;
+use shardfeed_core::{BlobId, GroupId};
+
+pub use self::database_storage::DatabaseStorage;
+pub(crate) use self::directory_storage::DirectoryStorage;
+pub use self::directory_storage::copy_durable_blobs;
+use crate::{Store, StoreError};
+
+/// The default limit on the size of [`BlobArea::Cache`].
+pub const DEFAULT_BLOB_CACHE_BYTES: u64 = 2 << 30;
+/// The least that a file counts against a quota, which bounds the number of files.
+pub const MIN_BLOB_BYTES: u64 = 16 * 1024;
+
+/// Why a file is on this device.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub enum BlobArea {
+    /// A complete, durable file of this device's user.
+    Own,
+    /// A complete, durable file that another user asked this node to keep.
+    Replica,
+    /// Blocks that were read or forwarded. The least recently used file is evicted first.
+    Cache,
+    /// An unfinished download into `Own` or `Replica`.
+    Partial,
+    /// An unfinished upload, under a temporary id.
+    Upload,
+}
+
+impl BlobArea {
+    /// The areas that hold blocks under the file's id.
+    pub const READABLE: [Self; 4] = [Self::Own, Self::Replica, Self::Cache, Self::Partial];
+}
+
+/// The name of a file in a [`BlobStorage`].
+pub type BlobPath = (BlobArea, BlobId);
+
+/// Where a host keeps sparse files. Every method blocks.
+pub trait BlobStorage: Send + Sync {
+    /// Reads `range`, which lies within the bytes of one write or of none. Bytes that were never
+    /// written yield `None` or zeros.
+    fn read_range(&self, path: BlobPath, range: Range<u64>) -> Option<Vec<u8>>;
+
+    /// Writes `bytes`, creating the file if needed, and returns the space that the file uses.
+    fn write_range(&self, path: BlobPath, offset: u64, bytes: &[u8]) -> Result<u64, StoreError>;
+
+    /// Durably replaces `destination` by `source`.
+    fn persist_file(&self, source: BlobPath, destination: BlobPath) -> Result<(), StoreError>;
+
+    /// Removes a file if it exists.
+    fn remove_file(&self, path: BlobPath) -> Result<(), StoreError>;
+
+    /// Lists the files of `area` and the space that each uses, the least recently written first.
+    fn list_files(&self, area: BlobArea) -> Result<Vec<(BlobId, u64)>, StoreError>;
+}
+
+/// The files of one node.
+pub struct BlobStore {
+    storage: Box<dyn BlobStorage>,
+    /// Loaded on first use.
+    index: OnceLock<Mutex<Index>>,
+    cache_quota_bytes: Mutex<u64>,
+}
+
+#[derive(Default)]
+struct Index {
+    /// The sequence number of each file's last use, and its size.
+    files: BTreeMap<BlobPath, (u64, u64)>,
+    by_last_use: BTreeMap<(BlobArea, u64), BlobId>,
+    area_bytes: BTreeMap<BlobArea, u64>,
+    last_sequence: u64,
+    /// Uploads since the start that no entry has named yet.
+    unattached_uploads: BTreeSet<BlobId>,
+}
+
+/// An upload in progress. Dropping it deletes its temporary file.
+pub struct BlobUpload {
+    store: Arc<BlobStore>,
+    path: BlobPath,
+    offset: u64,
+    hasher: BlobHasher,
+}
+
+impl Store {
+    /// Returns the files of this store.
+    pub fn get_blobs(&self) -> &Arc<BlobStore> {
+        &self.blobs
+    }
+}
+
+impl BlobStore {
+    /// Opens the files in `storage`, which nothing else may use.
+    pub fn new(storage: impl BlobStorage + 'static) -> Arc<Self> {
+        Arc::new(Self {
+            storage: Box::new(storage),
+            index: OnceLock::new(),
+            cache_quota_bytes: Mutex::new(DEFAULT_BLOB_CACHE_BYTES),
+        })
+    }
+
+    /// Returns the limit on the size of the cache.
+    pub fn get_cache_quota(&self) -> u64 {
+        *lock_mutex(&self.cache_quota_bytes)
+    }
+
+    /// Sets the limit on the size of the cache, which the next write to it enforces.
+    pub fn set_cache_quota(&self, quota_bytes: u64) {
+        *lock_mutex(&self.cache_quota_bytes) = quota_bytes;
+    }
+
+    /// Returns the space that the files of `area` use.
+    pub fn get_area_bytes(&self, area: BlobArea) -> u64 {
+        self.lock_index().get_area_bytes(area)
+    }
+
+    /// Returns the space that all files use.
+    pub fn get_used_bytes(&self) -> u64 {
+        self.lock_index().area_bytes.values().sum()
+    }
+
+    /// Whether there is a file at `path`.
+    pub fn contains(&self, path: BlobPath) -> bool {
+        self.lock_index().files.contains_key(&path)
+    }
+
+    /// Starts an upload.
+    pub fn start_upload(self: &Arc<Self>) -> BlobUpload {
+        let mut index = self.lock_index();
+        index.last_sequence += 1;
+        let mut temporary_id = BlobId([0; 32]);
+        temporary_id.0[..8].copy_from_slice(&index.last_sequence.to_be_bytes());
+        BlobUpload {
+            store: self.clone(),
+            path: (BlobArea::Upload, temporary_id),
+            offset: BlobHasher::DATA_OFFSET,
+            hasher: BlobHasher::default(),
+        }
+    }
+
+    /// Reads unverified bytes of one block, or returns `None` if they are not readable.
+    pub fn read_range(&self, path: BlobPath, range: Range<u64>) -> Option<Vec<u8>> {
+        let mut index = self.lock_index();
+        let &(_, size) = index.files.get(&path)?;
+        if range.start == 0 {
+            index.record_use(path, size);
+        }
+        drop(index);
+        self.storage.read_range(path, range)
+    }
+
+    /// Writes bytes of a file's stored form. A write to the cache then enforces its quota.
+    pub fn write_range(&self, path: BlobPath, offset: u64, bytes: &[u8]) -> Result<(), StoreError> {
+        // The file is indexed first, so that it can be removed after a failed write.
+        let mut index = self.lock_index();
+        if !index.files.contains_key(&path) {
+            index.record_use(path, 0);
+        }
+        drop(index);
+        let size = self.storage.write_range(path, offset, bytes)?;
+        self.lock_index().record_use(path, size);
+        if path.0 == BlobArea::Cache {
+            self.evict_cache(self.get_cache_quota())?;
+        }
+        Ok(())
+    }
+
+    /// Evicts the least recently used files until the cache uses at most `cache_bytes_max`.
+    pub fn evict_cache(&self, cache_bytes_max: u64) -> Result<(), StoreError> {
+        loop {
+            let index = self.lock_index();
+            let oldest = index.by_last_use.range((BlobArea::Cache, 0)..).next();
+            let is_over_quota = index.get_area_bytes(BlobArea::Cache) > cache_bytes_max;
+            let Some((_, &blob_id)) = oldest.filter(|_| is_over_quota) else {
+                return Ok(());
+            };
+            drop(index);
+            self.remove_files(blob_id, &[BlobArea::Cache])?;
+        }
+    }
+
+    /// Durably moves the complete file at `source` to `destination`, and drops its cached copy.
+    pub fn persist_file(&self, source: BlobPath, destination: BlobPath) -> Result<(), StoreError> {
+        self.storage.persist_file(source, destination)?;
+        let mut index = self.lock_index();
+        let size = index.remove_file(source).unwrap_or_default();
+        index.record_use(destination, size);
+        drop(index);
+        self.remove_files(destination.1, &[BlobArea::Cache])
+            .map(drop)
+    }
+
+    /// Deletes the copies of a file in `areas` and returns whether there was any.
+    pub fn remove_files(&self, blob_id: BlobId, areas: &[BlobArea]) -> Result<bool, StoreError> {
+        let mut is_removed = false;
+        for path in areas.iter().map(|area| (*area, blob_id)) {
+            if self.contains(path) {
+                self.storage.remove_file(path)?;
+                is_removed |= self.lock_index().remove_file(path).is_some();
+            }
+        }
+        Ok(is_removed)
+    }
+
+    /// Lists the private files of `group_id` in all areas.
+    pub fn list_group_files(&self, group_id: GroupId) -> BTreeSet<BlobId> {
+        let index = self.lock_index();
+        let blob_ids = index.files.keys().map(|(_, blob_id)| *blob_id);
+        blob_ids
+            .filter(|blob_id| blob_id.is_in_group(group_id))
+            .collect()
+    }
+
+    /// Records that an entry of this user names `blob_id`.
+    pub fn mark_attached(&self, blob_id: BlobId) {
+        self.lock_index().unattached_uploads.remove(&blob_id);
+    }
+
+    /// Whether `blob_id` was uploaded again after the last entry that named it.
+    pub fn is_unattached_upload(&self, blob_id: BlobId) -> bool {
+        self.lock_index().unattached_uploads.contains(&blob_id)
+    }
+
+    fn lock_index(&self) -> MutexGuard<'_, Index> {
+        lock_mutex(self.index.get_or_init(|| Mutex::new(self.load_index())))
+    }
+
+    /// Also deletes interrupted uploads.
+    fn load_index(&self) -> Index {
+        let list_files = |area| {
+            let files = self.storage.list_files(area);
+            files
+                .inspect_err(|error| tracing::error!(%error, "cannot list files"))
+                .unwrap_or_default()
+        };
+        for (blob_id, _) in list_files(BlobArea::Upload) {
+            drop(self.storage.remove_file((BlobArea::Upload, blob_id)));
+        }
+        let mut index = Index::default();
+        for area in BlobArea::READABLE {
+            for (blob_id, size) in list_files(area) {
+                index.record_use((area, blob_id), size);
+            }
+        }
+        index
+    }
+}
+
+impl std::fmt::Debug for BlobStore {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        formatter.debug_struct("BlobStore").finish_non_exhaustive()
+    }
+}
+
+impl BlobUpload {
+    /// Adds the next bytes, under the same condition as [`BlobHasher::append_blocks`].
+    pub fn append_blocks(&mut self, bytes: &[u8]) -> Result<(), StoreError> {
+        self.hasher.append_blocks(bytes);
+        for block in bytes.chunks(shardfeed_core::blob::BLOCK_BYTES) {
+            self.store.write_range(self.path, self.offset, block)?;
+            self.offset += block.len() as u64;
+        }
+        Ok(())
+    }
+
+    /// Makes the upload durable as a public file, or as a private file of `group_id`.
+    pub fn finish(mut self, group_id: Option<GroupId>) -> Result<BlobId, StoreError> {
+        let blob = std::mem::take(&mut self.hasher).finish(group_id);
+        self.store
+            .write_range(self.path, self.offset, &blob.trailer)?;
+        self.store.write_range(self.path, 0, &blob.header)?;
+        self.store
+            .lock_index()
+            .unattached_uploads
+            .insert(blob.blob_id);
+        self.store
+            .persist_file(self.path, (BlobArea::Own, blob.blob_id))?;
+        Ok(blob.blob_id)
+    }
+}
+
+impl Drop for BlobUpload {
+    fn drop(&mut self) {
+        drop(self.store.remove_files(self.path.1, &[BlobArea::Upload]));
+    }
+}
+
+impl Index {
+    fn get_area_bytes(&self, area: BlobArea) -> u64 {
+        self.area_bytes.get(&area).copied().unwrap_or(0)
+    }
+
+    fn record_use(&mut self, path: BlobPath, size: u64) {
+        self.remove_file(path);
+        let size = size.max(MIN_BLOB_BYTES);
+        self.last_sequence += 1;
+        self.files.insert(path, (self.last_sequence, size));
+        self.by_last_use
+            .insert((path.0, self.last_sequence), path.1);
+        *self.area_bytes.entry(path.0).or_default() += size;
+    }
+
+    /// Returns the size of the file.
+    fn remove_file(&mut self, path: BlobPath) -> Option<u64> {
+        let (sequence, size) = self.files.remove(&path)?;
+        self.by_last_use.remove(&(path.0, sequence));
+        *self.area_bytes.entry(path.0).or_default() -= size;
+        Some(size)
+    }
+}
+
+fn lock_mutex<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
+    mutex.lock().unwrap_or_else(PoisonError::into_inner)
+}
