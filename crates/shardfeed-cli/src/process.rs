@@ -64,10 +64,25 @@ impl NodeProcess {
         arguments: impl IntoIterator<Item = impl AsRef<OsStr>>,
         log_path: &Path,
     ) -> Result<Self, SpawnError> {
+        Self::spawn_command(
+            Command::new(executable),
+            data_directory,
+            arguments,
+            log_path,
+        )
+    }
+
+    /// Like [`Self::spawn`], with the executable and the environment of `command`.
+    pub fn spawn_command(
+        mut command: Command,
+        data_directory: &Path,
+        arguments: impl IntoIterator<Item = impl AsRef<OsStr>>,
+        log_path: &Path,
+    ) -> Result<Self, SpawnError> {
         Endpoint::withdraw_file(data_directory)?;
         let log = File::options().create(true).append(true).open(log_path)?;
         // The pipe closes when this process ends for any reason, so no node is orphaned.
-        let child = Command::new(executable)
+        let child = command
             .args(["run", "--exit-on-stdin-close", "--data-dir"])
             .arg(data_directory)
             .args(arguments)

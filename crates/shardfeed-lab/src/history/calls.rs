@@ -110,27 +110,24 @@ impl RecordingClient<'_> {
         }
     }
 
-    /// Records whether the guest has left this node's roster. If not, the admin excludes it.
-    pub(super) fn exclude_guest(&self) -> Result<()> {
-        let (path, guest_id) = (
-            self.get_members_path(),
-            &self.manifest.user_ids[&Node::Guest],
+    /// Reads the whole timeline of `group`.
+    pub(super) fn read_chat(&self, group: Group) -> Result<()> {
+        let path = format!(
+            "/v1/timeline?group_id={}",
+            self.manifest.groups[&group].group_id
         );
-        let members = self.client.list_all(&path, "members")?;
-        if members.iter().all(|member| member["user_id"] != *guest_id) {
-            return self
-                .history
-                .append_record(Record::GuestExcluded { node: self.node });
-        }
-        if self.node == Node::Admin {
-            self.client.delete(&format!("{path}/{guest_id}"))?;
-        }
-        Ok(())
+        let items = self.client.list_all(&path, "entries")?;
+        let entries = items.iter().rev().map(|item| self.intern_item(item));
+        self.history.append_record(Record::Chat {
+            node: self.node,
+            group,
+            entries: entries.collect::<Result<_>>()?,
+        })
     }
 
     /// Starts an epoch of the large group, by inviting and excluding a user who has no device.
     pub(super) fn start_epoch(&self, rng: &mut SeededRng) -> Result<()> {
-        let path = self.get_members_path();
+        let path = format!("{}/members", self.get_group_path(Group::Large));
         let user_id = UserId(
             SigningKey::from_secret(&Secret::generate(rng))
                 .verifying_key()
@@ -142,11 +139,8 @@ impl RecordingClient<'_> {
         Ok(())
     }
 
-    fn get_members_path(&self) -> String {
-        format!(
-            "/v1/groups/{}/members",
-            self.manifest.groups[&Group::Large].group_id
-        )
+    pub(super) fn get_group_path(&self, group: Group) -> String {
+        format!("/v1/groups/{}", self.manifest.groups[&group].group_id)
     }
 
     fn create_body(&self, feed: Feed, padding_length: usize) -> Value {

@@ -1,14 +1,18 @@
 //! Checks a history against the promises. It uses only API responses and the mirror's log heads.
 
-use std::collections::{BTreeMap, BTreeSet, HashMap};
+mod membership;
+
+use std::collections::{BTreeMap, BTreeSet, HashMap, VecDeque};
 
 use anyhow::{Result, ensure};
 use serde::Serialize;
 
-use super::layout::{Feed, Group, Node};
+use super::layout::{Feed, Group, NODES, Node, REMOVED_NODES};
 use super::record::{Entry, EntryIndex, Record};
 
 const LARGE_FEED: Feed = Feed::Group(Group::Large);
+/// How many of the entries that a node showed last are remembered as a write's causal past.
+const CAUSAL_PAST_LENGTH: usize = 32;
 const REPORTED_VIOLATION_COUNT_MAX: usize = 10;
 
 /// How much a history covers.
@@ -23,17 +27,20 @@ pub(super) struct Coverage {
     /// Restarts of all nodes that followed at least one new acknowledged write.
     pub interruption_count: usize,
     pub restore_count: usize,
-    /// Messages to the large group from nodes that knew of the guest's exclusion.
+    /// Messages to the large group from nodes that knew of a removal.
     pub post_exclusion_count: usize,
     pub delivery_check_count: usize,
     pub delivery_ms_max: u64,
 }
 
 struct Write {
+    node: Node,
     feed: Feed,
     entry: Option<EntryIndex>,
     is_refused: bool,
-    is_hidden_from_guest: bool,
+    /// The nodes whose removal the author knew of.
+    hidden_from: BTreeSet<Node>,
+    causal_past: Vec<EntryIndex>,
 }
 
 #[derive(Default)]
@@ -43,7 +50,11 @@ struct NodeView {
     last_list: BTreeSet<EntryIndex>,
     stored_elsewhere: BTreeSet<EntryIndex>,
     batches: Vec<Vec<String>>,
-    is_guest_excluded: bool,
+    /// The nodes that it last listed as removed.
+    removed: BTreeSet<Node>,
+    /// Those, and the removals that the authors of its messages knew of.
+    known_removals: BTreeSet<Node>,
+    recent_entries: BTreeMap<Feed, VecDeque<EntryIndex>>,
 }
 
 /// Consumes records in order and collects violations.
@@ -56,6 +67,9 @@ pub(super) struct Checker {
     views: BTreeMap<Node, NodeView>,
     /// The length of each log on the mirror.
     mirrored_lengths: HashMap<String, u64>,
+    chats: BTreeMap<(Node, Group), Vec<EntryIndex>>,
+    admitted: BTreeSet<Node>,
+    is_leaving: bool,
     has_new_writes: bool,
     violations: Vec<String>,
 }
@@ -83,16 +97,25 @@ impl Checker {
     }
 
     /// Checks that each of `nodes` last listed every entry of its feeds that any of them listed.
-    /// Members accept nothing from the guest after its exclusion.
+    /// What only a removed node shows need not spread, but all that the leaver wrote must.
     pub(super) fn check_delivery(&self, nodes: &[Node]) -> Result<(), String> {
         let views = || self.views.iter().filter(|(node, _)| nodes.contains(node));
         for ((node, view), (holder, holder_view)) in
             views().flat_map(|view| views().map(move |other| (view, other)))
         {
-            for &index in holder_view.last_list.difference(&view.last_list) {
-                if let Some(write) = self.writes.get(&self.get_entry(index)?.digest)
+            let mut held: Vec<_> = holder_view.last_list.difference(&view.last_list).collect();
+            if *holder == Node::Leaver && nodes.len() == NODES.len() {
+                let shown = holder_view.first_records.keys();
+                held.extend(shown.filter(|index| !view.last_list.contains(index)));
+            }
+            for &index in held {
+                if let Some(write) = self.find_write(index)?
                     && node.is_subscribed(write.feed)
-                    && *holder != Node::Guest
+                    && self.is_admitted(*node)
+                    && (!REMOVED_NODES.contains(holder)
+                        || (*holder, write.node, nodes.len())
+                            == (Node::Leaver, Node::Leaver, NODES.len()))
+                    && (write.node != Node::LostDevice || write.feed == LARGE_FEED)
                 {
                     return Err(format!(
                         "P4: {node:?} lacks {} in {:?}, which {holder:?} holds; connected nodes: {nodes:?}",
@@ -115,14 +138,17 @@ impl Checker {
                 view.batches.push(digests);
                 for (digest, feed) in writes {
                     self.coverage.post_exclusion_count +=
-                        usize::from(feed == LARGE_FEED && view.is_guest_excluded);
+                        usize::from(feed == LARGE_FEED && !view.known_removals.is_empty());
+                    let recent = view.recent_entries.get(&feed).into_iter().flatten();
                     self.writes.insert(
                         digest,
                         Write {
+                            node,
                             feed,
                             entry: None,
                             is_refused: false,
-                            is_hidden_from_guest: feed != LARGE_FEED || view.is_guest_excluded,
+                            hidden_from: view.known_removals.clone(),
+                            causal_past: recent.copied().collect(),
                         },
                     );
                 }
@@ -146,7 +172,7 @@ impl Checker {
                     .stored_elsewhere
                     .extend(stored_elsewhere);
                 self.observe_entries(node, &entries)?;
-                self.check_order(node, entries.iter().rev(), None)
+                self.check_order(node, entries.iter().rev())
             }
             Record::Listed {
                 node,
@@ -156,7 +182,10 @@ impl Checker {
                 self.coverage.read_count += 1;
                 self.views.entry(node).or_default().last_list = entries.iter().copied().collect();
                 self.observe_entries(node, &entries)?;
-                self.check_order(node, entries.iter(), Some(1))?;
+                self.check_order(node, entries.iter())?;
+                if node == Node::Leaver && self.is_leaving {
+                    return Ok(());
+                }
                 self.check_durability(node, start_index)?;
                 self.check_atomicity(node)
             }
@@ -164,8 +193,18 @@ impl Checker {
                 self.mirrored_lengths = HashMap::from_iter(logs);
                 Ok(())
             }
-            Record::GuestExcluded { node } => {
-                self.views.entry(node).or_default().is_guest_excluded = true;
+            Record::Chat {
+                node,
+                group,
+                entries,
+            } => {
+                self.coverage.read_count += 1;
+                self.observe_entries(node, &entries)?;
+                self.check_chat(node, group, entries)
+            }
+            Record::Standing { node, removed } => self.check_standing(node, removed),
+            Record::Leaving => {
+                self.is_leaving = true;
                 Ok(())
             }
             Record::Restored { node } => {
@@ -231,10 +270,22 @@ impl Checker {
                 continue;
             }
             view.first_records.insert(index, self.coverage.record_count);
-            if let Some(write) = self.writes.get(&self.get_entry(index)?.digest)
-                && matches!(write.feed, Feed::Group(_))
-                && !node.is_subscribed(write.feed)
-                && (node != Node::Guest || write.is_hidden_from_guest)
+            let write = self
+                .entries
+                .get(index)
+                .and_then(|entry| self.writes.get(&entry.digest));
+            let Some(write) = write.filter(|write| matches!(write.feed, Feed::Group(_))) else {
+                continue;
+            };
+            let recent = view.recent_entries.entry(write.feed).or_default();
+            recent.truncate(CAUSAL_PAST_LENGTH);
+            recent.push_front(index);
+            if write.feed == LARGE_FEED {
+                view.known_removals.extend(&write.hidden_from);
+            }
+            let is_former_member = REMOVED_NODES.contains(&node) && write.feed == LARGE_FEED;
+            if !node.is_subscribed(write.feed)
+                && (!is_former_member || write.hidden_from.contains(&node))
             {
                 return Err(format!(
                     "P3: {node:?} shows {} in {:?}",
@@ -246,19 +297,16 @@ impl Checker {
         Ok(())
     }
 
-    /// Checks that each log's sequences are consecutive, from `first_sequence` if it is given.
+    /// Checks that each log's sequences are consecutive. Older entries may still be missing.
     fn check_order<'a>(
         &self,
         node: Node,
         entries: impl Iterator<Item = &'a EntryIndex>,
-        first_sequence: Option<u64>,
     ) -> Result<(), String> {
         let mut next_sequences = HashMap::new();
         for &index in entries {
             let receipt = &self.get_entry(index)?.receipt;
-            let expected = next_sequences
-                .insert(&receipt.log_id, receipt.sequence + 1)
-                .or(first_sequence);
+            let expected = next_sequences.insert(&receipt.log_id, receipt.sequence + 1);
             if let Some(expected) = expected
                 && expected != receipt.sequence
             {
@@ -307,7 +355,9 @@ impl Checker {
     fn check_stored_elsewhere(&self) -> Result<(), String> {
         for (node, view) in &self.views {
             for index in &view.stored_elsewhere {
-                if !self.is_mirrored(*index)
+                // A peer stores the late entries of a removed node without showing them.
+                if !REMOVED_NODES.contains(node)
+                    && !self.is_mirrored(*index)
                     && !self
                         .views
                         .iter()
@@ -329,6 +379,10 @@ impl Checker {
             .is_some_and(|Entry { receipt, .. }| {
                 self.mirrored_lengths.get(&receipt.log_id) >= Some(&receipt.sequence)
             })
+    }
+
+    fn find_write(&self, index: EntryIndex) -> Result<Option<&Write>, String> {
+        Ok(self.writes.get(&self.get_entry(index)?.digest))
     }
 
     fn get_entry(&self, index: EntryIndex) -> Result<&Entry, String> {

@@ -11,7 +11,7 @@ use shardfeed_core::{SeededRng, Topic};
 use shardfeed_store::Store;
 
 use super::calls::RecordingClient;
-use super::layout::{Group, MIRROR, NODES, Node};
+use super::layout::{GROUPS, Group, MIRROR, NODES, Node};
 use super::network::Network;
 use super::record::{History, Record};
 use super::setup::Manifest;
@@ -20,7 +20,6 @@ use crate::corpus::copy_directory;
 
 const ACTIVE_FAULT_COUNT_MAX: usize = 5;
 const FAULT_INTERVAL_MS_MAX: u64 = 800;
-const ROSTER_CHANGE_DELAY: Duration = Duration::from_secs(3);
 const DELIVERY_POLL_INTERVAL: Duration = Duration::from_millis(500);
 const LINK_FAULTS: [LinkState; 4] = [
     LinkState::Disconnected,
@@ -51,6 +50,8 @@ pub(super) struct Driver<'a> {
     /// Whether faults include restores. A restore may destroy the only other copy of an entry that
     /// is stored elsewhere, so delivery must complete before [`Self::verify_restart`].
     pub restores_backups: bool,
+    /// Whether the load includes membership and device changes.
+    pub changes_membership: bool,
 }
 
 impl Driver<'_> {
@@ -63,7 +64,16 @@ impl Driver<'_> {
                 .into_iter()
                 .try_for_each(|fault| driver.heal_fault(fault))
         })?;
-        self.check_delivery()
+        if self.changes_membership {
+            self.complete_changes()?;
+        }
+        self.check_delivery()?;
+        for group in GROUPS {
+            for &node in group.list_members() {
+                self.create_client(node)?.read_chat(group)?;
+            }
+        }
+        self.history.lock_checker().ensure_valid()
     }
 
     /// Runs load and faults for `duration`, then kills every node with calls in progress.
@@ -109,11 +119,18 @@ impl Driver<'_> {
         duration: Duration,
         finish: impl FnOnce(&mut Self, Vec<Fault>) -> Result<()>,
     ) -> Result<()> {
+        let (start, nodes) = (Instant::now(), NODES.into_iter());
+        let change_times = (nodes.filter(|_| self.changes_membership)).map(|node| {
+            (
+                node,
+                start + duration.mul_f64(self.rng.random_range(0.0..0.7)),
+            )
+        });
         let workload = &Workload {
             clients: self.network.clients.clone(),
             manifest: self.manifest,
             history: self.history,
-            roster_changes_at: Instant::now() + ROSTER_CHANGE_DELAY,
+            change_times: change_times.collect(),
             is_stopped: false.into(),
         };
         thread::scope(|scope| {
@@ -210,14 +227,17 @@ impl Driver<'_> {
         self.list_entries(node)
     }
 
-    fn list_entries(&self, node: Node) -> Result<()> {
-        let client = RecordingClient {
+    pub(super) fn create_client(&self, node: Node) -> Result<RecordingClient<'_>> {
+        Ok(RecordingClient {
             node,
             client: self.network.get_client(node)?,
             manifest: self.manifest,
             history: self.history,
-        };
-        client
+        })
+    }
+
+    fn list_entries(&self, node: Node) -> Result<()> {
+        self.create_client(node)?
             .list_entries(MAX_PAGE_SIZE)
             .with_context(|| format!("cannot list the entries of {node:?}"))
     }

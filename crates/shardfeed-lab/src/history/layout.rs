@@ -24,8 +24,18 @@ pub(super) enum Node {
     Excluded,
     /// Follows every writer and is in no group.
     Follower,
-    /// Reads the large group until the admin excludes it under load.
+    /// Writes to the large group until it is excluded under load.
     Guest,
+    /// Writes to the large group until it leaves under load.
+    Leaver,
+    /// A device of the admin's user that writes and excludes the guest, and is revoked under load.
+    LostDevice,
+    /// Is invited to the large group under load.
+    Invitee,
+    /// Is linked to the member's user under load.
+    NewDevice,
+    /// Recovers the remote member's user by phrase under load.
+    RecoveredDevice,
 }
 
 /// A private group.
@@ -36,7 +46,7 @@ pub(super) enum Group {
 }
 
 /// The destination of a write.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(super) enum Feed {
     /// The public posts of the user whose first device is this node.
     Posts(Node),
@@ -45,7 +55,7 @@ pub(super) enum Feed {
 
 use Node::*;
 
-pub(super) const NODES: [Node; 12] = [
+pub(super) const NODES: [Node; 17] = [
     WestRelay,
     CentralRelay,
     EastRelay,
@@ -58,7 +68,17 @@ pub(super) const NODES: [Node; 12] = [
     Excluded,
     Follower,
     Guest,
+    Leaver,
+    LostDevice,
+    Invitee,
+    NewDevice,
+    RecoveredDevice,
 ];
+
+/// The nodes that start in the large group and are removed under load.
+pub(super) const REMOVED_NODES: [Node; 3] = [Guest, Leaver, LostDevice];
+/// The nodes that start as unused users and are admitted under load.
+pub(super) const ADDED_NODES: [Node; 3] = [Invitee, NewDevice, RecoveredDevice];
 
 pub(super) const MIRROR: Node = EastRelay;
 
@@ -78,7 +98,7 @@ pub(super) const FOLLOWS: [(Node, Node); 9] = [
 ];
 
 /// Pairs of a dialling node and its target.
-const FIXED_LINKS: [(Node, Node); 14] = [
+const FIXED_LINKS: [(Node, Node); 19] = [
     (CentralRelay, WestRelay),
     (Bridge, CentralRelay),
     (Bridge, EastRelay),
@@ -93,6 +113,11 @@ const FIXED_LINKS: [(Node, Node); 14] = [
     (Follower, WestRelay),
     (Follower, Member),
     (Guest, CentralRelay),
+    (Leaver, EastRelay),
+    (LostDevice, CentralRelay),
+    (Invitee, Guest),
+    (NewDevice, WestRelay),
+    (RecoveredDevice, CentralRelay),
 ];
 
 /// Completes a ring in which each relay pins both others, which makes their links a backhaul.
@@ -113,12 +138,19 @@ impl Node {
 
     /// Returns the first device of this node's user.
     pub(super) fn get_primary(self) -> Self {
-        if self == LinkedDevice { Admin } else { self }
+        match self {
+            LinkedDevice | LostDevice => Admin,
+            NewDevice => Member,
+            RecoveredDevice => RemoteMember,
+            _ => self,
+        }
     }
 
+    /// Whether the node must end up with every entry of `feed`.
     pub(super) fn is_subscribed(self, feed: Feed) -> bool {
         let user = self.get_primary();
         match feed {
+            _ if self == LostDevice => false,
             Feed::Posts(author) => {
                 self.is_relay() || author == user || FOLLOWS.contains(&(user, author))
             }
@@ -132,17 +164,30 @@ impl Node {
         let groups = GROUPS.map(Feed::Group).into_iter();
         groups
             .filter(|&feed| self.is_subscribed(feed))
+            .chain(
+                REMOVED_NODES
+                    .contains(&self)
+                    .then_some(Feed::Group(Group::Large)),
+            )
             .chain(has_followers.then_some(Feed::Posts(user)))
             .collect()
     }
 }
 
 impl Group {
-    /// Lists the member devices, starting with the founder.
+    /// Lists the final member devices, starting with the founder.
     pub(super) fn list_members(self) -> &'static [Node] {
         match self {
-            Self::Large => &[Admin, LinkedDevice, Member, RemoteMember],
-            Self::Small => &[Member, RemoteMember],
+            Self::Large => &[
+                Admin,
+                LinkedDevice,
+                Member,
+                RemoteMember,
+                Invitee,
+                NewDevice,
+                RecoveredDevice,
+            ],
+            Self::Small => &[Member, RemoteMember, NewDevice, RecoveredDevice],
         }
     }
 }

@@ -4,6 +4,7 @@
 //! docs/guarantees.md lists the checks.
 
 mod calls;
+mod changes;
 mod checker;
 mod deletion;
 mod driver;
@@ -42,7 +43,7 @@ pub struct HistoryArguments {
     /// Selects the additional links, the faults and the calls. Timing is not reproducible.
     #[arg(long, default_value_t = 0)]
     seed: u64,
-    /// The number of rounds of load and faults, each followed by delivery checks.
+    /// The number of rounds of load, faults and restores, after one with membership changes.
     #[arg(long, default_value_t = 3)]
     rounds: u32,
     /// The duration of the load in each round.
@@ -63,6 +64,9 @@ pub struct HistoryArguments {
     /// Where to create the nodes' data directories [default: data in the output directory]
     #[arg(long)]
     data_directory: Option<PathBuf>,
+    /// Give every node a wrong wall clock at each start, through this libfaketime library.
+    #[arg(long, value_name = "FILE")]
+    faketime_library: Option<PathBuf>,
     /// The nodes' log filter.
     #[arg(long, default_value = "info")]
     node_log_filter: String,
@@ -106,6 +110,7 @@ fn create_network(arguments: &HistoryArguments, output_directory: &Path) -> Resu
             .clone()
             .unwrap_or_else(|| output_directory.join("data")),
         output_directory: output_directory.to_owned(),
+        faketime_library: arguments.faketime_library.clone(),
     };
     let mut log_filter = arguments.node_log_filter.clone();
     if arguments.mode == Mode::All {
@@ -150,6 +155,7 @@ fn run_phases(arguments: &HistoryArguments, output_directory: &Path) -> Result<V
         delivery_timeout: Duration::from_secs(arguments.delivery_timeout_s),
         fault_count: 0,
         restores_backups: false,
+        changes_membership: false,
     };
     let result = run_checks(arguments, &mut driver, is_resumed);
     // A node's exit is the cause of any failed call or signal, so it is reported first.
@@ -178,6 +184,11 @@ fn run_checks(
 fn check_all_promises(arguments: &HistoryArguments, driver: &mut Driver) -> Result<Value> {
     let duration = Duration::from_secs(arguments.round_duration_s);
     driver.run_until_crash(duration / 3)?;
+    driver.verify_restart()?;
+    driver.changes_membership = true;
+    driver.run_round(duration)?;
+    driver.changes_membership = false;
+    driver.network.kill_nodes(&layout::NODES)?;
     for node in layout::NODES {
         driver.network.paths.save_backup(node)?;
     }

@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::{Ipv4Addr, SocketAddr};
 use std::path::{Path, PathBuf};
+use std::process::Command;
 use std::sync::Arc;
 
 use anyhow::{Context, Result, bail};
@@ -16,12 +17,16 @@ use super::calls::get_string;
 use super::layout::{NODES, Node};
 use crate::corpus::copy_directory;
 
+/// In the notation of libfaketime.
+const CLOCK_OFFSETS: [&str; 7] = ["+0", "+30", "-30", "+1d", "-1d", "+10y", "-10y"];
+
 /// The location of a run's files.
 #[derive(Clone)]
 pub(super) struct Paths {
     pub executable: PathBuf,
     pub data_directory: PathBuf,
     pub output_directory: PathBuf,
+    pub faketime_library: Option<PathBuf>,
 }
 
 impl Paths {
@@ -135,8 +140,19 @@ impl Network {
             }
         }
         let paths = &self.paths;
-        let process = NodeProcess::spawn(
-            &paths.executable,
+        let mut command = Command::new(&paths.executable);
+        if let Some(library) = &paths.faketime_library {
+            let offset = CLOCK_OFFSETS[rand::random_range(0..CLOCK_OFFSETS.len())];
+            tracing::info!(?node, offset, "setting the clock");
+            command.env("LD_PRELOAD", library).envs([
+                ("FAKETIME", offset),
+                ("FAKETIME_DONT_FAKE_MONOTONIC", "1"),
+                ("FAKETIME_FORCE_MONOTONIC_FIX", "0"),
+                ("NO_FAKE_STAT", "1"),
+            ]);
+        }
+        let process = NodeProcess::spawn_command(
+            command,
             &paths.get_node_directory(node),
             arguments,
             &paths.get_log_path(node),

@@ -11,7 +11,7 @@ use parking_lot::{MappedMutexGuard, Mutex, MutexGuard};
 use serde::{Deserialize, Serialize};
 
 use super::checker::Checker;
-use super::layout::{Feed, NODES, Node};
+use super::layout::{Feed, Group, NODES, Node};
 
 /// The number of [`Record::Entry`] records that precede an entry's own.
 pub(super) type EntryIndex = usize;
@@ -68,8 +68,16 @@ pub(super) enum Record {
     },
     /// The id and length of each log of the large group on the mirror's disk.
     Mirrored { logs: Vec<(String, u64)> },
-    /// The node showed a roster without the guest.
-    GuestExcluded { node: Node },
+    /// The node showed all messages of the group, oldest first.
+    Chat {
+        node: Node,
+        group: Group,
+        entries: Vec<EntryIndex>,
+    },
+    /// The node was a member of all its groups, and listed these nodes as removed.
+    Standing { node: Node, removed: Vec<Node> },
+    /// The leaver is about to leave, which erases its copy of the group.
+    Leaving,
     /// The node was killed, and its data directory was replaced with an earlier copy.
     Restored { node: Node },
     /// Every node was restarted without links and has listed its entries since.

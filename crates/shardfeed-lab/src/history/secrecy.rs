@@ -14,7 +14,7 @@ use shardfeed_core::{SeededRng, Topic};
 use shardfeed_store::{LogKind, Store};
 use walkdir::WalkDir;
 
-use super::layout::{Group, MIRROR, NODES, Node};
+use super::layout::{Group, MIRROR, NODES, Node, REMOVED_NODES};
 use super::network::Paths;
 use super::setup::{GroupManifest, Manifest};
 
@@ -129,8 +129,8 @@ fn check_findings(
     if is_mirror && findings.contains(&(group, Plaintext)) {
         return Some(format!("P3: the {source} of the mirror contain Plaintext"));
     }
-    // The history shows which messages the guest could read.
-    if (node, group) == (Node::Guest, Group::Large) {
+    // The history shows which messages a removed node could read.
+    if REMOVED_NODES.contains(&node) && group == Group::Large {
         return None;
     }
     if is_mirror || group.list_members().contains(&node) {

@@ -9,7 +9,7 @@ use serde_json::{Value, json};
 use shardfeed_cli::poll_until;
 
 use super::calls::{generate_token, get_string};
-use super::layout::{FOLLOWS, GROUPS, Group, MIRROR, NODES, Node};
+use super::layout::{ADDED_NODES, FOLLOWS, GROUPS, Group, MIRROR, NODES, Node, REMOVED_NODES};
 use super::network::Network;
 
 const SETUP_STEP_TIMEOUT: Duration = Duration::from_secs(120);
@@ -19,6 +19,11 @@ const SETUP_STEP_TIMEOUT: Duration = Duration::from_secs(120);
 pub(super) struct Manifest {
     pub user_ids: BTreeMap<Node, String>,
     pub groups: BTreeMap<Group, GroupManifest>,
+    pub lost_device_id: String,
+    /// For the new device.
+    pub link_code: String,
+    /// For the recovered device.
+    pub recovery_phrase: String,
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -34,11 +39,8 @@ pub(super) fn create_population(network: &mut Network) -> Result<Manifest> {
     let mut user_ids = BTreeMap::new();
     for node in NODES {
         let mut arguments = Vec::new();
-        if node.get_primary() != node {
-            let response = network
-                .get_client(node.get_primary())?
-                .post("/v1/devices/link-codes", &json!({}))?;
-            arguments.push(format!("--link={}", get_string(&response, "code")?));
+        if node.get_primary() != node && !ADDED_NODES.contains(&node) {
+            arguments.push(format!("--link={}", create_link_code(network, node)?));
             // Linking needs a path to the primary during start-up.
             network.attach_node(node);
         }
@@ -56,7 +58,22 @@ pub(super) fn create_population(network: &mut Network) -> Result<Manifest> {
         .into_iter()
         .map(|group| Ok((group, create_group(network, &user_ids, group)?)))
         .collect::<Result<_>>()?;
-    Ok(Manifest { user_ids, groups })
+    let read_field = |node: Node, path: &str, field: &str| {
+        get_string(&network.get_client(node)?.get(path)?, field)
+    };
+    let phrase_holder = Node::RecoveredDevice.get_primary();
+    Ok(Manifest {
+        user_ids,
+        groups,
+        lost_device_id: read_field(Node::LostDevice, "/v1/status", "device_id")?,
+        link_code: create_link_code(network, Node::NewDevice)?,
+        recovery_phrase: read_field(phrase_holder, "/v1/recovery-phrase", "phrase")?,
+    })
+}
+
+fn create_link_code(network: &Network, node: Node) -> Result<String> {
+    let primary = network.get_client(node.get_primary())?;
+    get_string(&primary.post("/v1/devices/link-codes", &json!({}))?, "code")
 }
 
 fn create_group(
@@ -64,7 +81,11 @@ fn create_group(
     user_ids: &BTreeMap<Node, String>,
     group: Group,
 ) -> Result<GroupManifest> {
-    let members = group.list_members();
+    let mut members = group.list_members().to_vec();
+    members.retain(|node| !ADDED_NODES.contains(node));
+    if group == Group::Large {
+        members.extend(REMOVED_NODES);
+    }
     let founder = network.get_client(members[0])?;
     let name = generate_token();
     let group_id = get_string(
@@ -96,7 +117,7 @@ fn create_group(
         .filter(|&node| node.get_primary() == node)
         .collect();
     if group == Group::Large {
-        users.extend([MIRROR, Node::Guest]);
+        users.push(MIRROR);
     }
     users[1..].iter().copied().try_for_each(add_member)?;
     if group == Group::Large {

@@ -1,5 +1,6 @@
 //! The client that writes to and reads from one node while faults occur.
 
+use std::collections::BTreeMap;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::thread;
 use std::time::{Duration, Instant};
@@ -11,7 +12,7 @@ use shardfeed_cli::ClientError;
 use shardfeed_core::SeededRng;
 
 use super::calls::RecordingClient;
-use super::layout::{Feed, Group, Node};
+use super::layout::{Group, Node};
 use super::network::Clients;
 use super::record::History;
 use super::setup::Manifest;
@@ -24,8 +25,8 @@ pub(super) struct Workload<'a> {
     pub clients: Clients,
     pub manifest: &'a Manifest,
     pub history: &'a History,
-    /// When the roster of the large group starts to change.
-    pub roster_changes_at: Instant,
+    /// When each node starts its membership and device changes; empty if there are none.
+    pub change_times: BTreeMap<Node, Instant>,
     pub is_stopped: AtomicBool,
 }
 
@@ -42,8 +43,9 @@ impl Workload<'_> {
                     history: self.history,
                 };
                 let _guard = self.history.lock_calls(node);
-                let changes_roster = Instant::now() >= self.roster_changes_at;
-                match send_random_call(&client, changes_roster, &mut rng) {
+                let change_time = self.change_times.get(&node);
+                let is_change_due = change_time.is_some_and(|&time| time <= Instant::now());
+                match send_random_call(&client, is_change_due, &mut rng) {
                     Err(error)
                         if matches!(
                             error.downcast_ref(),
@@ -62,11 +64,15 @@ impl Workload<'_> {
 
 fn send_random_call(
     client: &RecordingClient,
-    changes_roster: bool,
+    is_change_due: bool,
     rng: &mut SeededRng,
 ) -> Result<()> {
     let feeds = client.node.list_writable_feeds();
+    let is_admitted = client.history.lock_checker().is_admitted(client.node);
     match rng.random_range(0..100) {
+        80..84 => client.read_standing(),
+        84..88 if is_change_due => client.change_membership(rng.random_bool(0.1)),
+        _ if !is_admitted => Ok(()),
         0..2 => client.list_entries(rng.random_range(10..200)),
         2..35 if !feeds.is_empty() => {
             let entry_count = if rng.random_bool(0.2) {
@@ -81,10 +87,8 @@ fn send_random_call(
             client.write_entries(&batch, rng.random_range(0..padding_length_max))
         }
         35..80 => client.read_timeline(feeds.choose(rng).copied()),
-        80..88 if changes_roster && feeds.contains(&Feed::Group(Group::Large)) => {
-            client.exclude_guest()
-        }
-        88 if changes_roster && client.node.get_primary() == Node::Admin => client.start_epoch(rng),
+        88 if [Node::Admin, Node::LinkedDevice].contains(&client.node) => client.start_epoch(rng),
+        89 if Group::Large.list_members().contains(&client.node) => client.read_chat(Group::Large),
         _ => client.read_timeline(None),
     }
 }

@@ -110,7 +110,7 @@ fn durability_violations_are_reported() {
 #[test]
 fn prefix_violations_are_reported() {
     assert_violation(&[create_list(Member, &[0, 2])], "expected sequence 2");
-    assert_violation(&[create_list(Member, &[1, 0])], "expected sequence 1");
+    assert_violation(&[create_list(Member, &[1, 0])], "expected sequence 3");
     assert_violation(&[create_entry("unknown", 4)], "no client wrote");
     assert_violation(&[create_entry("a", 4)], "repeats an earlier write");
     assert_violation(
@@ -153,7 +153,10 @@ fn a_restored_node_may_lack_what_it_acknowledged() {
 fn the_guest_may_show_only_messages_from_before_its_exclusion() {
     let list_records = |entries| {
         [
-            Record::GuestExcluded { node: Admin },
+            Record::Standing {
+                node: Admin,
+                removed: vec![Guest],
+            },
             create_submission(&["d"]),
             create_entry("d", 4),
             create_list(Guest, entries),
@@ -181,4 +184,30 @@ fn the_mirror_counts_as_a_holder_and_may_show_no_message() {
     check_records(&list_records(2)).unwrap();
     assert_violation(&list_records(1), "no other node holds it");
     assert_violation(&[create_list(MIRROR, &[0])], "P3: EastRelay shows");
+}
+
+#[test]
+fn a_removed_node_that_returns_is_reported() {
+    let records = [vec![Guest], vec![]].map(|removed| Record::Standing {
+        node: Member,
+        removed,
+    });
+    assert_violation(&records, "P3: Member lists the removed Guest again");
+}
+
+#[test]
+fn a_chat_has_one_causal_order() {
+    let create_chat = |node, entries: &[EntryIndex]| Record::Chat {
+        node,
+        group: Group::Large,
+        entries: entries.to_vec(),
+    };
+    let reply = [
+        create_submission(&["d"]),
+        create_entry("d", 4),
+        create_chat(Member, &[3, 0]),
+    ];
+    assert_violation(&reply, "which its author had seen");
+    let chats = [create_chat(Admin, &[0, 1, 2]), create_chat(Member, &[2, 1])];
+    assert_violation(&chats, "in another order than Admin");
 }
