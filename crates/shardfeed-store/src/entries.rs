@@ -4,16 +4,13 @@ use std::ops::{ControlFlow, RangeInclusive};
 
 use rusqlite::Row;
 use shardfeed_core::Hash;
-use shardfeed_core::log::{EntryKind, MAX_CLOCK, PayloadHeader};
+use shardfeed_core::log::{EntryKind, MAX_CLOCK, PLAUSIBLE_CLOCK_MS_MIN, PayloadHeader};
 use shardfeed_core::replica::Origin;
 
 use crate::authors::ROW_OVERHEAD_BYTES;
 use crate::database::{INTEGER_MAX, compute_checksum, verify_checksum};
 use crate::query::IndexedLog;
 use crate::{LogKey, LogKind, LogRow, Store, StoreError};
-
-/// A wall clock before 2020-01-01 is taken to be unset.
-const PLAUSIBLE_CLOCK_MS_MIN: u64 = 1_577_836_800_000;
 
 /// One entry of a log row. Writes also accept a borrowed payload, as `EntryRow<&[u8]>`.
 #[derive(Debug, Clone, PartialEq, Eq)]
@@ -43,12 +40,6 @@ impl<Payload: AsRef<[u8]>> EntryRow<Payload> {
 }
 
 impl Store {
-    /// Sets the time at which the following entries arrive. A public entry dated after its
-    /// arrival is ordered by its arrival, so it does not stay at the top of a timeline.
-    pub fn set_wall_clock(&mut self, wall_clock_ms: u64) {
-        self.wall_clock_ms = wall_clock_ms;
-    }
-
     /// Inserts `entries` and moves the head of `log` to the last one.
     pub fn append_entries(
         &mut self,
@@ -76,7 +67,7 @@ impl Store {
             let order_ms = if entry.is_erased {
                 None
             } else {
-                self.compute_order_time(log, payload)
+                self.compute_order_time(log, entry.sequence, payload)?
             };
             let position = self.allocate_position();
             let inserted_count = self.database.execute(
@@ -108,21 +99,31 @@ impl Store {
     }
 
     /// Returns the time that sorts an application entry. It never decreases within a log.
-    fn compute_order_time(&self, log: &LogRow, payload: &[u8]) -> Option<u64> {
-        if !log.has_application_entries() {
-            return None;
-        }
-        let (header, _) = PayloadHeader::split_payload(payload).ok()?;
-        let order_ms = match (log.kind, self.wall_clock_ms) {
-            _ if header.kind != EntryKind::Content => return None,
+    fn compute_order_time(
+        &mut self,
+        log: &LogRow,
+        sequence: u64,
+        payload: &[u8],
+    ) -> Result<Option<u64>, StoreError> {
+        let header = match PayloadHeader::split_payload(payload) {
+            Ok((header, _))
+                if header.kind == EntryKind::Content && log.has_application_entries() =>
+            {
+                header
+            }
+            _ => return Ok(None),
+        };
+        let order_ms = match (log.kind, self.wall_clock.now_ms) {
             // A group's order is a function of signed data only.
             (LogKind::Group, _) if header.logical_clock == MAX_CLOCK => {
                 MAX_CLOCK + header.timestamp_ms
             }
             (LogKind::Group, _) | (_, ..PLAUSIBLE_CLOCK_MS_MIN) => header.logical_clock,
             (_, arrival_ms) => header.logical_clock.min(arrival_ms),
-        };
-        Some(order_ms.max(log.activity_ms))
+        }
+        .max(log.activity_ms);
+        self.check_order_time(log, sequence, order_ms, header.logical_clock)?;
+        Ok(Some(order_ms))
     }
 
     /// Returns the entry of `log` at `sequence`.

@@ -58,7 +58,7 @@ pub struct Store {
     directory: Option<std::sync::Arc<directory::LockedDirectory>>,
     key_copy: recovery::KeyCopyState,
     incarnation: u64,
-    wall_clock_ms: u64,
+    wall_clock: query::WallClock,
     new_topics: replica::new_topics::NewTopics,
     is_disk_full: bool,
     /// Whether a log ends at its first damaged entry instead of failing the read.

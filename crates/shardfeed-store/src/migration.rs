@@ -75,6 +75,8 @@ impl Store {
             _ => return Ok(()),
         }
         self.reload_state()?;
+        self.raise_group_activity()?;
+        self.commit()?;
         self.delete_old_rows("step 1 of 4", "entry_terms_data", DELETE_TERM_DATA)?;
         self.delete_old_rows("step 2 of 4", "entry_terms_docsize", DELETE_TERM_SIZES)?;
         // A relay that was never queried has no timeline and needs none.

@@ -238,7 +238,7 @@ impl Store {
             directory: None,
             incarnation: 0,
             new_topics: Default::default(),
-            wall_clock_ms: 0,
+            wall_clock: Default::default(),
             is_disk_full: false,
             is_salvage_source: false,
             key_copy: KeyCopyState::Stale,

@@ -7,7 +7,7 @@ mod payload;
 mod run;
 mod writer;
 
-pub use payload::{EntryKind, MAX_CLOCK, PayloadHeader, Tombstone};
+pub use payload::{EntryKind, MAX_CLOCK, PLAUSIBLE_CLOCK_MS_MIN, PayloadHeader, Tombstone};
 pub use run::{PayloadDigest, Run, RunEntry, VerifiedRun, compute_entry_hash, verify_runs};
 pub use writer::LogWriter;
 

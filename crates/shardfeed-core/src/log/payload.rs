@@ -7,6 +7,14 @@ use crate::tree::Record;
 /// The largest timestamp or logical clock. It is exact in JSON and in SQLite.
 pub const MAX_CLOCK: u64 = (1 << 53) - 1;
 
+/// A wall clock before 2020-01-01 is taken to be unset.
+pub const PLAUSIBLE_CLOCK_MS_MIN: u64 = 1_577_836_800_000;
+
+/// A logical clock that is far ahead of the wall clock follows it at a multiple of this offset.
+const CLOCK_PERIOD_MS: u64 = 1 << 32;
+/// Up to this lag, which covers a wrong time zone, a logical clock waits for the wall clock instead.
+const CLOCK_LAG_MS_MAX: u64 = 26 * 3600 * 1000;
+
 const KIND_BITS: u32 = 2;
 
 /// The meaning of a payload's body.
@@ -34,10 +42,20 @@ pub struct PayloadHeader {
 
 impl PayloadHeader {
     /// Creates the header of an entry that sorts after `latest_clock`.
+    ///
+    /// After one entry dated far in the future, counting up from it would order all concurrent
+    /// entries by their number and not by their time. Every writer therefore adds the same whole
+    /// number of periods to its wall clock.
     pub fn new(kind: EntryKind, timestamp_ms: u64, latest_clock: u64) -> Self {
         let timestamp_ms = timestamp_ms.min(MAX_CLOCK);
+        let lag_ms = latest_clock.saturating_sub(timestamp_ms) % CLOCK_PERIOD_MS;
+        let step_ms = if lag_ms > CLOCK_LAG_MS_MAX && timestamp_ms >= PLAUSIBLE_CLOCK_MS_MIN {
+            CLOCK_PERIOD_MS - lag_ms
+        } else {
+            1
+        };
         let logical_clock = latest_clock
-            .saturating_add(1)
+            .saturating_add(step_ms)
             .clamp(timestamp_ms, MAX_CLOCK);
         Self {
             kind,

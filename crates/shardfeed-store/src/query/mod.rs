@@ -10,6 +10,7 @@ mod relations;
 mod search;
 mod terms;
 mod timeline;
+mod wrong_clocks;
 
 use std::collections::hash_map::{Entry, HashMap};
 use std::ops::ControlFlow;
@@ -21,6 +22,7 @@ pub use self::log_list::LogFilter;
 pub use self::relations::{RelatedEntry, Relation};
 pub use self::terms::EntryTerms;
 pub(crate) use self::timeline::IndexedLog;
+pub(crate) use self::wrong_clocks::WallClock;
 use crate::database::INTEGER_MAX;
 use crate::entries::decode_entry;
 use crate::{EntryRow, LogKey, LogRow, Store, StoreError};

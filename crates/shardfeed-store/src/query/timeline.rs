@@ -121,6 +121,18 @@ impl Store {
         filter: &EntryFilter,
         range: EntryRange,
     ) -> Result<EntryPage, StoreError> {
+        let page = self.read_page(filter, range)?;
+        if range.after.is_none() && self.correct_order_times(&page)? {
+            return self.read_page(filter, range);
+        }
+        Ok(page)
+    }
+
+    fn read_page(
+        &mut self,
+        filter: &EntryFilter,
+        range: EntryRange,
+    ) -> Result<EntryPage, StoreError> {
         let start = range.get_start();
         let after = (start.order_ms, start.rank, start.position);
         let sources = match self.list_merged_logs(filter)? {
@@ -446,6 +458,26 @@ impl Store {
                 (log.feed, order_ms, replace_sequence(log.rank, sequence), position),
             )?;
         }
+        Ok(())
+    }
+
+    /// Changes the order time of the entry at `position` from `previous_ms` to `order_ms`.
+    pub(super) fn move_entry(
+        &self,
+        log: &IndexedLog,
+        sequence: u64,
+        position: u64,
+        previous_ms: u64,
+        order_ms: u64,
+    ) -> Result<(), StoreError> {
+        self.database.execute(
+            "UPDATE entries SET order_ms = ? WHERE position = ?",
+            (order_ms, position),
+        )?;
+        self.database.execute(
+            "UPDATE timeline SET order_ms = ? WHERE feed = ? AND order_ms = ? AND rank = ? AND position = ?",
+            (order_ms, log.feed, previous_ms, replace_sequence(log.rank, sequence), position),
+        )?;
         Ok(())
     }
 

@@ -42,7 +42,7 @@ impl Store {
         let rows = self.list_envelope_rows(recipient)?;
         if rows.iter().all(|row| row.head.log_id != envelope_id) {
             // The clock only helps to outrank envelopes that this store has not received yet.
-            let clock_priority = self.wall_clock_ms / PRIORITY_STEP_MS * PRIORITIES_PER_STEP;
+            let clock_priority = self.wall_clock.now_ms / PRIORITY_STEP_MS * PRIORITIES_PER_STEP;
             let stored_priority = rows
                 .iter()
                 .map(|row| row.head.sequence)

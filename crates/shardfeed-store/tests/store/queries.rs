@@ -6,6 +6,8 @@ use shardfeed_store::{
 
 use crate::fixtures::*;
 
+const YEAR_MS: u64 = 365 * 86_400_000;
+
 fn list_all_pages(
     store: &mut Store,
     filter: &EntryFilter,
@@ -49,6 +51,55 @@ fn future_timestamp_is_ordered_by_arrival() {
         list_visible(&mut store),
         [(ahead.key, 1), (accurate.key, 1)]
     );
+}
+
+#[test]
+fn corrected_clock_of_the_reader_restores_the_authors_order() {
+    const NOW_MS: u64 = 1_800_000_000_000;
+    let mut store = create_store();
+    let mut first = insert_log(&mut store, 0, AUTHOR, "posts");
+    let mut second = insert_log(&mut store, 1, OTHER_AUTHOR, "posts");
+    store.set_wall_clock(NOW_MS - YEAR_MS);
+    for time in [NOW_MS - 3, NOW_MS - 1] {
+        append_entry(&mut store, &mut first, time);
+    }
+    append_entry(&mut store, &mut second, NOW_MS - 2);
+    store.update_timeline(100).unwrap();
+    assert_eq!(list_visible(&mut store).len(), 3);
+    store.set_wall_clock(NOW_MS);
+    assert_eq!(
+        list_visible(&mut store),
+        [(first.key, 1), (second.key, 1), (first.key, 2)]
+    );
+    store.commit().unwrap();
+}
+
+#[test]
+fn entry_in_the_future_displaces_neither_itself_nor_its_successors() {
+    const NOW_MS: u64 = 1_800_000_000_000;
+    // The entry arrives on the device whose clock is wrong, or on a later follower.
+    for arrival_ms in [NOW_MS + YEAR_MS, NOW_MS + 9] {
+        let mut store = create_store();
+        let mut skewed = insert_log(&mut store, 0, AUTHOR, "posts");
+        let mut accurate = insert_log(&mut store, 1, OTHER_AUTHOR, "posts");
+        store.set_wall_clock(arrival_ms);
+        append_entry(&mut store, &mut skewed, NOW_MS + YEAR_MS);
+        store.set_wall_clock(NOW_MS + 9);
+        for time in [NOW_MS + 1, NOW_MS + 3] {
+            append_entry(&mut store, &mut skewed, time);
+            append_entry(&mut store, &mut accurate, time + 1);
+        }
+        let expected = [
+            (skewed.key, 1),
+            (skewed.key, 2),
+            (accurate.key, 1),
+            (skewed.key, 3),
+            (accurate.key, 2),
+        ];
+        assert_eq!(list_visible(&mut store), expected);
+        store.set_wall_clock(NOW_MS + 2 * YEAR_MS);
+        assert_eq!(list_visible(&mut store), expected);
+    }
 }
 
 #[test]

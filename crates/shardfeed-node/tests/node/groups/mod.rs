@@ -14,6 +14,7 @@ mod late;
 mod membership;
 mod mirrors;
 mod new_device;
+mod order;
 mod restarts;
 mod settings;
 mod slow_relay;

@@ -1,0 +1,245 @@
+//! Corrects the order times that a wrong clock gave to public entries.
+//!
+//! A public entry is ordered by its author's time, but not after its arrival and not before its
+//! predecessor. That is wrong if this device's clock was wrong at the arrival, or if the predecessor
+//! is dated in the future. Such a log is marked, and sorted again before the next list.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use shardfeed_core::log::{PLAUSIBLE_CLOCK_MS_MIN, PayloadHeader};
+
+use super::{EntryPage, IndexedLog};
+use crate::database::INTEGER_MAX;
+use crate::{LogKey, LogKind, LogRow, Store, StoreError};
+
+/// Maps a log to its first entry whose order time is far from the signed one.
+const NAMESPACE: &str = "volatile/displaced_entries";
+/// A smaller difference between two clocks is not corrected.
+const TOLERANCE_MS: u64 = 10 * 60 * 1000;
+/// If more authors than this on one page are in the future, this device's clock is the wrong one.
+const FUTURE_AUTHOR_COUNT_MAX: usize = 3;
+/// A list stops correcting further logs after this many entries. The next list continues.
+const CORRECTED_ENTRY_COUNT_MAX: usize = 20_000;
+
+/// This device's wall clock.
+#[derive(Debug, Default)]
+pub(crate) struct WallClock {
+    pub(crate) now_ms: u64,
+    /// The first reading after the start or the last jump.
+    start_ms: u64,
+    /// The marked logs from this key on were not examined since they or the clock changed.
+    unreviewed_key: Option<LogKey>,
+}
+
+struct DatedEntry {
+    sequence: u64,
+    position: u64,
+    order_ms: u64,
+    signed_ms: u64,
+}
+
+impl Store {
+    /// Sets the time at which the following entries arrive. A public entry dated after its
+    /// arrival is ordered by its arrival, so it does not stay at the top of a timeline.
+    pub fn set_wall_clock(&mut self, wall_clock_ms: u64) {
+        let clock = &mut self.wall_clock;
+        if clock.now_ms.abs_diff(wall_clock_ms) > TOLERANCE_MS {
+            (clock.start_ms, clock.unreviewed_key) = (wall_clock_ms, Some(LogKey(0)));
+        }
+        clock.now_ms = wall_clock_ms;
+    }
+
+    /// Marks `log` if its new entry at `sequence` is ordered far from its signed time.
+    pub(crate) fn check_order_time(
+        &mut self,
+        log: &LogRow,
+        sequence: u64,
+        order_ms: u64,
+        signed_ms: u64,
+    ) -> Result<(), StoreError> {
+        if log.kind == LogKind::Public && order_ms.abs_diff(signed_ms) > TOLERANCE_MS {
+            let key = log.key.0.to_be_bytes();
+            let marked: Option<(LogKey, u64)> = self.get_value(NAMESPACE, &key)?;
+            if marked.is_none_or(|(_, first_sequence)| sequence < first_sequence) {
+                self.put_value(NAMESPACE, &key, &(log.key, sequence))?;
+            }
+            let unreviewed_key = &mut self.wall_clock.unreviewed_key;
+            *unreviewed_key = Some(unreviewed_key.map_or(log.key, |key| key.min(log.key)));
+        }
+        Ok(())
+    }
+
+    /// Sorts the marked logs again, and those with an entry of `page` in the future. Returns whether
+    /// an entry moved.
+    pub(super) fn correct_order_times(&mut self, page: &EntryPage) -> Result<bool, StoreError> {
+        let now_ms = self.wall_clock.now_ms;
+        if !(PLAUSIBLE_CLOCK_MS_MIN..INTEGER_MAX / 2).contains(&now_ms) || self.is_disk_full() {
+            return Ok(false);
+        }
+        let future = page.items.iter().filter(|item| {
+            item.log.kind == LogKind::Public && item.cursor.order_ms > now_ms + TOLERANCE_MS
+        });
+        let authors: BTreeSet<_> = future.clone().map(|item| item.log.author).collect();
+        let mut logs = BTreeMap::new();
+        if authors.len() <= FUTURE_AUTHOR_COUNT_MAX {
+            logs.extend(future.map(|item| (item.log.key, item.entry.sequence)));
+        }
+        if let Some(first_key) = self.wall_clock.unreviewed_key.take() {
+            let marks = self.list_values::<(LogKey, u64)>(NAMESPACE, &[])?;
+            logs.extend(
+                marks
+                    .into_iter()
+                    .map(|(_, mark)| mark)
+                    .filter(|(key, _)| *key >= first_key),
+            );
+        }
+        let has_other_writes = self.has_uncommitted_writes();
+        let (mut entry_count, mut has_moved) = (0, false);
+        for (key, first_sequence) in logs {
+            if entry_count > CORRECTED_ENTRY_COUNT_MAX {
+                self.wall_clock.unreviewed_key = Some(key);
+                break;
+            }
+            match self
+                .get_log_by_key(key)?
+                .filter(|log| log.kind == LogKind::Public)
+            {
+                Some(log) => {
+                    let (previous_ms, entries) = self.list_dated_entries(&log, first_sequence)?;
+                    entry_count += entries.len();
+                    has_moved |= self.sort_entries(&log, previous_ms, &entries)?;
+                }
+                None => _ = self.delete_value(NAMESPACE, &key.0.to_be_bytes())?,
+            }
+        }
+        if !has_other_writes && self.has_uncommitted_writes() {
+            self.commit_index_updates()?;
+        }
+        Ok(has_moved)
+    }
+
+    /// Raises the activity of each message log to the signed clock of its last message. Store
+    /// version 1 limited it to the arrival time, so an answer could precede it on other devices.
+    pub(crate) fn raise_group_activity(&mut self) -> Result<(), StoreError> {
+        let rows: Vec<(i64, Option<Vec<u8>>)> = self.database.query_rows(
+            "SELECT key, (SELECT substr(payload, 1, 20) FROM entries
+                          WHERE log = logs.key AND order_ms IS NOT NULL ORDER BY entries.sequence DESC LIMIT 1)
+             FROM logs WHERE kind = ?",
+            [LogKind::Group as u8],
+            |row| Ok(row.try_into()?),
+        )?;
+        for (key, payload) in rows {
+            if let Ok((header, _)) = PayloadHeader::split_payload(&payload.unwrap_or_default()) {
+                let sql = "UPDATE logs SET activity_ms = ?1 WHERE key = ?2 AND activity_ms < ?1";
+                self.database.execute(sql, (header.logical_clock, key))?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Lists, newest first, the entries of `log` from `first_sequence` on and the earlier ones that
+    /// are ordered in the future. Also returns the order time of the entry before them.
+    fn list_dated_entries(
+        &self,
+        log: &LogRow,
+        first_sequence: u64,
+    ) -> Result<(u64, Vec<DatedEntry>), StoreError> {
+        let (mut previous_ms, mut entries) = (0, Vec::new());
+        self.database.visit_rows(
+            "SELECT sequence, position, order_ms, substr(payload, 1, 20) FROM entries
+             WHERE log = ? AND order_ms IS NOT NULL ORDER BY sequence DESC",
+            [log.key.0],
+            |row| {
+                let (sequence, position, order_ms, payload): (_, _, _, Vec<u8>) = row.try_into()?;
+                if sequence < first_sequence && order_ms <= self.wall_clock.now_ms + TOLERANCE_MS {
+                    previous_ms = order_ms;
+                    return Ok(std::ops::ControlFlow::Break(()));
+                }
+                let signed_ms = PayloadHeader::split_payload(&payload)?.0.logical_clock;
+                entries.push(DatedEntry {
+                    sequence,
+                    position,
+                    order_ms,
+                    signed_ms,
+                });
+                Ok(std::ops::ControlFlow::Continue(()))
+            },
+        )?;
+        Ok((previous_ms, entries))
+    }
+
+    /// Gives `entries`, which are newest first, the times that are plausible now.
+    fn sort_entries(
+        &mut self,
+        log: &LogRow,
+        mut previous_ms: u64,
+        entries: &[DatedEntry],
+    ) -> Result<bool, StoreError> {
+        let WallClock {
+            now_ms, start_ms, ..
+        } = self.wall_clock;
+        let limit_ms = now_ms + TOLERANCE_MS;
+        // A successor's time bounds that of an entry whose own time is in doubt.
+        let mut next_ms = u64::MAX;
+        let targets: Vec<u64> = entries
+            .iter()
+            .map(
+                |&DatedEntry {
+                     order_ms,
+                     signed_ms,
+                     ..
+                 }| {
+                    next_ms = if signed_ms > limit_ms {
+                        // An entry that is ordered in the future arrived before the clock was set back.
+                        next_ms.min(if order_ms > limit_ms {
+                            start_ms
+                        } else {
+                            order_ms
+                        })
+                    } else if signed_ms > order_ms + TOLERANCE_MS {
+                        signed_ms.min(next_ms.max(order_ms))
+                    } else {
+                        signed_ms.min(order_ms)
+                    };
+                    next_ms
+                },
+            )
+            .collect();
+        let (mut has_moved, mut first_early_sequence) = (false, None);
+        for (entry, target_ms) in entries.iter().zip(targets).rev() {
+            previous_ms = previous_ms.max(target_ms);
+            if previous_ms != entry.order_ms {
+                has_moved = true;
+                self.move_entry(
+                    &IndexedLog::from(log),
+                    entry.sequence,
+                    entry.position,
+                    entry.order_ms,
+                    previous_ms,
+                )?;
+            }
+            if entry.signed_ms > limit_ms {
+                first_early_sequence.get_or_insert(entry.sequence);
+            }
+        }
+        if has_moved {
+            self.database.execute(
+                "UPDATE logs SET activity_ms = ? WHERE key = ?",
+                (previous_ms, log.key.0),
+            )?;
+            self.update_topic(&log.topic, 0)?.latest_activity_ms = None;
+        }
+        // Only an entry that is still in the future can move again.
+        let (key, mark) = (
+            log.key.0.to_be_bytes(),
+            first_early_sequence.map(|sequence| (log.key, sequence)),
+        );
+        if self.get_value(NAMESPACE, &key)? != mark {
+            match mark {
+                Some(mark) => self.put_value(NAMESPACE, &key, &mark)?,
+                None => _ = self.delete_value(NAMESPACE, &key)?,
+            }
+        }
+        Ok(has_moved)
+    }
+}
