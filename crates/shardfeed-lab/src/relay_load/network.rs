@@ -68,7 +68,11 @@ impl Endpoint {
         Self {
             index,
             is_relay,
-            replicator: Replicator::new(config, derive_rng(0, "replicator", &[index])),
+            replicator: Replicator::new(
+                config,
+                Default::default(),
+                derive_rng(0, "replicator", &[index]),
+            ),
             links: BTreeMap::new(),
             congested: BTreeSet::new(),
             inbox: BTreeMap::new(),

@@ -6,6 +6,7 @@ use shardfeed_sync::router::{CloseReason, RouterEvent};
 use shardfeed_sync::session::{ReplicatorEvent, SessionError, SessionId};
 
 use super::channels::Content;
+use super::claims::convert_session;
 use super::{Engine, log_failure};
 use crate::app::CircuitInput;
 
@@ -97,20 +98,13 @@ impl Engine {
                 topic,
                 is_refused,
             } => self.router.set_refused(Some(link), topic, is_refused),
-            ReplicatorEvent::Deferred { topic, is_deferred } => {
-                if let Some(channel) = self.channels.subscribed.get(&topic) {
-                    self.router.set_deferred(now, *channel, is_deferred);
-                }
-            }
-            ReplicatorEvent::ClaimStarted { topic, rank } => {
-                if let Some(channel) = self.channels.subscribed.get(&topic) {
-                    self.router.start_lan_claim(now, *channel, rank);
-                }
-            }
-            ReplicatorEvent::ClaimEnded { topic, has_data } => {
-                if let Some(channel) = self.channels.subscribed.get(&topic) {
-                    self.router.end_lan_claim(now, *channel, has_data);
-                }
+            ReplicatorEvent::ClaimRequested {
+                session,
+                topic,
+                byte_count,
+            } => self.request_claim(topic, convert_session(session), byte_count),
+            ReplicatorEvent::ClaimReleased { session, topic } => {
+                self.release_claim(topic, convert_session(session))
             }
             ReplicatorEvent::TopicSynced { topic, .. } => {
                 self.set_urgent(self.channels.subscribed.get(&topic).copied(), false);
@@ -165,12 +159,7 @@ impl Engine {
                     self.replicator.mark_lan_circuit(circuit);
                 }
             }
-            RouterEvent::LanClaim { channel, rank } => {
-                if let Some(Content::Topic(subscription)) = self.channels.get_content(channel) {
-                    self.replicator
-                        .set_distant_claim(self.app.now, subscription.topic, rank);
-                }
-            }
+            RouterEvent::Claim { channel, event } => self.handle_claim_event(channel, event),
             RouterEvent::TunnelOpened { circuit, peer } => self.open_tunnel_session(circuit, &peer),
             RouterEvent::CircuitMessage { circuit, bytes } => {
                 tracing::trace!(target: "shardfeed_wire", circuit = circuit.0, bytes = %data_encoding::HEXLOWER.encode_display(&bytes), "circuit message received");

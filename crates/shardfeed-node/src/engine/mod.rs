@@ -6,6 +6,7 @@
 //! is durable.
 
 mod channels;
+mod claims;
 mod connections;
 mod dispatch;
 mod failure;
@@ -32,7 +33,7 @@ use shardfeed_store::{Store, StoreError};
 pub use shardfeed_sync::LinkId;
 use shardfeed_sync::link::EgressScheduler;
 use shardfeed_sync::router::{Router, RouterConfig};
-use shardfeed_sync::session::{Replicator, ReplicatorConfig, SessionId};
+use shardfeed_sync::session::{Replicator, ReplicatorConfig, SessionConfig, SessionId};
 
 use self::channels::Channels;
 use self::connections::Connections;
@@ -322,6 +323,7 @@ fn create_protocols(app: &mut App) -> (Replicator, Router) {
                 local_key,
                 is_relay,
             },
+            SessionConfig::default(),
             app.rng.fork(),
         ),
         Router::new(

@@ -60,6 +60,8 @@ pub struct TrafficCounters {
     pub circuit_bytes_received: u64,
     /// Plaintext bytes that multicast delivered to this node.
     pub multicast_bytes_received: u64,
+    /// Bytes of batches that the holders of LAN claims shared with this node.
+    pub shared_bytes_received: u64,
     /// Circuits that ended at this node.
     pub circuit_count: u64,
     /// Links closed because the peer broke the protocol or a limit.

@@ -7,3 +7,4 @@ mod groups;
 mod identity;
 mod limits;
 mod refusals;
+mod village;

@@ -69,8 +69,25 @@ impl ChannelKey {
         truncate_hash(self.0.compute_mac("channel direct token", &binding.0))
     }
 
-    pub(super) fn compute_claim_token(&self, id: &super::lan::ClaimId) -> [u8; 8] {
-        truncate_hash(self.0.compute_mac("channel claim token", &encode_value(id)))
+    pub(super) fn compute_claim_token(&self, round: &[u8]) -> [u8; 8] {
+        truncate_hash(self.0.compute_mac("channel claim token", round))
+    }
+
+    pub(super) fn seal_claim_reply(&self, token: &[u8], message: &[u8]) -> Vec<u8> {
+        seal_deterministic(
+            &self.0.derive_secret("channel claim key", token),
+            &[],
+            message,
+        )
+    }
+
+    pub(super) fn open_claim_reply(&self, token: &[u8], sealed: &[u8]) -> Option<Vec<u8>> {
+        open_deterministic(
+            &self.0.derive_secret("channel claim key", token),
+            &[],
+            sealed,
+        )
+        .ok()
     }
 
     pub(super) fn derive_circuit_key(&self) -> Secret {

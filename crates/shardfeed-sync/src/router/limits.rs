@@ -42,6 +42,10 @@ pub(super) const MULTICAST_BYTES_PER_SECOND: u64 = 32 * 1024;
 pub(super) const MULTICAST_BURST_BYTES: u64 = 512 * 1024;
 
 /// The rate of new LAN claims accepted from a neighbour. The excess is dropped.
-pub(super) const LAN_CLAIMS_PER_SECOND: u64 = 32;
+pub(super) const LAN_CLAIMS_PER_SECOND: u64 = 2_000;
 /// The burst that goes with [`LAN_CLAIMS_PER_SECOND`].
-pub(super) const LAN_CLAIM_BURST: u64 = 1024;
+pub(super) const LAN_CLAIM_BURST: u64 = 32_768;
+/// A reply to a neighbour counts as one more of its claims for each multiple of this size.
+pub(super) const REPLY_BYTES_PER_CLAIM: usize = 1024;
+/// The replies to claims that may wait for one link. Beyond it they are dropped.
+pub(super) const MAX_QUEUED_REPLY_BYTES: usize = 8 << 20;

@@ -47,6 +47,7 @@ use crate::{CircuitId, LinkId, PeerInfo, Priority};
 use channel::Channel;
 use circuit::Circuit;
 use keys::ChannelName;
+pub use lan::{ClaimConfig, ClaimEvent, ClaimRequest, Claimant, MAX_SHARED_BYTES, SharedChanges};
 pub use limits::MAX_MULTICAST_BYTES;
 use meter::ForwardingMeter;
 use multicast::Direction;
@@ -112,6 +113,7 @@ impl Router {
     /// Creates a router without links.
     pub fn new(config: RouterConfig, mut rng: SeededRng) -> Self {
         let topology = Topology::new(config.is_relay, &mut rng);
+        let lan = lan::LanSharing::new(ClaimConfig::default(), rand::Rng::next_u64(&mut rng));
         Self {
             config,
             rng,
@@ -129,7 +131,7 @@ impl Router {
             refusals: refusal::Refusals::default(),
             receipts: PendingReceipts::default(),
             urgency_expiries: VecDeque::new(),
-            lan: lan::LanSharing::default(),
+            lan,
             detours: detour::Detours::default(),
             scheduler: Scheduler::default(),
             circuits: BTreeMap::new(),
@@ -184,6 +186,7 @@ impl Router {
         self.topology.add_link(now, link, peer.kind);
         self.neighbours.insert(link, neighbour);
         self.send_join_requests(link);
+        self.add_lan_link(link);
     }
 
     /// Removes a link and returns the state to save for its peer.
@@ -206,7 +209,7 @@ impl Router {
             self.reset_circuit(circuit, None);
         }
         self.remove_detour_link(link);
-        self.cancel_lan_claims(link);
+        self.remove_lan_link(link);
         self.remove_link_refusals(link);
         self.scheduler.release_link(link);
         self.topology.remove_link(now, link);
@@ -337,12 +340,8 @@ impl Router {
             Frame::MulticastDown(multicast) => {
                 self.handle_multicast(link, Direction::FromRoot, multicast)
             }
-            Frame::LanClaim {
-                id,
-                token,
-                hop_count,
-            } => self.handle_lan_claim(link, id, token, hop_count),
-            Frame::LanRelease { id, has_data } => self.handle_lan_release(link, id, has_data),
+            Frame::LanRoute(route) => self.handle_lan_route(link, route),
+            Frame::Claim { token, signal } => self.handle_claim_signal(link, token, signal),
             Frame::Beacon { id, hop_count } => self.handle_beacon(link, id, hop_count),
             Frame::Detoured {
                 address,

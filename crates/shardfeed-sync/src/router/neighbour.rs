@@ -8,9 +8,8 @@ use shardfeed_core::{Hash, Instant};
 
 use super::ChannelId;
 use super::limits::{
-    LAN_CLAIM_BURST, LAN_CLAIMS_PER_SECOND, MAX_CIRCUITS_PER_LINK,
-    MAX_CIRCUITS_PER_UNTRUSTED_PARENT, MAX_CIRCUITS_PER_UPLINK, MULTICAST_BURST_BYTES,
-    MULTICAST_BYTES_PER_SECOND, OPENS_PER_SECOND,
+    MAX_CIRCUITS_PER_LINK, MAX_CIRCUITS_PER_UNTRUSTED_PARENT, MAX_CIRCUITS_PER_UPLINK,
+    MULTICAST_BURST_BYTES, MULTICAST_BYTES_PER_SECOND, OPENS_PER_SECOND,
 };
 use super::resume::SavedTables;
 use super::wire::{Alias, CircuitNumber};
@@ -40,7 +39,6 @@ pub(super) struct Neighbour {
     pub(super) multicast_tokens: TokenBucket,
     /// Limits the rate at which the neighbour opens circuits as a child.
     pub(super) open_tokens: TokenBucket,
-    pub(super) claim_tokens: TokenBucket,
     pub(super) saved: SavedTables,
 }
 
@@ -58,7 +56,6 @@ impl Neighbour {
             circuits: BTreeMap::new(),
             local_circuit_count: 0,
             repair_count: 0,
-            claim_tokens: TokenBucket::new(LAN_CLAIMS_PER_SECOND, LAN_CLAIM_BURST),
             open_tokens: TokenBucket::new(OPENS_PER_SECOND, 2 * MAX_CIRCUITS_PER_LINK as u64),
             next_circuit_number: CircuitNumber::from(peer.role == Role::Responder),
             multicast_tokens: TokenBucket::new(MULTICAST_BYTES_PER_SECOND, MULTICAST_BURST_BYTES),

@@ -85,12 +85,12 @@ pub enum RouterEvent {
         /// The plaintext.
         bytes: Vec<u8>,
     },
-    /// Other subscribers on the LAN started or stopped fetching a channel through a relay.
-    LanClaim {
+    /// A step of sharing a fetch with the other phones on the LAN.
+    Claim {
         /// The local subscription.
         channel: ChannelId,
-        /// The lowest rank among their claims, or `None` if no claim is left.
-        rank: Option<u32>,
+        /// What to do.
+        event: super::ClaimEvent,
     },
     /// Remote subscribers need a public channel that this node can serve: it is a relay, or it
     /// subscribes to a wider selection of the topic. The owner subscribes while `is_active`.

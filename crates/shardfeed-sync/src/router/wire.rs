@@ -6,7 +6,7 @@ use shardfeed_core::{Hash, Selection, Subscription};
 
 use super::detour::{BeaconId, DetourAddress};
 use super::keys::{Possession, Tag};
-use super::lan::ClaimId;
+use super::lan::{ClaimSignal, LanRoute, Token};
 use super::limits::MAX_CHANNELS_PER_FRAME;
 use super::topology::{Nonce, TopologyFrame};
 
@@ -83,8 +83,8 @@ pub(super) enum Destination {
     Root { nonce: Nonce },
     /// The closest subscriber outside the sender's subtree that has the same digest.
     NearestSubscriber(Alias),
-    /// The first subscriber on the path by which a LAN claim arrived.
-    Claimant(ClaimId),
+    /// The holder of a LAN claim.
+    Claimant(Token),
 }
 
 /// What one end of a circuit sends to the other.
@@ -164,16 +164,11 @@ pub(super) enum Frame<'a> {
         #[serde(borrow)]
         signal: Signal<'a>,
     },
-    /// A phone fetches the channel whose key gives `token` for `id`.
-    LanClaim {
-        id: ClaimId,
-        token: [u8; 8],
-        hop_count: u8,
-    },
-    /// Ends a claim. With `has_data`, a subscriber toward the claimant holds what was fetched.
-    LanRelease {
-        id: ClaimId,
-        has_data: bool,
+    /// The sender's route to the root of the LAN's tree, if it offers one.
+    LanRoute(Option<LanRoute>),
+    Claim {
+        token: Token,
+        signal: ClaimSignal,
     },
     /// Flooded between pinned relays. Its reverse path leads to the link on which it started.
     Beacon {

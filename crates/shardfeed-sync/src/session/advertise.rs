@@ -5,28 +5,17 @@
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
-use std::time::Duration;
 
 use shardfeed_core::replica::{LogRequest, Origin, Replica, TopicChange};
 use shardfeed_core::{Hash, Selection, Subscription, Topic};
 
-use super::frame::{Claim, Frame, Target, TopicFrame};
+use super::frame::{Frame, Target, TopicFrame};
 use super::limits::MAX_SLOTS;
-use super::node::{NodeState, Timer};
+use super::node::NodeState;
 use super::serve::export_single_batch;
 use super::state::{Session, SessionKind, SharedTopic};
 use super::target_map::TargetMap;
 use super::{Result, SessionError};
-
-/// A larger live change is advertised instead of pushed.
-const MAX_PUSH_HEADS: usize = 64;
-/// While a relay itself catches up, it sends each device one message of advertisements per interval.
-const MIN_DOWNLINK_INTERVAL: Duration = Duration::from_millis(500);
-const MAX_DOWNLINK_INTERVAL: Duration = Duration::from_secs(5);
-/// Limits those messages to about 1,000 a second over all devices.
-const DOWNLINK_INTERVAL_PER_DEVICE: Duration = Duration::from_millis(1);
-/// The interval of a device that gets backlog from the LAN, which its relay may still lack.
-const UPLINK_INTERVAL: Duration = Duration::from_secs(2);
 
 #[derive(Default)]
 pub(super) struct Advertisements {
@@ -37,11 +26,8 @@ pub(super) struct Advertisements {
     activity_order: BTreeSet<(Reverse<u64>, Target)>,
     /// Whether the peer may be an empty relay, so that `queued` must be ordered before it is sent.
     pub(super) needs_ordering: bool,
-    /// The topics that wait for [`Timer::Advertise`]; `None` if that timer is not set.
-    delayed: Option<TargetMap<()>>,
-    /// A release must follow the advertisement of the fetched data, and precede the next claim.
-    releases: BTreeSet<Topic>,
-    claims: BTreeMap<Topic, Claim>,
+    /// The topics of backlog that wait for the pacer.
+    delayed: TargetMap<()>,
     /// For each advertised topic, the ack count that confirms it and the position it described.
     receipts: BTreeMap<Topic, (u64, u64)>,
     acknowledged_count: u64,
@@ -52,10 +38,18 @@ pub(super) struct Advertisements {
 
 impl Advertisements {
     pub(super) fn queue_topic(&mut self, target: Target, is_ahead: bool) {
-        *self.queued.get_or_insert_default(target) |= is_ahead;
-        if let Some(delayed) = &mut self.delayed {
-            delayed.remove(target);
-        }
+        self.queued
+            .insert(target, is_ahead || self.queued.get(target) == Some(&true));
+        self.delayed.remove(target);
+    }
+
+    /// Queues the delayed topics, and returns whether there were any.
+    pub(super) fn release_delayed_topics(&mut self) -> bool {
+        let delayed = std::mem::take(&mut self.delayed);
+        delayed
+            .iter()
+            .for_each(|(target, ())| self.queue_topic(target, false));
+        !delayed.is_empty()
     }
 
     /// Moves the queued `target` ahead of those with a lower `activity`.
@@ -73,15 +67,6 @@ impl Advertisements {
             .or_else(|| self.queued.pop_first())
     }
 
-    pub(super) fn queue_claim(&mut self, topic: Topic, claim: Claim) {
-        self.claims.insert(topic, claim);
-    }
-
-    pub(super) fn queue_release(&mut self, topic: Topic) {
-        self.claims.remove(&topic);
-        self.releases.insert(topic);
-    }
-
     pub(super) fn cancel_receipt(&mut self, topic: &Topic) {
         self.receipts.remove(topic);
     }
@@ -89,15 +74,11 @@ impl Advertisements {
     pub(super) fn remove_topic(&mut self, target: Target, topic: &Topic) {
         self.queued.remove(target);
         self.receipts.remove(topic);
-        if let Some(delayed) = &mut self.delayed {
-            delayed.remove(target);
-        }
+        self.delayed.remove(target);
     }
 
     pub(super) fn are_acknowledged(&self, sent_count: u64) -> bool {
-        self.acknowledged_count == sent_count
-            && self.queued.is_empty()
-            && self.delayed.as_ref().is_none_or(TargetMap::is_empty)
+        self.acknowledged_count == sent_count && self.queued.is_empty() && self.delayed.is_empty()
     }
 }
 
@@ -129,9 +110,6 @@ impl<'a> CommittedChange<'a> {
         replica: &mut dyn Replica,
         subscription: &Subscription,
     ) -> Result<Option<&(Hash, Vec<u8>)>> {
-        if self.change.heads.len() > MAX_PUSH_HEADS {
-            return Ok(None);
-        }
         if !self.pushes.contains_key(&subscription.selection) {
             let requests = self.change.heads.iter().map(LogRequest::from).collect();
             let export = replica.start_export(subscription, requests, false)?;
@@ -160,29 +138,39 @@ impl Session {
             return Ok(false);
         }
         self.update_cursor(node);
-        if self.review_deferred_pull(node, replica, target)? {
-            return Ok(self.pulls.is_empty());
-        }
-        let is_public_backlog = !committed.is_live && matches!(topic, Topic::User(_));
-        if is_public_backlog
-            && self.kind != SessionKind::Circuit
-            && !self.pulls.contains_topic(&topic)
+        // A relay would otherwise handle thousands of single messages a second.
+        if !committed.is_live
+            && matches!(
+                (self.kind, topic),
+                (SessionKind::Uplink | SessionKind::Downlink, Topic::User(_))
+            )
+            && !self.pulls.contains_target(target)
         {
-            return Ok(self.advertise_backlog(node, target));
+            if self.advertisements.delayed.is_empty() {
+                node.delayed_sessions.push_back(self.id);
+            }
+            self.advertisements.delayed.insert(target, ());
+            return Ok(false);
         }
         let Some(shared) = self.resolve_target(target) else {
             return Ok(false);
         };
+        let is_extended =
+            self.responses
+                .extend_transfer(replica, committed.change, committed.is_live)?;
         // A pending pull ends in an advertisement if the peer lacks anything. A blocked one may
         // wait for the very transfer whose entries the peer needs.
         let was_pending = self.review_pull(node, replica, &shared)?;
+        let is_circuit = self.kind == SessionKind::Circuit;
         let is_offered =
-            self.kind != SessionKind::Circuit || (self.is_circuit_source && !committed.is_live);
-        if !is_offered || (was_pending && !self.pulls.contains_topic(&topic)) {
+            !is_circuit || is_extended || (self.is_circuit_source && !committed.is_live);
+        if !is_offered || (was_pending && !self.pulls.contains_target(target)) {
             return Ok(true);
         }
         if committed.is_live
-            && self.outbox.has_capacity()
+            && !is_circuit
+            && committed.change.heads.len() <= node.tuning.max_push_log_count
+            && self.outbox.has_live_capacity()
             && !self.received_refusals.contains_topic(&topic)
             && let Some((fingerprint, batch)) = committed.get_push(replica, &shared.subscription)?
         {
@@ -190,51 +178,10 @@ impl Session {
             self.outbox
                 .queue_topic_frame(target, TopicFrame::Push { state, batch });
             self.record_advertisement(node, replica, &shared);
-        } else if !was_pending || self.pulls.is_blocked(&topic) {
+        } else if !was_pending || self.pulls.is_blocked(target) {
             self.advertisements.queue_topic(target, false);
-            if committed.is_live && self.kind == SessionKind::Mesh {
-                self.advertisements
-                    .order_by_activity(target, replica.get_cursor().position);
-            }
         }
         Ok(true)
-    }
-
-    /// Returns `false` if it delays the advertisement. A relay would otherwise handle thousands of
-    /// single messages a second.
-    fn advertise_backlog(&mut self, node: &mut NodeState, target: Target) -> bool {
-        if let Some(delayed) = &mut self.advertisements.delayed {
-            delayed.get_or_insert_default(target);
-            return false;
-        }
-        self.advertisements.queue_topic(target, false);
-        self.start_advertisement_delay(node);
-        true
-    }
-
-    fn start_advertisement_delay(&mut self, node: &mut NodeState) {
-        let interval = match self.kind {
-            SessionKind::Downlink => (DOWNLINK_INTERVAL_PER_DEVICE * node.downlink_count)
-                .clamp(MIN_DOWNLINK_INTERVAL, MAX_DOWNLINK_INTERVAL),
-            SessionKind::Uplink => UPLINK_INTERVAL,
-            _ => return,
-        };
-        self.advertisements.delayed = Some(TargetMap::default());
-        node.set_timer(interval, self.id, Timer::Advertise);
-    }
-
-    pub(super) fn release_delayed_advertisements(&mut self, node: &mut NodeState) {
-        if let Some(topics) = self
-            .advertisements
-            .delayed
-            .take()
-            .filter(|topics| !topics.is_empty())
-        {
-            for (target, ()) in topics.iter() {
-                self.advertisements.queue_topic(target, false);
-            }
-            self.start_advertisement_delay(node);
-        }
     }
 
     /// An empty relay pulls in the order of the advertisements, and the latest changes are the ones
@@ -250,7 +197,7 @@ impl Session {
         Ok(())
     }
 
-    /// Queues advertisements, then claims, then the ack. Returns `false` if the outbox filled first.
+    /// Queues advertisements, then the ack. Returns `false` if the outbox filled first.
     pub(super) fn flush_advertisements(
         &mut self,
         node: &NodeState,
@@ -271,15 +218,6 @@ impl Session {
         }
         if !self.advertisements.queued.is_empty() {
             return Ok(false);
-        }
-        let releases = std::mem::take(&mut self.advertisements.releases).into_iter();
-        let claims = std::mem::take(&mut self.advertisements.claims).into_iter();
-        let frames = (releases.map(|topic| (topic, TopicFrame::Release)))
-            .chain(claims.map(|(topic, claim)| (topic, TopicFrame::Claim(claim))));
-        for (topic, frame) in frames {
-            if let Some(shared) = self.find_topic(node, &topic) {
-                self.outbox.queue_topic_frame(shared.target, frame);
-            }
         }
         let count = self.advertisements.received_count;
         if self.pulls.is_empty()
@@ -320,8 +258,8 @@ impl Session {
             .extract_if(.., |_, (ack_count, _)| *ack_count <= count)
             .collect();
         for (topic, (_, position)) in confirmed {
-            if !self.pulls.contains_topic(&topic)
-                && let Some(shared) = self.find_topic(node, &topic)
+            if let Some(shared) = self.find_topic(node, &topic)
+                && !self.pulls.contains_target(shared.target)
             {
                 node.report_synced(self.id, &shared.subscription, position);
             }

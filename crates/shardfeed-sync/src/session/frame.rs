@@ -46,15 +46,6 @@ pub(super) struct TopicState {
     pub(super) weight: u32,
 }
 
-/// A LAN node's announcement that it fetches a topic through a relay.
-#[derive(Debug, Clone, Copy, PartialEq, Eq)]
-pub(super) struct Claim {
-    /// Random. Of concurrent claims the lowest rank wins.
-    pub(super) rank: u32,
-    /// How many more times the claim may be forwarded.
-    pub(super) hop_limit: u8,
-}
-
 /// How a requester describes what it holds.
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub(super) enum PullBasis {
@@ -72,6 +63,8 @@ pub(super) struct PullOptions {
     pub(super) refusals: Vec<(UserId, RefusalReason)>,
     /// The start of a batch that the requester received on an earlier connection.
     pub(super) prefix: Option<BatchPrefix>,
+    /// Whether a live entry or an invitation waits for the response.
+    pub(super) is_interactive: bool,
 }
 
 #[derive(Debug, Clone, PartialEq, Eq)]
@@ -141,8 +134,6 @@ pub(super) enum TopicFrame<'a> {
     Decline,
     /// The sender's storage policy started or stopped refusing data of the topic.
     Refusal(Option<RefusalReason>),
-    Claim(Claim),
-    Release,
     ServiceDigest(Digest),
 }
 
@@ -255,15 +246,13 @@ impl<'a> TopicFrame<'a> {
             Self::Fragment { .. } | Self::Batch(_) => 10,
             Self::Done { .. } => 11,
             Self::Decline | Self::Refusal(_) => 12,
-            Self::Claim(_) => 13,
-            Self::Release => 14,
-            Self::ServiceDigest(_) => 15,
+            Self::ServiceDigest(_) => 13,
         }
     }
 
     fn encode_body(&self, output: &mut Vec<u8>) {
         match self {
-            Self::Close | Self::Retry | Self::Release => {}
+            Self::Close | Self::Retry => {}
             Self::Decline => output.push(0),
             Self::Refusal(reason) => write_bytes(output, &encode_value(reason)),
             Self::Offer(offer) => offer.encode(output),
@@ -293,10 +282,6 @@ impl<'a> TopicFrame<'a> {
                     write_digest(output, *digest);
                 }
                 output.extend_from_slice(batch);
-            }
-            Self::Claim(claim) => {
-                output.extend(claim.rank.to_le_bytes());
-                output.push(claim.hop_limit);
             }
             Self::ServiceDigest(digest) => write_digest(output, *digest),
         }
@@ -336,12 +321,7 @@ impl<'a> TopicFrame<'a> {
                 [] => Self::Decline,
                 reason => Self::Refusal(decode_value(reason)?),
             },
-            13 => Self::Claim(Claim {
-                rank: u32::from_le_bytes(reader.read_array()?),
-                hop_limit: reader.read_u8()?,
-            }),
-            14 => Self::Release,
-            15 => Self::ServiceDigest(read_digest(reader)?),
+            13 => Self::ServiceDigest(read_digest(reader)?),
             _ => return Err(DecodeError::Invalid("frame kind")),
         })
     }

@@ -7,16 +7,17 @@
 //! A link session first agrees on a table of shared topics, or resumes a saved one, and then
 //! audits all fingerprints. A circuit session covers one topic and finishes when both sides are
 //! equal. The [`Replicator`] owns all sessions, so that each topic is pulled from one peer at a
-//! time and LAN neighbours do not fetch the same topic through a relay.
+//! time. Before a device pulls through a relay, it asks its caller for a LAN claim.
 //!
 //! `docs/protocol/session.md` describes the frames and the rules.
 
 mod advertise;
-mod fetch;
+mod config;
 mod fragment;
 mod frame;
 mod index;
 pub mod limits;
+mod locks;
 mod negotiate;
 mod node;
 mod opening;
@@ -34,6 +35,7 @@ mod target_map;
 mod tests;
 mod types;
 
+pub use config::SessionConfig;
 pub use replicator::Replicator;
 pub use types::{
     RefusalCounts, ReplicatorConfig, ReplicatorEvent, SessionError, SessionId, SyncCounters,

@@ -13,9 +13,8 @@ use shardfeed_core::{GroupId, Hash, Selection, Subscription, Topic};
 
 use super::frame::{Target, TopicFrame};
 use super::node::{NodeState, ServiceId};
-use super::pull::order::POPULAR_FOLLOWER_COUNT;
 use super::service::SharedService;
-use super::state::{Session, SessionKind};
+use super::state::{Session, SessionKind, SharedTopic};
 use super::table::{Answer, Offer, Slot, SlotId, Tag};
 use super::{ReplicatorEvent, Result, SessionError, SessionId};
 
@@ -359,17 +358,8 @@ impl Session {
                     .index
                     .insert_slot(&mut subscription, link, id)
                     .ok_or(SessionError::ProtocolViolation("two slots for one topic"))?;
-                if self.kind == SessionKind::Downlink
-                    && matches!(link_count, 1 | POPULAR_FOLLOWER_COUNT)
-                {
-                    node.newly_followed_topics
-                        .push((subscription.topic, link_count));
-                }
-                // A user's devices join a group moments apart, and each would fetch all of it.
-                if self.kind == SessionKind::Lan
-                    && let Some(claim) = node.fetches.get_own_claim(&subscription.topic)
-                {
-                    self.advertisements.queue_claim(subscription.topic, claim);
+                if self.kind == SessionKind::Downlink && link_count == 1 {
+                    node.newly_followed_topics.push(subscription.topic);
                 }
                 if node.is_covered_by(&subscription) {
                     node.events.push_back(ReplicatorEvent::Shared {
@@ -395,9 +385,9 @@ impl Session {
     }
 
     fn remove_slot(&mut self, node: &mut NodeState, id: SlotId) {
-        if let (Some(topic), SessionId::Link(link)) = (self.unregister_slot(node, id), self.id) {
-            self.remove_pull(node, topic);
-            self.take_deferred_pull(Target::Slot(id));
+        if let (Some(shared), SessionId::Link(link)) = (self.unregister_slot(node, id), self.id) {
+            let topic = shared.subscription.topic;
+            self.remove_pull(node, &shared);
             self.pulls.clear_declined(&topic);
             self.sent_refusals.set_reason(topic, None);
             // Removing a refusal cannot exceed a limit.
@@ -419,14 +409,13 @@ impl Session {
     }
 
     /// Removes the node's references to a slot and returns its topic.
-    pub(super) fn unregister_slot(&self, node: &mut NodeState, id: SlotId) -> Option<Topic> {
+    pub(super) fn unregister_slot(&self, node: &mut NodeState, id: SlotId) -> Option<SharedTopic> {
         let SessionId::Link(link) = self.id else {
             return None;
         };
-        let topic = self.resolve_target(Target::Slot(id))?.subscription.topic;
-        node.index.remove_slot(&topic, link);
-        node.fetches.release_claim(topic, self.id);
-        Some(topic)
+        let shared = self.resolve_target(Target::Slot(id))?;
+        node.index.remove_slot(&shared.subscription.topic, link);
+        Some(shared)
     }
 
     fn send_table_frame(&mut self, id: SlotId, frame: TopicFrame<'_>) {

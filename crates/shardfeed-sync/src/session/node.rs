@@ -2,20 +2,18 @@
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
-use std::time::Duration;
 
-use hashlink::LruCache;
+use hashlink::{LinkedHashMap, LruCache};
 use shardfeed_core::{Hash, Instant, Secret, SeededRng, Selection, Subscription, Topic};
 
-use super::fetch::FetchCoordinator;
 use super::fragment::PartialBatch;
 use super::index::TopicIndex;
 use super::limits::MAX_PARTIAL_BATCHES;
-use super::pull::deferred::PullPermits;
+use super::locks::TopicLocks;
 use super::refusal::LocalRefusals;
 use super::response_cache::ResponseCache;
-use super::{ReplicatorConfig, ReplicatorEvent, SessionId, SyncCounters};
-use crate::LinkId;
+use super::state::SessionKind;
+use super::{ReplicatorConfig, ReplicatorEvent, SessionConfig, SessionId, SyncCounters};
 
 #[derive(PartialEq)]
 pub(super) struct LocalTopic {
@@ -31,86 +29,91 @@ pub(super) struct LocalService {
     pub(super) digest: Hash,
 }
 
-#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-pub(super) enum Timer {
-    /// Concurrent claims of the topic have had time to arrive.
-    Claim(Topic),
-    /// Delayed advertisements are due.
-    Advertise,
-    /// Detects stalls, retries services and saves the peer state.
-    Maintenance,
-}
-
 pub(super) struct NodeState {
     pub(super) config: ReplicatorConfig,
+    pub(super) tuning: SessionConfig,
     pub(super) rng: SeededRng,
     pub(super) now: Instant,
     pub(super) topics: BTreeMap<Topic, LocalTopic>,
     pub(super) services: BTreeMap<ServiceId, LocalService>,
     pub(super) index: TopicIndex,
-    /// The links on which neither end is a relay.
-    pub(super) lan_links: BTreeSet<LinkId>,
-    /// On a relay, the topics whose number of subscribing devices has just raised their priority.
-    pub(super) newly_followed_topics: Vec<(Topic, usize)>,
-    /// On a relay, the number of sessions with devices.
-    pub(super) downlink_count: u32,
-    pub(super) fetches: FetchCoordinator,
-    pub(super) pull_permits: PullPermits,
+    pub(super) lan_link_count: usize,
+    /// On a relay, the topics that have just got their first subscribing device.
+    pub(super) newly_followed_topics: Vec<Topic>,
+    pub(super) locks: TopicLocks,
+    /// On a relay, the devices that recently delivered new records, by the time of the last.
+    uploaders: LinkedHashMap<SessionId, Instant>,
+    /// The sessions whose advertisements of backlog wait for the pacer.
+    pub(super) delayed_sessions: VecDeque<SessionId>,
     pub(super) response_cache: ResponseCache,
     pub(super) refusals: LocalRefusals,
     /// The fragments of interrupted pulls.
     pub(super) partial_batches: LruCache<Topic, PartialBatch>,
     /// The arrival position up to which sessions have been told of changes.
     pub(super) committed_position: u64,
-    /// The arrival position when the first link opened.
-    pub(super) initial_position: Option<u64>,
-    /// The topics that received a push since the last commit.
-    pub(super) pushed_topics: BTreeSet<Topic>,
-    pub(super) timers: BTreeSet<(Instant, SessionId, Timer)>,
+    /// The topics that received a live entry since the last commit.
+    pub(super) live_topics: BTreeSet<Topic>,
     pub(super) events: VecDeque<ReplicatorEvent>,
     pub(super) counters: SyncCounters,
 }
 
 impl NodeState {
-    pub(super) fn new(config: ReplicatorConfig, rng: SeededRng) -> Self {
+    pub(super) fn new(config: ReplicatorConfig, tuning: SessionConfig, rng: SeededRng) -> Self {
         Self {
             config,
+            tuning,
             rng,
             now: Instant::ZERO,
             topics: BTreeMap::new(),
             services: BTreeMap::new(),
             index: TopicIndex::default(),
-            lan_links: BTreeSet::new(),
+            lan_link_count: 0,
             newly_followed_topics: Vec::new(),
-            downlink_count: 0,
-            fetches: FetchCoordinator::default(),
-            pull_permits: PullPermits::default(),
+            locks: TopicLocks::default(),
+            uploaders: LinkedHashMap::new(),
+            delayed_sessions: VecDeque::new(),
             response_cache: ResponseCache::default(),
             refusals: LocalRefusals::default(),
             partial_batches: LruCache::new(MAX_PARTIAL_BATCHES),
             committed_position: 0,
-            initial_position: None,
-            pushed_topics: BTreeSet::new(),
-            timers: BTreeSet::new(),
+            live_topics: BTreeSet::new(),
             events: VecDeque::new(),
             counters: SyncCounters::default(),
         }
     }
 
-    pub(super) fn set_timer(&mut self, delay: Duration, session: SessionId, timer: Timer) {
-        self.timers.insert((self.now + delay, session, timer));
+    /// Records that a pull of `session` stored `stored_bytes`.
+    pub(super) fn record_progress(
+        &mut self,
+        session: SessionId,
+        kind: SessionKind,
+        stored_bytes: u64,
+    ) {
+        self.locks.record_progress(session, stored_bytes);
+        if kind == SessionKind::Downlink {
+            self.uploaders.insert(session, self.now);
+        }
+    }
+
+    /// Returns the expected bytes that a relay may have requested from a device. An empty relay is offered
+    /// every topic by thousands of them, which would fill its input queues. A stalled one takes no share.
+    pub(super) fn compute_upload_window(&mut self, session: SessionId) -> usize {
+        let tuning = &self.tuning;
+        while (self.uploaders.front())
+            .is_some_and(|(_, time)| self.now - *time >= tuning.upload_activity_timeout)
+        {
+            self.uploaders.pop_front();
+        }
+        let share_bytes = (self.uploaders.get(&session))
+            .map_or(0, |_| tuning.upload_window_bytes / self.uploaders.len());
+        share_bytes
+            .min(tuning.pull_window_bytes)
+            .max(tuning.slow_message_bytes)
     }
 
     /// Whether this node replicates `topic` without subscribing to it.
     pub(super) fn is_implicit_topic(&self, topic: &Topic) -> bool {
         self.config.is_relay && topic.is_public()
-    }
-
-    pub(super) fn has_lan_subscriber(&self, topic: &Topic) -> bool {
-        self.index
-            .list_slots(topic)
-            .iter()
-            .any(|(link, _)| self.lan_links.contains(link))
     }
 
     /// Whether `shared` includes all of the local subscription to its topic.

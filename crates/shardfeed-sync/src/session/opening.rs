@@ -4,8 +4,6 @@
 //! resumes and each end advertises only the topics that changed since its cursor. Cursors are
 //! hints: `Audit` then compares all other topics, which exposes a rolled-back or wiped peer.
 
-use std::time::Duration;
-
 use shardfeed_core::codec::{Reader, encode_value, write_varint};
 use shardfeed_core::replica::PeerStateKind;
 use shardfeed_core::replica::Replica;
@@ -19,8 +17,6 @@ use super::target_map::TargetMap;
 use super::{Result, SessionError};
 
 const SAVED_STATE_VERSION: u8 = 1;
-/// A stale cursor costs only extra advertisements, so it is saved rarely.
-const CURSOR_SAVE_INTERVAL: Duration = Duration::from_secs(600);
 const TOPICS_PER_AUDIT_BUCKET: usize = 16;
 
 pub(super) enum Opening {
@@ -149,7 +145,7 @@ impl Session {
         if self
             .saved
             .saved_at
-            .is_some_and(|saved_at| node.now - saved_at >= CURSOR_SAVE_INTERVAL)
+            .is_some_and(|saved_at| node.now - saved_at >= node.tuning.cursor_save_interval)
         {
             self.saved.saved_at = Some(node.now);
         } else if !self.saved.is_table_modified {

@@ -42,6 +42,11 @@ impl Outbox {
         self.queued_bytes < TARGET_MESSAGE_BYTES
     }
 
+    /// Whether a live entry or what it waits for may be queued. Other frames never fill this capacity.
+    pub(super) fn has_live_capacity(&self) -> bool {
+        self.queued_bytes < 4 * TARGET_MESSAGE_BYTES
+    }
+
     pub(super) fn get_queued_bytes(&self) -> usize {
         self.queued_bytes
     }

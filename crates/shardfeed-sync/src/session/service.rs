@@ -13,13 +13,11 @@ use super::state::Session;
 use super::table::SlotId;
 use super::{ReplicatorEvent, SessionId};
 
-const MIN_RETRY_INTERVAL: Duration = Duration::from_secs(4);
-const MAX_RETRY_INTERVAL: Duration = Duration::from_secs(600);
-
 pub(super) struct SharedService {
     id: ServiceId,
     /// When to compare again, in case the circuit after a mismatch changed neither digest.
     retry_at: Option<Instant>,
+    /// Zero until the first retry.
     retry_interval: Duration,
 }
 
@@ -28,7 +26,7 @@ impl SharedService {
         Self {
             id,
             retry_at: None,
-            retry_interval: MIN_RETRY_INTERVAL,
+            retry_interval: Duration::ZERO,
         }
     }
 }
@@ -88,6 +86,8 @@ impl Session {
         } else if is_offerer {
             self.send_service_digest(node, slot);
         } else if let Some(local) = node.services.get(&service.id) {
+            let (min_interval, max_interval) = node.tuning.service_retry_interval;
+            service.retry_interval = service.retry_interval.max(min_interval).min(max_interval);
             service
                 .retry_at
                 .get_or_insert(node.now + service.retry_interval);
@@ -106,7 +106,7 @@ impl Session {
                 .take_if(|retry_at| *retry_at <= node.now)
                 .is_some()
             {
-                service.retry_interval = (service.retry_interval * 2).min(MAX_RETRY_INTERVAL);
+                service.retry_interval *= 2;
                 due_slots.push(*slot);
             }
         }

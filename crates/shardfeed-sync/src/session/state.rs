@@ -2,7 +2,6 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::time::Duration;
 
 use shardfeed_core::codec::Reader;
 use shardfeed_core::replica::{Replica, get_fingerprint_weight};
@@ -11,7 +10,7 @@ use shardfeed_core::{Hash, Instant, Selection, Subscription, Topic};
 use super::advertise::Advertisements;
 use super::frame::{DIGEST_BYTES, Digest, Frame, Target, TopicFrame, TopicState};
 use super::limits::{MAX_OUTBOX_BYTES, MAX_ROWS_PER_MESSAGE, WorkBudget, check_limit};
-use super::node::{NodeState, Timer};
+use super::node::NodeState;
 use super::opening::{Opening, SavedState};
 use super::outbox::Outbox;
 use super::pull::Pulls;
@@ -21,15 +20,11 @@ use super::service::SharedService;
 use super::table::{Offer, SlotId, SlotTable};
 use super::{Result, SessionError, SessionId};
 use crate::reconcile::compute_salted_hash;
-use crate::{CircuitId, LinkId, MemoryUsage, PeerInfo, Priority, Role};
+use crate::{CircuitId, LinkId, LinkKind, MemoryUsage, PeerInfo, Priority, Role};
 
 /// The memory of one advertised topic that has not been pulled.
-const PENDING_TOPIC_BYTES: usize = 256;
+const PENDING_TOPIC_BYTES: usize = 128;
 const REFUSED_TOPIC_BYTES: usize = 64;
-const MAINTENANCE_INTERVAL: Duration = Duration::from_secs(5);
-/// A link's pulls can queue behind other traffic, and its stall blocks no other session.
-const LINK_STALL_TIMEOUT: Duration = Duration::from_secs(120);
-const CIRCUIT_STALL_TIMEOUT: Duration = Duration::from_secs(60);
 
 /// The relation between the two ends of a session.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -43,6 +38,12 @@ pub(super) enum SessionKind {
     /// Both ends are relays, and share every public topic.
     Mesh,
     Circuit,
+}
+
+impl SessionKind {
+    pub(super) fn is_peer_relay(self) -> bool {
+        matches!(self, Self::Uplink | Self::Mesh)
+    }
 }
 
 /// A topic as one session sees it.
@@ -96,13 +97,13 @@ pub(super) struct Session {
 
 impl Session {
     pub(super) fn new_link(node: &mut NodeState, link: LinkId, peer: &PeerInfo) -> Self {
-        let kind = match (node.config.is_relay, peer.is_relay) {
-            (false, false) => SessionKind::Lan,
-            (false, true) => SessionKind::Uplink,
-            (true, false) => SessionKind::Downlink,
-            (true, true) => SessionKind::Mesh,
+        let kind = match peer.kind {
+            LinkKind::Lan => SessionKind::Lan,
+            LinkKind::Uplink => SessionKind::Uplink,
+            LinkKind::Downlink => SessionKind::Downlink,
+            LinkKind::Mesh | LinkKind::Backhaul => SessionKind::Mesh,
         };
-        node.downlink_count += u32::from(kind == SessionKind::Downlink);
+        node.lan_link_count += usize::from(kind == SessionKind::Lan);
         Self {
             peer: Some(peer.clone()),
             ..Self::new(node, SessionId::Link(link), kind, peer.handshake_hash)
@@ -111,7 +112,7 @@ impl Session {
 
     /// The initiator advertises first; that message travels with the circuit's handshake.
     pub(super) fn new_circuit(
-        node: &mut NodeState,
+        node: &NodeState,
         circuit: CircuitId,
         subscription: Subscription,
         role: Role,
@@ -131,8 +132,7 @@ impl Session {
         session
     }
 
-    fn new(node: &mut NodeState, id: SessionId, kind: SessionKind, salt: Hash) -> Self {
-        node.set_timer(MAINTENANCE_INTERVAL, id, Timer::Maintenance);
+    fn new(node: &NodeState, id: SessionId, kind: SessionKind, salt: Hash) -> Self {
         Self {
             id,
             kind,
@@ -255,7 +255,10 @@ impl Session {
             self.opening = Opening::Complete;
         }
         let mut reader = Reader::new(message);
-        let is_pinned = self.peer.as_ref().is_some_and(|peer| peer.is_pinned);
+        let is_pinned = self
+            .peer
+            .as_ref()
+            .is_some_and(|peer| peer.kind.is_trusted());
         let mut initial_row_count = None;
         while !reader.is_empty() {
             match Frame::decode(&mut reader)? {
@@ -340,16 +343,7 @@ impl Session {
             (TopicFrame::Decline, Some(shared)) => self
                 .advertisements
                 .cancel_receipt(&shared.subscription.topic),
-            (TopicFrame::Claim(claim), Some(shared))
-                if self.kind == SessionKind::Lan && node.is_covered_by(&shared.subscription) =>
-            {
-                node.fetches
-                    .handle_claim(node.now, shared.subscription.topic, self.id, claim);
-            }
-            (TopicFrame::Release, Some(shared)) if self.kind == SessionKind::Lan => {
-                self.handle_release(node, shared.subscription.topic)
-            }
-            // The frame crossed the closing of its slot, or is a claim that does not apply.
+            // The frame crossed the closing of its slot.
             _ => {}
         }
         Ok(())
@@ -369,7 +363,7 @@ impl Session {
         if let Some(message) = self.outbox.pop_message() {
             return Ok(Some((Priority::Interactive, message)));
         }
-        if bulk_allowed && let Some(message) = self.create_response_message(node.now, replica)? {
+        if bulk_allowed && let Some(message) = self.create_response_message(node, replica)? {
             if self.kind == SessionKind::Circuit {
                 self.progressed_at = node.now;
             }
@@ -380,46 +374,38 @@ impl Session {
         Ok(None)
     }
 
-    pub(super) fn handle_timer(
+    /// Detects a stall, retries services and saves the peer state.
+    pub(super) fn run_maintenance(
         &mut self,
         node: &mut NodeState,
         replica: &mut dyn Replica,
-        timer: Timer,
     ) -> Result {
-        match timer {
-            Timer::Claim(topic) => self.handle_claim_timer(node, replica, topic)?,
-            Timer::Advertise => self.release_delayed_advertisements(node),
-            Timer::Maintenance => {
-                node.set_timer(MAINTENANCE_INTERVAL, self.id, Timer::Maintenance);
-                self.check_progress(node.now)?;
-                self.retry_services(node);
-                self.save_if_due(node, replica);
-            }
-        }
-        Ok(())
-    }
-
-    fn check_progress(&self, now: Instant) -> Result {
         let timeout = match self.kind {
-            SessionKind::Circuit => CIRCUIT_STALL_TIMEOUT,
-            _ if self.pulls.has_started_pulls() => LINK_STALL_TIMEOUT,
-            _ => return Ok(()),
+            SessionKind::Circuit => Some(node.tuning.circuit_stall_timeout),
+            _ => self
+                .pulls
+                .has_active_pulls()
+                .then_some(node.tuning.link_stall_timeout),
         };
-        if now - self.progressed_at >= timeout {
+        if let Some(timeout) = timeout.filter(|timeout| node.now - self.progressed_at >= *timeout) {
             return Err(SessionError::Stalled(timeout));
         }
+        self.retry_services(node);
+        self.save_if_due(node, replica);
         Ok(())
     }
 
     /// Removes every trace of the session from `node`.
     pub(super) fn detach_from_node(&mut self, node: &mut NodeState) {
-        for topic in self.pulls.list_topics() {
-            self.remove_pull(node, topic);
+        for target in self.pulls.list_targets() {
+            if let Some(shared) = self.resolve_target(target) {
+                self.remove_pull(node, &shared);
+            }
         }
         for slot in self.table.list_slots() {
             self.unregister_slot(node, slot.id);
         }
-        node.fetches.remove_session(self.id);
-        node.downlink_count -= u32::from(self.kind == SessionKind::Downlink);
+        node.locks.remove_session(self.id);
+        node.lan_link_count -= usize::from(self.kind == SessionKind::Lan);
     }
 }

@@ -8,13 +8,21 @@ use super::frame::Target;
 use super::table::SlotId;
 
 /// Ordered like [`Target`]: slots first.
-#[derive(Default)]
 pub(super) struct TargetMap<V> {
     slots: BTreeMap<SlotId, V>,
     topics: BTreeMap<Topic, V>,
 }
 
-impl<V: Default> TargetMap<V> {
+impl<V> Default for TargetMap<V> {
+    fn default() -> Self {
+        Self {
+            slots: BTreeMap::new(),
+            topics: BTreeMap::new(),
+        }
+    }
+}
+
+impl<V> TargetMap<V> {
     pub(super) fn len(&self) -> usize {
         self.slots.len() + self.topics.len()
     }
@@ -23,11 +31,25 @@ impl<V: Default> TargetMap<V> {
         self.slots.is_empty() && self.topics.is_empty()
     }
 
-    pub(super) fn get_or_insert_default(&mut self, target: Target) -> &mut V {
+    pub(super) fn get(&self, target: Target) -> Option<&V> {
         match target {
-            Target::Slot(id) => self.slots.entry(id).or_default(),
-            Target::Topic(topic) => self.topics.entry(topic).or_default(),
+            Target::Slot(id) => self.slots.get(&id),
+            Target::Topic(topic) => self.topics.get(&topic),
         }
+    }
+
+    pub(super) fn get_mut(&mut self, target: Target) -> Option<&mut V> {
+        match target {
+            Target::Slot(id) => self.slots.get_mut(&id),
+            Target::Topic(topic) => self.topics.get_mut(&topic),
+        }
+    }
+
+    pub(super) fn insert(&mut self, target: Target, value: V) {
+        match target {
+            Target::Slot(id) => self.slots.insert(id, value),
+            Target::Topic(topic) => self.topics.insert(topic, value),
+        };
     }
 
     pub(super) fn remove(&mut self, target: Target) -> Option<V> {

@@ -118,27 +118,22 @@ pub enum ReplicatorEvent {
         /// Whether it is now refused.
         is_refused: bool,
     },
-    /// A LAN neighbour started or stopped being responsible for fetching a topic over the relay.
-    Deferred {
+    /// A session is about to pull a topic through a relay, which other devices on the LAN may also do.
+    /// It waits for [`handle_claim_answer`](super::Replicator::handle_claim_answer).
+    ClaimRequested {
+        /// The session.
+        session: SessionId,
         /// The topic.
         topic: Topic,
-        /// Whether repairs toward this node should be held back.
-        is_deferred: bool,
+        /// The expected size of the response.
+        byte_count: usize,
     },
-    /// This node is about to fetch enough of a private topic through a relay that subscribers
-    /// beyond its neighbours should wait for it.
-    ClaimStarted {
+    /// The pull for which a claim was requested has ended, or is no longer needed.
+    ClaimReleased {
+        /// The session.
+        session: SessionId,
         /// The topic.
         topic: Topic,
-        /// Of concurrent claims the lowest rank wins.
-        rank: u32,
-    },
-    /// This node's claim of a topic has ended.
-    ClaimEnded {
-        /// The topic.
-        topic: Topic,
-        /// Whether the fetch stored anything.
-        has_data: bool,
     },
     /// This node holds everything that the peer last advertised for a subscribed topic.
     TopicSynced {

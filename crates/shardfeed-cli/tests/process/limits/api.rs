@@ -6,7 +6,7 @@ use serde_json::json;
 use shardfeed_cli::{Method, read_json};
 
 use super::*;
-use crate::harness::assert_refused;
+use crate::harness::{assert_refused, wait_until};
 
 #[test]
 fn oversized_and_deeply_nested_entries_are_refused() {
@@ -95,6 +95,14 @@ fn relay_has_a_disk_cap_and_quotas_by_default() {
     assert_eq!(limits["author_log_count_max"], 100_000);
 }
 
+fn wait_for_sync_or_refusal(node: &TestNode) {
+    wait_until("the relay has stored or refused every entry", || {
+        let peer = &node.get("/v1/status")["peers"][0];
+        let refused = &peer["refused_by_peer"];
+        peer["synced"] == true || refused["store_full"] == 1 || refused["author_quota"] == 1
+    });
+}
+
 #[test]
 fn logs_per_user_are_limited() {
     let relay = start_capped_relay();
@@ -105,7 +113,7 @@ fn logs_per_user_are_limited() {
             "/v1/entries",
             json!({"purpose": format!("purpose-{index}"), "content": {}}),
         );
-        author.wait_for_sync(1);
+        wait_for_sync_or_refusal(&author);
     }
     let logs = relay.list_all(&format!("/v1/logs?author={}", author.get_user_id()), "logs");
     // The last batch may hold a shard and a leaf.
@@ -125,7 +133,7 @@ fn free_identities_leave_disk_space_for_admitted_users() {
     for _ in 0..3 {
         let stranger = TestNode::start_device(&[&relay]);
         stranger.post("/v1/entries/batch", json!({"entries": vec![&entry; 20]}));
-        stranger.wait_for_sync(1);
+        wait_for_sync_or_refusal(&stranger);
     }
     let used_bytes = relay.get("/v1/storage")["used_bytes"].as_u64().unwrap();
     assert!(

@@ -1,104 +1,185 @@
-//! Claims and circuits between members that share a LAN.
+//! Claims between members that share a LAN. No relay is needed to decide them.
+
+use std::time::Duration;
+
+use rand::{RngExt, SeedableRng};
+use shardfeed_core::{SeededRng, UserId};
 
 use super::network::{Network, NodeIndex};
+use super::node::{Behaviour, GroupIndex};
 use super::seconds;
-use crate::router::limits::LAN_CLAIM_BURST;
+use crate::CircuitId;
+use crate::router::{ClaimConfig, ClaimRequest, Claimant};
 
-/// Returns a relay and a chain of five phones with relay links, of which 0, 2 and 4 are members.
-fn create_chain() -> (Network, NodeIndex, Vec<NodeIndex>) {
-    let mut network = Network::new(1);
-    let relay = network.add_relay(&[]);
-    let mut phones = vec![network.add_member(&[relay], &[])];
-    for index in [0, 2] {
-        phones.push(network.add_phone(&[relay, phones[index]]));
-        phones.push(network.add_member(&[relay, phones[index + 1]], &[]));
+const STEP: Duration = Duration::from_millis(500);
+
+/// Returns a chain of five phones, of which 0, 2 and 4 are members. Each has a relay of its own, so only
+/// claims connect them.
+fn create_chain(seed: u64) -> (Network, Vec<NodeIndex>) {
+    let mut network = Network::new(seed);
+    let mut phones = Vec::new();
+    for index in 0..5 {
+        let relay = network.add_relay(&[]);
+        network.nodes[relay].router.set_forwarding_limit(Some(0));
+        let peers = Vec::from_iter(phones.last().copied().into_iter().chain([relay]));
+        phones.push(match index % 2 {
+            0 => network.add_member(&peers, &[]),
+            _ => network.add_phone(&peers),
+        });
     }
-    network.run_for(seconds(5));
-    (network, relay, phones)
+    network.run_for(seconds(10));
+    (network, phones)
 }
 
-fn start_claim(network: &mut Network, node: NodeIndex, rank: u32) {
+fn request_claim(network: &mut Network, node: NodeIndex, group: GroupIndex, claimant: Claimant) {
+    let request = ClaimRequest {
+        claimant,
+        byte_count: 4_096,
+        position: 0,
+        user_id: UserId([node as u8; 32]),
+    };
     let node = &mut network.nodes[node];
     node.router
-        .start_lan_claim(network.now, node.channels[&0], rank);
+        .request_claim(network.now, node.channels[&group], request);
 }
 
-fn finish_fetch(network: &mut Network, node: NodeIndex) {
-    network.add_entries(node, 0, &[1, 2, 3]);
-    let node = &mut network.nodes[node];
-    node.router
-        .end_lan_claim(network.now, node.channels[&0], true);
-}
-
-fn list_claimed_ranks(network: &Network, phones: &[NodeIndex]) -> Vec<Option<u32>> {
-    phones
+fn list_answers(network: &Network, node: NodeIndex) -> Vec<bool> {
+    network.nodes[node]
+        .claim_answers
         .iter()
-        .map(|phone| network.nodes[*phone].claimed_rank)
+        .map(|(_, is_granted)| *is_granted)
         .collect()
 }
 
-#[test]
-fn members_get_a_claimed_channel_without_the_relay() {
-    let (mut network, relay, phones) = create_chain();
-    start_claim(&mut network, phones[0], 7);
-    network.run_for(seconds(1));
+/// Returns a chain in which phone 0 holds the claim and phone 4 waits.
+fn create_waiting_chain(seed: u64, claimant: Claimant) -> (Network, Vec<NodeIndex>) {
+    let (mut network, phones) = create_chain(seed);
+    for (node, claimant) in [(phones[0], Claimant::Offer), (phones[4], claimant)] {
+        request_claim(&mut network, node, 0, claimant);
+        network.run_for(STEP);
+    }
     assert_eq!(
-        list_claimed_ranks(&network, &phones),
-        [None, None, Some(7), None, Some(7)]
+        [0, 4].map(|index| list_answers(&network, phones[index])),
+        [vec![true], vec![]]
     );
-    finish_fetch(&mut network, phones[0]);
-    network.run_for(seconds(5));
-    assert_eq!(network.count_entries(phones[4]), 3);
-    assert_eq!(list_claimed_ranks(&network, &phones), [None; 5]);
-    assert_eq!(network.nodes[relay].router.get_status().forwarded_bytes, 0);
+    (network, phones)
 }
 
 #[test]
-fn a_phone_that_does_not_forward_stops_claims() {
-    let (mut network, _, phones) = create_chain();
+fn waiting_and_later_members_get_what_the_holder_fetched() {
+    for (seed, entry_count) in (0..10).zip([3, 30].into_iter().cycle()) {
+        let (mut network, phones) = create_waiting_chain(seed, Claimant::Offer);
+        network.add_entries(phones[0], 0, &Vec::from_iter(0..entry_count));
+        network.run_for(STEP);
+        request_claim(&mut network, phones[2], 0, Claimant::Offer);
+        network.run_for(STEP);
+        for index in [2, 4] {
+            assert_eq!(network.count_entries(phones[index]), entry_count as usize);
+        }
+        network.run_for(seconds(60));
+        assert!(
+            [2, 4]
+                .iter()
+                .all(|index| list_answers(&network, phones[*index]).is_empty())
+        );
+    }
+}
+
+#[test]
+fn concurrent_claims_in_a_random_village_have_one_holder_each() {
+    const GROUP_COUNT: GroupIndex = 6;
+    for seed in 0..20 {
+        let (mut network, mut rng) = (Network::new(seed), SeededRng::seed_from_u64(seed));
+        let mut phones = vec![network.add_phone(&[])];
+        for _ in 0..20 {
+            let mut peers =
+                Vec::from_iter((0..2).map(|_| phones[rng.random_range(0..phones.len())]));
+            peers.dedup();
+            phones.push(network.add_phone(&peers));
+        }
+        for (phone, group) in phones
+            .iter()
+            .flat_map(|phone| (0..GROUP_COUNT).map(move |group| (*phone, group)))
+        {
+            network.add_entries(phone, group, &[]);
+        }
+        network.run_for(seconds(10));
+        for (phone, group) in phones
+            .iter()
+            .flat_map(|phone| (0..GROUP_COUNT).map(move |group| (*phone, group)))
+        {
+            request_claim(&mut network, phone, group, Claimant::Offer);
+        }
+        network.run_for(seconds(2));
+        let grant_count: usize = phones
+            .iter()
+            .map(|phone| list_answers(&network, *phone).len())
+            .sum();
+        assert_eq!(grant_count, GROUP_COUNT as usize, "seed {seed}");
+    }
+}
+
+#[test]
+fn a_holder_that_gives_up_or_leaves_is_replaced_at_once() {
+    for (seed, is_leaving) in (0..10).zip([false, true].into_iter().cycle()) {
+        let (mut network, phones) = create_waiting_chain(seed, Claimant::Offer);
+        if is_leaving {
+            network
+                .list_links(phones[0])
+                .into_iter()
+                .for_each(|link| network.close_link(link));
+        } else {
+            let holder = &mut network.nodes[phones[0]];
+            holder
+                .router
+                .release_claim(network.now, holder.channels[&0], Claimant::Offer);
+        }
+        network.run_for(seconds(2));
+        assert_eq!(list_answers(&network, phones[4]), [true], "seed {seed}");
+    }
+}
+
+#[test]
+fn a_stalling_holder_delays_a_phone_with_an_idle_link_by_the_least_wait() {
+    let (mut network, phones) = create_waiting_chain(1, Claimant::Offer);
+    network.nodes[phones[0]].behaviour = Behaviour::Stalling;
+    network.run_for(ClaimConfig::default().min_wait);
+    assert_eq!(list_answers(&network, phones[4]), [true]);
+}
+
+#[test]
+fn a_circuit_does_not_wait_long_and_the_next_one_does_not_wait_again() {
+    let (mut network, phones) = create_waiting_chain(1, Claimant::Circuit(CircuitId(1)));
+    network.run_for(ClaimConfig::default().answer_timeout);
+    assert_eq!(list_answers(&network, phones[4]), [false]);
+    network.run_for(ClaimConfig::default().min_wait);
+    request_claim(&mut network, phones[4], 0, Claimant::Circuit(CircuitId(2)));
+    network.run_for(Duration::ZERO);
+    assert_eq!(list_answers(&network, phones[4]), [false, true]);
+}
+
+#[test]
+fn a_phone_that_does_not_forward_passes_no_data() {
+    let (mut network, phones) = create_waiting_chain(1, Claimant::Offer);
     network.nodes[phones[3]]
         .router
         .set_forwarding_limit(Some(0));
-    start_claim(&mut network, phones[0], 7);
-    network.run_for(seconds(1));
+    network.add_entries(phones[0], 0, &[1]);
+    network.run_for(seconds(2));
+    assert_eq!(network.count_entries(phones[4]), 0);
+    assert_eq!(list_answers(&network, phones[4]), [true]);
+}
+
+#[test]
+fn a_phone_holds_no_more_claims_than_its_window() {
+    let (mut network, phones) = create_chain(1);
+    for group in 0..100 {
+        network.add_entries(phones[0], group, &[]);
+        request_claim(&mut network, phones[0], group, Claimant::Offer);
+    }
+    network.run_for(seconds(5));
     assert_eq!(
-        list_claimed_ranks(&network, &phones),
-        [None, None, Some(7), None, None]
+        list_answers(&network, phones[0]).len() * 4_096,
+        ClaimConfig::default().max_window_bytes / 2
     );
-}
-
-#[test]
-fn a_closed_link_releases_the_claims_behind_it() {
-    let (mut network, _, phones) = create_chain();
-    start_claim(&mut network, phones[0], 7);
-    network.run_for(seconds(1));
-    network
-        .list_links(phones[0])
-        .into_iter()
-        .for_each(|link| network.close_link(link));
-    network.run_for(seconds(1));
-    assert_eq!(list_claimed_ranks(&network, &phones), [None; 5]);
-}
-
-#[test]
-fn endless_claims_defer_a_channel_for_half_of_the_time() {
-    let (mut network, _, phones) = create_chain();
-    let deferred_seconds = (0..80).filter(|rank| {
-        start_claim(&mut network, phones[0], *rank);
-        network.run_for(seconds(1));
-        network.nodes[phones[2]].claimed_rank.is_some()
-    });
-    assert!((38..=40).contains(&deferred_seconds.count()));
-}
-
-#[test]
-fn a_flood_of_claims_is_dropped_at_the_first_phone() {
-    let (mut network, _, phones) = create_chain();
-    let claim_count = 2 * LAN_CLAIM_BURST as u32;
-    (0..claim_count)
-        .rev()
-        .for_each(|rank| start_claim(&mut network, phones[0], rank));
-    network.run_for(seconds(1));
-    // Only the last claim is unreleased, and it was beyond the burst.
-    assert_eq!(list_claimed_ranks(&network, &phones), [None; 5]);
 }

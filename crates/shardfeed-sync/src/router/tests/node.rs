@@ -8,7 +8,10 @@ use shardfeed_core::crypto::compute_hash;
 use shardfeed_core::{Instant, PeerKey, Secret, SeededRng};
 
 use crate::CircuitId;
-use crate::router::{ChannelId, ChannelSpec, CloseReason, Router, RouterConfig, RouterEvent};
+use crate::router::{
+    ChannelId, ChannelSpec, ClaimEvent, Claimant, CloseReason, Router, RouterConfig, RouterEvent,
+    SharedChanges,
+};
 
 pub(super) type GroupIndex = u32;
 
@@ -36,8 +39,8 @@ pub(super) struct Node {
     pub(super) behaviour: Behaviour,
     pub(super) channels: BTreeMap<GroupIndex, ChannelId>,
     pub(super) opened_circuit_count: usize,
-    /// The lowest rank that other nodes have claimed.
-    pub(super) claimed_rank: Option<u32>,
+    /// The answers to this node's claims.
+    pub(super) claim_answers: Vec<(ChannelId, bool)>,
     pub(super) tunnels: BTreeSet<CircuitId>,
     replicas: BTreeMap<ChannelId, BTreeSet<u32>>,
     circuits: BTreeMap<CircuitId, ChannelId>,
@@ -55,7 +58,7 @@ impl Node {
             behaviour: Behaviour::Honest,
             channels: BTreeMap::new(),
             opened_circuit_count: 0,
-            claimed_rank: None,
+            claim_answers: Vec::new(),
             tunnels: BTreeSet::new(),
             replicas: BTreeMap::new(),
             circuits: BTreeMap::new(),
@@ -125,7 +128,7 @@ impl Node {
             RouterEvent::Multicast { channel, bytes, .. } => {
                 self.import_entries(now, channel, &bytes)
             }
-            RouterEvent::LanClaim { rank, .. } => self.claimed_rank = rank,
+            RouterEvent::Claim { channel, event } => self.handle_claim_event(now, channel, event),
             RouterEvent::TunnelOpened { circuit, .. } => assert!(self.tunnels.insert(circuit)),
             RouterEvent::CircuitClosed { circuit, .. } => {
                 self.tunnels.retain(|tunnel| *tunnel != circuit)
@@ -134,9 +137,46 @@ impl Node {
         }
     }
 
+    /// More than 10 entries need a circuit.
+    fn handle_claim_event(&mut self, now: Instant, channel: ChannelId, event: ClaimEvent) {
+        match event {
+            ClaimEvent::Answered { is_granted, .. } => {
+                self.claim_answers.push((channel, is_granted))
+            }
+            ClaimEvent::Requested { .. } if self.behaviour == Behaviour::Stalling => {}
+            ClaimEvent::Requested { token, .. } => {
+                let entries = &self.replicas[&channel];
+                let batches = Vec::from_iter((entries.len() <= 10).then(|| encode_value(entries)));
+                let changes = SharedChanges {
+                    weight: entries.len() as u32,
+                    batches,
+                };
+                self.router.share_changes(
+                    channel,
+                    token,
+                    Some(changes).filter(|_| !entries.is_empty()),
+                );
+            }
+            ClaimEvent::Delivered(changes) => {
+                changes
+                    .batches
+                    .iter()
+                    .for_each(|batch| self.import_entries(now, channel, batch));
+                self.router.finish_delivery(
+                    channel,
+                    self.replicas[&channel].len() as u32 >= changes.weight,
+                );
+            }
+        }
+    }
+
     fn import_entries(&mut self, now: Instant, channel: ChannelId, bytes: &[u8]) {
         let replica = self.replicas.entry(channel).or_default();
+        let initial_count = replica.len();
         replica.extend(decode_value::<Vec<u32>>(bytes).unwrap());
+        if replica.len() > initial_count {
+            self.router.release_claim(now, channel, Claimant::Offer);
+        }
         self.router.set_fingerprint(
             now,
             channel,

@@ -81,10 +81,6 @@ impl Topology {
         self.tree.get_depth()
     }
 
-    pub(super) fn has_relay_root(&self) -> bool {
-        self.tree.has_relay_root()
-    }
-
     /// Whether the neighbour on `link` accepts this node's declarations without proof.
     pub(super) fn accepts_vouching(&self, link: LinkId) -> bool {
         self.tree.accepts_vouching(link)

@@ -146,10 +146,6 @@ impl Tree {
         self.route.root
     }
 
-    pub(super) fn has_relay_root(&self) -> bool {
-        self.route.root[0] & 0x80 == 0
-    }
-
     pub(super) fn has_alternative_parent(&self) -> bool {
         self.offers
             .iter()

@@ -7,7 +7,8 @@ use shardfeed_core::Topic;
 use shardfeed_core::codec::Reader;
 use shardfeed_core::replica::{ImportOutcome, Replica};
 
-use super::{PendingPull, Phase, Pulls};
+use super::queue::{PendingPull, Phase, PullClass};
+use super::{Pulls, estimate_missing_bytes};
 use crate::reconcile::{Precision, Requester};
 use crate::session::fragment::PartialBatch;
 use crate::session::frame::{
@@ -18,8 +19,11 @@ use crate::session::node::NodeState;
 use crate::session::state::{Session, SessionKind, SharedTopic};
 use crate::session::{Result, SessionError};
 
+#[derive(Default)]
 pub(super) struct ActivePull {
-    precision: Precision,
+    /// What the pull counts against the window.
+    pub(super) byte_count: usize,
+    is_exact: bool,
     /// `None` while the pull rests on the cursor.
     requester: Option<Requester>,
     /// The advertised digest that the pull answers.
@@ -37,14 +41,10 @@ pub(super) struct ActivePull {
 }
 
 impl Pulls {
-    fn get_active(&mut self, shared: &SharedTopic) -> Result<&mut ActivePull> {
-        match self.pending.get_mut(&shared.subscription.topic) {
-            Some(PendingPull {
-                phase: Phase::Active(active),
-                ..
-            }) => Ok(active),
-            _ => Err(SessionError::ProtocolViolation("response without a pull")),
-        }
+    fn get_active(&mut self, shared: &SharedTopic) -> Result<(&mut ActivePull, &mut PendingPull)> {
+        (self.active.get_mut(&shared.subscription.topic))
+            .zip(self.queue.get_pull_mut(shared.target))
+            .ok_or(SessionError::ProtocolViolation("response without a pull"))
     }
 }
 
@@ -62,11 +62,24 @@ impl Session {
         replica: &mut dyn Replica,
         shared: &SharedTopic,
         local: TopicState,
+        remote: TopicState,
     ) -> Result {
         let topic = shared.subscription.topic;
-        let remote = self.pulls.pending[&topic].remote;
         let weight_difference = remote.weight.saturating_sub(local.weight);
-        self.activate_pull(shared, Precision::Short, weight_difference as usize);
+        let byte_count =
+            estimate_missing_bytes(node, local, remote).min(node.tuning.slow_message_bytes);
+        self.pulls.active_bytes += byte_count;
+        self.pulls.active.insert(
+            topic,
+            ActivePull {
+                byte_count,
+                expected_digest: remote.digest,
+                missing_entry_count: weight_difference as usize,
+                ..ActivePull::default()
+            },
+        );
+        let (_, pull) = self.pulls.get_active(shared)?;
+        (pull.phase, pull.is_remote_ahead) = (Phase::Active, false);
         self.pulls.total_count += 1;
         node.counters.pull_count += 1;
         if self.pulls.attempts.remove(&topic) == Some((local.digest, remote.digest)) {
@@ -100,7 +113,7 @@ impl Session {
         }
         let prefix =
             (self.pulls.partial_batches.get_mut(&topic)).and_then(PartialBatch::offer_prefix);
-        let active = self.pulls.get_active(shared)?;
+        let (active, pull) = self.pulls.get_active(shared)?;
         active.has_refused_records |= !refusals.is_empty();
         active.omitted_author_count = refusals.len();
         let history = match basis {
@@ -113,7 +126,11 @@ impl Session {
             history,
             digest_hint: active.expected_digest as u8,
             has_read_key: replica.has_read_key(&topic),
-            options: PullOptions { refusals, prefix },
+            options: PullOptions {
+                refusals,
+                prefix,
+                is_interactive: pull.class == PullClass::Interactive,
+            },
             basis,
         };
         self.outbox
@@ -128,49 +145,33 @@ impl Session {
         shared: &SharedTopic,
     ) -> Result {
         node.counters.exact_pull_count += 1;
-        self.activate_pull(shared, Precision::Exact, 0);
+        let (active, pull) = self.pulls.get_active(shared)?;
+        pull.is_remote_ahead = false;
+        *active = ActivePull {
+            byte_count: active.byte_count,
+            is_exact: true,
+            expected_digest: pull.remote.digest,
+            ..ActivePull::default()
+        };
         self.send_summary(node, replica, shared)
     }
 
-    fn activate_pull(
-        &mut self,
-        shared: &SharedTopic,
-        precision: Precision,
-        missing_entry_count: usize,
-    ) {
-        let topic = shared.subscription.topic;
-        let Some(pull) = self.pulls.pending.get_mut(&topic) else {
-            return;
-        };
-        pull.is_remote_ahead = false;
-        let active = ActivePull {
-            precision,
-            requester: None,
-            expected_digest: pull.remote.digest,
-            missing_entry_count,
-            unproductive_head_count: 0,
-            has_unlinked_records: false,
-            has_refused_records: false,
-            omitted_author_count: 0,
-            is_local_changed: false,
-            is_cancelled: false,
-        };
-        self.pulls.set_phase(topic, Phase::Active(Box::new(active)));
-    }
-
-    /// Cancels the response once other origins have delivered as much as the peer advertised.
     pub(super) fn review_active_pull(
         &mut self,
         replica: &mut dyn Replica,
         shared: &SharedTopic,
     ) -> Result {
+        self.pulls.get_active(shared)?.0.is_local_changed = true;
+        self.cancel_if_satisfied(replica, shared)
+    }
+
+    /// Cancels the response once the topic has the weight that the peer advertised.
+    fn cancel_if_satisfied(&mut self, replica: &mut dyn Replica, shared: &SharedTopic) -> Result {
         let local = self.read_state(replica, &shared.subscription)?;
-        let remote = self.pulls.pending[&shared.subscription.topic].remote;
-        let active = self.pulls.get_active(shared)?;
-        active.is_local_changed = true;
+        let (active, pull) = self.pulls.get_active(shared)?;
         // A pull that did not start for a difference in weight runs to its end, so pulls terminate.
         if active.missing_entry_count > 0
-            && local.weight >= remote.weight
+            && local.weight >= pull.remote.weight
             && !std::mem::replace(&mut active.is_cancelled, true)
         {
             self.outbox.queue_frame(&Frame::Cancel(shared.target));
@@ -195,7 +196,7 @@ impl Session {
         replica: &mut dyn Replica,
         shared: &SharedTopic,
     ) -> Result {
-        let active = self.pulls.get_active(shared)?;
+        let (active, _) = self.pulls.get_active(shared)?;
         let requester = match &mut active.requester {
             Some(requester) => requester,
             absent => {
@@ -204,7 +205,11 @@ impl Session {
                 absent.insert(Requester::new(
                     &heads,
                     &self.salt,
-                    active.precision,
+                    if active.is_exact {
+                        Precision::Exact
+                    } else {
+                        Precision::Short
+                    },
                     active.missing_entry_count,
                 ))
             }
@@ -276,6 +281,9 @@ impl Session {
             } = *frame
             {
                 self.handle_done(node, replica, shared, is_requester_ahead, digest)?;
+            } else if outcome.stored_count == 0 {
+                // A storage budget may have ended the need for history.
+                self.cancel_if_satisfied(replica, shared)?;
             }
         }
         Ok(())
@@ -307,7 +315,7 @@ impl Session {
         batch: &[u8],
         outcome: ImportOutcome,
     ) -> Result {
-        let active = self.pulls.get_active(shared)?;
+        let (active, pull) = self.pulls.get_active(shared)?;
         active.has_unlinked_records |= outcome.unlinked_count > 0;
         active.has_refused_records |= outcome.refused_count > 0;
         // The policy began to refuse an author during the response. The next pull names that author.
@@ -332,8 +340,10 @@ impl Session {
                 + outcome.refused_count;
             let stored_bytes =
                 batch.len() as u64 * outcome.stored_count as u64 / record_count as u64;
-            node.fetches
-                .record_progress(&shared.subscription.topic, self.id, stored_bytes);
+            node.record_progress(self.id, self.kind, stored_bytes);
+            if pull.class == PullClass::Interactive {
+                node.live_topics.insert(shared.subscription.topic);
+            }
         }
         Ok(())
     }
@@ -347,18 +357,20 @@ impl Session {
         batch: &[u8],
     ) -> Result {
         let topic = shared.subscription.topic;
+        let mut is_unlinked = false;
         // Most copies of a flooded entry arrive after the first; they need no decoding.
         if self.read_state(replica, &shared.subscription)? != remote {
             let outcome = replica.import_batch(&shared.subscription, batch, self.id.into())?;
             self.count_import(node, shared, batch, outcome);
             if outcome.stored_count > 0 {
-                node.pushed_topics.insert(topic);
+                node.live_topics.insert(topic);
             }
+            is_unlinked = outcome.unlinked_count > 0;
             if outcome.refused_author.is_some() {
                 node.refusals
                     .refresh_topic(replica, topic, outcome.refused_author)?;
             }
-            if outcome.refused_count > 0 && !self.pulls.contains_topic(&topic) {
+            if outcome.refused_count > 0 && !self.pulls.contains_target(shared.target) {
                 let local = self.read_state(replica, &shared.subscription)?;
                 self.pulls
                     .declined
@@ -366,8 +378,9 @@ impl Session {
             }
         }
         self.handle_advertisement(node, replica, shared, remote, false)?;
-        if node.config.is_relay {
-            self.prioritize_pushed_topic(shared);
+        if is_unlinked {
+            self.pulls
+                .promote_pull(shared.target, PullClass::Interactive);
         }
         Ok(())
     }
@@ -410,8 +423,13 @@ impl Session {
     ) -> Result {
         let topic = shared.subscription.topic;
         let local_digest = self.read_state(replica, &shared.subscription)?.digest;
-        let &mut ActivePull {
-            precision,
+        let (active, pull) = self.pulls.get_active(shared)?;
+        let latest_digest = pull.remote.digest;
+        if !shared.is_interactive() {
+            pull.class = pull.class.max(PullClass::Preferred);
+        }
+        let ActivePull {
+            is_exact,
             expected_digest,
             unproductive_head_count,
             has_unlinked_records,
@@ -419,11 +437,10 @@ impl Session {
             is_local_changed,
             is_cancelled,
             ..
-        } = self.pulls.get_active(shared)?;
+        } = *active;
         self.pulls
             .budget
             .charge_request(node.now, unproductive_head_count);
-        let latest_digest = self.pulls.pending[&topic].remote.digest;
         let is_remote_changed = latest_digest != expected_digest;
         let served_digest = digest.unwrap_or(expected_digest);
         let remote_digest = if is_remote_changed {
@@ -436,7 +453,7 @@ impl Session {
             return Ok(());
         }
         if is_cancelled {
-            self.requeue_pull(node, topic);
+            self.requeue_pull(node, shared);
             return Ok(());
         }
 
@@ -445,20 +462,20 @@ impl Session {
             || is_local_changed
             || is_remote_changed
             || has_refused_records;
-        if precision == Precision::Short && (has_unlinked_records || !is_explained) {
+        if !is_exact && (has_unlinked_records || !is_explained) {
             return self.send_exact_pull(node, replica, shared);
         }
         // After an exact pull, a difference can only be data that the peer lacks, such as the
         // proof of a fork that this pull revealed.
-        let is_ahead = is_local_ahead || precision == Precision::Exact;
+        let is_ahead = is_local_ahead || is_exact;
         if is_ahead || is_local_changed {
             self.advertisements.queue_topic(shared.target, is_ahead);
         }
         if is_remote_changed {
-            self.requeue_pull(node, topic);
+            self.requeue_pull(node, shared);
             return Ok(());
         }
-        let is_final = precision == Precision::Exact || has_refused_records;
+        let is_final = is_exact || has_refused_records;
         let history = if is_final {
             &mut self.pulls.declined
         } else {
@@ -468,7 +485,7 @@ impl Session {
         if has_unlinked_records || has_refused_records {
             self.decline_pull(node, shared);
         } else {
-            self.remove_pull(node, topic);
+            self.remove_pull(node, shared);
         }
         Ok(())
     }

@@ -3,19 +3,21 @@
 mod refusals;
 mod subscriptions;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use shardfeed_core::replica::{Replica, TopicChange};
 use shardfeed_core::{Hash, Instant, SeededRng, Subscription, Topic};
 
 use super::advertise::CommittedChange;
-use super::fetch::FetchAction;
 use super::frame::Target;
 use super::limits::{MAX_UNPINNED_RELAY_SESSIONS, check_limit};
-use super::node::{NodeState, Timer};
+use super::node::NodeState;
+use super::pull::queue::PullClass;
 use super::state::{Session, SessionKind};
-use super::{ReplicatorConfig, ReplicatorEvent, SessionError, SessionId, SyncCounters};
-use crate::{CircuitId, LinkId, MemoryUsage, PeerInfo, Priority, Role};
+use super::{
+    ReplicatorConfig, ReplicatorEvent, SessionConfig, SessionError, SessionId, SyncCounters,
+};
+use crate::{CircuitId, LinkId, MemoryUsage, PeerInfo, Priority, Role, TokenBucket};
 
 /// All sync sessions of one node.
 ///
@@ -33,14 +35,24 @@ pub struct Replicator {
     mesh_links: BTreeSet<LinkId>,
     circuits: BTreeSet<(Topic, CircuitId)>,
     ready: BTreeSet<SessionId>,
+    /// Ordered by deadline.
+    maintenance: VecDeque<(Instant, SessionId)>,
+    advertisement_pacer: TokenBucket,
     refusal_review_at: Option<Instant>,
 }
 
 impl Replicator {
     /// Creates a replicator with no subscriptions and no sessions.
-    pub fn new(config: ReplicatorConfig, rng: SeededRng) -> Self {
+    pub fn new(config: ReplicatorConfig, tuning: SessionConfig, rng: SeededRng) -> Self {
+        let (rate, burst) = if config.is_relay {
+            tuning.relay_advertisement_rate
+        } else {
+            tuning.device_advertisement_rate
+        };
         Self {
-            node: NodeState::new(config, rng),
+            node: NodeState::new(config, tuning, rng),
+            maintenance: VecDeque::new(),
+            advertisement_pacer: TokenBucket::new(rate, burst),
             sessions: BTreeMap::new(),
             mesh_links: BTreeSet::new(),
             circuits: BTreeSet::new(),
@@ -60,17 +72,10 @@ impl Replicator {
         self.node.now = now;
         if self.sessions.is_empty() {
             self.node.committed_position = replica.get_cursor().position;
-            self.node
-                .initial_position
-                .get_or_insert(self.node.committed_position);
         }
         let session = Session::new_link(&mut self.node, link, peer);
         let (id, kind) = (session.id, session.kind);
-        self.sessions.insert(id, Box::new(session));
-        self.ready.insert(id);
-        if kind == SessionKind::Lan {
-            self.node.lan_links.insert(link);
-        }
+        self.insert_session(session);
         let admission = if kind == SessionKind::Mesh {
             self.add_mesh_link(link)
         } else {
@@ -89,7 +94,7 @@ impl Replicator {
             .filter_map(|link| self.sessions[&SessionId::Link(*link)].peer.as_ref());
         check_limit(
             "sessions with unpinned relays",
-            peers.filter(|peer| !peer.is_pinned).count(),
+            peers.filter(|peer| !peer.kind.is_trusted()).count(),
             MAX_UNPINNED_RELAY_SESSIONS,
         )?;
         let topics = self.node.topics.keys().filter(|topic| topic.is_public());
@@ -115,25 +120,33 @@ impl Replicator {
     ) {
         self.node.now = now;
         self.circuits.insert((subscription.topic, circuit));
-        let session =
-            Session::new_circuit(&mut self.node, circuit, subscription, role, handshake_hash);
-        self.ready.insert(session.id);
-        self.sessions.insert(session.id, Box::new(session));
+        let session = Session::new_circuit(&self.node, circuit, subscription, role, handshake_hash);
+        self.insert_session(session);
     }
 
     /// Records that an open circuit crosses no relay, so claims do not apply to its pulls.
     pub fn mark_lan_circuit(&mut self, circuit: CircuitId) {
-        self.update_session(SessionId::Circuit(circuit), |session| {
-            session.is_lan_circuit = true
-        });
+        if let Some(session) = self.sessions.get_mut(&SessionId::Circuit(circuit)) {
+            session.is_lan_circuit = true;
+        }
     }
 
-    /// Sets the lowest rank with which nodes beyond the neighbours have claimed `topic`. Pulls of
-    /// the topic through relays wait, so the caller must pass `None` within a bounded time.
-    pub fn set_distant_claim(&mut self, now: Instant, topic: Topic, rank: Option<u32>) {
+    /// Answers [`ReplicatorEvent::ClaimRequested`]. Without `is_granted`, the session gives up the pull.
+    pub fn handle_claim_answer(
+        &mut self,
+        now: Instant,
+        session: SessionId,
+        topic: &Topic,
+        is_granted: bool,
+    ) {
         self.node.now = now;
-        self.node.fetches.set_distant_claim(topic, rank);
-        self.apply_fetch_actions();
+        self.ready.insert(session);
+        self.run_or_report(session, |session, node| {
+            if let Some(shared) = session.find_topic(node, topic) {
+                session.handle_claim_answer(node, &shared, is_granted);
+            }
+            Ok(())
+        });
     }
 
     /// Saves the session's peer state and removes it. An unknown session is ignored.
@@ -173,10 +186,10 @@ impl Replicator {
         changes: &[TopicChange],
     ) {
         self.node.now = now;
-        let pushed_topics = std::mem::take(&mut self.node.pushed_topics);
+        let live_topics = std::mem::take(&mut self.node.live_topics);
         for change in changes {
             let topic = change.topic;
-            let mut committed = CommittedChange::new(change, pushed_topics.contains(&topic));
+            let mut committed = CommittedChange::new(change, live_topics.contains(&topic));
             for (id, target) in self.list_sessions(topic) {
                 let has_output = self.run_or_report(id, |session, node| {
                     session.handle_change(node, replica, target, &mut committed)
@@ -187,38 +200,50 @@ impl Replicator {
             }
         }
         self.node.committed_position = replica.get_cursor().position;
+        self.release_advertisements();
     }
 
     /// Runs the timers that are due at `now`.
     pub fn handle_timeout(&mut self, now: Instant, replica: &mut dyn Replica) {
         self.node.now = now;
-        self.node.fetches.handle_timeout(now);
+        self.node.locks.handle_timeout(now, &self.node.tuning);
         self.review_due_refusals(replica);
-        self.apply_fetch_actions();
-        while self
-            .node
-            .timers
-            .first()
-            .is_some_and(|(deadline, ..)| *deadline <= now)
-            && let Some((_, id, timer)) = self.node.timers.pop_first()
+        self.release_advertisements();
+        self.apply_shared_changes();
+        while let Some((_, id)) = self
+            .maintenance
+            .pop_front_if(|(deadline, _)| *deadline <= now)
         {
             let has_output = self.run_or_report(id, |session, node| {
-                session.handle_timer(node, replica, timer)?;
-                Ok(timer != Timer::Maintenance
-                    || session.outbox.get_queued_bytes() > 0
-                    || !session.pulls.is_empty())
+                session.run_maintenance(node, replica)?;
+                Ok(session.outbox.get_queued_bytes() > 0 || !session.pulls.is_empty())
             });
-            if has_output == Some(true) {
+            if let Some(has_output) = has_output {
+                self.maintenance
+                    .push_back((now + self.node.tuning.maintenance_interval, id));
+                self.ready.extend(has_output.then_some(id));
+            }
+        }
+    }
+
+    fn release_advertisements(&mut self) {
+        while self.advertisement_pacer.has_tokens(self.node.now)
+            && let Some(id) = self.node.delayed_sessions.pop_front()
+        {
+            if (self.sessions.get_mut(&id))
+                .is_some_and(|session| session.advertisements.release_delayed_topics())
+            {
+                self.advertisement_pacer.consume_tokens(self.node.now, 1);
                 self.ready.insert(id);
             }
         }
     }
 
     /// Whether the session of `link` should send bulk data only while the link is not saturated.
-    pub fn is_yielding(&self, now: Instant, link: LinkId) -> bool {
+    pub fn is_yielding(&self, _now: Instant, link: LinkId) -> bool {
         self.sessions
             .get(&SessionId::Link(link))
-            .is_some_and(|session| session.responses.is_yielding(now))
+            .is_some_and(|session| session.responses.has_only_old_history())
     }
 
     /// Whether a transfer of `topic` from the peer of `link` is in progress.
@@ -230,13 +255,14 @@ impl Replicator {
 
     /// Returns when [`handle_timeout`](Self::handle_timeout) is next due.
     pub fn poll_timeout(&self) -> Option<Instant> {
-        let timer = self.node.timers.first().map(|(deadline, ..)| *deadline);
-        timer
-            .into_iter()
-            .chain(self.node.fetches.poll_timeout())
-            .chain(self.refusal_review_at)
-            .chain(self.node.pull_permits.poll_timeout())
-            .min()
+        let deadlines = [
+            self.maintenance.front().map(|(deadline, _)| *deadline),
+            (self.node.delayed_sessions.front())
+                .map(|_| self.advertisement_pacer.get_refill_deadline()),
+            self.node.locks.poll_timeout(),
+            self.refusal_review_at,
+        ];
+        deadlines.into_iter().flatten().min()
     }
 
     /// Returns, once, each session that may have new output.
@@ -351,7 +377,7 @@ impl Replicator {
         if result.is_err() {
             self.remove_session(id);
         }
-        self.apply_fetch_actions();
+        self.apply_shared_changes();
         result.map(Some)
     }
 
@@ -376,7 +402,6 @@ impl Replicator {
         match id {
             SessionId::Link(link) => {
                 self.mesh_links.remove(&link);
-                self.node.lan_links.remove(&link);
             }
             SessionId::Circuit(circuit) => {
                 for subscription in session.tagged_topics.values() {
@@ -384,63 +409,35 @@ impl Replicator {
                 }
             }
         }
-        self.apply_fetch_actions();
+        self.apply_shared_changes();
     }
 
-    fn apply_fetch_actions(&mut self) {
+    fn insert_session(&mut self, session: Session) {
+        let deadline = self.node.now + self.node.tuning.maintenance_interval;
+        self.maintenance.push_back((deadline, session.id));
+        self.ready.insert(session.id);
+        self.sessions.insert(session.id, Box::new(session));
+    }
+
+    /// Passes on to the other sessions what one of them has changed in the node.
+    fn apply_shared_changes(&mut self) {
         self.announce_refusals();
-        while let Some((topic, action)) = self.node.fetches.poll_action() {
-            match action {
-                FetchAction::EndOwnClaim { has_data } => self
-                    .node
-                    .events
-                    .push_back(ReplicatorEvent::ClaimEnded { topic, has_data }),
-                FetchAction::Defer => self.node.events.push_back(ReplicatorEvent::Deferred {
-                    topic,
-                    is_deferred: self.node.fetches.is_deferred(&topic),
-                }),
-                FetchAction::Wake(id) => {
-                    self.update_session(id, |session| session.pulls.wake_topic(topic))
-                }
-                FetchAction::FloodClaim { claim, source } => {
-                    self.update_lan_sessions(&topic, |session| {
-                        if session.id != source {
-                            session.advertisements.queue_claim(topic, claim);
-                        }
-                    })
-                }
-                FetchAction::FloodRelease => self.update_lan_sessions(&topic, |session| {
-                    session.advertisements.queue_release(topic)
-                }),
-            }
-        }
-        while let Some((id, urgency)) = self.node.pull_permits.pop_waiter(self.node.now) {
-            if let Some(session) = self.sessions.get_mut(&id) {
-                session.queue_deferred_pull(&mut self.node, urgency);
+        for (id, topic) in self.node.locks.take_wakeups() {
+            if let Some(session) = self.sessions.get_mut(&id)
+                && let Some(shared) = session.find_topic(&self.node, &topic)
+            {
+                session.pulls.wake_pull(shared.target);
                 self.ready.insert(id);
             }
         }
-        for (topic, follower_count) in std::mem::take(&mut self.node.newly_followed_topics) {
+        for topic in std::mem::take(&mut self.node.newly_followed_topics) {
             for link in &self.mesh_links {
                 if let Some(session) = self.sessions.get_mut(&SessionId::Link(*link)) {
-                    session.pulls.prioritize_topic(topic, follower_count);
+                    session
+                        .pulls
+                        .promote_pull(Target::Topic(topic), PullClass::Preferred);
                 }
             }
-        }
-    }
-
-    fn update_lan_sessions(&mut self, topic: &Topic, update: impl Fn(&mut Session)) {
-        for link in self.list_links(topic) {
-            if self.node.lan_links.contains(&link) {
-                self.update_session(SessionId::Link(link), &update);
-            }
-        }
-    }
-
-    fn update_session(&mut self, id: SessionId, update: impl FnOnce(&mut Session)) {
-        if let Some(session) = self.sessions.get_mut(&id) {
-            update(session);
-            self.ready.insert(id);
         }
     }
 }

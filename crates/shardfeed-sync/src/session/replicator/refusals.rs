@@ -1,7 +1,5 @@
 //! Keeps the sessions and the caller informed of what the storage policy refuses.
 
-use std::time::Duration;
-
 use shardfeed_core::Instant;
 use shardfeed_core::replica::Replica;
 
@@ -10,7 +8,6 @@ use crate::LinkId;
 use crate::session::{RefusalCounts, ReplicatorEvent, SessionId};
 
 /// A refusal also ends without a change of the policy, when space is freed.
-const REVIEW_INTERVAL: Duration = Duration::from_secs(5);
 const TOPICS_PER_REVIEW: usize = 4_096;
 
 impl Replicator {
@@ -77,7 +74,7 @@ impl Replicator {
         }
         if !self.node.refusals.is_empty() {
             self.refusal_review_at
-                .get_or_insert(self.node.now + REVIEW_INTERVAL);
+                .get_or_insert(self.node.now + self.node.tuning.maintenance_interval);
         }
     }
 }

@@ -49,9 +49,6 @@ impl Replicator {
             });
         }
         self.node.topics.remove(topic);
-        if self.node.fetches.is_deferred(topic) {
-            self.set_distant_claim(now, *topic, None);
-        }
     }
 
     /// Sets the digest that is compared with each neighbour that also holds `key`.
@@ -86,7 +83,7 @@ impl Replicator {
             update(session, &mut self.node, link);
             self.ready.insert(*id);
         }
-        self.apply_fetch_actions();
+        self.apply_shared_changes();
     }
 }
 

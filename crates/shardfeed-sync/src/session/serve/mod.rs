@@ -1,18 +1,14 @@
 //! Answers the peer's pulls. Batches are encoded only when the transport can take them.
 
-mod history;
 mod transfer;
 
 use std::collections::{BTreeMap, VecDeque};
-use std::sync::Arc;
-use std::time::Duration;
 
-use shardfeed_core::replica::{Export, Head, HeadChange, LogRequest, Replica};
+use shardfeed_core::replica::{Export, Head, HeadChange, LogRequest, Replica, TopicChange};
 use shardfeed_core::tree::compute_root_id;
-use shardfeed_core::{Instant, Selection, Topic};
+use shardfeed_core::{Selection, Topic};
 
-use self::history::HistoryProgress;
-use self::transfer::Transfer;
+use self::transfer::{ResponseClass, Transfer};
 use super::frame::{PullBasis, PullRequest, Target, TopicFrame};
 use super::limits::{
     MAX_BUFFERED_SYMBOLS, MAX_CONCURRENT_PULLS, MAX_CONCURRENT_RELAY_PULLS, check_limit,
@@ -21,54 +17,104 @@ use super::node::NodeState;
 use super::response_cache::ResponseKey;
 use super::state::{Session, SessionKind, SharedTopic};
 use super::{Result, SessionError};
+use crate::Scheduler;
 use crate::reconcile::{Precision, Responder, Summary};
 
-/// On a slow path, small messages let the receiver store and show entries early.
-const SLOW_PATH_MESSAGE_BYTES: usize = 16 * 1024;
-/// On a fast link, large batches make signature verification and commits cheaper.
-const FAST_LINK_MESSAGE_BYTES: usize = 96 * 1024;
-const FAST_LINK_ROUND_TRIP_TIME: Duration = Duration::from_millis(25);
-/// A batch is not started in less space than this, because each one repeats a signature. It is also the
-/// size of a session's first message, which then doubles, so that a link that soon drops delivers something.
-const MIN_BATCH_BYTES: usize = 4 * 1024;
-
+const QUANTUM_BYTES: u32 = 4 * 1024;
 /// What a rejected cursor pull is charged, in heads; the replica does not report its real cost.
 const CURSOR_PULL_COST: usize = 64;
 
 /// A peer that lacks fewer logs than this is taken to be a member that catches up.
 const MIN_JOIN_LOG_COUNT: usize = 32;
 
+/// About this many messages hold the logs of a first page of entries.
+const RECENT_MESSAGE_COUNT: u32 = 16;
+
 /// The largest batch that is sent at interactive priority.
 const MAX_INTERACTIVE_BATCH_BYTES: usize = 16 * 1024;
 
-#[derive(Default)]
 pub(super) struct Responses {
     /// The pulls that wait for a longer summary.
     undecoded: BTreeMap<Topic, Responder>,
-    /// Served round-robin, so a long backlog does not delay other topics' recent entries.
+    /// In the order of their turns within each class.
     transfers: VecDeque<Transfer>,
-    history: HistoryProgress,
+    classes: Scheduler<ResponseClass, ()>,
     /// The number of messages of batches so far.
     message_count: u32,
 }
 
+impl Default for Responses {
+    fn default() -> Self {
+        let weights = [
+            (ResponseClass::Live, 16),
+            (ResponseClass::Backlog, 4),
+            (ResponseClass::History, 1),
+        ];
+        Self {
+            undecoded: BTreeMap::new(),
+            transfers: VecDeque::new(),
+            classes: Scheduler::new(QUANTUM_BYTES, weights),
+            message_count: 0,
+        }
+    }
+}
+
 impl Responses {
-    /// Whether only older logs of first fetches are left, and other bulk data should go first.
-    pub(super) fn is_yielding(&self, now: Instant) -> bool {
-        let is_first_fetch = |transfer: &Transfer| transfer.activity_ms.is_some();
-        self.history.is_yielding(now) && self.transfers.iter().all(is_first_fetch)
+    pub(super) fn has_only_old_history(&self) -> bool {
+        self.message_count >= RECENT_MESSAGE_COUNT / 2
+            && self
+                .transfers
+                .iter()
+                .all(|transfer| transfer.get_class() == ResponseClass::History)
     }
 
-    /// All first fetches share one turn per round. It goes to the one whose next log is newest.
+    fn push_transfer(&mut self, transfer: Transfer) {
+        self.classes.activate(transfer.get_class(), ());
+        match transfer.is_in_batch() {
+            true => self.transfers.push_front(transfer),
+            false => self.transfers.push_back(transfer),
+        }
+    }
+
+    /// The fragments of one batch follow each other. Of all history, the newest goes first.
     fn pop_transfer(&mut self) -> Option<Transfer> {
-        let first = self.transfers.front()?;
-        if first.activity_ms.is_none() || first.unsent.is_some() {
+        if self.transfers.front()?.is_in_batch() {
             return self.transfers.pop_front();
         }
-        // The sort is stable, so the other transfers move to the front in their order.
-        let transfers = self.transfers.make_contiguous();
-        transfers.sort_by_key(|transfer| transfer.activity_ms);
-        self.transfers.pop_back()
+        loop {
+            let (class, (), ()) = self.classes.pop()?;
+            let mut candidates = (self.transfers.iter().enumerate())
+                .filter(|(_, transfer)| transfer.get_class() == class);
+            let selected = match class {
+                ResponseClass::History => candidates
+                    .rev()
+                    .max_by_key(|(_, transfer)| transfer.activity_ms),
+                _ => candidates.next(),
+            };
+            if let Some((index, _)) = selected {
+                self.classes.activate(class, ());
+                return self.transfers.remove(index);
+            }
+        }
+    }
+
+    /// Adds `change` to the open transfer of its topic, and returns whether it did.
+    pub(super) fn extend_transfer(
+        &mut self,
+        replica: &mut dyn Replica,
+        change: &TopicChange,
+        is_live: bool,
+    ) -> Result<bool> {
+        let Some(transfer) = self
+            .transfers
+            .iter_mut()
+            .find(|transfer| transfer.topic == change.topic)
+        else {
+            return Ok(false);
+        };
+        let is_extended = transfer.add_change(replica, &change.heads, is_live)?;
+        self.classes.activate(transfer.get_class(), ());
+        Ok(is_extended)
     }
 
     fn count_symbols(&self) -> usize {
@@ -91,16 +137,11 @@ impl Responses {
     /// Leaves only the transfer's `Done`, which must not overtake the batches that were sent.
     /// Returns the number of rows that were read to plan it.
     pub(super) fn cancel_transfer(&mut self, target: Target) -> usize {
-        let Some(transfer) = self
+        let transfer = self
             .transfers
             .iter_mut()
-            .find(|transfer| transfer.target == target)
-        else {
-            return 0;
-        };
-        transfer.encoded = (Arc::new([]), 0);
-        (transfer.export, transfer.unsent) = (None, None);
-        std::mem::take(&mut transfer.read_row_count)
+            .find(|transfer| transfer.target == target);
+        transfer.map_or(0, Transfer::cancel_batches)
     }
 
     pub(super) fn remove_topic(&mut self, topic: &Topic) {
@@ -179,26 +220,16 @@ impl Session {
         let is_exact = matches!(&basis, PullBasis::Summary(summary) if summary.get_precision() == Precision::Exact);
         let fingerprint = replica.get_fingerprint(&shared.subscription)?;
         let digest = self.convert_fingerprint(&fingerprint).digest;
-        let mut transfer = Transfer {
-            target: shared.target,
-            topic,
-            encoded: (Arc::new([]), 0),
-            export: None,
-            prefix: options.prefix,
-            unsent: None,
-            read_row_count: 0,
-            is_requester_ahead: false,
-            digest: (is_exact || digest as u8 != digest_hint).then_some(digest),
-            activity_ms: None,
-            planned_at: (node.now, replica.get_cursor().position),
-            is_extensible: false,
-        };
+        let digest = (is_exact || digest as u8 != digest_hint).then_some(digest);
+        let is_interactive = options.is_interactive || shared.is_interactive();
+        let has_refusals = !options.refusals.is_empty();
+        let mut transfer = Transfer::new(shared, digest, options);
         let cache_key = match basis {
             PullBasis::Cursor { weight_difference }
                 if self.kind == SessionKind::Downlink
                     && topic.is_public()
-                    && options.refusals.is_empty()
-                    && !shared.is_interactive() =>
+                    && !has_refusals
+                    && !is_interactive =>
             {
                 Some(ResponseKey {
                     topic,
@@ -210,7 +241,7 @@ impl Session {
         };
         if let Some(batches) = cache_key.and_then(|key| node.response_cache.get_response(&key)) {
             transfer.encoded = (batches, 0);
-            self.responses.transfers.push_back(transfer);
+            self.responses.push_transfer(transfer);
             return Ok(());
         }
 
@@ -225,34 +256,32 @@ impl Session {
         transfer.is_requester_ahead = is_requester_ahead;
         let mut export = replica.start_export(&shared.subscription, requests, is_exact)?;
         export.is_packed = has_read_key;
-        if !options.refusals.is_empty() {
+        if has_refusals {
             self.request_budget
                 .charge_request(node.now, export.pending.len());
-            replica.omit_refused(&mut export, &options.refusals)?;
+            replica.omit_refused(&mut export, &transfer.options.refusals)?;
         }
         replica.add_history(&mut export, &history)?;
         if export.is_complete() {
             self.outbox.queue_frame(&transfer.create_done_frame(&[]));
-        } else if shared.is_interactive()
-            && self.outbox.has_capacity()
+        } else if is_interactive
+            && self.outbox.has_live_capacity()
             && let Some(batch) = export_single_batch(replica, export.clone())?
         {
             self.outbox.queue_frame(&transfer.create_done_frame(&batch));
         } else {
-            if cache_key.is_none() && options.prefix.is_none() && self.is_first_fetch(&export) {
-                transfer.activity_ms =
-                    Some(replica.get_latest_activity(&topic)?).filter(|time_ms| *time_ms > 0);
-            }
+            let is_first_fetch = cache_key.is_none() && self.is_first_fetch(&export);
             self.is_circuit_source = self.kind == SessionKind::Circuit;
-            transfer.is_extensible = self.is_join(&export) && options.refusals.is_empty();
-            transfer.export = Some(Box::new(export));
+            transfer.is_extensible = self.is_join(&export);
+            transfer.start_export(replica, export, is_first_fetch)?;
             if let Some(key) = cache_key
-                && let Some(batches) = transfer.encode_batches(replica)?
+                && let Some(batches) =
+                    transfer.encode_batches(replica, node.tuning.slow_message_bytes)?
             {
                 node.response_cache.insert_response(key, batches);
             }
             transfer.read_row_count = replica.get_read_row_count().wrapping_sub(initial_row_count);
-            self.responses.transfers.push_back(transfer);
+            self.responses.push_transfer(transfer);
         }
         Ok(())
     }
@@ -355,46 +384,47 @@ impl Session {
     /// Encodes the next batches of the open transfers as one message.
     pub(super) fn create_response_message(
         &mut self,
-        now: Instant,
+        node: &NodeState,
         replica: &mut dyn Replica,
     ) -> Result<Option<Vec<u8>>> {
-        let is_fast = self
-            .peer
-            .as_ref()
-            .is_some_and(|peer| peer.round_trip_time <= FAST_LINK_ROUND_TRIP_TIME);
-        let target_bytes = if is_fast {
-            FAST_LINK_MESSAGE_BYTES
+        let (tuning, responses) = (&node.tuning, &mut self.responses);
+        let is_fast = (self.peer.as_ref())
+            .is_some_and(|peer| peer.round_trip_time <= tuning.fast_round_trip_time);
+        let max_bytes = if is_fast {
+            tuning.fast_message_bytes
         } else {
-            SLOW_PATH_MESSAGE_BYTES
+            tuning.slow_message_bytes
         };
-        let target_bytes = target_bytes.min(MIN_BATCH_BYTES << self.responses.message_count.min(8));
+        let target_bytes =
+            max_bytes.min(tuning.first_message_bytes << responses.message_count.min(8));
         let mut message = Vec::new();
-        while message.len() + MIN_BATCH_BYTES.min(target_bytes / 4) <= target_bytes
-            && let Some(mut transfer) = self.responses.pop_transfer()
+        while message.len() + tuning.first_message_bytes.min(target_bytes / 4) <= target_bytes
+            && let Some(mut transfer) = responses.pop_transfer()
         {
-            transfer.add_live_entries(now, replica)?;
-            let history = &mut self.responses.history;
-            let batch_bytes = match transfer.activity_ms {
-                // A large batch would continue with the older logs of its topic.
-                Some(_) if history.is_sending_recent_logs() && !is_fast => MIN_BATCH_BYTES,
-                _ => target_bytes - message.len(),
+            let (class, offset) = (transfer.get_class(), message.len());
+            let batch_bytes = match class {
+                // A large batch would continue with the older logs of its topic. A fixed size makes every
+                // attempt at a fragmented batch encode the same bytes.
+                ResponseClass::History
+                    if !is_fast && responses.message_count < RECENT_MESSAGE_COUNT =>
+                {
+                    tuning.first_message_bytes
+                }
+                _ if transfer.is_resumed() => tuning.first_message_bytes,
+                _ => target_bytes - offset,
             };
             transfer.write_next_frame(replica, batch_bytes, target_bytes, &mut message)?;
-            if transfer.activity_ms.is_some() && transfer.update_activity(replica)? && !is_fast {
-                history.record_sent_log(now);
-            }
-            if transfer.unsent.is_some() {
-                self.responses.transfers.push_front(transfer);
-            } else if !transfer.is_complete() {
-                self.responses.transfers.push_back(transfer);
+            responses.classes.charge(class, (), message.len() - offset);
+            if !transfer.is_complete() {
+                responses.push_transfer(transfer);
             }
         }
-        self.responses.message_count =
-            (self.responses.message_count).saturating_add((!message.is_empty()).into());
-        if self.responses.transfers.is_empty() {
-            self.responses.transfers.shrink_to_fit();
-            self.responses.history = HistoryProgress::default();
+        if responses.transfers.is_empty() {
+            responses.transfers.shrink_to_fit();
         }
+        responses.message_count = responses
+            .message_count
+            .saturating_add((!message.is_empty()).into());
         Ok((!message.is_empty()).then_some(message))
     }
 }

@@ -1,48 +1,101 @@
 //! The response to one pull: batches that are already encoded, then those of an export.
 
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
-use std::time::Duration;
 
-use shardfeed_core::replica::{Export, LogRequest, Replica};
-use shardfeed_core::{Instant, Topic};
+use shardfeed_core::Topic;
+use shardfeed_core::replica::{Export, HeadChange, LogRequest, Replica};
 
-use super::{MIN_BATCH_BYTES, SLOW_PATH_MESSAGE_BYTES};
 use crate::session::Result;
-use crate::session::fragment::BatchPrefix;
-use crate::session::frame::{Digest, Frame, Target, TopicFrame};
+use crate::session::frame::{Digest, Frame, PullOptions, Target, TopicFrame};
 use crate::session::response_cache::{EncodedBatches, compute_size};
+use crate::session::state::SharedTopic;
 
 /// A response of more batches is not cached.
 const MAX_CACHED_BATCHES: usize = 16;
-/// How often a long transfer looks for new entries in the logs that it has no request for.
-const REPLANNING_INTERVAL: Duration = Duration::from_secs(20);
-/// More changed logs than this are a backlog, which the next pull fetches.
-const MAX_REPLANNED_LOGS: usize = 64;
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum ResponseClass {
+    /// The next batch holds a live entry, or what one waits for.
+    Live,
+    Backlog,
+    /// A topic that a device fetches for the first time, or entries before those that it holds.
+    History,
+}
 
 pub(super) struct Transfer {
     pub(super) target: Target,
     pub(super) topic: Topic,
+    /// `is_interactive` and `prefix` apply to the next batch only.
+    pub(super) options: PullOptions,
     /// The batches that are already encoded, and how many of them have been sent.
     pub(super) encoded: (EncodedBatches, usize),
     /// What follows `encoded`.
-    pub(super) export: Option<Box<Export>>,
-    /// What the requester holds of the first batch.
-    pub(super) prefix: Option<BatchPrefix>,
+    export: Option<Box<Export>>,
     /// A batch that is being sent in fragments, and the offset of the next one.
-    pub(super) unsent: Option<(Vec<u8>, usize)>,
+    unsent: Option<(Vec<u8>, usize)>,
     /// The rows that were read to plan the response.
     pub(super) read_row_count: usize,
     pub(super) is_requester_ahead: bool,
-    pub(super) digest: Option<Digest>,
-    /// For a first fetch, the time of the newest entry of the next log.
+    digest: Option<Digest>,
+    /// For history, the time of the newest entry of the next batch.
     pub(super) activity_ms: Option<u64>,
-    /// When `export` was last compared with the topic, and the arrival position at that time.
-    pub(super) planned_at: (Instant, u64),
-    /// Whether the logs that change after `planned_at` follow `export`.
+    /// Whether backlog that arrives during the transfer follows `export`.
     pub(super) is_extensible: bool,
 }
 
 impl Transfer {
+    pub(super) fn new(shared: &SharedTopic, digest: Option<Digest>, options: PullOptions) -> Self {
+        Self {
+            target: shared.target,
+            topic: shared.subscription.topic,
+            options,
+            encoded: (Arc::new([]), 0),
+            export: None,
+            unsent: None,
+            read_row_count: 0,
+            is_requester_ahead: false,
+            digest,
+            activity_ms: None,
+            is_extensible: false,
+        }
+    }
+
+    pub(super) fn start_export(
+        &mut self,
+        replica: &mut dyn Replica,
+        export: Export,
+        is_first_fetch: bool,
+    ) -> Result {
+        self.export = Some(Box::new(export));
+        if is_first_fetch {
+            self.activity_ms = Some(replica.get_latest_activity(&self.topic)?);
+        }
+        self.update_activity(replica)
+    }
+
+    pub(super) fn get_class(&self) -> ResponseClass {
+        match self.activity_ms {
+            _ if self.options.is_interactive => ResponseClass::Live,
+            Some(_) => ResponseClass::History,
+            None => ResponseClass::Backlog,
+        }
+    }
+
+    pub(super) fn is_in_batch(&self) -> bool {
+        self.unsent.is_some()
+    }
+
+    pub(super) fn is_resumed(&self) -> bool {
+        self.options.prefix.is_some()
+    }
+
+    /// Leaves only the `Done`. Returns the number of rows that were read to plan the response.
+    pub(super) fn cancel_batches(&mut self) -> usize {
+        (self.encoded, self.export, self.unsent) = Default::default();
+        std::mem::take(&mut self.read_row_count)
+    }
+
     pub(super) fn is_complete(&self) -> bool {
         let (batches, sent_count) = &self.encoded;
         *sent_count == batches.len()
@@ -70,11 +123,12 @@ impl Transfer {
     pub(super) fn encode_batches(
         &mut self,
         replica: &mut dyn Replica,
+        batch_bytes: usize,
     ) -> Result<Option<EncodedBatches>> {
         let mut batches = Vec::new();
         while batches.len() < MAX_CACHED_BATCHES
             && let Some(export) = &mut self.export
-            && let Some(batch) = replica.export_batch(export, SLOW_PATH_MESSAGE_BYTES)?
+            && let Some(batch) = replica.export_batch(export, batch_bytes)?
         {
             batches.push(batch.into());
         }
@@ -96,9 +150,8 @@ impl Transfer {
         let (batch, offset, is_resumed) = match self.unsent.take() {
             Some((batch, offset)) => (batch, offset, false),
             None => {
-                let prefix = self.prefix.take();
-                // A fixed size makes every attempt encode the same batch.
-                let batch_bytes = prefix.map_or(batch_bytes, |_| MIN_BATCH_BYTES);
+                let prefix = self.options.prefix.take();
+                self.options.is_interactive = false;
                 let batch = self.take_batch(replica, batch_bytes)?;
                 let offset = prefix.and_then(|prefix| prefix.match_batch(&batch));
                 (batch, offset.unwrap_or(0), offset.is_some())
@@ -128,59 +181,69 @@ impl Transfer {
             return Ok(Vec::new());
         };
         let batch = replica.export_batch(export, target_bytes)?;
-        if self.is_extensible && export.pending.is_empty() {
-            let position = std::mem::replace(&mut self.planned_at.1, replica.get_cursor().position);
-            let changes = replica.list_changed_heads(&export.subscription, position)?;
-            let requests = changes.iter().map(LogRequest::from).collect();
-            **export = Export {
-                is_packed: export.is_packed,
-                history: std::mem::take(&mut export.history),
-                ..replica.start_export(&export.subscription, requests, export.explicit)?
-            };
-        }
+        self.update_activity(replica)?;
         Ok(batch.unwrap_or_default())
     }
 
-    /// Puts live entries ahead of a long export. One whose multicast was lost, or overtook the last
-    /// batch of its log, would otherwise wait for the end of the transfer.
-    pub(super) fn add_live_entries(&mut self, now: Instant, replica: &mut dyn Replica) -> Result {
-        let (planned_at, position) = self.planned_at;
-        let is_due = now - planned_at >= REPLANNING_INTERVAL;
-        let Some(export) = self.export.as_mut().filter(|_| is_due) else {
-            return Ok(());
+    /// Puts the logs of live `changes` ahead of the export, so that they do not wait for its end, and
+    /// backlog behind an extensible one. Returns whether it did either.
+    pub(super) fn add_change(
+        &mut self,
+        replica: &mut dyn Replica,
+        changes: &[HeadChange],
+        is_live: bool,
+    ) -> Result<bool> {
+        let Some(export) = self
+            .export
+            .as_mut()
+            .filter(|_| is_live || self.is_extensible)
+        else {
+            return Ok(false);
         };
-        self.planned_at = (now, replica.get_cursor().position);
-        let changes = replica.list_changed_heads(&export.subscription, position)?;
-        if changes.len() > MAX_REPLANNED_LOGS {
-            self.is_extensible = false;
-            return Ok(());
+        let mut requests: BTreeMap<_, _> = (changes.iter().rev())
+            .map(|change| (change.head.log_id, LogRequest::from(change)))
+            .collect();
+        // A pending request knows how much of its log the receiver has.
+        export
+            .pending
+            .retain(|pending| match requests.remove(&pending.log_id) {
+                Some(_) if is_live => requests.insert(pending.log_id, *pending).is_some(),
+                _ => true,
+            });
+        let mut added = replica.start_export(
+            &export.subscription,
+            requests.into_values().collect(),
+            export.explicit,
+        )?;
+        if !self.options.refusals.is_empty() {
+            replica.omit_refused(&mut added, &self.options.refusals)?;
         }
-        let mut requests: Vec<_> = changes.iter().map(LogRequest::from).collect();
-        requests.retain(|request| {
-            export
-                .pending
-                .iter()
-                .all(|pending| pending.log_id != request.log_id)
-        });
-        let live = replica.start_export(&export.subscription, requests, export.explicit)?;
-        for request in live.pending.into_iter().rev() {
-            export.pending.push_front(request);
+        if is_live {
+            export.pending =
+                VecDeque::from_iter(added.pending.into_iter().chain(export.pending.drain(..)));
+            self.options.is_interactive = true;
+        } else {
+            export.pending.extend(added.pending);
         }
-        Ok(())
+        Ok(true)
     }
 
-    /// Updates `activity_ms` of a first fetch, and returns whether the last batch completed a log.
-    pub(super) fn update_activity(&mut self, replica: &mut dyn Replica) -> Result<bool> {
-        let Some(request) = self
-            .export
-            .as_ref()
-            .and_then(|export| export.pending.front())
-        else {
-            return Ok(true);
+    fn update_activity(&mut self, replica: &mut dyn Replica) -> Result {
+        let Some(export) = &self.export else {
+            return Ok(());
+        };
+        let next_activity_ms = match export.pending.front() {
+            Some(request) if self.activity_ms.is_some() => {
+                replica.get_log_activity(&self.topic, &request.log_id)?
+            }
+            Some(_) => 0,
+            None => export.history.gaps.peek().map_or(0, |gap| gap.activity_ms),
         };
         // A metafeed has no activity, and keeps that of the logs that wait for it.
-        let activity_ms = replica.get_log_activity(&self.topic, &request.log_id)?;
-        Ok(activity_ms > 0 && self.activity_ms.replace(activity_ms) != Some(activity_ms))
+        if next_activity_ms > 0 {
+            self.activity_ms = Some(next_activity_ms);
+        }
+        Ok(())
     }
 
     pub(super) fn create_done_frame<'a>(&self, batch: &'a [u8]) -> Frame<'a> {

@@ -1,12 +1,14 @@
 //! Bytes on the wire. They are exact for a seed, so the limits do not depend on the machine.
 
+use std::time::Duration;
+
 use shardfeed_core::replica::Replica;
 use shardfeed_core::{Hash, Topic};
 
 use super::network::{Network, create_group_topic, create_key};
 use super::{create_pair, create_user_topics};
 use crate::session::ReplicatorEvent;
-use crate::session::pull::order::POPULAR_FOLLOWER_COUNT;
+use crate::session::pull::queue::STORAGE_BLOCK_TOPICS;
 
 /// Returns two synced, disconnected devices with 300 follows and 40 groups, and the bytes that
 /// their first connection took.
@@ -51,7 +53,7 @@ fn a_known_peer_pulls_from_the_cursor() {
 }
 
 #[test]
-fn a_relay_pulls_topics_in_the_order_of_its_store() {
+fn a_relay_pulls_adjacent_topics_of_its_store_together() {
     let mut topics = create_user_topics(200);
     topics.sort();
     let mut network = Network::new(1);
@@ -62,7 +64,18 @@ fn a_relay_pulls_topics_in_the_order_of_its_store() {
     network.run_seconds(2);
     network.assert_converged(&[sender, receiver], &topics);
     let replica = &mut network.nodes[receiver].replica;
-    assert!(topics.is_sorted_by_key(|topic| replica.get_topic_position(topic).unwrap()));
+    let mut indexes = Vec::from_iter(0..topics.len());
+    indexes.sort_by_key(|index| replica.get_topic_position(&topics[*index]).unwrap());
+    let mut blocks = Vec::from_iter(
+        indexes
+            .iter()
+            .map(|index| *index as u64 / STORAGE_BLOCK_TOPICS),
+    );
+    blocks.dedup();
+    assert_eq!(
+        blocks.len(),
+        topics.len().div_ceil(STORAGE_BLOCK_TOPICS as usize)
+    );
 }
 
 #[test]
@@ -87,91 +100,47 @@ fn data_offered_by_five_peers_is_fetched_once() {
 }
 
 #[test]
-fn a_lan_fetches_each_topic_from_the_relay_once() {
-    let topics = create_user_topics(200);
-    let mut network = Network::new(1);
+fn a_pull_through_a_relay_waits_for_its_claim_and_releases_it() {
+    let topics = create_user_topics(50);
+    let mut network = create_pair(&topics);
     let relay = network.add_relay();
     network.fill_topics(relay, &topics, 3, 2);
-    let devices = [(); 6].map(|()| network.add_device(&topics));
-    for (index, device) in devices.iter().enumerate() {
-        network.open_link(*device, devices[(index + 1) % devices.len()]);
-        network.open_link(*device, relay);
+    network.nodes[1].grants_claims = false;
+    for (left, right) in [(0, 1), (0, relay), (1, relay)] {
+        network.open_link(left, right);
     }
-    network.run_seconds(5);
-    network.assert_converged(&[0, 1, 2, 3, 4, 5, 6], &topics);
-    let counters = devices.map(|device| network.nodes[device].replicator.get_counters());
-    let single_copy_bytes = counters[0].relay_batch_bytes + counters[0].lan_batch_bytes;
-    assert_eq!(
-        counters
-            .iter()
-            .map(|counters| counters.relay_batch_bytes)
-            .sum::<u64>(),
-        single_copy_bytes
-    );
-    assert!(
-        counters
-            .iter()
-            .all(|counters| counters.relay_batch_bytes > 0 && counters.duplicate_record_count == 0)
-    );
-    assert_eq!(network.run_seconds(60), 0);
-}
-
-#[test]
-fn simultaneous_circuits_to_lan_neighbours_carry_one_copy() {
-    let topic = create_group_topic(1);
-    let mut network = create_pair(&[topic]);
-    let provider = network.add_device(&[topic]);
-    network.fill_topics(provider, &[topic], 20, 10);
-    network.open_link(0, 1);
-    network.run_seconds(1);
-    network.open_circuit(0, provider, topic);
-    network.open_circuit(1, provider, topic);
     network.run_seconds(2);
-    network.assert_converged(&[0, 1, provider], &[topic]);
+    network.assert_converged(&[relay, 0, 1], &topics);
+    assert_eq!(
+        network.nodes[1].replicator.get_counters().relay_batch_bytes,
+        0
+    );
     for node in [0, 1] {
-        let started_count = network.count_events(node, |event| {
-            matches!(event, ReplicatorEvent::ClaimStarted { .. })
+        let request_count = network.count_events(node, |event| {
+            matches!(event, ReplicatorEvent::ClaimRequested { .. })
         });
-        let ended_count = network.count_events(node, |event| {
-            matches!(event, ReplicatorEvent::ClaimEnded { .. })
+        let release_count = network.count_events(node, |event| {
+            matches!(event, ReplicatorEvent::ClaimReleased { .. })
         });
-        assert_eq!(
-            (started_count, ended_count),
-            (1, 1),
-            "claims of node {node}"
-        );
+        assert_eq!((request_count, release_count), (topics.len(), topics.len()));
     }
-    assert!([0, 1].iter().any(|node| {
-        network.nodes[*node]
-            .replicator
-            .get_counters()
-            .circuit_batch_bytes
-            == 0
-    }));
 }
 
 #[test]
-fn a_neighbour_that_subscribes_during_a_fetch_waits_for_it() {
-    let topic = create_group_topic(1);
-    let mut network = Network::new(1);
-    let [first, provider] = [(); 2].map(|()| network.add_device(&[topic]));
-    let second = network.add_device(&[]);
-    network.fill_topics(provider, &[topic], 20, 10);
-    network.nodes[provider].sends_batches = false;
-    network.open_link(first, second);
-    network.run_seconds(1);
-    network.open_circuit(first, provider, topic);
-    network.run_seconds(1);
-    network.subscribe(second, topic.into());
-    network.open_circuit(second, provider, topic);
+fn backlog_crosses_idle_relays_without_a_timer() {
+    let topics = create_user_topics(3);
+    let mut network = create_pair(&topics);
+    let [near, far] = [(); 2].map(|()| network.add_relay());
+    for (left, right) in [(0, near), (near, far), (1, far)] {
+        network.open_link(left, right);
+    }
     network.run_seconds(2);
-    assert_eq!(
-        network.nodes[second]
-            .replicator
-            .get_counters()
-            .deferred_circuit_count,
-        1
-    );
+    for topic in &topics {
+        // It is too large for a push. Each hop takes an advertisement, a pull and a response.
+        network.fill_topics(0, &[*topic], 65, 0);
+        network.run_for(3 * Duration::from_millis(50 + 50 + 150));
+        network.assert_converged(&[0, 1], &[*topic]);
+    }
 }
 
 #[test]
@@ -199,23 +168,21 @@ fn a_slow_response_is_cancelled_once_another_peer_has_delivered() {
 }
 
 #[test]
-fn a_relay_pulls_the_most_followed_topics_first() {
+fn a_relay_pulls_followed_topics_first() {
     let topics = create_user_topics(100);
     let mut network = Network::new(1);
     let [source, relay] = [(); 2].map(|()| network.add_relay());
     network.fill_topics(source, &topics, 1, 2);
     network.fill_topics(relay, &topics, 1, 1);
-    for index in 0..POPULAR_FOLLOWER_COUNT {
-        let device = network.add_device(&topics[..if index == 0 { 50 } else { 5 }]);
-        network.open_link(device, relay);
-    }
+    let device = network.add_device(&topics[..50]);
+    network.open_link(device, relay);
     network.run_seconds(1);
     network.open_link(source, relay);
     network.run_seconds(2);
     let replica = &mut network.nodes[relay].replica;
     let mut indexes = Vec::from_iter(0..topics.len());
     indexes.sort_by_key(|index| replica.get_topic_position(&topics[*index]).unwrap());
-    assert!(indexes.is_sorted_by_key(|index| (*index >= 5, *index >= 50)));
+    assert!(indexes.is_sorted_by_key(|index| *index >= 50));
     network.assert_converged(&[source, relay], &topics);
 }
 

@@ -9,7 +9,7 @@ use shardfeed_core::{Hash, Selection, Subscription};
 use super::network::{Network, create_group_topic, create_user_topic};
 use super::{create_pair, create_user_topics};
 use crate::reconcile::{Precision, Requester};
-use crate::session::frame::{Claim, Frame, PullBasis, PullRequest, Target, TopicFrame, TopicState};
+use crate::session::frame::{Frame, PullBasis, PullRequest, Target, TopicFrame, TopicState};
 use crate::session::limits::{
     MAX_CONCURRENT_PULLS, MAX_SLOTS, MAX_TABLE_PURPOSES, MAX_UNPINNED_RELAY_SESSIONS,
     MAX_UNPRODUCTIVE_HEADS_PER_SECOND,
@@ -70,27 +70,6 @@ fn a_stalling_peer_is_bypassed_and_then_dropped() {
         )),
         1
     );
-}
-
-#[test]
-fn repeated_false_claims_delay_a_pull_by_one_review() {
-    let topic = create_user_topic(0);
-    let mut network = create_pair(&[topic]);
-    let relay = network.add_relay();
-    network.fill_topics(relay, &[topic], 1, 5);
-    let lan_link = network.open_link(0, 1);
-    network.run_seconds(1);
-    network.open_link(0, relay);
-    for rank in 0..11 {
-        let message = encode_frames([
-            (0, TopicFrame::Release),
-            (0, TopicFrame::Claim(Claim { rank, hop_limit: 0 })),
-        ]);
-        assert_eq!(network.nodes[0].replica.get_sequence(topic, 0), None);
-        network.deliver_message(0, lan_link, &message).unwrap();
-        network.run_seconds(1);
-    }
-    assert_eq!(network.nodes[0].replica.get_sequence(topic, 0), Some(5));
 }
 
 #[test]

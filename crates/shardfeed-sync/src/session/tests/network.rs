@@ -10,7 +10,9 @@ use shardfeed_core::{
 };
 
 use super::model::ModelReplica;
-use crate::session::{Replicator, ReplicatorConfig, ReplicatorEvent, SessionError, SessionId};
+use crate::session::{
+    Replicator, ReplicatorConfig, ReplicatorEvent, SessionConfig, SessionError, SessionId,
+};
 use crate::{CircuitId, LinkId, MAX_MESSAGE_BYTES, PeerInfo, Priority, Role};
 
 const LAN_DELAY: Duration = Duration::from_millis(5);
@@ -34,6 +36,8 @@ pub(super) struct Node {
     pub(super) events: Vec<ReplicatorEvent>,
     /// When false, the node answers everything except that it never sends a pull's batches.
     pub(super) sends_batches: bool,
+    /// When false, claims stay unanswered, as if another device held them.
+    pub(super) grants_claims: bool,
     config: ReplicatorConfig,
 }
 
@@ -85,6 +89,7 @@ impl Network {
         };
         let replicator = Replicator::new(
             config.clone(),
+            SessionConfig::default(),
             SeededRng::seed_from_u64(self.rng.next_u64()),
         );
         self.nodes.push(Node {
@@ -92,6 +97,7 @@ impl Network {
             replica: ModelReplica::default(),
             events: Vec::new(),
             sends_batches: true,
+            grants_claims: true,
             config,
         });
         self.nodes.len() - 1
@@ -262,6 +268,7 @@ impl Network {
             replica,
             events,
             sends_batches,
+            grants_claims,
             ..
         } = &mut self.nodes[index];
         replicator.handle_timeout(self.now, replica);
@@ -290,7 +297,19 @@ impl Network {
                 self.messages.push(message);
             }
         }
-        events.extend(std::iter::from_fn(|| replicator.poll_event()));
+        let mut is_answered = false;
+        while let Some(event) = replicator.poll_event() {
+            if let ReplicatorEvent::ClaimRequested { session, topic, .. } = &event
+                && *grants_claims
+            {
+                replicator.handle_claim_answer(self.now, *session, topic, true);
+                is_answered = true;
+            }
+            events.push(event);
+        }
+        if is_answered {
+            self.run_step(index);
+        }
     }
 
     pub(super) fn is_synced(&self, session: SessionId) -> bool {

@@ -6,9 +6,7 @@ use shardfeed_core::{Selection, Subscription, Topic};
 
 use super::create_user_topics;
 use super::network::Network;
-use crate::session::pull::MAX_REFILL_PULLS;
-use crate::session::pull::deferred::MAX_PULL_PERMITS;
-use crate::session::pull::order::POPULAR_FOLLOWER_COUNT;
+use crate::session::SessionConfig;
 
 const EMPTY_RELAY: usize = 0;
 const SOURCE: usize = 1;
@@ -63,30 +61,63 @@ fn assert_second_entries(network: &Network, node: usize, topics: &[Topic]) {
 }
 
 #[test]
-fn pulls_from_all_devices_share_one_limit() {
-    let (mut network, topics) = create_network(true);
-    connect_stalled_devices(&mut network, &topics);
-    assert!((1..=MAX_PULL_PERMITS).contains(&count_pulls(&network)));
+fn pulls_from_a_source_that_delivers_nothing_are_limited_in_bytes() {
+    let tuning = SessionConfig::default();
+    for (is_source_relay, window_bytes) in [
+        (false, tuning.slow_message_bytes),
+        (true, tuning.pull_window_bytes),
+    ] {
+        let (mut network, topics) = create_network(is_source_relay);
+        network.fill_topics(SOURCE, &topics, 1, 18);
+        network.nodes[SOURCE].sends_batches = false;
+        network.open_link(SOURCE, EMPTY_RELAY);
+        network.run_seconds(30);
+        assert_eq!(
+            count_pulls(&network),
+            window_bytes.div_ceil(20 * tuning.entry_bytes)
+        );
+    }
 }
 
+/// The others offer the honest device's topics first, and further ones of their own.
 #[test]
-fn pulls_from_a_relay_are_limited() {
-    let (mut network, _) = create_network(true);
-    network.nodes[SOURCE].sends_batches = false;
-    network.open_link(SOURCE, EMPTY_RELAY);
-    network.run_seconds(1);
-    assert_eq!(count_pulls(&network), MAX_REFILL_PULLS);
-}
-
-#[test]
-fn stalled_devices_lose_their_permits() {
-    let (mut network, topics) = create_network(true);
-    connect_stalled_devices(&mut network, &topics[20..]);
-    let device = add_follower(&mut network, &topics[..20]);
-    let link = network.open_link(device, EMPTY_RELAY);
-    network.run_seconds(20);
-    assert!(network.is_synced(link));
-    network.assert_converged(&[device, EMPTY_RELAY], &topics[..20]);
+fn an_honest_device_uploads_within_a_bound_whatever_number_of_others_stall_crawl_or_flood() {
+    const HONEST_TOPIC_COUNT: usize = 120;
+    let tuning = SessionConfig::default();
+    let bound =
+        tuning.lock_review_interval * (tuning.lenient_review_count + 1) + Duration::from_secs(5);
+    for (other_count, behaviour) in [3, 30, 300]
+        .into_iter()
+        .flat_map(|count| ["stall", "crawl", "flood"].map(|name| (count, name)))
+    {
+        let topics = create_user_topics((HONEST_TOPIC_COUNT + 60 * other_count) as u32);
+        let (honest_topics, other_topics) = topics.split_at(HONEST_TOPIC_COUNT);
+        let mut network = Network::new(1);
+        network.add_relay();
+        let mut others = Vec::new();
+        for (index, own_topics) in other_topics.chunks(60).enumerate() {
+            let followed = [own_topics, &honest_topics[index % 6 * 20..][..20]].concat();
+            let other = add_follower(&mut network, &followed);
+            network.nodes[other].sends_batches = behaviour == "flood";
+            let link = network.open_link(other, EMPTY_RELAY);
+            if behaviour == "crawl" {
+                network.set_delay(link, tuning.lock_review_interval / 5);
+                network.nodes[other].sends_batches = true;
+            }
+            others.push((other, own_topics));
+        }
+        network.run_seconds(5);
+        let honest = add_follower(&mut network, honest_topics);
+        network.fill_topics(honest, honest_topics, 1, 1);
+        network.open_link(honest, EMPTY_RELAY);
+        for _ in 0..bound.as_secs() {
+            for (other, own_topics) in others.iter().filter(|_| behaviour == "flood") {
+                network.fill_topics(*other, &own_topics[..1], 70, 1);
+            }
+            network.run_seconds(1);
+        }
+        assert_second_entries(&network, EMPTY_RELAY, honest_topics);
+    }
 }
 
 /// Connects a follower of `topics` and requires the relay to hold them after 60 s.
@@ -112,7 +143,7 @@ fn stalled_devices_do_not_set_the_upload_rate_of_others() {
 }
 
 #[test]
-fn pulls_that_wait_for_stalled_followers_do_not_occupy_permits() {
+fn pulls_that_wait_for_stalled_followers_do_not_occupy_the_window() {
     let topics = create_user_topics(300);
     let mut network = Network::new(1);
     network.add_relay();
@@ -185,7 +216,7 @@ fn an_outdated_follower_does_not_wait_for_popular_topics() {
     let follower = add_follower(&mut network, changed);
     network.open_link(follower, EMPTY_RELAY);
     network.run_seconds(1);
-    for _ in 0..POPULAR_FOLLOWER_COUNT {
+    for _ in 0..16 {
         let device = network.add_device(popular);
         network.open_link(device, EMPTY_RELAY);
     }

@@ -1,0 +1,628 @@
+//! Claims: of the phones on one LAN that lack the same channel, one fetches it through a relay.
+//!
+//! A claim travels up a [tree] of the links between phones. The first is granted. Later ones meet its
+//! trail in a [table] and wait, and the holder's changes then follow their paths back. A claim names no
+//! phone and has no hop count, so a phone learns only the link on which it arrived.
+//!
+//! Nothing here is trusted: a phone that has waited too long fetches for itself.
+
+mod own;
+mod table;
+mod tree;
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use hashlink::LinkedHashMap;
+use serde::{Deserialize, Serialize};
+use shardfeed_core::codec::{decode_value, encode_value};
+use shardfeed_core::{Instant, UserId};
+
+use self::own::{ClaimState, OwnClaim, OwnClaims};
+pub(super) use self::table::{ClaimSignal, Token};
+use self::table::{ClaimTable, MAX_CLAIM_COUNT, Port};
+pub(super) use self::tree::LanRoute;
+use self::tree::LanTree;
+use super::circuit::Side;
+use super::limits::{
+    LAN_CLAIM_BURST, LAN_CLAIMS_PER_SECOND, MAX_QUEUED_REPLY_BYTES, REPLY_BYTES_PER_CLAIM,
+};
+use super::local_end::Purpose;
+use super::port::PortId;
+use super::wire::{CircuitNumber, Destination, Frame, OpenRequest};
+use super::{ChannelId, Router, RouterEvent};
+use crate::{CircuitId, LinkId, TokenBucket};
+
+/// The most bytes of batches in a holder's reply. Larger changes need a circuit.
+pub const MAX_SHARED_BYTES: usize = 128 * 1024;
+/// Replies take turns with the circuits of a link, under a number that no circuit reaches.
+const REPLY_STREAM: CircuitNumber = CircuitNumber::MAX;
+
+/// The tuning values of claims.
+#[derive(Debug, Clone, Copy)]
+pub struct ClaimConfig {
+    /// The bounds of the expected bytes of a phone's unanswered and granted claims.
+    pub min_window_bytes: usize,
+    /// See `min_window_bytes`.
+    pub max_window_bytes: usize,
+    /// The window grows after a faster fetch and shrinks after a slower one.
+    pub target_fetch_duration: Duration,
+    /// How long a claim without an answer stays in the window, and how long a circuit waits for a claim.
+    pub answer_timeout: Duration,
+    /// The bounds of the time for which a phone waits for other holders.
+    pub min_wait: Duration,
+    /// See `min_wait`. A granted claim also ends after this time.
+    pub max_wait: Duration,
+    /// The rate that is expected of a holder.
+    pub min_bytes_per_second: u64,
+    /// After this many holders, a phone that still lacks data fetches for itself.
+    pub max_round_count: usize,
+    /// How long a holder can be found.
+    pub lifetime: Duration,
+}
+
+impl Default for ClaimConfig {
+    fn default() -> Self {
+        Self {
+            min_window_bytes: 4 * 1024,
+            max_window_bytes: 64 * 1024,
+            target_fetch_duration: Duration::from_millis(1_500),
+            answer_timeout: Duration::from_secs(1),
+            min_wait: Duration::from_secs(3),
+            max_wait: Duration::from_secs(30),
+            min_bytes_per_second: 32 * 1024,
+            max_round_count: 4,
+            lifetime: Duration::from_secs(90),
+        }
+    }
+}
+
+/// What would fetch a channel through a relay.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Claimant {
+    /// The session with a relay.
+    Link(LinkId),
+    /// The session on a circuit. It is refused if it would wait long, because it occupies a repair.
+    Circuit(CircuitId),
+    /// A forwarder's offer of a delta.
+    Offer,
+}
+
+/// The arguments of [`Router::request_claim`].
+#[derive(Debug, Clone, Copy)]
+pub struct ClaimRequest {
+    /// What waits for the answer.
+    pub claimant: Claimant,
+    /// The expected size of the fetch.
+    pub byte_count: usize,
+    /// The current end of the local arrival order.
+    pub position: u64,
+    /// A join is shared only among the devices of this user, so that it never waits for another joiner.
+    pub user_id: UserId,
+}
+
+/// What a holder has stored since it claimed a channel.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SharedChanges {
+    /// The weight of the holder's copy.
+    pub weight: u32,
+    /// Empty if they exceed [`MAX_SHARED_BYTES`].
+    pub batches: Vec<Vec<u8>>,
+}
+
+/// What a [`RouterEvent::Claim`] asks of the router's owner.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub enum ClaimEvent {
+    /// The claimant may fetch, or else must give up.
+    Answered {
+        /// The claimant of the request.
+        claimant: Claimant,
+        /// Whether it may fetch. It then calls [`Router::release_claim`].
+        is_granted: bool,
+    },
+    /// Other phones wait for the changes after `position`. Call [`Router::share_changes`].
+    Requested {
+        /// Names the request.
+        token: [u8; 8],
+        /// The position of the claim's request.
+        position: u64,
+    },
+    /// A holder's changes arrived, unverified. Import them and call [`Router::finish_delivery`].
+    Delivered(SharedChanges),
+}
+
+/// A round of claims in which this phone took part.
+struct Round {
+    channel: ChannelId,
+    position: u64,
+    generation: u32,
+    expiry: Instant,
+}
+
+pub(super) struct LanSharing {
+    config: ClaimConfig,
+    tree: LanTree,
+    table: ClaimTable,
+    own: OwnClaims,
+    /// In order of expiry.
+    rounds: LinkedHashMap<Token, Round>,
+    /// The first generation of each channel whose holder this phone has not heard from, and when that
+    /// returns to 0. `None` means that the next claim is granted at once.
+    generations: BTreeMap<ChannelId, (Option<u32>, Instant)>,
+    /// The circuits that this phone opened to a holder.
+    circuits: BTreeMap<CircuitId, ChannelId>,
+    rate_limits: BTreeMap<LinkId, TokenBucket>,
+}
+
+impl LanSharing {
+    pub(super) fn new(config: ClaimConfig, root_id: u64) -> Self {
+        Self {
+            config,
+            tree: LanTree::new(root_id),
+            table: ClaimTable::default(),
+            own: OwnClaims::new(config),
+            rounds: LinkedHashMap::new(),
+            generations: BTreeMap::new(),
+            circuits: BTreeMap::new(),
+            rate_limits: BTreeMap::new(),
+        }
+    }
+
+    pub(super) fn poll_timeout(&self) -> Option<Instant> {
+        self.own.poll_timeout()
+    }
+
+    fn get_generation(&self, now: Instant, channel: ChannelId) -> Option<u32> {
+        let current = self
+            .generations
+            .get(&channel)
+            .filter(|(_, expiry)| now < *expiry);
+        current.map_or(Some(0), |(generation, _)| *generation)
+    }
+
+    fn advance_generation(&mut self, now: Instant, channel: ChannelId, generation: u32) {
+        let generation = self.get_generation(now, channel).max(Some(generation));
+        self.generations
+            .insert(channel, (generation, now + self.config.lifetime));
+    }
+
+    fn handle_signal(&mut self, now: Instant, source: Port, token: Token, signal: ClaimSignal) {
+        self.table.remove_expired(now);
+        self.table
+            .handle_signal(source, token, signal, now + self.config.lifetime);
+    }
+}
+
+impl Router {
+    /// Asks whether this phone should fetch `channel` through its relay. [`ClaimEvent::Answered`] follows,
+    /// unless the claim is released first because the data has arrived from the LAN.
+    pub fn request_claim(&mut self, now: Instant, channel: ChannelId, request: ClaimRequest) {
+        self.now = now;
+        let claimant = request.claimant;
+        if self.lan.tree.is_empty() && self.lan.own.get_claim_mut(channel).is_none() {
+            return self.answer_claimant(channel, claimant, true);
+        }
+        if self.lan.own.get_claim_mut(channel).is_none() {
+            let is_joining = (self
+                .channels
+                .get(&channel)
+                .and_then(|state| state.get_port(PortId::Local)))
+            .is_some_and(|port| port.report.is_urgent);
+            let mut claim = OwnClaim::new(now, request.byte_count, request.position);
+            claim.scope = is_joining.then_some(request.user_id.0);
+            claim.is_paced = !is_joining && !matches!(claimant, Claimant::Circuit(_));
+            self.lan.own.insert_claim(channel, claim);
+            self.lan
+                .own
+                .set_state(now, channel, ClaimState::Queued, None);
+        }
+        if let Some(claim) = self.lan.own.get_claim_mut(channel) {
+            claim.claimants.retain(|other| *other != claimant);
+            claim.claimants.push(claimant);
+            match claim.get_state() {
+                ClaimState::Granted => self.answer_claimant(channel, claimant, true),
+                ClaimState::Waiting => self.review_wait(channel),
+                _ => {}
+            }
+        }
+        self.flush_claims();
+    }
+
+    /// Withdraws a request, or ends its fetch once the data has been imported.
+    pub fn release_claim(&mut self, now: Instant, channel: ChannelId, claimant: Claimant) {
+        self.now = now;
+        if let Some(claim) = self.lan.own.get_claim_mut(channel) {
+            claim.claimants.retain(|other| *other != claimant);
+            if claim.claimants.is_empty()
+                && (!claim.is_deferring || claim.get_state() == ClaimState::Granted)
+            {
+                self.end_claim(channel);
+            }
+        }
+        self.flush_claims();
+    }
+
+    /// Answers [`ClaimEvent::Requested`]. `changes` is `None` if there are none.
+    pub fn share_changes(
+        &mut self,
+        channel: ChannelId,
+        token: [u8; 8],
+        changes: Option<SharedChanges>,
+    ) {
+        let generation = self.lan.get_generation(self.now, channel).unwrap_or(0);
+        let key = self
+            .channels
+            .get(&channel)
+            .and_then(|state| state.get_key());
+        let sealed = (key.zip(changes)).map(|(key, changes)| {
+            key.seal_claim_reply(&token, &encode_value(&(generation, changes)))
+        });
+        self.lan
+            .handle_signal(self.now, None, token, ClaimSignal::Reply(sealed));
+        self.flush_claims();
+    }
+
+    /// Answers [`ClaimEvent::Delivered`]. Without `is_complete`, this phone syncs with the holder in a circuit.
+    pub fn finish_delivery(&mut self, channel: ChannelId, is_complete: bool) {
+        let Some(&mut OwnClaim { token, .. }) = (self.lan.own.get_claim_mut(channel))
+            .filter(|claim| claim.get_state() == ClaimState::Waiting)
+        else {
+            return;
+        };
+        if !is_complete
+            && let Some(Some(link)) = self.lan.table.get_holder(&token)
+            && let Some(local_side) = self.create_local_side(Purpose::Channel(channel), true)
+        {
+            let request = OpenRequest {
+                destination: Destination::Claimant(token),
+                hop_count: 0,
+                starts_handshake: false,
+                is_urgent: false,
+            };
+            let link_side = self.create_link_side(link, request);
+            let circuit = self.insert_circuit([local_side, link_side], None, false);
+            self.lan.circuits.insert(circuit, channel);
+        } else {
+            self.end_round(channel, is_complete);
+        }
+    }
+
+    /// Whether this node opened `circuit` over links between phones only.
+    pub fn is_lan_circuit(&self, circuit: CircuitId) -> bool {
+        self.lan.circuits.contains_key(&circuit)
+    }
+
+    pub(super) fn add_lan_link(&mut self, link: LinkId) {
+        if !self.config.is_relay && !self.neighbours[&link].is_relay() {
+            self.lan.rate_limits.insert(
+                link,
+                TokenBucket::new(LAN_CLAIMS_PER_SECOND, LAN_CLAIM_BURST),
+            );
+            self.handle_lan_route(link, None);
+        }
+    }
+
+    pub(super) fn remove_lan_link(&mut self, link: LinkId) {
+        if self.lan.rate_limits.remove(&link).is_some() {
+            self.lan.tree.remove_link(link);
+            self.lan.table.remove_link(link);
+            self.update_lan_tree();
+        }
+    }
+
+    pub(super) fn handle_lan_route(&mut self, link: LinkId, route: Option<LanRoute>) {
+        if self.lan.rate_limits.contains_key(&link) {
+            self.lan.tree.set_route(link, route);
+            self.update_lan_tree();
+        }
+    }
+
+    pub(super) fn handle_claim_signal(&mut self, link: LinkId, token: Token, signal: ClaimSignal) {
+        let Some(rate_limit) = self.lan.rate_limits.get_mut(&link) else {
+            return;
+        };
+        if matches!(signal, ClaimSignal::Claim | ClaimSignal::Request) {
+            if !rate_limit.has_tokens(self.now) {
+                return;
+            }
+            rate_limit.consume_tokens(self.now, 1);
+        }
+        self.lan.handle_signal(self.now, Some(link), token, signal);
+        self.flush_claims();
+    }
+
+    /// Returns the next side of a circuit that arrives on `link` and leads toward a holder.
+    pub(super) fn extend_to_claimant(
+        &mut self,
+        link: LinkId,
+        token: Token,
+        request: OpenRequest,
+    ) -> Option<Side> {
+        let Some(next_link) = self.lan.table.get_holder(&token)? else {
+            return self.create_local_side(
+                Purpose::Channel(self.lan.rounds.get(&token)?.channel),
+                false,
+            );
+        };
+        (next_link != link && self.meter.get_blocked_until(self.now).is_none()).then(|| {
+            self.create_link_side(
+                next_link,
+                OpenRequest {
+                    hop_count: request.hop_count + 1,
+                    ..request
+                },
+            )
+        })
+    }
+
+    pub(super) fn handle_lan_circuit_removed(&mut self, circuit: CircuitId, is_finished: bool) {
+        if let Some(channel) = self.lan.circuits.remove(&circuit) {
+            self.end_round(channel, is_finished);
+        }
+    }
+
+    pub(super) fn run_lan_timers(&mut self) {
+        while let Some(channel) = self.lan.own.pop_due(self.now)
+            && let Some(claim) = self.lan.own.get_claim_mut(channel)
+        {
+            match claim.get_state() {
+                ClaimState::Delivered if !claim.claimants.is_empty() => {
+                    self.lan
+                        .own
+                        .set_state(self.now, channel, ClaimState::Queued, None)
+                }
+                ClaimState::Delivered | ClaimState::Granted => self.end_claim(channel),
+                _ => self.review_wait(channel),
+            }
+        }
+        self.flush_claims();
+    }
+
+    fn update_lan_tree(&mut self) {
+        let is_forwarding = self.meter.get_blocked_until(self.now).is_none();
+        for (link, route) in self.lan.tree.update_routes(is_forwarding) {
+            self.outbox.send_control(link, &Frame::LanRoute(route));
+        }
+        self.lan.table.set_parent(self.lan.tree.get_parent());
+        self.flush_claims();
+    }
+
+    /// Sends the table's output, and the queued claims that the window admits.
+    fn flush_claims(&mut self) {
+        loop {
+            match self.lan.table.poll_output() {
+                Some((Some(link), token, signal)) => self.send_claim_signal(link, token, signal),
+                Some((None, token, signal)) => self.handle_own_signal(token, signal),
+                None => match self.lan.own.pop_queued() {
+                    Some(channel) => self.start_round(channel),
+                    None => return,
+                },
+            }
+        }
+    }
+
+    fn send_claim_signal(&mut self, link: LinkId, token: Token, mut signal: ClaimSignal) {
+        if let ClaimSignal::Reply(Some(sealed)) = &signal {
+            let is_own = self.lan.table.get_holder(&token) == Some(None);
+            if is_own || self.meter.admit_multicast_bytes(self.now, sealed.len()) {
+                if let Some(rate_limit) = self.lan.rate_limits.get_mut(&link) {
+                    rate_limit
+                        .consume_tokens(self.now, (sealed.len() / REPLY_BYTES_PER_CLAIM) as u64);
+                }
+                let frame = encode_value(&Frame::Claim { token, signal });
+                if self.outbox.send_bulk(link, REPLY_STREAM, frame) > MAX_QUEUED_REPLY_BYTES {
+                    self.outbox.discard_stream(link, REPLY_STREAM);
+                }
+                return;
+            }
+            signal = ClaimSignal::Reply(None);
+        }
+        self.outbox
+            .send_control(link, &Frame::Claim { token, signal });
+    }
+
+    fn start_round(&mut self, channel: ChannelId) {
+        let (now, lan) = (self.now, &mut self.lan);
+        let generation = lan.get_generation(now, channel);
+        let key = self
+            .channels
+            .get(&channel)
+            .and_then(|state| state.get_key());
+        let claim = lan
+            .own
+            .get_claim_mut(channel)
+            .filter(|claim| claim.round_count < lan.config.max_round_count);
+        let (Some(claim), Some(key), Some(generation)) = (claim, key, generation) else {
+            lan.generations.remove(&channel);
+            return self.grant_claim(channel);
+        };
+        let token = key.compute_claim_token(&encode_value(&(generation, claim.scope)));
+        claim.token = token;
+        claim.round_count += 1;
+        lan.rounds.insert(
+            token,
+            Round {
+                channel,
+                position: claim.position,
+                generation,
+                expiry: now + lan.config.lifetime,
+            },
+        );
+        while lan
+            .rounds
+            .front()
+            .is_some_and(|(_, round)| round.expiry <= now || lan.rounds.len() > MAX_CLAIM_COUNT)
+        {
+            lan.rounds.pop_front();
+        }
+        lan.own.set_state(
+            now,
+            channel,
+            ClaimState::Sent,
+            Some(now + lan.config.answer_timeout),
+        );
+        lan.handle_signal(now, None, token, ClaimSignal::Claim);
+    }
+
+    fn handle_own_signal(&mut self, token: Token, signal: ClaimSignal) {
+        let Some(&Round {
+            channel,
+            position,
+            generation,
+            ..
+        }) = self.lan.rounds.get(&token)
+        else {
+            if signal == ClaimSignal::Request {
+                self.lan
+                    .handle_signal(self.now, None, token, ClaimSignal::Reply(None));
+            }
+            return;
+        };
+        if matches!(signal, ClaimSignal::Grant | ClaimSignal::Reply(Some(_))) {
+            self.lan
+                .advance_generation(self.now, channel, generation.saturating_add(1));
+        }
+        let claim = self
+            .lan
+            .own
+            .get_claim_mut(channel)
+            .filter(|claim| claim.token == token);
+        let state = claim.as_ref().map(|claim| claim.get_state());
+        match (signal, claim) {
+            (ClaimSignal::Request, Some(claim)) if state == Some(ClaimState::Granted) => {
+                claim.is_requested = true
+            }
+            (ClaimSignal::Request, _) => {
+                self.push_claim_event(channel, ClaimEvent::Requested { token, position })
+            }
+            _ if !matches!(state, Some(ClaimState::Sent | ClaimState::Waiting)) => {}
+            (ClaimSignal::Grant, _) => self.grant_claim(channel),
+            (ClaimSignal::Reply(sealed), _) => self.handle_reply(channel, token, sealed),
+            _ => self.review_wait(channel),
+        }
+    }
+
+    fn handle_reply(&mut self, channel: ChannelId, token: Token, sealed: Option<Vec<u8>>) {
+        let deadline = self.now + self.lan.config.answer_timeout;
+        self.lan
+            .own
+            .set_state(self.now, channel, ClaimState::Waiting, Some(deadline));
+        let key = self
+            .channels
+            .get(&channel)
+            .and_then(|state| state.get_key());
+        let reply = key
+            .zip(sealed)
+            .and_then(|(key, sealed)| key.open_claim_reply(&token, &sealed));
+        let Some((generation, changes)) = reply.and_then(|reply| decode_value(&reply).ok()) else {
+            return self.end_round(channel, false);
+        };
+        self.lan.advance_generation(self.now, channel, generation);
+        self.push_claim_event(channel, ClaimEvent::Delivered(changes));
+    }
+
+    /// Continues or ends the wait for another holder.
+    fn review_wait(&mut self, channel: ChannelId) {
+        let (now, config) = (self.now, self.lan.config);
+        let (wait_deadline, has_room) = (
+            self.lan.own.compute_wait_deadline(now, channel),
+            self.lan.own.has_room(channel),
+        );
+        let Some(claim) = self.lan.own.get_claim_mut(channel) else {
+            return;
+        };
+        if now >= wait_deadline && has_room {
+            return self.grant_claim(channel);
+        }
+        let is_circuit = |claimant: &Claimant| matches!(claimant, Claimant::Circuit(_));
+        let circuit_deadline = claim.get_start_time() + config.answer_timeout;
+        let mut deadline = if now < wait_deadline {
+            wait_deadline
+        } else {
+            now + config.answer_timeout
+        };
+        if now < circuit_deadline && claim.claimants.iter().any(is_circuit) {
+            deadline = deadline.min(circuit_deadline);
+        } else if claim.claimants.iter().any(is_circuit) {
+            claim.is_deferring = true;
+            for claimant in Vec::from_iter(
+                claim
+                    .claimants
+                    .extract_if(.., |claimant| is_circuit(claimant)),
+            ) {
+                self.answer_claimant(channel, claimant, false);
+            }
+            self.set_deferred(now, channel, true);
+        }
+        self.lan
+            .own
+            .set_state(now, channel, ClaimState::Waiting, Some(deadline));
+    }
+
+    fn grant_claim(&mut self, channel: ChannelId) {
+        let (now, timeout) = (self.now, self.lan.config.max_wait);
+        let claimants = (self.lan.own.get_claim_mut(channel))
+            .map_or_else(Vec::new, |claim| claim.claimants.clone());
+        if claimants.is_empty() {
+            // The circuit that follows the deferral must not wait again.
+            self.lan.generations.insert(channel, (None, now + timeout));
+            return self.end_claim(channel);
+        }
+        self.lan
+            .own
+            .set_state(now, channel, ClaimState::Granted, Some(now + timeout));
+        for claimant in claimants {
+            self.answer_claimant(channel, claimant, true);
+        }
+    }
+
+    /// The next round begins in a later step, when the claimants have seen what was imported.
+    fn end_round(&mut self, channel: ChannelId, has_holder_data: bool) {
+        if let Some(claim) = self
+            .lan
+            .own
+            .get_claim_mut(channel)
+            .filter(|claim| claim.get_state() == ClaimState::Waiting)
+        {
+            if has_holder_data {
+                self.lan.table.adopt_claim(&claim.token);
+            }
+            let deadline = self.now + Duration::from_millis(1);
+            self.lan
+                .own
+                .set_state(self.now, channel, ClaimState::Delivered, Some(deadline));
+        }
+    }
+
+    fn end_claim(&mut self, channel: ChannelId) {
+        let Some(claim) = self.lan.own.remove_claim(self.now, channel) else {
+            return;
+        };
+        if claim.is_deferring {
+            self.set_deferred(self.now, channel, false);
+        }
+        if claim.is_requested {
+            self.push_claim_event(
+                channel,
+                ClaimEvent::Requested {
+                    token: claim.token,
+                    position: claim.position,
+                },
+            );
+        }
+    }
+
+    fn answer_claimant(&mut self, channel: ChannelId, claimant: Claimant, is_granted: bool) {
+        self.push_claim_event(
+            channel,
+            ClaimEvent::Answered {
+                claimant,
+                is_granted,
+            },
+        );
+    }
+
+    fn push_claim_event(&mut self, channel: ChannelId, event: ClaimEvent) {
+        self.events.push_back(RouterEvent::Claim { channel, event });
+    }
+}

@@ -1,0 +1,229 @@
+//! This phone's own claims: how many it has open, and how long it waits for another holder.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::time::Duration;
+
+use shardfeed_core::Instant;
+
+use super::table::Token;
+use super::{ClaimConfig, Claimant};
+use crate::router::ChannelId;
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub(super) enum ClaimState {
+    /// Waits for room in the window.
+    Queued,
+    /// Waits for `Grant` or `Busy`.
+    Sent,
+    /// Waits for the holder's changes.
+    Waiting,
+    /// Has got the holder's changes. A claimant that still lacks data after their commit starts a new round.
+    Delivered,
+    /// This phone fetches.
+    Granted,
+}
+
+pub(super) struct OwnClaim {
+    pub(super) claimants: Vec<Claimant>,
+    /// The expected size of the fetch.
+    pub(super) byte_count: usize,
+    /// The local arrival position before the fetch.
+    pub(super) position: u64,
+    /// Set for a join. It confines the claim to the devices of one user.
+    pub(super) scope: Option<[u8; 32]>,
+    /// Whether the claim counts against the window.
+    pub(super) is_paced: bool,
+    /// Whether a circuit was declined, so that repairs must be held back until the claim ends.
+    pub(super) is_deferring: bool,
+    /// Whether other phones wait for the end of this one's fetch.
+    pub(super) is_requested: bool,
+    /// Names the current round.
+    pub(super) token: Token,
+    pub(super) round_count: usize,
+    state: ClaimState,
+    /// When the first round began, or when the claim was granted.
+    started_at: Instant,
+    deadline: Option<Instant>,
+}
+
+impl OwnClaim {
+    pub(super) fn new(now: Instant, byte_count: usize, position: u64) -> Self {
+        Self {
+            claimants: Vec::new(),
+            byte_count,
+            position,
+            scope: None,
+            is_paced: true,
+            is_deferring: false,
+            is_requested: false,
+            token: Token::default(),
+            round_count: 0,
+            state: ClaimState::Queued,
+            started_at: now,
+            deadline: None,
+        }
+    }
+
+    pub(super) fn get_state(&self) -> ClaimState {
+        self.state
+    }
+
+    pub(super) fn get_start_time(&self) -> Instant {
+        self.started_at
+    }
+
+    fn count_window_bytes(&self) -> usize {
+        let is_open = self.is_paced && matches!(self.state, ClaimState::Sent | ClaimState::Granted);
+        if is_open { self.byte_count } else { 0 }
+    }
+}
+
+pub(super) struct OwnClaims {
+    config: ClaimConfig,
+    claims: BTreeMap<ChannelId, OwnClaim>,
+    /// It may name claims that are no longer queued.
+    queue: VecDeque<ChannelId>,
+    deadlines: BTreeSet<(Instant, ChannelId)>,
+    /// The granted claims, by their start.
+    grants: BTreeSet<(Instant, ChannelId)>,
+    window_bytes: usize,
+    open_bytes: usize,
+    /// The smoothed duration of this phone's own fetches. Those of the others take about as long.
+    fetch_duration: Duration,
+}
+
+impl OwnClaims {
+    pub(super) fn new(config: ClaimConfig) -> Self {
+        Self {
+            config,
+            claims: BTreeMap::new(),
+            queue: VecDeque::new(),
+            deadlines: BTreeSet::new(),
+            grants: BTreeSet::new(),
+            window_bytes: config.max_window_bytes / 2,
+            open_bytes: 0,
+            fetch_duration: Duration::ZERO,
+        }
+    }
+
+    pub(super) fn get_claim_mut(&mut self, channel: ChannelId) -> Option<&mut OwnClaim> {
+        self.claims.get_mut(&channel)
+    }
+
+    pub(super) fn insert_claim(&mut self, channel: ChannelId, claim: OwnClaim) {
+        self.claims.insert(channel, claim);
+    }
+
+    pub(super) fn remove_claim(&mut self, now: Instant, channel: ChannelId) -> Option<OwnClaim> {
+        self.detach_claim(channel);
+        let claim = self.claims.remove(&channel)?;
+        if claim.state == ClaimState::Granted {
+            self.record_fetch(now - claim.started_at, claim.count_window_bytes());
+        }
+        Some(claim)
+    }
+
+    pub(super) fn set_state(
+        &mut self,
+        now: Instant,
+        channel: ChannelId,
+        state: ClaimState,
+        deadline: Option<Instant>,
+    ) {
+        self.detach_claim(channel);
+        let Some(claim) = self.claims.get_mut(&channel) else {
+            return;
+        };
+        (claim.state, claim.deadline) = (state, deadline);
+        self.open_bytes += claim.count_window_bytes();
+        self.deadlines
+            .extend(deadline.map(|deadline| (deadline, channel)));
+        match state {
+            ClaimState::Queued if claim.is_paced => self.queue.push_back(channel),
+            ClaimState::Queued => self.queue.push_front(channel),
+            ClaimState::Sent if claim.round_count == 1 => claim.started_at = now,
+            ClaimState::Granted => {
+                claim.started_at = now;
+                self.grants.insert((now, channel));
+            }
+            _ => {}
+        }
+    }
+
+    pub(super) fn has_room(&self, channel: ChannelId) -> bool {
+        self.open_bytes < self.window_bytes
+            || self
+                .claims
+                .get(&channel)
+                .is_none_or(|claim| !claim.is_paced)
+    }
+
+    /// Returns the next queued claim that the window admits.
+    pub(super) fn pop_queued(&mut self) -> Option<ChannelId> {
+        while let Some(&channel) = self
+            .queue
+            .front()
+            .filter(|channel| self.has_room(**channel))
+        {
+            self.queue.pop_front();
+            if self
+                .claims
+                .get(&channel)
+                .is_some_and(|claim| claim.state == ClaimState::Queued)
+            {
+                return Some(channel);
+            }
+        }
+        None
+    }
+
+    /// Returns when this phone stops waiting for another holder. While its own fetches are slow, the relay is
+    /// congested and a second copy would not arrive sooner.
+    pub(super) fn compute_wait_deadline(&self, now: Instant, channel: ChannelId) -> Instant {
+        let Some(claim) = self.claims.get(&channel) else {
+            return now;
+        };
+        let oldest_grant_age = self
+            .grants
+            .first()
+            .map_or(Duration::ZERO, |(time, _)| now - *time);
+        let transfer_time = Duration::from_millis(
+            claim.byte_count as u64 * 1000 / self.config.min_bytes_per_second.max(1),
+        );
+        let timeout =
+            self.config.min_wait + transfer_time + 4 * self.fetch_duration.max(oldest_grant_age);
+        claim.started_at + timeout.min(self.config.max_wait)
+    }
+
+    pub(super) fn poll_timeout(&self) -> Option<Instant> {
+        self.deadlines.first().map(|(deadline, _)| *deadline)
+    }
+
+    pub(super) fn pop_due(&mut self, now: Instant) -> Option<ChannelId> {
+        self.poll_timeout().filter(|deadline| *deadline <= now)?;
+        self.deadlines.pop_first().map(|(_, channel)| channel)
+    }
+
+    /// A phone with a slow link keeps few claims, so the others take more of the work.
+    fn record_fetch(&mut self, duration: Duration, byte_count: usize) {
+        self.fetch_duration = (self.fetch_duration * 3 + duration) / 4;
+        let window_bytes = if duration < self.config.target_fetch_duration {
+            self.window_bytes.saturating_add(byte_count)
+        } else {
+            self.window_bytes.saturating_sub(byte_count / 2)
+        };
+        self.window_bytes = window_bytes
+            .min(self.config.max_window_bytes)
+            .max(self.config.min_window_bytes);
+    }
+
+    fn detach_claim(&mut self, channel: ChannelId) {
+        if let Some(claim) = self.claims.get(&channel) {
+            self.open_bytes -= claim.count_window_bytes();
+            self.grants.remove(&(claim.started_at, channel));
+            if let Some(deadline) = claim.deadline {
+                self.deadlines.remove(&(deadline, channel));
+            }
+        }
+    }
+}

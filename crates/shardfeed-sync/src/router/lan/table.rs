@@ -1,0 +1,230 @@
+//! What each phone keeps of the claims that pass through it: the direction of the holder, and who waits.
+
+use std::collections::VecDeque;
+
+use hashlink::LinkedHashMap;
+use serde::{Deserialize, Serialize};
+use shardfeed_core::Instant;
+
+use crate::LinkId;
+
+/// The most claims in a table. The oldest make room.
+pub(super) const MAX_CLAIM_COUNT: usize = 32_768;
+
+/// Names one round of claims of a channel. Only holders of the channel's key can compute it.
+pub(in crate::router) type Token = [u8; 8];
+
+/// A link, or `None` for this phone.
+pub(super) type Port = Option<LinkId>;
+
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub(in crate::router) enum ClaimSignal {
+    /// Travels toward the root until it meets an earlier claim.
+    Claim,
+    /// Answers the first claim: its sender is the holder, and fetches.
+    Grant,
+    /// Answers a later claim. A `Reply` follows.
+    Busy,
+    /// Travels toward the holder.
+    Request,
+    /// The holder's sealed changes, or `None` if it has none or is unreachable.
+    Reply(Option<Vec<u8>>),
+}
+
+struct Entry {
+    /// The direction of the holder; `None` until the parent has answered.
+    holder: Option<Port>,
+    waiters: Vec<Port>,
+    /// Whether a `Reply` is due from the holder's direction.
+    is_requested: bool,
+    expiry: Instant,
+}
+
+#[derive(Default)]
+pub(super) struct ClaimTable {
+    /// In order of expiry.
+    entries: LinkedHashMap<Token, Entry>,
+    parent: Option<LinkId>,
+    output: VecDeque<(Port, Token, ClaimSignal)>,
+}
+
+impl ClaimTable {
+    pub(super) fn poll_output(&mut self) -> Option<(Port, Token, ClaimSignal)> {
+        self.output.pop_front()
+    }
+
+    pub(super) fn get_holder(&self, token: &Token) -> Option<Port> {
+        self.entries.get(token)?.holder
+    }
+
+    /// Makes this phone answer later requests, once it has what the holder had.
+    pub(super) fn adopt_claim(&mut self, token: &Token) {
+        if let Some(entry) = self
+            .entries
+            .get_mut(token)
+            .filter(|entry| !entry.is_requested)
+        {
+            entry.holder = Some(None);
+        }
+    }
+
+    pub(super) fn remove_expired(&mut self, now: Instant) {
+        while (self.entries.front())
+            .is_some_and(|(_, entry)| entry.expiry <= now || self.entries.len() > MAX_CLAIM_COUNT)
+        {
+            self.entries.pop_front();
+        }
+    }
+
+    /// `expiry` applies if the signal creates an entry.
+    pub(super) fn handle_signal(
+        &mut self,
+        source: Port,
+        token: Token,
+        signal: ClaimSignal,
+        expiry: Instant,
+    ) {
+        let holder = self.entries.get(&token).map(|entry| entry.holder);
+        match (signal, holder) {
+            (signal @ (ClaimSignal::Claim | ClaimSignal::Request), Some(Some(holder)))
+                if holder != source =>
+            {
+                self.output
+                    .extend((signal == ClaimSignal::Claim).then_some((
+                        source,
+                        token,
+                        ClaimSignal::Busy,
+                    )));
+                self.add_waiter(token, source);
+                self.request_reply(token);
+            }
+            (ClaimSignal::Claim, Some(None)) => self.add_waiter(token, source),
+            // The holder's direction has lost the claim, so it gets it again.
+            (ClaimSignal::Claim, Some(Some(_))) => {
+                self.add_waiter(token, source);
+                self.answer_claims(token, source, true);
+            }
+            (ClaimSignal::Claim, None) => {
+                let entry = Entry {
+                    holder: None,
+                    waiters: vec![source],
+                    is_requested: false,
+                    expiry,
+                };
+                self.entries.insert(token, entry);
+                self.forward_claim(token);
+            }
+            (ClaimSignal::Request, _) => {
+                self.output
+                    .push_back((source, token, ClaimSignal::Reply(None)))
+            }
+            (ClaimSignal::Grant, Some(None)) if source == self.parent => self.grant_claim(token),
+            (ClaimSignal::Busy, Some(None)) if source == self.parent => {
+                self.answer_claims(token, source, false)
+            }
+            // A reply has a lower priority than `Busy`, but may still arrive first.
+            (ClaimSignal::Reply(sealed), Some(holder))
+                if holder.unwrap_or(self.parent) == source =>
+            {
+                self.forward_reply(token, source, sealed)
+            }
+            _ => {}
+        }
+    }
+
+    /// Repeats the unanswered claims if the parent has changed.
+    pub(super) fn set_parent(&mut self, parent: Option<LinkId>) {
+        if std::mem::replace(&mut self.parent, parent) != parent {
+            for token in self.list_tokens(None) {
+                self.forward_claim(token);
+            }
+        }
+    }
+
+    pub(super) fn remove_link(&mut self, link: LinkId) {
+        for entry in self.entries.values_mut() {
+            entry.waiters.retain(|waiter| *waiter != Some(link));
+        }
+        for token in self.list_tokens(Some(Some(link))) {
+            self.forward_reply(token, Some(link), None);
+        }
+    }
+
+    fn list_tokens(&self, holder: Option<Port>) -> Vec<Token> {
+        let entries = self
+            .entries
+            .iter()
+            .filter(|(_, entry)| entry.holder == holder);
+        entries.map(|(token, _)| *token).collect()
+    }
+
+    fn add_waiter(&mut self, token: Token, port: Port) {
+        if let Some(entry) = self
+            .entries
+            .get_mut(&token)
+            .filter(|entry| !entry.waiters.contains(&port))
+        {
+            entry.waiters.push(port);
+        }
+    }
+
+    fn forward_claim(&mut self, token: Token) {
+        match self.parent {
+            Some(_) => self
+                .output
+                .push_back((self.parent, token, ClaimSignal::Claim)),
+            None => self.grant_claim(token),
+        }
+    }
+
+    fn grant_claim(&mut self, token: Token) {
+        match self
+            .entries
+            .get(&token)
+            .and_then(|entry| entry.waiters.first())
+        {
+            Some(first) => self.answer_claims(token, *first, true),
+            None => drop(self.entries.remove(&token)),
+        }
+    }
+
+    /// Records the direction of the holder, which is a waiter with `is_granted` and the parent otherwise.
+    fn answer_claims(&mut self, token: Token, holder: Port, is_granted: bool) {
+        let Some(entry) = self.entries.get_mut(&token) else {
+            return;
+        };
+        entry.waiters.retain(|waiter| *waiter != holder);
+        (entry.holder, entry.is_requested) = (Some(holder), !is_granted);
+        self.output
+            .extend(is_granted.then_some((holder, token, ClaimSignal::Grant)));
+        self.output.extend(
+            entry
+                .waiters
+                .iter()
+                .map(|waiter| (*waiter, token, ClaimSignal::Busy)),
+        );
+        self.request_reply(token);
+    }
+
+    fn request_reply(&mut self, token: Token) {
+        if let Some(entry) = self.entries.get_mut(&token)
+            && let Some(holder) = entry.holder.filter(|_| !entry.waiters.is_empty())
+            && !std::mem::replace(&mut entry.is_requested, true)
+        {
+            self.output.push_back((holder, token, ClaimSignal::Request));
+        }
+    }
+
+    fn forward_reply(&mut self, token: Token, source: Port, sealed: Option<Vec<u8>>) {
+        let Some(entry) = self.entries.get_mut(&token) else {
+            return;
+        };
+        (entry.holder, entry.is_requested) = (Some(source), false);
+        let waiters = entry.waiters.drain(..).filter(|waiter| *waiter != source);
+        self.output
+            .extend(waiters.map(|waiter| (waiter, token, ClaimSignal::Reply(sealed.clone()))));
+        if sealed.is_none() {
+            self.entries.remove(&token);
+        }
+    }
+}

@@ -1,0 +1,82 @@
+//! A spanning tree of the links between phones. Its root decides between concurrent claims.
+//!
+//! The root has the lowest random id. After it leaves, depths grow until they pass [`MAX_DEPTH`]. A claim
+//! that circles meanwhile times out, so the tree needs no protection against loops.
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+
+use crate::LinkId;
+
+const MAX_DEPTH: u8 = 32;
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(in crate::router) struct LanRoute {
+    root_id: u64,
+    depth: u8,
+}
+
+#[derive(Default)]
+struct Edge {
+    received: Option<LanRoute>,
+    sent: Option<LanRoute>,
+}
+
+pub(super) struct LanTree {
+    local_id: u64,
+    edges: BTreeMap<LinkId, Edge>,
+    parent: Option<LinkId>,
+}
+
+impl LanTree {
+    pub(super) fn new(local_id: u64) -> Self {
+        Self {
+            local_id,
+            edges: BTreeMap::new(),
+            parent: None,
+        }
+    }
+
+    pub(super) fn is_empty(&self) -> bool {
+        self.edges.is_empty()
+    }
+
+    pub(super) fn get_parent(&self) -> Option<LinkId> {
+        self.parent
+    }
+
+    /// Adds the link if it is new.
+    pub(super) fn set_route(&mut self, link: LinkId, route: Option<LanRoute>) {
+        self.edges.entry(link).or_default().received = route;
+    }
+
+    pub(super) fn remove_link(&mut self, link: LinkId) {
+        self.edges.remove(&link);
+    }
+
+    /// Chooses the parent and returns the routes to send. The parent gets none, nor does any neighbour of
+    /// a phone without `is_forwarding` that is not the root.
+    pub(super) fn update_routes(&mut self, is_forwarding: bool) -> Vec<(LinkId, Option<LanRoute>)> {
+        let best = (self.edges.iter())
+            .filter_map(|(link, edge)| Some((edge.received?, Some(*link) != self.parent, *link)))
+            .filter(|(route, ..)| route.root_id < self.local_id && route.depth < MAX_DEPTH)
+            .min();
+        self.parent = best.map(|(.., link)| link);
+        let route = match best {
+            Some((route, ..)) => is_forwarding.then_some(LanRoute {
+                depth: route.depth + 1,
+                ..route
+            }),
+            None => Some(LanRoute {
+                root_id: self.local_id,
+                depth: 0,
+            }),
+        };
+        let changes = self.edges.iter_mut().filter_map(|(link, edge)| {
+            let route = route.filter(|_| Some(*link) != self.parent);
+            (std::mem::replace(&mut edge.sent, route) != route).then_some((*link, route))
+        });
+        changes.collect()
+    }
+}

@@ -1,0 +1,133 @@
+//! Lets one session at a time pull a topic, so that each entry is fetched about once.
+//!
+//! A lock is not trusted. At each review its holder must have delivered new data; otherwise the lock is
+//! ignored until the next review.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use shardfeed_core::{Instant, Topic};
+
+use super::{SessionConfig, SessionId};
+
+struct Lock {
+    holders: Vec<SessionId>,
+    /// A woken session stays here until it gets the lock or gives up, which keeps the reviews running
+    /// while a peer repeatedly releases and retakes the lock.
+    waiters: BTreeSet<SessionId>,
+    /// The last holder, and its stored bytes at the start of the interval.
+    provider: (SessionId, u64),
+    review_at: Instant,
+    review_count: u32,
+    is_ignored: bool,
+}
+
+#[derive(Default)]
+pub(super) struct TopicLocks {
+    locks: BTreeMap<Topic, Lock>,
+    reviews: BTreeSet<(Instant, Topic)>,
+    stored_bytes: BTreeMap<SessionId, u64>,
+    wakeups: Vec<(SessionId, Topic)>,
+}
+
+impl TopicLocks {
+    /// Returns `true`, and wakes `session` later, if another session has locked `topic`.
+    pub(super) fn wait_if_locked(&mut self, topic: &Topic, session: SessionId) -> bool {
+        let lock =
+            (self.locks.get_mut(topic)).filter(|lock| !lock.is_ignored && !lock.holders.is_empty());
+        lock.map(|lock| lock.waiters.insert(session)).is_some()
+    }
+
+    /// `review_at` applies if the topic has no lock yet.
+    pub(super) fn acquire_lock(&mut self, topic: Topic, session: SessionId, review_at: Instant) {
+        let provider = (
+            session,
+            self.stored_bytes.get(&session).copied().unwrap_or(0),
+        );
+        let lock = self.locks.entry(topic).or_insert_with(|| {
+            self.reviews.insert((review_at, topic));
+            Lock {
+                holders: Vec::new(),
+                waiters: BTreeSet::new(),
+                provider,
+                review_at,
+                review_count: 0,
+                is_ignored: false,
+            }
+        });
+        lock.waiters.remove(&session);
+        lock.holders.push(session);
+        if lock.provider.0 != session {
+            lock.provider = provider;
+        }
+    }
+
+    /// Ends the session's lock or wait.
+    pub(super) fn release_lock(&mut self, topic: Topic, session: SessionId) {
+        let Some(lock) = self.locks.get_mut(&topic) else {
+            return;
+        };
+        lock.waiters.remove(&session);
+        if lock
+            .holders
+            .extract_if(.., |holder| *holder == session)
+            .count()
+            > 0
+        {
+            self.wakeups
+                .extend(lock.waiters.iter().map(|waiter| (*waiter, topic)));
+        }
+        if lock.holders.is_empty() && lock.waiters.is_empty() {
+            self.reviews.remove(&(lock.review_at, topic));
+            self.locks.remove(&topic);
+        }
+    }
+
+    pub(super) fn record_progress(&mut self, session: SessionId, stored_bytes: u64) {
+        *self.stored_bytes.entry(session).or_default() += stored_bytes;
+    }
+
+    /// Drops the progress record of a session whose locks have been released.
+    pub(super) fn remove_session(&mut self, session: SessionId) {
+        self.stored_bytes.remove(&session);
+    }
+
+    /// Returns the sessions whose blocked pull of a topic may try again.
+    pub(super) fn take_wakeups(&mut self) -> Vec<(SessionId, Topic)> {
+        std::mem::take(&mut self.wakeups)
+    }
+
+    pub(super) fn poll_timeout(&self) -> Option<Instant> {
+        self.reviews.first().map(|(review_at, _)| *review_at)
+    }
+
+    pub(super) fn handle_timeout(&mut self, now: Instant, config: &SessionConfig) {
+        while self
+            .poll_timeout()
+            .is_some_and(|review_at| review_at <= now)
+            && let Some((_, topic)) = self.reviews.pop_first()
+            && let Some(lock) = self.locks.get_mut(&topic)
+        {
+            let stored_bytes = self
+                .stored_bytes
+                .get(&lock.provider.0)
+                .copied()
+                .unwrap_or(0);
+            let new_bytes =
+                stored_bytes.saturating_sub(std::mem::replace(&mut lock.provider.1, stored_bytes));
+            let is_lenient = lock.review_count < config.lenient_review_count;
+            lock.is_ignored = new_bytes
+                < if is_lenient {
+                    1
+                } else {
+                    config.min_review_bytes
+                };
+            lock.review_count = lock.review_count.saturating_add(1);
+            lock.review_at = now + config.lock_review_interval;
+            self.reviews.insert((lock.review_at, topic));
+            if lock.is_ignored {
+                self.wakeups
+                    .extend(lock.waiters.iter().map(|waiter| (*waiter, topic)));
+            }
+        }
+    }
+}
