@@ -17,6 +17,7 @@ mod metrics;
 mod moderation;
 mod peers;
 mod qr_codes;
+mod social;
 mod status;
 mod storage;
 mod timeline;
@@ -93,6 +94,7 @@ fn create_api() -> ApiRouter {
         .merge(moderation::create_router())
         .merge(metrics::create_router())
         .merge(peers::create_router())
+        .merge(social::create_router())
         .merge(status::create_router())
         .merge(storage::create_router())
         .merge(timeline::create_router())

@@ -41,6 +41,7 @@ struct PublishedEntry {
 enum EntryOrder {
     Oldest,
     Newest,
+    Arrival,
 }
 
 #[uniffi::remote(Record)]
@@ -73,6 +74,7 @@ struct Entry {
 struct EntryList {
     entries: Vec<Entry>,
     next: Option<String>,
+    resume: Option<String>,
 }
 
 #[uniffi::remote(Record)]
@@ -83,6 +85,10 @@ struct TimelineQuery {
     group_id: Option<GroupId>,
     #[uniffi(default = None)]
     reply_to: Option<Hash>,
+    #[uniffi(default = None)]
+    order: Option<EntryOrder>,
+    #[uniffi(default = None)]
+    from: Option<Hash>,
 }
 
 #[uniffi::remote(Record)]

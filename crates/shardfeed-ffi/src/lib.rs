@@ -9,5 +9,6 @@ mod feed;
 mod groups;
 mod node;
 mod scalars;
+mod social;
 
 uniffi::setup_scaffolding!("shardfeed");

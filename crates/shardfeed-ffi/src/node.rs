@@ -120,6 +120,7 @@ enum Event {
     },
     Devices,
     Follows,
+    Notifications,
     Stored,
     Peers,
 }

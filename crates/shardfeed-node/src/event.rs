@@ -42,6 +42,8 @@ pub enum Event {
     Devices,
     /// This user's follows or blocks changed.
     Follows,
+    /// A notification arrived, or the notifications were marked as read.
+    Notifications,
     /// A peer stored entries written on this device.
     Stored,
     /// A peer connected, disconnected, fell behind or caught up.

@@ -39,6 +39,9 @@ pub(super) enum Command {
         /// Only entries of this log
         #[arg(long = "log")]
         log_id: Option<LogId>,
+        /// With "arrival", --after takes the last entry id seen and lists all that came since
+        #[arg(long, value_parser = ["oldest", "newest", "arrival"])]
+        order: Option<String>,
         #[command(flatten)]
         page: PageArguments,
     },
@@ -112,10 +115,12 @@ pub(super) fn run_command(context: &Context, command: Command) -> Result<()> {
             filter,
             purpose,
             log_id,
+            order,
             page,
         } => {
             let parameters = [
                 ("purpose", purpose),
+                ("order", order),
                 ("log_id", log_id.map(|id| id.to_string())),
             ];
             let path = append_query(&filter.append_query("/v1/entries"), parameters);

@@ -12,6 +12,7 @@ mod groups;
 mod node;
 mod output;
 mod relay;
+mod social;
 mod storage;
 mod timeline;
 
@@ -54,6 +55,8 @@ enum Command {
     Timeline(timeline::Command),
     #[command(flatten)]
     Follows(follows::Command),
+    #[command(flatten)]
+    Social(social::Command),
     /// Link, name and remove the user's devices
     #[command(subcommand)]
     Device(devices::Command),
@@ -121,6 +124,7 @@ fn run_command(arguments: Arguments) -> Result<()> {
         Command::Entries(command) => entries::run_command(&context, command),
         Command::Timeline(command) => timeline::run_command(&context, command),
         Command::Follows(command) => follows::run_command(&context, command),
+        Command::Social(command) => social::run_command(&context, command),
         Command::Device(command) => devices::run_command(&context, command),
         Command::RecoveryPhrase(arguments) => devices::run_phrase_command(&context, &arguments),
         Command::Blob(command) => blobs::run_command(&context, command),

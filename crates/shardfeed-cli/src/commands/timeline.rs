@@ -18,6 +18,12 @@ pub(super) enum Command {
         /// Only the replies to this entry
         #[arg(long, value_name = "ENTRY_ID")]
         reply_to: Option<Hash>,
+        /// The direction [default: newest]
+        #[arg(long, value_parser = ["oldest", "newest"])]
+        order: Option<String>,
+        /// Start at this entry
+        #[arg(long, value_name = "ENTRY_ID")]
+        from: Option<Hash>,
         #[command(flatten)]
         page: PageArguments,
     },
@@ -26,6 +32,9 @@ pub(super) enum Command {
         /// The words, in any letter case
         #[arg(required = true)]
         words: Vec<String>,
+        /// Which arrivals come first
+        #[arg(long, value_parser = ["oldest", "newest"], default_value = "oldest")]
+        order: String,
         #[command(flatten)]
         filter: FilterArguments,
         #[command(flatten)]
@@ -65,20 +74,27 @@ pub(super) fn run_command(context: &Context, command: Command) -> Result<()> {
         Command::Timeline {
             filter,
             reply_to,
+            order,
+            from,
             page,
         } => {
-            let parameters = [("reply_to", reply_to.map(|entry_id| entry_id.to_string()))];
+            let parameters = [
+                ("reply_to", reply_to.map(|entry_id| entry_id.to_string())),
+                ("order", order),
+                ("from", from.map(|entry_id| entry_id.to_string())),
+            ];
             let path = append_query(&filter.append_query("/v1/timeline"), parameters);
             context.print_list(&path, page, "entries", format_entries)
         }
         Command::Search {
             words,
+            order,
             filter,
             page,
         } => {
             let path = append_query(
                 &filter.append_query("/v1/search"),
-                [("q", Some(words.join(" ")))],
+                [("q", Some(words.join(" "))), ("order", Some(order))],
             );
             context.print_list(&path, page, "entries", format_entries)
         }

@@ -16,6 +16,7 @@ mod limits;
 mod openapi;
 mod relay_operation;
 mod restores;
+mod social;
 mod storage;
 mod timeline;
 mod upgrades;

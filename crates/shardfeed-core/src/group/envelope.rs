@@ -35,36 +35,15 @@ impl Envelope {
         device_keys: impl Iterator<Item = EncryptionKey>,
         rng: &mut SeededRng,
     ) -> Vec<u8> {
-        let content_key = Secret::generate(rng);
-        let wrapped_keys: Vec<_> = device_keys
-            .take(MAX_ENVELOPE_RECIPIENTS)
-            .filter_map(|key| key.seal(&recipient.0, content_key.as_bytes(), rng).ok())
-            .collect();
         let mut plaintext = Vec::new();
         write_bytes(&mut plaintext, &encode_value(self));
         plaintext.resize(plaintext.len().next_multiple_of(PADDING_BLOCK_BYTES), 0);
-        [
-            vec![ENVELOPE_VERSION, wrapped_keys.len() as u8],
-            wrapped_keys.concat(),
-            seal_deterministic(&content_key, &recipient.0, &plaintext),
-        ]
-        .concat()
+        seal_envelope(ENVELOPE_VERSION, recipient, device_keys, &plaintext, rng)
     }
 
     /// Decrypts `sealed`. Returns `None` if it is malformed or not sealed to `key`.
     pub fn open(recipient: &UserId, key: &DecryptionKey, sealed: &[u8]) -> Option<Self> {
-        let mut reader = Reader::new(sealed.strip_prefix(&[ENVELOPE_VERSION])?);
-        let key_count = reader
-            .read_count("recipient count", MAX_ENVELOPE_RECIPIENTS)
-            .ok()?;
-        let mut wrapped_keys = reader
-            .read_slice(key_count * WRAPPED_KEY_BYTES)
-            .ok()?
-            .chunks(WRAPPED_KEY_BYTES);
-        let key_bytes = wrapped_keys.find_map(|wrapped| key.open(&recipient.0, wrapped).ok())?;
-        let content_key = Secret::from_bytes(key_bytes.try_into().ok()?);
-        let plaintext =
-            open_deterministic(&content_key, &recipient.0, reader.read_remaining()).ok()?;
+        let plaintext = open_envelope(ENVELOPE_VERSION, recipient, key, sealed)?;
         decode_value(
             Reader::new(&plaintext)
                 .read_bytes("envelope", plaintext.len())
@@ -72,6 +51,47 @@ impl Envelope {
         )
         .ok()
     }
+}
+
+/// Encrypts `plaintext` to `device_keys`, the devices of `recipient`, after the byte `tag`.
+pub fn seal_envelope(
+    tag: u8,
+    recipient: &UserId,
+    device_keys: impl Iterator<Item = EncryptionKey>,
+    plaintext: &[u8],
+    rng: &mut SeededRng,
+) -> Vec<u8> {
+    let content_key = Secret::generate(rng);
+    let wrapped_keys: Vec<_> = device_keys
+        .take(MAX_ENVELOPE_RECIPIENTS)
+        .filter_map(|key| key.seal(&recipient.0, content_key.as_bytes(), rng).ok())
+        .collect();
+    [
+        vec![tag, wrapped_keys.len() as u8],
+        wrapped_keys.concat(),
+        seal_deterministic(&content_key, &recipient.0, plaintext),
+    ]
+    .concat()
+}
+
+/// Decrypts the output of [`seal_envelope`], if it has `tag` and is sealed to `key`.
+pub fn open_envelope(
+    tag: u8,
+    recipient: &UserId,
+    key: &DecryptionKey,
+    sealed: &[u8],
+) -> Option<Vec<u8>> {
+    let mut reader = Reader::new(sealed.strip_prefix(&[tag])?);
+    let key_count = reader
+        .read_count("recipient count", MAX_ENVELOPE_RECIPIENTS)
+        .ok()?;
+    let mut wrapped_keys = reader
+        .read_slice(key_count * WRAPPED_KEY_BYTES)
+        .ok()?
+        .chunks(WRAPPED_KEY_BYTES);
+    let key_bytes = wrapped_keys.find_map(|wrapped| key.open(&recipient.0, wrapped).ok())?;
+    let content_key = Secret::from_bytes(key_bytes.try_into().ok()?);
+    open_deterministic(&content_key, &recipient.0, reader.read_remaining()).ok()
 }
 
 #[cfg(test)]

@@ -25,7 +25,7 @@ mod tests;
 pub use attestation::{Attestation, Claim};
 pub use confirmation::{Certifier, Resumption};
 pub use descriptor::{GroupDescriptor, GroupKind, MAX_GROUP_NAME_BYTES};
-pub use envelope::{Envelope, MAX_ENVELOPE_RECIPIENTS};
+pub use envelope::{Envelope, MAX_ENVELOPE_RECIPIENTS, open_envelope, seal_envelope};
 pub use graph::{Change, OperationGraph, OperationSource, Revocation, VerifiedOperation};
 pub use invitation::{Invitation, InviteCodeError};
 pub use keys::{EpochId, EpochKey, EpochKeys, SEALED_OVERHEAD_BYTES};

@@ -9,6 +9,7 @@ mod devices;
 mod feed;
 mod groups;
 mod photo;
+mod social;
 mod storage;
 mod timeline;
 

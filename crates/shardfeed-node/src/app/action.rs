@@ -76,4 +76,5 @@ pub(crate) enum Timer {
     Storage,
     Groups,
     Witnesses,
+    Social,
 }

@@ -5,6 +5,7 @@ pub(crate) mod attachments;
 pub mod feed;
 pub mod groups;
 pub mod identity;
+pub mod social;
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -43,6 +44,7 @@ pub struct App {
     pub(crate) feed: feed::Feed,
     pub(crate) groups: groups::Groups,
     attachments: attachments::Attachments,
+    pub(crate) social: social::Social,
     actions: Vec<Action>,
     timers: BTreeMap<Timer, Instant>,
 }
@@ -68,6 +70,7 @@ impl App {
             feed: feed::Feed::default(),
             groups: groups::Groups::default(),
             attachments: attachments::Attachments::default(),
+            social: social::Social::default(),
             actions: Vec::new(),
             timers: BTreeMap::new(),
         };
@@ -96,7 +99,9 @@ impl App {
 
     fn start_modules(&mut self) -> Result<()> {
         self.start_identity()?;
+        self.start_social()?;
         self.start_feed()?;
+        self.review_social_limits()?;
         self.start_groups()?;
         self.start_attachments()
     }
@@ -168,6 +173,7 @@ impl App {
             Timer::Identity => self.handle_identity_timeout(),
             Timer::Feed => self.handle_feed_timeout(),
             Timer::Storage => self.handle_storage_timeout(),
+            Timer::Social => self.review_social_limits(),
             Timer::Groups => self.handle_groups_timeout(),
             Timer::Witnesses => self.append_pending_witnesses(),
         });
@@ -186,6 +192,7 @@ impl App {
             result = result
                 .and(self.review_identity_changes(&changes))
                 .and(self.review_groups_changes(&changes))
+                .and(self.review_social_changes(&changes))
                 .and(self.review_feed_changes(&changes));
         }
     }

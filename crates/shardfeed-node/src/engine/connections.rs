@@ -31,6 +31,7 @@ pub(super) struct Connection {
     /// The peer and the time of the handshake, once it is complete.
     pub(super) established: Option<(PeerInfo, Instant)>,
     pub(super) is_synced: bool,
+    pub(super) directory_limiter: super::directory::DirectoryLimiter,
     pub(super) bytes_sent: u64,
     pub(super) bytes_received: u64,
 }
@@ -133,6 +134,7 @@ impl Connections {
                 is_connected: false,
                 established: None,
                 is_synced: false,
+                directory_limiter: Default::default(),
                 bytes_sent: 0,
                 bytes_received: 0,
             },

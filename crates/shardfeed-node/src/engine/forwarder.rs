@@ -24,6 +24,7 @@ pub(super) enum LinkNotice {
     /// It arrived before the router learned of the link.
     RouterMessage(Vec<u8>),
     FileMessage(Vec<u8>),
+    DirectoryMessage(Vec<u8>),
     /// What is left of one read.
     SessionMessages(SessionMessages, InputPermit),
     /// The stream ended. Earlier session messages are still handled.
@@ -164,6 +165,9 @@ impl Forwarder<'_> {
                 }
                 Protocol::Router if is_established => self.handle_router_message(link, &message),
                 Protocol::Router => self.push_notice(link, LinkNotice::RouterMessage(message)),
+                Protocol::Directory => {
+                    self.push_notice(link, LinkNotice::DirectoryMessage(message))
+                }
                 Protocol::File => self.push_notice(link, LinkNotice::FileMessage(message)),
             }
         }

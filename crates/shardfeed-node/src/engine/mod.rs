@@ -8,6 +8,7 @@
 mod channels;
 mod claims;
 mod connections;
+mod directory;
 mod dispatch;
 mod failure;
 mod files;

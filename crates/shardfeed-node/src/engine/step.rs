@@ -147,6 +147,9 @@ impl Engine {
                 LinkNotice::RouterMessage(message) => {
                     self.get_forwarder().handle_router_message(link, &message)
                 }
+                LinkNotice::DirectoryMessage(message) => {
+                    self.handle_directory_message(link, &message)
+                }
                 LinkNotice::FileMessage(message) => {
                     if let Err(error) = self.files.handle_message(self.app.now, link, &message) {
                         self.reject_link(link, &error);

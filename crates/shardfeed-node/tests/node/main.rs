@@ -7,4 +7,5 @@ mod groups;
 mod identity;
 mod limits;
 mod refusals;
+mod social;
 mod village;

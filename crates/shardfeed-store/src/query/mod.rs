@@ -44,6 +44,8 @@ pub struct EntryFilter {
     pub group_id: Option<GroupId>,
     /// The log.
     pub log_id: Option<LogId>,
+    /// The users whose entries are left out.
+    pub excluded_authors: std::collections::BTreeSet<UserId>,
     /// A group whose entries are left out.
     pub excluded_group_id: Option<GroupId>,
 }
@@ -60,6 +62,7 @@ impl EntryFilter {
                 .group_id
                 .is_none_or(|group_id| log.topic == Topic::Group(group_id))
             && self.log_id.is_none_or(|log_id| log_id == log.head.log_id)
+            && !self.excluded_authors.contains(&log.author)
             && self.excluded_group_id.map(Topic::Group) != Some(log.topic)
     }
 }

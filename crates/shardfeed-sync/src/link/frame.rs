@@ -1,7 +1,7 @@
 //! The frames inside a record.
 //!
 //! A frame starts with one varint: `length << 5 | protocol << 3 | priority << 1 | is_last`.
-//! Protocol 0 is an acknowledgement of `length` plaintext bytes or, with `is_last`, a request for one.
+//! Protocol 0 with priority 0 is an acknowledgement of `length` plaintext bytes or, with `is_last`, a request for one.
 //! An acknowledgement is followed by its [`Timestamp`].
 
 use shardfeed_core::codec::{DecodeError, Reader, write_varint};
@@ -23,6 +23,9 @@ pub(super) type Timestamp = u16;
 /// The state machine that a message is for.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum Protocol {
+    /// Searches for people. It shares its value with acknowledgements, so it cannot have control
+    /// priority.
+    Directory = 0,
     /// The sync session with the neighbour.
     Session = 1,
     /// The tree, channels, circuits and multicast.
@@ -75,6 +78,7 @@ impl<'a> Frame<'a> {
             0 if header == u64::from(ACKNOWLEDGEMENT_REQUEST) => {
                 return Ok(Self::AcknowledgementRequest);
             }
+            0 if header >> 1 & 3 != 0 => Protocol::Directory,
             0 => {
                 let timestamp = Timestamp::from_le_bytes(reader.read_array()?);
                 return Ok(Self::Acknowledgement(length, timestamp));

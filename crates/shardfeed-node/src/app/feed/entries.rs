@@ -75,15 +75,24 @@ pub struct EntryList {
     pub entries: Vec<Entry>,
     /// The `after` value of the next page, or null on the last.
     pub next: Option<String>,
+    /// With `order=arrival`, the `after` value that lists what arrives after this page.
+    pub resume: Option<String>,
 }
 
 impl App {
     /// Lists entries by time, each log's in sequence order.
     pub fn list_entries(&mut self, query: &EntryQuery, page: &PageRequest) -> Result<EntryList> {
         let filter = self.create_entry_filter(query);
-        let page = self
-            .store
-            .list_entries(&filter, page.to_range(query.order)?)?;
+        let range = self.resolve_range(page, query.order)?;
+        let is_arrival_order = query.order == EntryOrder::Arrival;
+        let page = if is_arrival_order {
+            self.store.list_search_candidates(&[], &filter, range)?
+        } else {
+            self.store.list_entries(&filter, range)?
+        };
+        let last_cursor = page.items.last().map(|item| item.cursor).or(range.after);
+        let resume =
+            is_arrival_order.then(|| encode_cursor(page.next.or(last_cursor).unwrap_or_default()));
         let entries = page
             .items
             .iter()
@@ -91,6 +100,7 @@ impl App {
         Ok(EntryList {
             entries: entries.collect::<Result<_>>()?,
             next: page.next.map(encode_cursor),
+            resume,
         })
     }
 
@@ -115,12 +125,13 @@ impl App {
                 .map(|purpose| purpose.trim().to_owned()),
             group_id: query.group_id,
             log_id: query.log_id,
+            excluded_authors: Default::default(),
             excluded_group_id: self.get_own_devices_group_id(),
         }
     }
 
     /// Returns `None` if this device has no key for the entry, or an admin hid it.
-    pub(super) fn decode_entry(&mut self, item: &ContentEntry) -> Result<Option<Entry>> {
+    pub(crate) fn decode_entry(&mut self, item: &ContentEntry) -> Result<Option<Entry>> {
         let group_id = item.log.get_group_id();
         let is_hidden =
             group_id.is_some_and(|group_id| self.is_entry_hidden(group_id, &item.entry.hash));

@@ -5,8 +5,8 @@ use std::collections::BTreeSet;
 use serde::Serialize;
 use shardfeed_core::{Selection, Subscription, Topic, UserId};
 
-use super::PageRequest;
 use super::publish::parse_purpose;
+use super::{POSTS_PURPOSE, PageRequest};
 use crate::app::Action;
 use crate::{App, Error, Event, Reason, Result};
 
@@ -93,7 +93,11 @@ impl App {
         if self.feed.follows.get(&user_id) == selection.as_ref() {
             return Ok(());
         }
+        let was_followed = self.is_followed(&user_id);
         self.apply_follow(user_id, selection.clone())?;
+        if was_followed != selection.is_some() {
+            self.set_follow_notice(user_id, !was_followed)?;
+        }
         self.share_follow(user_id, selection)
     }
 
@@ -117,11 +121,11 @@ impl App {
                 self.feed.follows.remove(&user_id)
             }
         };
-        if previous.is_some() && user_id != self.get_user_id() && !self.config.is_relay {
-            self.purge_unselected(
-                Topic::User(user_id),
-                self.get_user_selection(&user_id).as_ref(),
-            )?;
+        if !self.is_followed(&user_id) || self.follows_all_purposes(&user_id) {
+            self.remove_contact(user_id)?;
+        }
+        if previous.is_some() {
+            self.purge_user(user_id)?;
         }
         self.update_user_subscription(user_id);
         self.push_action(Action::Emit(Event::Follows));
@@ -149,23 +153,59 @@ impl App {
         Ok(())
     }
 
-    fn get_user_selection(&self, user_id: &UserId) -> Option<Selection> {
-        let root_only = || {
-            self.feed
-                .root_interests
-                .contains(user_id)
-                .then(|| Selection::Purposes(BTreeSet::new()))
-        };
-        self.feed.follows.get(user_id).cloned().or_else(root_only)
+    pub(crate) fn is_followed(&self, user_id: &UserId) -> bool {
+        self.feed.follows.contains_key(user_id)
+    }
+
+    pub(crate) fn follows_all_purposes(&self, user_id: &UserId) -> bool {
+        self.feed.follows.get(user_id) == Some(&Selection::AllPurposes)
+    }
+
+    /// Whether the posts of `user_id` are stored only because the user replied or was looked up.
+    pub(super) fn is_only_contact(&self, user_id: &UserId) -> bool {
+        self.social.get_contact_selection(user_id).is_some()
+            && !matches!(self.feed.follows.get(user_id),
+                Some(Selection::Purposes(purposes)) if purposes.contains(POSTS_PURPOSE))
+    }
+
+    /// Unites what the follow, the root interest and `contact_selection` need of `user_id`.
+    fn get_user_selection(
+        &self,
+        user_id: &UserId,
+        contact_selection: Option<Selection>,
+    ) -> Option<Selection> {
+        let has_root_interest = self.feed.root_interests.contains(user_id);
+        match (self.feed.follows.get(user_id), contact_selection) {
+            (Some(Selection::Purposes(followed)), Some(Selection::Purposes(purposes))) => {
+                Some(Selection::Purposes(followed | &purposes))
+            }
+            (Some(selection), _) => Some(selection.clone()),
+            (None, selection) => selection
+                .or_else(|| has_root_interest.then(|| Selection::Purposes(BTreeSet::new()))),
+        }
+    }
+
+    /// Deletes the public logs of `user_id` that nothing needs any more.
+    pub(crate) fn purge_user(&mut self, user_id: UserId) -> Result<()> {
+        if user_id == self.get_user_id() || self.config.is_relay {
+            return Ok(());
+        }
+        let contact = self.social.get_contact_selection(&user_id);
+        let selection = self.get_user_selection(&user_id, contact.map(|(selection, _)| selection));
+        self.update_user_subscription(user_id);
+        self.purge_unselected(Topic::User(user_id), selection.as_ref())
     }
 
     /// The identity module subscribes to this user's own topic, and a relay to every user's.
-    fn update_user_subscription(&mut self, user_id: UserId) {
+    pub(crate) fn update_user_subscription(&mut self, user_id: UserId) {
         if user_id == self.get_user_id() || self.config.is_relay {
             return;
         }
         let topic = Topic::User(user_id);
-        self.push_action(match self.get_user_selection(&user_id) {
+        let contact = self.social.get_contact_selection(&user_id);
+        let contact_selection =
+            contact.and_then(|(selection, is_subscribed)| is_subscribed.then_some(selection));
+        self.push_action(match self.get_user_selection(&user_id, contact_selection) {
             Some(selection) => Action::Subscribe {
                 subscription: Subscription { topic, selection },
                 key: None,

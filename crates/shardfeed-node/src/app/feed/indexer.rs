@@ -50,6 +50,15 @@ impl App {
         Ok(is_complete)
     }
 
+    /// Indexes one slice for a reader, and the rest in the background without the long delay.
+    pub(crate) fn index_for_reader(&mut self) -> Result<()> {
+        self.prepare_term_query()?;
+        if !self.store.is_disk_full() {
+            self.run_index_update(Self::update_search_index)?;
+        }
+        Ok(())
+    }
+
     /// Indexes the leading `items`, up to [`TERM_SLICE_BYTES`].
     fn index_slice(&mut self, items: Vec<ContentEntry>) -> Result<()> {
         let (mut entries, mut payload_bytes) = (Vec::new(), 0);
@@ -59,10 +68,13 @@ impl App {
             }
             payload_bytes += item.entry.payload.len();
             let terms = match self.read_indexed_content(&item)? {
-                Some(content) => EntryTerms {
-                    text: extract_text(&content),
-                    relations: extract_relations(&content),
-                },
+                Some(content) => {
+                    self.review_reaction(&item, &content)?;
+                    EntryTerms {
+                        text: extract_text(&content),
+                        relations: extract_relations(&content),
+                    }
+                }
                 None => EntryTerms {
                     text: String::new(),
                     relations: vec![Relation::Sealed],

@@ -18,7 +18,7 @@ pub const DEFAULT_PAGE_LIMIT: usize = 100;
 pub struct PageRequest {
     /// The maximum number of items, from 1 to 1,000. The default is 100.
     pub limit: Option<usize>,
-    /// The `next` value of the previous page.
+    /// The `next` value of the previous page. A list of entries also takes an entry id.
     pub after: Option<String>,
 }
 
@@ -31,6 +31,9 @@ pub enum EntryOrder {
     Oldest,
     /// Newest first.
     Newest,
+    /// In the order of arrival on this device, in which a later entry never comes earlier. A
+    /// timeline treats it as `oldest`.
+    Arrival,
 }
 
 impl PageRequest {
@@ -65,7 +68,7 @@ impl PageRequest {
 
     pub(super) fn to_range(&self, order: EntryOrder) -> Result<EntryRange> {
         let order = match order {
-            EntryOrder::Oldest => Order::OldestFirst,
+            EntryOrder::Oldest | EntryOrder::Arrival => Order::OldestFirst,
             EntryOrder::Newest => Order::NewestFirst,
         };
         Ok(EntryRange {

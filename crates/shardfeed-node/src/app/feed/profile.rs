@@ -1,16 +1,20 @@
-//! Profiles.
+//! Profiles and the names of users.
 
-use serde::Serialize;
+use serde::{Deserialize, Serialize};
 use shardfeed_core::UserId;
+use shardfeed_core::log::PayloadHeader;
+use shardfeed_store::{EntryFilter, EntryRange, Order, Store};
 
-use super::{Entry, EntryOrder, EntryQuery, PROFILE_PURPOSE, PageRequest};
+use super::PROFILE_PURPOSE;
 use crate::{App, Result};
 
 /// A longer profile name is cut, because a timeline repeats it for every entry.
 const NAME_CHARACTERS_MAX: usize = 100;
+/// Maps a user whose public profile is not stored to the last name that they signed.
+const KNOWN_NAME_NAMESPACE: &str = "known names/v1";
 
 /// A user's newest entry of the purpose `profile`.
-#[derive(Debug, Clone, PartialEq, Eq, Serialize, utoipa::ToSchema)]
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, utoipa::ToSchema)]
 pub struct Profile {
     /// The user.
     #[schema(value_type = String)]
@@ -21,37 +25,75 @@ pub struct Profile {
     pub about: Option<String>,
 }
 
-impl App {
-    /// Returns the profile of `user_id`. Its fields are empty if this device has none.
-    pub fn get_profile(&mut self, user_id: UserId) -> Result<Profile> {
-        let query = EntryQuery {
-            author: Some(user_id),
-            purpose: Some(PROFILE_PURPOSE.into()),
-            order: EntryOrder::Newest,
-            ..EntryQuery::default()
-        };
-        let newest = self.list_entries(
-            &query,
-            &PageRequest {
-                limit: Some(1),
-                after: None,
-            },
-        )?;
-        let content = newest
-            .entries
-            .first()
-            .map(Entry::parse_content)
-            .unwrap_or_default();
-        let read_field = |name: &str| {
-            content[name]
-                .as_str()
+impl Profile {
+    /// Creates a profile from text that its user wrote.
+    pub(crate) fn new(user_id: UserId, name: Option<&str>, about: Option<&str>) -> Self {
+        Self {
+            user_id,
+            name: name.map(clean_name).filter(|name| !name.is_empty()),
+            about: about
                 .map(str::trim)
                 .filter(|text| !text.is_empty())
-        };
-        Ok(Profile {
-            user_id,
-            name: read_field("name").map(|name| name.chars().take(NAME_CHARACTERS_MAX).collect()),
-            about: read_field("about").map(str::to_owned),
-        })
+                .map(str::to_owned),
+        }
+    }
+}
+
+/// Removes the line breaks, padding and direction controls with which a name could hide or reorder
+/// the id that is shown beside it.
+fn clean_name(name: &str) -> String {
+    let is_hidden = |character: char| {
+        character.is_control()
+            || matches!(character, '\u{200b}' | '\u{200e}' | '\u{200f}' | '\u{202a}'..='\u{202e}' | '\u{2060}'..='\u{2069}' | '\u{2800}' | '\u{3164}' | '\u{feff}')
+    };
+    let words = name
+        .split_whitespace()
+        .map(|word| word.replace(is_hidden, ""));
+    let words = Vec::from_iter(
+        words
+            .filter(|word| !word.is_empty())
+            .take(NAME_CHARACTERS_MAX),
+    );
+    words.join(" ").chars().take(NAME_CHARACTERS_MAX).collect()
+}
+
+/// Reads the newest stored public profile of `user_id`. Its fields are empty if there is none.
+pub(crate) fn read_public_profile(store: &mut Store, user_id: UserId) -> Result<Profile> {
+    let filter = EntryFilter {
+        author: Some(user_id),
+        purpose: Some(PROFILE_PURPOSE.into()),
+        ..EntryFilter::default()
+    };
+    let newest = store.list_entries(&filter, EntryRange::new(Order::NewestFirst, 1))?;
+    let content: serde_json::Value = (newest.items.first())
+        .and_then(|item| PayloadHeader::split_payload(&item.entry.payload).ok())
+        .and_then(|(_, body)| serde_json::from_slice(body).ok())
+        .unwrap_or_default();
+    Ok(Profile::new(
+        user_id,
+        content["name"].as_str(),
+        content["about"].as_str(),
+    ))
+}
+
+impl App {
+    /// Returns the profile of `user_id`. Without a public one, the name is the last that the user
+    /// signed elsewhere, if any.
+    pub fn get_profile(&mut self, user_id: UserId) -> Result<Profile> {
+        let mut profile = read_public_profile(&mut self.store, user_id)?;
+        if profile.name.is_none() {
+            let name: Option<String> = self.store.get_value(KNOWN_NAME_NAMESPACE, &user_id.0)?;
+            profile.name = Profile::new(user_id, name.as_deref(), None).name;
+        }
+        Ok(profile)
+    }
+
+    /// Remembers a `name` that `user_id` signed, for when their public profile is not stored.
+    pub(crate) fn save_known_name(&mut self, user_id: UserId, name: Option<String>) -> Result<()> {
+        if let Some(name) = Profile::new(user_id, name.as_deref(), None).name {
+            self.store
+                .put_value(KNOWN_NAME_NAMESPACE, &user_id.0, &name)?;
+        }
+        Ok(())
     }
 }

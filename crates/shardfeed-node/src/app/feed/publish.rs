@@ -119,7 +119,9 @@ impl App {
         self.require_active_device()?;
         let group_id = match audience {
             Audience::Public(purpose) => {
-                let spec = self.get_public_spec(&parse_purpose(purpose)?)?;
+                let purpose = parse_purpose(purpose)?;
+                self.send_hints(&purpose, contents)?;
+                let spec = self.get_public_spec(&purpose)?;
                 return self.append_entries(&spec, EntryKind::Content, contents);
             }
             Audience::Group(group_id) if Some(*group_id) == self.get_own_devices_group_id() => {
@@ -157,6 +159,12 @@ impl App {
             Some(group_id) => self.seal_group_content(group_id, &[])?.0,
             None => self.get_public_spec(item.log.scope.as_purpose().unwrap_or_default())?,
         };
+        // An author who no longer subscribes to this user would keep showing the reply or like.
+        if let Some((purpose, plaintext)) =
+            item.log.scope.as_purpose().zip(self.read_plaintext(item)?)
+        {
+            self.send_hints(purpose, &[plaintext.content])?;
+        }
         let tombstone = Tombstone {
             log_id: item.log.head.log_id,
             sequence: item.entry.sequence,

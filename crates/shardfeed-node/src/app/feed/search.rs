@@ -33,7 +33,7 @@ impl App {
         page: &PageRequest,
     ) -> Result<Timeline> {
         let words = parse_words(text)?;
-        let range = page.to_range(query.order)?;
+        let range = self.resolve_range(page, query.order)?;
         // The first step also indexes the entries whose key arrived after them.
         let reactions = range
             .after

@@ -91,6 +91,7 @@ impl App {
                 "user_id {user_id} is this device's own user"
             )));
         }
+        self.save_blocked_name(user_id)?;
         self.unfollow_user(user_id)?;
         self.apply_block(user_id, true)?;
         self.share_block(user_id, true)
@@ -149,14 +150,23 @@ impl App {
         self.get_storage_status()
     }
 
+    /// A block deletes the profile, and the block list still has to name the user.
+    fn save_blocked_name(&mut self, user_id: UserId) -> Result<()> {
+        let name = self.get_profile(user_id)?.name;
+        self.save_known_name(user_id, name)
+    }
+
     /// Sets or removes a block on this device only.
     pub(crate) fn apply_block(&mut self, user_id: UserId, is_blocked: bool) -> Result<()> {
         if user_id == self.get_user_id() || self.store.is_blocked(&user_id)? == is_blocked {
             return Ok(());
         }
+        self.save_blocked_name(user_id)?;
         self.store
             .set_listed(UserList::Blocked, &user_id, is_blocked)?;
         if is_blocked {
+            self.remove_contact(user_id)?;
+            self.update_user_subscription(user_id);
             self.purge_topic(Topic::User(user_id))?;
             self.purge_topic(Topic::Inbox(user_id))?;
         } else {

@@ -18,7 +18,7 @@ pub(super) fn read_reference(content: &Value, field: &str) -> Option<Hash> {
 }
 
 /// Folds letter case, full-width forms and other compatibility forms.
-pub(super) fn normalize_text(text: &str) -> String {
+pub(crate) fn normalize_text(text: &str) -> String {
     // A unified ideograph has no other form and composes with nothing, so it needs no lookup.
     let is_ideograph = |character: char| ('\u{4E00}'..='\u{9FFF}').contains(&character);
     let mut normalized = String::with_capacity(text.len());
@@ -58,7 +58,13 @@ pub(super) fn extract_text(content: &Value) -> String {
             Value::Object(members) => pending.extend(members.iter().filter_map(|(name, value)| {
                 (!matches!(
                     name.as_str(),
-                    "reply_to" | "target" | "blob_id" | "media_type" | "author_name" | "preview"
+                    "reply_to"
+                        | "reply_to_author"
+                        | "target"
+                        | "blob_id"
+                        | "media_type"
+                        | "author_name"
+                        | "preview"
                 ))
                 .then_some(value)
             })),

@@ -6,7 +6,7 @@ use std::ops::ControlFlow;
 use serde::{Deserialize, Serialize};
 use shardfeed_core::{GroupId, Hash, UserId};
 use shardfeed_store::{
-    ContentEntry, EntryCursor, EntryFilter, EntryPage, EntryRange, Page, Relation, Store,
+    ContentEntry, EntryCursor, EntryFilter, EntryPage, EntryRange, Order, Page, Relation, Store,
 };
 
 use super::paging::encode_cursor;
@@ -32,6 +32,12 @@ pub struct TimelineQuery {
     /// Only the replies to this entry.
     #[param(value_type = Option<String>)]
     pub reply_to: Option<Hash>,
+    /// The direction. The default is `newest`.
+    #[param(inline)]
+    pub order: Option<EntryOrder>,
+    /// Starts the first page at this entry, which it includes.
+    #[param(value_type = Option<String>)]
+    pub from: Option<Hash>,
 }
 
 /// An entry with what an application shows beside it.
@@ -65,14 +71,27 @@ pub struct Timeline {
 }
 
 impl App {
-    /// Lists posts or group messages, newest first.
+    /// Lists posts or group messages, by default newest first.
     pub fn list_timeline(&mut self, query: &TimelineQuery, page: &PageRequest) -> Result<Timeline> {
-        let range = page.to_range(EntryOrder::Newest)?;
+        let mut range = self.resolve_range(page, query.order.unwrap_or(EntryOrder::Newest))?;
+        if let (None, Some(entry_id)) = (range.after, query.from) {
+            let mut cursor = self.find_cursor(entry_id)?;
+            cursor.position = match range.order {
+                Order::OldestFirst => cursor.position - 1,
+                Order::NewestFirst => cursor.position + 1,
+            };
+            range.after = Some(cursor);
+        }
         let filter = self.create_timeline_filter(query);
         let mut reactions = Reactions::new(self)?;
         let is_home = query.author.is_none() && query.group_id.is_none();
         let page = match query.reply_to {
-            Some(entry_id) => self.list_replies(&mut reactions, entry_id, &filter, range)?,
+            Some(entry_id) => {
+                if query.group_id.is_none() && range.after.is_none() {
+                    self.fetch_thread(entry_id)?;
+                }
+                self.list_replies(&mut reactions, entry_id, &filter, range)?
+            }
             None => self.scan_entries(
                 range,
                 |store, range| store.list_entries(&filter, range),
@@ -83,10 +102,42 @@ impl App {
     }
 
     pub(crate) fn create_timeline_filter(&self, query: &TimelineQuery) -> EntryFilter {
+        let is_home =
+            query.author.is_none() && query.group_id.is_none() && query.reply_to.is_none();
+        let contacts = self.social.list_contacts();
         EntryFilter {
             author: query.author,
+            excluded_authors: contacts
+                .filter(|user_id| is_home && self.is_only_contact(user_id))
+                .collect(),
             ..self.create_audience_filter(query.group_id, POSTS_PURPOSE)
         }
+    }
+
+    /// Converts `page` to a range. Its `after` may be the id of an entry instead of a cursor.
+    pub(super) fn resolve_range(
+        &self,
+        page: &PageRequest,
+        order: EntryOrder,
+    ) -> Result<EntryRange> {
+        match page.after.as_deref().and_then(|after| after.parse().ok()) {
+            Some(entry_id) => Ok(EntryRange {
+                after: Some(self.find_cursor(entry_id)?),
+                ..PageRequest {
+                    after: None,
+                    ..*page
+                }
+                .to_range(order)?
+            }),
+            None => page.to_range(order),
+        }
+    }
+
+    fn find_cursor(&self, entry_id: Hash) -> Result<EntryCursor> {
+        Ok(EntryCursor {
+            snapshot_position: u64::MAX,
+            ..self.find_entry(entry_id)?.cursor
+        })
     }
 
     /// Returns the entry with `entry_id`.
@@ -104,7 +155,7 @@ impl App {
         self.annotate_entry(&mut reactions, item, entry, author_name)
     }
 
-    pub(super) fn find_entry(&self, entry_id: Hash) -> Result<ContentEntry> {
+    pub(crate) fn find_entry(&self, entry_id: Hash) -> Result<ContentEntry> {
         let mut after = None;
         loop {
             match self.run_lookup_step(entry_id, after)? {
@@ -154,18 +205,28 @@ impl App {
                     .map(|item| (item.cursor, reply)),
             );
         }
-        replies.sort_unstable_by_key(|(cursor, _)| *cursor);
+        let compare = |left: &EntryCursor, right: &EntryCursor| {
+            let [left, right] =
+                [left, right].map(|cursor| (cursor.order_ms, cursor.rank, cursor.position));
+            match range.order {
+                Order::OldestFirst => left.cmp(&right),
+                Order::NewestFirst => right.cmp(&left),
+            }
+        };
+        replies.sort_unstable_by(|(left, _), (right, _)| compare(left, right));
         let fetch_page = |store: &mut Store, range: EntryRange| {
-            let end = replies
-                .partition_point(|(cursor, _)| range.after.is_none_or(|after| *cursor < after));
-            let (older, page) = replies[..end].split_at(end.saturating_sub(range.limit));
+            let start = replies.partition_point(|(cursor, _)| {
+                range
+                    .after
+                    .is_some_and(|after| compare(cursor, &after).is_le())
+            });
+            let (page, rest) = replies[start..].split_at(range.limit.min(replies.len() - start));
             let items = page
                 .iter()
-                .rev()
                 .filter_map(|(_, reply)| reactions.read_entry(store, *reply).transpose());
             Ok(Page {
                 items: items.collect::<Result<_, _>>()?,
-                next: older.last().and(page.first()).map(|(cursor, _)| *cursor),
+                next: rest.first().and(page.last()).map(|(cursor, _)| *cursor),
             })
         };
         self.scan_entries(range, fetch_page, |_| true)

@@ -5,11 +5,11 @@ use shardfeed_core::batch::MAX_ENVELOPE_BYTES;
 use shardfeed_core::group::{
     Change, Claim, Envelope, Invitation, MAX_ENVELOPE_RECIPIENTS, Membership, Role, Standing,
 };
-use shardfeed_core::{DeviceId, GroupId, LogId, Topic, UserId};
+use shardfeed_core::{DeviceId, GroupId, LogId, UserId};
 
 use super::ledger::Ledger;
 use crate::Result;
-use crate::app::{Action, App};
+use crate::app::App;
 
 const OFFER_NAMESPACE: &str = "group offers/v1";
 const REINSTATEMENT_NAMESPACE: &str = "group reinstatements/v1";
@@ -130,15 +130,7 @@ impl App {
     fn update_invitee_subscriptions(&mut self, user_id: UserId) {
         let has_offer = !self.list_offers(user_id).is_empty();
         self.update_root_interest(user_id);
-        let topic = Topic::Inbox(user_id);
-        self.push_action(if has_offer {
-            Action::Subscribe {
-                subscription: topic.into(),
-                key: None,
-            }
-        } else {
-            Action::Unsubscribe(topic)
-        });
+        self.set_inbox_interest(user_id, has_offer);
     }
 
     /// Seals each offer for `user_id` to those of the user's known live devices that lack it.

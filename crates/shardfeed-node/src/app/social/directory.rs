@@ -1,0 +1,272 @@
+//! Finding people by the name or description in their public profile.
+//!
+//! A device searches its own store and asks its relays. The index is in memory and is built by the
+//! searches themselves, one slice each, so a relay that nobody asks pays nothing.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+
+use serde::{Deserialize, Serialize};
+use shardfeed_core::{Topic, UserId};
+use shardfeed_store::Store;
+
+use crate::app::feed::{Profile, normalize_text, read_public_profile};
+use crate::app::groups::{GroupState, MemberRole};
+use crate::{App, Error, Result};
+
+/// The longest search text.
+const MAX_QUERY_BYTES: usize = 256;
+/// The most people in a relay's answer.
+const MAX_ANSWER_COUNT: usize = 30;
+/// The most people in a result.
+const MAX_RESULT_COUNT: usize = 100;
+/// The part of a description that is searched and sent.
+const MAX_ABOUT_CHARACTERS: usize = 60;
+/// How many users one search adds to the index.
+const SLICE_USER_COUNT: usize = 1024;
+
+/// A result of a search for people.
+#[derive(Debug, Clone, Serialize, utoipa::ToSchema)]
+pub struct Person {
+    /// The user. A profile that only a relay reported is not verified until the user is fetched.
+    #[serde(flatten)]
+    pub profile: Profile,
+    /// Whether this user follows them.
+    pub is_followed: bool,
+    /// Whether they are in one of this user's groups.
+    pub shares_group: bool,
+}
+
+/// The result of a search for people.
+#[derive(Debug, Clone, Serialize, utoipa::ToSchema)]
+pub struct PeopleList {
+    /// Up to 100 people: fellow group members first, then the most recently active.
+    pub people: Vec<Person>,
+    /// Whether a relay searched all of its profiles.
+    pub includes_relay: bool,
+}
+
+/// A message between a device and its relay.
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) enum DirectoryMessage {
+    Query(String),
+    Answer {
+        query: String,
+        profiles: Vec<Profile>,
+        /// False while the relay's index lacks some users. The device then asks again.
+        is_complete: bool,
+    },
+}
+
+struct IndexedProfile {
+    profile: Profile,
+    normalized_text: String,
+    /// The arrival position of the user's last change.
+    position: u64,
+}
+
+#[derive(Default)]
+pub(super) struct Directory {
+    profiles: BTreeMap<UserId, IndexedProfile>,
+    /// The changed users up to the arrival position `position` that are not indexed yet.
+    backlog: VecDeque<(UserId, u64)>,
+    position: u64,
+    /// The relays' answers to the last query of this device.
+    answer: Option<Answer>,
+}
+
+struct Answer {
+    query: String,
+    profiles: Vec<Profile>,
+    is_complete: bool,
+}
+
+impl Directory {
+    /// Indexes one slice, and returns whether that was the last.
+    fn update_index(&mut self, store: &mut Store) -> Result<bool> {
+        if self.backlog.is_empty() {
+            for (topic, position) in store.read_changed_topics(self.position)? {
+                self.position = position;
+                if let Topic::User(user_id) = topic {
+                    self.backlog.push_front((user_id, position));
+                }
+            }
+        }
+        for (user_id, position) in self
+            .backlog
+            .drain(..self.backlog.len().min(SLICE_USER_COUNT))
+        {
+            let profile = shorten_profile(read_public_profile(store, user_id)?);
+            if profile.name.is_some() {
+                let normalized_text = format_searchable_text(&profile);
+                self.profiles.insert(
+                    user_id,
+                    IndexedProfile {
+                        profile,
+                        normalized_text,
+                        position,
+                    },
+                );
+            } else {
+                self.profiles.remove(&user_id);
+            }
+        }
+        Ok(self.backlog.is_empty())
+    }
+
+    /// Lists the stored profiles that contain every word of `query`, most recently active first.
+    fn search_index(&self, store: &mut Store, query: &str) -> Result<Vec<Profile>> {
+        let mut matches = Vec::from_iter(self.profiles.values());
+        matches.retain(|indexed| contains_words(&indexed.normalized_text, query));
+        // A whole name outranks a part of a longer text.
+        let name_line = format!("{query}\n");
+        matches.sort_unstable_by_key(|indexed| {
+            std::cmp::Reverse((
+                indexed.normalized_text.starts_with(&name_line),
+                indexed.position,
+            ))
+        });
+        let mut profiles = Vec::new();
+        for IndexedProfile { profile, .. } in matches.into_iter().take(MAX_ANSWER_COUNT) {
+            // A block or an unfollow deletes the logs without a change.
+            if read_public_profile(store, profile.user_id)?.name.is_some() {
+                profiles.push(profile.clone());
+            }
+        }
+        Ok(profiles)
+    }
+}
+
+fn shorten_profile(profile: Profile) -> Profile {
+    let about = profile
+        .about
+        .map(|about| String::from_iter(about.chars().take(MAX_ABOUT_CHARACTERS)));
+    Profile::new(profile.user_id, profile.name.as_deref(), about.as_deref())
+}
+
+fn format_searchable_text(Profile { name, about, .. }: &Profile) -> String {
+    let [name, about] = [name, about].map(|text| text.as_deref().unwrap_or_default());
+    normalize_text(&format!("{name}\n{about}"))
+}
+
+fn contains_words(text: &str, query: &str) -> bool {
+    query.split_whitespace().all(|word| text.contains(word))
+}
+
+fn parse_query(text: &str) -> Result<String> {
+    let query = normalize_text(text).trim().to_owned();
+    if query.len() > MAX_QUERY_BYTES {
+        return Err(Error::LimitExceeded(format!(
+            "q has {} bytes, above the limit of {MAX_QUERY_BYTES}",
+            query.len()
+        )));
+    }
+    Ok(query)
+}
+
+impl App {
+    /// Lists the people whose name or description contains every word of `text`, among fellow group
+    /// members, the profiles on this device and the relays' last answer. An empty text matches all.
+    pub fn search_people(&mut self, text: &str) -> Result<PeopleList> {
+        let query = parse_query(text)?;
+        let members = self.list_fellow_members()?;
+        let mut profiles = Vec::new();
+        for &user_id in &members {
+            if profiles.len() < MAX_RESULT_COUNT - MAX_ANSWER_COUNT {
+                let profile = shorten_profile(self.get_profile(user_id)?);
+                let is_match = profile.name.is_some()
+                    && contains_words(&format_searchable_text(&profile), &query);
+                profiles.extend(is_match.then_some(profile));
+            }
+        }
+        let directory = &mut self.social.directory;
+        let is_complete = directory.update_index(&mut self.store)?;
+        profiles.extend(directory.search_index(&mut self.store, &query)?);
+        let answer = directory
+            .answer
+            .as_ref()
+            .filter(|answer| answer.query == query);
+        profiles.extend(answer.iter().flat_map(|answer| answer.profiles.clone()));
+        let includes_relay = answer.map_or(self.config.is_relay && is_complete, |answer| {
+            answer.is_complete
+        });
+
+        let (mut people, mut listed) = (Vec::new(), BTreeSet::from([self.get_user_id()]));
+        for profile in profiles {
+            if listed.insert(profile.user_id) && !self.store.is_blocked(&profile.user_id)? {
+                people.push(Person {
+                    is_followed: self.is_followed(&profile.user_id),
+                    shares_group: members.contains(&profile.user_id),
+                    profile,
+                });
+            }
+        }
+        people.truncate(MAX_RESULT_COUNT);
+        Ok(PeopleList {
+            people,
+            includes_relay,
+        })
+    }
+
+    fn list_fellow_members(&mut self) -> Result<BTreeSet<UserId>> {
+        let mut user_ids = BTreeSet::new();
+        for group in self.list_groups()? {
+            if group.state == GroupState::Member && !self.config.is_relay {
+                let members = self.list_members(group.group_id)?.into_iter();
+                let readers = members.filter(|member| member.role != MemberRole::Mirror);
+                user_ids.extend(readers.map(|member| member.user_id));
+            }
+        }
+        Ok(user_ids)
+    }
+
+    /// Discards the earlier answers and returns the query to send to the relays.
+    pub(crate) fn start_directory_query(&mut self, text: &str) -> Result<DirectoryMessage> {
+        let query = parse_query(text)?;
+        self.social.directory.answer = Some(Answer {
+            query: query.clone(),
+            profiles: Vec::new(),
+            is_complete: false,
+        });
+        Ok(DirectoryMessage::Query(query))
+    }
+
+    /// Whether the last query has a complete answer.
+    pub(crate) fn has_directory_answer(&self) -> bool {
+        self.social
+            .directory
+            .answer
+            .as_ref()
+            .is_some_and(|answer| answer.is_complete)
+    }
+
+    /// Answers the query of a device.
+    pub(crate) fn answer_directory_query(&mut self, query: &str) -> Result<DirectoryMessage> {
+        let (query, directory) = (parse_query(query)?, &mut self.social.directory);
+        Ok(DirectoryMessage::Answer {
+            is_complete: directory.update_index(&mut self.store)?,
+            profiles: directory.search_index(&mut self.store, &query)?,
+            query,
+        })
+    }
+
+    /// Keeps a relay's answer, and returns whether the relay should be asked again.
+    pub(crate) fn accept_directory_answer(
+        &mut self,
+        query: &str,
+        profiles: Vec<Profile>,
+        is_complete: bool,
+    ) -> bool {
+        let answer = self.social.directory.answer.as_mut();
+        let Some(answer) = answer.filter(|answer| answer.query == query) else {
+            return false;
+        };
+        let profiles = profiles
+            .into_iter()
+            .take(MAX_ANSWER_COUNT)
+            .map(shorten_profile);
+        answer.profiles.splice(..0, profiles);
+        answer.profiles.truncate(MAX_RESULT_COUNT);
+        answer.is_complete |= is_complete;
+        !is_complete
+    }
+}

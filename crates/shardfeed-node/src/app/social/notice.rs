@@ -1,0 +1,89 @@
+//! Notices: the inbox envelopes that tell a user of replies, likes and follows.
+
+use serde::{Deserialize, Serialize};
+use shardfeed_core::codec::{decode_value, encode_value};
+use shardfeed_core::crypto::{DecryptionKey, EncryptionKey, compute_hash};
+use shardfeed_core::group::{open_envelope, seal_envelope};
+use shardfeed_core::tree::AuthorityProof;
+use shardfeed_core::{Hash, SeededRng, UserId};
+
+/// The first bytes of the two kinds. Invitations use values below 0x80.
+const HINT_TAG: u8 = 0x80;
+const FOLLOW_TAG: u8 = 0x81;
+const DAY_MS: u64 = 86_400_000;
+
+/// The start of the id of a thread's first post.
+pub(super) type ThreadTag = [u8; 8];
+
+pub(super) fn compute_thread_tag(entry_id: &Hash) -> ThreadTag {
+    std::array::from_fn(|index| entry_id.0[index])
+}
+
+/// An unsigned statement that `author` replied to or liked a post. It only causes a subscription:
+/// what is shown comes from the author's verified logs.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) struct Hint {
+    pub(super) author: UserId,
+    /// `None` for a like.
+    pub(super) thread: Option<ThreadTag>,
+    /// Makes the hints of one day equal, so that they take one slot of the inbox.
+    day: u64,
+}
+
+impl Hint {
+    pub(super) fn new(author: UserId, thread: Option<ThreadTag>, wall_clock_ms: u64) -> Self {
+        Self {
+            author,
+            thread,
+            day: wall_clock_ms / DAY_MS,
+        }
+    }
+
+    pub(super) fn encode(&self) -> Vec<u8> {
+        encode_value(&(HINT_TAG, self))
+    }
+
+    pub(super) fn decode(envelope: &[u8]) -> Option<Self> {
+        decode_value(envelope.strip_prefix(&[HINT_TAG])?).ok()
+    }
+}
+
+/// A signed statement that the signer follows the recipient. Only the recipient can read it.
+#[derive(Serialize, Deserialize)]
+pub(super) struct FollowNotice {
+    /// The follower's profile name, so that showing it needs no subscription.
+    pub(super) name: Option<String>,
+    pub(super) proof: AuthorityProof,
+}
+
+impl FollowNotice {
+    pub(super) fn compute_challenge(recipient: &UserId, name: &Option<String>) -> Hash {
+        compute_hash(
+            "shardfeed v1 follow notice",
+            &[&recipient.0, &encode_value(name)],
+        )
+    }
+
+    pub(super) fn seal(
+        &self,
+        recipient: &UserId,
+        device_keys: impl Iterator<Item = EncryptionKey>,
+        rng: &mut SeededRng,
+    ) -> Vec<u8> {
+        seal_envelope(FOLLOW_TAG, recipient, device_keys, &encode_value(self), rng)
+    }
+
+    /// Returns the follower and their name if `envelope` opens with `key` and its proof verifies.
+    pub(super) fn open(
+        recipient: &UserId,
+        key: &DecryptionKey,
+        envelope: &[u8],
+    ) -> Option<(UserId, Option<String>)> {
+        let Self { name, proof } =
+            decode_value(&open_envelope(FOLLOW_TAG, recipient, key, envelope)?).ok()?;
+        let authority = proof
+            .verify(&Self::compute_challenge(recipient, &name))
+            .ok()?;
+        Some((authority.user_id, name))
+    }
+}

@@ -1,0 +1,45 @@
+//! The ids of this user's posts, against which every indexed reply and like is checked.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::ControlFlow;
+
+use shardfeed_core::{Hash, LogId, Topic, UserId};
+use shardfeed_store::{LogKind, Store};
+
+use crate::Result;
+use crate::app::feed::POSTS_PURPOSE;
+
+#[derive(Default)]
+pub(super) struct OwnPosts {
+    entry_ids: BTreeSet<Hash>,
+    /// How much of each log was read.
+    lengths: BTreeMap<LogId, u64>,
+    /// The arrival position of the user's topic at the last read.
+    position: u64,
+}
+
+impl OwnPosts {
+    /// Whether `entry_id` is or was a post of `user_id`, who is this device's user.
+    pub(super) fn contains(
+        &mut self,
+        store: &mut Store,
+        user_id: UserId,
+        entry_id: &Hash,
+    ) -> Result<bool> {
+        let topic = Topic::User(user_id);
+        let position = store.read_topic_position(&topic)?;
+        if std::mem::replace(&mut self.position, position) != position {
+            for log in store.list_logs_of_kind(&topic, LogKind::Public)? {
+                if log.scope.as_purpose() == Some(POSTS_PURPOSE) {
+                    let length = self.lengths.entry(log.head.log_id).or_default();
+                    store.visit_entries(log.key, *length + 1..=log.head.sequence, |row| {
+                        self.entry_ids.insert(row.hash);
+                        *length = row.sequence;
+                        ControlFlow::Continue(())
+                    })?;
+                }
+            }
+        }
+        Ok(self.entry_ids.contains(entry_id))
+    }
+}

@@ -1,0 +1,185 @@
+//! Whole threads. The hints in the inbox of a thread's first author name everyone who replied.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use serde::Serialize;
+use shardfeed_core::{Hash, Instant, UserId};
+
+use super::notice::{Hint, ThreadTag, compute_thread_tag};
+use crate::app::feed::{EntryOrder, PageRequest, TimelineEntry, TimelineQuery};
+use crate::{App, Error, Result};
+
+/// The most entries of a thread that one call returns.
+pub const MAX_THREAD_ENTRIES: usize = 1000;
+/// The most posts above a reply that are followed.
+const MAX_ANCESTORS: usize = 64;
+const MAX_OPEN_THREADS: usize = 16;
+/// How long after its last request a thread's new replies are still fetched.
+const OPEN_DURATION: Duration = Duration::from_secs(600);
+
+/// A post with the posts above and below it.
+#[derive(Debug, Clone, Serialize, utoipa::ToSchema)]
+pub struct PostThread {
+    /// The chain of posts that it replies to, first post first, as far as this device holds it.
+    pub ancestors: Vec<TimelineEntry>,
+    /// The post; null if it was deleted or is not on this device.
+    pub entry: Option<TimelineEntry>,
+    /// Its replies, oldest first, each followed by the replies to it.
+    pub replies: Vec<TimelineEntry>,
+    /// Whether `replies` reached the limit of 1,000.
+    pub is_truncated: bool,
+}
+
+/// The threads that were requested recently, by their first author.
+#[derive(Default)]
+pub(super) struct OpenThreads {
+    deadlines: BTreeMap<(UserId, ThreadTag), Instant>,
+}
+
+impl OpenThreads {
+    /// Opens the thread or extends its time, and returns whether it was closed.
+    fn open(&mut self, author: UserId, thread: ThreadTag, now: Instant) -> bool {
+        self.deadlines
+            .insert((author, thread), now + OPEN_DURATION)
+            .is_none()
+    }
+
+    pub(super) fn contains_author(&self, author: &UserId) -> bool {
+        self.deadlines.keys().any(|(other, _)| other == author)
+    }
+
+    /// Whether `hint`, from the inbox of `author`, belongs to an open thread.
+    pub(super) fn matches_hint(&self, author: UserId, hint: &Hint) -> bool {
+        hint.thread
+            .is_some_and(|thread| self.deadlines.contains_key(&(author, thread)))
+    }
+
+    pub(super) fn poll_timeout(&self) -> Option<Instant> {
+        self.deadlines.values().min().copied()
+    }
+
+    /// Closes the threads that expired or are above the limit, and returns their authors.
+    pub(super) fn close_expired(&mut self, now: Instant) -> Vec<UserId> {
+        let mut deadlines = Vec::from_iter(std::mem::take(&mut self.deadlines));
+        deadlines.sort_by_key(|(_, deadline)| std::cmp::Reverse(*deadline));
+        let open_count = deadlines.partition_point(|(_, deadline)| *deadline > now);
+        let closed = deadlines.split_off(open_count.min(MAX_OPEN_THREADS));
+        self.deadlines.extend(deadlines);
+        closed.into_iter().map(|((author, _), _)| author).collect()
+    }
+}
+
+/// A post as the start of a thread or as the parent of a reply. It need not be on this device.
+#[derive(Clone, Copy)]
+pub(super) struct PostReference {
+    pub(super) entry_id: Hash,
+    pub(super) author: UserId,
+    pub(super) is_stored: bool,
+}
+
+impl App {
+    /// Returns the thread around `entry_id`, and starts to fetch the rest of it.
+    pub fn get_thread(&mut self, entry_id: Hash) -> Result<PostThread> {
+        let chain = self.open_thread(entry_id)?;
+        let mut ancestors = Vec::new();
+        for post in chain.iter().rev().filter(|post| post.is_stored) {
+            ancestors.push(self.get_entry(post.entry_id)?);
+        }
+        let entry = ancestors.pop();
+        let (mut replies, mut pending) = (Vec::new(), self.list_direct_replies(entry_id)?);
+        while replies.len() < MAX_THREAD_ENTRIES
+            && let Some(reply) = pending.pop()
+        {
+            if reply.reply_count > 0 {
+                pending.extend(self.list_direct_replies(reply.entry.entry_id)?);
+            }
+            replies.push(reply);
+        }
+        let is_truncated = replies.len() == MAX_THREAD_ENTRIES;
+        Ok(PostThread {
+            ancestors,
+            entry,
+            replies,
+            is_truncated,
+        })
+    }
+
+    /// Starts to fetch the replies by users who are not followed to the thread around `entry_id`.
+    pub fn fetch_thread(&mut self, entry_id: Hash) -> Result<()> {
+        self.open_thread(entry_id).map(drop)
+    }
+
+    fn open_thread(&mut self, entry_id: Hash) -> Result<Vec<PostReference>> {
+        let chain = self.list_ancestors(entry_id, None)?;
+        let Some(first) = chain.last().filter(|_| !self.config.is_relay) else {
+            return Ok(chain);
+        };
+        let thread = compute_thread_tag(&first.entry_id);
+        if self.social.threads.open(first.author, thread, self.now) {
+            if !first.is_stored {
+                self.add_contact(first.author)?;
+            }
+            for (_, envelope) in self.store.list_envelopes(&first.author)? {
+                if let Some(hint) =
+                    Hint::decode(&envelope).filter(|hint| hint.thread == Some(thread))
+                {
+                    self.add_contact(hint.author)?;
+                }
+            }
+            self.update_inbox_subscription(first.author);
+            self.review_social_limits()?;
+        }
+        Ok(chain)
+    }
+
+    /// Lists the public post `entry_id` and the posts above it, nearest first. The last may be a
+    /// missing post whose author is known from `author` or from `reply_to_author`.
+    pub(super) fn list_ancestors(
+        &mut self,
+        entry_id: Hash,
+        author: Option<UserId>,
+    ) -> Result<Vec<PostReference>> {
+        let (mut chain, mut next) = (Vec::new(), Some((entry_id, author)));
+        while let Some((entry_id, author)) = next.take().filter(|_| chain.len() < MAX_ANCESTORS) {
+            let entry = match self.find_entry(entry_id) {
+                Ok(item) if item.log.get_group_id().is_none() => self.decode_entry(&item)?,
+                Ok(_) => break,
+                Err(Error::NotFound(_)) => None,
+                Err(error) => return Err(error),
+            };
+            let author = entry.as_ref().map(|entry| entry.author).or(author);
+            chain.extend(author.map(|author| PostReference {
+                entry_id,
+                author,
+                is_stored: entry.is_some(),
+            }));
+            next = entry.and_then(|entry| read_parent(&entry.parse_content()));
+        }
+        Ok(chain)
+    }
+
+    /// Lists the oldest replies to `entry_id`, newest first.
+    fn list_direct_replies(&mut self, entry_id: Hash) -> Result<Vec<TimelineEntry>> {
+        let query = TimelineQuery {
+            reply_to: Some(entry_id),
+            order: Some(EntryOrder::Oldest),
+            ..TimelineQuery::default()
+        };
+        let page = PageRequest {
+            limit: Some(MAX_THREAD_ENTRIES),
+            after: None,
+        };
+        let mut replies = self.list_timeline(&query, &page)?.entries;
+        replies.reverse();
+        Ok(replies)
+    }
+}
+
+/// Returns the post that `content` replies to, and the author that it claims for that post.
+pub(super) fn read_parent(content: &serde_json::Value) -> Option<(Hash, Option<UserId>)> {
+    let author = content["reply_to_author"]
+        .as_str()
+        .and_then(|text| text.parse().ok());
+    Some((content["reply_to"].as_str()?.parse().ok()?, author))
+}

@@ -1,0 +1,98 @@
+//! Carries searches for people between a device and its relays.
+
+use std::time::Duration;
+
+use shardfeed_core::Instant;
+use shardfeed_core::codec::{decode_value, encode_value};
+use shardfeed_sync::link::Protocol;
+use shardfeed_sync::{LinkId, LinkKind, Priority};
+
+use super::Engine;
+use crate::Result;
+use crate::app::social::DirectoryMessage;
+
+/// The sustained rate of directory messages on one link is one per this interval.
+const MESSAGE_INTERVAL: Duration = Duration::from_millis(250);
+/// A link may be this far ahead of that rate, which lets one search build the index of a relay with
+/// 100,000 users. Further messages are ignored.
+const MAX_BURST_DURATION: Duration = Duration::from_secs(30);
+
+/// Limits the rate of one link's directory messages.
+#[derive(Default)]
+pub(super) struct DirectoryLimiter {
+    next_message_time: Option<Instant>,
+}
+
+impl DirectoryLimiter {
+    fn admit_message(&mut self, now: Instant) -> bool {
+        let time = self.next_message_time.map_or(now, |time| time.max(now));
+        let is_admitted = time < now + MAX_BURST_DURATION;
+        if is_admitted {
+            self.next_message_time = Some(time + MESSAGE_INTERVAL);
+        }
+        is_admitted
+    }
+}
+
+impl Engine {
+    /// Asks the connected relays that the user chose for the profiles that match `text`, and returns
+    /// whether there is one. [`App::search_people`](crate::App::search_people) lists the answers.
+    pub fn query_directory(&mut self, text: &str) -> Result<bool> {
+        let query = self.app.start_directory_query(text)?;
+        let mut links = Vec::from_iter(self.connections.by_link.keys().copied());
+        links.retain(|link| self.is_uplink(*link));
+        for &link in &links {
+            self.send_directory_message(link, &query);
+        }
+        Ok(!links.is_empty())
+    }
+
+    pub(super) fn is_uplink(&self, link: LinkId) -> bool {
+        self.connections
+            .get_peer(link)
+            .is_some_and(|peer| peer.kind == LinkKind::Uplink)
+    }
+
+    pub(super) fn handle_directory_message(&mut self, link: LinkId, bytes: &[u8]) {
+        let connection = self.connections.by_link.get_mut(&link);
+        if !connection
+            .is_some_and(|connection| connection.directory_limiter.admit_message(self.app.now))
+        {
+            return;
+        }
+        match decode_value(bytes) {
+            Ok(DirectoryMessage::Query(query)) if self.app.config.is_relay => {
+                match self.app.answer_directory_query(&query) {
+                    Ok(answer) => self.send_directory_message(link, &answer),
+                    Err(error) => tracing::debug!(%error, "cannot answer a directory query"),
+                }
+            }
+            Ok(DirectoryMessage::Answer {
+                query,
+                profiles,
+                is_complete,
+            }) if self.is_uplink(link) => {
+                if self
+                    .app
+                    .accept_directory_answer(&query, profiles, is_complete)
+                {
+                    self.send_directory_message(link, &DirectoryMessage::Query(query));
+                }
+            }
+            Ok(_) => self.reject_link(link, &"unexpected directory message"),
+            Err(error) => self.reject_link(link, &error),
+        }
+    }
+
+    fn send_directory_message(&mut self, link: LinkId, message: &DirectoryMessage) {
+        if let Some(state) = self.links.get_link_mut(link)
+            && let Err(error) = state.send_message(
+                Priority::Interactive,
+                Protocol::Directory,
+                encode_value(message),
+            )
+        {
+            self.reject_link(link, &error);
+        }
+    }
+}
