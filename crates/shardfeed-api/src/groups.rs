@@ -7,7 +7,7 @@ use shardfeed_node::{
     Node,
     app::{
         feed::PageRequest,
-        groups::{GroupUpdate, GroupView, MemberView, NewGroup},
+        groups::{DefaultMirrors, GroupUpdate, GroupView, MemberView, NewGroup},
     },
 };
 use utoipa::ToSchema;
@@ -26,7 +26,8 @@ pub(super) fn create_router() -> ApiRouter {
         .routes(routes!(list_members, invite_member))
         .routes(routes!(exclude_member))
         .routes(routes!(appoint_admin, demote_admin))
-        .routes(routes!(add_mirror))
+        .routes(routes!(add_mirror, set_mirrors))
+        .routes(routes!(get_default_mirrors, set_default_mirrors))
 }
 
 #[derive(Deserialize, ToSchema)]
@@ -34,6 +35,25 @@ pub(super) fn create_router() -> ApiRouter {
 struct UserRequest {
     #[schema(value_type = String)]
     user_id: UserId,
+}
+
+#[derive(Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+struct DirectRequest {
+    #[schema(value_type = String)]
+    user_id: UserId,
+    /// The mirrors of a new conversation. Without it, the user's default applies.
+    #[serde(default)]
+    #[schema(value_type = Option<Vec<String>>)]
+    mirror_ids: Option<Vec<UserId>>,
+}
+
+#[derive(Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+struct MirrorsRequest {
+    /// The user ids of up to 8 relays.
+    #[schema(value_type = Vec<String>)]
+    mirror_ids: Vec<UserId>,
 }
 
 /// Exactly one field must be set.
@@ -84,13 +104,15 @@ async fn create_group(
 
 /// Start a direct conversation, or return the existing one.
 #[utoipa::path(post, path = "/v1/groups/direct", tag = "groups",
-    request_body = UserRequest, responses((status = OK, body = GroupIdResponse)))]
+    request_body = DirectRequest, responses((status = OK, body = GroupIdResponse)))]
 async fn create_direct_group(
     State(node): State<Node>,
-    Json(request): Json<UserRequest>,
+    Json(request): Json<DirectRequest>,
 ) -> ApiResult<GroupIdResponse> {
     Ok(Json(GroupIdResponse {
-        group_id: node.create_direct_group(request.user_id).await?,
+        group_id: node
+            .create_direct_group(request.user_id, request.mirror_ids)
+            .await?,
     }))
 }
 
@@ -205,9 +227,9 @@ async fn invite_member(
     }))
 }
 
-/// Invite a relay as a mirror, which stores messages and cannot read them.
+/// Add a mirror, which stores messages and cannot read them.
 ///
-/// Its operator accepts by joining.
+/// A relay accepts by its `mirror_policy`. The operator of any other node accepts by joining.
 #[utoipa::path(post, path = "/v1/groups/{group_id}/mirrors", tag = "groups",
     params(("group_id" = String, Path)),
     request_body = UserRequest, responses((status = OK, body = InviteResponse)))]
@@ -219,6 +241,37 @@ async fn add_mirror(
     Ok(Json(InviteResponse {
         invite_code: node.add_mirror(group_id, request.user_id).await?,
     }))
+}
+
+/// Replace the group's mirrors. Removing one starts a new epoch.
+#[utoipa::path(put, path = "/v1/groups/{group_id}/mirrors", tag = "groups",
+    params(("group_id" = String, Path)),
+    request_body = MirrorsRequest, responses((status = OK, body = Empty)))]
+async fn set_mirrors(
+    State(node): State<Node>,
+    Path(group_id): Path<GroupId>,
+    Json(request): Json<MirrorsRequest>,
+) -> ApiResult<Empty> {
+    node.set_mirrors(group_id, request.mirror_ids).await?;
+    Ok(Json(Empty {}))
+}
+
+/// Get the mirrors of the chats that this user creates, and of the user's own devices.
+#[utoipa::path(get, path = "/v1/default-mirrors", tag = "groups",
+    responses((status = OK, body = DefaultMirrors)))]
+async fn get_default_mirrors(State(node): State<Node>) -> ApiResult<DefaultMirrors> {
+    Ok(Json(node.get_default_mirrors().await?))
+}
+
+/// Set the default mirrors on all of the user's devices. Existing chats keep theirs.
+#[utoipa::path(put, path = "/v1/default-mirrors", tag = "groups",
+    request_body = MirrorsRequest, responses((status = OK, body = Empty)))]
+async fn set_default_mirrors(
+    State(node): State<Node>,
+    Json(request): Json<MirrorsRequest>,
+) -> ApiResult<Empty> {
+    node.set_default_mirrors(request.mirror_ids).await?;
+    Ok(Json(Empty {}))
 }
 
 /// Exclude a member or mirror and start a new epoch.

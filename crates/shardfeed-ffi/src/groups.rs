@@ -2,8 +2,8 @@
 
 use shardfeed_core::{GroupId, Hash, UserId};
 use shardfeed_node::app::groups::{
-    GroupState, GroupUpdate, GroupView, HiddenMessages, MemberRole, MemberView, NewGroup,
-    UndecidedKind, UndecidedMember,
+    DefaultMirrors, GroupState, GroupUpdate, GroupView, HiddenMessages, MemberRole, MemberView,
+    MirrorState, NewGroup, UndecidedKind, UndecidedMember, WaitingFor,
 };
 
 use crate::{error::Result, node::Node, scalars::Count};
@@ -29,6 +29,31 @@ struct NewGroup {
     name: String,
     #[uniffi(default = false)]
     members_can_invite: bool,
+    #[uniffi(default = None)]
+    mirror_ids: Option<Vec<UserId>>,
+}
+
+#[uniffi::remote(Record)]
+struct DefaultMirrors {
+    mirror_ids: Vec<UserId>,
+    is_chosen: bool,
+}
+
+#[uniffi::remote(Enum)]
+enum MirrorState {
+    Pending,
+    Active,
+    Full,
+    Refused,
+    Unreachable,
+}
+
+#[uniffi::remote(Enum)]
+enum WaitingFor {
+    Admission,
+    Key,
+    History,
+    Delivery,
 }
 
 #[uniffi::remote(Record)]
@@ -38,10 +63,13 @@ struct GroupView {
     state: GroupState,
     member_count: Count,
     mirror_count: Count,
+    mirror_ids: Vec<UserId>,
+    waiting_for: Option<WaitingFor>,
     role: Option<MemberRole>,
     can_invite: bool,
     direct_user_id: Option<UserId>,
     inviter: Option<UserId>,
+    inviter_name: Option<String>,
     epoch_id: Option<Hash>,
     undecided_count: Count,
     awaits_confirmation: bool,
@@ -53,6 +81,7 @@ struct GroupView {
 struct MemberView {
     user_id: UserId,
     role: MemberRole,
+    mirror_state: Option<MirrorState>,
 }
 
 #[uniffi::remote(Record)]
@@ -90,8 +119,28 @@ impl Node {
     }
 
     /// Starts a direct conversation, or returns the existing one.
-    async fn create_direct_group(&self, user_id: UserId) -> Result<GroupId> {
-        Ok(self.0.create_direct_group(user_id).await?)
+    #[uniffi::method(default(mirror_ids = None))]
+    async fn create_direct_group(
+        &self,
+        user_id: UserId,
+        mirror_ids: Option<Vec<UserId>>,
+    ) -> Result<GroupId> {
+        Ok(self.0.create_direct_group(user_id, mirror_ids).await?)
+    }
+
+    /// Makes `mirror_ids` the group's only mirrors.
+    async fn set_mirrors(&self, group_id: GroupId, mirror_ids: Vec<UserId>) -> Result<()> {
+        Ok(self.0.set_mirrors(group_id, mirror_ids).await?)
+    }
+
+    /// Returns the mirrors of new chats and of the user's own devices.
+    async fn get_default_mirrors(&self) -> Result<DefaultMirrors> {
+        Ok(self.0.get_default_mirrors().await?)
+    }
+
+    /// Sets the default mirrors on all of the user's devices.
+    async fn set_default_mirrors(&self, mirror_ids: Vec<UserId>) -> Result<()> {
+        Ok(self.0.set_default_mirrors(mirror_ids).await?)
     }
 
     /// Lists groups and invitations.

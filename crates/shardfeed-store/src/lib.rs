@@ -89,6 +89,8 @@ pub struct Store {
     peer_states: peer_state::PendingPeerStates,
     root_states: replica::RootStateCache,
     /// The current epoch of each group that this device replicates.
+    /// The groups whose messages are refused.
+    full_groups: std::collections::BTreeSet<shardfeed_core::GroupId>,
     epoch_keys:
         std::collections::BTreeMap<shardfeed_core::GroupId, shardfeed_core::group::EpochKey>,
 }

@@ -20,9 +20,15 @@ pub(super) enum Command {
         /// Let every member invite, not only admins
         #[arg(long)]
         members_can_invite: bool,
+        #[command(flatten)]
+        mirrors: MirrorArguments,
     },
     /// Start a direct conversation with a user and print its group id
-    Direct { user_id: UserId },
+    Direct {
+        user_id: UserId,
+        #[command(flatten)]
+        mirrors: MirrorArguments,
+    },
     /// List groups and invitations
     List(PageArguments),
     /// Show one group
@@ -76,6 +82,30 @@ pub(super) enum Command {
     Hidden { group_id: GroupId },
     /// Invite a relay to store the group's messages without reading them
     AddMirror(Membership),
+    /// Replace a group's mirrors; without an id, remove them all
+    SetMirrors {
+        group_id: GroupId,
+        mirror_ids: Vec<UserId>,
+    },
+    /// Show or set the mirrors of the chats that you create and of your own devices
+    DefaultMirrors(MirrorArguments),
+}
+
+#[derive(Args)]
+pub(super) struct MirrorArguments {
+    /// The user id of a relay that holds messages while members are away; repeatable
+    #[arg(long = "mirror", value_name = "USER_ID")]
+    mirror_ids: Vec<UserId>,
+    /// Use no mirror
+    #[arg(long, conflicts_with = "mirror_ids")]
+    no_mirror: bool,
+}
+
+impl MirrorArguments {
+    /// Returns `None` if neither option is given.
+    fn into_choice(self) -> Option<Vec<UserId>> {
+        (self.no_mirror || !self.mirror_ids.is_empty()).then_some(self.mirror_ids)
+    }
 }
 
 #[derive(Args)]
@@ -118,13 +148,30 @@ pub(super) fn run_command(context: &Context, command: Command) -> Result<()> {
         Command::Create {
             name,
             members_can_invite,
+            mirrors,
         } => post_and_print(
             "/v1/groups",
-            json!({"name": name, "members_can_invite": members_can_invite}),
+            json!({"name": name, "members_can_invite": members_can_invite, "mirror_ids": mirrors.into_choice()}),
             "group_id",
         ),
-        Command::Direct { user_id } => {
-            post_and_print("/v1/groups/direct", json!({"user_id": user_id}), "group_id")
+        Command::Direct { user_id, mirrors } => {
+            let body = json!({"user_id": user_id, "mirror_ids": mirrors.into_choice()});
+            post_and_print("/v1/groups/direct", body, "group_id")
+        }
+        Command::SetMirrors {
+            group_id,
+            mirror_ids,
+        } => {
+            let path = format!("/v1/groups/{group_id}/mirrors");
+            let response = client.put(&path, &json!({"mirror_ids": mirror_ids}))?;
+            context.print_response(&response, "Set the mirrors")
+        }
+        Command::DefaultMirrors(mirrors) => {
+            if let Some(mirror_ids) = mirrors.into_choice() {
+                client.put("/v1/default-mirrors", &json!({"mirror_ids": mirror_ids}))?;
+            }
+            let response = client.get("/v1/default-mirrors")?;
+            context.print_response(&response, &format_fields(&response))
         }
         Command::List(page) => {
             let columns = ["group_id", "state", "role", "member_count", "name"];
@@ -136,7 +183,7 @@ pub(super) fn run_command(context: &Context, command: Command) -> Result<()> {
         }
         Command::Members { group_id, page } => {
             let path = format!("/v1/groups/{group_id}/members");
-            context.print_table(&path, page, "members", &["user_id", "role"])
+            context.print_table(&path, page, "members", &["user_id", "role", "mirror_state"])
         }
         Command::Invite(Membership { group_id, user_id }) => {
             let path = format!("/v1/groups/{group_id}/members");

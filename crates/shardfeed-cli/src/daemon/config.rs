@@ -9,7 +9,7 @@ use std::{
 use anyhow::{Context, Result};
 use clap::{Args, ValueEnum};
 use serde::{Deserialize, Serialize};
-use shardfeed_node::{NodeConfig, engine::PeerAddress};
+use shardfeed_node::{NodeConfig, app::groups::MirrorPolicy, engine::PeerAddress};
 
 /// Where a node accepts peers unless `listen` is set.
 pub(crate) const DEFAULT_LISTEN_ADDRESS: &str = "0.0.0.0:7655";
@@ -51,6 +51,12 @@ pub(crate) struct Config {
     /// The quota for fetched files; your own files do not count [default: 2048]
     #[arg(long, value_name = "MIB")]
     pub(crate) file_cache_mib: Option<u32>,
+    /// Whether a relay accepts requests to mirror a group by itself [default: auto]
+    #[arg(long, value_name = "auto|manual", value_parser = parse_mirror_policy)]
+    pub(crate) mirror_policy: Option<MirrorPolicy>,
+    /// The quota of the groups that one user asked this node to mirror [default: 1024]
+    #[arg(long, value_name = "MIB")]
+    pub(crate) mirror_quota_mib: Option<u32>,
     /// The format of the log on standard error [default: text]
     #[arg(long)]
     pub(crate) log_format: Option<LogFormat>,
@@ -64,6 +70,10 @@ pub(crate) struct Config {
 pub(crate) enum LogFormat {
     Text,
     Json,
+}
+
+fn parse_mirror_policy(text: &str) -> Result<MirrorPolicy> {
+    Ok(toml::Value::from(text).try_into()?)
 }
 
 impl Config {
@@ -116,6 +126,10 @@ impl Config {
         );
         config.discovery = !self.no_discovery;
         config.engine.app.is_relay = self.relay;
+        config.engine.app.mirrors.policy = self.mirror_policy.unwrap_or_default();
+        if let Some(quota_mib) = self.mirror_quota_mib {
+            config.engine.app.mirrors.quota_bytes = u64::from(quota_mib) << 20;
+        }
         config.engine.peers = self
             .peers
             .iter()

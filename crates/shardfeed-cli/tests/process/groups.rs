@@ -288,7 +288,7 @@ fn member_that_missed_five_epochs_catches_up_from_another_member() {
 
 #[test]
 fn direct_messages_pass_through_a_mirror_that_cannot_read_them() {
-    let mut relay = TestNode::start_relay(&[]);
+    let mut relay = TestNode::start(&["--relay", "--mirror-policy=manual"]);
     let [mut sender, mut recipient] = start_devices(&relay);
     let conversation = sender.post(
         "/v1/groups/direct",
@@ -336,6 +336,42 @@ fn direct_messages_pass_through_a_mirror_that_cannot_read_them() {
         403,
     );
     relay.kill();
+    for file in fs::read_dir(relay.data_directory()).unwrap() {
+        let bytes = fs::read(file.unwrap().path()).unwrap_or_default();
+        assert!(!String::from_utf8_lossy(&bytes).contains("sluice"));
+    }
+}
+
+#[test]
+fn default_mirror_accepts_by_itself_and_stores_no_name() {
+    let mut relay = TestNode::start_relay(&[]);
+    let [founder] = start_devices(&relay);
+    let relay_id = relay.get_user_id();
+    assert_eq!(
+        founder.get("/v1/default-mirrors"),
+        json!({"mirror_ids": [], "is_chosen": false})
+    );
+    founder.run_json_command(&["group", "default-mirrors", "--mirror", &relay_id]);
+    let group = Group {
+        id: founder.create_group("sluice keepers"),
+    };
+    wait_until("the mirror is active", || {
+        let members = founder.list_all(&group.get_path("/members"), "members");
+        members
+            .iter()
+            .any(|member| member["mirror_state"] == "active")
+    });
+    let view = group.get_view(&founder);
+    assert_eq!(
+        (&view["member_count"], &view["mirror_ids"]),
+        (&json!(1), &json!([relay_id]))
+    );
+    let unmirrored = founder.post("/v1/groups", json!({"name": "private", "mirror_ids": []}));
+    let unmirrored = Group {
+        id: get_string(&unmirrored, "group_id"),
+    };
+    assert_eq!(unmirrored.get_view(&founder)["mirror_count"], 0);
+    relay.stop();
     for file in fs::read_dir(relay.data_directory()).unwrap() {
         let bytes = fs::read(file.unwrap().path()).unwrap_or_default();
         assert!(!String::from_utf8_lossy(&bytes).contains("sluice"));

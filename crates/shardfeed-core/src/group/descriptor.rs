@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use super::{Membership, Role};
+use super::{EpochKey, Membership, Role};
 use crate::codec::encode_value;
 use crate::{GroupId, Secret, SeededRng, UserId};
 
@@ -18,7 +18,7 @@ pub enum GroupKind {
     MembersInvite,
     /// A conversation between the founder and this user, who are both admins.
     Direct(UserId),
-    /// The founder's devices. Nobody can be added.
+    /// The founder's devices. Only mirrors can be added.
     OwnDevices,
 }
 
@@ -26,40 +26,123 @@ pub enum GroupKind {
 ///
 /// Its holder can reach members on the control channel, but gets no data without a roster entry.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(from = "EncodedDescriptor", into = "EncodedDescriptor")]
 pub struct GroupDescriptor {
-    /// The source of the keys that never rotate.
-    pub control_secret: Secret,
+    /// The source of the keys that never rotate. In a mirror's form it is the control key.
+    control_secret: Secret,
     /// The first member and most senior admin.
     pub founder: UserId,
     /// The group's kind.
     pub kind: GroupKind,
-    /// The name given at creation.
+    /// The name given at creation. It is empty in a mirror's form.
     pub name: String,
+    /// In a mirror's form, the group id and the announcement key, which it cannot derive.
+    derived_values: Option<(GroupId, Secret)>,
+}
+
+#[derive(Serialize, Deserialize)]
+struct EncodedDescriptor {
+    control_secret: Secret,
+    founder: UserId,
+    kind: EncodedKind,
+    name: String,
+}
+
+/// A [`GroupKind`], with a further variant that marks a mirror's form.
+#[derive(Serialize, Deserialize)]
+enum EncodedKind {
+    AdminsInvite,
+    MembersInvite,
+    Direct(UserId),
+    OwnDevices,
+    MirrorForm(GroupKind, (GroupId, Secret)),
+}
+
+impl From<GroupDescriptor> for EncodedDescriptor {
+    fn from(descriptor: GroupDescriptor) -> Self {
+        let kind = match (descriptor.kind, descriptor.derived_values) {
+            (kind, Some(values)) => EncodedKind::MirrorForm(kind, values),
+            (GroupKind::AdminsInvite, _) => EncodedKind::AdminsInvite,
+            (GroupKind::MembersInvite, _) => EncodedKind::MembersInvite,
+            (GroupKind::Direct(partner), _) => EncodedKind::Direct(partner),
+            (GroupKind::OwnDevices, _) => EncodedKind::OwnDevices,
+        };
+        Self {
+            control_secret: descriptor.control_secret,
+            founder: descriptor.founder,
+            kind,
+            name: descriptor.name,
+        }
+    }
+}
+
+impl From<EncodedDescriptor> for GroupDescriptor {
+    fn from(encoded: EncodedDescriptor) -> Self {
+        let (kind, derived_values) = match encoded.kind {
+            EncodedKind::AdminsInvite => (GroupKind::AdminsInvite, None),
+            EncodedKind::MembersInvite => (GroupKind::MembersInvite, None),
+            EncodedKind::Direct(partner) => (GroupKind::Direct(partner), None),
+            EncodedKind::OwnDevices => (GroupKind::OwnDevices, None),
+            EncodedKind::MirrorForm(kind, values) => (kind, Some(values)),
+        };
+        Self {
+            derived_values,
+            ..Self::new(encoded.control_secret, encoded.founder, kind, encoded.name)
+        }
+    }
 }
 
 impl GroupDescriptor {
-    /// Describes a new group with a random control secret.
-    pub fn generate(founder: UserId, kind: GroupKind, name: String, rng: &mut SeededRng) -> Self {
+    /// Describes the group with these parameters.
+    pub fn new(control_secret: Secret, founder: UserId, kind: GroupKind, name: String) -> Self {
         Self {
-            control_secret: Secret::generate(rng),
+            control_secret,
             founder,
             kind,
             name,
+            derived_values: None,
         }
+    }
+
+    /// Describes a new group with a random control secret.
+    pub fn generate(founder: UserId, kind: GroupKind, name: String, rng: &mut SeededRng) -> Self {
+        Self::new(Secret::generate(rng), founder, kind, name)
     }
 
     /// Describes the group of `user_id`'s devices, each of which holds `account_secret`.
     pub fn for_own_devices(user_id: UserId, account_secret: &Secret) -> Self {
+        let control_secret = account_secret.derive_secret("own devices group", &[]);
+        Self::new(
+            control_secret,
+            user_id,
+            GroupKind::OwnDevices,
+            String::new(),
+        )
+    }
+
+    /// Returns what a mirror gets. It has neither the name nor the secret with which to test a guess.
+    pub fn to_mirror_form(&self) -> Self {
         Self {
-            control_secret: account_secret.derive_secret("own devices group", &[]),
-            founder: user_id,
-            kind: GroupKind::OwnDevices,
-            name: String::new(),
+            derived_values: Some((self.compute_group_id(), self.derive_announcement_key())),
+            ..Self::new(
+                self.derive_control_key(),
+                self.founder,
+                self.kind,
+                String::new(),
+            )
         }
+    }
+
+    /// Whether this is a result of [`Self::to_mirror_form`], whose group id authenticates nothing.
+    pub fn is_mirror_form(&self) -> bool {
+        self.derived_values.is_some()
     }
 
     /// Computes the group id, which authenticates every field.
     pub fn compute_group_id(&self) -> GroupId {
+        if let Some((group_id, _)) = self.derived_values {
+            return group_id;
+        }
         let parameters = encode_value(&(self.founder, self.kind, &self.name));
         GroupId(self.control_secret.compute_mac("group id", &parameters).0)
     }
@@ -69,7 +152,7 @@ impl GroupDescriptor {
     /// Admins are never added, only appointed. Only admins add mirrors and former members.
     pub fn allows_addition(&self, inviter_role: Role, membership: &Membership, role: Role) -> bool {
         match (self.kind, inviter_role, role) {
-            (GroupKind::OwnDevices, ..) | (.., Role::Admin) => false,
+            (GroupKind::OwnDevices, _, Role::Member) | (.., Role::Admin) => false,
             (GroupKind::Direct(partner), Role::Admin, Role::Member) => {
                 [self.founder, partner].contains(&membership.user_id)
             }
@@ -79,15 +162,46 @@ impl GroupDescriptor {
         }
     }
 
-    /// Derives the key of the control channel.
+    /// Derives the key that seals membership logs in bundles, and yields that of the control channel.
     pub fn derive_control_key(&self) -> Secret {
-        self.control_secret
-            .derive_secret("group control key", &self.compute_group_id().0)
+        match self.derived_values {
+            Some(_) => self.control_secret.clone(),
+            None => self
+                .control_secret
+                .derive_secret("group control key", &self.compute_group_id().0),
+        }
+    }
+
+    /// Derives the key of the control channel. A mirror that was given false parameters meets no member.
+    pub fn derive_channel_key(&self) -> Secret {
+        let parameters = (
+            self.compute_group_id(),
+            self.founder,
+            self.kind,
+            self.derive_announcement_key(),
+        );
+        self.derive_control_key()
+            .derive_secret("group channel key", &encode_value(&parameters))
     }
 
     /// Derives the key that seals the announcements of the group's logs.
     pub fn derive_announcement_key(&self) -> Secret {
-        self.control_secret
-            .derive_secret("group announcement key", &self.compute_group_id().0)
+        match &self.derived_values {
+            Some((_, announcement_key)) => announcement_key.clone(),
+            None => self
+                .control_secret
+                .derive_secret("group announcement key", &self.compute_group_id().0),
+        }
+    }
+
+    /// Derives the key that a user's devices share until the first revocation. Other groups have
+    /// none, and a mirror cannot derive it.
+    pub fn derive_initial_key(&self) -> Option<EpochKey> {
+        (self.kind == GroupKind::OwnDevices && !self.is_mirror_form()).then(|| {
+            EpochKey::Secret(
+                self.control_secret
+                    .derive_secret("own devices initial epoch", &[]),
+            )
+        })
     }
 }

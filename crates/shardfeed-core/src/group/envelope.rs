@@ -37,6 +37,7 @@ impl Envelope {
     ) -> Vec<u8> {
         let mut plaintext = Vec::new();
         write_bytes(&mut plaintext, &encode_value(self));
+        write_bytes(&mut plaintext, &encode_value(&self.invitation.preview));
         plaintext.resize(plaintext.len().next_multiple_of(PADDING_BLOCK_BYTES), 0);
         seal_envelope(ENVELOPE_VERSION, recipient, device_keys, &plaintext, rng)
     }
@@ -44,12 +45,14 @@ impl Envelope {
     /// Decrypts `sealed`. Returns `None` if it is malformed or not sealed to `key`.
     pub fn open(recipient: &UserId, key: &DecryptionKey, sealed: &[u8]) -> Option<Self> {
         let plaintext = open_envelope(ENVELOPE_VERSION, recipient, key, sealed)?;
-        decode_value(
-            Reader::new(&plaintext)
-                .read_bytes("envelope", plaintext.len())
-                .ok()?,
-        )
-        .ok()
+        let mut reader = Reader::new(&plaintext);
+        let mut envelope: Self =
+            decode_value(reader.read_bytes("envelope", plaintext.len()).ok()?).ok()?;
+        let preview = reader
+            .read_bytes("preview", plaintext.len())
+            .unwrap_or_default();
+        envelope.invitation.preview = decode_value(preview).unwrap_or_default();
+        Some(envelope)
     }
 }
 
@@ -126,6 +129,7 @@ mod tests {
                 signer_admission: 0,
                 proof,
             },
+            preview: Default::default(),
         }
     }
 

@@ -4,6 +4,7 @@ use data_encoding::BASE32_NOPAD_NOCASE;
 use serde::{Deserialize, Serialize};
 
 use super::{Attestation, GroupDescriptor, GroupKind, MAX_GROUP_NAME_BYTES, Membership, Role};
+use crate::UserId;
 use crate::codec::{decode_value, encode_value};
 use crate::crypto::compute_hash;
 
@@ -38,6 +39,20 @@ pub struct Invitation {
     /// A signed [`Claim::Invited`](super::Claim::Invited). It convinces a member that has not yet
     /// received the inviter's operation.
     pub attestation: Attestation,
+    /// It follows the invitation in a code or an envelope. Those of release 0.1.0 have none.
+    #[serde(skip)]
+    pub preview: InvitationPreview,
+}
+
+/// What the inviter tells an invitee that has not joined yet. It is not signed.
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct InvitationPreview {
+    /// The group's name, if it was renamed.
+    pub group_name: Option<String>,
+    /// The name in the inviter's profile.
+    pub inviter_name: Option<String>,
+    /// The group's mirrors.
+    pub mirror_ids: Vec<UserId>,
 }
 
 impl Invitation {
@@ -49,14 +64,17 @@ impl Invitation {
         self.attestation
             .verify_signer(&self.descriptor.compute_group_id())
             .ok()?;
-        let is_well_formed = self.descriptor.name.len() <= MAX_GROUP_NAME_BYTES
+        let names = [&self.preview.group_name, &self.preview.inviter_name];
+        let mut names = names.into_iter().flatten().chain([&self.descriptor.name]);
+        let is_well_formed = names.all(|name| name.len() <= MAX_GROUP_NAME_BYTES)
+            && (role == Role::Mirror || !self.descriptor.is_mirror_form())
             && self.descriptor.kind != GroupKind::OwnDevices;
         is_well_formed.then_some((membership, role))
     }
 
     /// Encodes the invitation in lower-case letters and digits.
     pub fn encode_code(&self) -> String {
-        let mut bytes = encode_value(self);
+        let mut bytes = encode_value(&(self, &self.preview));
         bytes.extend(compute_checksum(&bytes));
         CODE_PREFIX.to_owned() + &BASE32_NOPAD_NOCASE.encode(&bytes).to_ascii_lowercase()
     }
@@ -75,7 +93,13 @@ impl Invitation {
             .unwrap_or_default();
         match bytes.split_last_chunk() {
             Some((encoded, checksum)) if *checksum == compute_checksum(encoded) => {
-                decode_value(encoded).map_err(|_| InviteCodeError::Malformed)
+                decode_value(encoded)
+                    .map(|(invitation, preview)| Self {
+                        preview,
+                        ..invitation
+                    })
+                    .or_else(|_| decode_value(encoded))
+                    .map_err(|_| InviteCodeError::Malformed)
             }
             _ => Err(InviteCodeError::ChecksumMismatch),
         }

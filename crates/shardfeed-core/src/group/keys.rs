@@ -79,6 +79,15 @@ impl EpochKey {
         Some(self.derive_read_key()?.derive_secret("epoch file key", &[]))
     }
 
+    /// Derives the sync key of a user's private shards from an epoch of the own-devices group. Returns
+    /// `None` for a sync-only key.
+    pub fn derive_shard_key(&self) -> Option<Secret> {
+        Some(
+            self.derive_read_key()?
+                .derive_secret("private shards sync key", &[]),
+        )
+    }
+
     fn derive_read_key(&self) -> Option<Secret> {
         match self {
             Self::Secret(secret) => Some(secret.derive_secret("epoch read key", &[])),

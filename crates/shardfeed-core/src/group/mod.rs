@@ -27,7 +27,7 @@ pub use confirmation::{Certifier, Resumption};
 pub use descriptor::{GroupDescriptor, GroupKind, MAX_GROUP_NAME_BYTES};
 pub use envelope::{Envelope, MAX_ENVELOPE_RECIPIENTS, open_envelope, seal_envelope};
 pub use graph::{Change, OperationGraph, OperationSource, Revocation, VerifiedOperation};
-pub use invitation::{Invitation, InviteCodeError};
+pub use invitation::{Invitation, InvitationPreview, InviteCodeError};
 pub use keys::{EpochId, EpochKey, EpochKeys, SEALED_OVERHEAD_BYTES};
 pub use moderation::Moderation;
 pub use notice::RemovalNotice;

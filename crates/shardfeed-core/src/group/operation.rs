@@ -203,22 +203,23 @@ impl Operation {
     }
 }
 
-/// Encodes the one operation that adds `user_ids` to a new group as members.
-fn encode_addition(user_ids: &[UserId]) -> Vec<u8> {
+/// Encodes the one operation that adds `user_ids` to a new group in `role`.
+fn encode_addition(user_ids: &[UserId], role: Role) -> Vec<u8> {
     let memberships = user_ids.iter().copied().map(Membership::from).collect();
     Operation {
         predecessors: Vec::new(),
-        body: OperationBody::Add {
-            memberships,
-            role: Role::Member,
-        },
+        body: OperationBody::Add { memberships, role },
     }
     .encode()
 }
 
 /// Encodes the first entry bodies of a founder's membership log: the start of the epoch of `key`,
-/// then the addition of `user_ids`.
-pub fn encode_founding_operations(key: &EpochKey, user_ids: &[UserId]) -> Vec<Vec<u8>> {
+/// then the additions of `mirror_ids` and of `user_ids`.
+pub fn encode_founding_operations(
+    key: &EpochKey,
+    user_ids: &[UserId],
+    mirror_ids: &[UserId],
+) -> Vec<Vec<u8>> {
     let body = OperationBody::StartEpoch {
         epoch_id: key.compute_epoch_id(),
         removal_digest: Hash::default(),
@@ -230,10 +231,9 @@ pub fn encode_founding_operations(key: &EpochKey, user_ids: &[UserId]) -> Vec<Ve
         }
         .encode(),
     ];
-    bodies.extend(
-        user_ids
-            .chunks(MAX_ADDITIONS_PER_OPERATION)
-            .map(encode_addition),
-    );
+    for (user_ids, role) in [(mirror_ids, Role::Mirror), (user_ids, Role::Member)] {
+        let chunks = user_ids.chunks(MAX_ADDITIONS_PER_OPERATION);
+        bodies.extend(chunks.map(|chunk| encode_addition(chunk, role)));
+    }
     bodies
 }

@@ -327,7 +327,7 @@ impl Author {
             .entries
             .first()
             .map_or(0.0, |entry| entry.time_s.min(0.0));
-        let bodies = encode_founding_operations(&self.get_group(group).epoch_key, &user_ids);
+        let bodies = encode_founding_operations(&self.get_group(group).epoch_key, &user_ids, &[]);
         bodies
             .into_iter()
             .map(move |body| build_payload(time_s, &body))

@@ -136,6 +136,7 @@ fn check_findings(
     if is_mirror || group.list_members().contains(&node) {
         let missing = expected_on_member
             .iter()
+            .filter(|&&kind| !(is_mirror && kind == GroupName))
             .find(|&&kind| !findings.contains(&(group, kind)))?;
         return Some(format!(
             "positive control: no {missing:?} of the {group:?} group in the {source} of {node:?}"

@@ -109,6 +109,7 @@ impl Simulation<'_> {
         members_can_invite: bool,
     ) -> Result<()> {
         let request = NewGroup {
+            mirror_ids: None,
             name: format!("group {group}"),
             members_can_invite,
         };

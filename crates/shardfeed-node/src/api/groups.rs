@@ -4,7 +4,10 @@ use shardfeed_core::{GroupId, Hash, UserId};
 
 use crate::{
     Node, Result,
-    app::groups::{GroupUpdate, GroupView, HiddenMessages, MemberView, NewGroup, UndecidedMember},
+    app::groups::{
+        DefaultMirrors, GroupUpdate, GroupView, HiddenMessages, MemberView, NewGroup,
+        UndecidedMember,
+    },
 };
 
 impl Node {
@@ -14,8 +17,13 @@ impl Node {
     }
 
     /// Starts a direct conversation with a user, or returns the existing one.
-    pub async fn create_direct_group(&self, user_id: UserId) -> Result<GroupId> {
-        self.call(move |app| app.create_direct_group(user_id)).await
+    pub async fn create_direct_group(
+        &self,
+        user_id: UserId,
+        mirror_ids: Option<Vec<UserId>>,
+    ) -> Result<GroupId> {
+        self.call(move |app| app.create_direct_group(user_id, mirror_ids.as_deref()))
+            .await
     }
 
     /// Lists groups and invitations.
@@ -39,9 +47,26 @@ impl Node {
             .await
     }
 
-    /// Invites a relay's user as a mirror and returns the invite code.
+    /// Adds a mirror and returns an invite code for it. A relay accepts by its policy.
     pub async fn add_mirror(&self, group_id: GroupId, user_id: UserId) -> Result<String> {
         self.call(move |app| app.add_mirror(group_id, user_id))
+            .await
+    }
+
+    /// Makes `mirror_ids` the group's only mirrors.
+    pub async fn set_mirrors(&self, group_id: GroupId, mirror_ids: Vec<UserId>) -> Result<()> {
+        self.call(move |app| app.set_mirrors(group_id, &mirror_ids))
+            .await
+    }
+
+    /// Returns the mirrors of new chats and of the user's own devices.
+    pub async fn get_default_mirrors(&self) -> Result<DefaultMirrors> {
+        self.call(|app| app.get_default_mirrors()).await
+    }
+
+    /// Sets the default mirrors on all of the user's devices. Existing chats keep theirs.
+    pub async fn set_default_mirrors(&self, mirror_ids: Vec<UserId>) -> Result<()> {
+        self.call(move |app| app.set_default_mirrors(&mirror_ids))
             .await
     }
 

@@ -1,6 +1,6 @@
 //! What the application asks of the network, and what the network reports back.
 
-use shardfeed_core::{GroupId, Hash, Secret, Subscription, Topic};
+use shardfeed_core::{GroupId, Hash, Secret, Subscription, Topic, UserId};
 use shardfeed_sync::{CircuitId, Role};
 
 use crate::Event;
@@ -13,6 +13,8 @@ pub(crate) enum Service {
     GroupControl(GroupId),
     /// The linking of a new device, identified by the hash of the link code.
     Pairing(Hash),
+    /// The requests to the mirror with this user id.
+    Mirror(UserId),
 }
 
 /// A request to the engine. Actions take effect in order, after the next commit.
@@ -72,6 +74,8 @@ pub(crate) enum CircuitInput {
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum Timer {
     Identity,
+    MirrorRequests,
+    MirrorHosting,
     Feed,
     Storage,
     Groups,

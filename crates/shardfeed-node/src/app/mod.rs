@@ -25,6 +25,8 @@ pub struct AppConfig {
     pub is_relay: bool,
     /// How an empty store gets its identity.
     pub identity: IdentitySource,
+    /// Which groups the node mirrors.
+    pub mirrors: groups::MirrorConfig,
 }
 
 /// One device's user, feeds and groups.
@@ -171,6 +173,8 @@ impl App {
             .collect();
         let results = expired.into_iter().map(|(timer, _)| match timer {
             Timer::Identity => self.handle_identity_timeout(),
+            Timer::MirrorRequests => self.handle_mirror_requests_timeout(),
+            Timer::MirrorHosting => self.handle_hosting_timeout(),
             Timer::Feed => self.handle_feed_timeout(),
             Timer::Storage => self.handle_storage_timeout(),
             Timer::Social => self.review_social_limits(),
@@ -214,6 +218,7 @@ impl App {
             Service::GroupControl(group_id) => {
                 self.handle_control_circuit(circuit, group_id, input)
             }
+            Service::Mirror(mirror_id) => self.handle_mirror_circuit(circuit, mirror_id, input),
             Service::Pairing(code_id) => self.handle_pairing_circuit(circuit, code_id, input),
         }
     }

@@ -252,6 +252,7 @@ impl Store {
         position: u64,
         reader: &UserId,
         limit: u64,
+        get_read_sequence: impl Fn(&LogRow) -> u64,
     ) -> Result<u64, StoreError> {
         let changed_logs = self.select_logs(
             "logs.key > ?1 << 32 AND logs.key < (?1 + 1) << 32 AND logs.position > ?2",
@@ -267,7 +268,8 @@ impl Store {
                  WHERE log = ? AND sequence BETWEEN ? AND ? ORDER BY sequence DESC",
                 (
                     log.key.0,
-                    log.first_sequence,
+                    log.first_sequence
+                        .max(get_read_sequence(log).min(INTEGER_MAX - 1) + 1),
                     log.get_visible_length().min(INTEGER_MAX),
                 ),
                 |row| {

@@ -169,8 +169,9 @@ impl Store {
             .collect())
     }
 
-    /// Prefers the primary device, then devices that have written logs.
-    pub(super) fn certify_recipients(
+    /// Certifies the [recipients](Self::list_recipient_devices): the primary device, then devices
+    /// that have written logs.
+    pub fn certify_recipients(
         &mut self,
         user_id: &UserId,
     ) -> Result<Vec<VerifiedCertificate>, StoreError> {

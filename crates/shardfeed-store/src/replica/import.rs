@@ -211,6 +211,11 @@ impl Importer<'_, '_> {
 
     /// Like [`Self::is_admitted`], for entries of the leaf `log`.
     pub(super) fn is_leaf_admitted(&mut self, log: &LogRow) -> Result<bool, StoreError> {
+        if let (Topic::Group(group_id), crate::LogKind::Group) = (log.topic, log.kind)
+            && self.store.full_groups.contains(&group_id)
+        {
+            return Ok(false);
+        }
         if self.is_admitted(log.author, false)? {
             return Ok(true);
         }

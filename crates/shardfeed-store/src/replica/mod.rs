@@ -85,6 +85,16 @@ impl Store {
         };
     }
 
+    /// Sets whether imports refuse the messages of `group_id`. Membership logs are always taken.
+    /// It is not saved.
+    pub fn set_group_full(&mut self, group_id: GroupId, is_full: bool) {
+        if is_full {
+            self.full_groups.insert(group_id);
+        } else {
+            self.full_groups.remove(&group_id);
+        }
+    }
+
     fn get_epoch_key(&self, topic: &Topic) -> Option<&EpochKey> {
         match topic {
             Topic::Group(group_id) => self.epoch_keys.get(group_id),

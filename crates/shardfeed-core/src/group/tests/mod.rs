@@ -40,12 +40,12 @@ impl View {
     }
 
     fn compute_roster(&self) -> Roster {
-        let descriptor = GroupDescriptor {
-            control_secret: Secret::from_bytes([0; 32]),
-            founder: get_user_id(FOUNDER),
-            kind: GroupKind::MembersInvite,
-            name: String::new(),
-        };
+        let descriptor = GroupDescriptor::new(
+            Secret::from_bytes([0; 32]),
+            get_user_id(FOUNDER),
+            GroupKind::MembersInvite,
+            String::new(),
+        );
         let mut graph = OperationGraph::default();
         for operation in &self.operations {
             graph.insert(operation.clone());

@@ -4,12 +4,12 @@ use super::*;
 
 #[test]
 fn formats_match_the_vectors_in_the_specification() {
-    let descriptor = GroupDescriptor {
-        control_secret: Secret::from_bytes([1; 32]),
-        founder: get_user_id(2),
-        kind: GroupKind::AdminsInvite,
-        name: "a".into(),
-    };
+    let descriptor = GroupDescriptor::new(
+        Secret::from_bytes([1; 32]),
+        get_user_id(2),
+        GroupKind::AdminsInvite,
+        "a".into(),
+    );
     let key = EpochKey::Secret(Secret::from_bytes([3; 32]));
     let vectors = [
         ("Group id", descriptor.compute_group_id().0.to_vec()),
@@ -23,7 +23,7 @@ fn formats_match_the_vectors_in_the_specification() {
         ),
         (
             "First `StartEpoch`",
-            encode_founding_operations(&key, &[]).concat(),
+            encode_founding_operations(&key, &[], &[]).concat(),
         ),
     ];
     let rows = vectors

@@ -14,6 +14,7 @@ mod paging;
 mod profile;
 mod publish;
 mod reactions;
+mod read_marks;
 mod receipts;
 mod scan;
 mod search;

@@ -1,4 +1,4 @@
-//! Unread counts of groups. They are local to a device.
+//! Unread counts of groups.
 
 use serde::Serialize;
 use shardfeed_core::{GroupId, Topic};
@@ -46,11 +46,12 @@ impl App {
         Ok(UnreadList { groups, next })
     }
 
-    /// Marks every stored message of the group as read.
+    /// Marks every stored message of the group as read, on all of the user's devices.
     pub fn mark_read(&mut self, group_id: GroupId) -> Result<()> {
         if self.count_unread(group_id)? > 0 {
             self.store
                 .put_value(NAMESPACE, &group_id.0, &self.store.read_cursor().position)?;
+            self.advance_read_marks(group_id)?;
             self.push_action(Action::Emit(Event::Group { group_id }));
         }
         Ok(())
@@ -59,11 +60,13 @@ impl App {
     /// Counts by arrival, so an old message that was delayed is unread too.
     fn count_unread(&self, group_id: GroupId) -> Result<u64> {
         let position = self.store.get_value(NAMESPACE, &group_id.0)?.unwrap_or(0);
+        let marks = self.load_read_marks(group_id)?;
         Ok(self.store.count_arrivals(
             &Topic::Group(group_id),
             position,
             &self.get_user_id(),
             MAX_UNREAD_COUNT,
+            |log| marks.get_sequence(log),
         )?)
     }
 }

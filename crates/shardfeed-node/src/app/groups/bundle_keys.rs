@@ -63,6 +63,27 @@ impl App {
             .map(EpochKey::derive_sync_key)
     }
 
+    /// Lists the epoch secrets of each mirrored group. A new device cannot get those from the mirror.
+    pub(crate) fn list_mirrored_secrets(&self) -> Vec<(GroupId, Vec<EpochKey>)> {
+        let groups = self
+            .groups
+            .by_id
+            .iter()
+            .map(|(group_id, group)| (*group_id, &group.record));
+        groups
+            .filter(|(_, record)| {
+                record.mirror_count > 0 && record.require_role(Role::Member).is_ok()
+            })
+            .map(|(group_id, record)| {
+                let keys = record.keys.iter().map(|(_, key)| key);
+                (
+                    group_id,
+                    keys.filter(|key| key.can_read()).cloned().collect(),
+                )
+            })
+            .collect()
+    }
+
     /// Returns the current key if the group has had another one, which a member may still be using.
     fn get_key_after_rekey(&self, group_id: GroupId) -> Result<Option<EpochKey>> {
         let record = self.get_record(group_id)?;
@@ -80,7 +101,7 @@ impl App {
             return Ok((control_key, Vec::new()));
         };
         let mut sealed_keys = Vec::new();
-        for (encryption_key, role) in self.list_key_recipients(group_id)? {
+        for (_, encryption_key, role) in self.list_key_recipients(group_id)? {
             let key = if role == Role::Mirror {
                 current_key.to_sync_only()
             } else {

@@ -27,6 +27,11 @@ pub struct NewGroup {
     /// Whether every member may invite. Otherwise only admins may.
     #[serde(default)]
     pub members_can_invite: bool,
+    /// The user ids of the relays that hold the group's messages while members are away. They cannot
+    /// read them. Without it, the user's default applies.
+    #[serde(default)]
+    #[schema(value_type = Option<Vec<String>>)]
+    pub mirror_ids: Option<Vec<UserId>>,
 }
 
 impl App {
@@ -38,13 +43,20 @@ impl App {
         } else {
             GroupKind::AdminsInvite
         };
-        self.create_group_of_kind(kind, name)
+        let mirror_ids = self.resolve_mirror_ids(group.mirror_ids.as_deref())?;
+        self.create_group_of_kind(kind, name, &mirror_ids)
     }
 
     /// Returns the direct conversation with `user_id`. It accepts that user's invitation to one,
-    /// or else creates one and invites the user.
-    pub fn create_direct_group(&mut self, user_id: UserId) -> Result<GroupId> {
+    /// or else creates one with `mirror_ids`, or the default mirrors, and invites the user.
+    pub fn create_direct_group(
+        &mut self,
+        user_id: UserId,
+        mirror_ids: Option<&[UserId]>,
+    ) -> Result<GroupId> {
         self.validate_invitee(user_id)?;
+        let mut mirror_ids = self.resolve_mirror_ids(mirror_ids)?;
+        mirror_ids.remove(&user_id);
         let existing = self.list_groups()?.into_iter().find(|group| {
             group.direct_user_id == Some(user_id)
                 && group.role.is_some_and(|role| role != Role::Mirror.into())
@@ -61,12 +73,17 @@ impl App {
             }
             return Ok(group.group_id);
         }
-        let group_id = self.create_group_of_kind(GroupKind::Direct(user_id), "")?;
+        let group_id = self.create_group_of_kind(GroupKind::Direct(user_id), "", &mirror_ids)?;
         self.invite_member(group_id, user_id)?;
         Ok(group_id)
     }
 
-    fn create_group_of_kind(&mut self, kind: GroupKind, name: &str) -> Result<GroupId> {
+    fn create_group_of_kind(
+        &mut self,
+        kind: GroupKind,
+        name: &str,
+        mirror_ids: &BTreeSet<UserId>,
+    ) -> Result<GroupId> {
         let user_id = self.get_user_id();
         let descriptor = GroupDescriptor::generate(user_id, kind, name.to_owned(), &mut self.rng);
         let group_id = self.insert_record(GroupRecord {
@@ -74,6 +91,7 @@ impl App {
             ..GroupRecord::new(descriptor, GroupState::Member, user_id.into())
         })?;
         self.start_epoch(group_id)?;
+        self.add_mirrors(group_id, mirror_ids)?;
         self.share_group(group_id)?;
         Ok(group_id)
     }
@@ -97,17 +115,30 @@ impl App {
     /// Adds `user_id` to the roster and returns an invite code. The invitation is also sent to the
     /// user's inbox. Repeating the call returns a code for the same membership.
     pub fn invite_member(&mut self, group_id: GroupId, user_id: UserId) -> Result<String> {
-        self.add_member(group_id, user_id, Role::Member)
+        self.invite_in_role(group_id, user_id, Role::Member)
     }
 
-    /// Invites the always-on node of `user_id` as a mirror. Its operator accepts by joining.
-    pub fn add_mirror(&mut self, group_id: GroupId, user_id: UserId) -> Result<String> {
-        self.add_member(group_id, user_id, Role::Mirror)
+    pub(super) fn invite_in_role(
+        &mut self,
+        group_id: GroupId,
+        user_id: UserId,
+        role: Role,
+    ) -> Result<String> {
+        self.get_listed_record(group_id)?;
+        let membership = self.add_to_roster(group_id, user_id, role)?;
+        Ok(self
+            .offer_invitation(group_id, membership, role)?
+            .encode_code())
     }
 
-    fn add_member(&mut self, group_id: GroupId, user_id: UserId, role: Role) -> Result<String> {
-        self.get_listed_record(group_id)?
-            .require_role(Role::Member)?;
+    /// Returns the user's membership, which may exist already.
+    pub(super) fn add_to_roster(
+        &mut self,
+        group_id: GroupId,
+        user_id: UserId,
+        role: Role,
+    ) -> Result<Membership> {
+        self.get_record(group_id)?.require_role(Role::Member)?;
         self.validate_invitee(user_id)?;
         self.confirm_restart(group_id)?;
         let ledger = self.load_ledger(group_id)?;
@@ -157,12 +188,10 @@ impl App {
             )?;
             self.review_group(group_id)?;
         }
-        Ok(self
-            .offer_invitation(group_id, membership, role)?
-            .encode_code())
+        Ok(membership)
     }
 
-    fn validate_invitee(&self, user_id: UserId) -> Result<()> {
+    pub(super) fn validate_invitee(&self, user_id: UserId) -> Result<()> {
         if user_id == self.get_user_id() {
             return Err(Error::InvalidArgument(format!(
                 "user_id {user_id} is this device's own user"
@@ -203,6 +232,10 @@ impl App {
         }
         self.get_listed_record(group_id)?
             .require_role(Role::Admin)?;
+        self.remove_from_roster(group_id, user_id)
+    }
+
+    pub(super) fn remove_from_roster(&mut self, group_id: GroupId, user_id: UserId) -> Result<()> {
         let ledger = self.load_ledger(group_id)?;
         let author = self.get_record(group_id)?.membership;
         let undecided = ledger

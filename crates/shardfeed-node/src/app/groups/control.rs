@@ -6,8 +6,9 @@
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
-use shardfeed_core::group::{Author, Membership, Standing};
+use shardfeed_core::group::{Author, Membership, Role, Standing};
 use shardfeed_core::replica::{Origin, Replica};
+use shardfeed_core::tree::DeviceCertificate;
 use shardfeed_core::{GroupId, Hash};
 use shardfeed_sync::CircuitId;
 
@@ -18,6 +19,7 @@ use super::control_message::{
     compute_epoch_proof,
 };
 use super::ledger::get_membership_subscription;
+use super::mirrors::KeyPackage;
 use crate::app::{Action, App, CircuitInput};
 use crate::{Error, Result};
 
@@ -38,6 +40,9 @@ pub(super) struct ControlSession {
     /// The peer's hello, until this side has given its verdict.
     pub(super) unanswered_hello: Option<Box<Hello>>,
     received_batches: Vec<Vec<u8>>,
+    received_packages: Vec<KeyPackage>,
+    /// The devices that the peer, a mirror, named as further recipients of key packages.
+    pub(super) named_recipients: Vec<DeviceCertificate>,
     buffered_bytes: usize,
     pub(super) outgoing: VecDeque<ControlMessage>,
     is_writable: bool,
@@ -177,6 +182,8 @@ impl App {
             peer: None,
             unanswered_hello: None,
             received_batches: Vec::new(),
+            received_packages: Vec::new(),
+            named_recipients: Vec::new(),
             buffered_bytes: 0,
             outgoing: VecDeque::new(),
             is_writable: true,
@@ -212,6 +219,7 @@ impl App {
         let proof = self.prove_authority(&session.compute_own_challenge())?;
         let heads = self.list_blinded_heads(session)?;
         let unsent_log = self.find_unsent_log(session.group_id)?;
+        let available_epochs = self.list_available_epochs(session.group_id)?;
         let record = self.get_record(session.group_id)?;
         let hello = Hello {
             unsent_log: unsent_log.map(|log| blind_id(&session.handshake_hash, &log.head.log_id.0)),
@@ -222,10 +230,10 @@ impl App {
             epochs: record
                 .keys
                 .iter()
-                .map(|(epoch_id, key)| {
+                .map(|(epoch_id, _)| {
                     (
                         blind_id(&session.handshake_hash, &epoch_id.0),
-                        key.can_read(),
+                        available_epochs.contains(epoch_id),
                     )
                 })
                 .collect(),
@@ -283,6 +291,16 @@ impl App {
                 session.received_batches.push(batch);
                 self.charge_buffer(session, bytes)
             }
+            (ControlMessage::Recipients(certificates), None) => {
+                session.named_recipients = certificates;
+                self.charge_buffer(session, bytes)
+            }
+            (ControlMessage::KeyPackage(package), Some(_))
+                if session.has_sent_hello && !session.has_peer_verdict =>
+            {
+                session.received_packages.push(package);
+                self.charge_buffer(session, bytes)
+            }
             (ControlMessage::Messages(batch), Some(_))
                 if session.has_requested_messages && !session.has_peer_verdict =>
             {
@@ -315,7 +333,16 @@ impl App {
         let challenge = session.compute_peer_challenge();
         let is_proven = |key| proofs.contains(&compute_epoch_proof(key, &challenge));
         session.shares_epoch = Some(record.keys.iter().any(|(_, key)| is_proven(key)));
-        if session.has_sent_hello || record.get_current_key().is_some_and(is_proven) {
+        let is_current = record.get_current_key().is_some_and(is_proven);
+        let proven_count = record.keys.iter().filter(|(_, key)| is_proven(key)).count();
+        // The peer holds a key that this mirror lacks, and is about to seal its secret.
+        if record.role == Role::Mirror && is_current && proofs.len() > proven_count {
+            let certificates = self.certify_unseen_devices(session.group_id)?;
+            session
+                .outgoing
+                .push_back(ControlMessage::Recipients(certificates));
+        }
+        if session.has_sent_hello || is_current {
             return self.send_hello(session);
         }
         session.outgoing.push_back(ControlMessage::Deferred);
@@ -327,7 +354,9 @@ impl App {
         session.has_refusal |= !matches!(verdict, Verdict::Accepted(_));
         let mut merged_ledger = None;
         match verdict {
-            Verdict::Accepted(keys) => {
+            Verdict::Accepted(mut keys) => {
+                let packages = std::mem::take(&mut session.received_packages);
+                keys.extend(self.open_key_packages(session.group_id, &packages)?);
                 let peer = session
                     .peer
                     .ok_or_else(|| create_protocol_error("keys precede the hello"))?;
@@ -341,6 +370,10 @@ impl App {
                     is_handover: !messages.is_empty(),
                 };
                 merged_ledger = Some(self.apply_transfer(session.group_id, &peer, transfer)?);
+                let standing = self.get_peer_standing(session.group_id, &peer)?;
+                if matches!(standing, Standing::Active(..)) || !messages.is_empty() {
+                    self.store_key_packages(session.group_id, packages)?;
+                }
                 if !messages.is_empty() {
                     self.import_handover(session.group_id, &peer, origin, &messages)?;
                 }

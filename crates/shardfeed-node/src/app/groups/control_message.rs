@@ -9,6 +9,8 @@ use shardfeed_core::group::{Attestation, EpochKey, RemovalNotice};
 use shardfeed_core::tree::{AuthorityProof, DeviceCertificate};
 use shardfeed_core::{GroupId, Hash};
 
+use super::mirrors::KeyPackage;
+
 const CONTROL_VERSION: u8 = 1;
 
 /// A truncated hash of an id, salted per session, so that it is useless to a non-member.
@@ -32,6 +34,10 @@ pub(super) enum ControlMessage {
     MessageRequest(Option<u64>),
     /// Entries of a leaver's message log.
     Messages(Vec<u8>),
+    /// Before a mirror's `Hello`: devices of members that have no log, for which to seal secrets.
+    Recipients(Vec<DeviceCertificate>),
+    /// Epoch secrets for a mirror to store, or that it stored for the peer.
+    KeyPackage(KeyPackage),
     /// The sender has the peer's verdict. It is sent only if either verdict was a refusal.
     Acknowledged,
 }
@@ -44,7 +50,7 @@ pub(super) struct Hello {
     pub(super) admission: u32,
     pub(super) invitation: Option<Box<Attestation>>,
     pub(super) heads: Vec<BlindedHead>,
-    /// The epochs with a held key, and whether that key decrypts.
+    /// The epochs with a held key, and whether that key decrypts or, on a mirror, is in a package.
     pub(super) epochs: Vec<(BlindedId, bool)>,
     /// The message log of a leaver, if no member has confirmed all of it.
     pub(super) unsent_log: Option<BlindedId>,

@@ -91,6 +91,7 @@ impl App {
             Standing::Revoked => Verdict::Refused,
             Standing::Active(_, role) => {
                 self.queue_membership_entries(session, &hello)?;
+                self.queue_key_packages(session, &hello, (peer, role))?;
                 if let Some(held_sequence) = session.message_request {
                     session.is_handover_complete =
                         self.queue_unsent_messages(session, held_sequence)?;
@@ -146,6 +147,24 @@ impl App {
         while let Some(batch) = self.store.export_batch(&mut export, BATCH_TARGET_BYTES)? {
             session.outgoing.push_back(ControlMessage::Batch(batch));
         }
+        Ok(())
+    }
+
+    fn queue_key_packages(
+        &mut self,
+        session: &mut ControlSession,
+        hello: &Hello,
+        peer: (&Author, Role),
+    ) -> Result<()> {
+        let remote_epochs: BTreeMap<_, _> = hello.epochs.iter().copied().collect();
+        let certificates = std::mem::take(&mut session.named_recipients);
+        let packages =
+            self.list_key_packages(session.group_id, peer, certificates, |epoch_id| {
+                remote_epochs.get(&blind_id(&session.handshake_hash, &epoch_id.0)) == Some(&true)
+            })?;
+        session
+            .outgoing
+            .extend(packages.into_iter().map(ControlMessage::KeyPackage));
         Ok(())
     }
 

@@ -3,9 +3,10 @@
 use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
-use shardfeed_core::group::HiddenContent;
-use shardfeed_core::{GroupId, Hash};
+use shardfeed_core::group::{HiddenContent, InvitationPreview, MAX_GROUP_NAME_BYTES, Role};
+use shardfeed_core::{GroupId, Hash, UserId};
 
+use super::GroupState;
 use super::ledger::Ledger;
 use crate::{App, Result};
 
@@ -14,9 +15,13 @@ pub(super) const DETAILS_NAMESPACE: &str = "group details/v1";
 /// Stored beside the [`GroupRecord`](super::record::GroupRecord), unless it is the default.
 #[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
 pub(super) struct GroupDetails {
-    /// The name in the last renaming.
+    /// The name in the last renaming, or in the invitation until the roster has arrived.
     pub(super) name: Option<String>,
     pub(super) only_admins_post: bool,
+    /// The mirrors on the roster, or in the invitation until the roster has arrived.
+    pub(super) mirror_ids: Vec<UserId>,
+    /// The name that the inviter gave for itself.
+    pub(super) inviter_name: Option<String>,
     pub(super) hidden_entries: BTreeSet<Hash>,
     /// The suspensions and void additions that await an admin.
     pub(super) undecided_count: usize,
@@ -27,6 +32,12 @@ pub(super) struct GroupDetails {
 impl App {
     pub(super) fn summarize_details(&mut self, group_id: GroupId, ledger: &Ledger) -> Result<()> {
         let roster = &ledger.roster;
+        if self.get_record(group_id)?.keys.is_empty() {
+            return Ok(());
+        }
+        let mirrors = roster
+            .iter_members()
+            .filter(|(_, role)| *role == Role::Mirror);
         let hidden = roster.get_moderation().get_hidden_content().iter();
         let hidden_entries = hidden.filter_map(|content| match content {
             HiddenContent::Entry(entry_id) => Some(*entry_id),
@@ -35,9 +46,44 @@ impl App {
         let name = self.find_group_name(group_id, ledger);
         self.update_details(group_id, |details| {
             details.name = name;
+            details.mirror_ids = mirrors.map(|(membership, _)| membership.user_id).collect();
             details.only_admins_post = roster.get_moderation().is_posting_restricted();
             details.hidden_entries = hidden_entries.collect();
             details.undecided_count = super::decisions::list_undecided(roster).len();
+        })
+    }
+
+    /// Returns what an invitee in `role` is told of the group.
+    pub(super) fn build_preview(
+        &mut self,
+        group_id: GroupId,
+        role: Role,
+    ) -> Result<InvitationPreview> {
+        if role == Role::Mirror {
+            return Ok(InvitationPreview::default());
+        }
+        let inviter_name = self.get_profile(self.get_user_id())?.name;
+        let details = self.get_details(group_id)?;
+        Ok(InvitationPreview {
+            group_name: details.name.clone(),
+            inviter_name: inviter_name.filter(|name| name.len() <= MAX_GROUP_NAME_BYTES),
+            mirror_ids: details.mirror_ids.clone(),
+        })
+    }
+
+    /// Shows `preview` unless this device is a member.
+    pub(super) fn apply_preview(
+        &mut self,
+        group_id: GroupId,
+        preview: InvitationPreview,
+    ) -> Result<()> {
+        let is_member = self.get_record(group_id)?.state == GroupState::Member;
+        self.update_details(group_id, |details| {
+            if !is_member {
+                details.name = preview.group_name;
+                details.inviter_name = preview.inviter_name;
+                details.mirror_ids = preview.mirror_ids;
+            }
         })
     }
 

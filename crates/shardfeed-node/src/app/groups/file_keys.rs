@@ -3,7 +3,7 @@
 use shardfeed_core::blob::BlobSeal;
 use shardfeed_core::group::Role;
 use shardfeed_core::log::PayloadHeader;
-use shardfeed_core::{BlobId, GroupId, Hash, Secret, Topic, UserId};
+use shardfeed_core::{BlobId, GroupId, Hash, Secret, Topic};
 use shardfeed_store::{ContentEntry, LogKind};
 
 use super::GroupState;
@@ -41,19 +41,6 @@ impl App {
             .iter()
             .find(|(_, key)| key.open_content(&item.log.author, body).is_some())?;
         Some(BlobSeal::new(&key.derive_file_key()?, blob_id))
-    }
-
-    /// Lists the mirrors that should hold the group's attachments.
-    pub(crate) fn list_file_mirrors(&mut self, group_id: GroupId) -> Result<Vec<UserId>> {
-        if self.get_record(group_id)?.mirror_count == 0 {
-            return Ok(Vec::new());
-        }
-        let ledger = self.load_ledger(group_id)?;
-        let mirrors = ledger
-            .roster
-            .iter_members()
-            .filter(|(_, role)| *role == Role::Mirror);
-        Ok(mirrors.map(|(membership, _)| membership.user_id).collect())
     }
 
     /// Returns a value that changes with the group's roster.

@@ -13,8 +13,8 @@ use crate::app::App;
 
 const OFFER_NAMESPACE: &str = "group offers/v1";
 const REINSTATEMENT_NAMESPACE: &str = "group reinstatements/v1";
-/// The most epoch secrets in one envelope. The invitee requests older ones.
-const MAX_ENVELOPE_KEYS: usize = 16;
+/// The most epoch secrets in one envelope. The invitee requests any others.
+const MAX_ENVELOPE_KEYS: usize = 64;
 
 /// How often one offer is inserted again after a full inbox evicted it. The bound ends the
 /// competition between more inviters than an inbox holds.
@@ -52,9 +52,15 @@ impl App {
         role: Role,
     ) -> Result<Invitation> {
         let attestation = self.sign_claim(group_id, Claim::Invited(membership, role))?;
+        let descriptor = &self.get_record(group_id)?.descriptor;
         let invitation = Invitation {
-            descriptor: self.get_record(group_id)?.descriptor.clone(),
+            descriptor: if role == Role::Mirror {
+                descriptor.to_mirror_form()
+            } else {
+                descriptor.clone()
+            },
             attestation,
+            preview: self.build_preview(group_id, role)?,
         };
         self.save_offer(
             group_id,
@@ -121,6 +127,16 @@ impl App {
         self.set_root_interest(user_id, is_interested);
     }
 
+    /// Lists the users whom this device invited to the group and who have not appeared in it.
+    pub(super) fn list_invitee_ids(&self, group_id: GroupId) -> Vec<UserId> {
+        let offers = self
+            .groups
+            .offers
+            .keys()
+            .filter(|offer| offer.1 == group_id);
+        offers.map(|(user_id, _)| *user_id).collect()
+    }
+
     /// Lists the devices of `user_id` to which the invitation to the group was sealed.
     pub(super) fn list_offered_devices(&self, group_id: GroupId, user_id: UserId) -> &[DeviceId] {
         let offer = self.groups.offers.get(&(user_id, group_id));
@@ -145,6 +161,9 @@ impl App {
             self.review_changed_roster(group_id)?;
             if !self.groups.offers.contains_key(&(user_id, group_id)) {
                 continue;
+            }
+            if let Claim::Invited(_, role) = offer.invitation.attestation.claim {
+                offer.invitation.preview = self.build_preview(group_id, role)?;
             }
             // Only with a mirror can the invitee join without meeting a holder of the secrets.
             let record = self.get_record(group_id)?;

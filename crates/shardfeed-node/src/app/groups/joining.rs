@@ -1,6 +1,6 @@
 //! The invitee's side of an invitation.
 
-use shardfeed_core::group::{Envelope, Invitation};
+use shardfeed_core::group::{Envelope, EpochKey, Invitation, Role};
 use shardfeed_core::replica::HeadChange;
 use shardfeed_core::{GroupId, UserId};
 
@@ -38,6 +38,7 @@ impl App {
         let invitation = Invitation::parse_code(invite_code)
             .map_err(|error| Error::InvalidArgument(error.to_string()))?;
         let group_id = invitation.descriptor.compute_group_id();
+        let preview = invitation.preview.clone();
         let group = self.verify_invitation(invitation)?;
         if self
             .get_record(group_id)
@@ -46,6 +47,7 @@ impl App {
             self.reopen_membership(group_id, &group)?;
         }
         self.advance_membership(group)?;
+        self.apply_preview(group_id, preview)?;
         self.join_group(group_id)?;
         Ok(group_id)
     }
@@ -88,8 +90,21 @@ impl App {
                 membership.user_id
             )));
         }
+        let descriptor = match role {
+            Role::Mirror => invitation.descriptor.to_mirror_form(),
+            _ => invitation.descriptor,
+        };
+        // The group id of a mirror's form authenticates nothing, so it must match what is known.
+        if self
+            .get_record(descriptor.compute_group_id())
+            .is_ok_and(|record| record.descriptor.to_mirror_form() != descriptor.to_mirror_form())
+        {
+            return Err(Error::InvalidArgument(
+                "invite_code contradicts a known group".into(),
+            ));
+        }
         Ok(SharedGroup {
-            descriptor: invitation.descriptor,
+            descriptor,
             membership,
             state: GroupState::Invited,
             role,
@@ -148,6 +163,7 @@ impl App {
         {
             return Ok(());
         }
+        let preview = invitation.preview.clone();
         let Ok(group) = self.verify_invitation(invitation) else {
             return Ok(());
         };
@@ -157,6 +173,19 @@ impl App {
         if self.advance_membership(group)? {
             // The inviter may not have known all of this user's devices.
             self.share_group(group_id)?;
+        }
+        self.apply_preview(group_id, preview)?;
+        self.insert_unconfirmed_keys(group_id, keys)
+    }
+
+    /// Stores secrets that are used once a member or mirror has supplied their sync keys.
+    pub(crate) fn insert_unconfirmed_keys(
+        &mut self,
+        group_id: GroupId,
+        keys: Vec<EpochKey>,
+    ) -> Result<()> {
+        if self.get_record(group_id).is_err() {
+            return Ok(());
         }
         self.update_record(group_id, |record| {
             for key in keys {

@@ -23,6 +23,7 @@ mod late;
 mod ledger;
 #[cfg(test)]
 mod limit_tests;
+mod mirrors;
 mod record;
 mod removal_checks;
 mod restart;
@@ -44,10 +45,11 @@ use shardfeed_sync::CircuitId;
 
 pub use self::commands::NewGroup;
 pub use self::decisions::{HiddenMessages, UndecidedKind, UndecidedMember};
+pub use self::mirrors::{DefaultMirrors, MAX_MIRRORS, MirrorConfig, MirrorPolicy, MirrorState};
 pub use self::record::GroupState;
 pub use self::settings::GroupUpdate;
 pub(crate) use self::shared_state::Settings;
-pub use self::views::{GroupView, MemberRole, MemberView};
+pub use self::views::{GroupView, MemberRole, MemberView, WaitingFor};
 use super::{Action, App};
 use crate::Result;
 
@@ -59,6 +61,7 @@ pub(crate) struct Groups {
     control_sessions: BTreeMap<CircuitId, control::ControlSession>,
     /// The invitations that this device issued and that their invitees have not answered.
     offers: BTreeMap<(UserId, GroupId), invitations::Offer>,
+    mirrors: mirrors::Mirrors,
     root_watches: root_watches::RootWatches,
     /// When a member starts an epoch, a former member checks its removal or a group restarts.
     deadlines: BTreeMap<GroupId, Instant>,
@@ -81,6 +84,7 @@ impl App {
             });
         }
         self.schedule_witnesses()?;
+        self.start_mirrors()?;
         self.start_root_watches()?;
         self.start_offers()
     }
@@ -90,7 +94,9 @@ impl App {
         let mut result = Ok(());
         for change in changes {
             result = result.and(match change.topic {
-                Topic::Group(group_id) => self.review_group_heads(group_id, &change.heads),
+                Topic::Group(group_id) => self
+                    .charge_hosted_heads(group_id, &change.heads)
+                    .and(self.review_group_heads(group_id, &change.heads)),
                 Topic::Inbox(user_id) => self
                     .raise_inbox_ceiling(user_id)
                     .and(self.review_inbox_heads(user_id, &change.heads)),

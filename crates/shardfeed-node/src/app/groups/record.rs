@@ -11,6 +11,7 @@ use shardfeed_core::{DeviceId, GroupId, Hash, UserId};
 
 use super::details::{DETAILS_NAMESPACE, GroupDetails};
 use super::ledger::Ledger;
+use super::mirrors::MAX_MIRRORED_GROUPS;
 use crate::app::{Action, App};
 use crate::{Error, Event, Result};
 
@@ -137,9 +138,15 @@ impl App {
 
     /// Stores the record of a group that this device did not know.
     pub(super) fn insert_record(&mut self, record: GroupRecord) -> Result<GroupId> {
-        if self.groups.by_id.len() > MAX_GROUPS {
+        let is_mirror = record.descriptor.is_mirror_form() && self.config.is_relay;
+        let limit = if is_mirror {
+            MAX_MIRRORED_GROUPS
+        } else {
+            MAX_GROUPS
+        };
+        if self.groups.by_id.len() > limit {
             return Err(Error::LimitExceeded(format!(
-                "this device has reached the limit of {MAX_GROUPS} groups"
+                "this device has reached the limit of {limit} groups"
             )));
         }
         let group_id = record.descriptor.compute_group_id();
@@ -157,6 +164,17 @@ impl App {
         );
         self.emit_group_event(group_id);
         Ok(group_id)
+    }
+
+    /// Forgets a group whose channels are closed.
+    pub(super) fn delete_record(&mut self, group_id: GroupId) -> Result<()> {
+        self.groups.by_id.remove(&group_id);
+        self.groups.deadlines.remove(&group_id);
+        for namespace in [RECORD_NAMESPACE, DETAILS_NAMESPACE] {
+            self.store.delete_value(namespace, &group_id.0)?;
+        }
+        self.emit_group_event(group_id);
+        Ok(())
     }
 
     pub(super) fn get_record(&self, group_id: GroupId) -> Result<&GroupRecord> {
@@ -215,7 +233,7 @@ impl App {
         Ok(())
     }
 
-    fn emit_group_event(&mut self, group_id: GroupId) {
+    pub(super) fn emit_group_event(&mut self, group_id: GroupId) {
         if !self.is_own_devices_group(group_id) {
             self.push_action(Action::Emit(Event::Group { group_id }));
         }

@@ -5,7 +5,7 @@ use std::time::Duration;
 use rand::RngExt;
 use shardfeed_core::codec::encode_value;
 use shardfeed_core::crypto::compute_hash;
-use shardfeed_core::group::{EpochKey, GroupKind, OperationBody, Role, Standing};
+use shardfeed_core::group::{EpochKey, OperationBody, Role, Standing};
 use shardfeed_core::replica::{HeadChange, Replica};
 use shardfeed_core::{DeviceId, GroupId, Hash, Topic};
 use shardfeed_store::LogKind;
@@ -96,6 +96,9 @@ impl App {
         if state == GroupState::Left {
             self.purge_messages(group_id)?;
         }
+        if self.get_record(group_id)?.role == Role::Mirror {
+            self.review_hosted_group(group_id)?;
+        }
         self.update_group_channels(group_id)?;
         self.review_offers(group_id, &ledger)?;
         if state == GroupState::Left {
@@ -121,7 +124,7 @@ impl App {
         let mut actions = vec![if needs_control && self.is_device_linked() {
             Action::SetService {
                 service,
-                key: record.descriptor.derive_control_key(),
+                key: record.descriptor.derive_channel_key(),
                 digest: record.compute_control_digest(self.get_device_id()),
             }
         } else {
@@ -133,10 +136,12 @@ impl App {
             .then_some(Topic::PrivateShards(record.membership.user_id));
         for topic in [Topic::Group(group_id)].into_iter().chain(private_shards) {
             // A key identifies a channel, so two topics cannot share one.
-            let key = sync_key.as_ref().map(|key| match topic {
-                Topic::PrivateShards(_) => key.derive_secret("private shards sync key", &[]),
-                _ => key.clone(),
-            });
+            let key = match topic {
+                Topic::PrivateShards(_) => record
+                    .get_current_key()
+                    .and_then(EpochKey::derive_shard_key),
+                _ => sync_key.clone(),
+            };
             actions.push(match key {
                 None => Action::Unsubscribe(topic),
                 key => Action::Subscribe {
@@ -232,8 +237,7 @@ impl App {
             },
         )?;
         self.update_record(group_id, |record| record.keys.insert(key))?;
-        self.review_group(group_id)?;
-        self.grant_new_secret(group_id, epoch_id)
+        self.review_group(group_id)
     }
 }
 
@@ -272,10 +276,9 @@ impl GroupRecord {
                 .filter(|(_, role)| *role == Role::Mirror)
                 .count();
         }
-        let is_initial_epoch_safe = self.descriptor.kind == GroupKind::OwnDevices
-            && roster.get_removal_digest() == Hash::default();
-        let initial_epoch = is_initial_epoch_safe
-            .then(|| super::shared_state::derive_initial_key(&self.descriptor).compute_epoch_id());
+        let initial_key = self.descriptor.derive_initial_key();
+        let initial_key = initial_key.filter(|_| roster.get_removal_digest() == Hash::default());
+        let initial_epoch = initial_key.map(|key| key.compute_epoch_id());
         let mut safe_epochs = roster
             .get_safe_epochs()
             .iter()

@@ -1,15 +1,14 @@
-//! Passes epoch secrets between members that meet only through a mirror.
+//! Passes epoch secrets to a device for which no key package on a mirror was sealed.
 //!
-//! A mirror supplies sync keys. A member that lacks the matching secrets records a request in its
-//! membership log, and the next member to see it answers with the secrets sealed to the requester.
-//! In a small group, the author of an epoch grants its secret without waiting for requests.
+//! The device records a request in its membership log, and the next member to see it answers with
+//! the secrets sealed to the requester.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use shardfeed_core::codec::{decode_value, encode_value};
 use shardfeed_core::crypto::EncryptionKey;
-use shardfeed_core::group::{Change, EpochId, EpochKey, OperationBody, Role};
-use shardfeed_core::{GroupId, Topic};
+use shardfeed_core::group::{Author, Change, EpochId, EpochKey, OperationBody, Role};
+use shardfeed_core::{GroupId, Topic, UserId};
 
 use super::ledger::{Ledger, is_leaf};
 use crate::Result;
@@ -17,10 +16,6 @@ use crate::app::App;
 
 /// The most epochs that one request or grant names.
 const MAX_EPOCHS_PER_REQUEST: usize = 256;
-
-/// The most devices that get a new secret unasked. Each costs every member one operation, and in a
-/// larger group another member is usually online.
-const MAX_UNREQUESTED_GRANTS: usize = 32;
 
 /// Epochs by the key that their secrets are sealed to.
 type EpochsByKey = BTreeMap<EncryptionKey, BTreeSet<EpochId>>;
@@ -87,43 +82,29 @@ impl App {
             })
     }
 
-    /// Seals the secret of the new epoch `epoch_id` to the other devices of a small mirrored group.
-    pub(super) fn grant_new_secret(&mut self, group_id: GroupId, epoch_id: EpochId) -> Result<()> {
-        let record = self.get_record(group_id)?;
-        if record.mirror_count == 0 || record.current_epoch != Some(epoch_id) {
-            return Ok(());
-        }
-        let own_key = self.get_device_keys().derive_encryption_key();
-        let mut recipients = self.list_key_recipients(group_id)?;
-        recipients.retain(|(key, role)| *key != own_key && *role != Role::Mirror);
-        if recipients.len() <= MAX_UNREQUESTED_GRANTS {
-            for (encryption_key, _) in recipients {
-                self.grant_secrets(group_id, encryption_key, &[epoch_id].into())?;
-            }
-        }
-        self.review_changed_roster(group_id)
+    /// Lists the writers of the group's logs.
+    pub(super) fn list_log_authors(&self, group_id: GroupId) -> Result<BTreeSet<Author>> {
+        let logs = self.store.list_topic_logs(&Topic::Group(group_id))?;
+        logs.iter()
+            .filter(|log| is_leaf(log))
+            .map(|log| self.get_log_author(log))
+            .collect()
     }
 
-    /// Lists the key and role of each device on the roster that has a log in the group.
+    /// Lists the user, key and role of each device on the roster that has a log in the group.
     pub(super) fn list_key_recipients(
         &mut self,
         group_id: GroupId,
-    ) -> Result<Vec<(EncryptionKey, Role)>> {
-        let logs = self.store.list_topic_logs(&Topic::Group(group_id))?;
-        let authors: BTreeSet<_> = logs
-            .iter()
-            .filter(|log| is_leaf(log))
-            .map(|log| self.get_log_author(log))
-            .collect::<Result<_>>()?;
+    ) -> Result<Vec<(UserId, EncryptionKey, Role)>> {
         let mut recipients = Vec::new();
-        for author in authors {
+        for author in self.list_log_authors(group_id)? {
             if let Some(role) = self.find_recipient_role(group_id, &author)?
                 && let Some(certificate) = self
                     .store
                     .read_member_certificate(&author.membership.user_id, &author.device_id)?
                 && let Some(device) = certificate.proof.record()
             {
-                recipients.push((device.encryption_key, role));
+                recipients.push((author.membership.user_id, device.encryption_key, role));
             }
         }
         Ok(recipients)

@@ -5,7 +5,7 @@
 
 use serde::{Deserialize, Serialize};
 use shardfeed_core::codec::{decode_value, encode_value};
-use shardfeed_core::group::{Attestation, EpochKey, GroupDescriptor, Membership, Role};
+use shardfeed_core::group::{Attestation, GroupDescriptor, Membership, Role};
 use shardfeed_core::{DeviceId, GroupId, Selection, UserId};
 
 use super::GroupState;
@@ -27,6 +27,7 @@ enum Setting {
     DeviceName(DeviceId, Option<String>),
     /// Whether the user founded the group and never added anyone. It never changes back to `true`.
     UnsharedGroup(GroupId, bool),
+    DefaultMirrors(Vec<UserId>),
 }
 
 /// What another device of the user needs to join or leave a group. It holds no epoch key.
@@ -94,6 +95,7 @@ impl Setting {
             Self::Group(group) => (2, group.descriptor.compute_group_id().0),
             Self::DeviceName(device_id, _) => (3, device_id.0),
             Self::UnsharedGroup(group_id, _) => (4, group_id.0),
+            Self::DefaultMirrors(_) => (5, [0; 32]),
         })
     }
 }
@@ -107,15 +109,6 @@ fn compute_progress(membership: Membership, state: GroupState) -> u64 {
         GroupState::Left => 3,
     };
     u64::from(membership.admission) * 4 + stage
-}
-
-/// Derives the key that a user's devices share until the first revocation.
-pub(super) fn derive_initial_key(descriptor: &GroupDescriptor) -> EpochKey {
-    EpochKey::Secret(
-        descriptor
-            .control_secret
-            .derive_secret("own devices initial epoch", &[]),
-    )
 }
 
 impl App {
@@ -134,7 +127,9 @@ impl App {
             return Ok(());
         }
         let mut record = GroupRecord::new(descriptor, GroupState::Member, user_id.into());
-        record.keys.insert(derive_initial_key(&record.descriptor));
+        if let Some(key) = record.descriptor.derive_initial_key() {
+            record.keys.insert(key);
+        }
         self.insert_record(record)?;
         self.review_group(group_id)
     }
@@ -189,6 +184,20 @@ impl App {
                 setting: Setting::DeviceName(_, name),
                 ..
             }) => name,
+            _ => None,
+        })
+    }
+
+    pub(super) fn share_default_mirror_ids(&mut self, mirror_ids: Vec<UserId>) -> Result<()> {
+        self.share_setting(Setting::DefaultMirrors(mirror_ids))
+    }
+
+    /// Returns `None` until the user has chosen.
+    pub(super) fn read_default_mirror_ids(&self) -> Result<Option<Vec<UserId>>> {
+        let key = Setting::DefaultMirrors(Vec::new()).compute_key();
+        let register = self.store.get_value::<Register>(REGISTER_NAMESPACE, &key)?;
+        Ok(match register.map(|register| register.setting) {
+            Some(Setting::DefaultMirrors(mirror_ids)) => Some(mirror_ids),
             _ => None,
         })
     }
@@ -278,11 +287,7 @@ impl App {
 
     /// Writes `registers` to the own-devices group and to the keyring, in one entry of each.
     fn append_registers(&mut self, mut registers: Vec<Register>) -> Result<()> {
-        let Some(group_id) = self.groups.own_devices_group_id else {
-            return Ok(());
-        };
-        let (spec, body) = self.seal_group_content(group_id, &encode_registers(&registers))?;
-        self.append_entries(&spec, shardfeed_core::log::EntryKind::Content, &[body])?;
+        self.append_shared_state(&encode_registers(&registers))?;
         // The size of an invitation would show a relay that the keyring entry concerns a group.
         for register in &mut registers {
             if let Setting::Group(group) = &mut register.setting {
@@ -290,6 +295,15 @@ impl App {
             }
         }
         self.append_keyring(&encode_registers(&registers))
+    }
+
+    /// Writes `content` to the own-devices group, once this device has one.
+    pub(crate) fn append_shared_state(&mut self, content: &[u8]) -> Result<()> {
+        if let Some(group_id) = self.groups.own_devices_group_id {
+            let (spec, body) = self.seal_group_content(group_id, content)?;
+            self.append_entries(&spec, shardfeed_core::log::EntryKind::Content, &[body])?;
+        }
+        Ok(())
     }
 
     /// Stores `register` if it wins over the stored one, and returns whether it did.
@@ -348,6 +362,9 @@ impl App {
 
     /// Merges an entry of the own-devices group.
     pub(crate) fn import_shared_state(&mut self, bytes: &[u8]) -> Result<()> {
+        if self.import_read_marks(bytes)? {
+            return Ok(());
+        }
         self.merge_settings(Settings::decode(bytes)).map(drop)
     }
 
@@ -368,7 +385,9 @@ impl App {
             Setting::Follow(user_id, selection) => self.apply_follow(user_id, selection)?,
             Setting::Block(user_id, is_blocked) => self.apply_block(user_id, is_blocked)?,
             Setting::Group(group) => self.apply_shared_group(*group)?,
-            Setting::DeviceName(..) => self.push_action(Action::Emit(Event::Devices)),
+            Setting::DeviceName(..) | Setting::DefaultMirrors(_) => {
+                self.push_action(Action::Emit(Event::Devices))
+            }
             Setting::UnsharedGroup(group_id, _) => {
                 if self.groups.by_id.contains_key(&group_id) {
                     self.review_group(group_id)?;
@@ -422,6 +441,10 @@ impl App {
             // A member follows the roster. Any former member could send it an invitation.
             Ok(record) if record.state == GroupState::Member && state == GroupState::Invited => {
                 return Ok(false);
+            }
+            // A former mirror may be invited as a member, and then needs the whole descriptor.
+            Ok(record) if record.descriptor.is_mirror_form() => {
+                self.update_record(group_id, |record| record.descriptor = descriptor)?
             }
             Ok(_) => {}
             Err(_) => _ = self.insert_record(GroupRecord::new(descriptor, state, membership))?,

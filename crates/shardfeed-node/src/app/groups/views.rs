@@ -1,12 +1,12 @@
 //! Queries about groups and their members.
 
 use serde::{Deserialize, Serialize};
-use shardfeed_core::group::{GroupKind, Role};
-use shardfeed_core::{GroupId, UserId};
+use shardfeed_core::group::{GroupKind, Membership, Role};
+use shardfeed_core::{GroupId, Topic, UserId};
 use utoipa::ToSchema;
 
-use super::GroupState;
 use super::record::{GroupRecord, create_not_found_error};
+use super::{GroupState, MirrorState};
 use crate::Result;
 use crate::app::App;
 
@@ -32,6 +32,20 @@ impl From<Role> for MemberRole {
     }
 }
 
+/// Why a group is not up to date. Each case ends once this device reaches a member or mirror.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum WaitingFor {
+    /// The invitation was accepted, and nobody has admitted this device yet.
+    Admission,
+    /// Some messages cannot be opened until their key arrives.
+    Key,
+    /// The earlier messages have not arrived.
+    History,
+    /// What was written here is stored on no other device.
+    Delivery,
+}
+
 /// A group as this device knows it.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct GroupView {
@@ -42,10 +56,15 @@ pub struct GroupView {
     pub name: String,
     /// This user's relation to the group.
     pub state: GroupState,
-    /// The users on the roster, including invitees and mirrors; 0 before the roster arrives.
+    /// The users on the roster, including invitees but not mirrors; 0 before the roster arrives.
     pub member_count: usize,
-    /// How many of the members are mirrors.
+    /// The number of `mirror_ids`.
     pub mirror_count: usize,
+    /// The nodes that hold the group's messages while members are away. An invitation names them too.
+    #[schema(value_type = Vec<String>)]
+    pub mirror_ids: Vec<UserId>,
+    /// What this device still needs from a member or mirror, or null if nothing.
+    pub waiting_for: Option<WaitingFor>,
     /// This user's role, or the role offered by an invitation. Null after leaving or exclusion.
     pub role: Option<MemberRole>,
     /// Whether this user may invite new members.
@@ -56,6 +75,8 @@ pub struct GroupView {
     /// Who invited this user.
     #[schema(value_type = Option<String>)]
     pub inviter: Option<UserId>,
+    /// The name that the inviter gave in the invitation.
+    pub inviter_name: Option<String>,
     /// The epoch that this device syncs under. Null while it waits for a key.
     #[schema(value_type = Option<String>)]
     pub epoch_id: Option<shardfeed_core::Hash>,
@@ -78,6 +99,8 @@ pub struct MemberView {
     pub user_id: UserId,
     /// The member's role.
     pub role: MemberRole,
+    /// For a mirror, what this device last heard from it. Listing the members asks it again.
+    pub mirror_state: Option<MirrorState>,
 }
 
 impl App {
@@ -108,8 +131,11 @@ impl App {
             group_id,
             name: details.name.as_ref().unwrap_or(&descriptor.name).clone(),
             state: record.state,
-            member_count: record.member_count,
-            mirror_count: record.mirror_count,
+            member_count: record.member_count - record.mirror_count,
+            mirror_count: details.mirror_ids.len(),
+            mirror_ids: details.mirror_ids.clone(),
+            waiting_for: self.find_waiting_reason(group_id, record),
+            inviter_name: details.inviter_name.clone(),
             role: has_role.then(|| record.role.into()),
             can_invite: record.state == GroupState::Member
                 && descriptor.allows_addition(record.role, &UserId::default().into(), Role::Member),
@@ -132,17 +158,36 @@ impl App {
         })
     }
 
+    fn find_waiting_reason(&self, group_id: GroupId, record: &GroupRecord) -> Option<WaitingFor> {
+        let lacks_key = record.current_epoch.is_none()
+            || record.role != Role::Mirror && record.keys.iter().any(|(_, key)| !key.can_read());
+        let is_unsent =
+            record.member_count > 1 && self.has_unconfirmed_writes(&Topic::Group(group_id));
+        match record.state {
+            GroupState::Joining => Some(WaitingFor::Admission),
+            GroupState::Member if lacks_key => Some(WaitingFor::Key),
+            GroupState::Member if !record.has_synced => Some(WaitingFor::History),
+            GroupState::Member if is_unsent => Some(WaitingFor::Delivery),
+            _ => None,
+        }
+    }
+
     /// Lists the roster, ordered by `user_id`. A former member sees it as of its last sync.
     pub fn list_members(&mut self, group_id: GroupId) -> Result<Vec<MemberView>> {
         self.get_listed_record(group_id)?;
         let ledger = self.load_ledger(group_id)?;
         let members = ledger.roster.iter_members();
-        Ok(members
-            .map(|(membership, role)| MemberView {
-                user_id: membership.user_id,
-                role: role.into(),
+        members
+            .map(|(Membership { user_id, .. }, role)| {
+                let mirror_state =
+                    (role == Role::Mirror).then(|| self.probe_mirror(group_id, user_id));
+                Ok(MemberView {
+                    user_id,
+                    role: role.into(),
+                    mirror_state: mirror_state.transpose()?,
+                })
             })
-            .collect())
+            .collect()
     }
 
     /// Like `get_record`, but a group that [`Self::is_listed`] omits is not found.

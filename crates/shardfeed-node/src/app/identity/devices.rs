@@ -156,6 +156,11 @@ impl App {
         })
     }
 
+    pub(crate) fn has_other_live_device(&self) -> bool {
+        let mut records = self.identity.root.list_devices();
+        records.any(|record| record.status.is_live() && record.device_id != self.get_device_id())
+    }
+
     /// Lists the devices that are suspended, retired or revoked.
     pub(crate) fn list_inactive_device_ids(&self) -> Vec<DeviceId> {
         let records = self.identity.root.list_devices();

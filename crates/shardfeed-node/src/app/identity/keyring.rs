@@ -39,6 +39,10 @@ const SAVED_KEY_NAMESPACE: &str = "keyring device key/v1";
 const RECOVERED_KEYS_NAME: &[u8] = b"recovered device keys v1";
 /// Starts a plaintext that holds a decryption key. Settings start with their version.
 const DEVICE_KEY_TAG: u8 = 0;
+/// Starts a plaintext that holds epoch secrets.
+const EPOCH_KEYS_TAG: u8 = u8::MAX;
+/// These take 33 KiB, and 64 KiB with padding.
+const MAX_EPOCH_KEYS_PER_ENTRY: usize = 512;
 
 /// The means of a recovered device to read the whole keyring. It expires, so that the device cannot
 /// read later entries if it is stolen in turn.
@@ -83,6 +87,20 @@ impl App {
         self.save_decryption_key()?;
         let devices = self.store.list_recipient_devices(&self.get_user_id())?;
         self.append_keyring_entry(settings, &devices)
+    }
+
+    /// Gives a device that was just linked or confirmed the settings, and the secrets with which it
+    /// reads mirrored groups although this device goes offline.
+    pub(super) fn publish_snapshot(&mut self) -> Result<()> {
+        self.publish_stored_settings()?;
+        let secrets = self.list_mirrored_secrets();
+        let keys = secrets
+            .iter()
+            .flat_map(|(group_id, keys)| keys.iter().map(move |key| (group_id, key)));
+        for chunk in Vec::from_iter(keys).chunks(MAX_EPOCH_KEYS_PER_ENTRY) {
+            self.append_keyring(&Zeroizing::new(encode_value(&(EPOCH_KEYS_TAG, chunk))))?;
+        }
+        self.publish_read_marks()
     }
 
     /// Lets the phrase open what is sealed to this device: invitations, and keys on mirrors.
@@ -242,6 +260,12 @@ impl App {
             };
             if let Ok((DEVICE_KEY_TAG, key)) = decode_value(&entry.plaintext) {
                 self.insert_recovered_key(writer_id, key)?;
+                continue;
+            }
+            if let Ok((EPOCH_KEYS_TAG, keys)) = decode_value::<(_, Vec<_>)>(&entry.plaintext) {
+                for (group_id, key) in keys.into_iter().filter(|_| sequence <= valid_count) {
+                    self.insert_unconfirmed_keys(group_id, vec![key])?;
+                }
                 continue;
             }
             let mut settings = Settings::decode(&entry.plaintext);

@@ -226,8 +226,7 @@ impl App {
             self.append_root_entry(RootOperation::LinkDevice(device_id, encryption_key))?;
             self.identity.record.issued_codes[index].linked_device_id = Some(device_id);
             self.save_identity()?;
-            // Some settings may have reached this device only in entries that the new one cannot open.
-            self.publish_stored_settings()?;
+            self.publish_snapshot()?;
             tracing::info!(%device_id, "linked a new device");
         }
         let record = &self.identity.record;
@@ -277,6 +276,7 @@ impl App {
                 is_background: false,
             });
         }
+        self.save_decryption_key()?;
         self.publish_stored_settings()
     }
 }

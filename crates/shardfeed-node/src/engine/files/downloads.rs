@@ -511,7 +511,7 @@ impl Engine {
         references.retain(|reference| {
             reference.entry.get_group_id().is_some_and(|group_id| {
                 self.app
-                    .list_file_mirrors(group_id)
+                    .list_mirror_ids(group_id)
                     .is_ok_and(|mirrors| !mirrors.is_empty())
                     && self.get_group_access(Audience::Mirrors(group_id)).is_ok()
             })

@@ -310,7 +310,7 @@ impl Engine {
     fn list_missing_keepers(&mut self, reference: &Reference) -> Result<Vec<KeepTarget>> {
         let is_confirmed = |keeper| reference.keepers.contains(&keeper);
         if let Some(group_id) = reference.entry.get_group_id() {
-            let mirrors = self.app.list_file_mirrors(group_id)?.into_iter();
+            let mirrors = self.app.list_mirror_ids(group_id)?.iter().copied();
             return Ok(mirrors
                 .filter(|mirror| !is_confirmed(Keeper::Mirror(*mirror)))
                 .map(KeepTarget::Mirror)

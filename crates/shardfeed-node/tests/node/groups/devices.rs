@@ -38,6 +38,7 @@ fn an_established_device_joins_after_the_requesting_device() {
     let group = NewGroup {
         name: "Harvest".into(),
         members_can_invite: true,
+        mirror_ids: None,
     };
     fixture.group_id = fixture.call(FOUNDER, |app, _| app.create_group(group));
     for _ in 0..2 {

@@ -7,6 +7,7 @@ use serde_json::json;
 use shardfeed_core::blob::BlobHasher;
 use shardfeed_core::{BlobId, Hash, SeededRng};
 use shardfeed_node::app::feed::{Audience, NewEntry, PageRequest, StorageLimits, TimelineQuery};
+use shardfeed_node::app::groups::GroupState;
 use shardfeed_node::app::identity::IdentitySource;
 use shardfeed_node::engine::MAX_REPLICA_BYTES;
 use shardfeed_node::testing::{Download, NodeIndex, PathConditions};
@@ -74,7 +75,7 @@ impl Fixture {
 
     fn add_left_mirror(&mut self) {
         self.call_with_user(FOUNDER, App::add_mirror, LEFT_RELAY);
-        self.accept_invitation(LEFT_RELAY);
+        self.wait_for_state(LEFT_RELAY, GroupState::Member);
     }
 
     /// Returns `None` if `node` does not show the entry.

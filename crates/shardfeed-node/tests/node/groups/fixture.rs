@@ -49,6 +49,7 @@ impl Fixture {
         let group = NewGroup {
             name: "Irrigation".into(),
             members_can_invite: true,
+            mirror_ids: None,
         };
         let group_id = network
             .call(FOUNDER, |app| app.create_group(group))

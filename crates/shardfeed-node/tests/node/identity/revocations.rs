@@ -81,6 +81,7 @@ fn group_restores_a_revocation_whose_signer_was_revoked() {
         let group_id = app.create_group(NewGroup {
             name: "group".into(),
             members_can_invite: false,
+            mirror_ids: None,
         })?;
         app.invite_member(group_id, member_id)
     });

@@ -1,0 +1,101 @@
+//! How far the user has read each message log, shared among the user's devices.
+//!
+//! Marks only advance, so they merge in any order. They stay out of the keyring, whose entries show
+//! a relay when they were written.
+
+use std::collections::BTreeMap;
+
+use shardfeed_core::codec::{decode_value, encode_value};
+use shardfeed_core::{GroupId, Topic};
+use shardfeed_store::{LogKind, LogRow};
+
+use crate::app::Action;
+use crate::{App, Event, Result};
+
+const NAMESPACE: &str = "volatile/read marks";
+/// Starts an entry of the own-devices group that holds marks. Settings start with their version.
+const ENTRY_TAG: u8 = u8::MAX;
+const MAX_MARKS_PER_ENTRY: usize = 4096;
+
+type LogPrefix = [u8; 8];
+
+/// The last sequence that was read in each log of one group.
+#[derive(Default)]
+pub(super) struct ReadMarks(BTreeMap<LogPrefix, u64>);
+
+fn compute_prefix(log: &LogRow) -> LogPrefix {
+    std::array::from_fn(|index| log.head.log_id.0[index])
+}
+
+impl ReadMarks {
+    pub(super) fn get_sequence(&self, log: &LogRow) -> u64 {
+        self.0.get(&compute_prefix(log)).copied().unwrap_or(0)
+    }
+}
+
+impl App {
+    pub(super) fn load_read_marks(&self, group_id: GroupId) -> Result<ReadMarks> {
+        Ok(ReadMarks(
+            self.store
+                .get_value(NAMESPACE, &group_id.0)?
+                .unwrap_or_default(),
+        ))
+    }
+
+    /// Marks every visible message of the group as read, on all of the user's devices.
+    pub(super) fn advance_read_marks(&mut self, group_id: GroupId) -> Result<()> {
+        let mut logs = self
+            .store
+            .list_logs_of_kind(&Topic::Group(group_id), LogKind::Group)?;
+        logs.retain(|log| log.author != self.get_user_id());
+        let marks = logs
+            .iter()
+            .map(|log| (compute_prefix(log), log.get_visible_length()));
+        let advanced = self.merge_read_marks(group_id, marks.collect())?;
+        self.append_read_marks(group_id, &advanced)
+    }
+
+    /// Publishes the marks of every group, for a device that was just linked.
+    pub(crate) fn publish_read_marks(&mut self) -> Result<()> {
+        for group_id in self.store.list_stored_groups()? {
+            let marks = Vec::from_iter(self.load_read_marks(group_id)?.0);
+            self.append_read_marks(group_id, &marks)?;
+        }
+        Ok(())
+    }
+
+    /// Merges an entry of the own-devices group. Returns whether it holds marks.
+    pub(crate) fn import_read_marks(&mut self, bytes: &[u8]) -> Result<bool> {
+        let Ok((ENTRY_TAG, group_id, marks)) = decode_value(bytes) else {
+            return Ok(false);
+        };
+        if !self.merge_read_marks(group_id, marks)?.is_empty() {
+            self.push_action(Action::Emit(Event::Group { group_id }));
+        }
+        Ok(true)
+    }
+
+    /// Stores and returns those of `marks` that are ahead of the stored ones.
+    fn merge_read_marks(
+        &mut self,
+        group_id: GroupId,
+        mut marks: Vec<(LogPrefix, u64)>,
+    ) -> Result<Vec<(LogPrefix, u64)>> {
+        let ReadMarks(mut stored) = self.load_read_marks(group_id)?;
+        marks.retain(|(prefix, sequence)| *sequence > stored.get(prefix).copied().unwrap_or(0));
+        if !marks.is_empty() {
+            stored.extend(marks.iter().copied());
+            self.store.put_value(NAMESPACE, &group_id.0, &stored)?;
+        }
+        Ok(marks)
+    }
+
+    fn append_read_marks(&mut self, group_id: GroupId, marks: &[(LogPrefix, u64)]) -> Result<()> {
+        if self.is_device_linked() && self.has_other_live_device() {
+            for chunk in marks.chunks(MAX_MARKS_PER_ENTRY) {
+                self.append_shared_state(&encode_value(&(ENTRY_TAG, group_id, chunk)))?;
+            }
+        }
+        Ok(())
+    }
+}

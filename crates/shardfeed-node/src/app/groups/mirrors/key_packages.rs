@@ -1,0 +1,276 @@
+//! Epoch secrets that wait on a mirror, sealed to each device of the roster.
+//!
+//! A member hands them over in the session that gives the mirror the sync key. A mirror that confirms
+//! a message therefore also holds its key.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use serde::{Deserialize, Serialize};
+use shardfeed_core::codec::{decode_value, encode_value};
+use shardfeed_core::crypto::{EncryptionKey, MultiRecipientCiphertext};
+use shardfeed_core::group::{Author, EpochId, EpochKey, Role, Standing};
+use shardfeed_core::tree::DeviceCertificate;
+use shardfeed_core::{GroupId, Topic, UserId};
+use shardfeed_store::{RecordOwner, StoreError};
+use zeroize::Zeroizing;
+
+use crate::{App, Result};
+
+/// The partition's index follows it in the name of a topic's record.
+const RECORD_PREFIX: &[u8] = b"key packages";
+/// Names the record of the epochs that the stored packages cover.
+const EPOCHS_RECORD: &[u8] = b"key epochs";
+/// Recipients are split by user id, so that a package fits one message and is cheap to load.
+const PARTITION_COUNT: u8 = 16;
+/// A mirror keeps this many packages of a partition if none has all the epochs of another.
+const MAX_CONCURRENT_PACKAGES: usize = 8;
+/// The most certificates of devices without a log that a mirror names in one session.
+const MAX_NAMED_RECIPIENTS: usize = 256;
+
+/// Every epoch secret that one member held, for the users of one partition.
+#[derive(Clone, Serialize, Deserialize)]
+pub(in crate::app::groups) struct KeyPackage {
+    partition: u8,
+    epoch_ids: BTreeSet<EpochId>,
+    ciphertext: MultiRecipientCiphertext,
+}
+
+fn compute_partition(user_id: &UserId) -> u8 {
+    user_id.0[0] % PARTITION_COUNT
+}
+
+fn build_context(group_id: GroupId) -> Vec<u8> {
+    [b"shardfeed v1 key package".as_slice(), &group_id.0].concat()
+}
+
+fn build_record_name(partition: u8) -> Vec<u8> {
+    [RECORD_PREFIX, &[partition % PARTITION_COUNT]].concat()
+}
+
+impl App {
+    /// Lists the packages for `peer`, which has `peer_role` and can read the epochs that pass `is_held`.
+    /// A member seals them for a mirror, to the devices it knows and to those of `certificates`. A
+    /// mirror passes on what it stores, and gives a member only the envelopes of its user.
+    pub(in crate::app::groups) fn list_key_packages(
+        &mut self,
+        group_id: GroupId,
+        (peer, peer_role): (&Author, Role),
+        certificates: Vec<DeviceCertificate>,
+        is_held: impl Fn(&EpochId) -> bool,
+    ) -> Result<Vec<KeyPackage>> {
+        let (record, user_id) = (self.get_record(group_id)?, peer.membership.user_id);
+        let mut packages = match (record.role, peer_role) {
+            (Role::Mirror, Role::Mirror) => self.read_key_packages(group_id, RECORD_PREFIX)?,
+            (Role::Mirror, _) => {
+                let mut packages = self
+                    .read_key_packages(group_id, &build_record_name(compute_partition(&user_id)))?;
+                for package in &mut packages {
+                    package.ciphertext = package.ciphertext.select_recipient(&user_id.0);
+                }
+                packages.retain(|package| package.ciphertext.has_recipient(&user_id.0));
+                packages
+            }
+            (_, Role::Mirror) => return self.seal_key_packages(group_id, certificates, is_held),
+            _ => Vec::new(),
+        };
+        packages.retain(|package| !package.epoch_ids.iter().all(&is_held));
+        Ok(packages)
+    }
+
+    /// Stores `packages` if this node is a mirror of the group.
+    pub(in crate::app::groups) fn store_key_packages(
+        &mut self,
+        group_id: GroupId,
+        packages: Vec<KeyPackage>,
+    ) -> Result<()> {
+        if self.get_record(group_id)?.role != Role::Mirror {
+            return Ok(());
+        }
+        packages
+            .into_iter()
+            .try_for_each(|package| self.store_key_package(group_id, package))
+    }
+
+    /// Returns the keys in those of `packages` that are sealed to this device.
+    pub(in crate::app::groups) fn open_key_packages(
+        &mut self,
+        group_id: GroupId,
+        packages: &[KeyPackage],
+    ) -> Result<Vec<EpochKey>> {
+        if packages.is_empty() || self.get_record(group_id)?.role == Role::Mirror {
+            return Ok(Vec::new());
+        }
+        self.save_decryption_key()?;
+        let (context, user_id) = (build_context(group_id), self.get_user_id());
+        let decryption_keys = self.list_decryption_keys()?;
+        let plaintexts = packages
+            .iter()
+            .take(MAX_CONCURRENT_PACKAGES)
+            .filter_map(|package| {
+                decryption_keys
+                    .iter()
+                    .find_map(|key| package.ciphertext.open(&context, &user_id.0, key))
+            });
+        Ok(plaintexts
+            .flat_map(|plaintext| decode_value::<Vec<EpochKey>>(&plaintext).unwrap_or_default())
+            .collect())
+    }
+
+    /// Lists the epochs whose secrets this node holds, or stores in packages as a mirror.
+    pub(in crate::app::groups) fn list_available_epochs(
+        &self,
+        group_id: GroupId,
+    ) -> Result<BTreeSet<EpochId>> {
+        let record = self.get_record(group_id)?;
+        if record.role != Role::Mirror {
+            let readable = record.keys.iter().filter(|(_, key)| key.can_read());
+            return Ok(readable.map(|(epoch_id, _)| *epoch_id).collect());
+        }
+        let bytes = self
+            .store
+            .get_record(RecordOwner::Topic(Topic::Group(group_id)), EPOCHS_RECORD)?;
+        Ok(bytes
+            .map_or(Ok(BTreeSet::new()), |bytes| decode_value(&bytes))
+            .map_err(StoreError::from)?)
+    }
+
+    /// Certifies the live devices of members that have no log in the group, such as those of
+    /// invitees. Only a relay holds their roots.
+    pub(in crate::app::groups) fn certify_unseen_devices(
+        &mut self,
+        group_id: GroupId,
+    ) -> Result<Vec<DeviceCertificate>> {
+        let authors = self.list_log_authors(group_id)?;
+        let seen_ids = BTreeSet::from_iter(authors.iter().map(|author| author.device_id));
+        let mut certificates = Vec::new();
+        for (membership, role) in self.load_ledger(group_id)?.roster.iter_members() {
+            if role != Role::Mirror && certificates.len() < MAX_NAMED_RECIPIENTS {
+                let recipients = self.store.certify_recipients(&membership.user_id)?;
+                let unseen = recipients
+                    .iter()
+                    .filter(|recipient| !seen_ids.contains(&recipient.proof().device_id()));
+                certificates.extend(unseen.map(DeviceCertificate::from));
+            }
+        }
+        certificates.truncate(MAX_NAMED_RECIPIENTS);
+        Ok(certificates)
+    }
+
+    fn seal_key_packages(
+        &mut self,
+        group_id: GroupId,
+        certificates: Vec<DeviceCertificate>,
+        is_held: impl Fn(&EpochId) -> bool,
+    ) -> Result<Vec<KeyPackage>> {
+        let (ledger, mut epoch_ids) = (
+            self.load_ledger(group_id)?,
+            self.list_available_epochs(group_id)?,
+        );
+        epoch_ids.retain(|epoch_id| ledger.roster.is_known_epoch(epoch_id));
+        if epoch_ids.iter().all(is_held) {
+            return Ok(Vec::new());
+        }
+        self.save_decryption_key()?;
+        let keys = &self.get_record(group_id)?.keys;
+        let keys = Vec::from_iter(epoch_ids.iter().filter_map(|epoch_id| keys.get(epoch_id)));
+        let (plaintext, context) = (Zeroizing::new(encode_value(&keys)), build_context(group_id));
+        let mut partitions = BTreeMap::<_, Vec<_>>::new();
+        for (user_id, key) in self.list_package_recipients(group_id, certificates)? {
+            partitions
+                .entry(compute_partition(&user_id))
+                .or_default()
+                .push((user_id.0, key));
+        }
+        let packages = partitions
+            .into_iter()
+            .map(|(partition, recipients)| KeyPackage {
+                partition,
+                epoch_ids: epoch_ids.clone(),
+                ciphertext: MultiRecipientCiphertext::seal(
+                    &context,
+                    &plaintext,
+                    recipients,
+                    &mut self.rng,
+                ),
+            });
+        Ok(packages.collect())
+    }
+
+    /// Lists the devices with a log in the group, those of this user and of its invitees, and those
+    /// of `offered` that the roster admits.
+    fn list_package_recipients(
+        &mut self,
+        group_id: GroupId,
+        offered: Vec<DeviceCertificate>,
+    ) -> Result<BTreeSet<(UserId, EncryptionKey)>> {
+        let mut recipients = BTreeSet::new();
+        for (user_id, key, role) in self.list_key_recipients(group_id)? {
+            recipients.extend((role != Role::Mirror).then_some((user_id, key)));
+        }
+        let offered = offered.into_iter().take(MAX_NAMED_RECIPIENTS);
+        let mut certificates =
+            Vec::from_iter(offered.filter_map(|certificate| certificate.verify().ok()));
+        for user_id in self
+            .list_invitee_ids(group_id)
+            .into_iter()
+            .chain([self.get_user_id()])
+        {
+            certificates.extend(self.store.certify_recipients(&user_id)?);
+        }
+        let ledger = self.load_ledger(group_id)?;
+        for certificate in certificates {
+            let user_id = certificate.authority().user_id;
+            if let Some(device) = certificate
+                .record()
+                .filter(|device| device.status.is_live())
+                && let Standing::Active(_, Role::Member | Role::Admin) = ledger
+                    .roster
+                    .get_device_standing(&user_id, &device.device_id)
+                && ledger
+                    .roster
+                    .is_certifier_trusted(user_id, (&DeviceCertificate::from(&certificate)).into())
+                && !self.is_device_removed(&user_id, &device.device_id)?
+            {
+                recipients.insert((user_id, device.encryption_key));
+            }
+        }
+        Ok(recipients)
+    }
+
+    /// Replaces the packages of its partition that hold no other epoch.
+    fn store_key_package(&mut self, group_id: GroupId, package: KeyPackage) -> Result<()> {
+        let (owner, name) = (
+            RecordOwner::Topic(Topic::Group(group_id)),
+            build_record_name(package.partition),
+        );
+        let mut epoch_ids = self.list_available_epochs(group_id)?;
+        let record = self.get_record(group_id)?;
+        epoch_ids.extend(
+            package
+                .epoch_ids
+                .iter()
+                .filter(|epoch_id| record.keys.get(epoch_id).is_some()),
+        );
+        self.store
+            .put_record(owner, EPOCHS_RECORD, &encode_value(&epoch_ids))?;
+        let mut packages = self.read_key_packages(group_id, &name)?;
+        let previous_bytes = encode_value(&packages).len();
+        packages.retain(|held| !held.epoch_ids.is_subset(&package.epoch_ids));
+        packages.insert(0, package);
+        packages.truncate(MAX_CONCURRENT_PACKAGES);
+        let bytes = encode_value(&packages);
+        self.store.put_record(owner, &name, &bytes)?;
+        self.charge_mirror_bytes(group_id, bytes.len() as i64 - previous_bytes as i64)
+    }
+
+    fn read_key_packages(&self, group_id: GroupId, prefix: &[u8]) -> Result<Vec<KeyPackage>> {
+        let mut packages = Vec::new();
+        for (_, bytes) in self
+            .store
+            .list_records(RecordOwner::Topic(Topic::Group(group_id)), prefix)?
+        {
+            packages.extend(decode_value::<Vec<KeyPackage>>(&bytes).map_err(StoreError::from)?);
+        }
+        Ok(packages)
+    }
+}

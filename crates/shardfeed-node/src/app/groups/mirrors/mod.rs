@@ -1,0 +1,40 @@
+//! Mirrors: always-on nodes that hold a group's ciphertext, so that members need not overlap.
+//!
+//! A member asks over the mirror's own service, and the mirror accepts by policy. It then joins
+//! like any invitee, but gets only sync keys. The secrets wait on it in key packages.
+
+mod choice;
+mod hosting;
+mod key_packages;
+mod protocol;
+mod requests;
+
+pub use self::choice::{DefaultMirrors, MAX_MIRRORS};
+pub(super) use self::hosting::MAX_MIRRORED_GROUPS;
+pub use self::hosting::{MirrorConfig, MirrorPolicy};
+pub(super) use self::key_packages::KeyPackage;
+pub use self::requests::MirrorState;
+use crate::{App, Result};
+
+/// Both sides of mirroring, in memory.
+#[derive(Default)]
+pub(super) struct Mirrors {
+    hosting: hosting::Hosting,
+    requests: requests::Requests,
+    circuits: protocol::Circuits,
+}
+
+impl App {
+    pub(super) fn start_mirrors(&mut self) -> Result<()> {
+        self.groups.mirrors = Mirrors::default();
+        self.start_hosting()?;
+        self.start_mirror_requests()?;
+        // The records of release 0.1.0 count mirrors without naming them.
+        for group_id in self.list_active_group_ids() {
+            if self.get_record(group_id)?.mirror_count > self.list_mirror_ids(group_id)?.len() {
+                self.review_group(group_id)?;
+            }
+        }
+        Ok(())
+    }
+}

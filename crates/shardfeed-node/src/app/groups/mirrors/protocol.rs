@@ -1,0 +1,205 @@
+//! The service over which members ask a node to mirror groups.
+//!
+//! Anyone can derive its key from the mirror's user id, so the mirror proves its identity before it
+//! is told of any group. Each request then gets one answer.
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+use shardfeed_core::codec::{decode_value, encode_value};
+use shardfeed_core::crypto::compute_hash;
+use shardfeed_core::group::GroupDescriptor;
+use shardfeed_core::tree::AuthorityProof;
+use shardfeed_core::{GroupId, Hash, Secret, UserId};
+use shardfeed_sync::CircuitId;
+
+use crate::app::{Action, CircuitInput, Service};
+use crate::{App, Error, Result};
+
+/// The most groups in one request.
+pub(super) const MAX_REQUESTED_GROUPS: usize = 256;
+
+/// The two sides report different digests, which makes the network connect them.
+const MIRROR_DIGEST: Hash = Hash([1; 32]);
+const MEMBER_DIGEST: Hash = Hash([2; 32]);
+
+/// One group that a member asks for.
+#[derive(Serialize, Deserialize)]
+pub(super) struct GroupRequest {
+    /// The result of [`GroupDescriptor::to_mirror_form`].
+    pub(super) descriptor: GroupDescriptor,
+    /// The admission of the mirror's membership.
+    pub(super) admission: u32,
+}
+
+/// A mirror's answer for one group.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) enum Decision {
+    Accepted,
+    AwaitingOperator,
+    Full,
+    Refused,
+}
+
+#[derive(Serialize, Deserialize)]
+enum Message {
+    Identity(Box<AuthorityProof>),
+    Request(Box<AuthorityProof>, Vec<GroupRequest>),
+    Answer(Vec<Decision>),
+}
+
+struct Circuit {
+    handshake_hash: Hash,
+    /// The groups of the unanswered request. It is `None` until the mirror has proved its identity.
+    requested_ids: Option<Vec<GroupId>>,
+}
+
+#[derive(Default)]
+pub(super) struct Circuits(BTreeMap<CircuitId, Circuit>);
+
+fn compute_challenge(handshake_hash: &Hash, is_mirror: bool) -> Hash {
+    compute_hash(
+        "shardfeed v1 mirror identity",
+        &[&handshake_hash.0, &[is_mirror.into()]],
+    )
+}
+
+fn create_protocol_error(reason: impl std::fmt::Display) -> Error {
+    Error::InvalidArgument(format!("invalid mirror message: {reason}"))
+}
+
+impl App {
+    /// Opens the service of `mirror_id`, which may be this node's own user.
+    pub(super) fn open_mirror_service(&mut self, mirror_id: UserId) {
+        let is_mirror = mirror_id == self.get_user_id();
+        let service = Service::Mirror(mirror_id);
+        self.push_action(Action::SetService {
+            service,
+            key: Secret::from_bytes(compute_hash("shardfeed v1 mirror service", &[&mirror_id.0]).0),
+            digest: if is_mirror {
+                MIRROR_DIGEST
+            } else {
+                MEMBER_DIGEST
+            },
+        });
+        if !is_mirror {
+            self.push_action(Action::PrioritizeService(service));
+        }
+    }
+
+    pub(in crate::app) fn handle_mirror_circuit(
+        &mut self,
+        circuit: CircuitId,
+        mirror_id: UserId,
+        input: CircuitInput,
+    ) -> Result<()> {
+        let is_mirror = mirror_id == self.get_user_id();
+        let circuits = &mut self.groups.mirrors.circuits.0;
+        let bytes = match input {
+            CircuitInput::Opened { handshake_hash, .. } => {
+                circuits.insert(
+                    circuit,
+                    Circuit {
+                        handshake_hash,
+                        requested_ids: None,
+                    },
+                );
+                if is_mirror {
+                    let proof = self.prove_authority(&compute_challenge(&handshake_hash, true))?;
+                    self.send_mirror_message(circuit, &Message::Identity(proof.into()));
+                }
+                return Ok(());
+            }
+            CircuitInput::Closed => {
+                circuits.remove(&circuit);
+                return Ok(());
+            }
+            CircuitInput::Writable => return Ok(()),
+            CircuitInput::Message(bytes) => bytes,
+        };
+        let Some(state) = circuits.get_mut(&circuit) else {
+            return Ok(());
+        };
+        let (handshake_hash, requested_ids) = (state.handshake_hash, state.requested_ids.take());
+        match (
+            decode_value(&bytes).map_err(create_protocol_error)?,
+            requested_ids,
+        ) {
+            (Message::Request(proof, groups), _)
+                if is_mirror && groups.len() <= MAX_REQUESTED_GROUPS =>
+            {
+                let user_id =
+                    self.verify_peer(&proof, &compute_challenge(&handshake_hash, false))?;
+                let decisions = groups
+                    .into_iter()
+                    .map(|group| self.decide_mirror_request(user_id, group));
+                let answer = Message::Answer(decisions.collect::<Result<_>>()?);
+                self.send_mirror_message(circuit, &answer);
+                return Ok(());
+            }
+            (Message::Identity(proof), None) if !is_mirror => {
+                let user_id =
+                    self.verify_peer(&proof, &compute_challenge(&handshake_hash, true))?;
+                if user_id != mirror_id {
+                    return Err(create_protocol_error(format!(
+                        "the peer is user {user_id}, not {mirror_id}"
+                    )));
+                }
+            }
+            (Message::Answer(decisions), Some(group_ids)) if decisions.len() == group_ids.len() => {
+                self.handle_mirror_decisions(mirror_id, group_ids.into_iter().zip(decisions))?;
+            }
+            _ => return Err(create_protocol_error("it is out of order or too long")),
+        }
+        self.send_next_request(circuit, mirror_id, handshake_hash)
+    }
+
+    /// Closes the circuit and the service if nothing remains to be asked.
+    fn send_next_request(
+        &mut self,
+        circuit: CircuitId,
+        mirror_id: UserId,
+        handshake_hash: Hash,
+    ) -> Result<()> {
+        let groups = self.list_mirror_requests(mirror_id)?;
+        if groups.is_empty() {
+            self.push_action(Action::CloseCircuit {
+                circuit,
+                failed: false,
+            });
+            self.push_action(Action::RemoveService(Service::Mirror(mirror_id)));
+            return Ok(());
+        }
+        let group_ids = groups
+            .iter()
+            .map(|group| group.descriptor.compute_group_id());
+        let requested_ids = Some(group_ids.collect());
+        self.groups.mirrors.circuits.0.insert(
+            circuit,
+            Circuit {
+                handshake_hash,
+                requested_ids,
+            },
+        );
+        let proof = self.prove_authority(&compute_challenge(&handshake_hash, false))?;
+        self.send_mirror_message(circuit, &Message::Request(proof.into(), groups));
+        Ok(())
+    }
+
+    /// Returns the user whose device signed `challenge`, unless that device is known to be removed.
+    fn verify_peer(&mut self, proof: &AuthorityProof, challenge: &Hash) -> Result<UserId> {
+        let authority = proof.verify(challenge).map_err(create_protocol_error)?;
+        if self.is_device_removed(&authority.user_id, &authority.device_id)? {
+            return Err(Error::Forbidden(format!(
+                "device {} was removed",
+                authority.device_id
+            )));
+        }
+        Ok(authority.user_id)
+    }
+
+    fn send_mirror_message(&mut self, circuit: CircuitId, message: &Message) {
+        let message = encode_value(message);
+        self.push_action(Action::SendCircuit { circuit, message });
+    }
+}
