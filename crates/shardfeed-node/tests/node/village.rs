@@ -38,7 +38,6 @@ fn a_public_backlog_crosses_the_relay_once() {
             }
         }
         network.run_for(Duration::from_secs(20));
-        let initial_bytes = network.get_engine(relay).get_traffic().bytes_sent;
         for phone in phones {
             network.connect(phone, relay);
             network.run_for(Duration::from_millis(100));
@@ -53,7 +52,14 @@ fn a_public_backlog_crosses_the_relay_once() {
             );
         }
         assert_eq!(network.get_store(phones[1]).count_entries(), 0);
-        let relayed_bytes = network.get_engine(relay).get_traffic().bytes_sent - initial_bytes;
-        assert!(relayed_bytes < entry_count * 1_500, "{relayed_bytes} bytes");
+        let relayed_bytes = (phones
+            .iter()
+            .map(|phone| network.get_engine(*phone).get_traffic().sync))
+        .map(|counters| counters.relay_batch_bytes + counters.circuit_batch_bytes)
+        .sum::<u64>();
+        assert!(
+            (entry_count * 1_000..entry_count * 1_300).contains(&relayed_bytes),
+            "{relayed_bytes} bytes"
+        );
     }
 }

@@ -3,13 +3,14 @@
 //! Private topics and services are found by private set intersection. The offerer sends a tag per
 //! key, mixed with random tags; the other end answers the tags that it can compute with a second
 //! tag that proves possession. Tags depend on the table's salt, so they are useless on other links.
+//! Toward a relay they depend on its key instead: it may mirror too many groups to hash them for each link.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use rand::Rng;
 use shardfeed_core::codec::encode_value;
-use shardfeed_core::{GroupId, Hash, Selection, Subscription, Topic};
+use shardfeed_core::{GroupId, Hash, Secret, Selection, Subscription, Topic};
 
 use super::frame::{Target, TopicFrame};
 use super::node::{NodeState, ServiceId};
@@ -20,6 +21,9 @@ use super::{ReplicatorEvent, Result, SessionError, SessionId};
 
 /// The number of private tags on a link is a multiple of this.
 const TAG_PADDING_MULTIPLE: usize = 32;
+/// A relay with more private topics and services shares them in sessions only with its own devices.
+/// The router connects it to their other subscribers.
+const MAX_RELAY_TAGS_PER_LINK: usize = 1_024;
 /// Scanning this many slots takes about as long as reading one head.
 const SLOTS_PER_HEAD_READ: usize = 64;
 /// Every private topic is ordered at or after this one.
@@ -27,7 +31,7 @@ const FIRST_PRIVATE_TOPIC: Topic = Topic::Group(GroupId([0; 32]));
 
 /// What a slot stands for in this node.
 #[derive(Clone)]
-enum Binding {
+pub(super) enum Binding {
     Topic(Arc<Subscription>),
     Service(ServiceId),
 }
@@ -64,6 +68,16 @@ impl Candidate {
 
 fn truncate_hash(hash: &Hash) -> Tag {
     std::array::from_fn(|index| hash.0[index])
+}
+
+impl Binding {
+    pub(super) fn compute_tag(&self, key: &Secret, salt: &[u8; 32]) -> Tag {
+        let label = match self {
+            Self::Topic(_) => "session topic offer",
+            Self::Service(_) => "session service offer",
+        };
+        truncate_hash(&key.compute_mac(label, salt))
+    }
 }
 
 impl Session {
@@ -163,30 +177,42 @@ impl Session {
 
     fn list_candidates(&self, node: &NodeState) -> Candidates {
         let salt = &self.table.salt.0;
-        let private_topics = node
-            .topics
-            .range(FIRST_PRIVATE_TOPIC..)
-            .filter_map(|(_, local)| {
-                Some((
-                    local.key.as_ref()?,
-                    Binding::Topic(local.subscription.clone()),
-                ))
-            });
-        let services = node
-            .services
-            .iter()
-            .map(|(id, service)| (&service.key, Binding::Service(*id)));
+        let create_candidate = |key: &Secret, binding| Candidate {
+            binding,
+            proof: Some(truncate_hash(&key.compute_mac("session answer", salt))),
+        };
+        if self.kind == SessionKind::Downlink {
+            let tags = self
+                .table
+                .list_slots()
+                .iter()
+                .filter_map(|slot| slot.offer.get_tag());
+            let known = tags.filter_map(|tag| node.relay_tags.get_key_value(tag));
+            return known
+                .map(|(tag, (key, binding))| (*tag, create_candidate(key, binding.clone())))
+                .collect();
+        }
+        let tag_salt = match (self.kind, &self.peer) {
+            (SessionKind::Uplink, Some(peer)) => &peer.key.0,
+            _ => salt,
+        };
         let mut candidates = Candidates::new();
-        for (key, binding) in private_topics.chain(services) {
-            let label = match binding {
-                Binding::Topic(_) => "session topic offer",
-                Binding::Service(_) => "session service offer",
-            };
-            let proof = Some(truncate_hash(&key.compute_mac("session answer", salt)));
-            candidates.insert(
-                truncate_hash(&key.compute_mac(label, salt)),
-                Candidate { binding, proof },
-            );
+        if node.relay_tags.len() <= MAX_RELAY_TAGS_PER_LINK {
+            let private_topics =
+                (node.topics.range(FIRST_PRIVATE_TOPIC..)).filter_map(|(_, local)| {
+                    Some((
+                        local.key.as_ref()?,
+                        Binding::Topic(local.subscription.clone()),
+                    ))
+                });
+            let services =
+                (node.services.iter()).map(|(id, service)| (&service.key, Binding::Service(*id)));
+            for (key, binding) in private_topics.chain(services) {
+                candidates.insert(
+                    binding.compute_tag(key, tag_salt),
+                    create_candidate(key, binding),
+                );
+            }
         }
         if self.kind == SessionKind::Lan {
             for (topic, local) in node.topics.range(..FIRST_PRIVATE_TOPIC) {

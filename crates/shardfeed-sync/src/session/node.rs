@@ -10,9 +10,11 @@ use super::fragment::PartialBatch;
 use super::index::TopicIndex;
 use super::limits::MAX_PARTIAL_BATCHES;
 use super::locks::TopicLocks;
+use super::negotiate::Binding;
 use super::refusal::LocalRefusals;
 use super::response_cache::ResponseCache;
 use super::state::SessionKind;
+use super::table::Tag;
 use super::{ReplicatorConfig, ReplicatorEvent, SessionConfig, SessionId, SyncCounters};
 
 #[derive(PartialEq)]
@@ -36,6 +38,8 @@ pub(super) struct NodeState {
     pub(super) now: Instant,
     pub(super) topics: BTreeMap<Topic, LocalTopic>,
     pub(super) services: BTreeMap<ServiceId, LocalService>,
+    /// On a relay, its private topics and services by the tags with which devices offer them.
+    pub(super) relay_tags: BTreeMap<Tag, (Secret, Binding)>,
     pub(super) index: TopicIndex,
     pub(super) lan_link_count: usize,
     /// On a relay, the topics that have just got their first subscribing device.
@@ -66,6 +70,7 @@ impl NodeState {
             now: Instant::ZERO,
             topics: BTreeMap::new(),
             services: BTreeMap::new(),
+            relay_tags: BTreeMap::new(),
             index: TopicIndex::default(),
             lan_link_count: 0,
             newly_followed_topics: Vec::new(),

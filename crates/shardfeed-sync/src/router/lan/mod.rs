@@ -43,6 +43,8 @@ const REPLY_STREAM: CircuitNumber = CircuitNumber::MAX;
 pub struct ClaimConfig {
     /// The bounds of the expected bytes of a phone's unanswered and granted claims.
     pub min_window_bytes: usize,
+    /// The first window. It is small, because the first claims of a returning village precede its tree.
+    pub initial_window_bytes: usize,
     /// See `min_window_bytes`.
     pub max_window_bytes: usize,
     /// The window grows after a faster fetch and shrinks after a slower one.
@@ -65,6 +67,7 @@ impl Default for ClaimConfig {
     fn default() -> Self {
         Self {
             min_window_bytes: 4 * 1024,
+            initial_window_bytes: 12 * 1024,
             max_window_bytes: 64 * 1024,
             target_fetch_duration: Duration::from_millis(1_500),
             answer_timeout: Duration::from_secs(1),
@@ -321,7 +324,10 @@ impl Router {
         let Some(rate_limit) = self.lan.rate_limits.get_mut(&link) else {
             return;
         };
-        if matches!(signal, ClaimSignal::Claim | ClaimSignal::Request) {
+        if matches!(
+            signal,
+            ClaimSignal::Claim | ClaimSignal::Held | ClaimSignal::Request
+        ) {
             if !rate_limit.has_tokens(self.now) {
                 return;
             }
@@ -478,6 +484,12 @@ impl Router {
             }
             return;
         };
+        tracing::debug!(
+            ?token,
+            generation,
+            signal = signal.get_name(),
+            "claim signal"
+        );
         if matches!(signal, ClaimSignal::Grant | ClaimSignal::Reply(Some(_))) {
             self.lan
                 .advance_generation(self.now, channel, generation.saturating_add(1));
@@ -532,6 +544,7 @@ impl Router {
             return;
         };
         if now >= wait_deadline && has_room {
+            tracing::debug!(token = ?claim.token, state = ?claim.get_state(), "claim timed out");
             return self.grant_claim(channel);
         }
         let is_circuit = |claimant: &Claimant| matches!(claimant, Claimant::Circuit(_));

@@ -100,7 +100,7 @@ impl OwnClaims {
             queue: VecDeque::new(),
             deadlines: BTreeSet::new(),
             grants: BTreeSet::new(),
-            window_bytes: config.max_window_bytes / 2,
+            window_bytes: config.initial_window_bytes,
             open_bytes: 0,
             fetch_duration: Duration::ZERO,
         }

@@ -21,6 +21,8 @@ pub(super) type Port = Option<LinkId>;
 pub(in crate::router) enum ClaimSignal {
     /// Travels toward the root until it meets an earlier claim.
     Claim,
+    /// Travels toward a new parent, and says that the holder lies behind the sender.
+    Held,
     /// Answers the first claim: its sender is the holder, and fetches.
     Grant,
     /// Answers a later claim. A `Reply` follows.
@@ -29,6 +31,20 @@ pub(in crate::router) enum ClaimSignal {
     Request,
     /// The holder's sealed changes, or `None` if it has none or is unreachable.
     Reply(Option<Vec<u8>>),
+}
+
+impl ClaimSignal {
+    pub(super) fn get_name(&self) -> &'static str {
+        match self {
+            Self::Claim => "claim",
+            Self::Held => "held",
+            Self::Grant => "grant",
+            Self::Busy => "busy",
+            Self::Request => "request",
+            Self::Reply(Some(_)) => "reply",
+            Self::Reply(None) => "failure",
+        }
+    }
 }
 
 struct Entry {
@@ -118,7 +134,23 @@ impl ClaimTable {
                 self.output
                     .push_back((source, token, ClaimSignal::Reply(None)))
             }
-            (ClaimSignal::Grant, Some(None)) if source == self.parent => self.grant_claim(token),
+            (ClaimSignal::Held, None) => {
+                let entry = Entry {
+                    holder: Some(source),
+                    waiters: Vec::new(),
+                    is_requested: false,
+                    expiry,
+                };
+                self.entries.insert(token, entry);
+                self.announce_holder(token, source);
+            }
+            // A claim that was repeated to a new parent may have been told to wait for its own grant.
+            (ClaimSignal::Grant, Some(holder))
+                if holder
+                    .is_none_or(|holder| holder.is_some() && self.entries[&token].is_requested) =>
+            {
+                self.grant_claim(token)
+            }
             (ClaimSignal::Busy, Some(None)) if source == self.parent => {
                 self.answer_claims(token, source, false)
             }
@@ -132,11 +164,19 @@ impl ClaimTable {
         }
     }
 
-    /// Repeats the unanswered claims if the parent has changed.
+    /// Tells a new parent of the holders and the unanswered claims. A village that returns over some seconds
+    /// begins as many small trees.
     pub(super) fn set_parent(&mut self, parent: Option<LinkId>) {
         if std::mem::replace(&mut self.parent, parent) != parent {
-            for token in self.list_tokens(None) {
-                self.forward_claim(token);
+            for (token, holder) in Vec::from_iter(
+                self.entries
+                    .iter()
+                    .map(|(token, entry)| (*token, entry.holder)),
+            ) {
+                match holder {
+                    Some(holder) => self.announce_holder(token, holder),
+                    None => self.forward_claim(token),
+                }
             }
         }
     }
@@ -145,17 +185,20 @@ impl ClaimTable {
         for entry in self.entries.values_mut() {
             entry.waiters.retain(|waiter| *waiter != Some(link));
         }
-        for token in self.list_tokens(Some(Some(link))) {
+        let entries = self
+            .entries
+            .iter()
+            .filter(|(_, entry)| entry.holder == Some(Some(link)));
+        for token in Vec::from_iter(entries.map(|(token, _)| *token)) {
             self.forward_reply(token, Some(link), None);
         }
     }
 
-    fn list_tokens(&self, holder: Option<Port>) -> Vec<Token> {
-        let entries = self
-            .entries
-            .iter()
-            .filter(|(_, entry)| entry.holder == holder);
-        entries.map(|(token, _)| *token).collect()
+    fn announce_holder(&mut self, token: Token, holder: Port) {
+        if self.parent.is_some() && self.parent != holder {
+            self.output
+                .push_back((self.parent, token, ClaimSignal::Held));
+        }
     }
 
     fn add_waiter(&mut self, token: Token, port: Port) {

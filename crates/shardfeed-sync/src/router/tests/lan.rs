@@ -120,6 +120,26 @@ fn concurrent_claims_in_a_random_village_have_one_holder_each() {
 }
 
 #[test]
+fn a_holder_is_found_after_two_trees_have_merged() {
+    for seed in 0..10 {
+        let (mut network, phones) = create_chain(seed);
+        request_claim(&mut network, phones[0], 0, Claimant::Offer);
+        network.run_for(STEP);
+        network.add_entries(phones[0], 0, &[1]);
+        let relay = network.add_relay(&[]);
+        network.nodes[relay].router.set_forwarding_limit(Some(0));
+        let newcomers = [(); 2].map(|()| network.add_member(&[relay], &[]));
+        network.connect_nodes(newcomers[0], newcomers[1]);
+        network.connect_nodes(newcomers[0], phones[3]);
+        network.run_for(STEP);
+        request_claim(&mut network, newcomers[1], 0, Claimant::Offer);
+        network.run_for(seconds(1));
+        assert_eq!(network.count_entries(newcomers[1]), 1, "seed {seed}");
+        assert_eq!(list_answers(&network, newcomers[1]), [false; 0]);
+    }
+}
+
+#[test]
 fn a_holder_that_gives_up_or_leaves_is_replaced_at_once() {
     for (seed, is_leaving) in (0..10).zip([false, true].into_iter().cycle()) {
         let (mut network, phones) = create_waiting_chain(seed, Claimant::Offer);
@@ -180,6 +200,6 @@ fn a_phone_holds_no_more_claims_than_its_window() {
     network.run_for(seconds(5));
     assert_eq!(
         list_answers(&network, phones[0]).len() * 4_096,
-        ClaimConfig::default().max_window_bytes / 2
+        ClaimConfig::default().initial_window_bytes
     );
 }

@@ -6,8 +6,9 @@ use shardfeed_core::{Hash, Instant, Secret, Subscription, Topic};
 
 use super::Replicator;
 use crate::LinkId;
+use crate::session::negotiate::Binding;
 use crate::session::node::{LocalService, LocalTopic, NodeState, ServiceId};
-use crate::session::state::Session;
+use crate::session::state::{Session, SessionKind};
 use crate::session::{ReplicatorEvent, SessionId};
 
 impl Replicator {
@@ -24,6 +25,9 @@ impl Replicator {
             return;
         }
         self.unsubscribe(now, &topic);
+        if let Some(key) = &local.key {
+            self.add_key(key, Binding::Topic(local.subscription.clone()));
+        }
         self.node.topics.insert(topic, local);
         for link in self.list_links(&topic) {
             let shared = self.sessions[&SessionId::Link(link)].find_topic(&self.node, &topic);
@@ -42,25 +46,37 @@ impl Replicator {
         self.node.now = now;
         if !self.node.is_implicit_topic(topic) {
             self.update_links(|session, node, link| {
-                session.is_table_stale = true;
+                session.is_table_stale |= session.kind != SessionKind::Downlink;
                 if let Some(slot) = node.index.find_slot(topic, link) {
                     session.close_slot(node, slot);
                 }
             });
         }
-        self.node.topics.remove(topic);
+        if let Some(LocalTopic {
+            subscription,
+            key: Some(key),
+        }) = self.node.topics.remove(topic)
+        {
+            self.remove_key(&key, &Binding::Topic(subscription));
+        }
     }
 
     /// Sets the digest that is compared with each neighbour that also holds `key`.
     pub fn set_service(&mut self, now: Instant, key: Secret, digest: Hash) {
         self.node.now = now;
         let id = compute_service_id(&key);
-        match self.node.services.insert(id, LocalService { key, digest }) {
+        match self.node.services.insert(
+            id,
+            LocalService {
+                key: key.clone(),
+                digest,
+            },
+        ) {
             Some(previous) if previous.digest == digest => {}
             Some(_) => {
                 self.update_links(|session, node, _| session.handle_local_service_change(node, id))
             }
-            None => self.update_links(|session, _, _| session.is_table_stale = true),
+            None => self.add_key(&key, Binding::Service(id)),
         }
     }
 
@@ -69,19 +85,41 @@ impl Replicator {
         self.node.now = now;
         let id = compute_service_id(key);
         self.node.services.remove(&id);
+        self.remove_key(key, &Binding::Service(id));
         self.update_links(|session, node, _| {
-            session.is_table_stale = true;
+            session.is_table_stale |= session.kind != SessionKind::Downlink;
             if let Some(slot) = session.find_service_slot(&id) {
                 session.close_slot(node, slot);
             }
         });
     }
 
+    /// A device's session is refreshed only if it has offered the key's tag.
+    fn add_key(&mut self, key: &Secret, binding: Binding) {
+        let tag = binding.compute_tag(key, &self.node.config.local_key.0);
+        if self.node.config.is_relay {
+            self.node.relay_tags.insert(tag, (key.clone(), binding));
+        }
+        self.update_links(|session, _, _| {
+            let mut slots = session.table.list_slots().iter();
+            session.is_table_stale |= session.kind != SessionKind::Downlink
+                || slots.any(|slot| slot.offer.get_tag() == Some(&tag));
+        });
+    }
+
+    fn remove_key(&mut self, key: &Secret, binding: &Binding) {
+        self.node
+            .relay_tags
+            .remove(&binding.compute_tag(key, &self.node.config.local_key.0));
+    }
+
     fn update_links(&mut self, mut update: impl FnMut(&mut Session, &mut NodeState, LinkId)) {
         for (id, session) in &mut self.sessions {
             let SessionId::Link(link) = *id else { break };
             update(session, &mut self.node, link);
-            self.ready.insert(*id);
+            if session.is_table_stale || session.outbox.get_queued_bytes() > 0 {
+                self.ready.insert(*id);
+            }
         }
         self.apply_shared_changes();
     }
