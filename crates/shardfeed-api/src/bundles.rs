@@ -1,4 +1,4 @@
-//! Exporting and importing bundles. Both calls stream the file.
+//! Bundles and the readable export. Every call streams its file.
 
 use std::io;
 
@@ -9,12 +9,13 @@ use shardfeed_node::bundle::{BundleExport, BundleOptions, BundleSummary};
 use tokio_util::io::StreamReader;
 use utoipa_axum::routes;
 
-use super::{ApiError, ApiResult, ApiRouter, Json};
+use super::{ApiError, ApiResult, ApiRouter, Json, Query};
 
 pub(super) fn create_router() -> ApiRouter {
     ApiRouter::new()
         .routes(routes!(export_bundle))
         .routes(routes!(import_bundle))
+        .routes(routes!(export_archive))
 }
 
 /// Export a bundle: a file that carries this node's data to a node with no link.
@@ -47,4 +48,30 @@ async fn import_bundle(State(node): State<Node>, body: Body) -> ApiResult<Bundle
     // A client that is still sending would see a reset connection instead of the error.
     let _ = tokio::io::copy(&mut input, &mut tokio::io::sink()).await;
     Ok(Json(result?))
+}
+
+#[derive(serde::Deserialize, utoipa::IntoParams)]
+#[into_params(parameter_in = Query)]
+struct ExportQuery {
+    /// How far the times in the pages are ahead of UTC.
+    #[serde(default)]
+    utc_offset_minutes: i16,
+}
+
+/// Export this user's posts, chats and files as a ZIP archive of HTML pages.
+#[utoipa::path(get, path = "/v1/export", tag = "bundles", params(ExportQuery),
+    responses((status = OK, description = "The archive.", content_type = "application/zip")))]
+async fn export_archive(
+    State(node): State<Node>,
+    Query(query): Query<ExportQuery>,
+) -> Result<impl IntoResponse, ApiError> {
+    let export = node.start_export(query.utc_offset_minutes).await?;
+    let chunks = stream::try_unfold(export, async |mut export| {
+        let chunk = export.read_chunk().await;
+        chunk.map(|chunk| chunk.map(|chunk| (chunk, export)))
+    });
+    Ok((
+        [(header::CONTENT_TYPE, "application/zip")],
+        Body::from_stream(chunks),
+    ))
 }

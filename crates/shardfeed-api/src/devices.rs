@@ -112,7 +112,7 @@ struct LateEntryIds {
     entry_ids: Vec<Hash>,
 }
 
-/// Exactly one field is required.
+/// Exactly one of `code` and `phrase` is required.
 #[derive(Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 struct JoinUserRequest {
@@ -120,6 +120,9 @@ struct JoinUserRequest {
     code: Option<String>,
     /// The recovery phrase.
     phrase: Option<String>,
+    /// Erase the data of the current user, instead of refusing if there is any.
+    #[serde(default)]
+    discard: bool,
 }
 
 fn parse_secret<T: FromStr<Err: Into<Error>>>(text: &str) -> Result<T, Error> {
@@ -169,7 +172,7 @@ async fn create_link_code(State(node): State<Node>) -> ApiResult<LinkCodeBody> {
 
 /// Make this device one of an existing user's, like `shardfeed run --link` or `--recover-file`.
 ///
-/// It discards the user that the first run created, and is refused once that user has any data.
+/// It discards the user that the first run created, and needs `discard` once that user has more than a profile.
 /// `is_linked` in the status becomes true after the device has reached a peer.
 #[utoipa::path(post, path = "/v1/devices/join", tag = "devices", request_body = JoinUserRequest, responses((status = OK, body = Empty)))]
 async fn join_user(
@@ -183,7 +186,10 @@ async fn join_user(
             "expected exactly one of code and phrase".into(),
         )),
     };
-    node.join_user(source?).await?;
+    match request.discard {
+        true => node.replace_user(source?).await?,
+        false => node.join_user(source?).await?,
+    }
     Ok(Json(Empty {}))
 }
 

@@ -50,6 +50,7 @@ struct Status {
     device_id: DeviceId,
     is_linked: bool,
     is_suspended: bool,
+    is_removed: bool,
     is_relay: bool,
     entry_count: u64,
     log_count: u64,

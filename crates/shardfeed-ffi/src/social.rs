@@ -1,10 +1,12 @@
-//! Notifications, threads and the search for people.
+//! Notifications, threads, the search for people and the readable export.
 
 use shardfeed_core::{Hash, UserId};
+use shardfeed_node::Error;
 use shardfeed_node::app::feed::{PageRequest, Profile, TimelineEntry};
 use shardfeed_node::app::social::{
     Notification, NotificationKind, NotificationList, PeopleList, Person, PostThread,
 };
+use tokio::{fs::File, io::AsyncWriteExt};
 
 use crate::{error::Result, node::Node};
 
@@ -78,5 +80,24 @@ impl Node {
     /// Searches fellow group members and public profiles. The connected relays learn `text`.
     async fn search_people(&self, text: String) -> Result<PeopleList> {
         Ok(self.0.search_people(text).await?)
+    }
+}
+
+#[uniffi::export(async_runtime = "tokio")]
+impl Node {
+    /// Writes this user's posts, chats and files to a new ZIP archive at `path`, readable in any
+    /// browser. Times are shown `utc_offset_minutes` ahead of UTC.
+    async fn export_archive(&self, path: String, utc_offset_minutes: i16) -> Result<()> {
+        let convert_error = |source| Error::Io {
+            operation: format!("write {path}"),
+            source,
+        };
+        let mut export = self.0.start_export(utc_offset_minutes).await?;
+        let mut file = File::create_new(&path).await.map_err(convert_error)?;
+        while let Some(chunk) = export.read_chunk().await? {
+            file.write_all(&chunk).await.map_err(convert_error)?;
+        }
+        file.flush().await.map_err(convert_error)?;
+        Ok(file.sync_all().await.map_err(convert_error)?)
     }
 }

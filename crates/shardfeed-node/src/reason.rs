@@ -58,6 +58,20 @@ define_reasons! {
     PhraseChecksum: InvalidArgument,
     /// The recovery phrase is valid, but belongs to another user.
     PhraseOfOtherUser: InvalidArgument,
+    /// Joining another user would discard data on this device.
+    DeviceInUse: Conflict,
+    /// Only the primary device may do this.
+    NotPrimary: Forbidden,
+    /// This device has to sync with a peer first.
+    NotSynced: Conflict,
+    /// This device waits for confirmation on the primary device.
+    DeviceSuspended: Forbidden,
+    /// This device was retired or revoked.
+    DeviceRemoved: Forbidden,
+    /// No reachable peer holds the file.
+    FileUnavailable: NotFound,
+    /// The metadata of the photo cannot be removed.
+    PhotoMetadata: InvalidArgument,
     /// The operation needs a user other than this device's own.
     OwnUser: InvalidArgument,
     /// The content of an entry is above its size limit.

@@ -75,6 +75,25 @@ impl Store {
         Ok(self.database.execute(sql, (namespace, key))? > 0)
     }
 
+    /// Deletes the values of every namespace that starts with none of `retained_prefixes`.
+    pub fn delete_other_values(&mut self, retained_prefixes: &[&str]) -> Result<(), StoreError> {
+        let sql = "SELECT DISTINCT namespace FROM key_values";
+        for namespace in self
+            .database
+            .query_rows(sql, [], |row| Ok(row.get::<_, String>(0)?))?
+        {
+            if !retained_prefixes
+                .iter()
+                .any(|prefix| namespace.starts_with(prefix))
+            {
+                self.invalidate_key_copy(&namespace);
+                self.database
+                    .execute("DELETE FROM key_values WHERE namespace = ?", [namespace])?;
+            }
+        }
+        Ok(())
+    }
+
     /// Lists the values in `namespace` whose key starts with `prefix`, ordered by key.
     pub fn list_values<T: DeserializeOwned>(
         &self,

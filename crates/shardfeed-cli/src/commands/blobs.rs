@@ -103,7 +103,7 @@ fn upload_file(
 }
 
 /// Creates `output_path` only once the whole file has arrived.
-fn download_file(context: &Context, path: &str, output_path: &Path) -> Result<()> {
+pub(super) fn download_file(context: &Context, path: &str, output_path: &Path) -> Result<()> {
     ensure!(!output_path.exists(), "{output_path:?} already exists");
     let directory = output_path.parent().unwrap_or(Path::new("."));
     let mut file = NamedTempFile::new_in(directory)

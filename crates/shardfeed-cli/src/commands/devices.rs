@@ -36,6 +36,9 @@ pub(super) enum Command {
         /// A file with the recovery phrase
         #[arg(long, value_name = "FILE", conflicts_with = "code")]
         recover_file: Option<PathBuf>,
+        /// Erase the data of this device's current user, instead of refusing if there is any
+        #[arg(long)]
+        discard: bool,
     },
     /// Link a device by its public keys
     Add {
@@ -124,10 +127,16 @@ pub(super) fn run_command(context: &Context, command: Command) -> Result<()> {
         Command::LinkCode => {
             context.print_field(&client.post("/v1/devices/link-codes", &json!({}))?, "code")
         }
-        Command::Join { code, recover_file } => {
+        Command::Join {
+            code,
+            recover_file,
+            discard,
+        } => {
             let phrase = recover_file.as_deref().map(read_phrase).transpose()?;
-            let response =
-                client.post("/v1/devices/join", &json!({"code": code, "phrase": phrase}))?;
+            let response = client.post(
+                "/v1/devices/join",
+                &json!({"code": code, "phrase": phrase, "discard": discard}),
+            )?;
             context.print_response(&response, "This device is linked once it reaches a peer")
         }
         Command::Add {

@@ -7,6 +7,7 @@ mod context;
 mod devices;
 mod doctor;
 mod entries;
+mod export;
 mod follows;
 mod groups;
 mod node;
@@ -75,6 +76,11 @@ enum Command {
     /// Carry data in a file to a node that has no link
     #[command(subcommand)]
     Bundle(bundles::Command),
+    /// Write your posts, chats and files to a ZIP archive that any browser can read
+    Export {
+        /// The archive to create
+        output_file: PathBuf,
+    },
     /// Set up and operate a relay
     #[command(subcommand)]
     Relay(relay::Command),
@@ -132,6 +138,7 @@ fn run_command(arguments: Arguments) -> Result<()> {
         Command::Node(command) => node::run_command(&context, command),
         Command::Storage(command) => storage::run_command(&context, command),
         Command::Bundle(command) => bundles::run_command(&context, command),
+        Command::Export { output_file } => export::export_archive(&context, &output_file),
         Command::Relay(command) => relay::run_command(&context, command),
         Command::Openapi => output::print_line(shardfeed_api::create_document().to_pretty_json()?),
         Command::Doctor => doctor::run_command(&context),

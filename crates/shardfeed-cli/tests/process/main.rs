@@ -2,6 +2,7 @@
 
 pub mod harness;
 
+mod accounts;
 mod any_path;
 mod api;
 mod blobs;

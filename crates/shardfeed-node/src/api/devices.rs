@@ -78,9 +78,16 @@ impl Node {
             .await
     }
 
-    /// Links or recovers a running device that has stored nothing, and discards its unused user.
+    /// Links or recovers a running device that has stored at most a profile, and discards its unused user.
     pub async fn join_user(&self, source: IdentitySource) -> Result<()> {
-        self.call_engine(|engine| engine.join_user(source)).await
+        self.call_engine(|engine| engine.join_user(source, false))
+            .await
+    }
+
+    /// Like [`Self::join_user`], but first erases whatever this device holds of its current user.
+    pub async fn replace_user(&self, source: IdentitySource) -> Result<()> {
+        self.call_engine(|engine| engine.join_user(source, true))
+            .await
     }
 
     /// Makes this device the primary.

@@ -6,6 +6,7 @@
 
 mod blobs;
 mod devices;
+mod export;
 mod feed;
 mod groups;
 mod photo;
@@ -17,6 +18,7 @@ use serde::Serialize;
 use shardfeed_core::{DeviceId, UserId};
 
 pub use self::blobs::{BlobReader, BlobWriter, StoredBlob};
+pub use self::export::ReadableExport;
 use crate::app::identity::DeviceState;
 use crate::engine::{PeerAddress, PeerSource, PeerStatus};
 use crate::{Error, Node, Result};
@@ -35,6 +37,8 @@ pub struct Status {
     pub is_linked: bool,
     /// Whether this device waits for the user to confirm it on the primary device.
     pub is_suspended: bool,
+    /// Whether this device was retired or revoked.
+    pub is_removed: bool,
     /// Whether the node is a relay.
     pub is_relay: bool,
     /// The number of application entries.
@@ -71,6 +75,7 @@ impl Node {
                     device_id: app.get_device_id(),
                     is_linked: app.is_device_linked() || is_suspended,
                     is_suspended,
+                    is_removed: app.get_local_device_state() >= Some(DeviceState::Retired),
                     is_relay: app.config.is_relay,
                     entry_count: app.count_entries()?,
                     log_count: app.store.count_logs(),

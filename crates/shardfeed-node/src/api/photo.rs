@@ -11,7 +11,7 @@ use img_parts::webp::{
 };
 use img_parts::{Bytes, DynImage, ImageEXIF};
 
-use crate::{Error, Result};
+use crate::{Reason, Result};
 
 /// The largest photo from which metadata is removed.
 pub(super) const MAX_PHOTO_BYTES: u64 = 128 << 20;
@@ -113,8 +113,8 @@ fn blank_metadata(
 ) -> Result<Vec<u8>> {
     if let Some(original) = exif.map(Exif::buf) {
         let start = find_bytes(&bytes, original).ok_or_else(|| {
-            Error::InvalidArgument(
-                "cannot remove the photo's fragmented Exif data; convert it to JPEG, or set keep_metadata".into(),
+            Reason::PhotoMetadata.to_error(
+                "cannot remove the photo's fragmented Exif data; convert it to JPEG, or set keep_metadata",
             )
         })?;
         // A TIFF header followed by zeros has one empty directory.

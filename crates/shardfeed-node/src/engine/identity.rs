@@ -5,10 +5,11 @@ use crate::Result;
 use crate::app::identity::IdentitySource;
 
 impl Engine {
-    /// Replaces this device's unused user by the one that `source` names, and redials its peers.
+    /// Replaces this device's user by the one that `source` names, and redials its peers. A user
+    /// who has any data is replaced only with `discard`.
     /// As after [`Self::call`], the change is durable once the next step has succeeded.
-    pub fn join_user(&mut self, source: IdentitySource) -> Result<()> {
-        self.call(|app| app.replace_identity(&source))?;
+    pub fn join_user(&mut self, source: IdentitySource, discard: bool) -> Result<()> {
+        self.call(|app| app.replace_identity(&source, discard))?;
         self.reset_protocols(&"the device is joining another user");
         self.reload_if_stale()
     }

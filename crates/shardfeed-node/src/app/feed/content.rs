@@ -5,7 +5,7 @@ use shardfeed_core::Topic;
 use shardfeed_core::log::{MAX_PAYLOAD_BYTES, PayloadHeader};
 use shardfeed_store::{ContentEntry, StoreError};
 
-use crate::{App, Error, Result};
+use crate::{App, Error, Reason, Result};
 
 /// The largest `content` of an entry, as JSON text.
 pub const MAX_CONTENT_BYTES: usize = MAX_PAYLOAD_BYTES - 1024;
@@ -40,7 +40,7 @@ impl App {
 /// Checks that `content` is a JSON object within the limits, and returns it unchanged.
 pub(super) fn parse_content(content: &[u8]) -> Result<&RawValue> {
     if content.len() > MAX_CONTENT_BYTES {
-        return Err(Error::LimitExceeded(format!(
+        return Err(Reason::ContentTooLarge.to_error(format!(
             "content is {} bytes, above the limit of {MAX_CONTENT_BYTES}",
             content.len()
         )));
@@ -127,10 +127,8 @@ mod tests {
             nest_arrays(MAX_CONTENT_DEPTH + 1),
             nest_arrays(20_000),
         ] {
-            assert!(matches!(
-                parse_content(content.as_bytes()),
-                Err(Error::LimitExceeded(_))
-            ));
+            let error = parse_content(content.as_bytes()).unwrap_err();
+            assert_eq!(error.kind(), crate::ErrorKind::LimitExceeded);
         }
     }
 }

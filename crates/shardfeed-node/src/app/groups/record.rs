@@ -128,14 +128,6 @@ impl App {
         Ok(self.groups.by_id.keys().copied().collect())
     }
 
-    /// Deletes the stored record of the own-devices group, whose user is being replaced.
-    pub(crate) fn delete_own_devices_record(&mut self) -> Result<()> {
-        if let Some(group_id) = self.get_own_devices_group_id() {
-            self.store.delete_value(RECORD_NAMESPACE, &group_id.0)?;
-        }
-        Ok(())
-    }
-
     /// Stores the record of a group that this device did not know.
     pub(super) fn insert_record(&mut self, record: GroupRecord) -> Result<GroupId> {
         let is_mirror = record.descriptor.is_mirror_form() && self.config.is_relay;

@@ -1,22 +1,41 @@
-//! Replacing the user that a first run created, before anything depends on it.
+//! Replacing this device's user by another.
 
-use shardfeed_core::Topic;
 use shardfeed_store::{LogFilter, LogKind};
 
 use super::{IdentityRecord, IdentitySource};
-use crate::{App, Error, Result};
+use crate::app::feed::{PROFILE_PURPOSE, PageRequest};
+use crate::{App, Error, Reason, Result};
+
+/// The values that belong to the machine or the store, and not to the user.
+const RETAINED_NAMESPACE_PREFIXES: [&str; 3] = ["peers", "storage", "volatile/"];
+/// An unused user has a root, a profile, a keyring and their shards, and fewer logs than this.
+const MAX_UNUSED_LOG_COUNT: usize = 16;
 
 impl App {
-    /// Stores the identity from `source`. The caller must then reload all state in memory.
-    pub(crate) fn replace_identity(&mut self, source: &IdentitySource) -> Result<()> {
-        let user_id = self.get_user_id();
-        if self.config.is_relay || !self.is_user_unused()? {
-            return Err(Error::Conflict(format!(
-                "this device is a relay or holds data of user {user_id}; link or recover into an empty data directory"
+    /// Erases the current user's data and stores the identity from `source`. Unless `discard` is
+    /// set, the user must be unused. The caller must then reload all state in memory.
+    pub(crate) fn replace_identity(
+        &mut self,
+        source: &IdentitySource,
+        discard: bool,
+    ) -> Result<()> {
+        if self.config.is_relay {
+            return Err(Error::Conflict(
+                "a relay cannot become a device of another user; use an empty data directory"
+                    .into(),
+            ));
+        }
+        if !discard && !self.is_user_unused()? {
+            return Err(Reason::DeviceInUse.to_error(format!(
+                "this device holds data of user {}; set discard to erase it, or use an empty data directory",
+                self.get_user_id()
             )));
         }
-        self.store.remove_unselected(&Topic::User(user_id), None)?;
-        self.delete_own_devices_record()?;
+        for (topic, _) in self.store.read_changed_topics(0)? {
+            self.purge_topic(topic)?;
+        }
+        self.store
+            .delete_other_values(&RETAINED_NAMESPACE_PREFIXES)?;
         let mut record =
             IdentityRecord::create(source, self.store.read_cursor().incarnation, &mut self.rng);
         // Peers may have pinned the key.
@@ -25,13 +44,28 @@ impl App {
         record.save(&mut self.store)
     }
 
-    /// Whether the store has no group, no invitation and no log but a first root entry.
+    /// Whether the user has no follow, group, invitation or other device, and wrote at most a profile.
     fn is_user_unused(&self) -> Result<bool> {
-        let logs = self.store.list_logs(&LogFilter::default(), None, 2)?.items;
-        Ok(self.list_groups()?.is_empty()
-            && logs.len() <= 1
-            && logs
-                .iter()
-                .all(|log| log.kind == LogKind::Root && log.head.sequence == 1))
+        let filter = LogFilter {
+            excluded_group_id: self.get_own_devices_group_id(),
+            ..LogFilter::default()
+        };
+        let page = self.store.list_logs(&filter, None, MAX_UNUSED_LOG_COUNT)?;
+        let has_content = page.items.iter().any(|log| {
+            log.author != self.get_user_id()
+                || log.kind == LogKind::Group
+                || log
+                    .scope
+                    .as_purpose()
+                    .is_some_and(|purpose| purpose != PROFILE_PURPOSE)
+        });
+        Ok(page.next.is_none()
+            && !has_content
+            && self
+                .list_follows(&PageRequest::default())?
+                .follows
+                .is_empty()
+            && self.list_groups()?.is_empty()
+            && self.list_devices()?.len() <= 1)
     }
 }

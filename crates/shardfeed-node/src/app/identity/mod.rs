@@ -32,7 +32,7 @@ pub use self::pairing::{LINK_CODE_LIFETIME, MAX_LINK_CODES};
 use self::state::IdentityRecord;
 pub use self::state::{IdentitySource, ProvisionedIdentity};
 use super::{Action, App, AppConfig, Timer};
-use crate::{Error, Result};
+use crate::{Reason, Result};
 
 /// Link codes and the keyring key expire by running time, which is counted in these steps. The
 /// wall clock cannot be trusted, and the monotonic clock does not survive a restart.
@@ -111,7 +111,9 @@ impl App {
         let certificate = self
             .get_live_certificate()
             .map(DeviceCertificate::from)
-            .ok_or_else(|| Error::Conflict(format!("device {device_id} is not linked")))?;
+            .ok_or_else(|| {
+                Reason::NotSynced.to_error(format!("device {device_id} is not linked"))
+            })?;
         Ok(AuthorityProof::new(
             certificate,
             &self.identity.device,
@@ -124,10 +126,10 @@ impl App {
         let device_id = self.get_device_id();
         match self.get_local_device_state() {
             None | Some(DeviceState::Live) => Ok(()),
-            Some(DeviceState::Suspended) => Err(Error::Forbidden(format!(
+            Some(DeviceState::Suspended) => Err(Reason::DeviceSuspended.to_error(format!(
                 "this device ({device_id}) is suspended because the device that linked it was revoked; confirm it on the primary device"
             ))),
-            Some(_) => Err(Error::Forbidden(format!(
+            Some(_) => Err(Reason::DeviceRemoved.to_error(format!(
                 "this device ({device_id}) was retired or revoked; link a new data directory to write again"
             ))),
         }

@@ -7,7 +7,7 @@ use shardfeed_core::tree::{RecoveryPhrase, RootState, UserKeys};
 
 use super::DeviceState;
 use super::root::convert_root_error;
-use crate::{App, Error, Result};
+use crate::{App, Error, Reason, Result};
 
 /// How long a recovery waits without progress for the rest of the user's root.
 pub(super) const ROOT_FETCH_TIMEOUT: Duration = Duration::from_secs(8);
@@ -32,7 +32,7 @@ impl App {
     pub fn claim_primary(&mut self, phrase: &RecoveryPhrase) -> Result<()> {
         let user = UserKeys::from_phrase(phrase);
         if user.user_id() != self.get_user_id() {
-            return Err(Error::InvalidArgument(format!(
+            return Err(Reason::PhraseOfOtherUser.to_error(format!(
                 "phrase belongs to user {}, not {}",
                 user.user_id(),
                 self.get_user_id()
@@ -44,7 +44,7 @@ impl App {
         self.require_compared_root()?;
         let record = &self.identity.record;
         if record.get_account().is_none() || record.takeover_phrase.is_some() {
-            return Err(Error::Conflict(
+            return Err(Reason::NotSynced.to_error(
                 "pairing or recovery has not completed; sync with a peer first".to_owned(),
             ));
         }

@@ -6,7 +6,7 @@ use shardfeed_core::tree::{
 };
 
 use crate::app::{Action, App};
-use crate::{Error, Event, Result};
+use crate::{Error, Event, Reason, Result};
 
 /// Explains why a root operation of this device is invalid.
 pub(super) fn convert_root_error(error: TreeError) -> Error {
@@ -46,12 +46,12 @@ impl App {
         match self.identity.root.delegation() {
             Some(delegation) if delegation.primary == self.get_device_id() => Ok(()),
             Some(delegation) if self.identity.record.takeover_phrase.is_none() => {
-                Err(Error::Forbidden(format!(
+                Err(Reason::NotPrimary.to_error(format!(
                     "only the primary device ({}) links and removes devices; if it is lost, make this device the primary with the recovery phrase",
                     delegation.primary
                 )))
             }
-            _ => Err(Error::Conflict(
+            _ => Err(Reason::NotSynced.to_error(
                 "this device is not linked yet; it has to sync with a peer first".to_owned(),
             )),
         }
@@ -61,7 +61,7 @@ impl App {
     pub(super) fn require_current_root(&self) -> Result<()> {
         self.require_compared_root()?;
         if !self.has_whole_root()? {
-            return Err(Error::Conflict("this device lacks part of the user's root; sync with a relay or another device, or claim the primary role with the recovery phrase".to_owned()));
+            return Err(Reason::NotSynced.to_error("this device lacks part of the user's root; sync with a relay or another device, or claim the primary role with the recovery phrase".to_owned()));
         }
         Ok(())
     }
@@ -74,7 +74,7 @@ impl App {
 
     pub(super) fn require_compared_root(&self) -> Result<()> {
         if self.identity.record.is_catching_up {
-            return Err(Error::Conflict("the data directory was copied or restored; sync with a peer before changing devices".to_owned()));
+            return Err(Reason::NotSynced.to_error("the data directory was copied or restored; sync with a peer before changing devices".to_owned()));
         }
         Ok(())
     }

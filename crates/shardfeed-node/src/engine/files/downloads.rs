@@ -17,7 +17,7 @@ use super::copy::LocalCopy;
 use super::download::{Download, Holder, OwnRoute, SEARCH_TIMEOUT, Source};
 use super::message::{Audience, Query};
 use crate::engine::Engine;
-use crate::{Error, Result};
+use crate::{Error, Reason, Result};
 
 /// The wait for an offer before the next query. It doubles up to [`SEARCH_TIMEOUT`].
 const QUERY_INTERVAL_MIN: Duration = Duration::from_secs(1);
@@ -588,5 +588,5 @@ fn select_request<'a>(jobs: &'a mut [&mut Job]) -> Option<(&'a mut Job, Block)> 
 }
 
 fn create_unreachable_error(blob_id: BlobId) -> Error {
-    Error::NotFound(format!("no reachable peer holds blob {blob_id}"))
+    Reason::FileUnavailable.to_error(format!("no reachable peer holds blob {blob_id}"))
 }

@@ -63,7 +63,7 @@ fn revocation_hides_late_entries_and_retirement_does_not() {
         fixture.connect_and_sync(node, RELAY);
         assert!(matches!(
             fixture.publish_text(node, "posts", "refused"),
-            Err(Error::Forbidden(_))
+            Err(Error::Refused(shardfeed_node::Reason::DeviceRemoved, _))
         ));
         assert_eq!(fixture.list_follows(node), []);
     }
@@ -80,13 +80,19 @@ fn secondary_device_takes_over_with_the_phrase_under_any_clock() {
         let result = fixture
             .network
             .call(secondary, |app| app.revoke_device(primary_id));
-        assert!(matches!(result, Err(Error::Forbidden(_))));
+        assert!(matches!(
+            result,
+            Err(Error::Refused(shardfeed_node::Reason::NotPrimary, _))
+        ));
         let [phrase, other_phrase] =
             [PRIMARY, FOLLOWER].map(|node| fixture.call(node, |app| app.get_recovery_phrase()));
         let result = fixture
             .network
             .call(secondary, |app| app.claim_primary(&other_phrase));
-        assert!(matches!(result, Err(Error::InvalidArgument(_))));
+        assert!(matches!(
+            result,
+            Err(Error::Refused(shardfeed_node::Reason::PhraseOfOtherUser, _))
+        ));
 
         fixture.call(secondary, |app| {
             app.claim_primary(&phrase)

@@ -31,7 +31,7 @@ fn detected_restore_forks_neither_the_logs_nor_the_root() {
     fixture.publish_post(PRIMARY, "c");
     assert!(matches!(
         fixture.link_keys(PRIMARY, 2),
-        Err(Error::Conflict(_))
+        Err(Error::Refused(shardfeed_node::Reason::NotSynced, _))
     ));
     fixture.run_sync();
     fixture.link_keys(PRIMARY, 2).unwrap();

@@ -1,0 +1,262 @@
+//! An export of the user's posts, chats and files as a ZIP archive of HTML pages.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::io::{self, Write};
+use std::sync::{Arc, Mutex};
+
+use jiff::{Timestamp, tz::Offset};
+use shardfeed_core::{BlobId, GroupId, UserId};
+use zip::write::{SimpleFileOptions, StreamWriter};
+use zip::{CompressionMethod, ZipWriter};
+
+use crate::app::feed::{EntryOrder, PageRequest, TimelineEntry, TimelineQuery};
+use crate::{BlobLocation, BlobReader, Error, Node, Result};
+
+/// The policy keeps an attached HTML or SVG file from being run by a page that embeds it.
+const PAGE_HEAD: &str = "<!doctype html><meta charset=utf-8>\
+    <meta name=viewport content='width=device-width'>\
+    <meta http-equiv=Content-Security-Policy content=\"default-src 'none'; img-src * file:; style-src 'unsafe-inline'\">\
+    <style>body{font-family:sans-serif;max-width:40em;margin:auto;padding:1em}\
+    p{white-space:pre-wrap;overflow-wrap:anywhere}img{max-width:100%}</style>\n";
+const MAX_FILE_NAME_CHARACTERS: usize = 50;
+
+/// What the archive has yet to contain.
+enum Part {
+    /// The start of a page, with its title.
+    Page(String, TimelineQuery),
+    /// More entries of the open page.
+    Entries(TimelineQuery, Option<String>),
+    File(String, BlobId, BlobLocation),
+    /// More bytes of the open file.
+    FileBytes(String, BlobReader),
+}
+
+/// The bytes that the archive writer has produced since they were last taken.
+#[derive(Clone, Default)]
+struct SharedBuffer(Arc<Mutex<Vec<u8>>>);
+
+impl Write for SharedBuffer {
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        self.0.lock().expect("no holder panics").write(bytes)
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        Ok(())
+    }
+}
+
+/// Produces an export one chunk at a time.
+pub struct ReadableExport {
+    node: Node,
+    user_id: UserId,
+    utc_offset: Offset,
+    parts: VecDeque<Part>,
+    /// The archive path of each file that a page links to.
+    file_paths: BTreeMap<BlobId, String>,
+    missing_paths: Vec<String>,
+    writer: Option<ZipWriter<StreamWriter<SharedBuffer>>>,
+    buffer: SharedBuffer,
+}
+
+impl Node {
+    /// Starts an export of this user's posts, of every chat on this device and of the files that
+    /// this user attached. Times are shown `utc_offset_minutes` ahead of UTC.
+    pub async fn start_export(&self, utc_offset_minutes: i16) -> Result<ReadableExport> {
+        let utc_offset =
+            Offset::from_seconds(i32::from(utc_offset_minutes) * 60).map_err(|error| {
+                Error::InvalidArgument(format!("invalid utc_offset_minutes: {error}"))
+            })?;
+        let create_query = |author, group_id: Option<GroupId>| TimelineQuery {
+            author,
+            group_id,
+            order: Some(EntryOrder::Oldest),
+            ..TimelineQuery::default()
+        };
+        let (user_id, parts) = self
+            .call(move |app| {
+                let user_id = app.get_user_id();
+                let mut parts = VecDeque::from([Part::Page(
+                    "posts".into(),
+                    create_query(Some(user_id), None),
+                )]);
+                for group in app.list_groups()? {
+                    let name = match group.direct_user_id {
+                        Some(partner_id) => app.get_profile(partner_id)?.name.unwrap_or_default(),
+                        None => group.name,
+                    };
+                    let title = format!("chat {name} {:.8}", group.group_id.to_string());
+                    parts.push_back(Part::Page(title, create_query(None, Some(group.group_id))));
+                }
+                Ok((user_id, parts))
+            })
+            .await?;
+        let buffer = SharedBuffer::default();
+        Ok(ReadableExport {
+            node: self.clone(),
+            user_id,
+            utc_offset,
+            parts,
+            file_paths: BTreeMap::new(),
+            missing_paths: Vec::new(),
+            writer: Some(ZipWriter::new_stream(buffer.clone())),
+            buffer,
+        })
+    }
+}
+
+impl ReadableExport {
+    /// Returns the next bytes of the archive, or `None` at its end.
+    pub async fn read_chunk(&mut self) -> Result<Option<Vec<u8>>> {
+        while self.writer.is_some() {
+            match self.parts.pop_front() {
+                Some(part) => self.write_part(part).await?,
+                None => self.finish_archive()?,
+            }
+            let chunk = std::mem::take(&mut *self.buffer.0.lock().expect("no holder panics"));
+            if !chunk.is_empty() {
+                return Ok(Some(chunk));
+            }
+        }
+        Ok(None)
+    }
+
+    async fn write_part(&mut self, part: Part) -> Result<()> {
+        match part {
+            Part::Page(title, query) => {
+                self.parts.push_front(Part::Entries(query, None));
+                let head = format!("{PAGE_HEAD}<h1>{}</h1>\n", html_escape::encode_safe(&title));
+                self.write_bytes(
+                    Some(&format!("{}.html", clean_file_name(&title))),
+                    head.as_bytes(),
+                )
+            }
+            Part::Entries(query, after) => {
+                let page = self
+                    .node
+                    .list_timeline(query.clone(), PageRequest { limit: None, after })
+                    .await?;
+                let html: String = page
+                    .entries
+                    .iter()
+                    .map(|item| self.format_entry(item))
+                    .collect();
+                if page.next.is_some() {
+                    self.parts.push_front(Part::Entries(query, page.next));
+                }
+                self.write_bytes(None, html.as_bytes())
+            }
+            Part::File(path, blob_id, location) => {
+                match self.node.open_blob(blob_id, location).await {
+                    Ok(reader) => {
+                        self.write_bytes(Some(&path), &[])?;
+                        self.parts.push_front(Part::FileBytes(path, reader));
+                    }
+                    Err(_) => self.missing_paths.push(path),
+                }
+                Ok(())
+            }
+            Part::FileBytes(path, mut reader) => {
+                match reader.read_chunk().await {
+                    Ok(Some(bytes)) => {
+                        self.write_bytes(None, &bytes)?;
+                        self.parts.push_front(Part::FileBytes(path, reader));
+                    }
+                    Ok(None) => {}
+                    Err(_) => self.missing_paths.push(path),
+                }
+                Ok(())
+            }
+        }
+    }
+
+    /// Formats `item`, and schedules its files if this user wrote it.
+    fn format_entry(&mut self, item: &TimelineEntry) -> String {
+        let (entry, content) = (&item.entry, item.entry.parse_content());
+        let time = i64::try_from(entry.timestamp)
+            .ok()
+            .and_then(|time| Timestamp::from_millisecond(time).ok());
+        let time = time.map(|time| {
+            self.utc_offset
+                .to_datetime(time)
+                .strftime("%F %R")
+                .to_string()
+        });
+        let mut html = format!(
+            "<hr><b><bdi>{}</bdi></b> <small>{:.8} {}</small><p dir=auto>{}</p>\n",
+            html_escape::encode_text(item.author_name.as_deref().unwrap_or_default()),
+            entry.author.to_string(),
+            time.unwrap_or_default(),
+            html_escape::encode_text(content["text"].as_str().unwrap_or_default()),
+        );
+        for attachment in content["attachments"].as_array().into_iter().flatten() {
+            let name = clean_file_name(attachment["name"].as_str().unwrap_or("file"));
+            let blob_id = attachment["blob_id"]
+                .as_str()
+                .and_then(|text| text.parse::<BlobId>().ok());
+            let Some(blob_id) = blob_id.filter(|_| entry.author == self.user_id) else {
+                html += &format!("<p>[{name}]</p>\n");
+                continue;
+            };
+            let index = self.file_paths.len() + 1;
+            let path = self.file_paths.entry(blob_id).or_insert_with(|| {
+                let path = format!("files/{index}-{name}");
+                let location = BlobLocation {
+                    author: Some(entry.author),
+                    group_id: entry.group_id,
+                };
+                self.parts
+                    .push_back(Part::File(path.clone(), blob_id, location));
+                path
+            });
+            html += &match attachment["media_type"].as_str() {
+                Some(media_type) if media_type.starts_with("image/") => {
+                    format!("<p><img src=\"{path}\" alt=\"{name}\"></p>\n")
+                }
+                _ => format!("<p><a href=\"{path}\">{name}</a></p>\n"),
+            };
+        }
+        html
+    }
+
+    fn finish_archive(&mut self) -> Result<()> {
+        if !self.missing_paths.is_empty() {
+            let paths = self.missing_paths.join("\r\n");
+            self.write_bytes(Some("missing or incomplete files.txt"), paths.as_bytes())?;
+        }
+        let result = self.writer.take().map(ZipWriter::finish).transpose();
+        result.map(drop).map_err(create_write_error)
+    }
+
+    /// Appends `bytes` to the open file of the archive, or to a new one at `new_path`.
+    fn write_bytes(&mut self, new_path: Option<&str>, bytes: &[u8]) -> Result<()> {
+        let writer = self.writer.as_mut().ok_or(Error::Stopped)?;
+        if let Some(path) = new_path {
+            let options = SimpleFileOptions::DEFAULT.compression_method(CompressionMethod::Stored);
+            writer
+                .start_file(path, options)
+                .map_err(create_write_error)?;
+        }
+        writer.write_all(bytes).map_err(create_write_error)
+    }
+}
+
+fn create_write_error(source: impl Into<io::Error>) -> Error {
+    Error::Io {
+        operation: "write the export".into(),
+        source: source.into(),
+    }
+}
+
+/// Keeps the end of `name`, with its extension, in characters that are plain in a path, in a URL
+/// and in HTML.
+fn clean_file_name(name: &str) -> String {
+    let skipped_count = name
+        .chars()
+        .count()
+        .saturating_sub(MAX_FILE_NAME_CHARACTERS);
+    let is_plain = |character: char| character.is_alphanumeric() || ".-".contains(character);
+    let characters = name.chars().skip(skipped_count);
+    characters
+        .map(|character| if is_plain(character) { character } else { '_' })
+        .collect()
+}
