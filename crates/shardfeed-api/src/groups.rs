@@ -19,7 +19,7 @@ pub(super) fn create_router() -> ApiRouter {
     ApiRouter::new()
         .routes(routes!(create_group, list_groups))
         .routes(routes!(create_direct_group))
-        .routes(routes!(get_group, update_group))
+        .routes(routes!(get_group, update_group, delete_chat))
         .routes(routes!(join_group))
         .routes(routes!(decline_invitation))
         .routes(routes!(leave_group))
@@ -152,6 +152,17 @@ async fn update_group(
 ) -> ApiResult<GroupView> {
     node.update_group(group_id, update).await?;
     Ok(Json(node.get_group(group_id).await?))
+}
+
+/// Delete a conversation that has ended.
+///
+/// The user must have left or been excluded, or the other user of a direct conversation has left.
+#[utoipa::path(delete, path = "/v1/groups/{group_id}", tag = "groups",
+    params(("group_id" = String, Path)),
+    responses((status = OK, body = Empty)))]
+async fn delete_chat(State(node): State<Node>, Path(group_id): Path<GroupId>) -> ApiResult<Empty> {
+    node.delete_chat(group_id).await?;
+    Ok(Json(Empty {}))
 }
 
 /// Accept an invitation.

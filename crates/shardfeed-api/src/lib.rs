@@ -5,6 +5,7 @@
 mod access;
 mod blobs;
 mod bundles;
+mod chats;
 mod devices;
 mod entries;
 mod error;
@@ -91,6 +92,7 @@ fn create_api() -> ApiRouter {
         .merge(events::create_router())
         .merge(follows::create_router())
         .merge(groups::create_router())
+        .merge(chats::create_router())
         .merge(moderation::create_router())
         .merge(metrics::create_router())
         .merge(peers::create_router())

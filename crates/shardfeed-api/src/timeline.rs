@@ -81,10 +81,25 @@ async fn list_unread(
     Ok(Json(node.list_unread(page).await?))
 }
 
+#[derive(serde::Deserialize, utoipa::IntoParams)]
+#[into_params(parameter_in = Query)]
+struct ReadQuery {
+    /// The last message that was read. The default is all of them.
+    #[param(value_type = Option<String>)]
+    through: Option<Hash>,
+}
+
 /// Mark a group's messages as read on this device.
-#[utoipa::path(delete, path = "/v1/unread/{group_id}", tag = "timeline", params(("group_id" = String, Path)),
+#[utoipa::path(delete, path = "/v1/unread/{group_id}", tag = "timeline", params(("group_id" = String, Path), ReadQuery),
     responses((status = OK, body = Empty)))]
-async fn mark_read(State(node): State<Node>, Path(group_id): Path<GroupId>) -> ApiResult<Empty> {
-    node.mark_read(group_id).await?;
+async fn mark_read(
+    State(node): State<Node>,
+    Path(group_id): Path<GroupId>,
+    Query(query): Query<ReadQuery>,
+) -> ApiResult<Empty> {
+    match query.through {
+        Some(entry_id) => node.mark_read_through(group_id, entry_id).await?,
+        None => node.mark_read(group_id).await?,
+    }
     Ok(Json(Empty {}))
 }

@@ -100,6 +100,7 @@ struct TimelineEntry {
     own_like_id: Option<Hash>,
     stored_elsewhere: bool,
     forked: bool,
+    logical_clock: u64,
 }
 
 #[uniffi::remote(Record)]

@@ -1,9 +1,11 @@
 //! Private groups.
 
 use shardfeed_core::{GroupId, Hash, UserId};
+use shardfeed_node::app::feed::TimelineEntry;
 use shardfeed_node::app::groups::{
-    DefaultMirrors, GroupState, GroupUpdate, GroupView, HiddenMessages, MemberRole, MemberView,
-    MirrorState, NewGroup, UndecidedKind, UndecidedMember, WaitingFor,
+    Chat, DefaultMirrors, GroupEvent, GroupEventKind, GroupState, GroupUpdate, GroupView,
+    HiddenMessages, MemberRole, MemberView, MirrorState, NewGroup, PartnerState, UndecidedKind,
+    UndecidedMember, WaitingFor,
 };
 
 use crate::{error::Result, node::Node, scalars::Count};
@@ -75,6 +77,7 @@ struct GroupView {
     awaits_confirmation: bool,
     only_admins_post: bool,
     can_post: bool,
+    partner_state: Option<PartnerState>,
 }
 
 #[uniffi::remote(Record)]
@@ -82,6 +85,8 @@ struct MemberView {
     user_id: UserId,
     role: MemberRole,
     mirror_state: Option<MirrorState>,
+    name: Option<String>,
+    is_invited: bool,
 }
 
 #[uniffi::remote(Record)]
@@ -109,6 +114,43 @@ struct UndecidedMember {
 struct HiddenMessages {
     entry_ids: Vec<Hash>,
     authors: Vec<UserId>,
+}
+
+#[uniffi::remote(Enum)]
+enum PartnerState {
+    Invited,
+    Member,
+    Left,
+}
+
+#[uniffi::remote(Record)]
+struct Chat {
+    group: GroupView,
+    last_message: Option<TimelineEntry>,
+    last_activity_ms: u64,
+    unread_count: u64,
+    first_unread_entry_id: Option<Hash>,
+}
+
+#[uniffi::remote(Enum)]
+enum GroupEventKind {
+    Joined,
+    Declined,
+    Left,
+    Removed,
+    Appointed,
+    Demoted,
+    Renamed,
+}
+
+#[uniffi::remote(Record)]
+struct GroupEvent {
+    kind: GroupEventKind,
+    user_id: UserId,
+    author: UserId,
+    name: Option<String>,
+    timestamp: u64,
+    logical_clock: u64,
 }
 
 #[uniffi::export(async_runtime = "tokio")]
@@ -247,5 +289,30 @@ impl Node {
     /// Returns what admins have hidden.
     async fn get_hidden_messages(&self, group_id: GroupId) -> Result<HiddenMessages> {
         Ok(self.0.get_hidden_messages(group_id).await?)
+    }
+
+    /// Lists groups and invitations with their last message, the most recently active first.
+    async fn list_chats(&self) -> Result<Vec<Chat>> {
+        Ok(self.0.list_chats().await?)
+    }
+
+    /// Returns one group with its last message and its first unread one.
+    async fn get_chat(&self, group_id: GroupId) -> Result<Chat> {
+        Ok(self.0.get_chat(group_id).await?)
+    }
+
+    /// Deletes a conversation that has ended.
+    async fn delete_chat(&self, group_id: GroupId) -> Result<()> {
+        Ok(self.0.delete_chat(group_id).await?)
+    }
+
+    /// Lists a group's joins, departures and other changes, newest first.
+    async fn list_group_events(&self, group_id: GroupId) -> Result<Vec<GroupEvent>> {
+        Ok(self.0.list_group_events(group_id).await?)
+    }
+
+    /// Marks a group's messages as read up to and including `entry_id`.
+    async fn mark_read_through(&self, group_id: GroupId, entry_id: Hash) -> Result<()> {
+        Ok(self.0.mark_read_through(group_id, entry_id).await?)
     }
 }

@@ -84,6 +84,8 @@ define_reasons! {
     SeniorAdmin: Forbidden,
     /// The group would be left without an admin.
     LastAdmin: Conflict,
+    /// The user still takes part in the conversation.
+    ChatNotEnded: Conflict,
     /// Only admins may post in the group.
     OnlyAdminsPost: Forbidden,
     /// The invitation to the group was not accepted.

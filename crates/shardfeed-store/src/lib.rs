@@ -44,7 +44,7 @@ pub use log_row::{LogKey, LogKind, LogRow, NewLog, Scope};
 pub use policy::{MAX_AUTHOR_COUNT, Refusal, StoragePolicy, UserList};
 pub use query::{
     ContentEntry, EntryCursor, EntryFilter, EntryPage, EntryRange, EntryTerms, LogCache, LogFilter,
-    Order, Page, RelatedEntry, Relation, UNINDEXED_POSITION_COUNT_MAX,
+    Order, Page, ReadState, RelatedEntry, Relation, UNINDEXED_POSITION_COUNT_MAX, UnreadEntries,
 };
 pub use records::{KeyValue, RecordOwner};
 pub use recovery::{IDENTITY_NAMESPACE, VOLATILE_NAMESPACE_PREFIX};

@@ -31,6 +31,16 @@ pub(super) enum Command {
     },
     /// List groups and invitations
     List(PageArguments),
+    /// List groups and invitations, the most recently active first
+    Chats(PageArguments),
+    /// List a group's joins, departures and other changes, newest first
+    Events {
+        group_id: GroupId,
+        #[command(flatten)]
+        page: PageArguments,
+    },
+    /// Delete a conversation that has ended
+    Delete { group_id: GroupId },
     /// Show one group
     Show { group_id: GroupId },
     /// List a group's members
@@ -177,13 +187,37 @@ pub(super) fn run_command(context: &Context, command: Command) -> Result<()> {
             let columns = ["group_id", "state", "role", "member_count", "name"];
             context.print_table("/v1/groups", page, "groups", &columns)
         }
+        Command::Chats(page) => {
+            let columns = [
+                "group_id",
+                "state",
+                "unread_count",
+                "name",
+                "direct_user_id",
+            ];
+            context.print_table("/v1/chats", page, "chats", &columns)
+        }
+        Command::Events { group_id, page } => {
+            let path = format!("/v1/groups/{group_id}/events");
+            context.print_table(
+                &path,
+                page,
+                "events",
+                &["kind", "user_id", "author", "name"],
+            )
+        }
+        Command::Delete { group_id } => {
+            let response = client.delete(&format!("/v1/groups/{group_id}"))?;
+            context.print_response(&response, "Deleted the conversation")
+        }
         Command::Show { group_id } => {
             let group = client.get(&format!("/v1/groups/{group_id}"))?;
             context.print_response(&group, &format_fields(&group))
         }
         Command::Members { group_id, page } => {
             let path = format!("/v1/groups/{group_id}/members");
-            context.print_table(&path, page, "members", &["user_id", "role", "mirror_state"])
+            let columns = ["user_id", "role", "is_invited", "mirror_state", "name"];
+            context.print_table(&path, page, "members", &columns)
         }
         Command::Invite(Membership { group_id, user_id }) => {
             let path = format!("/v1/groups/{group_id}/members");

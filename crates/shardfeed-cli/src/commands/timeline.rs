@@ -61,6 +61,9 @@ pub(super) enum Command {
     MarkRead {
         /// The group
         group_id: GroupId,
+        /// The last message that was read, instead of all
+        #[arg(long, value_name = "ENTRY_ID")]
+        through: Option<Hash>,
     },
 }
 
@@ -107,9 +110,10 @@ pub(super) fn run_command(context: &Context, command: Command) -> Result<()> {
         Command::Unread(page) => {
             context.print_table("/v1/unread", page, "groups", &["group_id", "unread_count"])
         }
-        Command::MarkRead { group_id } => context.print_response(
-            &client.delete(&format!("/v1/unread/{group_id}"))?,
-            "Marked as read",
-        ),
+        Command::MarkRead { group_id, through } => {
+            let query = [("through", through.map(|entry_id| entry_id.to_string()))];
+            let path = crate::client::append_query(&format!("/v1/unread/{group_id}"), query);
+            context.print_response(&client.delete(&path)?, "Marked as read")
+        }
     }
 }

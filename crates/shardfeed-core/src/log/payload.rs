@@ -26,6 +26,8 @@ pub enum EntryKind {
     Tombstone = 1,
     /// The writer continues in a successor log. The body is empty.
     Close = 2,
+    /// What a group member states about itself. The body is sealed like content, and is not listed.
+    Annotation = 3,
 }
 
 /// What a store needs to index an entry without any key.
@@ -96,7 +98,7 @@ impl Record for PayloadHeader {
             0 => EntryKind::Content,
             1 => EntryKind::Tombstone,
             2 => EntryKind::Close,
-            _ => return Err(DecodeError::Invalid("entry kind")),
+            _ => EntryKind::Annotation,
         };
         let timestamp_ms = reader.read_varint()?;
         let logical_clock = timestamp_ms.saturating_add(kind_and_offset >> KIND_BITS);
@@ -139,7 +141,7 @@ impl Record for Tombstone {
 pub(super) fn validate_payload(payload: &[u8]) -> Result<(), DecodeError> {
     let (header, body) = PayloadHeader::split_payload(payload)?;
     match header.kind {
-        EntryKind::Content => Ok(()),
+        EntryKind::Content | EntryKind::Annotation => Ok(()),
         EntryKind::Tombstone => Tombstone::from_bytes(body).map(drop),
         EntryKind::Close => Reader::new(body).finish(),
     }

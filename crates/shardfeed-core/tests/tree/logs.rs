@@ -70,7 +70,7 @@ fn invalid_payload_leaves_the_writer_unchanged() {
         Err(LogError::PayloadTooLarge(MAX_PAYLOAD_BYTES + 1))
     );
     let tombstone = PayloadHeader::new(EntryKind::Tombstone, 0, 0).build_payload(b"short");
-    for payload in [vec![], vec![3, 0], tombstone] {
+    for payload in [vec![], vec![2, 0, 0], tombstone] {
         assert!(matches!(
             writer.append_runs([payload]),
             Err(LogError::MalformedPayload(_))

@@ -5,8 +5,8 @@ use shardfeed_core::{GroupId, Hash, UserId};
 use crate::{
     Node, Result,
     app::groups::{
-        DefaultMirrors, GroupUpdate, GroupView, HiddenMessages, MemberView, NewGroup,
-        UndecidedMember,
+        Chat, DefaultMirrors, GroupEvent, GroupUpdate, GroupView, HiddenMessages, MemberView,
+        NewGroup, UndecidedMember,
     },
 };
 
@@ -152,6 +152,32 @@ impl Node {
     /// Returns what admins have hidden.
     pub async fn get_hidden_messages(&self, group_id: GroupId) -> Result<HiddenMessages> {
         self.call(move |app| app.get_hidden_messages(group_id))
+            .await
+    }
+
+    /// Lists groups and invitations with their last message, the most recently active first.
+    pub async fn list_chats(&self) -> Result<Vec<Chat>> {
+        self.call(move |app| app.list_chats()).await
+    }
+
+    /// Returns one group with its last message and its first unread one.
+    pub async fn get_chat(&self, group_id: GroupId) -> Result<Chat> {
+        self.call(move |app| app.get_chat(group_id)).await
+    }
+
+    /// Deletes a conversation that has ended.
+    pub async fn delete_chat(&self, group_id: GroupId) -> Result<()> {
+        self.call(move |app| app.delete_chat(group_id)).await
+    }
+
+    /// Lists a group's joins, departures and other changes, newest first.
+    pub async fn list_group_events(&self, group_id: GroupId) -> Result<Vec<GroupEvent>> {
+        self.call(move |app| app.list_group_events(group_id)).await
+    }
+
+    /// Marks a group's messages as read up to and including `entry_id`.
+    pub async fn mark_read_through(&self, group_id: GroupId, entry_id: Hash) -> Result<()> {
+        self.call(move |app| app.mark_read_through(group_id, entry_id))
             .await
     }
 }

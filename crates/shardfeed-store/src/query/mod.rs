@@ -10,6 +10,7 @@ mod relations;
 mod search;
 mod terms;
 mod timeline;
+mod unread;
 mod wrong_clocks;
 
 use std::collections::hash_map::{Entry, HashMap};
@@ -22,6 +23,7 @@ pub use self::log_list::LogFilter;
 pub use self::relations::{RelatedEntry, Relation};
 pub use self::terms::EntryTerms;
 pub(crate) use self::timeline::IndexedLog;
+pub use self::unread::{ReadState, UnreadEntries};
 pub(crate) use self::wrong_clocks::WallClock;
 use crate::database::INTEGER_MAX;
 use crate::entries::decode_entry;
@@ -42,6 +44,8 @@ pub struct EntryFilter {
     pub purpose: Option<String>,
     /// The group.
     pub group_id: Option<GroupId>,
+    /// Further groups that satisfy `group_id`.
+    pub merged_group_ids: Vec<GroupId>,
     /// The log.
     pub log_id: Option<LogId>,
     /// The users whose entries are left out.
@@ -51,6 +55,15 @@ pub struct EntryFilter {
 }
 
 impl EntryFilter {
+    fn iter_group_ids(&self) -> impl Iterator<Item = GroupId> {
+        self.group_id.iter().chain(&self.merged_group_ids).copied()
+    }
+
+    /// Returns the group of all matching entries, if there is only one.
+    fn get_sole_group_id(&self) -> Option<GroupId> {
+        self.group_id.filter(|_| self.merged_group_ids.is_empty())
+    }
+
     /// Whether the entries of `log` satisfy the conditions.
     pub fn matches_log(&self, log: &LogRow) -> bool {
         self.author.is_none_or(|author| author == log.author)
@@ -58,9 +71,10 @@ impl EntryFilter {
                 .purpose
                 .as_deref()
                 .is_none_or(|purpose| log.scope.as_purpose() == Some(purpose))
-            && self
-                .group_id
-                .is_none_or(|group_id| log.topic == Topic::Group(group_id))
+            && (self.group_id.is_none()
+                || self
+                    .iter_group_ids()
+                    .any(|group_id| log.topic == Topic::Group(group_id)))
             && self.log_id.is_none_or(|log_id| log_id == log.head.log_id)
             && !self.excluded_authors.contains(&log.author)
             && self.excluded_group_id.map(Topic::Group) != Some(log.topic)
@@ -244,46 +258,6 @@ impl Store {
             .unwrap_or(0))
     }
 
-    /// Counts, up to `limit`, the visible entries of `topic` that arrived after `position` and
-    /// were not written by `reader`.
-    pub fn count_arrivals(
-        &self,
-        topic: &Topic,
-        position: u64,
-        reader: &UserId,
-        limit: u64,
-        get_read_sequence: impl Fn(&LogRow) -> u64,
-    ) -> Result<u64, StoreError> {
-        let changed_logs = self.select_logs(
-            "logs.key > ?1 << 32 AND logs.key < (?1 + 1) << 32 AND logs.position > ?2",
-            (self.find_topic_key(topic)?, position),
-        )?;
-        let mut entry_count = 0;
-        for log in changed_logs.iter().filter(|log| log.author != *reader) {
-            if self.is_blocked(&log.author)? {
-                continue;
-            }
-            self.database.visit_rows(
-                "SELECT position, order_ms IS NOT NULL FROM entries
-                 WHERE log = ? AND sequence BETWEEN ? AND ? ORDER BY sequence DESC",
-                (
-                    log.key.0,
-                    log.first_sequence
-                        .max(get_read_sequence(log).min(INTEGER_MAX - 1) + 1),
-                    log.get_visible_length().min(INTEGER_MAX),
-                ),
-                |row| {
-                    if entry_count >= limit || row.get::<_, u64>(0)? <= position {
-                        return Ok(ControlFlow::Break(()));
-                    }
-                    entry_count += row.get::<_, u64>(1)?;
-                    Ok(ControlFlow::Continue(()))
-                },
-            )?;
-        }
-        Ok(entry_count)
-    }
-
     /// Returns the log with `key` and whether its author is blocked, or `None` if it was removed.
     fn load_log<'a>(
         &self,
@@ -352,12 +326,12 @@ impl Store {
         log_id: &LogId,
     ) -> Result<Option<LogRow>, StoreError> {
         let topic = filter
-            .group_id
+            .get_sole_group_id()
             .map(Topic::Group)
             .or(filter.author.map(Topic::User));
         match topic.map_or(Ok(None), |topic| self.get_log(&topic, log_id))? {
             Some(log) => Ok(Some(log).filter(LogRow::is_log)),
-            None if filter.group_id.is_some() => Ok(None),
+            None if filter.get_sole_group_id().is_some() => Ok(None),
             None => self.find_log(log_id),
         }
     }

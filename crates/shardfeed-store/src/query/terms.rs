@@ -100,7 +100,7 @@ pub(super) fn list_conditions(words: &[String], filter: &EntryFilter) -> Vec<Ran
     // The first condition selects the chunks to read, and few have a row of the group shard.
     conditions.splice(
         ..0,
-        list_log_terms(filter.group_id, None, None).map(to_condition),
+        list_log_terms(filter.get_sole_group_id(), None, None).map(to_condition),
     );
     conditions
         .extend(list_log_terms(None, filter.author, filter.purpose.as_deref()).map(to_condition));

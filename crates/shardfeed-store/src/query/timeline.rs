@@ -166,7 +166,7 @@ impl Store {
         let mut logs = match (&filter.log_id, &filter.author) {
             (Some(log_id), _) => Vec::from_iter(self.find_filtered_log(filter, log_id)?),
             (None, Some(author)) => {
-                let topic = (filter.group_id.map(Topic::Group))
+                let topic = (filter.get_sole_group_id().map(Topic::Group))
                     .or(filter.purpose.as_ref().map(|_| Topic::User(*author)));
                 let (first_key, end_key) = match topic {
                     Some(topic) => (self.find_topic_key(&topic)?)
@@ -260,19 +260,26 @@ impl Store {
         if self.has_long_timeline_backlog() {
             self.update_timeline_for_query()?;
         }
-        let feed = match (filter.group_id, &filter.purpose) {
-            (Some(group_id), _) => match self.find_topic_key(&Topic::Group(group_id))? {
-                Some(topic_key) => Some(FIRST_GROUP_FEED + topic_key),
-                None => return Ok(Vec::new()),
-            },
-            (None, purpose) => purpose.as_deref().map(compute_purpose_feed),
-        };
+        let mut feeds = Vec::new();
+        for group_id in filter.iter_group_ids() {
+            feeds.extend(
+                self.find_topic_key(&Topic::Group(group_id))?
+                    .map(|topic_key| FIRST_GROUP_FEED + topic_key),
+            );
+        }
+        let is_unfiltered = filter.group_id.is_none() && filter.purpose.is_none();
+        match (filter.group_id, &filter.purpose) {
+            (Some(_), _) if feeds.is_empty() => return Ok(Vec::new()),
+            (Some(_), _) => {}
+            (None, Some(purpose)) => feeds.push(compute_purpose_feed(purpose)),
+            (None, None) => feeds = self.list_feeds()?,
+        }
         let mut keys: Vec<_> = (self
             .list_timeline_rows(self.counters.timeline_position, usize::MAX)?
             .0)
             .into_iter()
             .filter(|(row_feed, key)| {
-                feed.is_none_or(|feed| feed == *row_feed)
+                (is_unfiltered || feeds.contains(row_feed))
                     && order.to_priority(*key) < order.to_priority(after)
             })
             .map(|(_, key)| key)
@@ -282,7 +289,6 @@ impl Store {
             keys: keys.into(),
             ..Continuation::End.into()
         };
-        let feeds = feed.map_or_else(|| self.list_feeds(), |feed| Ok(vec![feed]))?;
         let indexed = feeds
             .into_iter()
             .map(|feed| Continuation::Feed { feed, after }.into());

@@ -32,8 +32,8 @@ impl App {
         let previous_position = self.store.read_cursor().position;
         let (leaf, mut writer) = self.open_log(spec)?;
         let latest_clock = match leaf.kind {
-            LeafKind::Group(_) | LeafKind::Membership(_) => {
-                self.store.read_latest_activity(&leaf.topic())?
+            LeafKind::Group(group_id) | LeafKind::Membership(group_id) => {
+                self.read_latest_clock(group_id)?
             }
             _ => 0,
         };

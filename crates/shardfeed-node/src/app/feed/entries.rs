@@ -124,6 +124,11 @@ impl App {
                 .as_deref()
                 .map(|purpose| purpose.trim().to_owned()),
             group_id: query.group_id,
+            merged_group_ids: query.group_id.map_or_else(Vec::new, |group_id| {
+                let mut group_ids = self.list_merged_groups(group_id);
+                group_ids.retain(|merged_id| *merged_id != group_id);
+                group_ids
+            }),
             log_id: query.log_id,
             excluded_authors: Default::default(),
             excluded_group_id: self.get_own_devices_group_id(),

@@ -94,7 +94,11 @@ impl App {
                 }
                 _ => continue,
             };
-            self.push_action(Action::Emit(Event::Entries { author, group_id }));
+            let merged_ids = group_id.map(|group_id| self.list_merged_groups(group_id));
+            for group_id in merged_ids.map_or(vec![None], |ids| ids.into_iter().map(Some).collect())
+            {
+                self.push_action(Action::Emit(Event::Entries { author, group_id }));
+            }
         }
         self.schedule_indexing();
         for log_id in self.store.take_new_forks() {

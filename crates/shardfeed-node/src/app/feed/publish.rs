@@ -9,8 +9,10 @@ use shardfeed_core::tree::{KEYRING_PURPOSE, Record, validate_purpose};
 use shardfeed_core::{GroupId, Hash};
 use shardfeed_store::ContentEntry;
 
+use super::PROFILE_PURPOSE;
 use super::PublishedEntry;
 use super::content::parse_content;
+use crate::app::groups::NameUpdate;
 use crate::{App, Error, Result};
 
 /// The most entries in one call of [`App::publish_entries`].
@@ -103,6 +105,12 @@ impl App {
                     .zip(self.publish_bytes(&audience, &contents)?),
             );
         }
+        if entries
+            .iter()
+            .any(|entry| entry.purpose.as_deref().map(str::trim) == Some(PROFILE_PURPOSE))
+        {
+            self.announce_name_everywhere()?;
+        }
         if entries.len() >= EAGER_INDEXING_ENTRY_COUNT_MIN {
             self.store.update_timeline(entries.len())?;
         }
@@ -132,6 +140,7 @@ impl App {
             Audience::Group(group_id) => *group_id,
         };
         self.require_posting_right(group_id)?;
+        self.announce_name(group_id, NameUpdate::IfChanged)?;
         let sealed = contents
             .iter()
             .map(|content| self.seal_group_content(group_id, content.as_ref()));

@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 
 use shardfeed_core::codec::{decode_value, encode_value};
 use shardfeed_core::{GroupId, Topic};
-use shardfeed_store::{LogKind, LogRow};
+use shardfeed_store::{EntryCursor, LogKind, LogRow};
 
 use crate::app::Action;
 use crate::{App, Event, Result};
@@ -42,16 +42,26 @@ impl App {
         ))
     }
 
-    /// Marks every visible message of the group as read, on all of the user's devices.
-    pub(super) fn advance_read_marks(&mut self, group_id: GroupId) -> Result<()> {
+    /// Marks the visible messages of the group as read, on all of the user's devices. `through` is
+    /// the last of them, or `None` for all.
+    pub(super) fn advance_read_marks(
+        &mut self,
+        group_id: GroupId,
+        through: Option<EntryCursor>,
+    ) -> Result<()> {
         let mut logs = self
             .store
             .list_logs_of_kind(&Topic::Group(group_id), LogKind::Group)?;
         logs.retain(|log| log.author != self.get_user_id());
-        let marks = logs
-            .iter()
-            .map(|log| (compute_prefix(log), log.get_visible_length()));
-        let advanced = self.merge_read_marks(group_id, marks.collect())?;
+        let mut marks = Vec::new();
+        for log in &logs {
+            let sequence = match &through {
+                Some(cursor) => self.store.find_sequence_through(log, cursor)?,
+                None => log.get_visible_length(),
+            };
+            marks.push((compute_prefix(log), sequence));
+        }
+        let advanced = self.merge_read_marks(group_id, marks)?;
         self.append_read_marks(group_id, &advanced)
     }
 

@@ -59,6 +59,8 @@ pub struct TimelineEntry {
     pub stored_elsewhere: bool,
     /// Whether the entry's log is forked after it.
     pub forked: bool,
+    /// The time that orders the entry. In a group it is the same on every device.
+    pub logical_clock: u64,
 }
 
 /// A page of a timeline.
@@ -283,6 +285,7 @@ impl App {
             own_like_id,
             stored_elsewhere: self.is_stored_elsewhere(item)
                 && self.are_attachments_stored_elsewhere(item)?,
+            logical_clock: item.cursor.order_ms.min(shardfeed_core::log::MAX_CLOCK),
             forked: item.log.fork_sequence.is_some(),
             entry,
         })

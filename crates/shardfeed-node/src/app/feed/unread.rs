@@ -1,11 +1,14 @@
 //! Unread counts of groups.
 
+use std::collections::BTreeSet;
+
 use serde::Serialize;
-use shardfeed_core::{GroupId, Topic};
+use shardfeed_core::{GroupId, Hash, Topic};
+use shardfeed_store::{EntryCursor, ReadState};
 
 use super::PageRequest;
 use crate::app::Action;
-use crate::{App, Event, Result};
+use crate::{App, Error, Event, Result};
 
 /// Unread messages of one group are counted up to this number.
 pub const MAX_UNREAD_COUNT: u64 = 999;
@@ -35,8 +38,11 @@ impl App {
     /// Lists the groups that have unread messages.
     pub fn list_unread(&self, page: &PageRequest) -> Result<UnreadList> {
         let mut groups = Vec::new();
-        for group_id in self.store.list_stored_groups()? {
-            let unread_count = self.count_unread(group_id)?;
+        let stored_ids = self.store.list_stored_groups()?.into_iter();
+        for group_id in
+            BTreeSet::from_iter(stored_ids.map(|group_id| self.list_merged_groups(group_id)[0]))
+        {
+            let (unread_count, _) = self.find_unread(group_id)?;
             groups.extend((unread_count > 0).then_some(UnreadCount {
                 group_id,
                 unread_count,
@@ -48,25 +54,65 @@ impl App {
 
     /// Marks every stored message of the group as read, on all of the user's devices.
     pub fn mark_read(&mut self, group_id: GroupId) -> Result<()> {
-        if self.count_unread(group_id)? > 0 {
-            self.store
-                .put_value(NAMESPACE, &group_id.0, &self.store.read_cursor().position)?;
-            self.advance_read_marks(group_id)?;
+        self.mark_messages(group_id, None)
+    }
+
+    /// Like [`Self::mark_read`], for the messages up to and including `entry_id`.
+    pub fn mark_read_through(&mut self, group_id: GroupId, entry_id: Hash) -> Result<()> {
+        let item = self.find_entry(entry_id)?;
+        if !item
+            .log
+            .get_group_id()
+            .is_some_and(|id| self.list_merged_groups(group_id).contains(&id))
+        {
+            return Err(Error::NotFound(format!(
+                "entry {entry_id} is not a message of group {group_id}"
+            )));
+        }
+        self.mark_messages(group_id, Some(item.cursor))
+    }
+
+    fn mark_messages(&mut self, group_id: GroupId, through: Option<EntryCursor>) -> Result<()> {
+        if self.find_unread(group_id)?.0 == 0 {
+            return Ok(());
+        }
+        for group_id in self.list_merged_groups(group_id) {
+            if through.is_none() {
+                self.store
+                    .put_value(NAMESPACE, &group_id.0, &self.store.read_cursor().position)?;
+            }
+            self.advance_read_marks(group_id, through)?;
             self.push_action(Action::Emit(Event::Group { group_id }));
         }
         Ok(())
     }
 
-    /// Counts by arrival, so an old message that was delayed is unread too.
-    fn count_unread(&self, group_id: GroupId) -> Result<u64> {
-        let position = self.store.get_value(NAMESPACE, &group_id.0)?.unwrap_or(0);
-        let marks = self.load_read_marks(group_id)?;
-        Ok(self.store.count_arrivals(
-            &Topic::Group(group_id),
-            position,
-            &self.get_user_id(),
-            MAX_UNREAD_COUNT,
-            |log| marks.get_sequence(log),
-        )?)
+    /// Returns the number of unread messages and the one that comes first in the chat. It goes by
+    /// arrival, so an old message that was delayed is unread too.
+    pub(crate) fn find_unread(&self, group_id: GroupId) -> Result<(u64, Option<Hash>)> {
+        let (mut count, mut first) = (0, None);
+        for group_id in self.list_merged_groups(group_id) {
+            if let Some(hidden_ids) = self.get_hidden_entries(group_id) {
+                let marks = self.load_read_marks(group_id)?;
+                let read = ReadState {
+                    position: self.store.get_value(NAMESPACE, &group_id.0)?.unwrap_or(0),
+                    get_sequence: |log: &_| marks.get_sequence(log),
+                };
+                let (topic, reader) = (Topic::Group(group_id), self.get_user_id());
+                let unread = self.store.find_unread_entries(
+                    &topic,
+                    &read,
+                    &reader,
+                    hidden_ids,
+                    MAX_UNREAD_COUNT,
+                )?;
+                count += unread.count;
+                first = first.into_iter().chain(unread.first).min();
+            }
+        }
+        Ok((
+            count.min(MAX_UNREAD_COUNT),
+            first.map(|(_, entry_id)| entry_id),
+        ))
     }
 }

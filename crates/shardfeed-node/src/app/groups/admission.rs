@@ -6,8 +6,8 @@ use shardfeed_core::group::{Attestation, Author, Claim, EpochKey, OperationBody,
 use shardfeed_core::replica::{Origin, Replica};
 use shardfeed_core::{GroupId, Topic};
 
-use super::GroupState;
 use super::ledger::{Ledger, get_membership_subscription};
+use super::{GroupState, NameUpdate};
 use crate::Result;
 use crate::app::{Action, App};
 
@@ -205,6 +205,7 @@ impl App {
                 is_background,
             });
             self.announce_message_log(group_id)?;
+            self.announce_name(group_id, NameUpdate::OnJoin)?;
         }
         Ok(())
     }

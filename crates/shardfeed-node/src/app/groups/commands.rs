@@ -9,9 +9,9 @@ use shardfeed_core::group::{
 };
 use shardfeed_core::{GroupId, UserId};
 
-use super::GroupState;
 use super::record::GroupRecord;
 use super::settings::parse_group_name;
+use super::{GroupState, NameUpdate};
 use crate::app::App;
 use crate::{Error, Reason, Result};
 
@@ -57,21 +57,8 @@ impl App {
         self.validate_invitee(user_id)?;
         let mut mirror_ids = self.resolve_mirror_ids(mirror_ids)?;
         mirror_ids.remove(&user_id);
-        let existing = self.list_groups()?.into_iter().find(|group| {
-            group.direct_user_id == Some(user_id)
-                && group.role.is_some_and(|role| role != Role::Mirror.into())
-        });
-        if let Some(group) = existing {
-            self.join_group(group.group_id)?;
-            if matches!(
-                self.load_ledger(group.group_id)?
-                    .roster
-                    .get_user_standing(&user_id),
-                Standing::Removed(_)
-            ) {
-                self.invite_member(group.group_id, user_id)?;
-            }
-            return Ok(group.group_id);
+        if let Some(group_id) = self.resume_direct_group(user_id)? {
+            return Ok(group_id);
         }
         let group_id = self.create_group_of_kind(GroupKind::Direct(user_id), "", &mirror_ids)?;
         self.invite_member(group_id, user_id)?;
@@ -92,6 +79,7 @@ impl App {
         })?;
         self.start_epoch(group_id)?;
         self.add_mirrors(group_id, mirror_ids)?;
+        self.announce_name(group_id, NameUpdate::IfMissing)?;
         self.share_group(group_id)?;
         Ok(group_id)
     }

@@ -23,7 +23,14 @@ impl App {
 
     /// Leaves the group on all of this user's devices and deletes its messages from them.
     pub fn leave_group(&mut self, group_id: GroupId) -> Result<()> {
-        let state = self.get_listed_record(group_id)?.state;
+        self.get_listed_record(group_id)?;
+        self.list_merged_groups(group_id)
+            .into_iter()
+            .try_for_each(|group_id| self.leave_single_group(group_id))
+    }
+
+    pub(super) fn leave_single_group(&mut self, group_id: GroupId) -> Result<()> {
+        let state = self.get_record(group_id)?.state;
         let author = self.get_own_author(group_id)?;
         self.update_record(group_id, |record| {
             record.state = GroupState::Left;

@@ -27,6 +27,13 @@ pub(super) struct GroupDetails {
     pub(super) undecided_count: usize,
     /// Whether the membership last ended with the removal of an inviter, and not by an exclusion.
     pub(super) is_invitation_void: bool,
+    pub(super) partner_state: super::PartnerState,
+    /// Whether the user removed the ended group from this device's list.
+    pub(super) is_deleted: bool,
+    /// When this device learned of the group.
+    pub(super) created_ms: u64,
+    /// The last message if it is dated in the future, and when it was first listed.
+    pub(super) future_message: Option<(Hash, u64)>,
 }
 
 impl App {
@@ -44,7 +51,9 @@ impl App {
             HiddenContent::Author(_) => None,
         });
         let name = self.find_group_name(group_id, ledger);
+        let has_ended = self.get_record(group_id)?.has_ended();
         self.update_details(group_id, |details| {
+            details.is_deleted &= has_ended;
             details.name = name;
             details.mirror_ids = mirrors.map(|(membership, _)| membership.user_id).collect();
             details.only_admins_post = roster.get_moderation().is_posting_restricted();
@@ -77,7 +86,16 @@ impl App {
         group_id: GroupId,
         preview: InvitationPreview,
     ) -> Result<()> {
-        let is_member = self.get_record(group_id)?.state == GroupState::Member;
+        let record = self.get_record(group_id)?;
+        let is_member = record.state == GroupState::Member;
+        if let Some(inviter) = record
+            .invitation
+            .as_ref()
+            .map(|invitation| invitation.get_signer().user_id)
+            && self.get_profile(inviter)?.name.is_none()
+        {
+            self.save_known_name(inviter, preview.inviter_name.clone())?;
+        }
         self.update_details(group_id, |details| {
             if !is_member {
                 details.name = preview.group_name;
@@ -85,6 +103,18 @@ impl App {
                 details.mirror_ids = preview.mirror_ids;
             }
         })
+    }
+
+    /// Returns the messages that an admin hid, or `None` if this user does not read the group.
+    pub(crate) fn get_hidden_entries(&self, group_id: GroupId) -> Option<&BTreeSet<Hash>> {
+        let is_reader = self.get_record(group_id).ok()?.role != Role::Mirror;
+        Some(
+            &self
+                .get_details(group_id)
+                .ok()
+                .filter(|_| is_reader)?
+                .hidden_entries,
+        )
     }
 
     /// Whether an admin of the group hid the message `entry_id`.

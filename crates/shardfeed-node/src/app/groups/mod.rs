@@ -7,6 +7,7 @@
 
 mod admission;
 mod bundle_keys;
+mod chats;
 mod commands;
 mod content;
 mod control;
@@ -15,6 +16,8 @@ mod control_verdict;
 mod decisions;
 mod departure;
 mod details;
+mod direct;
+mod events;
 mod file_keys;
 mod handover;
 mod invitations;
@@ -24,6 +27,7 @@ mod ledger;
 #[cfg(test)]
 mod limit_tests;
 mod mirrors;
+mod names;
 mod record;
 mod removal_checks;
 mod restart;
@@ -43,9 +47,13 @@ use shardfeed_core::replica::{Origin, TopicChange};
 use shardfeed_core::{GroupId, Instant, Topic, UserId};
 use shardfeed_sync::CircuitId;
 
+pub use self::chats::Chat;
 pub use self::commands::NewGroup;
 pub use self::decisions::{HiddenMessages, UndecidedKind, UndecidedMember};
+pub use self::direct::PartnerState;
+pub use self::events::{GroupEvent, GroupEventKind};
 pub use self::mirrors::{DefaultMirrors, MAX_MIRRORS, MirrorConfig, MirrorPolicy, MirrorState};
+pub(crate) use self::names::NameUpdate;
 pub use self::record::GroupState;
 pub use self::settings::GroupUpdate;
 pub(crate) use self::shared_state::Settings;
@@ -124,6 +132,11 @@ impl App {
     }
 
     pub(super) fn handle_groups_topic_synced(&mut self, topic: Topic) -> Result<()> {
+        if let Topic::Group(group_id) = topic
+            && self.groups.by_id.contains_key(&group_id)
+        {
+            self.announce_name(group_id, NameUpdate::IfMissing)?;
+        }
         match topic {
             Topic::Group(group_id)
                 if self

@@ -96,6 +96,10 @@ impl GroupRecord {
         self.keys.get(&self.current_epoch?)
     }
 
+    pub(super) fn has_ended(&self) -> bool {
+        matches!(self.state, GroupState::Left | GroupState::Excluded)
+    }
+
     /// Whether the user is, or is about to be, a member.
     pub(super) fn is_active(&self) -> bool {
         matches!(self.state, GroupState::Joining | GroupState::Member)
@@ -154,6 +158,8 @@ impl App {
                 ledger: None,
             },
         );
+        let created_ms = self.wall_clock_ms;
+        self.update_details(group_id, |details| details.created_ms = created_ms)?;
         self.emit_group_event(group_id);
         Ok(group_id)
     }

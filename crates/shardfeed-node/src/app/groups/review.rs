@@ -49,6 +49,8 @@ impl App {
                     let author = self.get_log_author(&log)?;
                     self.acknowledge_offer(group_id, author.membership)?;
                     if change.previous_sequence.is_none() {
+                        self.push_action(Action::Emit(crate::Event::Group { group_id }));
+                        self.review_direct_group(group_id)?;
                         self.check_revocations(group_id, log.author, &[author.device_id])?;
                     }
                 }
@@ -87,11 +89,20 @@ impl App {
             .roster
             .get_device_standing(&self.get_user_id(), &self.get_device_id());
 
-        let state = self.update_record(group_id, |record| {
+        let (state, is_readmitted) = self.update_record(group_id, |record| {
+            let previous = record.membership;
             record.apply_standing(&ledger, standing);
             record.summarize_roster(&ledger);
-            record.state
+            (
+                record.state,
+                record.state == GroupState::Member && record.membership > previous,
+            )
         })?;
+        // This device missed a removal and the addition after it. The user's others follow it.
+        if is_readmitted && self.require_active_device().is_ok() {
+            self.share_group(group_id)?;
+            self.announce_message_log(group_id)?;
+        }
         self.summarize_details(group_id, &ledger)?;
         if state == GroupState::Left {
             self.purge_messages(group_id)?;
@@ -105,6 +116,7 @@ impl App {
             return Ok(());
         }
         self.update_group_visibility(group_id)?;
+        self.review_direct_group(group_id)?;
         if state != GroupState::Member {
             return Ok(());
         }

@@ -1,7 +1,7 @@
 //! Queries about groups and their members.
 
 use serde::{Deserialize, Serialize};
-use shardfeed_core::group::{GroupKind, Membership, Role};
+use shardfeed_core::group::{GroupKind, Role};
 use shardfeed_core::{GroupId, Topic, UserId};
 use utoipa::ToSchema;
 
@@ -89,6 +89,8 @@ pub struct GroupView {
     pub only_admins_post: bool,
     /// Whether this user may write a message now.
     pub can_post: bool,
+    /// The other user's relation to a direct conversation.
+    pub partner_state: Option<super::PartnerState>,
 }
 
 /// One user on a roster.
@@ -101,6 +103,10 @@ pub struct MemberView {
     pub role: MemberRole,
     /// For a mirror, what this device last heard from it. Listing the members asks it again.
     pub mirror_state: Option<MirrorState>,
+    /// The name that the member signed, if this device has it.
+    pub name: Option<String>,
+    /// Whether the user is only invited, as far as this device knows.
+    pub is_invited: bool,
 }
 
 impl App {
@@ -108,7 +114,7 @@ impl App {
     pub fn list_groups(&self) -> Result<Vec<GroupView>> {
         let mut groups = Vec::new();
         for &group_id in self.groups.by_id.keys() {
-            if self.is_listed(group_id)? {
+            if self.is_listed(group_id)? && self.list_merged_groups(group_id)[0] == group_id {
                 groups.push(self.get_group(group_id)?);
             }
         }
@@ -140,6 +146,7 @@ impl App {
             can_invite: record.state == GroupState::Member
                 && descriptor.allows_addition(record.role, &UserId::default().into(), Role::Member),
             direct_user_id,
+            partner_state: direct_user_id.map(|_| details.partner_state),
             inviter: record
                 .invitation
                 .as_ref()
@@ -178,13 +185,16 @@ impl App {
         let ledger = self.load_ledger(group_id)?;
         let members = ledger.roster.iter_members();
         members
-            .map(|(Membership { user_id, .. }, role)| {
+            .map(|(membership, role)| {
+                let user_id = membership.user_id;
                 let mirror_state =
                     (role == Role::Mirror).then(|| self.probe_mirror(group_id, user_id));
                 Ok(MemberView {
                     user_id,
                     role: role.into(),
                     mirror_state: mirror_state.transpose()?,
+                    name: self.get_profile(user_id)?.name,
+                    is_invited: !self.has_joined(group_id, membership)?,
                 })
             })
             .collect()
@@ -198,7 +208,7 @@ impl App {
         self.get_record(group_id)
     }
 
-    /// Omits the group of own devices and the unanswered invitations of blocked users. Those are
+    /// Omits the group of own devices, deleted chats and the unanswered invitations of blocked users. Those are
     /// not declined, because that would tell the inviter.
     pub(super) fn is_listed(&self, group_id: GroupId) -> Result<bool> {
         let record = self.get_record(group_id)?;
@@ -206,7 +216,7 @@ impl App {
             Some(invitation) if record.state == GroupState::Invited => {
                 !self.store.is_blocked(&invitation.get_signer().user_id)?
             }
-            _ => !self.is_own_devices_group(group_id),
+            _ => !self.is_own_devices_group(group_id) && !self.get_details(group_id)?.is_deleted,
         })
     }
 }

@@ -51,30 +51,32 @@ impl App {
         }
         let first_sequence = reviewed_sequence.min(log.get_visible_length()) + 1;
         let sequences = first_sequence..=limit.unwrap_or(u64::MAX).min(log.head.sequence);
-        let mut shared_changes = Vec::new();
+        let (mut shared_changes, mut annotations) = (Vec::new(), Vec::new());
         // A mirror shows nothing, and a limit would keep it from applying tombstones.
         if !sequences.is_empty() && !self.is_file_mirror(group_id) {
             let keys = &self.get_record(group_id)?.keys;
             self.store.visit_entries(log.key, sequences, |entry| {
                 if !entry.is_erased
-                    && let Ok((
-                        PayloadHeader {
-                            kind: EntryKind::Content,
-                            ..
-                        },
-                        body,
-                    )) = PayloadHeader::split_payload(&entry.payload)
+                    && let Ok((header, body)) = PayloadHeader::split_payload(&entry.payload)
+                    && matches!(header.kind, EntryKind::Content | EntryKind::Annotation)
                 {
                     let Some(content) = keys.open_content(&log.author, body) else {
                         limit = Some(entry.sequence - 1);
                         return ControlFlow::Break(());
                     };
-                    shared_changes.extend(self.is_own_devices_group(group_id).then_some(content));
+                    if header.kind == EntryKind::Annotation {
+                        annotations.push((header, content));
+                    } else if self.is_own_devices_group(group_id) {
+                        shared_changes.push(content);
+                    }
                 }
                 ControlFlow::Continue(())
             })?;
         }
         self.store.set_visible_limit(log, limit)?;
+        for (header, content) in annotations {
+            self.apply_annotation(group_id, author.membership, header, &content)?;
+        }
         // Settings merge in any order, so those on the branches of a fork apply too.
         if limit.is_none() && log.fork_sequence.is_some() && self.is_own_devices_group(group_id) {
             shared_changes.extend(self.open_branch_entries(group_id, log)?);

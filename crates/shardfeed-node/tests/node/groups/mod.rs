@@ -1,6 +1,7 @@
 //! Private groups on a simulated network.
 
 mod backhaul;
+mod chats;
 mod concurrent_joins;
 mod control;
 mod departures;

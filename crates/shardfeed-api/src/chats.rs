@@ -1,0 +1,65 @@
+//! The list of conversations, and the changes that are shown among a group's messages.
+
+use axum::extract::State;
+use serde::Serialize;
+use shardfeed_core::GroupId;
+use shardfeed_node::Node;
+use shardfeed_node::app::feed::PageRequest;
+use shardfeed_node::app::groups::{Chat, GroupEvent};
+use utoipa::ToSchema;
+use utoipa_axum::routes;
+
+use super::{ApiResult, ApiRouter, Json, Path, Query};
+
+pub(super) fn create_router() -> ApiRouter {
+    ApiRouter::new()
+        .routes(routes!(list_chats))
+        .routes(routes!(get_chat))
+        .routes(routes!(list_group_events))
+}
+
+#[derive(Serialize, ToSchema)]
+struct ChatList {
+    chats: Vec<Chat>,
+    next: Option<String>,
+}
+
+#[derive(Serialize, ToSchema)]
+struct GroupEventList {
+    events: Vec<GroupEvent>,
+    next: Option<String>,
+}
+
+/// List groups and invitations with their last message, the most recently active first.
+#[utoipa::path(get, path = "/v1/chats", tag = "groups", params(PageRequest),
+    responses((status = OK, body = ChatList)))]
+async fn list_chats(
+    State(node): State<Node>,
+    Query(page): Query<PageRequest>,
+) -> ApiResult<ChatList> {
+    let mut chats = node.list_chats().await?;
+    let next = page.retain_page(&mut chats, Chat::get_sort_key)?;
+    Ok(Json(ChatList { chats, next }))
+}
+
+/// Get one group with its last message and its first unread one.
+#[utoipa::path(get, path = "/v1/chats/{group_id}", tag = "groups",
+    params(("group_id" = String, Path)),
+    responses((status = OK, body = Chat)))]
+async fn get_chat(State(node): State<Node>, Path(group_id): Path<GroupId>) -> ApiResult<Chat> {
+    Ok(Json(node.get_chat(group_id).await?))
+}
+
+/// List a group's joins, departures, exclusions, changes of role and renamings, newest first.
+#[utoipa::path(get, path = "/v1/groups/{group_id}/events", tag = "groups",
+    params(("group_id" = String, Path), PageRequest),
+    responses((status = OK, body = GroupEventList)))]
+async fn list_group_events(
+    State(node): State<Node>,
+    Path(group_id): Path<GroupId>,
+    Query(page): Query<PageRequest>,
+) -> ApiResult<GroupEventList> {
+    let mut events = node.list_group_events(group_id).await?;
+    let next = page.retain_page(&mut events, GroupEvent::get_sort_key)?;
+    Ok(Json(GroupEventList { events, next }))
+}

@@ -1,0 +1,132 @@
+//! The list of conversations.
+
+use serde::Serialize;
+use shardfeed_core::{GroupId, Hash};
+
+use super::{GroupState, GroupView, MemberRole};
+use crate::app::feed::{PageRequest, TimelineEntry, TimelineQuery};
+use crate::{App, Reason, Result};
+
+/// A group with what a list of conversations shows of it.
+#[derive(Debug, Clone, Serialize, utoipa::ToSchema)]
+pub struct Chat {
+    /// The group.
+    #[serde(flatten)]
+    pub group: GroupView,
+    /// The newest message.
+    pub last_message: Option<TimelineEntry>,
+    /// The time of that message, but not after this device first listed it. Without a message, the
+    /// time at which this device learned of the group.
+    pub last_activity_ms: u64,
+    /// The number of unread messages, up to 999.
+    pub unread_count: u64,
+    /// The unread message that comes first in the chat.
+    #[schema(value_type = Option<String>)]
+    pub first_unread_entry_id: Option<Hash>,
+}
+
+impl Chat {
+    /// Returns a key that sorts the most recently active chat first.
+    pub fn get_sort_key(&self) -> (u64, GroupId) {
+        (!self.last_activity_ms, self.group.group_id)
+    }
+}
+
+impl App {
+    /// Lists groups and invitations, the most recently active first.
+    pub fn list_chats(&mut self) -> Result<Vec<Chat>> {
+        let groups = self.list_groups()?.into_iter();
+        let mut chats = groups
+            .map(|group| self.describe_chat(group))
+            .collect::<Result<Vec<_>>>()?;
+        chats.sort_by_key(Chat::get_sort_key);
+        Ok(chats)
+    }
+
+    /// Returns one group or invitation with its last message and unread state.
+    pub fn get_chat(&mut self, group_id: GroupId) -> Result<Chat> {
+        self.describe_chat(self.get_group(group_id)?)
+    }
+
+    fn describe_chat(&mut self, group: GroupView) -> Result<Chat> {
+        let group_id = group.group_id;
+        let query = TimelineQuery {
+            group_id: Some(group_id),
+            ..TimelineQuery::default()
+        };
+        let last_message = match group.role {
+            Some(MemberRole::Mirror) => None,
+            _ => self
+                .list_timeline(
+                    &query,
+                    &PageRequest {
+                        limit: Some(1),
+                        after: None,
+                    },
+                )?
+                .entries
+                .pop(),
+        };
+        let (unread_count, first_unread_entry_id) = self.find_unread(group_id)?;
+        Ok(Chat {
+            last_activity_ms: self.compute_activity_time(group_id, last_message.as_ref())?,
+            unread_count,
+            first_unread_entry_id,
+            last_message,
+            group,
+        })
+    }
+
+    /// A message from the future must not keep its chat on top, and one from a slow clock must not
+    /// move it down.
+    fn compute_activity_time(
+        &mut self,
+        group_id: GroupId,
+        last_message: Option<&TimelineEntry>,
+    ) -> Result<u64> {
+        let (details, now_ms) = (self.get_details(group_id)?, self.wall_clock_ms);
+        let Some(TimelineEntry {
+            entry,
+            logical_clock,
+            ..
+        }) = last_message
+        else {
+            return Ok(details.created_ms.min(now_ms));
+        };
+        match details.future_message {
+            Some((entry_id, listed_ms)) if entry_id == entry.entry_id && listed_ms <= now_ms => {
+                Ok(listed_ms)
+            }
+            _ if *logical_clock <= now_ms => Ok(*logical_clock),
+            _ if entry.timestamp <= now_ms => Ok(entry.timestamp),
+            _ if self.store.is_disk_full() => Ok(now_ms),
+            _ => {
+                self.update_details(group_id, |details| {
+                    details.future_message = Some((entry.entry_id, now_ms))
+                })?;
+                Ok(now_ms)
+            }
+        }
+    }
+
+    /// Deletes a conversation that has ended from this device's list, and its messages from all of
+    /// this user's devices. A new invitation lists it again.
+    pub fn delete_chat(&mut self, group_id: GroupId) -> Result<()> {
+        self.get_listed_record(group_id)?;
+        let group_ids = self.list_merged_groups(group_id);
+        for &group_id in &group_ids {
+            if !self.get_record(group_id)?.has_ended() && !self.has_partner_left(group_id) {
+                return Err(Reason::ChatNotEnded.to_error(format!(
+                    "group {group_id} has not ended; leave it or decline the invitation first"
+                )));
+            }
+        }
+        for group_id in group_ids {
+            if self.get_record(group_id)?.state != GroupState::Left {
+                self.leave_single_group(group_id)?;
+            }
+            self.update_details(group_id, |details| details.is_deleted = true)?;
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,157 @@
+//! Direct conversations.
+//!
+//! Two users who write first without contact create a group each. Both then join both groups, and
+//! every query treats the groups of one pair of users as one conversation.
+
+use serde::{Deserialize, Serialize};
+use shardfeed_core::group::{GroupKind, Role, Standing};
+use shardfeed_core::{GroupId, Topic, UserId};
+
+use super::GroupState;
+use super::record::GroupRecord;
+use crate::{App, Result};
+
+/// The other user's relation to a direct conversation.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize, utoipa::ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum PartnerState {
+    /// The user has not answered the invitation.
+    Invited,
+    /// The user takes part.
+    #[default]
+    Member,
+    /// The user declined or left, and gets no message until invited again.
+    Left,
+}
+
+impl GroupRecord {
+    /// Returns the other user, if this is one of this user's direct conversations.
+    fn get_partner(&self) -> Option<UserId> {
+        let GroupKind::Direct(invitee) = self.descriptor.kind else {
+            return None;
+        };
+        let users = [self.descriptor.founder, invitee];
+        let own_index = users
+            .iter()
+            .position(|user_id| *user_id == self.membership.user_id)?;
+        // Anyone can describe a conversation between two other users.
+        let inviter = self
+            .invitation
+            .as_ref()
+            .map(|invitation| invitation.get_signer().user_id);
+        (self.role != Role::Mirror && inviter.is_none_or(|inviter| users.contains(&inviter)))
+            .then_some(users[1 - own_index])
+    }
+}
+
+impl App {
+    /// Returns the direct conversation with `user_id`, if there is one. It accepts an invitation to
+    /// it, and invites the user again if that user left.
+    pub(super) fn resume_direct_group(&mut self, user_id: UserId) -> Result<Option<GroupId>> {
+        let mut group_ids = self.list_direct_groups(user_id);
+        group_ids.retain(|group_id| {
+            self.get_record(*group_id)
+                .is_ok_and(|record| !record.has_ended())
+        });
+        let Some(&group_id) = group_ids.first() else {
+            return Ok(None);
+        };
+        self.join_group(group_id)?;
+        if let Standing::Removed(_) = self
+            .load_ledger(group_id)?
+            .roster
+            .get_user_standing(&user_id)
+        {
+            self.invite_member(group_id, user_id)?;
+        }
+        Ok(Some(group_id))
+    }
+
+    /// Lists the groups shared with `partner` alone. The first is the one that is listed.
+    fn list_direct_groups(&self, partner: UserId) -> Vec<GroupId> {
+        let groups = self
+            .groups
+            .by_id
+            .iter()
+            .filter(|(_, group)| group.record.get_partner() == Some(partner));
+        let mut group_ids: Vec<_> = groups.map(|(group_id, _)| *group_id).collect();
+        group_ids.retain(|group_id| self.is_listed(*group_id).unwrap_or(true));
+        group_ids.sort_by_key(|group_id| {
+            let record = &self.groups.by_id[group_id].record;
+            (
+                record.has_ended(),
+                self.has_partner_left(*group_id),
+                record.state != GroupState::Member,
+            )
+        });
+        group_ids
+    }
+
+    /// Lists the groups that form one conversation with `group_id`, the listed one first.
+    pub(crate) fn list_merged_groups(&self, group_id: GroupId) -> Vec<GroupId> {
+        let partner = self
+            .get_record(group_id)
+            .ok()
+            .and_then(GroupRecord::get_partner);
+        let mut group_ids =
+            partner.map_or_else(Vec::new, |partner| self.list_direct_groups(partner));
+        if !group_ids.contains(&group_id) {
+            group_ids.push(group_id);
+        }
+        group_ids
+    }
+
+    pub(super) fn has_partner_left(&self, group_id: GroupId) -> bool {
+        self.get_details(group_id)
+            .is_ok_and(|details| details.partner_state == PartnerState::Left)
+    }
+
+    /// Updates the other user's state, and accepts that user's invitations to a conversation in
+    /// which this user already takes part.
+    pub(super) fn review_direct_group(&mut self, group_id: GroupId) -> Result<()> {
+        let record = self.get_record(group_id)?;
+        let Some(partner) = record.get_partner() else {
+            return Ok(());
+        };
+        let is_member = record.state == GroupState::Member;
+        let state = match self
+            .load_ledger(group_id)?
+            .roster
+            .get_user_standing(&partner)
+        {
+            Standing::Removed(_) => PartnerState::Left,
+            Standing::Active(membership, _)
+                if is_member && !self.has_joined(group_id, membership)? =>
+            {
+                PartnerState::Invited
+            }
+            _ => PartnerState::Member,
+        };
+        self.update_details(group_id, |details| details.partner_state = state)?;
+        let group_ids = self.list_direct_groups(partner);
+        let get_state = |app: &Self, group_id: &GroupId| app.groups.by_id[group_id].record.state;
+        if group_ids
+            .iter()
+            .any(|id| self.groups.by_id[id].record.is_active() && !self.has_partner_left(*id))
+            && self.require_active_device().is_ok()
+            && let Some(&invitation_id) = group_ids
+                .iter()
+                .find(|id| get_state(self, id) == GroupState::Invited)
+        {
+            self.join_group(invitation_id)?;
+        }
+        Ok(())
+    }
+
+    /// Returns the clock that a new entry in `group_id` must follow.
+    pub(crate) fn read_latest_clock(&self, group_id: GroupId) -> Result<u64> {
+        self.list_merged_groups(group_id)
+            .into_iter()
+            .try_fold(0, |clock, group_id| {
+                Ok(self
+                    .store
+                    .read_latest_activity(&Topic::Group(group_id))?
+                    .max(clock))
+            })
+    }
+}

@@ -1,0 +1,131 @@
+//! The names of members.
+//!
+//! Fetching a member's public profile would tell the relay who is in the group. Each device instead
+//! writes its user's name to its message log, sealed like a message.
+
+use serde::{Deserialize, Serialize};
+use shardfeed_core::group::{Membership, Role};
+use shardfeed_core::log::{EntryKind, PayloadHeader};
+use shardfeed_core::{GroupId, UserId};
+
+use crate::app::Action;
+use crate::app::feed::Profile;
+use crate::{App, Event, Result};
+
+/// Maps a group and a user to a [`MemberName`].
+const NAMESPACE: &str = "member names/v1";
+
+/// The plaintext of an entry of the kind [`EntryKind::Annotation`], as JSON.
+#[derive(Serialize, Deserialize)]
+struct Annotation {
+    name: Option<String>,
+    /// Whether it was written on joining.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    joined: bool,
+}
+
+/// What a user's annotations in one group state.
+#[derive(Default, Serialize, Deserialize)]
+pub(super) struct MemberName {
+    name: Option<String>,
+    logical_clock: u64,
+    /// The admission of the last join, with the logical clock and timestamp of its first annotation.
+    pub(super) join: Option<(u32, u64, u64)>,
+}
+
+/// When a name is written.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum NameUpdate {
+    /// The group has no name of this user. This device's profile may be outdated.
+    IfMissing,
+    /// The group has another name.
+    IfChanged,
+    /// The same, or this is the user's first device to join.
+    OnJoin,
+}
+
+impl App {
+    /// Writes this user's name to every group that has another one.
+    pub(crate) fn announce_name_everywhere(&mut self) -> Result<()> {
+        self.list_active_group_ids()
+            .into_iter()
+            .try_for_each(|group_id| self.announce_name(group_id, NameUpdate::IfChanged))
+    }
+
+    /// Writes this user's name to the group unless it is there. It starts no epoch for that.
+    pub(crate) fn announce_name(&mut self, group_id: GroupId, update: NameUpdate) -> Result<()> {
+        let record = self.get_record(group_id)?;
+        let can_write = record.require_role(Role::Member).is_ok()
+            && record.get_current_key().is_some_and(|key| key.can_read());
+        if !can_write
+            || self.is_own_devices_group(group_id)
+            || self.require_active_device().is_err()
+        {
+            return Ok(());
+        }
+        let (user_id, admission) = (self.get_user_id(), record.membership.admission);
+        let announced = self.read_member_name(group_id, user_id)?;
+        if update == NameUpdate::IfMissing && announced.name.is_some() {
+            return Ok(());
+        }
+        let Some(name) = self.get_profile(user_id)?.name else {
+            return Ok(());
+        };
+        let joined =
+            update == NameUpdate::OnJoin && announced.join.is_none_or(|join| join.0 < admission);
+        if joined || announced.name.as_ref() != Some(&name) {
+            let annotation = serde_json::to_vec(&Annotation {
+                name: Some(name),
+                joined,
+            })
+            .expect("an annotation serializes");
+            let (spec, body) = self.seal_group_content(group_id, &annotation)?;
+            self.append_entries(&spec, EntryKind::Annotation, &[body])?;
+        }
+        Ok(())
+    }
+
+    pub(super) fn read_member_name(
+        &self,
+        group_id: GroupId,
+        user_id: UserId,
+    ) -> Result<MemberName> {
+        let stored = self
+            .store
+            .get_value(NAMESPACE, [group_id.0, user_id.0].as_flattened())?;
+        Ok(stored.unwrap_or_default())
+    }
+
+    /// Applies the decrypted annotation `content` of `author`. An unknown format is skipped.
+    pub(super) fn apply_annotation(
+        &mut self,
+        group_id: GroupId,
+        author: Membership,
+        header: PayloadHeader,
+        content: &[u8],
+    ) -> Result<()> {
+        let Ok(Annotation { name, joined }) = serde_json::from_slice(content) else {
+            return Ok(());
+        };
+        let mut member = self.read_member_name(group_id, author.user_id)?;
+        let join = (author.admission, header.logical_clock, header.timestamp_ms);
+        if joined
+            && member
+                .join
+                .is_none_or(|held| held.0 < join.0 || held.0 == join.0 && join < held)
+        {
+            member.join = Some(join);
+        }
+        let name = Profile::new(author.user_id, name.as_deref(), None).name;
+        if (header.logical_clock, &name) > (member.logical_clock, &member.name) {
+            (member.logical_clock, member.name) = (header.logical_clock, name.clone());
+            self.save_known_name(author.user_id, name)?;
+        }
+        self.push_action(Action::Emit(Event::Group { group_id }));
+        Ok(self.store.put_value(
+            NAMESPACE,
+            [group_id.0, author.user_id.0].as_flattened(),
+            &member,
+        )?)
+    }
+}

@@ -1,0 +1,136 @@
+//! Unread messages.
+
+use std::collections::BTreeSet;
+use std::ops::ControlFlow;
+
+use shardfeed_core::{Hash, Topic, UserId};
+
+use super::EntryCursor;
+use super::timeline::compute_rank;
+use crate::database::INTEGER_MAX;
+use crate::{LogRow, Order, Store, StoreError};
+
+/// What a user has read of a topic. It covers a prefix of each log.
+#[derive(Debug)]
+pub struct ReadState<GetSequence> {
+    /// Every entry up to this arrival position is read.
+    pub position: u64,
+    /// Returns the sequence up to which a log is read.
+    pub get_sequence: GetSequence,
+}
+
+/// The unread entries of a topic.
+#[derive(Debug, Clone, Copy, Default)]
+pub struct UnreadEntries {
+    /// Their number, up to the limit of the query.
+    pub count: u64,
+    /// The sort keys and id of the one that sorts first.
+    pub first: Option<(EntryCursor, Hash)>,
+}
+
+impl Store {
+    /// Finds the visible entries of `topic` that `read` does not cover, without `hidden_ids` and
+    /// those that `reader` wrote. It counts up to `limit`.
+    pub fn find_unread_entries(
+        &self,
+        topic: &Topic,
+        read: &ReadState<impl Fn(&LogRow) -> u64>,
+        reader: &UserId,
+        hidden_ids: &BTreeSet<Hash>,
+        limit: u64,
+    ) -> Result<UnreadEntries, StoreError> {
+        let changed_logs = self.select_logs(
+            "logs.key > ?1 << 32 AND logs.key < (?1 + 1) << 32 AND logs.position > ?2",
+            (self.find_topic_key(topic)?, read.position),
+        )?;
+        let mut unread = UnreadEntries::default();
+        for log in changed_logs.iter().filter(|log| log.author != *reader) {
+            if self.is_blocked(&log.author)? {
+                continue;
+            }
+            let (read_sequence, mut first) = ((read.get_sequence)(log), None);
+            self.visit_cursors(
+                log,
+                read_sequence,
+                Order::NewestFirst,
+                |cursor, entry_id| {
+                    if unread.count >= limit || cursor.position <= read.position {
+                        return ControlFlow::Break(());
+                    }
+                    if !hidden_ids.contains(&entry_id) {
+                        unread.count += 1;
+                        first = Some((cursor, entry_id));
+                    }
+                    ControlFlow::Continue(())
+                },
+            )?;
+            if unread.count >= limit {
+                self.visit_cursors(
+                    log,
+                    read_sequence,
+                    Order::OldestFirst,
+                    |cursor, entry_id| {
+                        if cursor.position <= read.position || hidden_ids.contains(&entry_id) {
+                            return ControlFlow::Continue(());
+                        }
+                        first = Some((cursor, entry_id));
+                        ControlFlow::Break(())
+                    },
+                )?;
+            }
+            unread.first = unread.first.into_iter().chain(first).min();
+        }
+        Ok(unread)
+    }
+
+    /// Returns the sequence of the last visible entry of `log` that sorts up to `cursor`, or 0.
+    pub fn find_sequence_through(
+        &self,
+        log: &LogRow,
+        cursor: &EntryCursor,
+    ) -> Result<u64, StoreError> {
+        let sql = "SELECT sequence FROM entries WHERE log = ? AND sequence <= ? AND (order_ms, ? + sequence) <= (?, ?)
+                   ORDER BY sequence DESC LIMIT 1";
+        let (length, rank) = (
+            log.get_visible_length().min(INTEGER_MAX),
+            compute_rank(&log.head.log_id, 0),
+        );
+        let parameters = (log.key.0, length, rank, cursor.order_ms, cursor.rank);
+        Ok(self.database.query_value(sql, parameters)?.unwrap_or(0))
+    }
+
+    /// Calls `visit` with the sort keys and id of each visible application entry of `log`
+    /// after `after_sequence`.
+    fn visit_cursors(
+        &self,
+        log: &LogRow,
+        after_sequence: u64,
+        order: Order,
+        mut visit: impl FnMut(EntryCursor, Hash) -> ControlFlow<()>,
+    ) -> Result<(), StoreError> {
+        let sql = format!(
+            "SELECT sequence, order_ms, position, hash FROM entries
+             WHERE log = ? AND sequence BETWEEN ? AND ? AND order_ms IS NOT NULL ORDER BY sequence {}",
+            order.to_sql().1
+        );
+        let parameters = (
+            log.key.0,
+            log.first_sequence
+                .max(after_sequence.min(INTEGER_MAX - 1) + 1),
+            log.get_visible_length().min(INTEGER_MAX),
+        );
+        self.database.visit_rows(&sql, parameters, |row| {
+            let (sequence, order_ms, position, hash) = row.try_into()?;
+            let rank = compute_rank(&log.head.log_id, sequence);
+            Ok(visit(
+                EntryCursor {
+                    order_ms,
+                    rank,
+                    position,
+                    snapshot_position: INTEGER_MAX,
+                },
+                Hash(hash),
+            ))
+        })
+    }
+}
