@@ -143,6 +143,8 @@ impl Export {
 pub struct HistoryExport {
     /// Whether a long log that the receiver lacks starts with its newest entries.
     pub is_newest_first: bool,
+    /// The number of a group's new logs that were started ahead of the other announcements.
+    pub recent_log_count: usize,
     /// The ranges still to send, newest first.
     pub gaps: BinaryHeap<HistoryGap>,
 }

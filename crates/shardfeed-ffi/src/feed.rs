@@ -107,6 +107,7 @@ struct TimelineEntry {
 struct Timeline {
     entries: Vec<TimelineEntry>,
     next: Option<String>,
+    lacks_history: bool,
 }
 
 #[uniffi::remote(Record)]

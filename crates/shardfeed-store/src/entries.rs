@@ -61,6 +61,49 @@ impl Store {
         log: &mut LogRow,
         entries: &[EntryRow<impl AsRef<[u8]>>],
     ) -> Result<usize, StoreError> {
+        self.insert_bounded_entries(log, entries, INTEGER_MAX)
+    }
+
+    /// Inserts consecutive `entries` that are not stored and lie below the head, with order times
+    /// between those of their neighbours.
+    pub(crate) fn insert_older_entries(
+        &mut self,
+        log: &mut LogRow,
+        entries: &[EntryRow<impl AsRef<[u8]>>],
+    ) -> Result<(), StoreError> {
+        let bounds = self.database.query_row(
+            "SELECT (SELECT order_ms FROM entries WHERE log = ?1 AND sequence < ?2
+                     AND order_ms IS NOT NULL ORDER BY sequence DESC LIMIT 1),
+                    (SELECT order_ms FROM entries WHERE log = ?1 AND sequence > ?2
+                     AND order_ms IS NOT NULL ORDER BY sequence LIMIT 1)",
+            (log.key.0, entries[0].sequence),
+            |row| Ok(<(Option<u64>, Option<u64>)>::try_from(row)?),
+        )?;
+        let (previous_ms, next_ms) = bounds.unwrap_or_default();
+        let mut older = LogRow {
+            activity_ms: previous_ms.unwrap_or(0),
+            ..log.clone()
+        };
+        self.insert_bounded_entries(&mut older, entries, next_ms.unwrap_or(INTEGER_MAX))?;
+        if older.activity_ms > log.activity_ms {
+            log.activity_ms = older.activity_ms;
+            let sql = "UPDATE logs SET activity_ms = ? WHERE key = ?";
+            self.database.execute(sql, (log.activity_ms, log.key.0))?;
+        }
+        Ok(())
+    }
+
+    /// Whether `time_ms` lies after the wall clock, unless that is unset.
+    pub(crate) fn is_in_future(&self, time_ms: u64) -> bool {
+        (PLAUSIBLE_CLOCK_MS_MIN..time_ms).contains(&self.wall_clock.now_ms)
+    }
+
+    fn insert_bounded_entries(
+        &mut self,
+        log: &mut LogRow,
+        entries: &[EntryRow<impl AsRef<[u8]>>],
+        order_ms_max: u64,
+    ) -> Result<usize, StoreError> {
         let (mut row_count, mut content_count, mut stored_bytes) = (0, 0, 0);
         for entry in entries {
             let payload = entry.payload.as_ref();
@@ -68,6 +111,7 @@ impl Store {
                 None
             } else {
                 self.compute_order_time(log, entry.sequence, payload)?
+                    .map(|order_ms| order_ms.min(order_ms_max))
             };
             let position = self.allocate_position();
             let inserted_count = self.database.execute(

@@ -13,6 +13,7 @@ mod database;
 mod directory;
 mod entries;
 mod error;
+mod eviction;
 mod fingerprint;
 mod heads;
 mod late;
@@ -48,7 +49,7 @@ pub use query::{
 };
 pub use records::{KeyValue, RecordOwner};
 pub use recovery::{IDENTITY_NAMESPACE, VOLATILE_NAMESPACE_PREFIX};
-pub use replica::{ImportError, Insertion, MAX_BRANCHES, MAX_INBOX_ENVELOPES};
+pub use replica::{FetchOrder, ImportError, Insertion, MAX_BRANCHES, MAX_INBOX_ENVELOPES};
 pub use transaction::Savepoint;
 
 /// One node's database.
@@ -68,6 +69,14 @@ pub struct Store {
     /// The WAL length at which a commit runs a checkpoint.
     checkpoint_page_count: u64,
     page_bytes: u64,
+    fetch_order: FetchOrder,
+    /// Whether a source lacked history that is wanted.
+    has_unavailable_history: bool,
+    /// While history is requested again, the logs whose start a source lacked, with their first sequence.
+    history_retry: Option<std::collections::BTreeMap<LogKey, u64>>,
+    eviction: eviction::Eviction,
+    /// The arrival position at the last commit.
+    committed_position: u64,
     /// Whether [`Store::run_maintenance`] may have work.
     needs_maintenance: bool,
     blobs: std::sync::Arc<BlobStore>,

@@ -153,6 +153,8 @@ pub struct LogRow {
     /// The first sequence of the gapless range that is held up to the head. It is above 1 while
     /// older entries have not been fetched, and after their eviction.
     pub first_sequence: u64,
+    /// Whether the entries before `first_sequence` are being fetched.
+    pub wants_history: bool,
     pub(crate) author_key: i64,
 }
 
@@ -163,7 +165,7 @@ macro_rules! select_log_columns {
             "SELECT log_id, logs.sequence, logs.hash, logs.checksum, scope, purpose, logs.key, kind, \
              logs.position, activity_ms, visible_limit, fork_sequence, author, \
              visible_limit IS ~visible_limit_check AND fork_sequence IS ~fork_sequence_check \
-             AND first_sequence IS ~first_sequence_check, first_sequence",
+             AND first_sequence IS ~first_sequence_check, first_sequence, wants_history",
             $($rest),+
         )
     };
@@ -211,7 +213,7 @@ impl LogRow {
 }
 
 pub(crate) fn decode_log(row: &Row<'_>) -> Result<LogRow, StoreError> {
-    decode_log_of_topic(row, decode_topic(row, 16)?)
+    decode_log_of_topic(row, decode_topic(row, 17)?)
 }
 
 /// Returns the author of all rows of `topic`. Only a group has several.
@@ -237,12 +239,13 @@ pub(crate) fn decode_log_of_topic(row: &Row<'_>, topic: Topic) -> Result<LogRow,
         key: LogKey(row.get(6)?),
         topic,
         kind: LogKind::from_code(row.get(7)?)?,
-        author: get_sole_author(&topic).map_or_else(|| row.get(15).map(UserId), Ok)?,
+        author: get_sole_author(&topic).map_or_else(|| row.get(16).map(UserId), Ok)?,
         position: row.get(8)?,
         activity_ms: row.get(9)?,
         visible_limit: row.get(10)?,
         fork_sequence: row.get(11)?,
         first_sequence: row.get::<_, Option<u64>>(14)?.unwrap_or(1),
+        wants_history: row.get(15)?,
         author_key: row.get(12)?,
     })
 }

@@ -82,6 +82,7 @@ impl Store {
             visible_limit: (kind == LogKind::Group).then_some(0),
             fork_sequence: None,
             first_sequence: 1,
+            wants_history: false,
             author_key,
         };
         let (sequence, hash, checksum) = encode_head(&head);
@@ -176,7 +177,7 @@ impl Store {
         self.record_head_change(log, Some(previous_sequence), origin)
     }
 
-    fn record_head_change(
+    pub(crate) fn record_head_change(
         &mut self,
         log: &LogRow,
         previous_sequence: Option<u64>,

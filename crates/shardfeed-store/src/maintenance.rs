@@ -16,10 +16,11 @@ impl Store {
     }
 
     /// Runs one slice of the first task that has work: deleting the entries of removed logs,
-    /// removing deleted entries from the term index, or shrinking the file. The commit after the
+    /// eviction, removing deleted entries from the term index, or shrinking the file. The commit after the
     /// last slice empties the WAL.
     pub fn run_maintenance(&mut self) -> Result<(), StoreError> {
         let has_worked = self.delete_removed_entries()?
+            || self.evict_slice()?
             || self.clean_stale_chunk()?
             || self.release_free_pages()?;
         self.needs_checkpoint |= !has_worked;

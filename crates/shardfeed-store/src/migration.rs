@@ -14,7 +14,9 @@ const ADD_COLUMNS: &str = "
     ALTER TABLE logs ADD first_sequence INTEGER;
     ALTER TABLE logs ADD first_sequence_check INTEGER;
     ALTER TABLE logs ADD wants_history INTEGER NOT NULL DEFAULT 0;
+    ALTER TABLE logs ADD gap_ms INTEGER;
     ALTER TABLE metadata ADD relation_count INTEGER NOT NULL DEFAULT 0;
+    ALTER TABLE metadata ADD horizon_ms INTEGER NOT NULL DEFAULT 0;
     ALTER TABLE timeline RENAME TO timeline_v1;
     UPDATE metadata SET timeline_position = 0, search_position = 0;
 ";
@@ -42,7 +44,7 @@ pub(crate) fn emulate_current_schema(connection: &Connection) -> rusqlite::Resul
         "PRAGMA temp_store = MEMORY;
          CREATE TEMP TABLE removed_logs (key INTEGER PRIMARY KEY);
          CREATE TEMP VIEW logs AS SELECT *, NULL AS first_sequence, NULL AS first_sequence_check,
-             0 AS wants_history FROM main.logs",
+             0 AS wants_history, NULL AS gap_ms FROM main.logs",
     )
 }
 

@@ -12,7 +12,7 @@ pub const MAX_AUTHOR_COUNT: u64 = 500_000;
 /// Limits on data received from peers. Local writes are not limited.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
 pub struct StoragePolicy {
-    /// The database size at which all new data is refused.
+    /// The budget for the database and all files. Above it, the oldest entries are evicted.
     pub store_bytes_max: u64,
     /// The [`stored_bytes`](crate::AuthorUsage::stored_bytes) at which an author's data is refused.
     pub author_bytes_max: u64,
@@ -37,10 +37,10 @@ impl StoragePolicy {
         ..Self::DEVICE
     };
 
-    /// Returns the database size from which only admitted authors are stored, so
-    /// that free identities cannot use the last quarter of the cap.
-    fn get_reserve_start(&self) -> u64 {
-        self.store_bytes_max / 4 * 3
+    /// Returns the size up to which admitted authors are stored when nothing can be evicted.
+    fn get_reserve_end(&self) -> u64 {
+        self.store_bytes_max
+            .saturating_add(self.store_bytes_max / 10)
     }
 
     fn check_usage(&self, usage: AuthorUsage, adds_log: bool) -> Option<Refusal> {
@@ -78,11 +78,13 @@ pub enum Refusal {
     /// The store has [`MAX_AUTHOR_COUNT`] authors and this one is new.
     #[error("the store has {MAX_AUTHOR_COUNT} authors, so a new one must be admitted")]
     AuthorCount,
-    /// The remaining space is reserved for admitted authors.
-    #[error("the last quarter of store_bytes_max ({0}) is reserved for admitted authors")]
+    /// Data that cannot be evicted fills `store_bytes_max`. Admitted authors may exceed it by 10%.
+    #[error(
+        "data that cannot be evicted fills store_bytes_max ({0}), so only admitted authors are stored"
+    )]
     Reserved(u64),
-    /// The database has reached `store_bytes_max`.
-    #[error("the store has reached store_bytes_max ({0})")]
+    /// Data that cannot be evicted exceeds `store_bytes_max` by 10%.
+    #[error("data that cannot be evicted exceeds store_bytes_max ({0})")]
     StoreBytes(u64),
 }
 
@@ -107,6 +109,7 @@ impl UserList {
 impl Store {
     /// Sets the policy until the store is reopened. The data of `owner` is never refused.
     pub fn set_policy(&mut self, policy: StoragePolicy, owner: Option<UserId>) {
+        self.needs_maintenance |= policy != self.policy;
         self.policy = policy;
         self.owner = owner;
     }
@@ -134,14 +137,17 @@ impl Store {
             is_blocked,
             is_admitted,
         } = row.unwrap_or_default();
-        let used_bytes = self.get_used_bytes()?;
+        let used_bytes = match self.is_eviction_exhausted() {
+            true => self.get_budget_usage()?,
+            false => 0,
+        };
         Ok(if is_blocked {
             Some(Refusal::Blocked)
         } else if policy.admitted_only && !is_admitted {
             Some(Refusal::NotAdmitted)
-        } else if used_bytes >= policy.store_bytes_max {
+        } else if used_bytes > policy.get_reserve_end() {
             Some(Refusal::StoreBytes(policy.store_bytes_max))
-        } else if used_bytes >= policy.get_reserve_start() && !is_admitted {
+        } else if used_bytes > policy.store_bytes_max && !is_admitted {
             Some(Refusal::Reserved(policy.store_bytes_max))
         } else if is_new && self.has_reached_author_limit()? {
             Some(Refusal::AuthorCount)

@@ -9,7 +9,8 @@ CREATE TABLE metadata (
     log_count INTEGER NOT NULL DEFAULT 0,
     timeline_position INTEGER NOT NULL DEFAULT 0,
     search_position INTEGER NOT NULL DEFAULT 0,
-    relation_count INTEGER NOT NULL DEFAULT 0
+    relation_count INTEGER NOT NULL DEFAULT 0,
+    horizon_ms INTEGER NOT NULL DEFAULT 0
 );
 
 CREATE TABLE topics (
@@ -50,7 +51,8 @@ CREATE TABLE logs (
     fork_sequence_check INTEGER,
     first_sequence INTEGER, -- NULL if the log is held from sequence 1
     first_sequence_check INTEGER,
-    wants_history INTEGER NOT NULL DEFAULT 0
+    wants_history INTEGER NOT NULL DEFAULT 0,
+    gap_ms INTEGER -- no entry before first_sequence is newer
 );
 CREATE INDEX logs_by_id ON logs (key >> 32, substr(log_id, 1, 6));
 CREATE INDEX logs_by_author ON logs (author);

@@ -23,6 +23,8 @@ pub(crate) struct TopicState {
     pub(crate) fingerprints: FingerprintCache,
     /// The result of [`Store::read_latest_activity`], cached until a head changes.
     pub(crate) latest_activity_ms: Option<u64>,
+    /// Whether any log of the topic wants history, if that is known.
+    pub(crate) wants_history: Option<bool>,
 }
 
 impl Store {
@@ -107,6 +109,16 @@ impl Store {
         }
     }
 
+    /// Returns the exclusive bounds of the log keys of `topic`, or of all topics.
+    pub(crate) fn find_key_range(&self, topic: Option<Topic>) -> Result<(i64, i64), StoreError> {
+        let Some(topic) = topic else {
+            return Ok((0, i64::MAX));
+        };
+        Ok(self
+            .find_topic_key(&topic)?
+            .map_or((0, 0), |key| (key << 32, (key + 1) << 32)))
+    }
+
     pub(crate) fn intern_topic(&mut self, topic: &Topic) -> Result<i64, StoreError> {
         if let Some(state) = self.load_topic(topic)? {
             return Ok(state.key);
@@ -155,6 +167,7 @@ fn decode_state(row: &rusqlite::Row<'_>) -> Result<TopicState, StoreError> {
         position: row.get(1)?,
         fingerprints: Default::default(),
         latest_activity_ms: None,
+        wants_history: None,
     })
 }
 

@@ -17,6 +17,8 @@ pub(crate) struct Counters {
     pub(crate) timeline_position: u64,
     pub(crate) search_position: u64,
     pub(crate) relation_count: u64,
+    /// The time of the newest evicted entry, or 0. Older history is fetched only on request.
+    pub(crate) horizon_ms: u64,
 }
 
 pub(crate) struct PendingChange {
@@ -49,6 +51,7 @@ impl Store {
             self.rollback()?;
             return Err(error);
         }
+        self.committed_position = self.counters.position;
         self.run_pending_checkpoint();
         if self.key_copy == KeyCopyState::IdentityStale {
             self.save_key_copy();
@@ -170,7 +173,7 @@ impl Store {
         let counters = self.counters;
         self.database.execute(
             "UPDATE metadata SET position = ?, entry_count = ?, log_count = ?,
-                 timeline_position = ?, search_position = ?, relation_count = ?",
+                 timeline_position = ?, search_position = ?, relation_count = ?, horizon_ms = ?",
             [
                 counters.position,
                 counters.entry_count,
@@ -178,6 +181,7 @@ impl Store {
                 counters.timeline_position,
                 counters.search_position,
                 counters.relation_count,
+                counters.horizon_ms,
             ],
         )?;
         Ok(())
@@ -191,7 +195,7 @@ impl Store {
         self.pending_usage.clear();
         let metadata = self.database.query_row(
             "SELECT incarnation, position, entry_count, log_count, timeline_position,
-                 search_position, relation_count FROM metadata",
+                 search_position, relation_count, horizon_ms FROM metadata",
             [],
             |row| {
                 let counters = Counters {
@@ -201,12 +205,14 @@ impl Store {
                     timeline_position: row.get(4)?,
                     search_position: row.get(5)?,
                     relation_count: row.get(6)?,
+                    horizon_ms: row.get(7)?,
                 };
                 Ok((row.get::<_, i64>(0)?.cast_unsigned(), counters))
             },
         )?;
         (self.incarnation, self.counters) =
             metadata.ok_or_else(|| StoreError::Damaged("the metadata row is missing".into()))?;
+        self.committed_position = self.counters.position;
         Ok(())
     }
 

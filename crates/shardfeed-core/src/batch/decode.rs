@@ -3,7 +3,7 @@
 use super::content::ContentReader;
 use super::encode::write_run;
 use super::{
-    BatchRecord, CompactRun, Context, Envelope, MAX_BATCH_BYTES, MAX_ENVELOPE_BYTES,
+    BatchRecord, CompactRun, Context, Envelope, HistoryStart, MAX_BATCH_BYTES, MAX_ENVELOPE_BYTES,
     PREFIX_LENGTHS, RootHistory, SEQUENCE_MODULUS, SequenceHint, tag,
 };
 use crate::codec::{DecodeError, Reader};
@@ -97,6 +97,26 @@ fn read_record(
         tag::PACKED_RUN..=tag::PACKED_RUN_LAST | tag::PACKED_ENTRY.. if content.is_some() => {
             BatchRecord::CompactRun(read_compact_run(reader, tag, content)?)
         }
+        tag::HISTORY_START => BatchRecord::HistoryStart(HistoryStart {
+            log_id: LogId(reader.read_array()?),
+            first_sequence: reader.read_varint()?,
+        }),
+        tag::DETACHED_RUN => {
+            let previous_hash = Some(Hash::decode(reader)?);
+            let run = match reader.read_u8()? {
+                tag @ tag::COMPACT_RUN..=tag::COMPACT_RUN_LAST => {
+                    read_compact_run(reader, tag, None)?
+                }
+                tag @ tag::PACKED_RUN..=tag::PACKED_RUN_LAST if content.is_some() => {
+                    read_compact_run(reader, tag, content)?
+                }
+                _ => return Err(DecodeError::Invalid("tag of a detached run")),
+            };
+            BatchRecord::CompactRun(CompactRun {
+                previous_hash,
+                ..run
+            })
+        }
         _ => return Err(DecodeError::Invalid("record tag")),
     })
 }
@@ -155,6 +175,7 @@ fn read_compact_run(
     Ok(CompactRun {
         log_prefix,
         first_sequence,
+        previous_hash: None,
         entries,
         signature: Signature(reader.read_array()?),
         epoch_key,

@@ -2,7 +2,7 @@
 
 use super::content::ContentWriter;
 use super::{
-    Context, DeltaAnnouncement, Envelope, InboxCeiling, PREFIX_LENGTHS, RootHistory,
+    Context, DeltaAnnouncement, Envelope, HistoryStart, InboxCeiling, PREFIX_LENGTHS, RootHistory,
     SEQUENCE_MODULUS, tag,
 };
 use crate::UserId;
@@ -180,16 +180,34 @@ impl BatchWriter {
     /// Appends `run` without its previous hash and with at least `prefix_length` bytes of its log
     /// id. It takes the explicit form if the format has no prefix of that length.
     pub fn write_compact_run(&mut self, run: &Run, prefix_length: usize) {
-        self.write_prefixed_run(run, prefix_length, None);
+        self.write_prefixed_run(run, prefix_length, None, false);
     }
 
     /// Like [`Self::write_compact_run`], but a packed batch moves the contents that `author`
     /// wrote into its content block.
     pub fn write_packed_run(&mut self, run: &Run, prefix_length: usize, author: &UserId) {
-        self.write_prefixed_run(run, prefix_length, Some(author));
+        self.write_prefixed_run(run, prefix_length, Some(author), false);
     }
 
-    fn write_prefixed_run(&mut self, run: &Run, prefix_length: usize, author: Option<&UserId>) {
+    /// Like [`Self::write_packed_run`], with the previous hash, for a receiver that lacks it.
+    pub fn write_detached_run(&mut self, run: &Run, prefix_length: usize, author: &UserId) {
+        self.write_prefixed_run(run, prefix_length, Some(author), true);
+    }
+
+    /// Appends the statement that the sender has no older entries of a log.
+    pub fn write_history_start(&mut self, start: &HistoryStart) {
+        self.output.push(tag::HISTORY_START);
+        self.output.extend(start.log_id.0);
+        write_varint(&mut self.output, start.first_sequence);
+    }
+
+    fn write_prefixed_run(
+        &mut self,
+        run: &Run,
+        prefix_length: usize,
+        author: Option<&UserId>,
+        is_detached: bool,
+    ) {
         let Some(length_code) = PREFIX_LENGTHS
             .iter()
             .position(|length| *length >= prefix_length)
@@ -203,7 +221,10 @@ impl BatchWriter {
             None => (tag::COMPACT_ENTRY, tag::COMPACT_RUN),
         };
         let prefix = &run.log_id.0[..PREFIX_LENGTHS[length_code]];
-        if run.entries.len() == 1 {
+        if is_detached {
+            self.write_record(tag::DETACHED_RUN, &run.previous_hash);
+        }
+        if run.entries.len() == 1 && !is_detached {
             let remainder = (run.first_sequence % SEQUENCE_MODULUS) as u8;
             self.output
                 .push(entry_tag | remainder << 2 | length_code as u8);

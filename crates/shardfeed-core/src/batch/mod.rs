@@ -26,7 +26,7 @@ use crate::tree::{
     AncestryProof, DeviceCertificate, DeviceProof, ForkProof, RecentHistory, RootEntry,
     ShardDescriptor, ShardEntry,
 };
-use crate::{DeviceId, Hash, UserId};
+use crate::{DeviceId, Hash, LogId, UserId};
 
 /// The largest batch. It leaves room for framing in one message.
 pub const MAX_BATCH_BYTES: usize = 240 * 1024;
@@ -55,6 +55,9 @@ mod tag {
     pub(super) const CONTENT_BLOCK: u8 = 13;
     pub(super) const COMPACT_CERTIFICATE: u8 = 14;
     pub(super) const DELTA_ANNOUNCEMENT: u8 = 15;
+    pub(super) const HISTORY_START: u8 = 0x3c;
+    /// It is followed by a previous hash and a compact or packed run.
+    pub(super) const DETACHED_RUN: u8 = 0x3d;
     pub(super) const INBOX_CEILING: u8 = 0x3e;
     pub(super) const DISPLACED_HEAD: u8 = 0x3f;
     /// Bits 0 and 1 select the prefix length.
@@ -98,6 +101,8 @@ pub enum BatchRecord {
     ExplicitRun(Run),
     /// A run that the receiver completes from its copy of the log.
     CompactRun(CompactRun),
+    /// The sender has no older entries of a log.
+    HistoryStart(HistoryStart),
     /// Stands for a whole batch whose content block is sealed under another epoch's key.
     Unreadable,
 }
@@ -118,6 +123,15 @@ pub enum RootHistory {
     },
 }
 
+/// The sender's statement that it neither holds nor fetches the start of a log.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct HistoryStart {
+    /// The log.
+    pub log_id: LogId,
+    /// The first sequence that the sender holds.
+    pub first_sequence: u64,
+}
+
 /// A sealed message in a user's inbox.
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub struct Envelope {
@@ -134,6 +148,8 @@ pub struct CompactRun {
     pub log_prefix: Vec<u8>,
     /// The sequence of `entries[0]`.
     pub first_sequence: SequenceHint,
+    /// The hash before `entries[0]`, if the run is detached: the receiver may lack its predecessor.
+    pub previous_hash: Option<Hash>,
     /// At least one entry.
     pub entries: Vec<RunEntry>,
     /// The signature over the hash of the last entry.

@@ -74,6 +74,7 @@ impl Node {
             let Timeline {
                 entries: matches,
                 next,
+                ..
             } = self
                 .call(move |app| app.search_entries(&text, &query, &page))
                 .await?;
@@ -83,7 +84,11 @@ impl Node {
                 .map(|item| item.entry.content.get().len())
                 .sum();
             if next.is_none() || entries.len() == limit || content_bytes >= SEARCH_PAGE_BYTES_MAX {
-                return Ok(Timeline { entries, next });
+                return Ok(Timeline {
+                    entries,
+                    next,
+                    ..Timeline::default()
+                });
             }
             page = PageRequest {
                 limit: Some(limit - entries.len()),

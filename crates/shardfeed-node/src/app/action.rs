@@ -78,6 +78,8 @@ pub(crate) enum Timer {
     MirrorHosting,
     Feed,
     Storage,
+    History,
+    HistoryRetryEnd,
     Groups,
     Witnesses,
     Social,

@@ -176,6 +176,8 @@ impl App {
             Timer::MirrorRequests => self.handle_mirror_requests_timeout(),
             Timer::MirrorHosting => self.handle_hosting_timeout(),
             Timer::Feed => self.handle_feed_timeout(),
+            Timer::History => self.handle_history_timeout(),
+            Timer::HistoryRetryEnd => Ok(self.store.end_history_retry()?),
             Timer::Storage => self.handle_storage_timeout(),
             Timer::Social => self.review_social_limits(),
             Timer::Groups => self.handle_groups_timeout(),
@@ -188,9 +190,9 @@ impl App {
     pub(crate) fn prepare_commit(&mut self) -> Result<()> {
         let mut result = Ok(());
         loop {
+            result = result.and(self.prepare_storage_commit());
             let changes = self.store.take_unreviewed_changes();
             if changes.is_empty() {
-                self.schedule_maintenance();
                 return result.and(self.review_attachments());
             }
             result = result

@@ -262,6 +262,9 @@ impl Engine {
             .handle_link_up(now, link, &peer, saved_state.as_deref());
         self.files.handle_link_up(link, &peer);
         self.app.has_reached_peer = true;
+        if peer.kind == LinkKind::Lan {
+            self.app.handle_new_neighbour();
+        }
         self.replicator
             .open_link_session(now, &mut self.app.store, link, &peer);
         self.outputs.push_back(Output::Event(Event::Peers));

@@ -29,12 +29,7 @@ impl Store {
         after: Option<LogKey>,
         limit: usize,
     ) -> Result<Page<LogRow, LogKey>, StoreError> {
-        let (first_key, end_key) = match filter.group_id {
-            Some(group_id) => self
-                .find_topic_key(&Topic::Group(group_id))?
-                .map_or((0, 0), |key| (key << 32, (key + 1) << 32)),
-            None => (0, i64::MAX),
-        };
+        let (first_key, end_key) = self.find_key_range(filter.group_id.map(Topic::Group))?;
         let (author_condition, author_key) = match &filter.author {
             Some(author) => ("author = ?", self.find_author_key(author)?),
             None => ("? IS NULL", None),

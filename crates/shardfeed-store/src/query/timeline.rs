@@ -168,11 +168,7 @@ impl Store {
             (None, Some(author)) => {
                 let topic = (filter.get_sole_group_id().map(Topic::Group))
                     .or(filter.purpose.as_ref().map(|_| Topic::User(*author)));
-                let (first_key, end_key) = match topic {
-                    Some(topic) => (self.find_topic_key(&topic)?)
-                        .map_or((0, 0), |key| (key << 32, (key + 1) << 32)),
-                    None => (0, i64::MAX),
-                };
+                let (first_key, end_key) = self.find_key_range(topic)?;
                 self.select_logs(
                     "author = ?1 AND logs.key > ?2 AND logs.key < ?3 AND kind IN (3, 4)
                          AND logs.sequence > 0 AND (?4 IS NULL OR purpose = ?4) LIMIT +?5",

@@ -1,23 +1,22 @@
 //! Turning the pending requests of an export into batches.
 
+use std::collections::BTreeSet;
 use std::ops::ControlFlow;
 
 use shardfeed_core::batch::{BatchLength, BatchWriter, DeltaAnnouncement, MAX_BATCH_BYTES};
 use shardfeed_core::log::SIGNATURE_INTERVAL_BYTES;
-use shardfeed_core::replica::{Export, LogRequest};
+use shardfeed_core::replica::{Export, HistoryGap, LogRequest};
 use shardfeed_core::tree::{
     DeviceCertificate, ForkProof, MetafeedEntry, Record, RootEntry, ShardEntry, Verified,
 };
 use shardfeed_core::{DeviceId, Hash, LogId, Topic, UserId};
 
+use super::export_history::RECENT_ENTRY_COUNT;
 use super::export_plan::compute_certificate_key;
 use super::markers::Marker;
 use super::root_head::split_rank;
 use super::shards::decode_shard_entry;
 use crate::{EntryRow, LogKind, LogRow, RecordOwner, Store, StoreError};
-
-/// In [`Export::known_certificates`], it says that the receiver got a group's first messages.
-const FIRST_MESSAGES_KEY: Hash = Hash([0; 32]);
 
 /// How far one step got with a request.
 pub(super) enum Progress {
@@ -36,8 +35,10 @@ pub(super) struct Exporter<'a> {
     pub(super) export: &'a mut Export,
     pub(super) writer: BatchWriter,
     target_bytes: usize,
-    /// The log of the last run in this batch.
-    pub(super) last_run_log: Option<LogId>,
+    /// The logs that have a run in this batch.
+    pub(super) written_logs: BTreeSet<LogId>,
+    /// The older entries that the current step left to send.
+    pub(super) new_gap: Option<HistoryGap>,
     /// What the current step added to [`Export::known_certificates`].
     new_keys: Vec<Hash>,
 }
@@ -56,20 +57,37 @@ pub(super) fn export_batch(
         export,
         writer,
         target_bytes,
-        last_run_log: None,
+        written_logs: BTreeSet::new(),
+        new_gap: None,
         new_keys: Vec::new(),
     };
-    while exporter.get_remaining_bytes() > 0
-        && let Some(request) = exporter.export.pending.front().copied()
-    {
+    while exporter.get_remaining_bytes() > 0 && !exporter.export.is_complete() {
         let (initial_length, is_first_step) =
             (exporter.writer.get_length(), exporter.writer.is_empty());
         exporter.new_keys.clear();
-        let progress = exporter.export_request(request)?;
+        let is_gap_next = exporter.is_gap_next()?;
+        let gap = exporter
+            .export
+            .history
+            .gaps
+            .peek()
+            .copied()
+            .filter(|_| is_gap_next);
+        let progress = match gap {
+            Some(gap) => exporter.export_gap(gap)?,
+            None => exporter.export_request(exporter.export.pending[0])?,
+        };
         if !is_first_step && exporter.writer.len() > MAX_BATCH_BYTES {
             return Ok(Some(exporter.undo_step(initial_length)));
         }
+        let gaps = &mut exporter.export.history.gaps;
+        if is_gap_next && matches!(progress, Progress::Complete) {
+            gaps.pop();
+        }
+        gaps.extend(exporter.new_gap.take());
         match progress {
+            Progress::Complete if is_gap_next => {}
+            _ if is_gap_next => break,
             Progress::Complete => drop(exporter.export.pending.pop_front()),
             Progress::Partial(sequence) => {
                 exporter.export.pending[0].remote_sequence = Some(sequence)
@@ -129,7 +147,7 @@ impl Exporter<'_> {
                 if request.remote_sequence.is_none() {
                     self.export_announcement(&log)?;
                 }
-                self.export_run(&log, None, remote_sequence)
+                self.export_leaf(&log, remote_sequence)
             }
             LogKind::Marker => self.export_marker(&log, request.remote_sequence),
             LogKind::Envelope => {
@@ -139,14 +157,22 @@ impl Exporter<'_> {
         }
     }
 
-    /// Sends every announcement of a group before its history. Only the most recently active log
-    /// starts at once, so that a newcomer has something to read.
+    /// Sends every announcement of a group before its history. Only the logs that can fill
+    /// the first page start at once, so that a newcomer has something to read.
     fn export_new_group_log(&mut self, log: &LogRow) -> Result<Progress, StoreError> {
         self.export_announcement(log)?;
-        if !self.mark_known(FIRST_MESSAGES_KEY) {
+        let history = &mut self.export.history;
+        if history.recent_log_count
+            >= if history.is_newest_first {
+                RECENT_ENTRY_COUNT
+            } else {
+                1
+            }
+        {
             return Ok(Progress::Postponed(0));
         }
-        Ok(match self.export_run(log, None, 0)? {
+        history.recent_log_count += 1;
+        Ok(match self.export_leaf(log, 0)? {
             Progress::Partial(sequence) => Progress::Postponed(sequence),
             progress => progress,
         })

@@ -34,7 +34,7 @@ impl Exporter<'_> {
             return Ok(Progress::BatchFull(remote_sequence));
         }
         // The receiver completes compact runs from the state that it had before the batch.
-        let follows_run_in_batch = self.last_run_log.replace(run.log_id) == Some(run.log_id);
+        let follows_run_in_batch = !self.written_logs.insert(run.log_id);
         if self.export.explicit || follows_run_in_batch || log.fork_sequence.is_some() {
             self.writer.write_explicit_run(&run);
         } else {
@@ -50,7 +50,11 @@ impl Exporter<'_> {
 
     /// Writes the proofs for the deleted entries of `run`. Returns `false` if the batch filled up
     /// before the last one.
-    fn export_deletion_proofs(&mut self, log: &LogRow, run: &Run) -> Result<bool, StoreError> {
+    pub(super) fn export_deletion_proofs(
+        &mut self,
+        log: &LogRow,
+        run: &Run,
+    ) -> Result<bool, StoreError> {
         for (sequence, _) in (run.first_sequence..)
             .zip(&run.entries)
             .filter(|(_, entry)| entry.payload().is_none())
@@ -83,7 +87,7 @@ impl Exporter<'_> {
 impl Store {
     /// Returns the number of leading bytes that distinguish the id of `log` from its two
     /// neighbours in the topic's index.
-    fn find_unique_prefix_length(&self, log: &LogRow) -> Result<usize, StoreError> {
+    pub(super) fn find_unique_prefix_length(&self, log: &LogRow) -> Result<usize, StoreError> {
         let log_id = &log.head.log_id.0;
         let neighbours = self.database.query_row(
             "SELECT

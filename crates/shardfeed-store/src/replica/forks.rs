@@ -22,7 +22,9 @@ impl Store {
         if log.fork_sequence.is_some_and(|known| known <= sequence) {
             return Ok(Insertion::Duplicate);
         }
-        if log.kind != LogKind::Root && log.head.sequence >= sequence {
+        if sequence < log.first_sequence {
+            self.move_range_to_fork(log, proof, origin)?;
+        } else if log.kind != LogKind::Root && log.head.sequence >= sequence {
             self.truncate_log(log, sequence, origin)?;
         }
         self.set_fork_sequence(log, Some(sequence))?;
@@ -73,8 +75,10 @@ impl Store {
         if log.kind != LogKind::Shard {
             self.copy_suffix_to_branches(log, sequence, origin)?;
         }
-        let last_entry = self.get_entry(log.key, sequence - 1)?;
-        let hash = last_entry.map_or(build_empty_head(log.head.log_id).hash, |entry| entry.hash);
+        let last_hash = self
+            .find_entry_hash(log, sequence - 1)?
+            .filter(|_| sequence > 1);
+        let hash = last_hash.unwrap_or(build_empty_head(log.head.log_id).hash);
         self.delete_entries(log, sequence..=u64::MAX)?;
         self.set_head(log, sequence - 1, hash, origin)?;
         if log.kind == LogKind::Shard {

@@ -3,10 +3,11 @@
 use std::collections::BTreeSet;
 
 use shardfeed_core::batch::CompactRun;
-use shardfeed_core::log::{Run, verify_runs};
+use shardfeed_core::log::{MAX_SEQUENCE, Run, verify_runs};
 use shardfeed_core::replica::ReplicaError;
 
 use super::Insertion;
+use super::history::Predecessors;
 use super::import::{BatchState, ImportError, Importer};
 use super::leaves::is_leaf;
 use super::parse::ReceivedRun;
@@ -30,24 +31,35 @@ pub(super) fn import_runs(
         let mut importer = Importer { store, batch };
         for run in runs {
             let is_explicit = matches!(run, ReceivedRun::Explicit(_));
+            let is_detached =
+                matches!(&run, ReceivedRun::Compact(run) if run.previous_hash.is_some());
             match importer.admit_run(run)? {
                 Ok((log, run)) => {
+                    let predecessors = match importer.batch.history_starts.get(&run.log_id) {
+                        _ if !is_detached => Predecessors::Held,
+                        Some(sequence) if *sequence == run.first_sequence => {
+                            Predecessors::Unavailable
+                        }
+                        _ => Predecessors::Pending,
+                    };
                     queue.push_item((importer.store.read_leaf_key(&log)?, run));
-                    targets.push((batch_index, log, is_explicit));
+                    targets.push((batch_index, log, is_explicit, predecessors));
                 }
                 Err(insertion) => importer.count_insertion(insertion),
             }
         }
     }
     let mut changed_logs = BTreeSet::new();
-    for ((batch_index, mut log, is_explicit), result) in targets.into_iter().zip(queue) {
+    for ((batch_index, mut log, is_explicit, predecessors), result) in
+        targets.into_iter().zip(queue)
+    {
         let batch = &mut batches[batch_index];
         let insertion = match result {
             Ok(run) => {
                 if !changed_logs.insert(log.key) {
                     log = store.get_log_by_key(log.key)?.unwrap_or(log);
                 }
-                store.attach_run(&mut log, &run, batch.origin)?
+                store.attach_run(&mut log, &run, predecessors, batch.origin)?
             }
             Err(error) if is_explicit => return Err(ImportError::from(error).into()),
             // The sender may be on another branch, or mean a log that this store lacks.
@@ -109,17 +121,24 @@ impl Importer<'_, '_> {
 
     /// Fills in the fields of `run` from `log`. A run whose signature is stored is not verified.
     fn complete_run(&self, log: LogRow, run: CompactRun) -> Result<Resolution, StoreError> {
-        let Some(first_sequence) = run.first_sequence.resolve_sequence(log.head.sequence) else {
+        let head_sequence = run
+            .previous_hash
+            .map_or(log.head.sequence, |_| MAX_SEQUENCE);
+        let Some(first_sequence) = run.first_sequence.resolve_sequence(head_sequence) else {
             return Ok(Err(Insertion::Unlinked));
         };
         let last_sequence = first_sequence + run.entries.len() as u64 - 1;
-        if last_sequence <= log.head.sequence {
+        if first_sequence >= log.first_sequence && last_sequence <= log.head.sequence {
             let stored = self.store.get_entry(log.key, last_sequence)?;
             if stored.is_some_and(|entry| entry.signature == Some(run.signature.0)) {
                 return Ok(Err(Insertion::Duplicate));
             }
         }
-        let Some(previous_hash) = self.store.find_entry_hash(&log, first_sequence - 1)? else {
+        let previous_hash = match run.previous_hash {
+            None => self.store.find_entry_hash(&log, first_sequence - 1)?,
+            detached => detached,
+        };
+        let Some(previous_hash) = previous_hash else {
             return Ok(Err(Insertion::Unlinked));
         };
         let run = Run {

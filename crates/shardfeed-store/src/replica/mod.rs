@@ -8,9 +8,11 @@ mod branches;
 mod cutoffs;
 mod devices;
 mod export;
+mod export_history;
 mod export_plan;
 mod export_runs;
 mod forks;
+mod history;
 mod import;
 mod import_runs;
 mod inbox;
@@ -31,6 +33,7 @@ mod verify;
 mod withheld;
 
 pub use branches::MAX_BRANCHES;
+pub use history::FetchOrder;
 pub use import::ImportError;
 pub use inbox::MAX_INBOX_ENVELOPES;
 pub(crate) use root_chain::RootStateCache;
@@ -102,12 +105,15 @@ impl Store {
         }
     }
 
-    /// Returns the hash of the stored entry of `log` at `sequence`; all zeros for sequence 0.
+    /// Returns the hash of the entry of `log` at `sequence` if it is known; all zeros for sequence 0.
     fn find_entry_hash(&self, log: &LogRow, sequence: u64) -> Result<Option<Hash>, StoreError> {
         Ok(match sequence {
             0 => Some(Hash::default()),
             _ if sequence == log.head.sequence => Some(log.head.hash),
-            _ => self.get_entry(log.key, sequence)?.map(|entry| entry.hash),
+            _ => match self.get_entry(log.key, sequence)? {
+                None if sequence < log.first_sequence => self.read_anchor(log, sequence + 1)?,
+                entry => entry.map(|entry| entry.hash),
+            },
         })
     }
 }
@@ -184,6 +190,14 @@ impl Replica for Store {
         explicit: bool,
     ) -> Result<Export, ReplicaError> {
         Ok(self.plan_export(subscription, requests, explicit)?)
+    }
+
+    fn describe_history(&mut self, subscription: &Subscription) -> Result<Vec<u8>, ReplicaError> {
+        Ok(self.encode_history_request(subscription)?)
+    }
+
+    fn add_history(&mut self, export: &mut Export, request: &[u8]) -> Result<(), ReplicaError> {
+        self.plan_history(export, request)
     }
 
     fn export_batch(

@@ -12,6 +12,7 @@ use shardfeed_core::replica::Origin;
 use shardfeed_core::tree::{ForkProof, LeafWitness, Record};
 
 use super::Insertion;
+use super::history::Predecessors;
 use super::leaves::is_leaf;
 use super::tombstones::parse_tombstone;
 use crate::{EntryRow, LogKind, LogRow, Store, StoreError};
@@ -53,7 +54,7 @@ impl Store {
         origin: Origin,
     ) -> Result<Insertion, StoreError> {
         match self.get_log(topic, &run.log_id)?.filter(is_leaf) {
-            Some(mut log) => self.attach_run(&mut log, run, origin),
+            Some(mut log) => self.attach_run(&mut log, run, Predecessors::Held, origin),
             None => Ok(Insertion::Unlinked),
         }
     }
@@ -62,6 +63,7 @@ impl Store {
         &mut self,
         log: &mut LogRow,
         run: &VerifiedRun,
+        predecessors: Predecessors,
         origin: Origin,
     ) -> Result<Insertion, StoreError> {
         if !self.are_deletions_proven(log, run)? {
@@ -73,10 +75,8 @@ impl Store {
             .is_some_and(|sequence| run.first_sequence > sequence)
         {
             self.insert_branch_entries(log, run.previous_hash, &rows, origin)?
-        } else if self.find_entry_hash(log, run.first_sequence - 1)? == Some(run.previous_hash) {
-            self.merge_rows(log, run, &rows, origin)?
         } else {
-            Insertion::Unlinked
+            self.attach_rows(log, run, &rows, predecessors, origin)?
         };
         if insertion == Insertion::Stored
             && log.kind == LogKind::Public
@@ -88,6 +88,34 @@ impl Store {
             }
         }
         Ok(insertion)
+    }
+
+    /// Adds the `rows` of a `run` that does not start after a fork.
+    fn attach_rows(
+        &mut self,
+        log: &mut LogRow,
+        run: &VerifiedRun,
+        rows: &[RunRow<'_>],
+        predecessors: Predecessors,
+        origin: Origin,
+    ) -> Result<Insertion, StoreError> {
+        let mut older = None;
+        if run.first_sequence > log.head.sequence + 1 {
+            self.start_range(log, run, rows, predecessors, origin)?;
+        } else if run.first_sequence < log.first_sequence {
+            let insertion = self.insert_older_rows(log, run, rows, origin)?;
+            if run.first_sequence < log.first_sequence {
+                return Ok(insertion);
+            }
+            older = Some(insertion);
+        }
+        if self.find_entry_hash(log, run.first_sequence - 1)? != Some(run.previous_hash) {
+            return Ok(Insertion::Unlinked);
+        }
+        Ok(match self.merge_rows(log, run, rows, origin)? {
+            Insertion::Duplicate => older.unwrap_or(Insertion::Duplicate),
+            insertion => insertion,
+        })
     }
 
     /// Merges the `rows` of a `run` whose predecessor is in the common prefix of `log`.
@@ -145,7 +173,7 @@ impl Store {
         Ok(stored_count)
     }
 
-    fn build_fork_proof(
+    pub(super) fn build_fork_proof(
         &self,
         log: &LogRow,
         run: &VerifiedRun,

@@ -4,6 +4,8 @@
 //! holder of the target can verify it. Its proof is stored under a name that covers those fields.
 //! It erases the target once both are stored and the tombstone is within its log's visible limit.
 
+use std::ops::RangeInclusive;
+
 use shardfeed_core::LogId;
 use shardfeed_core::crypto::compute_hash;
 use shardfeed_core::log::{
@@ -129,6 +131,24 @@ impl Store {
             }
             self.erase_content(log, sequence)?;
             self.delete_record(owner, &name)?;
+        }
+        Ok(())
+    }
+
+    /// Applies the stored proofs again that name `sequences` of `log`, whose entries were absent then.
+    pub(super) fn reapply_deletion_proofs(
+        &mut self,
+        log: &LogRow,
+        sequences: RangeInclusive<u64>,
+    ) -> Result<(), StoreError> {
+        let prefix = build_name_prefix(PROOF_PREFIX, log, &log.head.log_id);
+        for (_, bytes) in self.list_records(RecordOwner::Topic(log.topic), &prefix)? {
+            let proof = Run::from_bytes(&bytes)?;
+            if parse_proof(&proof).is_some_and(|tombstone| sequences.contains(&tombstone.sequence))
+                && let Some(proof_log) = self.get_log(&log.topic, &proof.log_id)?
+            {
+                self.insert_deletion_proof(&proof_log, &proof)?;
+            }
         }
         Ok(())
     }

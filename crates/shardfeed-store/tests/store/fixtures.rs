@@ -79,3 +79,10 @@ pub(crate) fn try_append(
 pub(crate) fn append_entry(store: &mut Store, log: &mut LogRow, timestamp_ms: u64) {
     try_append(store, log, timestamp_ms, b"{}").unwrap();
 }
+
+pub(crate) fn finish_maintenance(store: &mut Store) {
+    while store.needs_maintenance() {
+        store.run_maintenance().unwrap();
+        store.commit().unwrap();
+    }
+}

@@ -35,22 +35,23 @@ fn each_limit_refuses_everyone_but_the_owner() {
         ),
         (
             StoragePolicy {
-                store_bytes_max: used_bytes,
+                store_bytes_max: used_bytes / 2,
                 ..default
             },
-            Refusal::StoreBytes(used_bytes),
+            Refusal::StoreBytes(used_bytes / 2),
             false,
         ),
         (
             StoragePolicy {
-                store_bytes_max: used_bytes + 1,
+                store_bytes_max: used_bytes - 1,
                 ..default
             },
-            Refusal::Reserved(used_bytes + 1),
+            Refusal::Reserved(used_bytes - 1),
             true,
         ),
     ] {
         store.set_policy(policy, None);
+        finish_maintenance(&mut store);
         for is_admitted in [true, false] {
             store
                 .set_listed(UserList::Admitted, &AUTHOR, is_admitted)

@@ -214,13 +214,6 @@ fn list_candidates(
     }
 }
 
-fn finish_maintenance(store: &mut Store) {
-    while store.needs_maintenance() {
-        store.run_maintenance().unwrap();
-        store.commit().unwrap();
-    }
-}
-
 #[test]
 fn term_index_matches_all_words_and_forgets_erased_entries() {
     let mut store = create_store();

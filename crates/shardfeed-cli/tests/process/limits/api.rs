@@ -126,22 +126,27 @@ fn logs_per_user_are_limited() {
 }
 
 #[test]
-fn free_identities_leave_disk_space_for_admitted_users() {
+fn free_identities_do_not_displace_the_entries_of_admitted_users() {
     let relay = start_capped_relay();
     relay.run_json_command(&["storage", "limit", "--store-bytes-max", "4 MB"]);
-    let entry = json!({"purpose": "archive", "content": {"text": " ".repeat(100_000)}});
-    for _ in 0..3 {
-        let stranger = TestNode::start_device(&[&relay]);
-        stranger.post("/v1/entries/batch", json!({"entries": vec![&entry; 20]}));
-        wait_for_sync_or_refusal(&stranger);
-    }
-    let used_bytes = relay.get("/v1/storage")["used_bytes"].as_u64().unwrap();
-    assert!(
-        (3_000_000..3_600_000).contains(&used_bytes),
-        "used_bytes is {used_bytes}"
-    );
     let member = TestNode::start_device(&[&relay]);
     relay.run_json_command(&["storage", "admit", &member.get_user_id()]);
-    member.publish_post("admitted");
-    relay.wait_for_texts("purpose=posts", &["admitted"]);
+    let texts = ["first", "second", "after the flood"];
+    for text in &texts[..2] {
+        member.publish_post(text);
+    }
+    member.wait_for_sync(1);
+    let entry = json!({"purpose": "archive", "content": {"text": " ".repeat(100_000)}});
+    for _ in 0..4 {
+        let stranger = TestNode::start_device(&[&relay]);
+        stranger.post("/v1/entries/batch", json!({"entries": vec![&entry; 100]}));
+        stranger.wait_for_sync(1);
+        let used_bytes = relay.get("/v1/storage")["used_bytes"].as_u64().unwrap();
+        assert!(
+            (3_000_000..4_400_000).contains(&used_bytes),
+            "used_bytes is {used_bytes}"
+        );
+    }
+    member.publish_post(texts[2]);
+    relay.wait_for_texts("purpose=posts", &texts);
 }

@@ -7,7 +7,7 @@ use shardfeed_store::{ContentEntry, EntryFilter};
 
 use super::content::parse_content;
 use super::paging::encode_cursor;
-use super::{EntryOrder, PageRequest};
+use super::{EntryOrder, PROFILE_PURPOSE, PageRequest};
 use crate::{App, Result};
 
 /// Conditions on entries. An entry must satisfy all that are set.
@@ -93,6 +93,10 @@ impl App {
         let last_cursor = page.items.last().map(|item| item.cursor).or(range.after);
         let resume =
             is_arrival_order.then(|| encode_cursor(page.next.or(last_cursor).unwrap_or_default()));
+        // A profile is read for every name that is shown, and only its newest entry counts.
+        if filter.purpose.as_deref() != Some(PROFILE_PURPOSE) {
+            self.request_history(&filter, range, page.next)?;
+        }
         let entries = page
             .items
             .iter()

@@ -258,13 +258,16 @@ impl App {
             .get_or_insert(self.now + UNATTENDED_DELAY);
         let is_needed_soon =
             self.feed.has_reader || self.store.count_entries() >= LARGE_STORE_ENTRY_COUNT;
-        let has_work = self.has_long_term_backlog() || self.feed.has_served_stale_counts;
+        let has_work = self.has_long_term_backlog()
+            || self.feed.is_indexing
+            || self.feed.has_served_stale_counts;
         if has_work && !is_needed_soon && self.now < start {
             self.set_timer(Timer::Feed, start - self.now);
         } else if has_work && !(self.reindex_sealed_entries()? && self.update_search_index()?) {
+            self.feed.is_indexing = true;
             self.set_timer(Timer::Feed, SLICE_INTERVAL);
         } else {
-            self.feed.term_indexing_start = None;
+            (self.feed.term_indexing_start, self.feed.is_indexing) = (None, false);
             if std::mem::take(&mut self.feed.has_served_stale_counts) {
                 self.push_action(Action::Emit(Event::Entries {
                     author: None,

@@ -53,8 +53,11 @@ pub struct Log {
     /// The group, for a message log or membership log.
     #[schema(value_type = Option<String>)]
     pub group_id: Option<GroupId>,
-    /// The length of the prefix that is shown: up to a cut-off, and before a fork.
+    /// The last sequence that is shown: up to a cut-off, and before a fork.
     pub length: u64,
+    /// The first sequence on this device. It is above 1 while older entries are still being
+    /// fetched, and after their eviction.
+    pub first_sequence: u64,
     /// Whether the author signed two different chains.
     pub forked: bool,
     /// Whether the author ended it and announced a successor.
@@ -157,6 +160,7 @@ fn describe_log(log: &LogRow, closed: bool) -> Option<Log> {
             .map(str::to_owned),
         group_id: log.get_group_id(),
         length: log.get_visible_length(),
+        first_sequence: log.first_sequence,
         forked: log.fork_sequence.is_some(),
         closed,
     })

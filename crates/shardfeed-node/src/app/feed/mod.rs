@@ -68,6 +68,10 @@ pub(crate) struct Feed {
     term_indexing_start: Option<Instant>,
     /// Whether a timeline or search was requested since the start.
     has_reader: bool,
+    /// Whether the term index is being completed.
+    is_indexing: bool,
+    /// How often history was requested again since the start or the last new neighbour.
+    history_retry_count: u32,
     /// Whether a timeline was served while the term index was incomplete.
     has_served_stale_counts: bool,
 }

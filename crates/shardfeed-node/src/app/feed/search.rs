@@ -51,8 +51,8 @@ impl App {
         }
         if matches.items.is_empty() {
             return Ok(Timeline {
-                entries: Vec::new(),
                 next: matches.next.map(encode_cursor),
+                ..Timeline::default()
             });
         }
         let mut reactions = reactions.map_or_else(|| Reactions::new(self), Ok)?;

@@ -15,8 +15,8 @@ const LIMITS_KEY: &[u8] = b"limits";
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize, utoipa::ToSchema)]
 #[serde(deny_unknown_fields)]
 pub struct StorageLimits {
-    /// The database size at which new public data is refused. The last quarter is reserved for
-    /// admitted users.
+    /// The storage budget, for the database and all files. Above it, the oldest entries of other
+    /// users and fetched files are evicted.
     pub store_bytes_max: Option<u64>,
     /// The most bytes stored for one author.
     pub author_bytes_max: Option<u64>,
@@ -138,8 +138,12 @@ impl App {
         })
     }
 
-    /// Changes and saves the limits that are set in `limits`. Stored data is kept.
+    /// Changes and saves the limits that are set in `limits`. A lower `store_bytes_max` evicts the
+    /// oldest entries, and a higher one fetches them again.
     pub fn set_storage_limits(&mut self, limits: StorageLimits) -> Result<StorageStatus> {
+        if limits.store_bytes_max > Some(self.store.get_policy().store_bytes_max) {
+            self.store.reset_horizon()?;
+        }
         self.store.put_value(
             NAMESPACE,
             LIMITS_KEY,

@@ -64,12 +64,15 @@ pub struct TimelineEntry {
 }
 
 /// A page of a timeline.
-#[derive(Debug, Clone, Serialize, utoipa::ToSchema)]
+#[derive(Debug, Clone, Default, Serialize, utoipa::ToSchema)]
 pub struct Timeline {
     /// The entries.
     pub entries: Vec<TimelineEntry>,
     /// The `after` value of the next page, or null on the last.
     pub next: Option<String>,
+    /// Whether this device may lack older entries that belong on this page, or after it if it is the
+    /// last. They have been requested, and an `entries` event follows when they arrive.
+    pub lacks_history: bool,
 }
 
 impl App {
@@ -100,7 +103,12 @@ impl App {
                 |entry| !is_home || read_reference(&entry.parse_content(), "reply_to").is_none(),
             )?,
         };
-        self.annotate_page(&mut reactions, page)
+        let lacks_history =
+            query.reply_to.is_none() && self.request_history(&filter, range, page.next)?;
+        Ok(Timeline {
+            lacks_history,
+            ..self.annotate_page(&mut reactions, page)?
+        })
     }
 
     pub(crate) fn create_timeline_filter(&self, query: &TimelineQuery) -> EntryFilter {
@@ -253,6 +261,7 @@ impl App {
         Ok(Timeline {
             entries,
             next: page.next.map(encode_cursor),
+            lacks_history: false,
         })
     }
 

@@ -63,6 +63,13 @@ fn a_joiner_that_is_excluded_during_its_first_copy_gets_no_later_entry() {
     fixture.call_with_user(FOUNDER, App::exclude_member, joiner);
     fixture.send_message(FOUNDER, "after");
     fixture.network.run_for(Duration::from_secs(60));
-    // The later entry follows `ENTRY_COUNT` others in its log.
     assert!(fixture.count_ciphertexts(joiner) < ENTRY_COUNT);
+    // The later entry follows `ENTRY_COUNT` others in its log.
+    let topic = shardfeed_core::Topic::Group(fixture.group_id);
+    let logs = fixture.network.get_store(joiner).list_topic_logs(&topic);
+    assert!(
+        logs.unwrap()
+            .iter()
+            .all(|log| log.head.sequence <= ENTRY_COUNT)
+    );
 }

@@ -9,6 +9,7 @@ mod device_removals;
 mod devices;
 mod files;
 mod fixture;
+mod history;
 mod inboxes;
 mod lan_sharing;
 mod late;

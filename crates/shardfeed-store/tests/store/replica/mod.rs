@@ -5,6 +5,7 @@ mod convergence;
 mod deletion;
 mod deltas;
 mod forks;
+mod history;
 mod inboxes;
 mod invalid_input;
 mod roots;

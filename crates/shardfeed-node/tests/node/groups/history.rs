@@ -1,0 +1,153 @@
+//! Groups with a long history: joins, budgets and scrolling back.
+
+use std::time::Duration;
+
+use serde_json::json;
+use shardfeed_node::App;
+use shardfeed_node::app::feed::{
+    Audience, NewEntry, PageRequest, StorageLimits, Timeline, TimelineQuery,
+};
+use shardfeed_node::app::identity::IdentitySource;
+use shardfeed_node::testing::NodeIndex;
+
+use super::fixture::{DELIVERY_TIMEOUT, FOUNDER, Fixture, LEFT_RELAY, read_text};
+use super::new_device::SLOW_PATH;
+
+/// Makes the founder write the messages `0..message_count`, each of 200 bytes.
+fn write_history(fixture: &mut Fixture, message_count: usize) {
+    for start in (0..message_count).step_by(500) {
+        fixture.call(FOUNDER, |app, group_id| {
+            let create_entry = |index| {
+                NewEntry::new(
+                    Audience::Group(group_id),
+                    &json!({"text": format!("{index:<200}")}),
+                )
+            };
+            app.publish_entries(&Vec::from_iter((start..start + 500).map(create_entry)))
+        });
+        fixture.network.run_for(Duration::from_millis(100));
+    }
+}
+
+fn read_page(
+    fixture: &mut Fixture,
+    node: NodeIndex,
+    limit: usize,
+    after: Option<String>,
+) -> Timeline {
+    fixture.call(node, |app, group_id| {
+        let query = TimelineQuery {
+            group_id: Some(group_id),
+            ..TimelineQuery::default()
+        };
+        app.list_timeline(
+            &query,
+            &PageRequest {
+                limit: Some(limit),
+                after,
+            },
+        )
+    })
+}
+
+/// Returns the time until the newest message on `node` starts with `text`.
+fn measure_delay(fixture: &mut Fixture, node: NodeIndex, text: &str) -> Duration {
+    let start = fixture.network.get_elapsed_time();
+    while !(read_page(fixture, node, 1, None).entries.iter())
+        .any(|item| read_text(&item.entry).starts_with(text))
+    {
+        assert!(fixture.network.get_elapsed_time() - start < DELIVERY_TIMEOUT);
+        fixture.network.run_for(Duration::from_millis(100));
+    }
+    fixture.network.get_elapsed_time() - start
+}
+
+/// Pages back to the oldest message, and returns its index after checking that none is missing.
+fn scroll_back(fixture: &mut Fixture, node: NodeIndex, message_count: usize) -> (usize, bool) {
+    let (mut expected, mut after) = (message_count, None);
+    loop {
+        let page = read_page(fixture, node, 1_000, after);
+        for item in &page.entries {
+            expected -= 1;
+            assert_eq!(read_text(&item.entry).trim(), expected.to_string());
+        }
+        after = page.next;
+        if after.is_none() {
+            return (expected, page.lacks_history);
+        }
+    }
+}
+
+#[test]
+fn joiner_gets_the_newest_and_live_messages_before_the_history() {
+    let mut fixture = Fixture::new(1);
+    write_history(&mut fixture, 10_000);
+    let joiner = fixture.add_device(LEFT_RELAY, IdentitySource::NewUser);
+    fixture.call_with_user(FOUNDER, App::invite_member, joiner);
+    fixture
+        .network
+        .set_conditions(joiner, LEFT_RELAY, SLOW_PATH);
+    fixture
+        .network
+        .set_conditions(LEFT_RELAY, joiner, SLOW_PATH);
+    fixture.accept_invitation(joiner);
+    assert!(measure_delay(&mut fixture, joiner, "9999") < Duration::from_secs(3));
+    fixture.send_message(FOUNDER, "10000");
+    assert!(measure_delay(&mut fixture, joiner, "10000") < Duration::from_secs(3));
+    assert!(scroll_back(&mut fixture, joiner, 10_001).0 > 5_000);
+    fixture.network.run_for(DELIVERY_TIMEOUT);
+    assert_eq!(scroll_back(&mut fixture, joiner, 10_001), (0, false));
+}
+
+#[test]
+fn budget_keeps_the_newest_messages_and_scrolling_back_fetches_older_ones() {
+    const BUDGET_BYTES: u64 = 1 << 20;
+    let mut fixture = Fixture::new(1);
+    let member = fixture.add_member(LEFT_RELAY);
+    let set_budget = |fixture: &mut Fixture, budget_bytes| {
+        let limits = StorageLimits {
+            store_bytes_max: Some(budget_bytes),
+            ..StorageLimits::default()
+        };
+        fixture.call(member, |app, _| app.set_storage_limits(limits));
+    };
+    set_budget(&mut fixture, BUDGET_BYTES);
+    write_history(&mut fixture, 10_000);
+    fixture.network.run_for(DELIVERY_TIMEOUT);
+    let used_bytes = fixture
+        .call(member, |app, _| app.get_storage_status())
+        .used_bytes;
+    assert!(
+        (BUDGET_BYTES * 3 / 4..=BUDGET_BYTES).contains(&used_bytes),
+        "{used_bytes}"
+    );
+    let (oldest, lacks_history) = scroll_back(&mut fixture, member, 10_000);
+    assert!(lacks_history && oldest > 5_000);
+    fixture.network.run_for(Duration::from_secs(10));
+    assert!(scroll_back(&mut fixture, member, 10_000).0 < oldest);
+
+    set_budget(&mut fixture, 100 * BUDGET_BYTES);
+    fixture.network.run_for(DELIVERY_TIMEOUT);
+    assert_eq!(scroll_back(&mut fixture, member, 10_000), (0, false));
+}
+
+#[test]
+fn history_that_the_first_source_evicted_comes_from_a_later_one() {
+    let mut fixture = Fixture::new(1);
+    let admin = fixture.add_admin(LEFT_RELAY);
+    let limits = StorageLimits {
+        store_bytes_max: Some(400_000),
+        ..StorageLimits::default()
+    };
+    fixture.call(admin, |app, _| app.set_storage_limits(limits));
+    write_history(&mut fixture, 2_000);
+    fixture.network.run_for(DELIVERY_TIMEOUT);
+    let founder_store = fixture.network.stop_node(FOUNDER);
+    let joiner = fixture.add_invitee(admin, LEFT_RELAY);
+    measure_delay(&mut fixture, joiner, "1999");
+    fixture.network.run_for(Duration::from_secs(5));
+    assert!(fixture.count_ciphertexts(joiner) < 2_000);
+    fixture.network.start_node(FOUNDER, founder_store).unwrap();
+    fixture.network.run_for(2 * DELIVERY_TIMEOUT);
+    assert_eq!(fixture.count_ciphertexts(joiner), 2_000);
+}

@@ -1,0 +1,291 @@
+//! Logs that are held from a later sequence: newest-first transfers, eviction and forks across them.
+
+use proptest::prelude::*;
+use shardfeed_core::replica::get_fingerprint_weight;
+use shardfeed_core::tree::LeafSpec;
+use shardfeed_store::{EntryFilter, EntryRange, FetchOrder, Order, StoragePolicy};
+
+use super::author::Author;
+use super::*;
+use crate::fixtures::{create_store, finish_maintenance};
+
+const SMALL_BATCH_BYTES: usize = 4 << 10;
+
+fn create_phone() -> Store {
+    let mut store = create_store();
+    store.set_fetch_order(FetchOrder {
+        is_newest_first: true,
+        ordered_group_id: None,
+    });
+    store
+}
+
+/// Appends `run_count` runs of `run_length` posts of 200 bytes that start with `label`.
+fn write_posts(author: &mut Author, label: &str, run_count: usize, run_length: usize) -> LogId {
+    let text = format!("{label:200}");
+    let log_ids =
+        (0..run_count).map(|_| author.write_public("posts", &vec![text.as_str(); run_length]));
+    Vec::from_iter(log_ids)[0]
+}
+
+/// Imports up to `batch_count` batches of the response to a pull that asks for history.
+fn pull_history(
+    receiver: &mut Store,
+    sender: &mut Store,
+    subscription: &Subscription,
+    batch_count: usize,
+) -> ImportOutcome {
+    let requests = list_requests(receiver, sender, subscription);
+    let mut export = sender.start_export(subscription, requests, false).unwrap();
+    sender
+        .add_history(
+            &mut export,
+            &receiver.describe_history(subscription).unwrap(),
+        )
+        .unwrap();
+    let batches =
+        std::iter::from_fn(|| sender.export_batch(&mut export, SMALL_BATCH_BYTES).unwrap());
+    import_batches(
+        receiver,
+        subscription,
+        &Vec::from_iter(batches.take(batch_count)),
+    )
+}
+
+/// Returns the sequences that the timeline shows, after checking that they are in order.
+fn list_shown_sequences(store: &mut Store) -> Vec<u64> {
+    let page = store.list_entries(
+        &EntryFilter::default(),
+        EntryRange::new(Order::OldestFirst, 100_000),
+    );
+    let sequences = Vec::from_iter(page.unwrap().items.iter().map(|item| item.entry.sequence));
+    assert!(sequences.is_sorted());
+    sequences
+}
+
+fn set_budget(store: &mut Store, store_bytes_max: u64) {
+    store.set_policy(
+        StoragePolicy {
+            store_bytes_max,
+            ..StoragePolicy::DEVICE
+        },
+        None,
+    );
+    finish_maintenance(store);
+}
+
+fn are_synced(left: &mut Store, right: &mut Store, subscription: &Subscription) -> bool {
+    left.get_fingerprint(subscription).unwrap() == right.get_fingerprint(subscription).unwrap()
+}
+
+#[test]
+fn newest_entries_come_first_and_an_interrupted_transfer_resumes() {
+    for run_length in [1, 7, 500] {
+        let mut author = Author::create_user(1);
+        let log_id = write_posts(&mut author, "post", 1_000 / run_length, run_length);
+        let length = get_log(&author.store, author.topic(), log_id).head.sequence;
+        let (subscription, mut phone) = (author.select_all_purposes(), create_phone());
+        pull_history(&mut phone, &mut author.store, &subscription, 1);
+        assert_eq!(
+            list_shown_sequences(&mut phone),
+            Vec::from_iter(length - 19..=length)
+        );
+        let [complete, partial] = [&mut author.store, &mut phone]
+            .map(|store| get_fingerprint_weight(&store.get_fingerprint(&subscription).unwrap()));
+        assert_eq!(u64::from(complete - partial), length - 20);
+
+        author.write_public("posts", &["live"]);
+        while !are_synced(&mut phone, &mut author.store, &subscription) {
+            let outcome = pull_history(&mut phone, &mut author.store, &subscription, 1);
+            assert_eq!(
+                (
+                    outcome.stored_count > 0,
+                    outcome.duplicate_count,
+                    outcome.unlinked_count
+                ),
+                (true, 0, 0)
+            );
+            let sequences = list_shown_sequences(&mut phone);
+            assert_eq!(sequences, Vec::from_iter(sequences[0]..=length + 1));
+        }
+        assert_eq!(phone.count_entries(), length + 1);
+        phone.check_integrity().unwrap();
+        let mut relay = create_store();
+        pull_compact(&mut relay, &mut phone, &subscription);
+        assert_eq!(relay.count_entries(), length + 1);
+    }
+}
+
+#[test]
+fn history_in_sequence_order_is_hidden_until_it_reaches_the_newest_entries() {
+    let mut author = Author::create_user(1);
+    write_posts(&mut author, "post", 100, 1);
+    let (subscription, mut phone) = (author.select_all_purposes(), create_phone());
+    pull_history(&mut phone, &mut author.store, &subscription, 1);
+    let batches = export_batches(
+        &mut create_store(),
+        &mut author.store,
+        &subscription,
+        true,
+        SMALL_BATCH_BYTES,
+    );
+    import_batches(&mut phone, &subscription, &batches[..2]);
+    assert_eq!(list_shown_sequences(&mut phone), Vec::from_iter(81..=100));
+    import_batches(&mut phone, &subscription, &batches[2..]);
+    assert_eq!(list_shown_sequences(&mut phone), Vec::from_iter(1..=100));
+    assert!(are_synced(&mut phone, &mut author.store, &subscription));
+}
+
+#[test]
+fn budget_evicts_the_oldest_entries_and_scrolling_back_fetches_them() {
+    let mut author = Author::create_user(1);
+    let profile_id = author.write_public("profile", &["old", "name"]);
+    let log_id = write_posts(&mut author, "post", 400, 10);
+    let (subscription, mut phone) = (author.select_all_purposes(), create_phone());
+    pull_history(&mut phone, &mut author.store, &subscription, usize::MAX);
+    set_budget(&mut phone, 500_000);
+    assert!((400_000..=500_000).contains(&phone.get_budget_usage().unwrap()));
+    assert_eq!(
+        read_visible_texts(&phone, author.topic(), profile_id),
+        ["old", "name"]
+    );
+    assert!(are_synced(&mut phone, &mut author.store, &subscription));
+    phone.check_integrity().unwrap();
+
+    let get_first_sequence =
+        |store: &Store| get_log(store, subscription.topic, log_id).first_sequence;
+    let first_sequence = get_first_sequence(&phone);
+    assert!(phone.request_history(&EntryFilter::default(), 0).unwrap());
+    assert!(!are_synced(&mut phone, &mut author.store, &subscription));
+    pull_history(&mut phone, &mut author.store, &subscription, usize::MAX);
+    assert!((first_sequence - 40..first_sequence).contains(&get_first_sequence(&phone)));
+    assert!(are_synced(&mut phone, &mut author.store, &subscription));
+
+    set_budget(&mut phone, u64::MAX);
+    phone.reset_horizon().unwrap();
+    pull_history(&mut phone, &mut author.store, &subscription, usize::MAX);
+    assert_eq!(get_first_sequence(&phone), 1);
+}
+
+#[test]
+fn own_entries_are_never_evicted() {
+    let mut author = Author::create_user(1);
+    write_posts(&mut author, "post", 100, 10);
+    let policy = StoragePolicy {
+        store_bytes_max: 1,
+        ..StoragePolicy::DEVICE
+    };
+    author.store.set_policy(policy, Some(author.user_id));
+    finish_maintenance(&mut author.store);
+    assert_eq!(author.store.count_entries(), 1_000);
+}
+
+#[test]
+fn source_that_evicted_the_next_entries_still_delivers_the_newest() {
+    let mut author = Author::create_user(1);
+    write_posts(&mut author, "post", 10, 1);
+    let (subscription, mut phone, mut relay) =
+        (author.select_all_purposes(), create_phone(), create_store());
+    pull_compact(&mut phone, &mut author.store, &subscription);
+    write_posts(&mut author, "post", 200, 10);
+    pull_compact(&mut relay, &mut author.store, &subscription);
+    set_budget(&mut relay, 300_000);
+    pull_history(&mut phone, &mut relay, &subscription, usize::MAX);
+    assert_eq!(
+        list_shown_sequences(&mut phone),
+        list_shown_sequences(&mut relay)
+    );
+    assert!(are_synced(&mut phone, &mut relay, &subscription));
+
+    assert!(phone.has_unavailable_history() && phone.retry_history().unwrap());
+    pull_history(&mut phone, &mut author.store, &subscription, usize::MAX);
+    assert_eq!(list_shown_sequences(&mut phone), Vec::from_iter(1..=2_010));
+    phone.check_integrity().unwrap();
+}
+
+#[test]
+fn newest_entries_from_a_complete_source_do_not_hide_shown_ones() {
+    let mut author = Author::create_user(1);
+    write_posts(&mut author, "post", 10, 1);
+    let (subscription, mut phone, mut other) =
+        (author.select_all_purposes(), create_phone(), create_phone());
+    pull_compact(&mut phone, &mut author.store, &subscription);
+    write_posts(&mut author, "post", 100, 1);
+    let requests = list_requests(&mut other, &mut author.store, &subscription);
+    let mut export = author
+        .store
+        .start_export(&subscription, requests, false)
+        .unwrap();
+    author.store.add_history(&mut export, &[1]).unwrap();
+    let batch = author
+        .store
+        .export_batch(&mut export, 4_000)
+        .unwrap()
+        .unwrap();
+    assert_eq!(
+        import_batches(&mut phone, &subscription, &[batch]).unlinked_count,
+        1
+    );
+    assert_eq!(list_shown_sequences(&mut phone), Vec::from_iter(1..=10));
+}
+
+#[test]
+fn deletion_applies_to_history_from_a_source_that_missed_it() {
+    let mut author = Author::create_user(1);
+    let log_id = write_posts(&mut author, "post", 100, 1);
+    let (subscription, mut phone, mut stale) =
+        (author.select_all_purposes(), create_phone(), create_store());
+    pull_compact(&mut stale, &mut author.store, &subscription);
+    author.write_tombstone(&LeafSpec::for_purpose("posts"), log_id, 5);
+    pull_history(&mut phone, &mut author.store, &subscription, 1);
+    pull_history(&mut phone, &mut stale, &subscription, usize::MAX);
+    assert_eq!(
+        list_shown_sequences(&mut phone),
+        Vec::from_iter((1..=100).filter(|sequence| *sequence != 5))
+    );
+}
+
+proptest! {
+    #![proptest_config(ProptestConfig { cases: 64, rng_seed: prop::test_runner::RngSeed::Fixed(1), ..ProptestConfig::default() })]
+
+    /// The fork lies before, at or inside the ranges that the stores hold.
+    #[test]
+    fn stores_with_any_ranges_prove_a_fork_and_show_the_common_prefix(
+        common_count in 1..60usize,
+        branch_counts in [1..60usize, 1..60usize],
+        run_length in 1..4usize,
+        pulls in prop::collection::vec((2..5usize, 0..5usize, 1..4usize), 0..10),
+    ) {
+        let mut original = Author::create_user(1);
+        let log_id = write_posts(&mut original, "common", common_count, run_length);
+        let (subscription, mut copy) = (original.select_all_purposes(), original.copy_device());
+        write_posts(&mut original, "original", branch_counts[0], run_length);
+        write_posts(&mut copy, "copy", branch_counts[1], run_length);
+        let mut stores = [original.store, copy.store, create_phone(), create_phone(), create_phone()];
+        for (receiver, sender, batch_count) in pulls {
+            if let Ok([receiver, sender]) = stores.get_disjoint_mut([receiver, sender]) {
+                pull_history(receiver, sender, &subscription, batch_count);
+                receiver.check_integrity()?;
+                let log = receiver.get_log(&subscription.topic, &log_id)?;
+                let texts = log.map_or_else(Vec::new, |log| read_texts(receiver, &log, u64::MAX));
+                let has_label = |label| texts.iter().any(|text| text.starts_with(label));
+                prop_assert!(!(has_label("original") && has_label("copy")));
+            }
+        }
+        for _ in 0..3 {
+            for indexes in [[2, 0], [2, 1], [3, 2], [4, 3], [4, 1], [0, 4], [1, 2], [2, 3]] {
+                let [receiver, sender] = stores.get_disjoint_mut(indexes).unwrap();
+                pull_history(receiver, sender, &subscription, usize::MAX);
+                pull_once(receiver, sender, &subscription, true, TARGET_BYTES);
+            }
+        }
+        let common_length = (common_count * run_length) as u64;
+        let expected = stores[0].get_fingerprint(&subscription)?;
+        for store in &mut stores {
+            prop_assert_eq!(get_log(store, subscription.topic, log_id).fork_sequence, Some(common_length + 1));
+            prop_assert_eq!(list_shown_sequences(store), Vec::from_iter(1..=common_length));
+            prop_assert_eq!(store.get_fingerprint(&subscription)?, expected);
+            store.check_integrity()?;
+        }
+    }
+}
