@@ -10,7 +10,7 @@ use shardfeed_node::testing::Network;
 fn a_public_backlog_crosses_the_relay_once() {
     const AUTHOR_COUNT: usize = 6;
     // The larger backlog needs circuits.
-    for post_count in [10, 200] {
+    for post_count in [20, 60] {
         let mut network = Network::new(1);
         let relay = network.add_relay();
         let phones = [(); 7].map(|()| network.add_device());
@@ -20,7 +20,7 @@ fn a_public_backlog_crosses_the_relay_once() {
         }
         let post = NewEntry::new(
             Audience::Public(POSTS_PURPOSE.into()),
-            &json!({"text": "a".repeat(1_000)}),
+            &json!({"text": "a".repeat(4_000)}),
         );
         for _ in 0..AUTHOR_COUNT {
             let author = network.add_device();
@@ -58,7 +58,7 @@ fn a_public_backlog_crosses_the_relay_once() {
         .map(|counters| counters.relay_batch_bytes + counters.circuit_batch_bytes)
         .sum::<u64>();
         assert!(
-            (entry_count * 1_000..entry_count * 1_300).contains(&relayed_bytes),
+            (entry_count * 4_000..entry_count * 4_800).contains(&relayed_bytes),
             "{relayed_bytes} bytes"
         );
     }
