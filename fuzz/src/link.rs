@@ -2,7 +2,7 @@
 
 use shardfeed_core::codec::write_varint;
 use shardfeed_core::{Instant, Secret};
-use shardfeed_sync::link::{EgressEvent, EgressScheduler, Link, LinkConfig, LinkEvent, Protocol};
+use shardfeed_sync::link::{EgressEvent, EgressScheduler, Link, LinkConfig, LinkEvent, Protocol, RelayChoice};
 use shardfeed_sync::{LinkId, MAX_MESSAGE_BYTES, Priority, Role};
 
 use crate::Seeds;
@@ -22,11 +22,13 @@ impl LinkEnd {
             static_secret: Secret::generate(rng),
             is_relay: false,
             expected_key: None,
+relay_choice: RelayChoice::Any,
+transport: Default::default(),
         };
         let mut link = Link::new(Instant::ZERO, &config, rng).unwrap();
         link.send_message(Priority::Control, Protocol::Session, vec![0; 40])
             .unwrap();
-        let mut scheduler = EgressScheduler::new(None);
+        let mut scheduler = EgressScheduler::new(Default::default(), None);
         scheduler.insert_link(LINK, link);
         Self(scheduler)
     }

@@ -69,6 +69,7 @@ struct PeerStatus {
     key: Option<PeerKey>,
     key_changed: bool,
     is_relay: bool,
+    user_id: Option<UserId>,
     source: Option<PeerSource>,
     round_trip_ms: Option<u64>,
     last_error: Option<String>,
@@ -101,6 +102,7 @@ enum PeerSource {
     Configured,
     Saved,
     Discovered,
+    Failover,
 }
 
 #[uniffi::remote(Enum)]

@@ -116,8 +116,12 @@ impl Config {
 
     /// Validates every address and returns the node's part of the settings.
     pub(crate) fn to_node_config(&self, data_directory: &Path) -> Result<NodeConfig> {
-        self.parse_public_address()?;
         let mut config = NodeConfig::new(data_directory);
+        config
+            .engine
+            .relay_info
+            .public_addresses
+            .extend(self.parse_public_address()?);
         config.listen_address = Some(
             self.listen
                 .as_deref()

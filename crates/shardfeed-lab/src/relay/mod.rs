@@ -85,6 +85,7 @@ async fn start_node(
     config.engine.app.identity =
         IdentitySource::Provisioned(derive_identity(relay.seed, relay.member, 0).into());
     config.engine.peers = peers.collect();
+    config.engine.relay_info.siblings = Some(relay.siblings);
     config.wall_clock_offset_ms = relay.wall_clock_offset_ms;
     config.transport = Some(Arc::new(ProxiedTransport {
         listener,

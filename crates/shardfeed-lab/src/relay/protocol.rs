@@ -24,6 +24,8 @@ pub(crate) struct RelayConfig {
     pub(crate) data_directory: PathBuf,
     /// The pinned key and the address of each peer.
     pub(crate) peers: Vec<(Option<PeerKey>, String)>,
+    /// The key and the address of each other relay of the valley.
+    pub(crate) siblings: Vec<(PeerKey, String)>,
     pub(crate) wall_clock_offset_ms: i64,
     /// Where the worker accepts the connections that the relay dials.
     pub(crate) proxy_address: SocketAddr,

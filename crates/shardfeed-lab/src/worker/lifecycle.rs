@@ -11,7 +11,7 @@ use tokio_util::task::AbortOnDropHandle;
 
 use super::Worker;
 use super::commit_log::{CommitLog, read_commit_log};
-use super::network::{ShapedTransport, list_peers};
+use super::network::{ShapedTransport, format_node_address, list_peers};
 use super::runner::NodeRunner;
 use super::running_node::RunningNode;
 use crate::corpus::{START_WALL_CLOCK_MS, copy_directory, get_node_directory};
@@ -86,7 +86,25 @@ impl NodeRunner {
     async fn start_relay(&self) -> anyhow::Result<RunningNode> {
         let (plan, listener) = (&self.worker.plan, LoopbackListener::bind().await?);
         let peers = list_peers(&self.worker, self.index).into_iter();
+        let valley_relays = Vec::from_iter(
+            plan.topology
+                .list_valley_relays(plan.topology.get_node(self.index).valley),
+        );
+        let siblings = valley_relays
+            .into_iter()
+            .filter(|relay| *relay != self.index)
+            .map(|relay| {
+                (
+                    self.worker
+                        .author
+                        .derive_identity(relay)
+                        .device
+                        .derive_peer_key(),
+                    format_node_address(relay),
+                )
+            });
         let config = RelayConfig {
+            siblings: siblings.collect(),
             node: self.index,
             seed: plan.scenario.seed,
             member: plan.topology.get_node(self.index).member,

@@ -78,7 +78,7 @@ impl Network {
 }
 
 /// Returns the name under which other nodes know `node`. It is never resolved.
-fn format_node_address(node: NodeIndex) -> String {
+pub(super) fn format_node_address(node: NodeIndex) -> String {
     format!("{node}.invalid:1")
 }
 

@@ -4,14 +4,15 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::fmt::Display;
 
 use shardfeed_core::replica::{PeerStateKind, Replica};
-use shardfeed_core::{Instant, PeerKey, SeededRng};
-use shardfeed_sync::link::{Link, LinkConfig};
+use shardfeed_core::{Instant, PeerKey, SeededRng, UserId};
+use shardfeed_sync::link::{Link, LinkConfig, RelayChoice};
 use shardfeed_sync::session::SessionId;
 use shardfeed_sync::{LinkId, LinkKind, PeerInfo, Role};
 
 use super::failure::{LinkFailure, PeerErrorCode};
 use super::forwarder::LinkNotice;
-use super::{Engine, Forwarder, Output, log_failure};
+use super::peer::DialState;
+use super::{Engine, Forwarder, Output, PeerSource, log_failure};
 use crate::Event;
 
 /// The largest number of connections of a relay.
@@ -21,13 +22,19 @@ pub const MAX_DEVICE_LINKS: usize = 1024;
 /// The largest number of accepted connections in the handshake. One more closes the oldest.
 pub const MAX_PENDING_HANDSHAKES: usize = 4096;
 
+/// What the handshake of a dialled link checks.
+pub(super) struct DialRequirements {
+    pub(super) expected_key: Option<PeerKey>,
+    pub(super) relay_choice: RelayChoice,
+}
+
 pub(super) struct Connection {
     pub(super) address: String,
     pub(super) role: Role,
-    /// The key that a dialled peer must have.
-    expected_key: Option<PeerKey>,
-    /// Whether the stream is open.
-    pub(super) is_connected: bool,
+    /// Set on a dialled link until its stream is open.
+    requirements: Option<DialRequirements>,
+    /// The user id that the peer, a relay, gave.
+    pub(super) user_id: Option<UserId>,
     /// The peer and the time of the handshake, once it is complete.
     pub(super) established: Option<(PeerInfo, Instant)>,
     pub(super) is_synced: bool,
@@ -94,9 +101,9 @@ impl Connections {
     pub(super) fn insert_outgoing(
         &mut self,
         address: String,
-        expected_key: Option<PeerKey>,
+        requirements: DialRequirements,
     ) -> LinkId {
-        self.insert_connection(address, Role::Initiator, expected_key)
+        self.insert_connection(address, Role::Initiator, Some(requirements))
     }
 
     pub(super) fn list_links(&self) -> Vec<LinkId> {
@@ -113,6 +120,18 @@ impl Connections {
         Some(&self.by_link.get(&link)?.established.as_ref()?.0)
     }
 
+    pub(super) fn is_stream_open(&self, link: LinkId) -> bool {
+        self.by_link
+            .get(&link)
+            .is_some_and(|connection| connection.requirements.is_none())
+    }
+
+    pub(super) fn set_user_id(&mut self, link: LinkId, user_id: UserId) {
+        self.by_link
+            .entry(link)
+            .and_modify(|connection| connection.user_id = Some(user_id));
+    }
+
     pub(super) fn allocate_link(&mut self) -> LinkId {
         self.last_link += 1;
         LinkId(self.last_link)
@@ -122,7 +141,7 @@ impl Connections {
         &mut self,
         address: String,
         role: Role,
-        expected_key: Option<PeerKey>,
+        requirements: Option<DialRequirements>,
     ) -> LinkId {
         let link = self.allocate_link();
         self.by_link.insert(
@@ -130,8 +149,8 @@ impl Connections {
             Connection {
                 address,
                 role,
-                expected_key,
-                is_connected: false,
+                requirements,
+                user_id: None,
                 established: None,
                 is_synced: false,
                 directory_limiter: Default::default(),
@@ -190,12 +209,20 @@ impl Forwarder<'_> {
         let Some(connection) = self.connections.by_link.get_mut(&link) else {
             return;
         };
-        connection.is_connected = true;
+        let DialRequirements {
+            expected_key,
+            relay_choice,
+        } = connection.requirements.take().unwrap_or(DialRequirements {
+            expected_key: None,
+            relay_choice: RelayChoice::Keys(Vec::new()),
+        });
         let config = LinkConfig {
             role: connection.role,
             static_secret: self.static_secret.clone(),
             is_relay: self.is_relay,
-            expected_key: connection.expected_key,
+            expected_key,
+            relay_choice,
+            transport: self.links.get_config().clone(),
         };
         match Link::new(self.now, &config, &mut self.connections.rng) {
             Ok(state) => self.links.insert_link(link, state),
@@ -208,40 +235,12 @@ impl Engine {
     pub(super) fn handle_established(&mut self, link: LinkId, mut peer: PeerInfo) {
         let now = self.app.now;
         let address = self.connections.by_link[&link].address.clone();
-        if peer.role == Role::Initiator {
-            self.record_peer_key(&address, peer.key);
-        }
-        let opposite = self
-            .connections
-            .find_links(peer.key)
-            .find(|other| self.connections.by_link[other].role != peer.role);
-        if let Some(opposite) = opposite {
-            if self
-                .connections
-                .get_peer(opposite)
-                .is_some_and(|other| other.handshake_hash == peer.handshake_hash)
-            {
-                let failure = LinkFailure::with_code(
-                    PeerErrorCode::OwnAddress,
-                    &"the address is this node's own",
-                );
-                self.fail_link(opposite, failure.clone());
-                return self.fail_link(link, failure);
-            }
-            // Of two nodes that dialled each other, the one with the greater key withdraws its link.
-            if self.app.identity.get_peer_key() > peer.key {
-                self.close_link(
-                    if peer.role == Role::Initiator {
-                        link
-                    } else {
-                        opposite
-                    },
-                    &"the peer is connected by another link",
-                );
-            }
-        }
+        self.record_dial_success(&address, link, peer.key);
+        self.close_duplicate_link(link, &peer);
         peer.is_pinned = self.is_key_pinned(peer.key);
-        peer.kind = LinkKind::from_roles(self.app.config.is_relay, peer.is_relay, peer.is_pinned);
+        if peer.kind == LinkKind::Mesh && peer.is_pinned {
+            peer.kind = LinkKind::Backhaul;
+        }
         let Some(connection) = self.connections.by_link.get_mut(&link) else {
             return;
         };
@@ -267,6 +266,65 @@ impl Engine {
         }
         self.replicator
             .open_link_session(now, &mut self.app.store, link, &peer);
+        self.send_relay_info(link);
+        if self
+            .peers
+            .get(&address)
+            .is_some_and(|dialled| dialled.source == PeerSource::Failover)
+        {
+            self.postpone_replaced_dials(&address);
+        }
+        self.are_peers_modified |= peer.kind.is_peer_relay();
+        self.outputs.push_back(Output::Event(Event::Peers));
+    }
+
+    /// Leaves one link between this node and `peer`. Both ends keep the same one.
+    fn close_duplicate_link(&mut self, link: LinkId, peer: &PeerInfo) {
+        let Some((other_link, other)) = self
+            .connections
+            .find_links(peer.key)
+            .last()
+            .and_then(|other| Some((other, self.connections.get_peer(other)?)))
+        else {
+            return;
+        };
+        if other.handshake_hash == peer.handshake_hash {
+            let failure = LinkFailure::with_code(
+                PeerErrorCode::OwnAddress,
+                &"the address is this node's own",
+            );
+            self.fail_link(other_link, failure.clone());
+            return self.fail_link(link, failure);
+        }
+        let is_stalled = self.links.get_link(other_link).is_none_or(Link::is_stalled);
+        let keeps_new_link = if is_stalled {
+            true
+        } else if (other.kind == LinkKind::Lan) != (peer.kind == LinkKind::Lan) {
+            other.kind == LinkKind::Lan
+        } else if other.role == peer.role {
+            // A node dials again when it has lost the earlier link.
+            true
+        } else if self.get_peer_key() > peer.key {
+            // Of two nodes that dialled each other, the one with the greater key withdraws its link.
+            peer.role == Role::Responder
+        } else {
+            return;
+        };
+        self.close_link(
+            if keeps_new_link { other_link } else { link },
+            &"the peer is connected by another link",
+        );
+    }
+
+    /// Dials a sibling while a relay's link is stalled.
+    pub(super) fn handle_stall_change(&mut self, link: LinkId, is_stalled: bool) {
+        for peer in self
+            .peers
+            .values_mut()
+            .filter(|peer| peer.get_link() == Some(link))
+        {
+            (peer.is_failing, self.are_peers_modified) = (is_stalled, true);
+        }
         self.outputs.push_back(Output::Event(Event::Peers));
     }
 
@@ -317,7 +375,7 @@ impl Engine {
         tracing::debug!(address = connection.address, reason = %failure.message, "link closed");
         let code = failure.code.unwrap_or(match connection.established {
             Some(_) => PeerErrorCode::ConnectionLost,
-            None if connection.is_connected => PeerErrorCode::HandshakeFailure,
+            None if connection.requirements.is_none() => PeerErrorCode::HandshakeFailure,
             None => PeerErrorCode::Unreachable,
         });
         self.link_inputs.remove_link(link);
@@ -335,17 +393,23 @@ impl Engine {
             self.files.handle_link_down(link);
             self.outputs.push_back(Output::Event(Event::Peers));
         }
+        let was_failover = key.is_some()
+            && self
+                .peers
+                .get(&connection.address)
+                .is_some_and(|peer| peer.source == PeerSource::Failover);
         for peer in self.peers.values_mut() {
-            if peer
-                .link
-                .map_or(key.is_some() && peer.current_key == key, |outgoing| {
-                    outgoing == link
-                })
-            {
+            if was_failover && matches!(peer.state, DialState::Waiting(_)) {
+                peer.state = DialState::Waiting(now);
+            }
+            let is_own_link = peer.get_link() == Some(link);
+            if is_own_link || peer.state == DialState::Redundant && peer.get_key() == key {
                 peer.last_error = Some((code, failure.message.clone()));
                 peer.closed_link_bytes.0 += connection.bytes_sent;
                 peer.closed_link_bytes.1 += connection.bytes_received;
-                peer.schedule_redial(now, lifetime.unwrap_or_default(), &mut self.app.rng);
+                peer.current_key = failure.actual_key.or(peer.current_key);
+                peer.schedule_redial(now, lifetime, &self.dial_config, &mut self.app.rng);
+                self.are_peers_modified = true;
             }
         }
     }

@@ -4,6 +4,7 @@ use std::fmt::Display;
 use std::io;
 
 use serde::Serialize;
+use shardfeed_core::PeerKey;
 use shardfeed_sync::link::LinkError;
 
 /// The cause of a peer's last error, for programs and translations.
@@ -33,6 +34,8 @@ pub(super) struct LinkFailure {
     /// `None` if the stage that the link had reached tells the cause.
     pub(super) code: Option<PeerErrorCode>,
     pub(super) message: String,
+    /// The key that the peer proved instead of the expected one.
+    pub(super) actual_key: Option<PeerKey>,
 }
 
 impl LinkFailure {
@@ -40,6 +43,7 @@ impl LinkFailure {
         Self {
             code: None,
             message: reason.to_string(),
+            actual_key: None,
         }
     }
 
@@ -47,6 +51,7 @@ impl LinkFailure {
         Self {
             code: Some(code),
             message: reason.to_string(),
+            actual_key: None,
         }
     }
 }
@@ -69,7 +74,10 @@ impl From<LinkError> for LinkFailure {
             LinkError::UnsupportedVersion(_) => {
                 Self::with_code(PeerErrorCode::IncompatibleVersion, &error)
             }
-            LinkError::KeyMismatch { .. } => Self::with_code(PeerErrorCode::KeyMismatch, &error),
+            LinkError::KeyMismatch { actual, .. } => Self {
+                actual_key: Some(actual),
+                ..Self::with_code(PeerErrorCode::KeyMismatch, &error)
+            },
             _ => Self::new(&error),
         }
     }

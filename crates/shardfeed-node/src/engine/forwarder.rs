@@ -25,6 +25,8 @@ pub(super) enum LinkNotice {
     RouterMessage(Vec<u8>),
     FileMessage(Vec<u8>),
     DirectoryMessage(Vec<u8>),
+    RelayInfo(Vec<u8>),
+    Stalled(bool),
     /// What is left of one read.
     SessionMessages(SessionMessages, InputPermit),
     /// The stream ended. Earlier session messages are still handled.
@@ -165,6 +167,7 @@ impl Forwarder<'_> {
                 }
                 Protocol::Router if is_established => self.handle_router_message(link, &message),
                 Protocol::Router => self.push_notice(link, LinkNotice::RouterMessage(message)),
+                Protocol::RelayInfo => self.push_notice(link, LinkNotice::RelayInfo(message)),
                 Protocol::Directory => {
                     self.push_notice(link, LinkNotice::DirectoryMessage(message))
                 }

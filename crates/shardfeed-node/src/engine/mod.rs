@@ -10,14 +10,18 @@ mod claims;
 mod connections;
 mod directory;
 mod dispatch;
+mod failover;
 mod failure;
 mod files;
 mod forwarder;
 mod identity;
 mod input;
 mod memory;
+mod peer;
+mod peer_address;
 mod peers;
 mod refusals;
+mod relay_info;
 mod status;
 mod step;
 mod storer;
@@ -33,6 +37,7 @@ use shardfeed_core::{Instant, SeededRng};
 use shardfeed_store::{Store, StoreError};
 pub use shardfeed_sync::LinkId;
 use shardfeed_sync::link::EgressScheduler;
+pub use shardfeed_sync::link::TransportConfig;
 use shardfeed_sync::router::{Router, RouterConfig};
 use shardfeed_sync::session::{Replicator, ReplicatorConfig, SessionConfig, SessionId};
 
@@ -48,9 +53,12 @@ pub use self::forwarder::Forwarder;
 pub use self::input::{Input, InputPermit, StepConfig, Stopwatch};
 use self::input::{InputClass, InputQueue};
 pub use self::memory::{DEVICE_MEMORY_BUDGET_BYTES, MAX_LINK_MEMORY_BYTES};
-use self::peers::Peer;
-pub use self::peers::{MAX_PEERS, PeerAddress, PeerSource};
+use self::peer::Peer;
+pub use self::peer::{DialConfig, PeerSource};
+pub use self::peer_address::PeerAddress;
+pub use self::peers::MAX_PEERS;
 pub use self::refusals::RefusedTopics;
+pub use self::relay_info::RelayInfoConfig;
 pub use self::status::{PeerStatus, TrafficCounters};
 use self::step::Steps;
 pub use self::storer::Storer;
@@ -74,6 +82,12 @@ pub struct EngineConfig {
     pub max_forward_bytes_per_hour: Option<u64>,
     /// How much input one step handles.
     pub step: StepConfig,
+    /// The addresses that a relay gives out.
+    pub relay_info: RelayInfoConfig,
+    /// The timing of dials.
+    pub dial: DialConfig,
+    /// The tuning of links.
+    pub transport: TransportConfig,
 }
 
 /// A reading of both clocks.
@@ -107,6 +121,12 @@ pub struct Engine {
     connections: Connections,
     /// The peers that this node dials, by address.
     peers: BTreeMap<String, Peer>,
+    /// Whether failover and the relay info must be brought up to date.
+    are_peers_modified: bool,
+    dial_config: DialConfig,
+    relay_info_config: RelayInfoConfig,
+    /// The relay info that this relay last sent.
+    relay_info_message: Vec<u8>,
     replicator: Replicator,
     router: Router,
     channels: Channels,
@@ -138,9 +158,16 @@ impl Engine {
         let connections = Connections::new(app.rng.fork());
         let mut engine = Self {
             app,
-            links: EgressScheduler::new(config.max_upload_bytes_per_second),
+            links: EgressScheduler::new(
+                config.transport.into(),
+                config.max_upload_bytes_per_second,
+            ),
             connections,
             peers: BTreeMap::new(),
+            are_peers_modified: true,
+            dial_config: config.dial,
+            relay_info_config: config.relay_info,
+            relay_info_message: Vec::new(),
             replicator,
             router,
             channels: Channels::default(),
@@ -254,7 +281,7 @@ impl Engine {
         }
         self.split().0.handle_timeout(now);
         self.run_file_step();
-        self.dial_due_peers();
+        self.run_dial_timers();
     }
 
     fn commit_and_transmit(&mut self) -> Result<(), StoreError> {

@@ -1,145 +1,20 @@
-//! The peers that a node dials: addresses, key pins and reconnection with jitter.
+//! The peers that a node dials.
 
 use std::collections::BTreeSet;
-use std::fmt;
-use std::str::FromStr;
-use std::time::Duration;
 
-use rand::RngExt;
-use serde::{Deserialize, Serialize};
-use shardfeed_core::{Instant, PeerKey, SeededRng};
-use shardfeed_sync::LinkId;
+use shardfeed_core::{Instant, PeerKey};
+use shardfeed_sync::link::RelayChoice;
+use shardfeed_sync::{LinkId, LinkKind};
 
-use super::{Engine, Output, log_failure};
+use super::connections::DialRequirements;
+use super::peer::{DialState, Peer, PeerRecord};
+use super::relay_info::RELAY_INFO_NAMESPACE;
+use super::{Engine, Output, PeerAddress, PeerSource, log_failure};
 use crate::{Error, Result};
 
 /// The largest number of peers that one node dials.
 pub const MAX_PEERS: usize = 256;
 const NAMESPACE: &str = "peers";
-const MIN_REDIAL_DELAY: Duration = Duration::from_millis(250);
-const MAX_REDIAL_DELAY: Duration = Duration::from_secs(8);
-const DIAL_TIMEOUT: Duration = Duration::from_secs(10);
-
-/// A peer's `host:port`, or `KEY@host:port` to require its key.
-#[derive(Debug, Clone, PartialEq, Eq)]
-pub struct PeerAddress {
-    /// The key that the peer must prove. Without it, the first key seen is pinned.
-    pub key: Option<PeerKey>,
-    /// The host and port.
-    pub address: String,
-}
-
-impl FromStr for PeerAddress {
-    type Err = Error;
-
-    fn from_str(text: &str) -> Result<Self> {
-        let describe = |cause: &dyn fmt::Display| {
-            crate::Reason::InvalidAddress
-                .to_error(format!("invalid peer address {text:?}: {cause}"))
-        };
-        let code = shardfeed_core::normalize_code(text);
-        let (key, address) = match code.split_once('@') {
-            Some((key, address)) => (
-                Some(key.parse().map_err(|error| describe(&error))?),
-                address,
-            ),
-            None => (None, code.as_str()),
-        };
-        let is_valid_host = |host: &str| {
-            (1..=255).contains(&host.len())
-                && host
-                    .bytes()
-                    .all(|byte| byte.is_ascii_alphanumeric() || b".-_:[]%".contains(&byte))
-        };
-        match address.rsplit_once(':') {
-            Some((host, port))
-                if is_valid_host(host) && port.parse::<std::num::NonZeroU16>().is_ok() =>
-            {
-                Ok(Self {
-                    key,
-                    address: address.to_owned(),
-                })
-            }
-            _ => Err(describe(
-                &"expected HOST:PORT or KEY@HOST:PORT in ASCII, with a port from 1 to 65535",
-            )),
-        }
-    }
-}
-
-impl fmt::Display for PeerAddress {
-    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        match self.key {
-            Some(key) => write!(formatter, "{key}@{}", self.address),
-            None => formatter.write_str(&self.address),
-        }
-    }
-}
-
-/// How a node learned a peer's address.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, utoipa::ToSchema)]
-#[serde(rename_all = "snake_case")]
-pub enum PeerSource {
-    /// From the node's configuration.
-    Configured,
-    /// Added while the node ran, and dialled again after a restart.
-    Saved,
-    /// Found on the local network. Its key is never trusted as pinned.
-    Discovered,
-}
-
-#[derive(Default, PartialEq, Serialize, Deserialize)]
-struct PeerRecord {
-    pinned_key: Option<PeerKey>,
-    is_key_required: bool,
-    is_saved: bool,
-}
-
-pub(super) struct Peer {
-    record: PeerRecord,
-    pub(super) source: PeerSource,
-    /// The key that the address presented last.
-    pub(super) current_key: Option<PeerKey>,
-    /// The outgoing link, from the dial onward.
-    pub(super) link: Option<LinkId>,
-    /// When to dial, or when the dial in progress times out.
-    pub(super) deadline: Option<Instant>,
-    redial_delay: Duration,
-    pub(super) last_error: Option<(super::PeerErrorCode, String)>,
-    /// Bytes sent and received on links that have closed.
-    pub(super) closed_link_bytes: (u64, u64),
-}
-
-impl Peer {
-    pub(super) fn get_required_key(&self) -> Option<PeerKey> {
-        self.record
-            .pinned_key
-            .filter(|_| self.record.is_key_required)
-    }
-
-    pub(super) fn has_key_changed(&self) -> bool {
-        self.record
-            .pinned_key
-            .zip(self.current_key)
-            .is_some_and(|(pinned, current)| pinned != current)
-    }
-
-    /// The delay doubles until a link outlives it, and is random so that devices spread out.
-    pub(super) fn schedule_redial(
-        &mut self,
-        now: Instant,
-        link_lifetime: Duration,
-        rng: &mut SeededRng,
-    ) {
-        self.redial_delay = if link_lifetime > self.redial_delay {
-            MIN_REDIAL_DELAY
-        } else {
-            (self.redial_delay * 2).clamp(MIN_REDIAL_DELAY, MAX_REDIAL_DELAY)
-        };
-        self.link = None;
-        self.deadline = Some(now + self.redial_delay.mul_f64(rng.random_range(0.25..1.0)));
-    }
-}
 
 impl Engine {
     /// Starts dialling a peer. Adding an address as [`PeerSource::Saved`] resets its pin.
@@ -149,7 +24,7 @@ impl Engine {
         source: PeerSource,
     ) -> Result<()> {
         let is_known = self.peers.contains_key(&address);
-        if is_known && source == PeerSource::Discovered {
+        if is_known && !source.is_chosen_by_user() {
             return Ok(());
         }
         if !is_known && self.peers.len() >= MAX_PEERS {
@@ -169,47 +44,46 @@ impl Engine {
             is_key_required: key.is_some(),
             is_saved: stored.is_saved || source == PeerSource::Saved,
         };
-        let is_modified = record != stored && source != PeerSource::Discovered;
         self.stop_dialling(&address);
-        let peer = Peer {
-            record,
-            source,
-            current_key: None,
-            link: None,
-            deadline: Some(self.app.now),
-            redial_delay: Duration::ZERO,
-            last_error: None,
-            closed_link_bytes: (0, 0),
-        };
-        if is_modified {
-            self.app
-                .store
-                .put_value(NAMESPACE, address.as_bytes(), &peer.record)?;
+        let mut peer = Peer::new(self.app.now, record, source);
+        if source.is_chosen_by_user() {
+            if peer.record != stored {
+                self.app
+                    .store
+                    .put_value(NAMESPACE, address.as_bytes(), &peer.record)?;
+            }
+            if let Some(key) = peer.record.pinned_key {
+                peer.relay_info = self.app.store.get_value(RELAY_INFO_NAMESPACE, &key.0)?;
+            }
         }
         self.peers.insert(address, peer);
+        self.are_peers_modified = true;
         Ok(())
     }
 
     /// Disconnects from a peer and deletes its pin.
     pub fn remove_peer(&mut self, address: &str) -> Result<()> {
-        match self.stop_dialling(address) {
-            None => Err(Error::NotFound(format!(
-                "{address} is not a peer that this node dials"
-            ))),
-            Some(PeerSource::Discovered) => Ok(()),
-            Some(_) => Ok(self
-                .app
-                .store
-                .delete_value(NAMESPACE, address.as_bytes())
-                .map(drop)?),
+        let peer = self.stop_dialling(address).ok_or_else(|| {
+            Error::NotFound(format!("{address} is not a peer that this node dials"))
+        })?;
+        if peer.source.is_chosen_by_user() {
+            self.app.store.delete_value(NAMESPACE, address.as_bytes())?;
+            if let Some(key) = peer
+                .record
+                .pinned_key
+                .filter(|key| !self.is_key_pinned(*key))
+            {
+                self.app.store.delete_value(RELAY_INFO_NAMESPACE, &key.0)?;
+            }
         }
+        Ok(())
     }
 
     /// Replaces the peers found on the local network. One that is connected is kept.
     pub fn set_discovered_peers(&mut self, addresses: BTreeSet<String>) {
         self.peers.retain(|address, peer| {
             peer.source != PeerSource::Discovered
-                || peer.link.is_some()
+                || peer.get_link().is_some()
                 || addresses.contains(address)
         });
         for address in addresses {
@@ -220,11 +94,23 @@ impl Engine {
         }
     }
 
-    /// Dials disconnected peers without further backoff, because the network came back.
+    /// Dials disconnected peers at once and tests the links to the others, because the network changed.
     pub fn handle_network_change(&mut self) {
-        for peer in self.peers.values_mut().filter(|peer| peer.link.is_none()) {
-            peer.schedule_redial(self.app.now, Duration::MAX, &mut self.app.rng);
+        for address in Vec::from_iter(self.peers.keys().cloned()) {
+            if let Some(link) = self.peers[&address].get_link() {
+                match self.links.get_link_mut(link) {
+                    Some(state) if !state.is_stalled() => {
+                        state.request_acknowledgement();
+                        continue;
+                    }
+                    _ => self.close_link(link, &"the network changed"),
+                }
+            }
+            self.peers
+                .entry(address)
+                .and_modify(|peer| peer.reset_backoff(self.app.now));
         }
+        self.are_peers_modified = true;
     }
 
     pub(super) fn load_saved_peers(&mut self) -> Result<()> {
@@ -248,50 +134,88 @@ impl Engine {
     }
 
     pub(super) fn poll_dial_timeout(&self) -> Option<Instant> {
-        self.peers.values().filter_map(|peer| peer.deadline).min()
+        let deadlines = self
+            .peers
+            .values()
+            .filter_map(|peer| self.get_dial_deadline(peer));
+        deadlines
+            .chain(self.are_peers_modified.then_some(self.app.now))
+            .min()
     }
 
-    pub(super) fn dial_due_peers(&mut self) {
+    /// Dials the peers that are due, and gives up on dials that take too long.
+    pub(super) fn run_dial_timers(&mut self) {
         let now = self.app.now;
-        let mut timed_out_links = Vec::new();
-        for (address, peer) in &mut self.peers {
-            if peer.deadline.is_none_or(|deadline| deadline > now) {
-                continue;
+        loop {
+            if std::mem::take(&mut self.are_peers_modified) {
+                self.update_failover();
+                self.publish_relay_info();
             }
-            if let Some(link) = peer.link {
-                peer.deadline = None;
-                timed_out_links
-                    .extend(Some(link).filter(|link| !self.connections.by_link[link].is_connected));
-            } else if peer
-                .current_key
-                .is_some_and(|key| self.connections.find_links(key).next().is_some())
-            {
-                // The peer dialled this node; closing that link schedules the next dial.
-                peer.deadline = None;
-            } else {
-                let link = self
-                    .connections
-                    .insert_outgoing(address.clone(), peer.get_required_key());
-                (peer.link, peer.deadline) = (Some(link), Some(now + DIAL_TIMEOUT));
-                self.outputs.push_back(Output::Dial(link, address.clone()));
+            let is_due = |peer| {
+                self.get_dial_deadline(peer)
+                    .is_some_and(|deadline| deadline <= now)
+            };
+            let Some((address, peer)) = self.peers.iter().find(|(_, peer)| is_due(peer)) else {
+                return;
+            };
+            let (address, mut state, mut is_failing) =
+                (address.clone(), peer.state, peer.is_failing);
+            match state {
+                DialState::Dialling(link, _) if is_failing => {
+                    let timeout = self.dial_config.dial_timeout;
+                    self.close_link(link, &format_args!("no connection within {timeout:?}"));
+                    continue;
+                }
+                DialState::Dialling(..) => (is_failing, self.are_peers_modified) = (true, true),
+                _ if self.find_peer_link(peer).is_some() => state = DialState::Redundant,
+                _ => {
+                    let link = self
+                        .connections
+                        .insert_outgoing(address.clone(), self.get_dial_requirements(peer));
+                    self.outputs.push_back(Output::Dial(link, address.clone()));
+                    state = DialState::Dialling(link, now);
+                }
             }
-        }
-        for link in timed_out_links {
-            self.close_link(link, &format_args!("no connection within {DIAL_TIMEOUT:?}"));
+            self.peers
+                .entry(address)
+                .and_modify(|peer| (peer.state, peer.is_failing) = (state, is_failing));
         }
     }
 
-    /// Pins `key` on first use. A different key is served as a stranger, without the trust of a
-    /// pinned peer, so that a replaced relay still refills.
-    pub(super) fn record_peer_key(&mut self, address: &str, key: PeerKey) {
-        let Some(peer) = self.peers.get_mut(address) else {
+    /// Returns an established link to `peer`, whoever dialled it and at whichever address. A link on
+    /// which a relay that the user chose does not act as one does not count.
+    pub(super) fn find_peer_link(&self, peer: &Peer) -> Option<LinkId> {
+        let key = peer.get_key()?;
+        let accepts_lan = peer.source == PeerSource::Discovered && !self.is_key_pinned(key);
+        self.connections.find_links(key).find(|link| {
+            let is_unchosen_relay = self
+                .connections
+                .get_peer(*link)
+                .is_some_and(|info| info.kind == LinkKind::Lan && info.is_relay);
+            accepts_lan || !is_unchosen_relay
+        })
+    }
+
+    /// Pins `key` on first use.
+    pub(super) fn record_dial_success(&mut self, address: &str, link: LinkId, key: PeerKey) {
+        let Some(peer) = self
+            .peers
+            .get_mut(address)
+            .filter(|peer| peer.get_link() == Some(link))
+        else {
             return;
         };
-        peer.current_key = Some(key);
-        peer.last_error = None;
+        (peer.state, peer.current_key) = (DialState::Established(link), Some(key));
+        (peer.last_error, peer.is_failing) = (None, false);
         if peer.has_key_changed() {
             tracing::warn!(address, %key, "peer key differs from the pinned key; treating the peer as unpinned");
-        } else if peer.record.pinned_key.is_none() && peer.source != PeerSource::Discovered {
+        } else if peer.record.pinned_key.is_none() && peer.source.is_chosen_by_user() {
+            self.pin_key(address, key);
+        }
+    }
+
+    pub(super) fn pin_key(&mut self, address: &str, key: PeerKey) {
+        if let Some(peer) = self.peers.get_mut(address) {
             peer.record.pinned_key = Some(key);
             log_failure(
                 "pin a peer key",
@@ -303,16 +227,48 @@ impl Engine {
     }
 
     pub(super) fn is_key_pinned(&self, key: PeerKey) -> bool {
-        self.peers.values().any(|peer| {
-            peer.source != PeerSource::Discovered && peer.record.pinned_key == Some(key)
-        })
+        self.peers
+            .values()
+            .any(|peer| peer.record.pinned_key == Some(key))
     }
 
-    fn stop_dialling(&mut self, address: &str) -> Option<PeerSource> {
+    pub(super) fn stop_dialling(&mut self, address: &str) -> Option<Peer> {
         let peer = self.peers.remove(address)?;
-        if let Some(link) = peer.link {
+        if let Some(link) = peer.get_link() {
             self.close_link(link, &"the peer was removed");
         }
-        Some(peer.source)
+        self.are_peers_modified = true;
+        Some(peer)
+    }
+
+    /// A slow dial first makes the peer count as failing, and later times out. A link has its own timers.
+    fn get_dial_deadline(&self, peer: &Peer) -> Option<Instant> {
+        let config = &self.dial_config;
+        match peer.state {
+            DialState::Waiting(deadline) => Some(deadline),
+            DialState::Dialling(link, started_at) => {
+                match (peer.is_failing, self.connections.is_stream_open(link)) {
+                    (false, false) => Some(started_at + config.connect_failover_delay),
+                    (false, true) => Some(started_at + config.handshake_failover_delay),
+                    (true, false) => Some(started_at + config.dial_timeout),
+                    (true, true) => None,
+                }
+            }
+            DialState::Established(_) | DialState::Redundant => None,
+        }
+    }
+
+    /// A relay that was reinstalled looks like an impostor. Without a required key it is accepted, so
+    /// that it can refill, but only as the last resort.
+    fn get_dial_requirements(&self, peer: &Peer) -> DialRequirements {
+        let relay_choice = match peer.source {
+            PeerSource::Discovered => RelayChoice::Keys(self.list_trusted_keys()),
+            _ => RelayChoice::Any,
+        };
+        let is_key_required = peer.record.is_key_required || self.has_usable_alternative(peer);
+        DialRequirements {
+            expected_key: peer.record.pinned_key.filter(|_| is_key_required),
+            relay_choice,
+        }
     }
 }

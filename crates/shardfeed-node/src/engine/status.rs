@@ -3,11 +3,11 @@
 use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
-use shardfeed_core::PeerKey;
-use shardfeed_sync::LinkId;
+use shardfeed_core::{PeerKey, UserId};
 use shardfeed_sync::session::SyncCounters;
+use shardfeed_sync::{LinkId, LinkKind};
 
-use super::peers::Peer;
+use super::peer::Peer;
 use super::{Engine, Output, PeerErrorCode, PeerSource, RefusedTopics};
 use crate::Event;
 
@@ -16,7 +16,7 @@ use crate::Event;
 pub struct PeerStatus {
     /// The dialled address, or the source address of an incoming connection.
     pub address: String,
-    /// Whether a link is established.
+    /// Whether a link is established and the peer answers.
     pub connected: bool,
     /// Whether both sides hold the same entries of every topic that they share.
     pub synced: bool,
@@ -29,8 +29,11 @@ pub struct PeerStatus {
     pub key: Option<PeerKey>,
     /// Whether `key` differs from the key pinned on first use.
     pub key_changed: bool,
-    /// Whether the peer says that it is a relay.
+    /// Whether the peer acts as a relay for this node. A device uses only relays that its user added.
     pub is_relay: bool,
+    /// The user id of a relay, by which a group can name it as a mirror.
+    #[schema(value_type = Option<String>)]
+    pub user_id: Option<UserId>,
     /// Why this node dials the peer; null for an incoming connection.
     pub source: Option<PeerSource>,
     /// The smallest round-trip time of the current link.
@@ -101,9 +104,16 @@ impl Engine {
         let mut listed_links = BTreeSet::new();
         let mut statuses = Vec::new();
         for (address, peer) in &self.peers {
-            let link = peer
-                .link
-                .or_else(|| self.connections.find_links(peer.current_key?).last());
+            let link = self.find_peer_link(peer).or(peer.get_link());
+            // The other address of a relay that has moved is listed as that relay.
+            if peer.source == PeerSource::Failover
+                && self.peers.values().any(|other| {
+                    other.source.is_chosen_by_user()
+                        && other.record.pinned_key == peer.record.pinned_key
+                })
+            {
+                continue;
+            }
             listed_links.extend(link);
             statuses.push(self.describe_peer(address, Some(peer), link));
         }
@@ -129,6 +139,20 @@ impl Engine {
             && std::mem::replace(&mut connection.is_synced, is_synced) != is_synced
         {
             self.outputs.push_back(Output::Event(Event::Peers));
+            self.are_peers_modified |= !self.app.config.is_relay;
+        }
+        // A device that waits for its relay has nothing in flight that would expose a dead link.
+        if self
+            .connections
+            .get_peer(link)
+            .is_some_and(|peer| peer.kind == LinkKind::Uplink)
+            && let Some(state) = self.links.get_link_mut(link)
+        {
+            state.set_heartbeat(
+                !self
+                    .replicator
+                    .is_synced(shardfeed_sync::session::SessionId::Link(link)),
+            );
         }
     }
 
@@ -140,11 +164,23 @@ impl Engine {
     ) -> PeerStatus {
         let connection = link.and_then(|link| self.connections.by_link.get(&link));
         let info = link.and_then(|link| self.connections.get_peer(link));
-        let established_link = link.filter(|_| info.is_some());
-        let (last_error_code, last_error) = peer
-            .filter(|_| info.is_none())
-            .and_then(|peer| peer.last_error.clone())
-            .unzip();
+        let established_link = link.filter(|link| {
+            info.is_some()
+                && self
+                    .links
+                    .get_link(*link)
+                    .is_some_and(|state| !state.is_stalled())
+        });
+        let error = match info {
+            None => peer.and_then(|peer| peer.last_error.clone()),
+            Some(_) => established_link.is_none().then(|| {
+                (
+                    PeerErrorCode::ConnectionLost,
+                    "the peer does not answer".to_owned(),
+                )
+            }),
+        };
+        let (last_error_code, last_error) = error.unzip();
         let (closed_sent, closed_received) = peer.map_or((0, 0), |peer| peer.closed_link_bytes);
         let (refused_by_peer, refused_from_peer) = established_link
             .map(|link| self.count_refusals(link))
@@ -153,7 +189,10 @@ impl Engine {
             refused_by_peer,
             refused_from_peer,
             address: address.into(),
-            connected: info.is_some(),
+            connected: established_link.is_some(),
+            user_id: connection
+                .and_then(|connection| connection.user_id)
+                .or_else(|| Some(peer?.relay_info.as_ref()?.user_id)),
             synced: established_link.is_some_and(|link| self.is_link_synced(link)),
             bytes_sent: closed_sent + connection.map_or(0, |connection| connection.bytes_sent),
             bytes_received: closed_received

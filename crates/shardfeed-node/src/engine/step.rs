@@ -2,6 +2,7 @@
 
 use shardfeed_store::StoreError;
 use shardfeed_sync::LinkId;
+use shardfeed_sync::link::Link;
 use shardfeed_sync::session::SessionId;
 
 use super::forwarder::LinkNotice;
@@ -139,6 +140,7 @@ impl Engine {
                         let input = SessionInput::Messages {
                             messages,
                             _permit: permit,
+                            _guard: self.links.get_link(link).map(Link::create_backlog_guard),
                         };
                         self.session_inputs
                             .push_item(link, is_backhaul, byte_count, input);
@@ -150,6 +152,8 @@ impl Engine {
                 LinkNotice::DirectoryMessage(message) => {
                     self.handle_directory_message(link, &message)
                 }
+                LinkNotice::RelayInfo(message) => self.handle_relay_info(link, &message),
+                LinkNotice::Stalled(is_stalled) => self.handle_stall_change(link, is_stalled),
                 LinkNotice::FileMessage(message) => {
                     if let Err(error) = self.files.handle_message(self.app.now, link, &message) {
                         self.reject_link(link, &error);

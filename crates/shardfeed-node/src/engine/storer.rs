@@ -2,6 +2,7 @@
 
 use shardfeed_core::replica::TopicChange;
 use shardfeed_store::StoreError;
+use shardfeed_sync::link::BacklogGuard;
 use shardfeed_sync::session::{Replicator, SessionError, SessionId};
 use shardfeed_sync::{LinkId, Priority};
 
@@ -45,6 +46,7 @@ pub(super) enum SessionInput {
     Messages {
         messages: SessionMessages,
         _permit: InputPermit,
+        _guard: Option<BacklogGuard>,
     },
     Disconnected(LinkFailure),
 }

@@ -1,16 +1,14 @@
 //! Moves messages from sessions and the router into links. Bulk messages are produced only when
 //! their link has a turn, so a backlog waits in the store instead of in memory.
 
-use shardfeed_sync::link::{EgressEvent, Link, Protocol};
+use shardfeed_sync::link::{EgressEvent, Link, Producer, Protocol};
 use shardfeed_sync::session::SessionId;
 use shardfeed_sync::{CircuitId, LinkId, Priority};
 
 use super::forwarder::LinkNotice;
 use super::{Engine, Forwarder, Output, Storer};
 
-/// How many bytes each protocol may queue in one turn.
-const TURN_BYTES: usize = 12 * 1024;
-/// Above this, urgent messages also wait for a turn.
+/// Above this, a producer's urgent messages also wait for its turn.
 const MAX_URGENT_QUEUE_BYTES: usize = 64 * 1024;
 /// How many turns are kept for sessions while the store is busy. Without them, forwarded data would
 /// take the whole uplink; without a limit, every link would queue a turn's bytes at once.
@@ -83,6 +81,15 @@ enum Source<'a, 'b> {
     Session(&'a mut Storer<'b>),
 }
 
+impl Source<'_, '_> {
+    fn get_producer(&self) -> Producer {
+        match self {
+            Self::Router => Producer::Router,
+            Self::Session(_) => Producer::Session,
+        }
+    }
+}
+
 fn has_urgent_room(link: &Link) -> bool {
     link.get_queued_bytes(Priority::Control) + link.get_queued_bytes(Priority::Interactive)
         < MAX_URGENT_QUEUE_BYTES
@@ -100,26 +107,23 @@ impl Forwarder<'_> {
                 self.queue_urgent_messages(link, Source::Router);
             }
             self.links
-                .set_turns_paused(self.deferred.session_turns.len() >= MAX_DEFERRED_TURNS);
+                .set_sessions_paused(self.deferred.session_turns.len() >= MAX_DEFERRED_TURNS);
             match self.links.poll_event(self.now)? {
                 EgressEvent::Transmit(link, bytes) => {
                     self.count_sent_bytes(link, bytes.len() as u64);
-                    // A backhaul link gets its next turn at once. Any other may wait for one turn
-                    // of every link with a session backlog.
-                    if !self.links.is_backhaul(link) {
-                        self.queue_circuit_data(link);
-                    }
+                    self.fill_urgent_queue(link, &mut Source::Router);
                     return Some((link, bytes));
                 }
-                EgressEvent::Turn(link) => {
-                    self.queue_bulk_messages(link, Source::Router);
-                    match &mut storer {
-                        Some(storer) => self.queue_bulk_messages(link, Source::Session(storer)),
-                        None => drop(self.deferred.session_turns.insert(link)),
-                    }
+                EgressEvent::Turn(link, Producer::Router) => {
+                    self.queue_bulk_messages(link, Source::Router)
                 }
+                EgressEvent::Turn(link, Producer::Session) => match &mut storer {
+                    Some(storer) => self.queue_bulk_messages(link, Source::Session(storer)),
+                    None => drop(self.deferred.session_turns.insert(link)),
+                },
                 EgressEvent::Stalled(link, is_stalled) => {
-                    self.router.set_link_stalled(self.now, link, is_stalled)
+                    self.router.set_link_stalled(self.now, link, is_stalled);
+                    self.push_notice(link, LinkNotice::Stalled(is_stalled));
                 }
                 EgressEvent::Failed(link, error) => {
                     self.push_notice(link, LinkNotice::Failed(error.into()))
@@ -129,41 +133,27 @@ impl Forwarder<'_> {
     }
 
     fn queue_urgent_messages(&mut self, link: LinkId, mut source: Source<'_, '_>) {
-        while self.links.get_link(link).is_some_and(has_urgent_room)
-            && self.queue_message(link, &mut source, false).is_some()
-        {}
-        if matches!(source, Source::Router) {
-            self.queue_circuit_data(link);
-        }
-        self.links.request_turn(link);
+        self.fill_urgent_queue(link, &mut source);
+        self.links.request_turn(link, source.get_producer());
     }
 
-    /// Circuit data is already in memory and holds up a remote sender, so it does not wait for a turn.
-    fn queue_circuit_data(&mut self, link: LinkId) {
-        let has_bulk_room = |link: &Link| {
-            link.get_queued_bytes(Priority::CatchUp) < TURN_BYTES && has_urgent_room(link)
-        };
-        while self.links.get_link(link).is_some_and(has_bulk_room)
-            && self
-                .queue_message(link, &mut Source::Router, true)
-                .is_some()
+    fn fill_urgent_queue(&mut self, link: LinkId, source: &mut Source<'_, '_>) {
+        while self.links.get_link(link).is_some_and(has_urgent_room)
+            && self.queue_message(link, source, false).is_some()
         {}
     }
 
     fn queue_bulk_messages(&mut self, link: LinkId, mut source: Source<'_, '_>) {
-        let is_saturated = |link: &Link| link.is_saturated(self.now);
-        if let Source::Session(storer) = &source
-            && self.links.get_link(link).is_some_and(is_saturated)
-            && storer.replicator.is_yielding(self.now, link)
+        let (turn_bytes, mut queued_bytes) = (self.links.get_config().turn_bytes, 0);
+        while queued_bytes < turn_bytes
+            && let Some(length) = self.queue_message(link, &mut source, true)
         {
-            return self.links.request_spare_turn(link);
-        }
-        let mut queued_bytes = 0;
-        while let Some(length) = self.queue_message(link, &mut source, true) {
             queued_bytes += length;
-            if queued_bytes >= TURN_BYTES {
-                return self.links.request_turn(link);
-            }
+        }
+        self.links
+            .charge_turn(link, source.get_producer(), queued_bytes);
+        if queued_bytes >= turn_bytes {
+            self.links.request_turn(link, source.get_producer());
         }
     }
 
@@ -184,11 +174,6 @@ impl Forwarder<'_> {
             }
         };
         let length = message.len();
-        if (protocol, priority) == (Protocol::Router, Priority::Interactive)
-            && self.router.has_large_urgent_repair()
-        {
-            self.links.prioritize_transfer(self.now, link);
-        }
         let state = self.links.get_link_mut(link)?;
         let mut send_message = |message| state.send_message(priority, protocol, message);
         let result = match &mut self.message_filter {

@@ -73,6 +73,12 @@ impl Network {
         self.nodes[node.0].store_delay = delay;
     }
 
+    /// Makes `node` listen at `address` instead. Dials to its old address get no answer.
+    pub fn move_node(&mut self, node: NodeIndex, address: &str) {
+        self.addresses.retain(|_, listener| *listener != node);
+        self.addresses.insert(address.to_owned(), node);
+    }
+
     /// Freezes or resumes `node`. Bytes sent to a frozen node wait for it.
     pub fn set_paused(&mut self, node: NodeIndex, is_paused: bool) {
         self.nodes[node.0].is_paused = is_paused;

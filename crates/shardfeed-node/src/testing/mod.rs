@@ -372,6 +372,7 @@ impl Network {
     }
 }
 
-fn format_address(node: NodeIndex) -> String {
+/// Returns the address at which `node` listens until it moves.
+pub fn format_address(node: NodeIndex) -> String {
     format!("simulated-{}:1", node.0)
 }

@@ -2,6 +2,7 @@
 
 #[cfg(target_os = "linux")]
 mod discovery;
+mod failover;
 mod feed;
 mod groups;
 mod identity;

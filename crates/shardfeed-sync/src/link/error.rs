@@ -38,6 +38,9 @@ pub enum LinkError {
     /// The handshake took too long.
     #[error("handshake did not complete within {HANDSHAKE_TIMEOUT:?}")]
     HandshakeTimeout,
+    /// The peer did not reply to data.
+    #[error("data was sent, and nothing was received for {} s", .0.as_secs())]
+    Unanswered(std::time::Duration),
     /// The peer or the path is dead.
     #[error("nothing was received for {IDLE_TIMEOUT:?}")]
     IdleTimeout,

@@ -32,6 +32,8 @@ pub enum Protocol {
     Router = 2,
     /// File transfer.
     File = 3,
+    /// A relay's addresses and siblings. It is protocol 0 on the wire, and needs [`Priority::CatchUp`].
+    RelayInfo = 4,
 }
 
 #[derive(Debug)]
@@ -64,7 +66,8 @@ impl<'a> Frame<'a> {
                 is_last,
                 bytes,
             }) => {
-                let flags = (*protocol as u64) << 3 | (*priority as u64) << 1 | u64::from(*is_last);
+                let flags =
+                    (*protocol as u64 & 3) << 3 | (*priority as u64) << 1 | u64::from(*is_last);
                 write_varint(output, (bytes.len() as u64) << 5 | flags);
                 output.extend_from_slice(bytes);
             }
@@ -78,6 +81,7 @@ impl<'a> Frame<'a> {
             0 if header == u64::from(ACKNOWLEDGEMENT_REQUEST) => {
                 return Ok(Self::AcknowledgementRequest);
             }
+            0 if header >> 1 & 3 == Priority::CatchUp as u64 => Protocol::RelayInfo,
             0 if header >> 1 & 3 != 0 => Protocol::Directory,
             0 => {
                 let timestamp = Timestamp::from_le_bytes(reader.read_array()?);

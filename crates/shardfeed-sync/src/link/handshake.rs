@@ -2,18 +2,21 @@
 
 use shardfeed_core::{Hash, Instant, PeerKey, SeededRng};
 
-use super::{LinkConfig, LinkError, WIRE_VERSION};
+use super::{LinkConfig, LinkError, RelayChoice, WIRE_VERSION};
 use crate::{LinkKind, PeerInfo, Role, noise};
 
 /// The first message has no payload; the others carry one byte of flags.
 const MESSAGE_LENGTHS: [usize; 3] = [32, 97, 65];
 const RELAY_FLAG: u8 = 1;
+/// The initiator, a device, uses the responder as its relay.
+const UPLINK_FLAG: u8 = 2;
 
 pub(super) struct Handshake {
     noise: snow::HandshakeState,
     role: Role,
     flags: u8,
     expected_key: Option<PeerKey>,
+    relay_choice: RelayChoice,
     is_version_checked: bool,
     message_index: usize,
     last_sent_at: Instant,
@@ -38,6 +41,7 @@ impl Handshake {
             role: config.role,
             flags: if config.is_relay { RELAY_FLAG } else { 0 },
             expected_key: config.expected_key,
+            relay_choice: config.relay_choice.clone(),
             is_version_checked: false,
             message_index: 0,
             last_sent_at: now,
@@ -70,20 +74,36 @@ impl Handshake {
             let round_trip_time = now - self.last_sent_at;
             // The initiator checks the pin before it reveals its own key.
             let key = self.check_peer_key()?;
+            let [is_relay, is_peer_relay] =
+                [self.flags, peer_flags[0]].map(|flags| flags & RELAY_FLAG != 0);
+            let is_chosen = match (self.role, &self.relay_choice) {
+                (Role::Responder, _) => {
+                    is_relay && key.is_some() && peer_flags[0] & UPLINK_FLAG != 0
+                }
+                (Role::Initiator, _) if is_relay || !is_peer_relay => false,
+                (Role::Initiator, RelayChoice::Any) => true,
+                (Role::Initiator, RelayChoice::Keys(keys)) => {
+                    key.is_some_and(|key| keys.contains(&key))
+                }
+            };
             if !self.noise.is_handshake_finished() {
-                self.write_message(now, &[self.flags], output)?;
+                self.write_message(
+                    now,
+                    &[self.flags | (u8::from(is_chosen) * UPLINK_FLAG)],
+                    output,
+                )?;
             }
             if let Some(key) = key {
                 return Ok(Some(PeerInfo {
                     key,
                     role: self.role,
                     handshake_hash: Hash(blake3::hash(self.noise.get_handshake_hash()).into()),
-                    kind: LinkKind::from_roles(
-                        self.flags & RELAY_FLAG != 0,
-                        peer_flags[0] & RELAY_FLAG != 0,
-                        self.expected_key.is_some(),
-                    ),
-                    is_relay: peer_flags[0] & RELAY_FLAG != 0,
+                    kind: if is_relay == is_peer_relay || is_chosen {
+                        LinkKind::from_roles(is_relay, is_peer_relay, false)
+                    } else {
+                        LinkKind::Lan
+                    },
+                    is_relay: is_peer_relay,
                     is_pinned: self.expected_key.is_some(),
                     round_trip_time,
                 }));

@@ -1,87 +1,136 @@
 //! Per-priority message queues, and the fragmentation that lets an urgent message overtake a long one.
+//!
+//! Priorities share a link by weight. A message never overtakes a more urgent one that was queued
+//! before it, so a protocol can rely on that order.
 
 use std::collections::VecDeque;
 
 use super::frame::{Fragment, Frame, MAX_FRAGMENT_HEADER_BYTES, PRIORITIES};
-use super::{LinkError, MAX_QUEUED_BYTES, Protocol};
-use crate::{MAX_MESSAGE_BYTES, Priority};
+use super::{LinkError, MAX_QUEUED_BYTES, Protocol, TransportConfig};
+use crate::{MAX_MESSAGE_BYTES, Priority, Scheduler};
 
-#[derive(Default)]
-struct Lane {
-    messages: VecDeque<(Protocol, Vec<u8>)>,
-    /// How much of the first message has been sent.
-    offset: usize,
-    queued_bytes: usize,
+struct Message {
+    /// Its position among all messages of the link.
+    number: u64,
+    protocol: Protocol,
+    bytes: Vec<u8>,
 }
 
 #[derive(Default)]
-pub(super) struct SendLanes([Lane; PRIORITIES.len()]);
+struct Lane {
+    messages: VecDeque<Message>,
+    /// How much of the first message has been sent.
+    offset: usize,
+    /// An empty message counts as one byte.
+    queued_bytes: usize,
+}
+
+pub(super) struct SendLanes {
+    lanes: [Lane; PRIORITIES.len()],
+    scheduler: Scheduler<Priority, ()>,
+    message_count: u64,
+}
 
 impl SendLanes {
-    pub(super) fn count_bytes(&self) -> usize {
-        self.count_bytes_down_to(Priority::File)
+    pub(super) fn new(config: &TransportConfig) -> Self {
+        let weights = PRIORITIES.map(|priority| (priority, config.get_weight(priority)));
+        Self {
+            lanes: Default::default(),
+            scheduler: Scheduler::new(config.quantum_bytes, weights),
+            message_count: 0,
+        }
     }
 
     pub(super) fn count_bytes_down_to(&self, lowest_priority: Priority) -> usize {
-        self.0[..=lowest_priority as usize]
+        self.lanes[..=lowest_priority as usize]
             .iter()
             .map(|lane| lane.queued_bytes)
             .sum()
+    }
+
+    pub(super) fn get_queued_bytes(&self, priority: Priority) -> usize {
+        self.lanes[priority as usize].queued_bytes
+    }
+
+    /// Returns the lowest priority down to which at most `max_bytes` are queued.
+    pub(super) fn find_lowest_priority_within(&self, max_bytes: usize) -> Option<Priority> {
+        PRIORITIES
+            .into_iter()
+            .rfind(|priority| self.count_bytes_down_to(*priority) <= max_bytes)
     }
 
     pub(super) fn push_message(
         &mut self,
         priority: Priority,
         protocol: Protocol,
-        message: Vec<u8>,
+        bytes: Vec<u8>,
     ) -> Result<(), LinkError> {
-        check_message_length(message.len())?;
-        if self.count_bytes() + message.len() > MAX_QUEUED_BYTES {
+        check_message_length(bytes.len())?;
+        if self.count_bytes_down_to(Priority::File) + bytes.len() > MAX_QUEUED_BYTES {
             return Err(LinkError::QueueOverflow);
         }
-        let lane = &mut self.0[priority as usize];
-        lane.queued_bytes += message.len();
-        lane.messages.push_back((protocol, message));
+        self.message_count += 1;
+        let lane = &mut self.lanes[priority as usize];
+        lane.queued_bytes += bytes.len().max(1);
+        lane.messages.push_back(Message {
+            number: self.message_count,
+            protocol,
+            bytes,
+        });
+        self.scheduler.activate(priority, ());
         Ok(())
     }
 
-    pub(super) fn get_queued_bytes(&self, priority: Priority) -> usize {
-        self.0[priority as usize].queued_bytes
-    }
-
-    /// Moves fragments into `record` until it is full, most urgent first.
+    /// Moves fragments down to `lowest_priority` into `record` until it has `max_bytes`.
     pub(super) fn fill_record(
         &mut self,
         lowest_priority: Priority,
         max_bytes: usize,
         record: &mut Vec<u8>,
     ) {
-        for (lane, priority) in self.0[..=lowest_priority as usize]
-            .iter_mut()
-            .zip(PRIORITIES)
+        while let free_bytes @ 1.. =
+            max_bytes.saturating_sub(record.len() + MAX_FRAGMENT_HEADER_BYTES)
         {
-            while let Some((protocol, message)) = lane.messages.front() {
-                let free_bytes = max_bytes.saturating_sub(record.len() + MAX_FRAGMENT_HEADER_BYTES);
-                if free_bytes == 0 {
-                    return;
-                }
-                let end = message.len().min(lane.offset + free_bytes);
-                let is_last = end == message.len();
-                Frame::Fragment(Fragment {
-                    protocol: *protocol,
-                    priority,
-                    is_last,
-                    bytes: &message[lane.offset..end],
-                })
-                .encode(record);
-                lane.queued_bytes -= end - lane.offset;
-                lane.offset = end;
-                if is_last {
-                    lane.messages.pop_front();
-                    lane.offset = 0;
-                }
+            let numbers = self.lanes.each_ref().map(|lane| {
+                lane.messages
+                    .front()
+                    .map_or(u64::MAX, |message| message.number)
+            });
+            let is_eligible = |priority: Priority| {
+                let index = priority as usize;
+                priority <= lowest_priority
+                    && numbers[..index]
+                        .iter()
+                        .all(|number| *number > numbers[index])
+            };
+            let Some((priority, (), ())) = self.scheduler.pop_where(is_eligible) else {
+                return;
+            };
+            let lane = &mut self.lanes[priority as usize];
+            let Message {
+                protocol, bytes, ..
+            } = &lane.messages[0];
+            let end = bytes.len().min(lane.offset + free_bytes);
+            let (is_last, bytes) = (end == bytes.len(), &bytes[lane.offset..end]);
+            Frame::Fragment(Fragment {
+                protocol: *protocol,
+                priority,
+                is_last,
+                bytes,
+            })
+            .encode(record);
+            self.scheduler.charge(priority, (), bytes.len());
+            lane.queued_bytes -= bytes.len().max(1);
+            lane.offset = end;
+            if is_last {
+                lane.messages.pop_front();
+                lane.offset = 0;
             }
-            lane.messages.shrink_to(8);
+            if lane.messages.is_empty() {
+                lane.messages.shrink_to(4);
+            } else {
+                self.scheduler.activate(priority, ());
+            }
         }
     }
 }

@@ -4,31 +4,35 @@
 //! acknowledges records and the sender keeps no more in flight than the path delivers in about two
 //! round trips.
 
+mod config;
+mod egress;
 mod error;
 mod frame;
 mod handshake;
-mod heartbeat;
 mod lanes;
-mod pacer;
-mod scheduled_link;
-mod scheduler;
+mod liveness;
 #[cfg(test)]
 mod tests;
+mod transfer;
 mod uplink;
 mod window;
 
 use std::collections::VecDeque;
+use std::sync::Arc;
 use std::time::Duration;
 
 use shardfeed_core::codec::Reader;
 use shardfeed_core::{Instant, PeerKey, Secret, SeededRng};
 
+pub use self::config::TransportConfig;
+pub use self::egress::{EgressEvent, EgressScheduler, Producer};
 pub use self::error::LinkError;
 pub use self::frame::Protocol;
 use self::frame::{Frame, Timestamp};
 use self::handshake::Handshake;
 use self::lanes::{Reassembler, SendLanes};
-pub use self::scheduler::{EgressEvent, EgressScheduler};
+pub use self::liveness::BacklogGuard;
+use self::liveness::{Liveness, Signal};
 use self::window::SendWindow;
 use crate::noise::TAG_BYTES;
 use crate::{PeerInfo, Priority, Role};
@@ -37,6 +41,8 @@ use crate::{PeerInfo, Priority, Role};
 pub const WIRE_VERSION: u8 = 3;
 /// A link that sent nothing for this long sends an empty record.
 pub const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(10);
+/// A link that received data sends a record within this time.
+pub const REPLY_DELAY: Duration = Duration::from_secs(1);
 /// A link that received nothing for this long is dead.
 pub const IDLE_TIMEOUT: Duration = Duration::from_secs(24);
 /// The handshake must complete within this time.
@@ -51,7 +57,7 @@ const RETAINED_EVENT_CAPACITY: usize = 8;
 /// Room for an acknowledgement and a few fragment headers.
 const RECORD_SLACK_BYTES: usize = 32;
 /// Records are acknowledged once they add up to this many bytes, or on request.
-const ACKNOWLEDGEMENT_THRESHOLD_BYTES: u64 = 4096;
+pub const ACKNOWLEDGEMENT_THRESHOLD_BYTES: u64 = 4096;
 
 /// The local parameters of a link.
 #[derive(Debug, Clone)]
@@ -64,6 +70,19 @@ pub struct LinkConfig {
     pub is_relay: bool,
     /// The key that the peer must have.
     pub expected_key: Option<PeerKey>,
+    /// Which responders this node, if it is a device, uses as its relay.
+    pub relay_choice: RelayChoice,
+    /// The tuning values.
+    pub transport: Arc<TransportConfig>,
+}
+
+/// A relay learns whom a device follows, so a peer's claim to be one is not enough.
+#[derive(Debug, Clone)]
+pub enum RelayChoice {
+    /// The user chose the dialled address.
+    Any,
+    /// The address was found by other means. These are the keys of the user's relays.
+    Keys(Vec<PeerKey>),
 }
 
 /// An output of [`Link::poll_event`].
@@ -84,9 +103,8 @@ enum State {
 /// One end of a link.
 ///
 /// Pass received bytes to [`handle_bytes`](Self::handle_bytes), then drain
-/// [`poll_event`](Self::poll_event). An [`EgressScheduler`] takes the bytes to send. Call
-/// [`handle_timeout`](Self::handle_timeout) at [`poll_timeout`](Self::poll_timeout). After any error,
-/// close the stream and drop the link.
+/// [`poll_event`](Self::poll_event). An [`EgressScheduler`] takes the bytes to send and runs the
+/// timers. After any error, close the stream and drop the link.
 pub struct Link {
     state: State,
     input: Vec<u8>,
@@ -97,13 +115,12 @@ pub struct Link {
     window: SendWindow,
     unacknowledged_received_bytes: u64,
     acknowledgement_due: bool,
-    keepalive_due: bool,
+    signal: Option<Signal>,
+    liveness: Liveness,
+    config: Arc<TransportConfig>,
     created_at: Instant,
-    last_sent_at: Instant,
     /// When the last complete record arrived.
     last_record_at: Instant,
-    /// During the handshake, the time of its start.
-    last_received_at: Instant,
 }
 
 impl Link {
@@ -116,16 +133,16 @@ impl Link {
             input: Vec::new(),
             handshake_output,
             events: VecDeque::new(),
-            lanes: SendLanes::default(),
+            lanes: SendLanes::new(&config.transport),
             reassembler: Reassembler::default(),
-            window: SendWindow::new(Duration::ZERO),
+            window: SendWindow::new(Duration::ZERO, &config.transport),
             unacknowledged_received_bytes: 0,
             acknowledgement_due: false,
-            keepalive_due: false,
+            signal: None,
+            liveness: Liveness::new(now, Duration::ZERO, &config.transport),
+            config: config.transport.clone(),
             created_at: now,
-            last_sent_at: now,
             last_record_at: now,
-            last_received_at: now,
         })
     }
 
@@ -142,9 +159,8 @@ impl Link {
         while let Some(plaintext) = self.open_record(&mut unread)? {
             self.handle_record(now, &plaintext)?;
         }
-        if self.is_established() {
-            self.last_received_at = now;
-        }
+        self.liveness
+            .record_received(now, self.is_established() && !unread.is_empty());
         self.input = if is_buffered && unread.len() == input.len() {
             input
         } else {
@@ -176,14 +192,31 @@ impl Link {
         self.lanes.get_queued_bytes(priority)
     }
 
-    /// Whether the path stays busy without another bulk message.
-    pub fn is_saturated(&self, now: Instant) -> bool {
-        self.get_queued_bytes(Priority::CatchUp) > 0 || self.window.is_half_full(now)
+    /// Whether the peer has left data unanswered for longer than a working path would.
+    pub fn is_stalled(&self) -> bool {
+        self.liveness.is_stalled()
+    }
+
+    /// Sets whether to test the link whenever it is silent, because this node is waiting for the peer.
+    pub fn set_heartbeat(&mut self, has_heartbeat: bool) {
+        self.liveness.set_heartbeat(has_heartbeat);
+    }
+
+    /// Tests the link once.
+    pub fn request_acknowledgement(&mut self) {
+        self.signal = Some(Signal::AcknowledgementRequest);
+    }
+
+    /// Returns a guard to keep beside input of this link that waits in a queue.
+    pub fn create_backlog_guard(&self) -> BacklogGuard {
+        self.liveness.create_guard()
     }
 
     /// Returns the size of the unsent messages and of the partly received ones.
     pub fn get_buffered_bytes(&self) -> usize {
-        self.lanes.count_bytes() + self.reassembler.count_bytes() + self.input.capacity()
+        self.lanes.count_bytes_down_to(Priority::File)
+            + self.reassembler.count_bytes()
+            + self.input.capacity()
     }
 
     /// Appends `plaintext` to `output` as one record, bypassing the queues and the send window.
@@ -202,63 +235,49 @@ impl Link {
 
     /// Returns the smallest round-trip time observed.
     pub fn get_round_trip_time(&self) -> Duration {
-        self.window.round_trip_time
-    }
-
-    /// Returns when [`handle_timeout`](Self::handle_timeout) must be called next.
-    pub fn poll_timeout(&self) -> Instant {
-        self.get_receive_deadline()
-            .min(self.last_sent_at + KEEPALIVE_INTERVAL)
-    }
-
-    /// Schedules a keepalive, or fails if the peer has been silent for too long.
-    pub fn handle_timeout(&mut self, now: Instant) -> Result<(), LinkError> {
-        let is_established = self.is_established();
-        if now >= self.get_receive_deadline() {
-            return Err(if is_established {
-                LinkError::IdleTimeout
-            } else {
-                LinkError::HandshakeTimeout
-            });
-        }
-        if now >= self.last_sent_at + KEEPALIVE_INTERVAL {
-            self.keepalive_due = is_established;
-            self.last_sent_at = now;
-        }
-        Ok(())
+        self.window.get_round_trip_time()
     }
 
     fn is_established(&self) -> bool {
         matches!(self.state, State::Established(_))
     }
 
-    fn get_receive_deadline(&self) -> Instant {
-        self.last_received_at
-            + match self.state {
-                State::Established(_) => IDLE_TIMEOUT,
-                _ => HANDSHAKE_TIMEOUT,
-            }
+    fn poll_timeout(&self) -> Instant {
+        match self.state {
+            State::Established(_) => self.liveness.poll_timeout(&self.config),
+            _ => self.created_at + HANDSHAKE_TIMEOUT,
+        }
     }
 
-    /// Appends at most one record, with messages down to `lowest_priority`, to `output`. Returns
-    /// whether it appended anything.
+    /// Call [`write_record`](Self::write_record) next.
+    fn handle_timeout(&mut self, now: Instant) -> Result<(), LinkError> {
+        if self.is_established() {
+            self.signal = self
+                .signal
+                .max(self.liveness.handle_timeout(now, &self.config)?);
+        } else if now >= self.poll_timeout() {
+            return Err(LinkError::HandshakeTimeout);
+        }
+        Ok(())
+    }
+
+    /// Appends at most one record to `output`: what the link itself must send and, if its window is
+    /// open, messages down to `lowest_priority`.
     fn write_record(
         &mut self,
         now: Instant,
-        lowest_priority: Priority,
-        requests_acknowledgement: bool,
+        lowest_priority: Option<Priority>,
         output: &mut Vec<u8>,
-    ) -> Result<bool, LinkError> {
-        if !self.handshake_output.is_empty() {
-            output.extend(std::mem::take(&mut self.handshake_output));
-            return Ok(true);
-        }
-        if !self.is_established() {
-            return Ok(false);
-        }
-        let queued_bytes = self.lanes.count_bytes_down_to(lowest_priority);
-        if queued_bytes == 0 && !self.acknowledgement_due && !self.keepalive_due {
-            return Ok(false);
+    ) -> Result<(), LinkError> {
+        // The initiator is established before it has sent the last handshake message.
+        output.extend(std::mem::take(&mut self.handshake_output));
+        let lowest_priority = lowest_priority.filter(|_| self.window.is_open(now, &self.config));
+        let queued_bytes =
+            lowest_priority.map_or(0, |priority| self.lanes.count_bytes_down_to(priority));
+        if !self.is_established()
+            || queued_bytes == 0 && !self.acknowledgement_due && self.signal.is_none()
+        {
+            return Ok(());
         }
         let mut plaintext =
             Vec::with_capacity((queued_bytes + RECORD_SLACK_BYTES).min(MAX_RECORD_PLAINTEXT_BYTES));
@@ -267,43 +286,18 @@ impl Link {
             let timestamp = (self.last_record_at - self.created_at).as_millis() as Timestamp;
             Frame::Acknowledgement(byte_count, timestamp).encode(&mut plaintext);
         }
-        if let Some(allowed) = self.window.get_lowest_allowed_priority(now) {
-            let max_bytes = MAX_RECORD_PLAINTEXT_BYTES - usize::from(requests_acknowledgement);
-            self.lanes
-                .fill_record(allowed.min(lowest_priority), max_bytes, &mut plaintext);
-        }
-        if !std::mem::take(&mut self.keepalive_due) && plaintext.is_empty() {
-            return Ok(false);
-        }
-        if requests_acknowledgement {
+        let is_request = self.signal.take() == Some(Signal::AcknowledgementRequest);
+        if is_request {
             Frame::AcknowledgementRequest.encode(&mut plaintext);
         }
-        self.send_record(now, &plaintext, output)?;
-        Ok(true)
-    }
-
-    /// Appends a record that the peer acknowledges at once.
-    fn write_acknowledgement_request(
-        &mut self,
-        now: Instant,
-        output: &mut Vec<u8>,
-    ) -> Result<(), LinkError> {
-        // The initiator is established before it has sent the last handshake message.
-        output.extend(std::mem::take(&mut self.handshake_output));
-        let mut plaintext = Vec::new();
-        Frame::AcknowledgementRequest.encode(&mut plaintext);
-        self.send_record(now, &plaintext, output)
-    }
-
-    fn send_record(
-        &mut self,
-        now: Instant,
-        plaintext: &[u8],
-        output: &mut Vec<u8>,
-    ) -> Result<(), LinkError> {
+        if let Some(priority) = lowest_priority {
+            self.lanes
+                .fill_record(priority, MAX_RECORD_PLAINTEXT_BYTES, &mut plaintext);
+        }
         self.window.record_sent(now, plaintext.len() as u64);
-        self.last_sent_at = now;
-        self.seal_record(plaintext, output)
+        self.liveness
+            .record_sent(now, is_request || queued_bytes > 0);
+        self.seal_record(&plaintext, output)
     }
 
     fn advance_handshake(&mut self, now: Instant, unread: &mut &[u8]) -> Result<(), LinkError> {
@@ -316,7 +310,8 @@ impl Link {
         if let State::Handshaking(handshake) = std::mem::replace(&mut self.state, State::Failed) {
             self.state = State::Established(handshake.into_transport()?);
         }
-        self.window = SendWindow::new(peer.round_trip_time);
+        self.window = SendWindow::new(peer.round_trip_time, &self.config);
+        self.liveness = Liveness::new(now, peer.round_trip_time, &self.config);
         self.events.push_back(LinkEvent::Established(peer));
         Ok(())
     }
@@ -351,11 +346,13 @@ impl Link {
         let mut reader = Reader::new(plaintext);
         while !reader.is_empty() {
             match Frame::decode(&mut reader)? {
-                Frame::Acknowledgement(byte_count, timestamp) => self
-                    .window
-                    .record_acknowledged(now, byte_count, timestamp)?,
+                Frame::Acknowledgement(byte_count, timestamp) => {
+                    self.window
+                        .record_acknowledged(now, byte_count, timestamp, &self.config)?
+                }
                 Frame::AcknowledgementRequest => self.acknowledgement_due = true,
                 Frame::Fragment(fragment) => {
+                    self.liveness.record_data_received(now);
                     if let Some(message) = self.reassembler.push_fragment(&fragment)? {
                         self.events
                             .push_back(LinkEvent::Message(fragment.protocol, message));

@@ -1,148 +1,246 @@
-//! The limit on bulk bytes in flight across all links that share an uplink.
+//! The limit on bytes in flight across all links that share an uplink.
 //!
 //! Busy connections share an uplink about equally, and an urgent message cannot overtake the bytes
-//! that its own connection has in flight. Bulk data therefore moves on as few links at once as keep
-//! the uplink full.
+//! that its own connection has in flight. Data therefore moves on as few links at once as keep the
+//! uplink full, and the scheduler decides on which.
 //!
-//! Two delays steer the window. The time of a *flight*, the bytes of one turn, shows whether a link
-//! is slow. *Probes* on idle links show whether the uplink is the cause: a slow access link hardly
-//! delays a probe, whereas a congested uplink delays all of them.
+//! Two delays steer the window. That of a *turn* shows whether a link is slow. *Probes* on idle links
+//! show whether the uplink is the cause: a slow access link hardly delays a probe, whereas a congested
+//! uplink delays all of them.
 
 use std::time::Duration;
 
 use shardfeed_core::Instant;
 
-use super::pacer::TransferPacer;
+use super::TransportConfig;
+use super::transfer::TransferTracker;
+use super::window::SendWindow;
+use crate::Priority;
 
-/// This many links may always send; their own windows bound their queues.
-const MIN_ACTIVE_LINK_COUNT: usize = 6;
-/// So may this fraction of all links, in case slow and noisy access links look like congestion.
-const LINKS_PER_ACTIVE_LINK: usize = 32;
-const MIN_WINDOW_BYTES: u64 = 48 * 1024;
-const INITIAL_WINDOW_BYTES: u64 = 96 * 1024;
-const MAX_WINDOW_BYTES: u64 = 64 << 20;
-/// A flight changes the window by this fraction of its size.
-const STEERING_DIVISOR: u64 = 4;
-/// The median one-way delay of a flight when the uplink has a queue.
-const TARGET_FLIGHT_DELAY: Duration = Duration::from_millis(350);
+/// The median of this many probes ignores losses and busy peers.
+const PROBE_HISTORY_LENGTH: usize = 9;
 
-const PROBE_INTERVAL: Duration = Duration::from_millis(40);
-const PROBE_HISTORY_LENGTH: usize = 15;
-/// Below this probe delay the uplink has no queue, however slow the flights are.
-const MIN_QUEUEING_DELAY: Duration = Duration::from_millis(25);
+/// For this time after a queue, the window grows by at most [`STEADY_GAIN`] in one round of turns.
+const QUEUE_MEMORY: Duration = Duration::from_secs(4);
+const STEADY_GAIN: f64 = 0.25;
+/// The same during a transfer. An endless one therefore cannot keep the uplink from filling.
+const TRANSFER_GAIN: f64 = 0.01;
 
-/// Interactive transfers start pacing only if the uplink had a queue within this time.
-const QUEUE_MEMORY: Duration = Duration::from_secs(8);
+/// Sent bytes whose acknowledgement is timed.
+struct TimedRange {
+    /// The stream offset of their end.
+    end: u64,
+    byte_count: u64,
+    sent_at: Instant,
+}
+
+/// One link's part in the window.
+#[derive(Default)]
+pub(super) struct LinkShare {
+    in_flight_bytes: u64,
+    /// The stream offset of the end of those bytes, and when they stop counting.
+    end: u64,
+    expiry: Instant,
+    turn: Option<TimedRange>,
+    probe: Option<TimedRange>,
+}
+
+impl LinkShare {
+    pub(super) fn is_idle(&self, stream: &SendWindow) -> bool {
+        self.probe.is_none() && self.end <= stream.get_acknowledged_bytes()
+    }
+
+    /// Times the request for an acknowledgement that `stream` has just sent.
+    pub(super) fn record_probe(&mut self, now: Instant, stream: &SendWindow) {
+        self.probe = Some(TimedRange {
+            end: stream.get_sent_bytes(),
+            byte_count: 0,
+            sent_at: now,
+        });
+    }
+
+    pub(super) fn poll_timeout(&self) -> Option<Instant> {
+        (self.in_flight_bytes > 0).then_some(self.expiry)
+    }
+}
 
 pub(super) struct UplinkWindow {
     window_bytes: u64,
+    min_window_bytes: u64,
     in_flight_bytes: u64,
-    active_link_count: usize,
-    /// When the window last made a link wait.
+    /// When the window was last full.
     limited_at: Option<Instant>,
     next_probe_at: Instant,
     /// The latest probe delays, newest first.
     probe_delays: [Duration; PROBE_HISTORY_LENGTH],
-    /// Their median, which ignores losses and busy peers.
-    queueing_delay: Duration,
-    /// Until when the uplink counts as the bottleneck.
-    contended_until: Instant,
-    pub(super) pacer: TransferPacer,
-}
-
-impl Default for UplinkWindow {
-    fn default() -> Self {
-        Self {
-            window_bytes: INITIAL_WINDOW_BYTES,
-            in_flight_bytes: 0,
-            active_link_count: 0,
-            limited_at: None,
-            next_probe_at: Instant::ZERO,
-            probe_delays: Default::default(),
-            queueing_delay: Duration::ZERO,
-            contended_until: Instant::ZERO,
-            pacer: TransferPacer::default(),
-        }
-    }
+    /// Until when the probes show that the uplink has no queue.
+    no_queue_until: Instant,
+    /// Until when a queue counts as recent.
+    queue_seen_until: Instant,
+    transfers: TransferTracker,
 }
 
 impl UplinkWindow {
-    /// Whether one of the node's `link_count` links may start a flight.
-    pub(super) fn admit_flight(&mut self, now: Instant, link_count: usize) -> bool {
-        if self.pacer.is_pacing(now) {
-            // The smaller window bounds the queue if the capacity is overestimated.
-            return self.in_flight_bytes < self.window_bytes / 2;
+    pub(super) fn new(config: &TransportConfig) -> Self {
+        Self {
+            window_bytes: config.initial_uplink_window_bytes,
+            min_window_bytes: config.min_uplink_window_bytes,
+            in_flight_bytes: 0,
+            limited_at: None,
+            next_probe_at: Instant::ZERO,
+            probe_delays: Default::default(),
+            no_queue_until: Instant::ZERO,
+            queue_seen_until: Instant::ZERO,
+            transfers: TransferTracker::default(),
         }
-        let is_open = self.active_link_count
-            < MIN_ACTIVE_LINK_COUNT.max(link_count / LINKS_PER_ACTIVE_LINK)
-            || self.in_flight_bytes < self.window_bytes;
-        if !is_open {
+    }
+
+    pub(super) fn set_link_count(&mut self, link_count: usize, config: &TransportConfig) {
+        self.min_window_bytes = config
+            .min_uplink_window_bytes
+            .max(link_count as u64 * config.min_uplink_window_bytes_per_link);
+    }
+
+    /// Whether the window has recently been full.
+    pub(super) fn is_limiting(&self, now: Instant, config: &TransportConfig) -> bool {
+        self.limited_at
+            .is_some_and(|limited_at| now - limited_at < config.target_turn_delay)
+    }
+
+    /// Whether interactive messages may start a turn.
+    pub(super) fn is_open(&self) -> bool {
+        self.in_flight_bytes < self.window_bytes.max(self.min_window_bytes)
+    }
+
+    pub(super) fn is_open_for_backlog(&self, now: Instant, config: &TransportConfig) -> bool {
+        let percent =
+            self.transfers
+                .get_backlog_percent(now, config.get_weight(Priority::CatchUp), config);
+        self.in_flight_bytes * 100 < self.window_bytes.max(self.min_window_bytes) * percent
+    }
+
+    /// Takes the interactive bytes of a turn, which is 0 for a turn of backlog.
+    pub(super) fn record_interactive_bytes(
+        &mut self,
+        now: Instant,
+        byte_count: usize,
+        config: &TransportConfig,
+    ) {
+        if now < self.queue_seen_until || self.transfers.is_active(now) {
+            self.transfers.record_turn(now, byte_count, config);
+        }
+    }
+
+    /// Counts the last `byte_count` bytes of `stream`, which end with a request for an acknowledgement.
+    pub(super) fn record_turn(
+        &mut self,
+        now: Instant,
+        share: &mut LinkShare,
+        stream: &SendWindow,
+        byte_count: u64,
+        config: &TransportConfig,
+    ) {
+        self.in_flight_bytes += byte_count;
+        share.in_flight_bytes += byte_count;
+        (share.end, share.expiry) = (stream.get_sent_bytes(), now + config.in_flight_expiry);
+        let turn = share.turn.get_or_insert(TimedRange {
+            end: share.end,
+            byte_count: 0,
+            sent_at: now,
+        });
+        turn.byte_count += byte_count;
+        if !self.is_open_for_backlog(now, config) {
             self.limited_at = Some(now);
         }
-        is_open
     }
 
-    /// Sets one link's share of the bytes in flight, which the caller keeps in `link_bytes`.
-    pub(super) fn set_link_bytes(&mut self, link_bytes: &mut u64, new_bytes: u64) {
-        self.in_flight_bytes = self.in_flight_bytes - *link_bytes + new_bytes;
-        self.active_link_count =
-            self.active_link_count - usize::from(*link_bytes > 0) + usize::from(new_bytes > 0);
-        *link_bytes = new_bytes;
+    /// Returns when the next probe is due. A window that is mostly unused needs no steering.
+    pub(super) fn poll_timeout(&self) -> Option<Instant> {
+        (self.in_flight_bytes >= self.window_bytes / 2).then_some(self.next_probe_at)
     }
 
-    /// Makes room for an interactive transfer.
-    pub(super) fn yield_to_transfer(&mut self, now: Instant) {
-        if now < self.contended_until || self.pacer.is_pacing(now) {
-            // The other half is past the uplink, or its acknowledgement is in transit.
-            self.pacer.start_pacing(now, self.in_flight_bytes / 2);
-        }
-    }
-
-    /// Whether to send a probe now. A window that is mostly unused needs no steering.
-    pub(super) fn start_probe(&mut self, now: Instant) -> bool {
-        let is_due =
-            now >= self.next_probe_at && self.active_link_count >= MIN_ACTIVE_LINK_COUNT - 1;
+    /// Whether to send a probe now.
+    pub(super) fn start_probe(&mut self, now: Instant, config: &TransportConfig) -> bool {
+        let is_due = self.poll_timeout().is_some_and(|deadline| deadline <= now);
         if is_due {
-            self.next_probe_at = now + PROBE_INTERVAL;
+            self.next_probe_at = now + config.probe_interval;
         }
         is_due
     }
 
-    /// Takes the one-way queueing delay of a probe.
-    pub(super) fn record_probe(&mut self, delay: Duration) {
-        self.probe_delays.rotate_right(1);
-        self.probe_delays[0] = delay;
-        let mut delays = self.probe_delays;
-        self.queueing_delay = *delays.select_nth_unstable(PROBE_HISTORY_LENGTH / 2).1;
+    pub(super) fn remove_share(&mut self, share: &LinkShare) {
+        self.in_flight_bytes -= share.in_flight_bytes;
     }
 
-    /// Steers the window by a flight that arrived with a one-way `delay`. The window grows
-    /// only if it made a link wait meanwhile.
-    pub(super) fn record_flight(&mut self, sent_at: Instant, byte_count: u64, delay: Duration) {
-        if self.pacer.is_pacing(sent_at) {
-            return;
+    /// Releases the link's acknowledged and expired bytes, and steers the window by their delays.
+    pub(super) fn release_bytes(
+        &mut self,
+        now: Instant,
+        share: &mut LinkShare,
+        stream: &mut SendWindow,
+        config: &TransportConfig,
+    ) {
+        let acknowledged_bytes = stream.get_acknowledged_bytes();
+        if let Some(probe) = share.probe.take_if(|probe| probe.end <= acknowledged_bytes) {
+            self.probe_delays.rotate_right(1);
+            self.probe_delays[0] = stream.measure_delay(probe.sent_at);
+            let late_count = self
+                .probe_delays
+                .iter()
+                .filter(|delay| **delay > config.max_probe_delay)
+                .count();
+            self.no_queue_until = if late_count > PROBE_HISTORY_LENGTH / 2 {
+                now
+            } else {
+                now + config.in_flight_expiry
+            };
         }
-        let is_congested = self.queueing_delay > MIN_QUEUEING_DELAY && delay > TARGET_FLIGHT_DELAY;
-        if is_congested
-            || self.active_link_count >= MIN_ACTIVE_LINK_COUNT && delay > TARGET_FLIGHT_DELAY
-        {
-            self.contended_until = sent_at + delay + QUEUE_MEMORY;
+        let has_queue = now >= self.no_queue_until;
+        // Bytes that are late because of the uplink's queue are still in it.
+        if has_queue && now >= share.expiry {
+            share.expiry = now + config.in_flight_expiry;
         }
-        // Without any sign of a queue, the window doubles with each round of flights.
-        let is_unloaded =
-            self.queueing_delay <= MIN_QUEUEING_DELAY && sent_at >= self.contended_until;
-        let step_bytes = if is_unloaded {
-            byte_count
+        let remaining_bytes = if now < share.expiry {
+            share
+                .in_flight_bytes
+                .min(share.end.saturating_sub(acknowledged_bytes))
         } else {
-            byte_count / STEERING_DIVISOR
+            0
         };
-        if is_congested {
-            self.window_bytes = self
-                .window_bytes
-                .saturating_sub(step_bytes)
-                .max(MIN_WINDOW_BYTES);
-        } else if self.limited_at >= Some(sent_at) {
-            self.window_bytes = (self.window_bytes + step_bytes).min(MAX_WINDOW_BYTES);
+        self.in_flight_bytes -=
+            std::mem::replace(&mut share.in_flight_bytes, remaining_bytes) - remaining_bytes;
+        if let Some(turn) = share.turn.take_if(|turn| turn.end <= acknowledged_bytes) {
+            let (delay, round_trip_time) = (
+                stream.measure_delay(turn.sent_at),
+                stream.get_round_trip_time(),
+            );
+            // In one round of turns, the window moves to the size that gives the target delay. It
+            // doubles while there is no sign of a queue.
+            let ratio = (round_trip_time + config.target_turn_delay)
+                .div_duration_f64(round_trip_time + delay);
+            if has_queue && ratio < 1.0 {
+                self.queue_seen_until = now + QUEUE_MEMORY;
+            }
+            let max_gain = if self.transfers.is_active(turn.sent_at) {
+                TRANSFER_GAIN
+            } else if now < self.queue_seen_until {
+                STEADY_GAIN
+            } else {
+                1.0
+            };
+            let gain = if has_queue {
+                max_gain.min(ratio - 1.0)
+            } else {
+                max_gain
+            };
+            if gain < 0.0 || self.limited_at >= Some(turn.sent_at) {
+                let change_bytes = (turn.byte_count as f64 * gain) as i64;
+                self.window_bytes = self
+                    .window_bytes
+                    .saturating_add_signed(change_bytes)
+                    .min(config.max_window_bytes)
+                    .max(self.min_window_bytes);
+            }
         }
     }
 }

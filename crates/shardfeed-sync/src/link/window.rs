@@ -5,23 +5,8 @@ use std::time::Duration;
 use shardfeed_core::Instant;
 use shardfeed_core::codec::DecodeError;
 
+use super::TransportConfig;
 use super::frame::Timestamp;
-use crate::Priority;
-
-const MIN_WINDOW_BYTES: u64 = 16 * 1024;
-/// A busy relay acknowledges late. The delivery estimate takes that for congestion, so links between
-/// relays rely less on it.
-pub(super) const MIN_BACKHAUL_WINDOW_BYTES: u64 = 128 * 1024;
-const MAX_WINDOW_BYTES: u64 = 8 << 20;
-/// Interactive messages may exceed the window by this much, and control messages by twice as much.
-const URGENT_ALLOWANCE_BYTES: u64 = 64 * 1024;
-/// Covers the receiver's verification and fsync, which precede its acknowledgement.
-const PROCESSING_ALLOWANCE: Duration = Duration::from_millis(100);
-
-/// Returns how long a byte should stay in flight on a path with this round-trip time.
-fn compute_target_delay(round_trip_time: Duration) -> Duration {
-    round_trip_time * 2 + PROCESSING_ALLOWANCE
-}
 
 /// The bytes delivered within the last target delay, as an exponentially decaying sum.
 ///
@@ -45,58 +30,71 @@ impl DeliveryEstimator {
 
 /// One link's unacknowledged plaintext bytes and their limit.
 pub(super) struct SendWindow {
-    pub(super) sent_bytes: u64,
-    pub(super) acknowledged_bytes: u64,
-    pub(super) round_trip_time: Duration,
+    sent_bytes: u64,
+    acknowledged_bytes: u64,
+    round_trip_time: Duration,
     /// When the latest acknowledgement arrived, and its timestamp.
     acknowledged_at: (Instant, Timestamp),
     /// The peer's timestamp minus the local send time, on a path without a queue.
     clock_offset_ms: Option<Timestamp>,
-    pub(super) min_window_bytes: u64,
+    min_window_bytes: u64,
     delivered: DeliveryEstimator,
     /// The value of `sent_bytes` after the record being timed, and its send time.
     timed_record: Option<(u64, Instant)>,
 }
 
 impl SendWindow {
-    pub(super) fn new(round_trip_time: Duration) -> Self {
+    pub(super) fn new(round_trip_time: Duration, config: &TransportConfig) -> Self {
         Self {
             sent_bytes: 0,
             acknowledged_bytes: 0,
             round_trip_time,
             acknowledged_at: (Instant::ZERO, 0),
             clock_offset_ms: None,
-            min_window_bytes: MIN_WINDOW_BYTES,
+            min_window_bytes: config.min_link_window_bytes,
             delivered: DeliveryEstimator::default(),
             timed_record: None,
         }
     }
 
-    fn compute_size(&self, now: Instant) -> u64 {
-        let delivered_bytes = self
-            .delivered
-            .get_bytes(now, compute_target_delay(self.round_trip_time));
-        (self.min_window_bytes + delivered_bytes).min(MAX_WINDOW_BYTES)
+    pub(super) fn get_sent_bytes(&self) -> u64 {
+        self.sent_bytes
     }
 
-    /// Half of the window covers more than a round trip, so it keeps the path busy.
-    pub(super) fn is_half_full(&self, now: Instant) -> bool {
-        self.sent_bytes - self.acknowledged_bytes >= self.compute_size(now) / 2
+    pub(super) fn get_acknowledged_bytes(&self) -> u64 {
+        self.acknowledged_bytes
     }
 
-    pub(super) fn get_lowest_allowed_priority(&self, now: Instant) -> Option<Priority> {
-        if self.sent_bytes - self.acknowledged_bytes < self.min_window_bytes {
-            return Some(Priority::File);
-        }
-        match (self.sent_bytes - self.acknowledged_bytes)
-            .checked_sub(self.compute_size(now))
-            .map(|excess| excess / URGENT_ALLOWANCE_BYTES)
-        {
-            None => Some(Priority::File),
-            Some(0) => Some(Priority::Interactive),
-            Some(1) => Some(Priority::Control),
-            Some(_) => None,
-        }
+    pub(super) fn get_round_trip_time(&self) -> Duration {
+        self.round_trip_time
+    }
+
+    pub(super) fn set_min_bytes(&mut self, byte_count: u64) {
+        self.min_window_bytes = byte_count;
+    }
+
+    /// Whether less than `percent` of the window is in flight.
+    pub(super) fn is_below(&self, percent: u64, now: Instant, config: &TransportConfig) -> bool {
+        let required_bytes = (self.sent_bytes - self.acknowledged_bytes) * 100 / percent.max(1);
+        required_bytes
+            .checked_sub(self.min_window_bytes)
+            .is_none_or(|excess_bytes| {
+                excess_bytes
+                    < self
+                        .delivered
+                        .get_bytes(now, self.compute_target_delay(config))
+                        .min(config.max_window_bytes)
+            })
+    }
+
+    /// Whether another record may be sent.
+    pub(super) fn is_open(&self, now: Instant, config: &TransportConfig) -> bool {
+        self.is_below(100, now, config)
+    }
+
+    /// Returns how long a byte should stay in flight.
+    fn compute_target_delay(&self, config: &TransportConfig) -> Duration {
+        self.round_trip_time * 2 + config.processing_allowance
     }
 
     /// Returns the queueing delay on the way to the peer of bytes that were sent at `sent_at` and that
@@ -134,6 +132,7 @@ impl SendWindow {
         now: Instant,
         byte_count: u64,
         timestamp: Timestamp,
+        config: &TransportConfig,
     ) -> Result<(), DecodeError> {
         if byte_count > self.sent_bytes - self.acknowledged_bytes {
             return Err(DecodeError::Invalid("acknowledgement of unsent bytes"));
@@ -146,11 +145,8 @@ impl SendWindow {
         {
             self.measure_delay(sent_at);
         }
-        self.delivered.record_delivered(
-            now,
-            compute_target_delay(self.round_trip_time),
-            byte_count,
-        );
+        self.delivered
+            .record_delivered(now, self.compute_target_delay(config), byte_count);
         Ok(())
     }
 }
@@ -161,7 +157,8 @@ mod tests {
 
     #[test]
     fn the_measured_delay_ignores_the_way_back_and_clock_drift() {
-        let mut window = SendWindow::new(Duration::from_millis(100));
+        let config = TransportConfig::default();
+        let mut window = SendWindow::new(Duration::from_millis(100), &config);
         // Send time, the peer's clock lead, and the queueing delays there and back, in milliseconds.
         let samples = [
             (0, 65_000, 0, 0),
@@ -177,7 +174,7 @@ mod tests {
             let acknowledged_at = sent_at + Duration::from_millis(100 + forward_ms + reverse_ms);
             let timestamp = (sent_ms + 50 + forward_ms + lead_ms) as Timestamp;
             window
-                .record_acknowledged(acknowledged_at, 1, timestamp)
+                .record_acknowledged(acknowledged_at, 1, timestamp, &config)
                 .unwrap();
             assert_eq!(
                 window.measure_delay(sent_at),

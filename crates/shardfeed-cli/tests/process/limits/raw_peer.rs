@@ -6,7 +6,7 @@ use std::net::TcpStream;
 use rand::SeedableRng;
 use shardfeed_core::codec::{Reader, write_varint};
 use shardfeed_core::{Instant, Secret, SeededRng};
-use shardfeed_sync::link::{EgressEvent, EgressScheduler, Link, LinkConfig, Protocol};
+use shardfeed_sync::link::{EgressEvent, EgressScheduler, Link, LinkConfig, Protocol, RelayChoice};
 use shardfeed_sync::{LinkId, Priority, Role};
 
 use crate::harness::{TestNode, WAIT_TIMEOUT};
@@ -39,10 +39,12 @@ impl RawPeer {
             static_secret: Secret::generate(rng),
             is_relay,
             expected_key: None,
+            relay_choice: RelayChoice::Any,
+            transport: Default::default(),
         };
         let mut peer = Self {
             stream: connect_stream(node),
-            scheduler: EgressScheduler::new(None),
+            scheduler: EgressScheduler::new(Default::default(), None),
         };
         peer.scheduler
             .insert_link(LINK, Link::new(Instant::ZERO, &config, rng).unwrap());

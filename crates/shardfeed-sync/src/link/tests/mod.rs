@@ -1,3 +1,4 @@
+mod liveness;
 mod shared_uplink;
 
 use proptest::prelude::*;
@@ -10,13 +11,20 @@ use crate::{LinkId, MAX_MESSAGE_BYTES};
 const ID: LinkId = LinkId(0);
 
 fn create_link(role: Role, expected_key: Option<PeerKey>) -> Link {
+    create_link_with(role, |config| config.expected_key = expected_key)
+}
+
+fn create_link_with(role: Role, modify_config: impl FnOnce(&mut LinkConfig)) -> Link {
     let mut rng = SeededRng::seed_from_u64(role as u64);
-    let config = LinkConfig {
+    let mut config = LinkConfig {
         role,
         static_secret: Secret::generate(&mut rng),
         is_relay: role == Role::Responder,
-        expected_key,
+        expected_key: None,
+        relay_choice: RelayChoice::Any,
+        transport: Arc::default(),
     };
+    modify_config(&mut config);
     Link::new(Instant::ZERO, &config, &mut rng).unwrap()
 }
 
@@ -30,8 +38,8 @@ struct Pair {
 impl Pair {
     fn new(expected_key: Option<PeerKey>, max_bytes_per_second: Option<u64>) -> Self {
         let mut ends = [
-            EgressScheduler::new(max_bytes_per_second),
-            EgressScheduler::new(None),
+            EgressScheduler::new(Arc::default(), max_bytes_per_second),
+            EgressScheduler::new(Arc::default(), None),
         ];
         ends[0].insert_link(ID, create_link(Role::Initiator, expected_key));
         ends[1].insert_link(ID, create_link(Role::Responder, None));
@@ -50,13 +58,30 @@ impl Pair {
         pair
     }
 
+    /// Returns what the initiator and the responder learn about each other.
+    fn establish(choice: RelayChoice, relay_role: Role) -> [PeerInfo; 2] {
+        let mut pair = Self::new(None, None);
+        for (end, role) in pair.ends.iter_mut().zip([Role::Initiator, Role::Responder]) {
+            let link = create_link_with(role, |config| {
+                (config.is_relay, config.relay_choice) = (role == relay_role, choice.clone())
+            });
+            end.remove_link(ID);
+            end.insert_link(ID, link);
+        }
+        pair.exchange_bytes().unwrap();
+        pair.events.map(|mut events| match events.pop() {
+            Some(LinkEvent::Established(peer)) => peer,
+            event => panic!("unexpected event {event:?}"),
+        })
+    }
+
     fn take_output(&mut self, index: usize) -> Result<Vec<u8>, LinkError> {
         let mut output = Vec::new();
         while let Some(event) = self.ends[index].poll_event(self.now) {
             match event {
                 EgressEvent::Transmit(_, bytes) => output.extend(bytes),
                 EgressEvent::Failed(_, error) => return Err(error),
-                EgressEvent::Turn(_) | EgressEvent::Stalled(..) => {}
+                EgressEvent::Turn(..) | EgressEvent::Stalled(..) => {}
             }
         }
         self.wire_bytes += output.len();
@@ -156,6 +181,80 @@ fn urgent_message_overtakes_a_partly_sent_one() {
     );
 }
 
+/// Returns the first byte of each message received, while the sender gets one more interactive message
+/// than the link can carry in each round trip.
+fn list_arrivals_under_flood(pair: &mut Pair, round_trip_count: usize) -> Vec<u8> {
+    for _ in 0..round_trip_count {
+        pair.send_message(Priority::Interactive, vec![1; 64_000])
+            .unwrap();
+        for (sender, receiver) in [(0, 1), (1, 0)] {
+            pair.now = pair.now + Duration::from_millis(400);
+            let bytes = pair.take_output(sender).unwrap();
+            pair.deliver_bytes(receiver, &bytes).unwrap();
+        }
+    }
+    let get_first_byte = |event: &LinkEvent| match event {
+        LinkEvent::Message(_, message) => Some(message[0]),
+        LinkEvent::Established(_) => None,
+    };
+    pair.events[1].iter().filter_map(get_first_byte).collect()
+}
+
+#[test]
+fn every_priority_keeps_a_share_under_an_interactive_flood() {
+    let mut pair = Pair::connect(None);
+    pair.send_message(Priority::CatchUp, vec![2; 100_000])
+        .unwrap();
+    pair.send_message(Priority::File, vec![3; 30_000]).unwrap();
+    let arrivals = list_arrivals_under_flood(&mut pair, 40);
+    assert!(
+        pair.ends[0]
+            .get_link(ID)
+            .unwrap()
+            .get_queued_bytes(Priority::Interactive)
+            > 0
+    );
+    assert!(
+        arrivals.contains(&2) && arrivals.contains(&3),
+        "{arrivals:?}"
+    );
+}
+
+#[test]
+fn a_message_never_overtakes_an_earlier_and_more_urgent_one() {
+    let mut pair = Pair::connect(None);
+    pair.send_message(Priority::Control, vec![0; 200_000])
+        .unwrap();
+    pair.send_message(Priority::CatchUp, vec![2]).unwrap();
+    let mut arrivals = list_arrivals_under_flood(&mut pair, 30);
+    arrivals.dedup();
+    assert!(arrivals[0] == 0 && arrivals.contains(&2), "{arrivals:?}");
+}
+
+#[test]
+fn a_device_uses_only_a_relay_that_its_user_chose() {
+    use crate::LinkKind::{Downlink, Lan, Uplink};
+    let relay_key = match &Pair::establish(RelayChoice::Any, Role::Responder)[0] {
+        peer if peer.is_relay => peer.key,
+        peer => panic!("expected a relay, got {peer:?}"),
+    };
+    for (choice, relay_role, expected_kinds) in [
+        (RelayChoice::Any, Role::Responder, [Uplink, Downlink]),
+        (
+            RelayChoice::Keys(vec![relay_key]),
+            Role::Responder,
+            [Uplink, Downlink],
+        ),
+        (RelayChoice::Keys(Vec::new()), Role::Responder, [Lan, Lan]),
+        (RelayChoice::Any, Role::Initiator, [Lan, Lan]),
+    ] {
+        assert_eq!(
+            Pair::establish(choice, relay_role).map(|peer| peer.kind),
+            expected_kinds
+        );
+    }
+}
+
 #[test]
 fn modified_record_fails_authentication() {
     let mut pair = Pair::connect(None);
@@ -233,16 +332,16 @@ fn a_small_bulk_message_is_not_acknowledged_by_itself() {
 #[test]
 fn a_paused_turn_waits_while_queued_messages_leave() {
     let mut pair = Pair::connect(None);
-    pair.ends[0].set_turns_paused(true);
-    pair.ends[0].request_turn(ID);
+    pair.ends[0].set_sessions_paused(true);
+    pair.ends[0].request_turn(ID, Producer::Session);
     pair.send_message(Priority::CatchUp, vec![0; 100_000])
         .unwrap();
     pair.exchange_bytes().unwrap();
     assert_eq!(pair.events[1].len(), 1);
-    pair.ends[0].set_turns_paused(false);
+    pair.ends[0].set_sessions_paused(false);
     assert_eq!(
         pair.ends[0].poll_event(pair.now),
-        Some(EgressEvent::Turn(ID))
+        Some(EgressEvent::Turn(ID, Producer::Session))
     );
 }
 

@@ -31,6 +31,7 @@ struct Star {
     service_order: VecDeque<usize>,
     /// Bytes in transit, by arrival time, whether the relay receives them, and device index.
     arrivals: BTreeMap<(Instant, bool, usize), Vec<u8>>,
+    stall_count: usize,
     bulk_bytes: usize,
     interactive_bytes: usize,
 }
@@ -39,13 +40,14 @@ impl Star {
     fn start(uplink_bytes_per_second: usize, access_bytes_per_second: usize) -> Self {
         let mut star = Self {
             now: Instant::ZERO,
-            relay: EgressScheduler::new(None),
+            relay: EgressScheduler::new(Arc::default(), None),
             devices: Vec::new(),
             uplink_bytes_per_second,
             access_bytes_per_second,
             uplink_idle_at: Instant::ZERO,
             service_order: VecDeque::new(),
             arrivals: BTreeMap::new(),
+            stall_count: 0,
             bulk_bytes: 0,
             interactive_bytes: 0,
         };
@@ -53,7 +55,7 @@ impl Star {
         for link in links.clone() {
             star.relay
                 .insert_link(link, create_link(Role::Responder, None));
-            let mut scheduler = EgressScheduler::new(None);
+            let mut scheduler = EgressScheduler::new(Arc::default(), None);
             scheduler.insert_link(ID, create_link(Role::Initiator, None));
             star.devices.push(Device {
                 scheduler,
@@ -62,7 +64,7 @@ impl Star {
             });
         }
         star.run_for(Duration::from_secs(1));
-        links.for_each(|link| star.relay.request_turn(link));
+        links.for_each(|link| star.relay.request_turn(link, Producer::Session));
         star
     }
 
@@ -93,9 +95,6 @@ impl Star {
             .unwrap();
         }
         while self.interactive_bytes < message_count * message_bytes {
-            if message_bytes >= TRANSFER_MESSAGE_BYTES {
-                self.relay.prioritize_transfer(self.now, ID);
-            }
             self.run_for(TICK);
         }
         self.now - started_at
@@ -135,8 +134,9 @@ impl Star {
                     }
                     segments.extend(bytes.chunks(SEGMENT_BYTES).map(Vec::from));
                 }
-                EgressEvent::Turn(link) => {
-                    self.relay.request_turn(link);
+                EgressEvent::Turn(link, producer) => {
+                    self.relay.charge_turn(link, producer, BULK_MESSAGE_BYTES);
+                    self.relay.request_turn(link, Producer::Session);
                     let link = self.relay.get_link_mut(link).unwrap();
                     link.send_message(
                         Priority::CatchUp,
@@ -145,6 +145,7 @@ impl Star {
                     )
                     .unwrap();
                 }
+                EgressEvent::Stalled(..) => self.stall_count += 1,
                 event => panic!("unexpected event {event:?}"),
             }
         }
@@ -247,4 +248,33 @@ fn endless_interactive_traffic_cannot_hold_back_bulk() {
     send_for_a_minute(&mut star);
     let utilization = star.bulk_bytes as f64 / (60.0 * 250_000.0);
     assert!(utilization > 0.9, "utilization is {utilization}");
+}
+
+#[test]
+fn the_window_fills_a_fast_uplink_within_one_second() {
+    let mut star = Star::start(6_250_000, FAST_ACCESS_BYTES_PER_SECOND);
+    star.run_for(Duration::from_secs(1));
+    let utilization = star.run_for(Duration::from_secs(2));
+    assert!(utilization > 0.9, "utilization is {utilization}");
+}
+
+#[test]
+fn bulk_keeps_a_share_while_many_links_flood_interactive_messages() {
+    let mut star = Star::start(250_000, FAST_ACCESS_BYTES_PER_SECOND);
+    star.run_for(Duration::from_secs(5));
+    for link in (0..20).map(LinkId) {
+        let link = star.relay.get_link_mut(link).unwrap();
+        for _ in 0..100 {
+            link.send_message(
+                Priority::Interactive,
+                Protocol::Router,
+                vec![0; TRANSFER_MESSAGE_BYTES],
+            )
+            .unwrap();
+        }
+    }
+    let utilization = star.run_for(Duration::from_secs(30));
+    // The weights give sessions 3 parts in 35.
+    assert!(utilization > 0.075, "utilization is {utilization}");
+    assert_eq!(star.stall_count, 0);
 }

@@ -239,13 +239,6 @@ impl Replicator {
         }
     }
 
-    /// Whether the session of `link` should send bulk data only while the link is not saturated.
-    pub fn is_yielding(&self, _now: Instant, link: LinkId) -> bool {
-        self.sessions
-            .get(&SessionId::Link(link))
-            .is_some_and(|session| session.responses.has_only_old_history())
-    }
-
     /// Whether a transfer of `topic` from the peer of `link` is in progress.
     pub fn is_pulling(&self, link: LinkId, topic: &Topic) -> bool {
         self.sessions

@@ -60,14 +60,6 @@ impl Default for Responses {
 }
 
 impl Responses {
-    pub(super) fn has_only_old_history(&self) -> bool {
-        self.message_count >= RECENT_MESSAGE_COUNT / 2
-            && self
-                .transfers
-                .iter()
-                .all(|transfer| transfer.get_class() == ResponseClass::History)
-    }
-
     fn push_transfer(&mut self, transfer: Transfer) {
         self.classes.activate(transfer.get_class(), ());
         match transfer.is_in_batch() {

@@ -1,0 +1,168 @@
+//! Dials the other addresses of a relay's info while the relay cannot be reached.
+
+use std::collections::BTreeMap;
+
+use rand::RngExt;
+use shardfeed_core::PeerKey;
+use shardfeed_core::crypto::compute_hash;
+use shardfeed_sync::LinkId;
+
+use super::peer::{DialState, Peer};
+use super::{Engine, PeerAddress, PeerSource, log_failure};
+
+impl Engine {
+    /// Adds and removes the peers of source [`PeerSource::Failover`].
+    pub(super) fn update_failover(&mut self) {
+        let mut needed = BTreeMap::new();
+        let mut replaced = Vec::new();
+        for (address, peer) in &self.peers {
+            let alternatives = self.list_alternatives(peer);
+            let is_usable = |(_, address): &&(PeerKey, String)| {
+                self.peers
+                    .get(address)
+                    .is_some_and(|peer| self.is_answering(peer))
+            };
+            let in_use = alternatives
+                .iter()
+                .copied()
+                .filter(|(_, other)| other != address)
+                .find(is_usable);
+            let selected = match (self.find_answering_link(peer), in_use) {
+                // The sibling stays until the relay has caught up with this device.
+                (Some(link), Some(alternative)) => {
+                    let is_link_owner = self.peers[&alternative.1].get_link() == Some(link);
+                    Vec::from_iter(
+                        (is_link_owner || !self.is_link_synced(link)).then_some(alternative),
+                    )
+                }
+                (None, Some(alternative)) => {
+                    replaced.push(address.clone());
+                    vec![alternative]
+                }
+                (None, None) if peer.is_failing => {
+                    let has_failed = |(_, address): &&(PeerKey, String)| {
+                        self.peers.get(address).is_some_and(|peer| peer.is_failing)
+                    };
+                    let failed_count = alternatives.iter().copied().take_while(has_failed).count();
+                    alternatives.into_iter().take(failed_count + 1).collect()
+                }
+                _ => Vec::new(),
+            };
+            needed.extend(
+                selected
+                    .into_iter()
+                    .map(|(key, address)| (address.clone(), *key)),
+            );
+        }
+        let unneeded = self.peers.iter().filter(|(address, peer)| {
+            peer.source == PeerSource::Failover && !needed.contains_key(*address)
+        });
+        for address in Vec::from_iter(unneeded.map(|(address, _)| address.clone())) {
+            self.stop_dialling(&address);
+        }
+        for (address, key) in needed {
+            let result = self.add_peer(
+                PeerAddress {
+                    key: Some(key),
+                    address,
+                },
+                PeerSource::Failover,
+            );
+            log_failure("dial a sibling relay", result);
+        }
+        for address in replaced {
+            self.close_replaced_link(&address);
+        }
+    }
+
+    /// Makes a relay that a sibling has just replaced wait, so that a slow one does not get a second link.
+    pub(super) fn postpone_replaced_dials(&mut self, sibling_address: &str) {
+        let is_replaced = |peer: &Peer| {
+            peer.is_failing
+                && self
+                    .list_alternatives(peer)
+                    .iter()
+                    .any(|(_, address)| address == sibling_address)
+        };
+        let replaced = self
+            .peers
+            .iter()
+            .filter(|(address, peer)| *address != sibling_address && is_replaced(peer));
+        for address in Vec::from_iter(replaced.map(|(address, _)| address.clone())) {
+            if let Some(link) = self.peers[&address].get_link() {
+                self.close_link(link, &"the relay did not answer, and a sibling did");
+            }
+            let delay = self
+                .dial_config
+                .failback_delay
+                .mul_f64(self.app.rng.random_range(0.5..1.0));
+            self.peers.entry(address).and_modify(|peer| {
+                (peer.state, peer.is_failing) = (DialState::Waiting(self.app.now + delay), true)
+            });
+        }
+    }
+
+    /// Returns the keys of the relays that the user chose, and of their siblings.
+    pub(super) fn list_trusted_keys(&self) -> Vec<PeerKey> {
+        let siblings = self
+            .peers
+            .values()
+            .flat_map(|peer| self.list_alternatives(peer))
+            .map(|(key, _)| *key);
+        self.peers
+            .values()
+            .filter_map(|peer| peer.record.pinned_key)
+            .chain(siblings)
+            .collect()
+    }
+
+    /// Whether `peer` has a sibling that is connected or has not been found unreachable.
+    pub(super) fn has_usable_alternative(&self, peer: &Peer) -> bool {
+        self.list_alternatives(peer).iter().any(|(key, address)| {
+            Some(*key) != peer.record.pinned_key
+                && self
+                    .peers
+                    .get(address)
+                    .is_none_or(|sibling| sibling.last_error.is_none())
+        })
+    }
+
+    /// Lists the relay's own addresses and then, on a device, its siblings. Their order differs between
+    /// devices, so that these spread over the siblings.
+    fn list_alternatives<'a>(&self, peer: &'a Peer) -> Vec<&'a (PeerKey, String)> {
+        let is_sibling = |key: &PeerKey| Some(*key) != peer.record.pinned_key;
+        let addresses = peer
+            .relay_info
+            .iter()
+            .flat_map(|relay_info| &relay_info.addresses);
+        let mut alternatives = Vec::from_iter(
+            addresses.filter(|(key, _)| !(self.app.config.is_relay && is_sibling(key))),
+        );
+        alternatives.sort_by_cached_key(|(key, _)| {
+            (
+                is_sibling(key),
+                compute_hash("failover order", &[&self.get_peer_key().0, &key.0]),
+            )
+        });
+        alternatives
+    }
+
+    fn find_answering_link(&self, peer: &Peer) -> Option<LinkId> {
+        self.find_peer_link(peer).filter(|link| {
+            self.links
+                .get_link(*link)
+                .is_some_and(|state| !state.is_stalled())
+        })
+    }
+
+    fn is_answering(&self, peer: &Peer) -> bool {
+        self.find_answering_link(peer).is_some()
+    }
+
+    /// A stalled link would keep its transfers from resuming on the sibling's.
+    fn close_replaced_link(&mut self, address: &str) {
+        if let Some(DialState::Established(link)) = self.peers.get(address).map(|peer| peer.state) {
+            self.close_link(link, &"the relay stopped answering");
+        }
+    }
+}

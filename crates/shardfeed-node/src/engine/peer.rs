@@ -1,0 +1,171 @@
+//! One address that a node dials: its key pin, and when to dial it next.
+
+use std::time::Duration;
+
+use rand::RngExt;
+use serde::{Deserialize, Serialize};
+use shardfeed_core::{Instant, PeerKey, SeededRng};
+use shardfeed_sync::LinkId;
+
+use super::PeerErrorCode;
+use super::relay_info::RelayInfo;
+
+/// When a node dials, and when it tries another relay.
+#[derive(Debug, Clone, Copy)]
+pub struct DialConfig {
+    /// The first delay after a failure. It doubles with each further one.
+    pub min_redial_delay: Duration,
+    /// The delay stays below this, or below a twelfth of the outage so far if that is more.
+    pub short_outage_redial_delay: Duration,
+    /// The delay never exceeds this.
+    pub max_redial_delay: Duration,
+    /// The limit on opening a stream.
+    pub dial_timeout: Duration,
+    /// A sibling is dialled too if a relay has not accepted the stream after this time.
+    pub connect_failover_delay: Duration,
+    /// The same if it has accepted the stream but not completed the handshake.
+    pub handshake_failover_delay: Duration,
+    /// A device that has failed over dials its own relay again within this time.
+    pub failback_delay: Duration,
+}
+
+impl Default for DialConfig {
+    fn default() -> Self {
+        Self {
+            min_redial_delay: Duration::from_millis(250),
+            short_outage_redial_delay: Duration::from_secs(2),
+            max_redial_delay: Duration::from_secs(8),
+            dial_timeout: Duration::from_secs(10),
+            connect_failover_delay: Duration::from_millis(1500),
+            handshake_failover_delay: Duration::from_secs(3),
+            failback_delay: Duration::from_secs(20),
+        }
+    }
+}
+
+/// How a node learned a peer's address.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, utoipa::ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum PeerSource {
+    /// From the node's configuration.
+    Configured,
+    /// Added while the node ran, and dialled again after a restart.
+    Saved,
+    /// Found on the local network. Its key is never trusted as pinned.
+    Discovered,
+    /// Named by a configured or saved relay, and dialled while that relay cannot be reached.
+    Failover,
+}
+
+impl PeerSource {
+    pub(super) fn is_chosen_by_user(self) -> bool {
+        matches!(self, Self::Configured | Self::Saved)
+    }
+}
+
+#[derive(Default, PartialEq, Serialize, Deserialize)]
+pub(super) struct PeerRecord {
+    pub(super) pinned_key: Option<PeerKey>,
+    pub(super) is_key_required: bool,
+    pub(super) is_saved: bool,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum DialState {
+    /// The next dial starts at this time.
+    Waiting(Instant),
+    /// The link's dial started at this time, and its handshake is not complete.
+    Dialling(LinkId, Instant),
+    Established(LinkId),
+    /// The peer is connected by another link. Closing that one schedules the next dial.
+    Redundant,
+}
+
+pub(super) struct Peer {
+    pub(super) record: PeerRecord,
+    pub(super) source: PeerSource,
+    /// What the peer, a relay, last said about itself under the pinned key.
+    pub(super) relay_info: Option<RelayInfo>,
+    /// The key that the address presented last.
+    pub(super) current_key: Option<PeerKey>,
+    pub(super) state: DialState,
+    /// Whether a dial failed or was slow, or the link stalled, since the peer last answered.
+    pub(super) is_failing: bool,
+    pub(super) last_error: Option<(PeerErrorCode, String)>,
+    /// Bytes sent and received on links that have closed.
+    pub(super) closed_link_bytes: (u64, u64),
+    redial_delay: Duration,
+    outage_started_at: Instant,
+}
+
+impl Peer {
+    pub(super) fn new(now: Instant, record: PeerRecord, source: PeerSource) -> Self {
+        Self {
+            record,
+            source,
+            relay_info: None,
+            current_key: None,
+            state: DialState::Waiting(now),
+            is_failing: false,
+            last_error: None,
+            closed_link_bytes: (0, 0),
+            redial_delay: Duration::ZERO,
+            outage_started_at: now,
+        }
+    }
+
+    /// Returns the outgoing link, from the dial onward.
+    pub(super) fn get_link(&self) -> Option<LinkId> {
+        match self.state {
+            DialState::Dialling(link, _) | DialState::Established(link) => Some(link),
+            DialState::Waiting(_) | DialState::Redundant => None,
+        }
+    }
+
+    /// Returns the key by which another link to the same node is recognized.
+    pub(super) fn get_key(&self) -> Option<PeerKey> {
+        self.current_key.or(self.record.pinned_key)
+    }
+
+    pub(super) fn has_key_changed(&self) -> bool {
+        self.record
+            .pinned_key
+            .zip(self.current_key)
+            .is_some_and(|(pinned, current)| pinned != current)
+    }
+
+    /// Dials at once and without backoff.
+    pub(super) fn reset_backoff(&mut self, now: Instant) {
+        (self.redial_delay, self.outage_started_at, self.is_failing) = (Duration::ZERO, now, false);
+        self.state = DialState::Waiting(now);
+    }
+
+    /// Schedules the dial after a failed one, or after a link that lasted for `link_lifetime`. The delay
+    /// doubles until a link outlives it, and is random so that devices spread out.
+    pub(super) fn schedule_redial(
+        &mut self,
+        now: Instant,
+        link_lifetime: Option<Duration>,
+        config: &DialConfig,
+        rng: &mut SeededRng,
+    ) {
+        let start = match self.state {
+            DialState::Dialling(_, started_at) => started_at,
+            _ => now,
+        };
+        if link_lifetime.is_some_and(|lifetime| lifetime > self.redial_delay) {
+            self.reset_backoff(now);
+        } else {
+            self.is_failing = true;
+        }
+        let max_delay = config
+            .short_outage_redial_delay
+            .max((now - self.outage_started_at) / 12)
+            .min(config.max_redial_delay);
+        self.redial_delay = (self.redial_delay * 2)
+            .max(config.min_redial_delay)
+            .min(max_delay);
+        self.state =
+            DialState::Waiting(start + self.redial_delay.mul_f64(rng.random_range(0.25..1.0)));
+    }
+}

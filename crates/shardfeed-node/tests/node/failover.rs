@@ -1,0 +1,279 @@
+//! Devices whose relay fails, moves or is replaced, and peers that only claim to be relays.
+
+use std::time::Duration;
+
+use serde_json::json;
+use shardfeed_node::app::feed::{Audience, NewEntry};
+use shardfeed_node::engine::{PeerErrorCode, PeerSource, PeerStatus};
+use shardfeed_node::testing::{Network, NodeIndex, format_address};
+
+fn seconds(count: u64) -> Duration {
+    Duration::from_secs(count)
+}
+
+/// Relays that pin each other, and an author whose only relay is the first.
+struct Valley {
+    network: Network,
+    relays: Vec<NodeIndex>,
+    author: NodeIndex,
+}
+
+impl Valley {
+    fn new(seed: u64, relay_count: usize) -> Self {
+        let mut network = Network::new(seed);
+        let relays = Vec::from_iter((0..relay_count).map(|_| network.add_relay()));
+        for &dialler in &relays {
+            for &listener in relays.iter().filter(|listener| **listener != dialler) {
+                network.connect(dialler, listener);
+            }
+        }
+        let author = network.add_device();
+        network.connect(author, relays[0]);
+        network.run_for(seconds(5));
+        Self {
+            network,
+            relays,
+            author,
+        }
+    }
+
+    fn publish_post(&mut self) {
+        let post = NewEntry::new(Audience::Public("posts".into()), &json!({"text": "post"}));
+        self.network
+            .call(self.author, |app| app.publish_entry(&post))
+            .unwrap();
+    }
+
+    fn count_posts(&mut self, node: NodeIndex) -> u64 {
+        self.network.get_store(node).count_entries()
+    }
+
+    /// Publishes a post and returns whether `relay` stores it within `timeout`.
+    fn is_post_delivered(&mut self, relay: NodeIndex, timeout: Duration) -> bool {
+        let initial_count = self.count_posts(relay);
+        self.publish_post();
+        self.network.run_until(timeout, |network| {
+            network.get_store(relay).count_entries() > initial_count
+        })
+    }
+
+    fn list_peers(&self) -> Vec<PeerStatus> {
+        self.network.get_engine(self.author).list_peers()
+    }
+
+    fn set_blocked(&mut self, relay: NodeIndex, is_blocked: bool) {
+        self.network.set_blocked(self.author, relay, is_blocked);
+        self.network.set_blocked(relay, self.author, is_blocked);
+    }
+
+    fn wipe_relay(&mut self, relay: NodeIndex) {
+        self.network.stop_node(relay);
+        let store = self.network.create_store();
+        self.network.start_node(relay, store).unwrap();
+    }
+}
+
+#[test]
+fn a_device_leaves_a_silent_relay_within_4_s_and_returns_to_it() {
+    for seed in 0..5 {
+        let mut valley = Valley::new(seed, 2);
+        let [own, sibling] = valley.relays[..] else {
+            unreachable!()
+        };
+        valley.set_blocked(own, true);
+        assert!(valley.is_post_delivered(sibling, seconds(4)), "seed {seed}");
+        let connected = Vec::from_iter(
+            valley
+                .list_peers()
+                .iter()
+                .map(|peer| (peer.source, peer.connected)),
+        );
+        assert_eq!(
+            connected,
+            [
+                (Some(PeerSource::Configured), false),
+                (Some(PeerSource::Failover), true)
+            ]
+        );
+
+        valley.set_blocked(own, false);
+        valley.network.run_for(seconds(25));
+        assert!(
+            matches!(valley.list_peers()[..], [PeerStatus { synced: true, .. }]),
+            "{:?}",
+            valley.list_peers()
+        );
+    }
+}
+
+#[test]
+fn a_restarted_device_remembers_the_siblings_and_skips_one_that_is_down() {
+    for seed in 0..5 {
+        let mut valley = Valley::new(seed, 3);
+        let store = valley.network.stop_node(valley.author);
+        valley.network.stop_node(valley.relays[0]);
+        valley.network.stop_node(valley.relays[1]);
+        valley.network.start_node(valley.author, store).unwrap();
+        assert!(
+            valley.is_post_delivered(valley.relays[2], seconds(1)),
+            "seed {seed}"
+        );
+    }
+}
+
+#[test]
+fn the_devices_of_a_failed_relay_spread_over_its_siblings() {
+    let mut valley = Valley::new(1, 3);
+    for _ in 0..20 {
+        let device = valley.network.add_device();
+        valley.network.connect(device, valley.relays[0]);
+    }
+    valley.network.run_for(seconds(5));
+    valley.network.stop_node(valley.relays[0]);
+    valley.network.run_for(seconds(2));
+    let device_counts = [1, 2].map(|index| {
+        let peers = valley.network.get_engine(valley.relays[index]).list_peers();
+        peers.iter().filter(|peer| peer.source.is_none()).count()
+    });
+    assert!(
+        device_counts[0] + device_counts[1] == 21 && device_counts.iter().all(|count| *count >= 5),
+        "{device_counts:?}"
+    );
+}
+
+#[test]
+fn an_outage_of_every_relay_for_30_s_costs_at_most_3_s_more() {
+    for seed in 0..10 {
+        let mut valley = Valley::new(seed, 2);
+        let relays = valley.relays.clone();
+        let stores = Vec::from_iter(relays.iter().map(|relay| valley.network.stop_node(*relay)));
+        valley.network.run_for(seconds(30));
+        for (relay, store) in relays.iter().zip(stores) {
+            valley.network.start_node(*relay, store).unwrap();
+        }
+        let author = valley.author;
+        let is_synced = |network: &mut Network| {
+            network
+                .get_engine(author)
+                .list_peers()
+                .iter()
+                .any(|peer| peer.synced)
+        };
+        assert!(
+            valley.network.run_until(seconds(3), is_synced),
+            "seed {seed}"
+        );
+    }
+}
+
+#[test]
+fn a_relay_moves_to_an_address_that_it_announced() {
+    let mut valley = Valley::new(1, 1);
+    let relay = valley.relays[0];
+    let store = valley.network.stop_node(relay);
+    valley
+        .network
+        .get_config_mut(relay)
+        .relay_info
+        .public_addresses = vec!["moved:1".into()];
+    valley.network.start_node(relay, store).unwrap();
+    valley.network.run_for(seconds(5));
+
+    let store = valley.network.stop_node(relay);
+    valley.network.move_node(relay, "moved:1");
+    valley.network.start_node(relay, store).unwrap();
+    assert!(valley.is_post_delivered(relay, seconds(3)));
+    valley.network.run_for(seconds(60));
+    assert!(
+        matches!(valley.list_peers()[..], [PeerStatus { synced: true, .. }]),
+        "{:?}",
+        valley.list_peers()
+    );
+}
+
+#[test]
+fn a_device_that_missed_a_move_learns_the_new_address_from_a_sibling() {
+    let mut valley = Valley::new(1, 2);
+    let [own, sibling] = valley.relays[..] else {
+        unreachable!()
+    };
+    let [author_store, relay_store] =
+        [valley.author, own].map(|node| valley.network.stop_node(node));
+    valley.network.move_node(own, "moved:1");
+    valley
+        .network
+        .get_config_mut(own)
+        .relay_info
+        .public_addresses = vec!["moved:1".into()];
+    valley.network.start_node(own, relay_store).unwrap();
+    valley.network.run_for(seconds(5));
+    valley
+        .network
+        .start_node(valley.author, author_store)
+        .unwrap();
+    valley.network.run_for(seconds(5));
+
+    valley.network.stop_node(sibling);
+    assert!(valley.is_post_delivered(own, seconds(5)));
+}
+
+#[test]
+fn a_relay_with_a_new_key_gets_no_member_until_a_sibling_vouches_for_it() {
+    let mut valley = Valley::new(1, 2);
+    let [own, sibling] = valley.relays[..] else {
+        unreachable!()
+    };
+    valley.wipe_relay(own);
+    valley.network.run_for(seconds(5));
+    assert!(
+        valley.is_post_delivered(own, seconds(10)),
+        "the relay refills through its sibling"
+    );
+    valley.network.run_for(seconds(60));
+    let peer = &valley.list_peers()[0];
+    assert_eq!(
+        (peer.connected, peer.key_changed, peer.last_error_code),
+        (false, true, Some(PeerErrorCode::KeyMismatch))
+    );
+
+    let address = format_address(own).parse().unwrap();
+    valley
+        .network
+        .call_engine(sibling, |engine| {
+            engine.add_peer(address, PeerSource::Saved)
+        })
+        .unwrap();
+    valley.network.run_for(seconds(30));
+    assert!(
+        matches!(
+            valley.list_peers()[..],
+            [PeerStatus {
+                synced: true,
+                key_changed: false,
+                ..
+            }]
+        ),
+        "{:?}",
+        valley.list_peers()
+    );
+}
+
+#[test]
+fn a_discovered_address_of_the_users_own_relay_is_an_uplink() {
+    let mut valley = Valley::new(1, 1);
+    let relay = valley.relays[0];
+    let store = valley.network.stop_node(relay);
+    valley.network.move_node(relay, "local:1");
+    valley.network.start_node(relay, store).unwrap();
+    valley.network.connect(relay, valley.author);
+    valley.network.run_for(seconds(2));
+    let addresses = ["local:1".to_owned()].into();
+    valley
+        .network
+        .call_engine(valley.author, |engine| {
+            engine.set_discovered_peers(addresses);
+            Ok(())
+        })
+        .unwrap();
+    assert!(valley.is_post_delivered(relay, seconds(2)));
+}
