@@ -20,7 +20,7 @@ pub struct TransportConfig {
     /// Messages that add up to no more than this fit one packet, and do not wait for the uplink.
     pub max_unscheduled_bytes: usize,
 
-    /// A link may have this many bytes in flight beyond what it recently delivered. It must be at least
+    /// A link may have this many bytes in flight beyond what it recently delivered. Its part for backlog must reach
     /// [`ACKNOWLEDGEMENT_THRESHOLD_BYTES`](super::ACKNOWLEDGEMENT_THRESHOLD_BYTES).
     pub min_link_window_bytes: u64,
     /// The same between relays. A busy relay acknowledges late, which looks like congestion.
@@ -46,10 +46,12 @@ pub struct TransportConfig {
     pub probe_interval: Duration,
     /// An interactive turn of this size is part of a transfer, such as a join.
     pub min_transfer_turn_bytes: usize,
-    /// For this time after such a turn, backlog may fill only `transfer_window_percent` of the window.
+    /// For this time after such a turn, backlog may fill only part of a window.
     pub transfer_duration: Duration,
-    /// The part of the window that fills the uplink without a queue.
-    pub transfer_window_percent: u64,
+    /// That part of the uplink's window. It covers about one round trip.
+    pub transfer_uplink_percent: u64,
+    /// That part of the link's window.
+    pub transfer_link_percent: u64,
     /// Unacknowledged bytes stop counting after this time, so that stalled peers cannot hold the uplink.
     pub in_flight_expiry: Duration,
 
@@ -89,7 +91,8 @@ impl Default for TransportConfig {
             probe_interval: Duration::from_millis(25),
             min_transfer_turn_bytes: 6 * 1024,
             transfer_duration: Duration::from_millis(700),
-            transfer_window_percent: 50,
+            transfer_uplink_percent: 55,
+            transfer_link_percent: 30,
             in_flight_expiry: Duration::from_millis(1500),
             stall_timeout: Duration::from_secs(3),
             stall_grace_factor: 2,

@@ -392,17 +392,21 @@ impl EgressScheduler {
             let sending = PRIORITIES
                 .into_iter()
                 .filter(|priority| link.get_queued_bytes(*priority) > 0);
-            let backlog_percent = scheduled.transfers.get_backlog_percent(
-                now,
-                self.config.session_weight,
-                &self.config,
-            );
+            let is_held_back = !*is_backhaul
+                && scheduled
+                    .transfers
+                    .holds_back(now, self.config.session_weight, &self.config);
+            let backlog_percent = if is_held_back {
+                self.config.transfer_link_percent
+            } else {
+                100
+            };
             let has_room = link.get_queued_bytes(Priority::CatchUp)
                 <= self.config.max_unscheduled_bytes
-                && (*is_backhaul || link.window.is_below(backlog_percent, now, &self.config));
+                && link.window.is_below(backlog_percent, now, &self.config);
             // Where the link is the bottleneck, the producer that has had more than its share waits.
             let ahead = match scheduled.producer_balance {
-                ..0 if scheduled.is_turn_requested[Producer::Router as usize] => {
+                ..=-1 if scheduled.is_turn_requested[Producer::Router as usize] => {
                     Some(Producer::Session)
                 }
                 1.. if scheduled.is_turn_requested[Producer::Session as usize] => {

@@ -37,19 +37,10 @@ impl TransferTracker {
         time < self.active_until
     }
 
-    /// Returns how much of a window backlog may fill. That is all of it when a backlog of `weight` is due.
-    pub(super) fn get_backlog_percent(
-        &self,
-        now: Instant,
-        weight: u16,
-        config: &TransportConfig,
-    ) -> u64 {
+    /// Whether a backlog of `weight` must yield. It need not once the transfers have had their share.
+    pub(super) fn holds_back(&self, now: Instant, weight: u16, config: &TransportConfig) -> bool {
         let due_bytes = config.turn_bytes * usize::from(config.get_weight(Priority::Interactive))
             / usize::from(weight.max(1));
-        if self.is_active(now) && self.interactive_bytes_since_backlog < due_bytes {
-            config.transfer_window_percent
-        } else {
-            100
-        }
+        self.is_active(now) && self.interactive_bytes_since_backlog < due_bytes
     }
 }

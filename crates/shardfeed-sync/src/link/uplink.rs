@@ -113,9 +113,14 @@ impl UplinkWindow {
     }
 
     pub(super) fn is_open_for_backlog(&self, now: Instant, config: &TransportConfig) -> bool {
-        let percent =
+        let is_held_back =
             self.transfers
-                .get_backlog_percent(now, config.get_weight(Priority::CatchUp), config);
+                .holds_back(now, config.get_weight(Priority::CatchUp), config);
+        let percent = if is_held_back {
+            config.transfer_uplink_percent
+        } else {
+            100
+        };
         self.in_flight_bytes * 100 < self.window_bytes.max(self.min_window_bytes) * percent
     }
 
