@@ -4,7 +4,7 @@ use std::convert::Infallible;
 
 use axum::{
     extract::State,
-    response::sse::{self, KeepAlive, Sse},
+    response::sse::{self, Sse},
 };
 use futures_util::{Stream, StreamExt, stream};
 use serde_json::json;
@@ -42,5 +42,8 @@ async fn stream_events(
         .chain(changes)
         .map(|event| Ok(sse::Event::default().data(event.to_string())))
         .take_until(async move { drop(shutdown.wait_for(|is_stopping| *is_stopping).await) });
-    Sse::new(events).keep_alive(KeepAlive::default())
+    let response = Sse::new(events);
+    #[cfg(not(target_family = "wasm"))]
+    let response = response.keep_alive(sse::KeepAlive::default());
+    response
 }

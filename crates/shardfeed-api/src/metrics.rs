@@ -88,6 +88,7 @@ fn register_gauges(registry: &mut Registry, status: &Status, file_cache_bytes: u
         count_peers(|peer| peer.refused_from_peer.not_admitted > 0),
     );
     add_gauge("file_cache_bytes", "Fetched files", file_cache_bytes);
+    #[cfg(not(target_family = "wasm"))]
     if let Some(memory) = memory_stats::memory_stats() {
         add_gauge(
             "resident_memory_bytes",

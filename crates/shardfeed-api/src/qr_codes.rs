@@ -61,7 +61,7 @@ async fn decode_image(
             pixels.len()
         )));
     }
-    let task = tokio::task::spawn_blocking(move || {
+    let task = shardfeed_node::handle::run_blocking(move || {
         let mut image =
             PreparedImage::prepare_from_greyscale(width, pixels.len() / width, |x, y| {
                 pixels[y * width + x]
@@ -72,6 +72,6 @@ async fn decode_image(
             .find_map(|grid| Some(grid.decode().ok()?.1))
     });
     Ok(Json(DecodeResponse {
-        text: task.await.ok().flatten(),
+        text: task.await.flatten(),
     }))
 }

@@ -18,6 +18,8 @@ struct StatusResponse {
     status: Status,
     /// `KEY@HOST:PORT`, which another node can dial.
     peer_address: Option<String>,
+    /// Where this relay serves the app that runs a device in a browser.
+    browser_app_url: Option<String>,
 }
 
 /// Get this node's ids, counts and peers.
@@ -26,5 +28,6 @@ async fn get_status(State(state): State<ApiState>) -> ApiResult<StatusResponse> 
     Ok(Json(StatusResponse {
         status: state.node.get_status().await?,
         peer_address: (state.peer_address_source)(),
+        browser_app_url: state.browser_app_url,
     }))
 }

@@ -134,7 +134,11 @@ impl DemoNode {
 
 impl Cluster {
     fn start(directory: &Path, is_interrupted: Arc<AtomicBool>) -> Result<Self> {
-        let east = DemoNode::start(directory, "East relay", &["--relay"])?;
+        let east = DemoNode::start(
+            directory,
+            "East relay",
+            &["--relay", "--web-listen=127.0.0.1:0"],
+        )?;
         let backhaul = Proxy::start(east.address().parse::<SocketAddr>()?)?;
         let west = DemoNode::start(
             directory,
@@ -252,6 +256,14 @@ impl Cluster {
                 node.name,
                 node.client().endpoint().get_app_link()
             );
+        }
+        match self.relays[0].client().get("/v1/status")?["browser_app_url"].as_str() {
+            Some(url) => println!(
+                "\nOr start a new device inside the browser, on the east relay:\n\n    {url}"
+            ),
+            None => println!(
+                "\nThis build lacks the browser app. To add it, run scripts/install-browser-tools and build with --release."
+            ),
         }
         println!("\nOr use another terminal:\n");
         let executable = env::current_exe()?;

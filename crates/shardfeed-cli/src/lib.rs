@@ -9,6 +9,7 @@ mod demo;
 mod endpoint;
 mod process;
 mod proxy;
+mod public_port;
 mod web_app;
 
 pub use client::{Client, ClientError, MAX_PAGE_SIZE, Method, append_query, read_json};

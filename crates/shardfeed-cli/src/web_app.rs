@@ -18,7 +18,7 @@ const CONTENT_SECURITY_POLICY: &str = "default-src 'none'; script-src 'self'; st
 
 #[derive(Embed)]
 #[folder = "web/static"]
-struct StaticFiles;
+pub(crate) struct StaticFiles;
 
 pub(crate) fn create_router() -> Router<ApiState> {
     Router::new()

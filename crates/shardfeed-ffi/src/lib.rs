@@ -10,5 +10,6 @@ mod groups;
 mod node;
 mod scalars;
 mod social;
+mod storage;
 
 uniffi::setup_scaffolding!("shardfeed");

@@ -8,6 +8,7 @@ from collections.abc import Awaitable, Callable
 from typing import Any
 
 from shardfeed import (
+    BundleOptions,
     GroupState,
     NewEntry,
     NewGroup,
@@ -15,6 +16,7 @@ from shardfeed import (
     NodeOptions,
     PageRequest,
     ShardfeedError,
+    StorageLimits,
     TimelineQuery,
 )
 
@@ -84,6 +86,24 @@ class BindingsTest(unittest.IsolatedAsyncioTestCase):
         await tablet.publish_entry(NewEntry(purpose="posts", content='{"text": "Linked"}'))
         await wait_for_text(phone, "Linked")
         self.assertEqual(len(await phone.list_devices()), 2)
+
+    async def test_budget_backup_and_bundle(self) -> None:
+        author, reader = await self.start_node(), await self.start_node()
+        directory = self.enterContext(tempfile.TemporaryDirectory())
+        await author.set_storage_limits(StorageLimits(store_bytes_max=1 << 30))
+        self.assertEqual((await author.get_storage_status()).store_bytes_max, 1 << 30)
+        await author.publish_entry(NewEntry(purpose="posts", content='{"text": "Carried"}'))
+
+        await reader.follow_user((await author.get_status()).user_id, None)
+        await author.export_bundle(BundleOptions(), f"{directory}/posts.bundle")
+        summary = await reader.import_bundle(f"{directory}/posts.bundle")
+        self.assertGreater(summary.stored_count, 0)
+        await wait_for_text(reader, "Carried")
+
+        await author.create_backup(f"{directory}/backup")
+        restored = await Node.start(NodeOptions(data_directory=f"{directory}/backup"))
+        await wait_for_text(restored, "Carried")
+        await restored.shut_down()
 
     async def test_errors_are_typed(self) -> None:
         # The generated module attaches the variants at run time, where mypy cannot see them.

@@ -6,7 +6,9 @@ pub mod bundle;
 pub mod engine;
 mod error;
 mod event;
+pub mod handle;
 mod reason;
+#[cfg(not(target_family = "wasm"))]
 pub mod runtime;
 #[cfg(feature = "testing")]
 pub mod testing;
@@ -16,5 +18,7 @@ pub use app::App;
 pub use engine::BlobLocation;
 pub use error::{Error, Result};
 pub use event::Event;
+pub use handle::Node;
 pub use reason::{ErrorKind, Reason};
-pub use runtime::{Node, NodeConfig};
+#[cfg(not(target_family = "wasm"))]
+pub use runtime::NodeConfig;

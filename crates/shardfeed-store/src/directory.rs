@@ -1,10 +1,16 @@
 //! The data directory: its lock and durable file operations.
 
-use std::fs::{self, DirBuilder, File, TryLockError};
+use std::fs::{self, DirBuilder, File};
 use std::io;
 use std::path::{Path, PathBuf};
 use std::sync::Mutex;
 use std::time::UNIX_EPOCH;
+
+// Unlike the standard library's file locks, these exist on Android. WebAssembly has no files.
+#[cfg(not(target_family = "wasm"))]
+use fs4::{FileExt as FileLock, TryLockError};
+#[cfg(target_family = "wasm")]
+use std::fs::{File as FileLock, TryLockError};
 
 use crate::StoreError;
 
@@ -37,7 +43,7 @@ impl LockedDirectory {
             sync_directory(&path.join(".."))?;
         }
         let lock = open_private_file(&path.join(LOCK_FILE_NAME))?;
-        match lock.try_lock() {
+        match FileLock::try_lock(&lock) {
             Ok(()) => Ok(Self {
                 path: path.into(),
                 lock,
@@ -52,7 +58,7 @@ impl LockedDirectory {
 /// Closing the file is not enough while a forked child process still shares the descriptor.
 impl Drop for LockedDirectory {
     fn drop(&mut self) {
-        self.lock.unlock().ok();
+        FileLock::unlock(&self.lock).ok();
     }
 }
 

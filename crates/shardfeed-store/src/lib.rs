@@ -16,6 +16,7 @@ mod error;
 mod eviction;
 mod fingerprint;
 mod heads;
+mod hosted;
 mod late;
 mod log_row;
 mod logs;

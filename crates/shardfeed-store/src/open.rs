@@ -157,7 +157,7 @@ impl Store {
         Ok(page_count * self.page_bytes)
     }
 
-    fn initialize(
+    pub(crate) fn initialize(
         database: Database,
         file_identity: &[u8],
         new_incarnation: u64,

@@ -34,6 +34,18 @@ pub(crate) struct Config {
     /// The HOST:PORT that others dial, if it is not this machine's own address
     #[arg(long, value_name = "ADDR")]
     pub(crate) public_address: Option<String>,
+    /// The https:// address at which members open the browser app; it enables the web port
+    #[arg(long, value_name = "URL")]
+    pub(crate) web_url: Option<String>,
+    /// Serve the browser app and its links on this address [default with --web-url: 127.0.0.1:7657]
+    #[arg(long, value_name = "ADDR")]
+    pub(crate) web_listen: Option<String>,
+    /// Use TLS on the web port, with the certificate chain in this PEM file
+    #[arg(long, value_name = "FILE", value_parser = parse_absolute_path)]
+    pub(crate) tls_certificate: Option<PathBuf>,
+    /// The PEM file of that certificate's private key
+    #[arg(long, value_name = "FILE", value_parser = parse_absolute_path)]
+    pub(crate) tls_key: Option<PathBuf>,
     /// Dial this HOST:PORT or KEY@HOST:PORT; repeatable
     #[arg(long = "peer", value_name = "ADDR")]
     #[serde(skip_serializing_if = "Vec::is_empty")]
@@ -147,6 +159,11 @@ impl Config {
             .map_or(config.blob_cache_bytes, to_bytes);
         Ok(config)
     }
+}
+
+/// The path is saved in `config.toml`, and used from another working directory.
+fn parse_absolute_path(text: &str) -> io::Result<PathBuf> {
+    std::path::absolute(text)
 }
 
 fn to_bytes_per_second(kbit_s: NonZeroU32) -> u64 {

@@ -25,7 +25,7 @@ pub(crate) use self::{
     config_file::ConfigFile,
     system::{create_data_directory, listen_for_termination, resolve_wildcard},
 };
-use crate::{Endpoint, endpoint::write_private_file, web_app};
+use crate::{Endpoint, endpoint::write_private_file, public_port::PublicPort, web_app};
 
 /// How long requests in progress may take to finish after a termination signal.
 const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(5);
@@ -83,13 +83,23 @@ pub(crate) async fn run_node(data_directory: &Path, arguments: RunArguments) -> 
     if config.listen.is_none() && !config.relay {
         node_config.listen_address = Some(select_free_address(DEFAULT_LISTEN_ADDRESS)?);
     }
+    let public_port = PublicPort::bind(&config).await?;
+    node_config.extra_listener = public_port.as_ref().map(PublicPort::get_link_listener);
     create_data_directory(data_directory)?;
     // The node locks the directory, so a second process fails here without touching api.json.
     let node = Node::start(node_config).await?;
     let config_path =
         (arguments.config_path.clone()).unwrap_or_else(|| Config::get_default_path(data_directory));
     let config_file = ConfigFile::new(&config_path);
-    let result = serve_api(&node, data_directory, &config, config_file, termination).await;
+    let result = serve_api(
+        &node,
+        data_directory,
+        &config,
+        config_file,
+        public_port,
+        termination,
+    )
+    .await;
     drop(Endpoint::withdraw_file(data_directory));
     node.shut_down().await;
     tracing::info!("node stopped");
@@ -101,6 +111,7 @@ async fn serve_api(
     data_directory: &Path,
     config: &Config,
     config_file: ConfigFile,
+    public_port: Option<PublicPort>,
     termination: impl Future<Output = ()>,
 ) -> Result<()> {
     let api_address = config
@@ -128,8 +139,12 @@ async fn serve_api(
             Some(format!("{peer_key}@{address}"))
         }),
         peer_configuration: Some(Arc::new(config_file)),
+        browser_app_url: public_port.as_ref().and_then(PublicPort::get_app_url),
         shutdown: shutdown.clone(),
     };
+    if let Some(port) = public_port {
+        tokio::spawn(port.serve_connections());
+    }
     let peer_address = (state.peer_address_source)();
     let listener =
         axum::serve::ListenerExt::tap_io(listener, |stream| drop(stream.set_nodelay(true)));

@@ -9,7 +9,7 @@ use tokio::sync::oneshot;
 
 use super::photo::{self, MAX_PHOTO_BYTES};
 use crate::engine::{BlobLocation, FileChunk, FileHandle};
-use crate::runtime::{WeakNode, run_blocking};
+use crate::handle::{WeakNode, run_blocking};
 use crate::{Error, Node, Result};
 
 const BUFFER_BYTES: usize = 32 * BLOCK_BYTES;

@@ -45,7 +45,7 @@ impl Node {
                 if self.call(|app| Ok(app.has_directory_answer())).await? {
                     break;
                 }
-                tokio::time::sleep(ANSWER_POLL_INTERVAL).await;
+                crate::handle::sleep(ANSWER_POLL_INTERVAL).await;
             }
         }
         self.call(move |app| app.search_people(&text)).await

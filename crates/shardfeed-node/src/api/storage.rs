@@ -8,7 +8,7 @@ use shardfeed_core::UserId;
 use shardfeed_store::{StoreError, copy_durable_blobs};
 
 use crate::app::feed::{AdmissionList, BlockList, PageRequest, StorageLimits, StorageStatus};
-use crate::runtime::run_blocking;
+use crate::handle::{run_blocking, sleep};
 use crate::{Error, Node, Result};
 
 /// The pause before another attempt to take a snapshot.
@@ -60,18 +60,21 @@ impl Node {
     /// Copies the store and uploads into `output_directory` while the node keeps running, and returns the
     /// size in bytes. The copy holds this device's keys and works as a data directory.
     pub async fn create_backup(&self, output_directory: PathBuf) -> Result<u64> {
-        let snapshot = loop {
-            match self.call(|app| Ok(app.store.create_snapshot()?)).await? {
-                Some(snapshot) => break snapshot,
-                None => tokio::time::sleep(SNAPSHOT_RETRY_INTERVAL).await,
-            }
-        };
         let data_directory = self
             .call(|app| Ok(app.store.get_directory().map(PathBuf::from)))
             .await?;
+        let data_directory = data_directory.ok_or_else(|| {
+            Error::Forbidden("this device has no data directory; export a bundle instead".into())
+        })?;
+        let snapshot = loop {
+            match self.call(|app| Ok(app.store.create_snapshot()?)).await? {
+                Some(snapshot) => break snapshot,
+                None => sleep(SNAPSHOT_RETRY_INTERVAL).await,
+            }
+        };
         let copy = run_blocking(move || {
             Ok(snapshot.write_backup(&output_directory)?
-                + copy_durable_blobs(&data_directory.unwrap_or_default(), &output_directory)?)
+                + copy_durable_blobs(&data_directory, &output_directory)?)
         });
         match copy.await {
             Some(Err(StoreError::Io { path, source })) => Err(match source.kind() {

@@ -1,21 +1,23 @@
 //! The task that owns the engine. Everything that arrives during one step forms the next step's
 //! batch, so the busier the node, the more writes share an fsync.
 
+use std::net::SocketAddr;
 use std::sync::Arc;
 use std::sync::mpsc::RecvTimeoutError;
 use std::time::Duration;
 
-use shardfeed_core::{PeerKey, SeededRng};
-use shardfeed_store::{Store, StoreError};
-use tokio::sync::{broadcast, mpsc, oneshot};
+use shardfeed_core::SeededRng;
+use shardfeed_store::Store;
+use tokio::sync::broadcast;
 
 use super::clock::SystemClock;
 use super::connection::{accept_streams, dial_stream};
 use super::discovery::Discovery;
 use super::streams::Streams;
-use super::{CommitObserver, NodeConfig, REQUEST_QUEUE_LENGTH, Transport};
+use super::{CommitObserver, NodeConfig, Transport};
 use crate::engine::{Engine, Forwarder, Output, Storer};
-use crate::{Error, Event, Result};
+use crate::handle::{CallBatch, CallQueue, run_blocking};
+use crate::{Event, Node, Result};
 
 /// A node with this many connections spaces its steps, so that each one serves many links.
 const BUSY_CONNECTION_COUNT: usize = 256;
@@ -24,19 +26,11 @@ const BUSY_STEP_INTERVAL: Duration = Duration::from_millis(8);
 const RELAY_CACHE_SIZE_BYTES: u64 = 64 << 20;
 const MAX_SLEEP: Duration = Duration::from_secs(3600);
 
-/// Delivers a call's result, given the result of the commit that covered it.
-type Reply = Box<dyn FnOnce(Result<(), StoreError>) + Send>;
-
-pub(super) enum Request {
-    Call(Box<dyn FnOnce(&mut Engine) -> Reply + Send>),
-    ShutDown,
-    Abort,
-}
-
 pub(super) struct Driver {
     engine: Engine,
     clock: SystemClock,
     transport: Arc<dyn Transport>,
+    extra_listener: Option<Arc<dyn Transport>>,
     streams: Streams,
     step_started_at: tokio::time::Instant,
     events: broadcast::Sender<Event>,
@@ -47,8 +41,8 @@ impl Driver {
     pub(super) fn open(
         config: NodeConfig,
         transport: Arc<dyn Transport>,
-        events: broadcast::Sender<Event>,
-    ) -> Result<Box<Self>> {
+        listen_address: Option<SocketAddr>,
+    ) -> Result<(Box<Self>, Node, CallQueue)> {
         let is_relay = config.engine.app.is_relay;
         let mut rng = SeededRng::from_system();
         let mut store = Store::open(&config.data_directory, &mut rng)?;
@@ -62,28 +56,32 @@ impl Driver {
         store.get_blobs().set_cache_quota(config.blob_cache_bytes);
         let mut engine = Engine::open(config.engine, store, rng, clock.read_clock())?;
         engine.set_stopwatch(Arc::new(move || clock.read_time()));
-        Ok(Box::new(Self {
+        let (node, calls) = Node::create_handle(engine.get_peer_key(), listen_address);
+        let driver = Box::new(Self {
             engine,
             clock,
             transport,
             streams: Streams::new(clock),
             step_started_at: tokio::time::Instant::now(),
-            events,
+            extra_listener: config.extra_listener,
+            events: calls.get_event_sender(),
             commit_observer: config.commit_observer,
-        }))
+        });
+        Ok((driver, node, calls))
     }
 
-    pub(super) fn get_peer_key(&self) -> PeerKey {
-        self.engine.get_peer_key()
-    }
-
-    /// Runs until the node stops. `request_receiver` closes after the store and the listener.
-    pub(super) async fn run(
-        self: Box<Self>,
-        mut request_receiver: mpsc::Receiver<Request>,
-        discovery: Option<Discovery>,
-    ) {
+    /// Runs until the node stops. `calls` closes after the store and the listener.
+    pub(super) async fn run(self: Box<Self>, mut calls: CallQueue, discovery: Option<Discovery>) {
         let listener = accept_streams(self.transport.clone(), self.streams.input_sender.clone());
+        let extra_listener = self
+            .extra_listener
+            .clone()
+            .map(|transport| accept_streams(transport, self.streams.input_sender.clone()));
+        let extra_listener = async {
+            if let Some(listener) = extra_listener {
+                drop(listener.await);
+            }
+        };
         let input_sender = self.streams.input_sender.clone();
         let browser = async {
             if let Some(discovery) = discovery {
@@ -91,24 +89,21 @@ impl Driver {
             }
         };
         let steps = async {
-            let (mut driver, mut requests) = (self, Vec::new());
+            let (mut driver, mut batch) = (self, CallBatch::default());
             while let Some(Some(next)) =
-                run_blocking(move || driver.run_step(requests).then_some(driver)).await
+                run_blocking(move || driver.run_step(batch).then_some(driver)).await
             {
                 driver = next;
-                requests = driver.wait_for_work(&mut request_receiver).await;
+                batch = driver.wait_for_work(&mut calls).await;
             }
         };
         tokio::select! {
-            _ = async { tokio::join!(listener, browser) } => {}
+            _ = async { tokio::join!(listener, extra_listener, browser) } => {}
             () = steps => {}
         }
     }
 
-    async fn wait_for_work(
-        &mut self,
-        request_receiver: &mut mpsc::Receiver<Request>,
-    ) -> Vec<Request> {
+    async fn wait_for_work(&mut self, calls: &mut CallQueue) -> CallBatch {
         let is_early = self.step_started_at.elapsed() < BUSY_STEP_INTERVAL;
         if is_early && self.streams.count_connections() >= BUSY_CONNECTION_COUNT {
             tokio::time::sleep_until(self.step_started_at + BUSY_STEP_INTERVAL).await;
@@ -117,38 +112,24 @@ impl Driver {
             .engine
             .poll_timeout()
             .unwrap_or(self.clock.read_time() + MAX_SLEEP);
-        let mut requests = Vec::new();
+        let mut batch = CallBatch::default();
         tokio::select! {
             () = self.streams.wait_for_input() => {}
-            request = request_receiver.recv() => requests.push(request.unwrap_or(Request::ShutDown)),
+            first_calls = calls.wait_for_calls() => batch = first_calls,
             () = self.clock.sleep_until(deadline) => {}
         }
-        requests.extend(
-            std::iter::from_fn(|| request_receiver.try_recv().ok()).take(REQUEST_QUEUE_LENGTH),
-        );
-        requests
+        calls.collect_calls(&mut batch);
+        batch
     }
 
     /// Returns whether the node keeps running.
-    fn run_step(&mut self, requests: Vec<Request>) -> bool {
+    fn run_step(&mut self, batch: CallBatch) -> bool {
         self.engine.set_clock(self.clock.read_clock());
         self.step_started_at = tokio::time::Instant::now();
-        let (mut replies, mut is_running) = (Vec::new(), true);
-        for request in requests {
-            match request {
-                Request::Call(call) => {
-                    let reply = call(&mut self.engine);
-                    // A query of durable state does not depend on the commit.
-                    if self.engine.has_uncommitted_writes() {
-                        replies.push(reply)
-                    } else {
-                        reply(Ok(()))
-                    }
-                }
-                Request::ShutDown => is_running = false,
-                Request::Abort => return false,
-            }
-        }
+        let Some(replies) = batch.run_calls(&mut self.engine) else {
+            return false;
+        };
+        let is_running = !replies.is_shutting_down();
         self.streams.collect_input(&mut self.engine.get_forwarder());
         if let Some(addresses) = self.streams.discovered.take() {
             self.engine.set_discovered_peers(addresses);
@@ -164,9 +145,7 @@ impl Driver {
         while let Some(output) = self.engine.poll_output() {
             self.handle_output(output);
         }
-        for reply in replies {
-            reply(result.clone());
-        }
+        replies.send_replies(&result);
         is_running
     }
 
@@ -221,32 +200,4 @@ fn store_while_forwarding(
             streams.collect_input(&mut forwarder);
         }
     });
-}
-
-/// Runs `operation` in the engine's next step and returns once its writes are durable.
-pub(super) async fn submit_call<T: Send + 'static>(
-    requests: &mpsc::Sender<Request>,
-    operation: impl FnOnce(&mut Engine) -> Result<T> + Send + 'static,
-) -> Result<T> {
-    let (reply, reply_receiver) = oneshot::channel();
-    let request = Request::Call(Box::new(move |engine| {
-        let result = operation(engine);
-        Box::new(move |commit_result| {
-            drop(reply.send(result.and_then(|value| Ok(commit_result.map(|()| value)?))))
-        })
-    }));
-    requests.send(request).await.map_err(|_| Error::Stopped)?;
-    reply_receiver.await.map_err(|_| Error::Stopped)?
-}
-
-/// Runs `work` on the blocking pool. Returns `None` if the runtime is shutting down.
-pub(crate) async fn run_blocking<T: Send + 'static>(
-    work: impl FnOnce() -> T + Send + 'static,
-) -> Option<T> {
-    let span = tracing::Span::current();
-    match tokio::task::spawn_blocking(move || span.in_scope(work)).await {
-        Ok(value) => Some(value),
-        Err(error) if error.is_panic() => std::panic::resume_unwind(error.into_panic()),
-        Err(_) => None,
-    }
 }

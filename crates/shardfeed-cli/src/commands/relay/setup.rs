@@ -15,6 +15,7 @@ use crate::{
     Client,
     commands::{context::Context, output::format_qr_code},
     daemon::{Config, ConfigFile, DEFAULT_LISTEN_ADDRESS, create_data_directory, resolve_wildcard},
+    public_port::PublicPort,
 };
 
 const UNIT_NAME: &str = "shardfeed-relay.service";
@@ -29,6 +30,7 @@ pub(super) fn set_up_relay(context: &Context, overrides: Config) -> Result<()> {
     let config = Config::read(&directory, None)?.merge(&overrides)?;
     let node_config = config.to_node_config(&directory)?;
     let public_address = get_public_address(&config)?;
+    let web_url = PublicPort::parse_url(&config)?;
     let executable = env::current_exe()?;
     let unit = render_unit(&executable, &directory)?;
 
@@ -47,8 +49,17 @@ pub(super) fn set_up_relay(context: &Context, overrides: Config) -> Result<()> {
     fs::write(&unit_path, unit).with_context(|| format!("cannot write {unit_path:?}"))?;
 
     let address = format!("{key}@{public_address}");
+    let phone_text = match &web_url {
+        Some(url) => format!(
+            "Members scan this code with a phone's camera to start the app.\n\n{}\n{url}",
+            format_qr_code(url)?
+        ),
+        None => "To let members use the app on a phone, add --web-url; docs/relay.md explains it."
+            .into(),
+    };
     let text = format!(
-        "Give members this address. They scan it under Settings > Network, or pass it to --peer.\n\n\
+        "{phone_text}\n\n\
+         Give members who run the program this address. They scan it under Settings > Network, or pass it to --peer.\n\n\
          {qr_code}\n{address}\n\n\
          Groups that want this relay as a mirror need its user id:\n{user_id}\n\n\
          The settings are in {config_path:?}. A relay that is running needs a restart.\n\
@@ -59,7 +70,7 @@ pub(super) fn set_up_relay(context: &Context, overrides: Config) -> Result<()> {
          sudo systemctl enable --now {UNIT_NAME}",
         qr_code = format_qr_code(&address)?,
     );
-    let response = json!({"address": address, "user_id": user_id, "config_path": config_path, "unit_path": unit_path});
+    let response = json!({"address": address, "user_id": user_id, "web_url": web_url, "config_path": config_path, "unit_path": unit_path});
     context.print_response(&response, &text)
 }
 

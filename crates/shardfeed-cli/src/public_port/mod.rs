@@ -1,0 +1,176 @@
+//! A relay's public web port: the app that runs a device in a browser, and that device's links.
+//! The node's own API is never served here.
+
+mod app_files;
+mod links;
+mod tls;
+
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use axum::{Extension, Router, routing::get};
+use hyper_util::rt::{TokioIo, TokioTimer};
+use hyper_util::service::TowerToHyperService;
+use shardfeed_node::runtime::{BoxedStream, TcpTransport, Transport};
+use tokio::task::{AbortHandle, JoinSet};
+
+use self::links::{LinkListener, RemoteAddress};
+use self::tls::Certificates;
+use crate::daemon::Config;
+
+/// Where a reverse proxy reaches the port if only `web_url` is set.
+const DEFAULT_PROXIED_ADDRESS: &str = "127.0.0.1:7657";
+/// The time for a TLS handshake, and for the head of each request.
+const REQUEST_TIMEOUT: Duration = Duration::from_secs(10);
+/// The life of a connection that does not become a link. The app takes 13 minutes at 16 kbit/s.
+const CONNECTION_TIMEOUT: Duration = Duration::from_secs(1200);
+/// Beyond this many such connections, the oldest of the address that has the most is closed.
+const MAX_CONNECTION_COUNT: usize = 1024;
+const MAX_HEAD_BYTES: usize = 16 * 1024;
+const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
+
+pub(crate) struct PublicPort {
+    listener: TcpTransport,
+    certificates: Option<Arc<Certificates>>,
+    links: Arc<LinkListener>,
+    router: Router,
+    url: String,
+}
+
+impl PublicPort {
+    /// Checks the port's settings, and returns the configured address of the app.
+    pub(crate) fn parse_url(config: &Config) -> Result<Option<String>> {
+        ensure!(
+            config.tls_certificate.is_some() == config.tls_key.is_some(),
+            "tls_certificate and tls_key must be set together"
+        );
+        ensure!(
+            config.tls_certificate.is_none() || config.web_listen.is_some(),
+            "tls_certificate needs web_listen, such as 0.0.0.0:8443"
+        );
+        let Some(text) = &config.web_url else {
+            return Ok(None);
+        };
+        let url = text.trim().trim_end_matches('/').to_lowercase();
+        let is_origin = url.strip_prefix("https://").is_some_and(|authority| {
+            authority.parse::<axum::http::uri::Authority>().is_ok() && !authority.contains('@')
+        });
+        ensure!(
+            is_origin,
+            "invalid web_url {text:?}: expected https://HOST or https://HOST:PORT"
+        );
+        Ok(Some(url))
+    }
+
+    /// Returns `None` unless `config` enables the port.
+    pub(crate) async fn bind(config: &Config) -> Result<Option<Self>> {
+        let url = Self::parse_url(config)?;
+        let default_address = url.as_ref().map(|_| DEFAULT_PROXIED_ADDRESS);
+        let Some(address) = config.web_listen.as_deref().or(default_address) else {
+            return Ok(None);
+        };
+        let paths = config.tls_certificate.clone().zip(config.tls_key.clone());
+        let certificates = paths.map(Certificates::load).transpose()?.map(Arc::new);
+        let listener = TcpTransport::bind(address)
+            .await
+            .with_context(|| format!("cannot listen on {address}"))?;
+        let local_address = listener
+            .get_listen_address()
+            .context("the web port has no address")?;
+        let scheme = if certificates.is_some() {
+            "https"
+        } else {
+            "http"
+        };
+        let links = Arc::new(LinkListener::default());
+        let router = Router::new()
+            .route("/link", get(links::upgrade_request))
+            .with_state(links.clone())
+            .merge(app_files::create_router());
+        let url = url.unwrap_or_else(|| {
+            format!(
+                "{scheme}://{}",
+                crate::daemon::resolve_wildcard(local_address)
+            )
+        });
+        tracing::info!(address = %local_address, url, "serving the browser app");
+        Ok(Some(Self {
+            listener,
+            certificates,
+            links,
+            router,
+            url,
+        }))
+    }
+
+    /// Returns the address that members open, or `None` if this build lacks the app.
+    pub(crate) fn get_app_url(&self) -> Option<String> {
+        shardfeed_web::list_files().map(|_| self.url.clone())
+    }
+
+    /// Returns the source of the links, for the node.
+    pub(crate) fn get_link_listener(&self) -> Arc<dyn Transport> {
+        self.links.clone()
+    }
+
+    /// Serves until it is dropped.
+    pub(crate) async fn serve_connections(self) {
+        let mut tasks = JoinSet::new();
+        let mut connections: Vec<(SocketAddr, AbortHandle)> = Vec::new();
+        loop {
+            let accepted = self.listener.accept().await;
+            let Some((stream, address)) = accepted
+                .ok()
+                .and_then(|(stream, address)| Some((stream, address.parse().ok()?)))
+            else {
+                tokio::time::sleep(ACCEPT_RETRY_DELAY).await;
+                continue;
+            };
+            while tasks.try_join_next().is_some() {}
+            connections.retain(|(_, task)| !task.is_finished());
+            if connections.len() >= MAX_CONNECTION_COUNT {
+                connections.remove(select_evicted(&connections)).1.abort();
+            }
+            let connection = serve_connection(
+                stream,
+                address,
+                self.certificates.clone(),
+                self.router.clone(),
+            );
+            connections.push((
+                address,
+                tasks.spawn(tokio::time::timeout(CONNECTION_TIMEOUT, connection)),
+            ));
+        }
+    }
+}
+
+/// Returns the index of the oldest connection of the address that has the most.
+fn select_evicted(connections: &[(SocketAddr, AbortHandle)]) -> usize {
+    let mut hosts = std::collections::HashMap::new();
+    for (index, (address, _)) in connections.iter().enumerate() {
+        hosts.entry(address.ip()).or_insert((0, index)).0 += 1;
+    }
+    hosts.into_values().max().map_or(0, |(_, index)| index)
+}
+
+async fn serve_connection(
+    mut stream: BoxedStream,
+    address: SocketAddr,
+    certificates: Option<Arc<Certificates>>,
+    router: Router,
+) -> Result<()> {
+    if let Some(certificates) = certificates {
+        let handshake = certificates.get_acceptor().accept(stream);
+        stream = Box::new(tokio::time::timeout(REQUEST_TIMEOUT, handshake).await??);
+    }
+    let service = TowerToHyperService::new(router.layer(Extension(RemoteAddress(address))));
+    let connection = hyper::server::conn::http1::Builder::new()
+        .timer(TokioTimer::new())
+        .header_read_timeout(REQUEST_TIMEOUT)
+        .max_buf_size(MAX_HEAD_BYTES)
+        .serve_connection(TokioIo::new(stream), service);
+    Ok(connection.with_upgrades().await?)
+}

@@ -1,0 +1,182 @@
+/** A device that runs inside Chromium, with a profile directory that outlives the process. */
+
+import { once } from "node:events";
+import { connect, createServer } from "node:net";
+import { chromium, expect } from "@playwright/test";
+import config from "../playwright.config.js";
+
+/** @typedef {import("@playwright/test").Page} Page */
+
+/** Returns a TCP port that was free a moment ago, for an origin that must survive restarts. */
+export async function findFreePort() {
+  const server = createServer().listen(0, "127.0.0.1");
+  await once(server, "listening");
+  const { port } = /** @type {import("node:net").AddressInfo} */ (server.address());
+  await new Promise((resolve) => server.close(resolve));
+  return port;
+}
+
+/** Forwards a local port to `targetPort`, and limits the rate of each direction. */
+export class ShapedProxy {
+  port = 0;
+  bytesPerSecond = Infinity;
+  /** The bytes that went to the clients. */
+  downloadedBytes = 0;
+  /** @type {Set<import("node:net").Socket>} */
+  #sockets = new Set();
+  #server;
+
+  /** @param {number} targetPort */
+  constructor(targetPort) {
+    this.targetPort = targetPort;
+    this.#server = createServer({ noDelay: true }, (client) => {
+      const target = connect({ port: this.targetPort, host: "127.0.0.1", noDelay: true });
+      target.on("data", (bytes) => {
+        this.downloadedBytes += bytes.length;
+      });
+      this.#pipeBytes(client, target);
+      this.#pipeBytes(target, client);
+    });
+  }
+
+  async start() {
+    await once(this.#server.listen(this.port, "127.0.0.1"), "listening");
+    this.port = /** @type {import("node:net").AddressInfo} */ (this.#server.address()).port;
+  }
+
+  async stop() {
+    for (const socket of this.#sockets) socket.destroy();
+    await new Promise((resolve) => this.#server.close(resolve));
+  }
+
+  /**
+   * @param {import("node:net").Socket} source
+   * @param {import("node:net").Socket} destination
+   */
+  async #pipeBytes(source, destination) {
+    this.#sockets.add(source);
+    destination.on("error", () => source.destroy());
+    let freeAt = 0;
+    /** @param {() => void} action */
+    const runWhenFree = (action) => {
+      if (Number.isFinite(this.bytesPerSecond)) setTimeout(action, freeAt - performance.now());
+      else action();
+    };
+    /** @type {Buffer[]} */
+    const queue = [];
+    source.on("data", (bytes) => {
+      freeAt = Math.max(freeAt, performance.now()) + (bytes.length * 1000) / this.bytesPerSecond;
+      queue.push(Buffer.from(bytes));
+      runWhenFree(() => destination.write(queue.shift() ?? ""));
+    });
+    source.on("close", () => {
+      this.#sockets.delete(source);
+      runWhenFree(() => destination.end());
+    });
+  }
+}
+
+/**
+ * Calls the API from inside `page`, as the app does.
+ * @param {Page} page
+ * @param {string} method
+ * @param {string} path
+ * @param {object} [body]
+ * @returns {Promise<any>}
+ */
+export function callPageApi(page, method, path, body) {
+  return page.evaluate(
+    async ({ method, path, body }) => {
+      const response = await fetch(path, { method, body: JSON.stringify(body) });
+      if (!response.ok) throw new Error(`${method} ${path}: ${await response.text()}`);
+      return response.json();
+    },
+    { method, path, body },
+  );
+}
+
+export class BrowserDevice {
+  userId = "";
+  /** @type {import("@playwright/test").BrowserContext} */
+  context = /** @type {any} */ (null);
+  /** The first tab. @type {Page} */
+  page = /** @type {any} */ (null);
+
+  /**
+   * @param {string} profileDirectory
+   * @param {string} url The relay's browser app.
+   */
+  constructor(profileDirectory, url) {
+    this.profileDirectory = profileDirectory;
+    this.url = url;
+  }
+
+  /** @param {import("@playwright/test").BrowserContextOptions & {args?: string[]}} options */
+  async launchBrowser({ args = [], ...options } = {}) {
+    const launchOptions = config.use?.launchOptions;
+    this.context = await chromium.launchPersistentContext(this.profileDirectory, {
+      ...launchOptions,
+      args: [...(launchOptions?.args ?? []), ...args],
+      baseURL: this.url,
+      locale: "en-GB",
+      ...options,
+    });
+  }
+
+  /** @param {Parameters<BrowserDevice["launchBrowser"]>[0]} [options] */
+  async start(options) {
+    await this.launchBrowser(options);
+    this.page = await this.openTab();
+    this.userId = (await this.callApi("GET", "/v1/status")).user_id;
+  }
+
+  async openTab() {
+    return this.loadApp(await this.context.newPage());
+  }
+
+  /** @param {Page} page */
+  async loadApp(page) {
+    await page.goto("about:blank");
+    await page.goto(this.url);
+    await expect(page.locator("html")).toHaveAttribute("data-host", "browser");
+    return page;
+  }
+
+  /** Waits until the app would open without a network. */
+  waitUntilInstalled() {
+    return this.page.evaluate(async () => void (await navigator.serviceWorker.ready));
+  }
+
+  /** Lists the operating system's processes of this browser. */
+  async listProcesses() {
+    const session = await this.context.browser()?.newBrowserCDPSession();
+    return (await session?.send("SystemInfo.getProcessInfo"))?.processInfo ?? [];
+  }
+
+  /** Ends every process of the browser with SIGKILL. */
+  async kill() {
+    const processes = await this.listProcesses();
+    expect(processes.length).toBeGreaterThan(1);
+    for (const { id } of processes) {
+      try {
+        process.kill(id, "SIGKILL");
+      } catch (error) {
+        if (/** @type {NodeJS.ErrnoException} */ (error).code !== "ESRCH") throw error;
+      }
+    }
+    await this.stop();
+  }
+
+  stop() {
+    return this.context.close();
+  }
+
+  /**
+   * @param {string} method
+   * @param {string} path
+   * @param {object} [body]
+   */
+  callApi(method, path, body) {
+    return callPageApi(this.page, method, path, body);
+  }
+}

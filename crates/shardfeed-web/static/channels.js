@@ -1,0 +1,22 @@
+/**
+ * The names under which the pages and the workers of one origin meet. The channels include the
+ * release's version, so that the code of two releases never exchanges a message.
+ */
+
+/** The relay replaces this by a hash of all files. */
+const VERSION = "%VERSION%";
+
+/** Held by the one worker that has the store open. */
+export const NODE_LOCK = "shardfeed.node";
+/** From all pages to that worker. */
+export const REQUEST_CHANNEL = `shardfeed.${VERSION}.requests`;
+/** From that worker to all pages: its id, once it serves requests. */
+export const READY_CHANNEL = `shardfeed.${VERSION}.ready`;
+
+/**
+ * Names a page's channel for responses, and the lock that it holds while it exists.
+ * @param {string} pageId
+ */
+export function formatPageName(pageId) {
+  return `shardfeed.page.${pageId}`;
+}

@@ -1,0 +1,64 @@
+/** What the engine's driver needs from its worker. */
+interface Host {
+  /** Opens a socket, which reports to the `Device`. */
+  dialLink(link: bigint, address: string): void;
+  sendBytes(link: bigint, bytes: Uint8Array<ArrayBuffer>): void;
+  /** Closes a socket without a further report. */
+  closeLink(link: bigint): void;
+  /** Resolves after the delay. The promise of the previous call resolves at once. */
+  resetTimer(delayMs: number): Promise<void>;
+  /** Resolves after the tasks that are already queued. */
+  yieldTask(): Promise<void>;
+}
+
+/** One request and its response. Headers are names and values in turn. */
+interface Exchange {
+  method: string;
+  target: string;
+  headers: string[];
+  bodySize: number;
+  /** Resolves if the page no longer wants the response. */
+  cancellation: Promise<void>;
+  readBody(offset: number): Promise<ArrayBuffer>;
+  sendHead(status: number, headers: string[]): void;
+  /** Resolves when there is room for another chunk. */
+  sendChunk(bytes: Uint8Array<ArrayBuffer>): Promise<void>;
+}
+
+interface Device {
+  serveExchange(exchange: Exchange): Promise<void>;
+  handleOpen(link: bigint): void;
+  handleBytes(link: bigint, bytes: Uint8Array): void;
+  handleClose(link: bigint, reason: string): void;
+  handleNetworkChange(): void;
+}
+
+/** The module that `scripts/build-browser-engine` generates. */
+interface EngineModule {
+  default(): Promise<unknown>;
+  startDevice(host: Host, relayAddress: string): Promise<Device>;
+}
+
+interface RequestMessage {
+  type: "request";
+  pageId: string;
+  /** The worker that the page believes to run the node. Any other ignores the request. */
+  nodeId: string;
+  requestId: string;
+  method: string;
+  target: string;
+  headers: string[];
+  body: Blob;
+}
+
+/** From a page to the worker that runs the node. */
+type PageMessage =
+  RequestMessage | { type: "hello" | "network" } | { type: "pull" | "cancel"; requestId: string };
+
+/** From that worker to one page. */
+type ResponseMessage = { requestId: string } & (
+  | { type: "head"; status: number; headers: string[] }
+  | { type: "chunk"; bytes: Uint8Array<ArrayBuffer> }
+  | { type: "end" }
+  | { type: "error"; message: string }
+);

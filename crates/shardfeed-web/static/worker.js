@@ -1,0 +1,182 @@
+/**
+ * Every page starts this worker. The one that gets the lock runs the node for all pages; the others
+ * wait to take over.
+ */
+
+import { formatPageName, NODE_LOCK, READY_CHANNEL, REQUEST_CHANNEL } from "./channels.js";
+
+const ENGINE_URL = "./engine.js";
+const BODY_CHUNK_BYTES = 1 << 20;
+/** The largest WebSocket message that a relay accepts. */
+const MAX_MESSAGE_BYTES = 65_536;
+const isSecure = location.protocol === "https:";
+
+/**
+ * @param {() => Device} getDevice
+ * @returns {Host}
+ */
+function createHost(getDevice) {
+  /** @type {Map<bigint, WebSocket>} */
+  const sockets = new Map();
+  const taskChannel = new MessageChannel();
+  let finishTimer = () => {};
+  return {
+    dialLink(link, address) {
+      try {
+        const socket = new WebSocket(`${isSecure ? "wss" : "ws"}://${address}/link`);
+        socket.binaryType = "arraybuffer";
+        socket.onopen = () => getDevice().handleOpen(link);
+        socket.onmessage = ({ data }) => getDevice().handleBytes(link, new Uint8Array(data));
+        socket.onclose = ({ code }) =>
+          getDevice().handleClose(link, `WebSocket close code ${code}`);
+        sockets.set(link, socket);
+      } catch (error) {
+        getDevice().handleClose(link, String(error));
+      }
+    },
+    sendBytes(link, bytes) {
+      const socket = sockets.get(link);
+      for (let offset = 0; offset < bytes.length; offset += MAX_MESSAGE_BYTES) {
+        if (socket?.readyState !== WebSocket.OPEN) return;
+        socket.send(bytes.subarray(offset, offset + MAX_MESSAGE_BYTES));
+      }
+    },
+    closeLink(link) {
+      const socket = sockets.get(link);
+      sockets.delete(link);
+      if (socket) Object.assign(socket, { onopen: null, onmessage: null, onclose: null }).close();
+    },
+    resetTimer(delayMs) {
+      finishTimer();
+      return new Promise((resolve) => {
+        const timer = setTimeout(resolve, Math.ceil(delayMs));
+        finishTimer = () => resolve(clearTimeout(timer));
+      });
+    },
+    yieldTask() {
+      return new Promise((resolve) => {
+        taskChannel.port1.onmessage = () => resolve();
+        taskChannel.port2.postMessage(null);
+      });
+    },
+  };
+}
+
+/** Answers the requests of one page, until the page is gone. */
+class PageConnection {
+  /** @type {Map<string, {pull: () => void, cancel: () => void}>} */
+  requests = new Map();
+
+  /**
+   * @param {string} pageId
+   * @param {() => void} handleClose
+   */
+  constructor(pageId, handleClose) {
+    this.channel = new BroadcastChannel(formatPageName(pageId));
+    navigator.locks.request(formatPageName(pageId), () => {
+      for (const request of this.requests.values()) request.cancel();
+      handleClose();
+    });
+  }
+
+  /**
+   * @param {Device} device
+   * @param {RequestMessage} request
+   */
+  async serveRequest(device, { requestId, method, target, headers, body }) {
+    const { promise: cancellation, resolve: cancel } = createSignal();
+    // One chunk may be on its way to the page.
+    let credit = createSignal();
+    credit.resolve();
+    this.requests.set(requestId, { pull: () => credit.resolve(), cancel });
+    try {
+      await device.serveExchange({
+        method,
+        target,
+        headers,
+        bodySize: body.size,
+        cancellation,
+        readBody: (offset) => body.slice(offset, offset + BODY_CHUNK_BYTES).arrayBuffer(),
+        sendHead: (status, headers) =>
+          this.sendMessage({ requestId, type: "head", status, headers }),
+        sendChunk: async (bytes) => {
+          await credit.promise;
+          credit = createSignal();
+          this.sendMessage({ requestId, type: "chunk", bytes });
+        },
+      });
+      this.sendMessage({ requestId, type: "end" });
+    } catch (error) {
+      this.sendMessage({ requestId, type: "error", message: String(error) });
+    } finally {
+      this.requests.delete(requestId);
+      cancel();
+    }
+  }
+
+  /** @param {ResponseMessage} message */
+  sendMessage(message) {
+    this.channel.postMessage(message);
+  }
+}
+
+/** @returns {{promise: Promise<void>, resolve: () => void}} */
+function createSignal() {
+  let resolve = () => {};
+  /** @type {Promise<void>} */
+  const promise = new Promise((resolvePromise) => {
+    resolve = resolvePromise;
+  });
+  return { promise, resolve };
+}
+
+/** @param {Device} device */
+function servePages(device) {
+  const nodeId = crypto.randomUUID();
+  const readyChannel = new BroadcastChannel(READY_CHANNEL);
+  /** @type {Map<string, PageConnection>} */
+  const pages = new Map();
+  /** @param {MessageEvent<PageMessage>} event */
+  new BroadcastChannel(REQUEST_CHANNEL).onmessage = ({ data: message }) => {
+    if (message.type === "hello") readyChannel.postMessage(nodeId);
+    if (message.type === "network") device.handleNetworkChange();
+    if (message.type === "pull" || message.type === "cancel") {
+      for (const page of pages.values()) page.requests.get(message.requestId)?.[message.type]();
+    }
+    if (message.type === "request" && message.nodeId === nodeId) {
+      const { pageId } = message;
+      const page = pages.get(pageId) ?? new PageConnection(pageId, () => pages.delete(pageId));
+      pages.set(pageId, page);
+      page.serveRequest(device, message);
+    }
+  };
+  readyChannel.postMessage(nodeId);
+}
+
+async function runNode() {
+  postMessage({ type: "starting" });
+  /** @type {EngineModule} */
+  const engine = await import(ENGINE_URL);
+  await engine.default();
+  const relayAddress = `${location.hostname}:${location.port || (isSecure ? 443 : 80)}`;
+  /** @type {Device} */
+  const device = await engine.startDevice(
+    createHost(() => device),
+    relayAddress,
+  );
+  servePages(device);
+  // The lock is released when the worker ends.
+  await new Promise(() => {});
+}
+
+/**
+ * After a panic the engine's memory cannot be trusted, so the page replaces the worker.
+ * @param {unknown} error
+ */
+function reportFailure(error) {
+  postMessage({ type: "failed", message: String(error) });
+}
+
+addEventListener("error", (event) => reportFailure(event.message));
+addEventListener("unhandledrejection", (event) => reportFailure(event.reason));
+navigator.locks.request(NODE_LOCK, runNode).catch(reportFailure);
