@@ -15,8 +15,11 @@ use crate::report::write_file;
 const MINIMIZED_COUNT_PER_CHECK: usize = 4;
 
 /// What only `--strict` runs.
-const PENDING_CHECKS: [Check; 2] = [Check::Order, Check::StoredElsewhere];
-const PENDING_FAULTS: [FaultKind; 2] = [FaultKind::RosterChange, FaultKind::DeviceChange];
+const PENDING_FAULTS: [FaultKind; 3] = [
+    FaultKind::Crowd,
+    FaultKind::RosterChange,
+    FaultKind::DeviceChange,
+];
 
 /// The arguments of `shardfeed-lab simulate`.
 #[derive(Debug, Clone, clap::Args)]
@@ -33,7 +36,7 @@ pub struct SimulateArguments {
     /// Checks to leave out, separated by commas, to see what else a failing run breaks.
     #[arg(long, value_enum, value_delimiter = ',', ignore_case = true)]
     pub skip: Vec<Check>,
-    /// Also run the faults and checks that the product does not pass yet.
+    /// Also run the faults that the product does not pass yet.
     #[arg(long)]
     pub strict: bool,
     /// Write the shortest failing script of the first failures of each check to this directory.
@@ -48,7 +51,6 @@ pub struct SimulateArguments {
 pub fn run_simulations(arguments: &SimulateArguments) -> Result<()> {
     let mut arguments = arguments.clone();
     if !arguments.strict {
-        arguments.skip.extend(PENDING_CHECKS);
         arguments
             .faults
             .retain(|kind| !PENDING_FAULTS.contains(kind));

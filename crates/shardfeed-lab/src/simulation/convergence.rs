@@ -118,7 +118,7 @@ impl Simulation<'_> {
             require!(
                 self,
                 Devices,
-                self.model.nodes[&node].view.is_linked,
+                self.model.nodes[&node].view.is_linked || self.model.edges.is_empty(),
                 "node {node} is not linked"
             );
         }
@@ -127,8 +127,13 @@ impl Simulation<'_> {
             members.insert(group, self.check_roster(group, &nodes)?);
         }
         for (index, entry) in self.model.entries.iter().enumerate() {
+            let is_kept = entry.keeper.is_some_and(|keeper| {
+                self.model.is_live(keeper.node) && !self.model.nodes[&keeper.node].has_lost_data
+            });
             match &entry.feed {
-                Feed::Public(purpose) if entry.is_within_cutoff => {
+                // It may reach its first honest node at any time.
+                _ if self.model.nodes[&entry.author.node].is_impaired => {}
+                Feed::Public(purpose) if entry.is_within_cutoff || is_kept => {
                     let mut subscribers = nodes.clone();
                     subscribers
                         .retain(|&node| self.model.is_following(node, entry.author.user, purpose));
@@ -178,6 +183,12 @@ impl Simulation<'_> {
                 Some(GroupState::Joining) => self.model.is_securely_member(group, user),
                 state => state == Some(GroupState::Member),
             });
+            // A device that got the notice of a lost removal asks again at doubling intervals.
+            let mut removals = self.model.groups[&group].list_removals(user);
+            if removals.any(|removal| !removal.holders.iter().any(|holder| nodes.contains(holder)))
+            {
+                continue;
+            }
             let roster = get_view(node).map(|view| &view.roster);
             require!(
                 self,
@@ -207,7 +218,8 @@ impl Simulation<'_> {
         witnesses.retain(|&node| self.model.is_steady(group, node));
         self.check_delivery(index, &witnesses, members)?;
         let EntryModel { author, .. } = entry;
-        if entry.is_deleted || self.model.users[&author.user].may_fork || !entry.is_within_cutoff {
+        if entry.is_deleted() || self.model.users[&author.user].may_fork || !entry.is_within_cutoff
+        {
             return Ok(());
         }
         let is_shown =
@@ -253,10 +265,11 @@ impl Simulation<'_> {
     ) -> Result<()> {
         let entry = &self.model.entries[index];
         let is_shown = |node: &&NodeId| self.model.nodes[node].view.shown.contains(&index);
-        let is_deletion_open = entry.is_deleted
-            && (self.model.is_device_named(entry.author.device_id)
-                || self.model.users[&entry.author.user].may_fork
-                || matches!(entry.feed, Feed::Group(group) if !self.model.is_steady(group, entry.author.node)));
+        let is_deletion_open = entry.deleter.is_some_and(|deleter| {
+            self.model.is_device_named(deleter.device_id)
+                || self.model.users[&deleter.user].may_fork
+                || matches!(entry.feed, Feed::Group(group) if !self.model.is_steady(group, deleter.node))
+        });
         let holders: Vec<_> = sources.iter().filter(is_shown).collect();
         let others: Vec<_> = subscribers.iter().filter(|node| !is_shown(node)).collect();
         require!(

@@ -10,15 +10,20 @@ use shardfeed_core::replica::{LogRequest, Origin, Replica};
 use shardfeed_core::{SeededRng, Subscription, Topic};
 use shardfeed_node::app::feed::{Audience, NewEntry};
 use shardfeed_node::app::identity::IdentitySource;
+use shardfeed_node::testing::PathConditions;
 use shardfeed_store::Store;
 
 use super::misbehaviour::Misbehaviour;
 use super::model::EntryIndex;
 use super::script::NodeId;
-use super::{Feed, Simulation};
+use super::{Feed, Impairment, Simulation};
 
 /// The right wall clock at the start of a run.
 const START_WALL_CLOCK_MS: u64 = 1_800_000_000_000;
+/// The purpose of the entries of a flood, which the model does not track.
+pub(super) const FLOOD_PURPOSE: &str = "flood";
+const FLOOD_ENTRY_BYTES: usize = 16_000;
+const FLOOD_ENTRY_COUNT: usize = 20;
 const BATCH_BYTES: usize = 64 << 10;
 
 /// A fault that the simulation can inject.
@@ -54,6 +59,8 @@ pub enum FaultKind {
     RosterChange,
     /// Users link, recover and revoke devices from stale views.
     DeviceChange,
+    /// Up to 40 peers of a relay stall, crawl or flood until the end.
+    Crowd,
 }
 
 pub(super) struct ActiveFault {
@@ -243,10 +250,7 @@ impl Simulation<'_> {
                 self.write_before_sync(node)?;
             }
             Recovery::FreeDisk => self.network.get_store(index).set_size_limit(None)?,
-            Recovery::Repair => {
-                let store = self.network.stop_node(index);
-                self.network.start_node(index, store)?;
-            }
+            Recovery::Repair => self.restart_node(index)?,
         }
         Ok(())
     }
@@ -259,7 +263,8 @@ impl Simulation<'_> {
             | FaultKind::OneWayCut
             | FaultKind::ClockJump
             | FaultKind::RosterChange
-            | FaultKind::DeviceChange => None,
+            | FaultKind::DeviceChange
+            | FaultKind::Crowd => None,
             FaultKind::Pause => {
                 self.network.set_paused(index, true);
                 Some(Recovery::Resume)
@@ -291,7 +296,10 @@ impl Simulation<'_> {
                 self.model.has_liar = true;
                 Some(self.start_misbehaviour(node, Misbehaviour::Corrupt)?)
             }
-            FaultKind::Stall => Some(self.start_misbehaviour(node, Misbehaviour::Stall)?),
+            FaultKind::Stall => {
+                self.model.get_node_mut(node).has_stalled = true;
+                Some(self.start_misbehaviour(node, Misbehaviour::Stall)?)
+            }
             FaultKind::Replay => Some(self.start_misbehaviour(node, Misbehaviour::Replay)?),
         })
     }
@@ -303,6 +311,45 @@ impl Simulation<'_> {
             Ok(())
         })?;
         Ok(Recovery::Repair)
+    }
+
+    pub(super) fn impair_node(&mut self, node: NodeId, impairment: Impairment) -> Result<()> {
+        if !self.is_running(node) {
+            return Ok(());
+        }
+        self.fault_count += 1;
+        self.model.get_node_mut(node).is_impaired = true;
+        let index = self.get_index(node);
+        if let Impairment::Crawl(bytes_per_second) = impairment {
+            let conditions = PathConditions {
+                bytes_per_second,
+                ..PathConditions::default()
+            };
+            for other in self.model.nodes.values() {
+                self.network.set_conditions(index, other.index, conditions);
+            }
+        }
+        let mut sent_count = 0;
+        let filter = move |_, message: Vec<u8>| {
+            sent_count += 1;
+            let copy_count = match impairment {
+                Impairment::DropLarge(min_bytes) => usize::from(message.len() < min_bytes),
+                Impairment::StallAfter(count) => usize::from(sent_count <= count),
+                Impairment::Crawl(_) => 1,
+                Impairment::Flood(copy_count) => copy_count,
+            };
+            vec![message; copy_count]
+        };
+        self.network.call_engine(index, |engine| {
+            engine.set_message_filter(Some(Box::new(filter)));
+            if let Impairment::Flood(_) = impairment {
+                let content = serde_json::json!({"text": "x".repeat(FLOOD_ENTRY_BYTES)});
+                let entry = NewEntry::new(Audience::Public(FLOOD_PURPOSE.into()), &content);
+                engine.call(|app| app.publish_entries(&vec![entry; FLOOD_ENTRY_COUNT]))?;
+            }
+            Ok(())
+        })?;
+        Ok(())
     }
 
     /// A relay comes back as another user, and a phone recovers by phrase.

@@ -1,12 +1,15 @@
 //! Draws the steps of a seed. It prefers operations that the acting node's view allows, and nodes
 //! that are cut off, so that changes race.
 
+mod crowd;
+
 use std::collections::VecDeque;
 
 use rand::seq::{IndexedRandom, IteratorRandom, SliceRandom};
 use rand::{RngExt, SeedableRng};
 use shardfeed_core::SeededRng;
 
+use super::limits::{LIMITS, Limit};
 use super::script::{GroupIndex, NodeId};
 use super::{FaultKind, Feed, Operation, Simulation, Step};
 
@@ -38,6 +41,9 @@ impl Generator {
         };
         let membership_probability = draw_probability(FaultKind::RosterChange, [0.05, 0.15, 0.3]);
         let device_probability = draw_probability(FaultKind::DeviceChange, [0.0, 0.05, 0.15]);
+        let crowd_probability = draw_probability(FaultKind::Crowd, [0.05; 3]);
+        let has_crowd = rng.random_bool(crowd_probability)
+            || (crowd_probability > 0.0 && fault_kinds.is_empty());
         let kind_count = rng.random_range(1..=fault_kinds.len().max(1));
         let mut generator = Self {
             pending: VecDeque::new(),
@@ -50,7 +56,12 @@ impl Generator {
             remaining_count: rng.random_range(20..80),
             rng,
         };
-        generator.generate_set_up();
+        generator.generate_limits();
+        if has_crowd {
+            generator.generate_crowd();
+        } else {
+            generator.generate_set_up();
+        }
         generator
     }
 
@@ -76,6 +87,19 @@ impl Generator {
 
     fn push_call(&mut self, node: NodeId, operation: Operation) {
         self.pending.push_back(Step::Call(node, operation));
+    }
+
+    /// Lowers no limit, some or most of them, each to a value that is uniform in its logarithm.
+    fn generate_limits(&mut self) {
+        let share = [0.0, 0.2, 0.8][self.rng.random_range(0..3)];
+        for Limit { name, range, .. } in LIMITS {
+            let [low, high] = [range.start(), range.end()].map(|&bound| f64::from(bound).ln_1p());
+            let value = self.rng.random_range(low..=high).exp_m1().round() as u32;
+            if self.rng.random_bool(share) {
+                self.pending
+                    .push_back(Step::SetLimit((*name).into(), value));
+            }
+        }
     }
 
     fn generate_set_up(&mut self) {
@@ -301,7 +325,7 @@ impl Generator {
         let state = &model.nodes[&node];
         let views =
             (model.groups.keys()).filter_map(|&group| Some((group, state.get_member_view(group)?)));
-        let choice = self.rng.random_range(0..12);
+        let choice = self.rng.random_range(0..15);
         let Some((group, view)) = views.choose(&mut self.rng).filter(|_| choice > 0) else {
             let group = model.groups.keys().last().map_or(0, |last| last + 1);
             return (model.groups.len() < MAX_GROUP_COUNT).then(|| self.generate_creation(group));
@@ -323,6 +347,19 @@ impl Generator {
             6 | 7 if is_admin => {
                 let user = *members.choose(&mut self.rng)?;
                 Operation::Appoint { group, user }
+            }
+            8 if is_admin => {
+                let admins = members.into_iter().filter(|user| view.roster[user]);
+                let user = admins.choose(&mut self.rng)?;
+                Operation::Demote { group, user }
+            }
+            9 if is_admin => {
+                let user = *model.users.keys().choose(&mut self.rng)?;
+                Operation::LiftSuspensions { group, user }
+            }
+            10 if is_admin => {
+                let age = self.rng.random_range(0..4);
+                Operation::Hide { group, age }
             }
             _ => {
                 let user = *outsiders.choose(&mut self.rng)?;
@@ -347,6 +384,9 @@ impl Generator {
                 node: self.allocate_node(),
                 primary: node,
             },
+            4 if state.view.is_primary && !state.view.revoked_devices.is_empty() => {
+                return Some(Step::Call(node, Operation::KeepLateEntries));
+            }
             3 if !state.view.is_primary => return Some(Step::Call(node, Operation::ClaimPrimary)),
             _ => {
                 let devices = || {

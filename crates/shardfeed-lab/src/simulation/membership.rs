@@ -21,8 +21,11 @@ pub(super) struct GroupModel {
 pub(super) enum ChangeKind {
     Invitation,
     Appointment,
+    Demotion,
     Exclusion,
     Departure,
+    /// An admin lifted the suspensions by the target.
+    Lifting,
 }
 
 pub(super) struct Change {
@@ -88,8 +91,9 @@ impl Model {
         kind: ChangeKind,
         target: UserIndex,
     ) {
-        let is_past_cutoff =
-            self.is_device_named(actor.device_id) || self.groups[&group].has_removal(actor.user);
+        let is_past_cutoff = self.is_device_named(actor.device_id)
+            || self.groups[&group].has_removal(actor.user)
+            || self.groups[&group].has_change(actor.user, ChangeKind::Demotion);
         let change = Change {
             kind,
             actor,
@@ -98,7 +102,7 @@ impl Model {
             is_past_cutoff: is_past_cutoff || self.nodes[&actor.node].is_doubtful,
         };
         let changes = &mut self.groups.get_mut(&group).expect("it exists").changes;
-        if change.is_removal() {
+        if change.is_removal() || kind == ChangeKind::Demotion {
             for other in changes
                 .iter_mut()
                 .filter(|other| other.actor.user == target)
@@ -149,6 +153,7 @@ impl Model {
                 let is_shown = match change.kind {
                     ChangeKind::Invitation => view.roster.contains_key(&change.target),
                     ChangeKind::Appointment => view.roster.get(&change.target) == Some(&true),
+                    ChangeKind::Demotion | ChangeKind::Lifting => false,
                     _ => view.former_members.contains(&change.target),
                 };
                 // A change that nobody holds is lost, whatever else has the same effect.
@@ -195,7 +200,7 @@ impl Model {
     /// Whether `node` must end up as a working device of its user.
     pub(super) fn is_live(&self, node: NodeId) -> bool {
         let state = &self.nodes[&node];
-        !state.is_doubtful && !self.is_device_named(state.get_device_id())
+        !state.is_doubtful && !state.is_impaired && !self.is_device_named(state.get_device_id())
     }
 
     /// Whether `node` is live and nothing has put its user's membership of `group` in question.
@@ -255,12 +260,18 @@ impl Model {
     pub(super) fn is_securely_removed(&self, index: GroupIndex, user: UserIndex) -> bool {
         let group = &self.groups[&index];
         let has_removed = |other: UserIndex| {
-            let mut removals = group.list_removals(other);
-            removals.any(|removal| removal.actor.user == user)
+            group.list_changes(other).any(|change| {
+                change.actor.user == user
+                    && (change.is_removal() || change.kind == ChangeKind::Demotion)
+            })
         };
         let is_effective = |(position, change): (usize, &Change)| {
             let is_opposed = match change.kind {
-                ChangeKind::Exclusion => has_removed(change.actor.user),
+                ChangeKind::Exclusion => {
+                    has_removed(change.actor.user)
+                        || (change.is_past_cutoff
+                            && group.has_change(change.actor.user, ChangeKind::Lifting))
+                }
                 ChangeKind::Departure => change.is_past_cutoff,
                 _ => return false,
             };

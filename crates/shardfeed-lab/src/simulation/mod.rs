@@ -7,6 +7,7 @@ mod command;
 mod convergence;
 mod faults;
 mod generator;
+mod limits;
 mod membership;
 pub mod misbehaviour;
 mod model;
@@ -18,9 +19,10 @@ mod script;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::time::Duration;
 
-use anyhow::{Result, anyhow};
+use anyhow::{Context, Result, anyhow};
 use rand::SeedableRng;
 use shardfeed_core::{Hash, SeededRng};
+use shardfeed_node::engine::EngineConfig;
 use shardfeed_node::testing::Network;
 
 pub use self::command::{SimulateArguments, run_simulations};
@@ -28,7 +30,7 @@ use self::faults::ActiveFault;
 pub use self::faults::FaultKind;
 use self::generator::Generator;
 use self::model::Model;
-pub use self::script::{Feed, GroupIndex, NodeId, Operation, Script, Step, UserIndex};
+pub use self::script::{Feed, GroupIndex, Impairment, NodeId, Operation, Script, Step, UserIndex};
 
 /// The time within which connected nodes must hold each other's entries.
 pub const DELIVERY_BOUND: Duration = Duration::from_secs(60);
@@ -97,6 +99,8 @@ struct Simulation<'a> {
     network: Network,
     /// For message filters and restored stores.
     rng: SeededRng,
+    /// The settings of the nodes that start next.
+    config: EngineConfig,
     model: Model,
     active_faults: Vec<ActiveFault>,
     fault_count: usize,
@@ -132,6 +136,7 @@ fn run_steps(
     let mut simulation = Simulation {
         network: Network::new(seed),
         rng: SeededRng::seed_from_u64(!seed),
+        config: EngineConfig::default(),
         model: Model::default(),
         active_faults: Vec::new(),
         fault_count: 0,
@@ -158,6 +163,17 @@ fn run_steps(
 impl Simulation<'_> {
     fn execute_step(&mut self, step: Step) -> Result<()> {
         match step {
+            Step::SetLimit(name, value) => {
+                let limit = limits::LIMITS.iter().find(|limit| limit.name == name);
+                let limit = limit.with_context(|| format!("no limit is named {name:?}"))?;
+                (limit.set_value)(&mut self.config, value);
+                Ok(())
+            }
+            Step::SetUplink {
+                node,
+                bytes_per_second,
+            } => self.set_uplink(node, bytes_per_second),
+            Step::Impair(node, impairment) => self.impair_node(node, impairment),
             Step::AddRelay {
                 node,
                 store_delay_ms,

@@ -46,6 +46,9 @@ pub(super) struct NodeModel {
     pub(super) linker: Option<DeviceId>,
     /// Whether the link may never be made or may be void, so that nothing is expected of the node.
     pub(super) is_doubtful: bool,
+    pub(super) is_impaired: bool,
+    /// Whether it has dropped messages that it believes to have sent.
+    pub(super) has_stalled: bool,
     pub(super) has_lost_data: bool,
     pub(super) view: NodeView,
 }
@@ -89,7 +92,8 @@ pub(super) struct EntryModel {
     pub(super) content: serde_json::Value,
     /// What the author showed of the same group or log when it wrote the entry.
     pub(super) causal_past: Vec<EntryIndex>,
-    pub(super) is_deleted: bool,
+    /// Who deleted or hid it.
+    pub(super) deleter: Option<Actor>,
     /// Users and devices whose removal the author knew of.
     pub(super) hidden_from_users: BTreeSet<UserIndex>,
     pub(super) hidden_from_devices: BTreeSet<DeviceId>,
@@ -97,9 +101,17 @@ pub(super) struct EntryModel {
     pub(super) is_void: bool,
     /// Whether every revocation of its device was made by a node that showed it.
     pub(super) is_within_cutoff: bool,
+    /// Who kept it although it is late.
+    pub(super) keeper: Option<Actor>,
     /// The other nodes whose store held it by the time that its author marked it so.
     pub(super) stored_on: BTreeSet<NodeId>,
     pub(super) is_marked_stored: bool,
+}
+
+impl EntryModel {
+    pub(super) fn is_deleted(&self) -> bool {
+        self.deleter.is_some()
+    }
 }
 
 impl NodeModel {

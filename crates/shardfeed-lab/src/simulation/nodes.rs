@@ -7,6 +7,7 @@ use petgraph::unionfind::UnionFind;
 use shardfeed_core::tree::RecoveryPhrase;
 use shardfeed_node::app::AppConfig;
 use shardfeed_node::app::identity::IdentitySource;
+use shardfeed_node::engine::EngineConfig;
 use shardfeed_node::testing::{NodeIndex, PathConditions};
 
 use super::Simulation;
@@ -111,7 +112,12 @@ impl Simulation<'_> {
 
     fn start_new_node(&mut self, node: NodeId, user: UserIndex, config: AppConfig) -> Result<()> {
         let is_relay = config.is_relay;
-        let index = self.network.add_node(config);
+        let index = self.network.add_node(config.clone());
+        *self.network.get_config_mut(index) = EngineConfig {
+            app: config,
+            ..self.config.clone()
+        };
+        self.restart_node(index)?;
         let state = NodeModel {
             index,
             user,
@@ -119,11 +125,27 @@ impl Simulation<'_> {
             device_ids: vec![self.network.call(index, |app| Ok(app.get_device_id()))?],
             linker: None,
             is_doubtful: false,
+            is_impaired: false,
+            has_stalled: false,
             has_lost_data: false,
             view: NodeView::default(),
         };
         self.model.nodes.insert(node, state);
         Ok(())
+    }
+
+    pub(super) fn restart_node(&mut self, index: NodeIndex) -> Result<()> {
+        let store = self.network.stop_node(index);
+        Ok(self.network.start_node(index, store)?)
+    }
+
+    pub(super) fn set_uplink(&mut self, node: NodeId, bytes_per_second: u64) -> Result<()> {
+        if !self.is_running(node) {
+            return Ok(());
+        }
+        let config = self.network.get_config_mut(self.get_index(node));
+        config.max_upload_bytes_per_second = Some(bytes_per_second);
+        self.restart_node(self.get_index(node))
     }
 
     pub(super) fn add_edge(
@@ -151,13 +173,16 @@ impl Simulation<'_> {
         self.model.edges.push((dialler, listener));
     }
 
-    /// Links every component of the network to the first node.
+    /// Links every component of the honest nodes to the first node.
     pub(super) fn connect_components(&mut self) {
         let mut components = UnionFind::new(usize::from(NodeId::MAX) + 1);
-        for &(dialler, listener) in &self.model.edges {
-            components.union(dialler, listener);
+        let mut nodes = self.list_running_nodes();
+        nodes.retain(|node| !self.model.nodes[node].is_impaired);
+        for (dialler, listener) in &self.model.edges {
+            if nodes.contains(dialler) && nodes.contains(listener) {
+                components.union(*dialler, *listener);
+            }
         }
-        let nodes = self.list_running_nodes();
         for &node in &nodes {
             if components.union(nodes[0], node) {
                 let conditions = PathConditions::default();

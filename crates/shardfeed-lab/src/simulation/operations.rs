@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use anyhow::{Context, Result};
 use serde_json::json;
-use shardfeed_node::app::feed::{Audience, NewEntry};
+use shardfeed_node::app::feed::{Audience, NewEntry, PageRequest};
 use shardfeed_node::app::groups::NewGroup;
 use shardfeed_node::{App, ErrorKind};
 
@@ -42,6 +42,14 @@ impl Simulation<'_> {
             Operation::Exclude { group, user } => {
                 self.change_roster(node, group, ChangeKind::Exclusion, user)
             }
+            Operation::Demote { group, user } => {
+                self.change_roster(node, group, ChangeKind::Demotion, user)
+            }
+            Operation::LiftSuspensions { group, user } => {
+                self.change_roster(node, group, ChangeKind::Lifting, user)
+            }
+            Operation::Hide { group, age } => self.hide_message(node, group, age),
+            Operation::KeepLateEntries => self.keep_late_entries(node),
             Operation::Leave { group } => {
                 self.change_roster(node, group, ChangeKind::Departure, own_user)
             }
@@ -139,9 +147,14 @@ impl Simulation<'_> {
             return Ok(());
         };
         let is_mirror = target.phrase.is_none();
-        if view.roster.contains_key(&user) == (kind == ChangeKind::Invitation)
-            || (is_mirror && kind == ChangeKind::Appointment)
-        {
+        let is_applicable = match kind {
+            ChangeKind::Invitation => !view.roster.contains_key(&user),
+            ChangeKind::Appointment => view.roster.contains_key(&user) && !is_mirror,
+            ChangeKind::Demotion => view.roster.get(&user) == Some(&true),
+            ChangeKind::Exclusion | ChangeKind::Departure => view.roster.contains_key(&user),
+            ChangeKind::Lifting => true,
+        };
+        if !is_applicable {
             return Ok(());
         }
         let (group_id, user_id) = (self.model.groups[&group].group_id, target.user_id);
@@ -151,6 +164,8 @@ impl Simulation<'_> {
             ChangeKind::Invitation => app.invite_member(group_id, user_id).map(Some),
             ChangeKind::Appointment => app.appoint_admin(group_id, user_id).map(|_| None),
             ChangeKind::Exclusion => app.exclude_member(group_id, user_id).map(|_| None),
+            ChangeKind::Demotion => app.demote_admin(group_id, user_id).map(|_| None),
+            ChangeKind::Lifting => app.lift_suspensions(group_id, user_id).map(|_| None),
             ChangeKind::Departure => app.leave_group(group_id).map(|_| None),
         })?;
         if let Some(code) = result {
@@ -212,7 +227,37 @@ impl Simulation<'_> {
         };
         let entry_id = self.model.entries[index].receipt.entry_id;
         let result = self.try_call(node, |app| app.delete_entry(entry_id))?;
-        self.model.entries[index].is_deleted |= result.is_some();
+        self.model.entries[index].deleter = result.map(|()| actor);
+        Ok(())
+    }
+
+    fn hide_message(&mut self, node: NodeId, group: GroupIndex, age: usize) -> Result<()> {
+        let view = self.model.nodes[&node].get_member_view(group);
+        let Some(&index) = view.and_then(|view| view.chat.iter().nth_back(age)) else {
+            return Ok(());
+        };
+        let group_id = self.model.groups[&group].group_id;
+        let entry_id = self.model.entries[index].receipt.entry_id;
+        if (self.try_call(node, |app| app.set_message_hidden(group_id, entry_id, true))?).is_some()
+        {
+            self.model.entries[index].deleter = Some(self.model.get_actor(node));
+        }
+        Ok(())
+    }
+
+    fn keep_late_entries(&mut self, node: NodeId) -> Result<()> {
+        let entry_ids = self.try_call(node, |app| {
+            let late = app.list_late_entries(&PageRequest::default())?.entries;
+            let entry_ids: Vec<_> = late.iter().map(|item| item.entry.entry_id).collect();
+            if !entry_ids.is_empty() {
+                app.keep_late_entries(&entry_ids)?;
+            }
+            Ok(entry_ids)
+        })?;
+        let actor = self.model.get_actor(node);
+        for entry_id in entry_ids.into_iter().flatten() {
+            self.model.entries[self.model.entry_indexes[&entry_id]].keeper = Some(actor);
+        }
         Ok(())
     }
 
@@ -261,7 +306,8 @@ impl Simulation<'_> {
                 feed: feed.clone(),
                 content,
                 causal_past: causal_past.clone(),
-                is_deleted: false,
+                deleter: None,
+                keeper: None,
                 hidden_from_users: hidden_from_users.clone(),
                 hidden_from_devices: hidden_from_devices.clone(),
                 is_void,

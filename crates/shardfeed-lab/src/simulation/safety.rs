@@ -12,6 +12,7 @@ use shardfeed_node::app::feed::{
 use shardfeed_node::app::groups::{GroupState, MemberRole};
 use shardfeed_node::app::identity::DeviceState;
 
+use super::faults::FLOOD_PURPOSE;
 use super::membership::ChangeKind;
 use super::model::{EntryIndex, EntryModel, GroupView};
 use super::script::{GroupIndex, NodeId};
@@ -20,8 +21,11 @@ use crate::node_view::read_pages;
 
 impl Simulation<'_> {
     pub(super) fn check_running_nodes(&mut self) -> Result<()> {
-        let mut nodes = self.list_running_nodes().into_iter();
-        nodes.try_for_each(|node| self.check_safety(node))
+        let mut nodes = self.list_running_nodes();
+        nodes.retain(|node| !self.model.nodes[node].is_impaired);
+        nodes
+            .into_iter()
+            .try_for_each(|node| self.check_safety(node))
     }
 
     pub(super) fn check_safety(&mut self, node: NodeId) -> Result<()> {
@@ -134,6 +138,7 @@ impl Simulation<'_> {
                 "node {node} reports {fork:?} of an author that did not fork"
             );
         }
+        entries.retain(|entry| entry.purpose.as_deref() != Some(FLOOD_PURPOSE));
         let (mut shown, mut logs) = (BTreeSet::new(), BTreeMap::<LogId, Vec<_>>::new());
         for entry in entries {
             let index = self.model.entry_indexes.get(&entry.entry_id).copied();
@@ -169,7 +174,7 @@ impl Simulation<'_> {
             require!(
                 self,
                 Withdrawal,
-                entry.is_deleted || has_left || self.model.users[&entry.author.user].may_fork,
+                entry.is_deleted() || has_left || self.model.users[&entry.author.user].may_fork,
                 "node {node} no longer shows {entry}"
             );
         }
@@ -185,13 +190,13 @@ impl Simulation<'_> {
             let (earlier, later) = (&entries[pair[0]], &entries[pair[1]]);
             let ancestors = later.causal_past.iter().copied().filter(|&index| {
                 entries[index].receipt.log_id == later.receipt.log_id
-                    && (index == pair[0] || !entries[index].is_deleted)
+                    && (index == pair[0] || !entries[index].is_deleted())
             });
             let parent = ancestors.max_by_key(|&index| entries[index].receipt.sequence);
             require!(
                 self,
                 Integrity,
-                parent == Some(pair[0]) || (earlier.is_deleted && parent < Some(pair[0])),
+                parent == Some(pair[0]) || (earlier.is_deleted() && parent < Some(pair[0])),
                 "node {node} shows {later} directly after {earlier}, which is not its predecessor"
             );
         }
@@ -286,6 +291,7 @@ impl Simulation<'_> {
                 StoredElsewhere,
                 !entry.stored_on.is_empty()
                     || self.model.has_liar
+                    || self.model.nodes[&node].has_stalled
                     || self.model.users[&entry.author.user].may_fork,
                 "node {node} marks {entry} as stored elsewhere, and no other node has stored it"
             );

@@ -27,8 +27,12 @@ pub struct Script {
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
 #[expect(missing_docs, reason = "each variant describes its fields")]
 pub enum Step {
+    /// Nodes that start later have this value in the named field of their configuration.
+    SetLimit(String, u32),
     /// Starts a relay whose store answers after `store_delay_ms`.
     AddRelay { node: NodeId, store_delay_ms: u64 },
+    /// Restarts `node` with a limit on the bytes that it sends per second over all links.
+    SetUplink { node: NodeId, bytes_per_second: u64 },
     /// Starts the first device of a user.
     AddUser { node: NodeId },
     /// Starts a device with a link code from `primary`.
@@ -60,10 +64,25 @@ pub enum Step {
     SetClock { node: NodeId, offset_ms: i64 },
     /// `source` sends the public entries past the sequences of `node`, without comparing hashes.
     PushRuns { node: NodeId, source: NodeId },
+    /// `node` misbehaves until the end. Nothing is expected of it, and it must delay nobody else.
+    Impair(NodeId, Impairment),
     /// Time passes.
     Wait(u64),
     /// Heals all faults and waits until the nodes agree.
     Converge,
+}
+
+/// A lasting misbehaviour.
+#[derive(Debug, Clone, Copy, PartialEq, Serialize, Deserialize)]
+pub enum Impairment {
+    /// The node drops its messages of at least this many bytes, so it advertises and never delivers.
+    DropLarge(usize),
+    /// The node drops all messages after this many.
+    StallAfter(usize),
+    /// The node's links carry this many bytes per second.
+    Crawl(u64),
+    /// The node writes more than the network carries, and sends each message this many times.
+    Flood(usize),
 }
 
 /// A call of the application API.
@@ -96,10 +115,18 @@ pub enum Operation {
     Appoint { group: GroupIndex, user: UserIndex },
     /// Excludes `user`.
     Exclude { group: GroupIndex, user: UserIndex },
+    /// Ends the admin role of `user`.
+    Demote { group: GroupIndex, user: UserIndex },
+    /// Lifts the exclusions that `user` made past its own removal.
+    LiftSuspensions { group: GroupIndex, user: UserIndex },
+    /// Hides a message of `group` from all members; `age` 0 is the newest.
+    Hide { group: GroupIndex, age: usize },
     /// Leaves `group`.
     Leave { group: GroupIndex },
     /// Revokes the device that `target` was after `wipe_count` wipes.
     Revoke { target: NodeId, wipe_count: usize },
+    /// Keeps the posts of revoked devices that their revocation missed.
+    KeepLateEntries,
     /// Becomes the primary device with the recovery phrase.
     ClaimPrimary,
 }

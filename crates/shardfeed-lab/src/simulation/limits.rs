@@ -1,0 +1,28 @@
+//! The tuning values that a script can lower, so that a small network reaches their limits.
+
+use std::ops::RangeInclusive;
+
+use shardfeed_node::engine::EngineConfig;
+
+/// One field of [`EngineConfig`].
+pub(super) struct Limit {
+    pub(super) name: &'static str,
+    /// The values that seeds draw. Every promise must hold for each of them.
+    pub(super) range: RangeInclusive<u32>,
+    pub(super) set_value: fn(&mut EngineConfig, u32),
+}
+
+macro_rules! list_limits {
+    ($($layer:ident.$field:ident: $range:expr,)*) => {
+        &[$(Limit {
+            name: concat!(stringify!($layer), ".", stringify!($field)),
+            range: $range,
+            set_value: |config, value| config.$layer.$field = value as _,
+        }),*]
+    };
+}
+
+pub(super) const LIMITS: &[Limit] = list_limits! {
+    step.max_input_bytes: 1..=65_536,
+    step.quantum_bytes: 64..=4096,
+};
