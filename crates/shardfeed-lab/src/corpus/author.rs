@@ -327,7 +327,10 @@ impl Author {
             .entries
             .first()
             .map_or(0.0, |entry| entry.time_s.min(0.0));
-        let bodies = encode_founding_operations(&self.get_group(group).epoch_key, &user_ids, &[]);
+        let mirror = self.plan.find_mirror(group);
+        let mirror_id = mirror.map(|relay| self.get_user_id(topology.get_node(relay).member));
+        let epoch_key = &self.get_group(group).epoch_key;
+        let bodies = encode_founding_operations(epoch_key, &user_ids, mirror_id.as_slice());
         bodies
             .into_iter()
             .map(move |body| build_payload(time_s, &body))

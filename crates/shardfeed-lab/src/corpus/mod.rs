@@ -75,6 +75,11 @@ impl Corpus {
             .collect();
         let groups: BTreeSet<GroupIndex> = templates()
             .flat_map(|node| plan.list_initial_groups(node))
+            .chain(
+                nodes
+                    .iter()
+                    .flat_map(|&node| plan.list_mirrored_groups(node)),
+            )
             .collect();
         let member_count = followed
             .last()
@@ -209,16 +214,31 @@ impl Corpus {
             .list_subscribed_members(node)
             .into_iter()
             .map(|member| (member, Target::Public(0)));
-        let private = plan
-            .list_initial_groups(node)
-            .into_iter()
-            .flat_map(|group| {
-                plan.population
-                    .get_group_members(group)
-                    .iter()
-                    .map(move |&member| (member, Target::Group(group)))
-            });
-        public.chain(private)
+        public.chain(self.list_group_topics(plan.list_initial_groups(node)))
+    }
+
+    fn list_group_topics(
+        &self,
+        groups: Vec<GroupIndex>,
+    ) -> impl Iterator<Item = (MemberIndex, Target)> {
+        groups.into_iter().flat_map(|group| {
+            let members = self.author.plan.population.get_group_members(group).iter();
+            members.map(move |&member| (member, Target::Group(group)))
+        })
+    }
+
+    /// Gives a relay the history of the groups that it mirrors, which its template lacks.
+    fn provision_mirrors(&self, node: NodeIndex, app: &mut App) -> anyhow::Result<()> {
+        let positions = None..self.find_position(self.author.plan.history_end_s);
+        for group in self.author.plan.list_mirrored_groups(node) {
+            let (keys, store) = (self.author.get_group(group), app.get_store());
+            store.register_group(keys.id, &keys.announcement_key)?;
+            for (member, target) in self.list_group_topics(vec![group]) {
+                (self.get_tree(member)?).insert_topic(store, target, &positions)?;
+            }
+            app.provision_mirror(&keys.descriptor, &keys.epoch_key)?;
+        }
+        Ok(())
     }
 
     /// Creates a store with the history of `node` and no identity, so that it can be copied.
@@ -258,7 +278,9 @@ impl Corpus {
         let planned = plan.topology.get_node(node);
         self.modify_app(node, directory, |app| {
             if planned.role == Role::Relay {
-                return self.get_tree(planned.member)?.insert_root(app.get_store());
+                self.get_tree(planned.member)?
+                    .insert_root(app.get_store())?;
+                return self.provision_mirrors(node, app);
             }
             let follows = plan
                 .list_subscribed_members(node)
@@ -301,10 +323,13 @@ impl Corpus {
             return Ok(());
         }
         self.modify_app(node, directory, |app| {
-            self.list_topics(node).try_for_each(|(member, target)| {
-                self.get_tree(member)?
-                    .insert_topic(app.get_store(), target, &positions)
-            })
+            let mirrored = self.list_group_topics(plan.list_mirrored_groups(node));
+            self.list_topics(node)
+                .chain(mirrored)
+                .try_for_each(|(member, target)| {
+                    self.get_tree(member)?
+                        .insert_topic(app.get_store(), target, &positions)
+                })
         })
     }
 

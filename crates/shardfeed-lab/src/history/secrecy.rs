@@ -126,8 +126,9 @@ fn check_findings(
     expected_on_member: &[SecretKind],
 ) -> Option<String> {
     let is_mirror = (node, group) == (MIRROR, Group::Large);
-    if is_mirror && findings.contains(&(group, Plaintext)) {
-        return Some(format!("P3: the {source} of the mirror contain Plaintext"));
+    let mut readable = [Plaintext, GroupName].into_iter();
+    if is_mirror && let Some(kind) = readable.find(|&kind| findings.contains(&(group, kind))) {
+        return Some(format!("P3: the {source} of the mirror contain {kind:?}"));
     }
     // The history shows which messages a removed node could read.
     if REMOVED_NODES.contains(&node) && group == Group::Large {

@@ -111,16 +111,14 @@ fn create_group(
             wait_for_field(network, node, &path, "member_count", json!(user_count))
         })
     };
-    let mut users: Vec<Node> = members
+    let users: Vec<Node> = members
         .iter()
         .copied()
         .filter(|&node| node.get_primary() == node)
         .collect();
-    if group == Group::Large {
-        users.push(MIRROR);
-    }
     users[1..].iter().copied().try_for_each(add_member)?;
     if group == Group::Large {
+        add_member(MIRROR)?;
         add_member(Node::Excluded)?;
         wait_for_roster(users.len() + 1)?;
         founder.delete(&format!("{path}/members/{}", user_ids[&Node::Excluded]))?;

@@ -8,7 +8,7 @@ use rand::SeedableRng;
 use serde::{Deserialize, Serialize};
 use shardfeed_core::replica::{LogRequest, Origin, Replica};
 use shardfeed_core::{SeededRng, Subscription, Topic};
-use shardfeed_node::app::feed::{Audience, NewEntry};
+use shardfeed_node::app::feed::{Audience, NewEntry, StorageLimits};
 use shardfeed_node::app::identity::IdentitySource;
 use shardfeed_node::testing::PathConditions;
 use shardfeed_store::Store;
@@ -47,6 +47,8 @@ pub enum FaultKind {
     Fork,
     /// A node's store cannot grow.
     FullDisk,
+    /// A node's storage budget is below what it holds.
+    Budget,
     /// A node's wall clock jumps.
     ClockJump,
     /// A node alters messages.
@@ -81,6 +83,7 @@ enum Recovery {
         is_detectable: bool,
     },
     FreeDisk,
+    RaiseBudget,
     /// Restarts the node without its message filter.
     Repair,
 }
@@ -93,6 +96,19 @@ impl Simulation<'_> {
 
     pub(super) fn is_disk_full(&self, node: NodeId) -> bool {
         matches!(self.find_recovery(node), Some(Recovery::FreeDisk))
+    }
+
+    pub(super) fn has_budget(&self, node: NodeId) -> bool {
+        matches!(self.find_recovery(node), Some(Recovery::RaiseBudget))
+    }
+
+    fn set_budget(&mut self, node: NodeId, store_bytes_max: u64) -> Result<()> {
+        let limits = StorageLimits {
+            store_bytes_max: Some(store_bytes_max),
+            ..StorageLimits::default()
+        };
+        (self.network).call(self.get_index(node), |app| app.set_storage_limits(limits))?;
+        Ok(())
     }
 
     /// Lists the nodes that run or are paused.
@@ -208,6 +224,12 @@ impl Simulation<'_> {
         while let Some(position) =
             (self.active_faults.iter()).position(|fault| fault.end_time <= time)
         {
+            if let Some(node) = self.active_faults[position]
+                .node
+                .filter(|&node| self.has_budget(node))
+            {
+                self.check_safety(node)?;
+            }
             let ActiveFault { node, recovery, .. } = self.active_faults.remove(position);
             self.log_step(format_args!("fault on {node:?} ends"));
             if let Recovery::Unblock(directions) = &recovery {
@@ -250,6 +272,7 @@ impl Simulation<'_> {
                 self.write_before_sync(node)?;
             }
             Recovery::FreeDisk => self.network.get_store(index).set_size_limit(None)?,
+            Recovery::RaiseBudget => self.set_budget(node, 1 << 40)?,
             Recovery::Repair => self.restart_node(index)?,
         }
         Ok(())
@@ -291,6 +314,12 @@ impl Simulation<'_> {
             FaultKind::FullDisk => {
                 self.network.get_store(index).set_size_limit(Some(0))?;
                 Some(Recovery::FreeDisk)
+            }
+            FaultKind::Budget => {
+                let status = self.network.call(index, |app| app.get_storage_status())?;
+                self.set_budget(node, status.used_bytes / 10 * 9)?;
+                self.model.get_node_mut(node).has_lost_data = true;
+                Some(Recovery::RaiseBudget)
             }
             FaultKind::Lie => {
                 self.model.has_liar = true;

@@ -303,7 +303,7 @@ impl Generator {
     }
 
     fn generate_entries(&mut self, feed: Feed) -> Operation {
-        let max_count = if self.rng.random_bool(0.1) { 60 } else { 1 };
+        let max_count = if self.rng.random_bool(0.1) { 120 } else { 1 };
         let max_length = if self.rng.random_bool(0.05) {
             4000
         } else {

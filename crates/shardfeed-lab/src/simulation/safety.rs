@@ -171,10 +171,15 @@ impl Simulation<'_> {
         {
             let has_left = matches!(entry.feed, Feed::Group(group) if self.model.groups[&group]
                 .has_change(self.model.nodes[&node].user, ChangeKind::Departure));
+            let is_evictable =
+                self.has_budget(node) && entry.author.user != self.model.nodes[&node].user;
             require!(
                 self,
                 Withdrawal,
-                entry.is_deleted() || has_left || self.model.users[&entry.author.user].may_fork,
+                is_evictable
+                    || entry.is_deleted()
+                    || has_left
+                    || self.model.users[&entry.author.user].may_fork,
                 "node {node} no longer shows {entry}"
             );
         }
