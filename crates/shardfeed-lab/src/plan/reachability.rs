@@ -111,5 +111,17 @@ fn label_components(topology: &Topology, faults: &Faults, period: &Range<f64>) -
             }
         }
     }
+    // A device whose relay is down fails over to another relay of its valley.
+    for device in topology.devices.clone().filter(|&node| is_available(node)) {
+        if topology
+            .find_relay(device)
+            .is_some_and(|relay| !is_available(relay))
+        {
+            let mut siblings = topology.list_valley_relays(topology.get_node(device).valley);
+            if let Some(sibling) = siblings.find(|&relay| is_available(relay)) {
+                components.union(device, sibling);
+            }
+        }
+    }
     components.into_labeling()
 }

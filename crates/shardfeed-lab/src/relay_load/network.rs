@@ -178,6 +178,11 @@ impl Endpoint {
             }
         }
         while let Some(event) = self.replicator.poll_event() {
+            // Without a router, no neighbour holds a claim.
+            if let ReplicatorEvent::ClaimRequested { session, topic, .. } = &event {
+                self.replicator
+                    .handle_claim_answer(now, *session, topic, true);
+            }
             if let ReplicatorEvent::SessionFailed { error, .. } = event {
                 return Err(error.into());
             }

@@ -25,4 +25,12 @@ macro_rules! list_limits {
 pub(super) const LIMITS: &[Limit] = list_limits! {
     step.max_input_bytes: 1..=65_536,
     step.quantum_bytes: 64..=4096,
+    transport.quantum_bytes: 64..=1024,
+    transport.turn_bytes: 1024..=12_288,
+    transport.max_unscheduled_bytes: 0..=1024,
+    transport.min_backhaul_window_bytes: 16_384..=131_072,
+    transport.max_unmanaged_link_count: 0..=16,
+    transport.initial_uplink_window_bytes: 49_152..=524_288,
+    transport.min_uplink_window_bytes: 16_384..=49_152,
+    transport.min_transfer_turn_bytes: 512..=6144,
 };

@@ -307,6 +307,7 @@ impl Simulation<'_> {
 
     /// Notes the entries of other nodes, not yet marked as stored, that `node` stores.
     fn record_stored_entries(&mut self, node: NodeId) -> Result<()> {
+        let has_budget = self.has_budget(node);
         let store = self.network.get_store(self.model.nodes[&node].index);
         for entry in &mut self.model.entries {
             if entry.is_marked_stored
@@ -321,7 +322,13 @@ impl Simulation<'_> {
             };
             let hash =
                 store.get_head_hash(&topic, &entry.receipt.log_id, entry.receipt.sequence)?;
-            entry.stored_on.extend(hash.map(|_| node));
+            // A node with a budget may evict an entry between two checks.
+            let is_evicted = has_budget
+                && (store.get_log(&topic, &entry.receipt.log_id)?)
+                    .is_some_and(|log| log.head.sequence >= entry.receipt.sequence);
+            if hash.is_some() || is_evicted {
+                entry.stored_on.insert(node);
+            }
         }
         Ok(())
     }
