@@ -2,6 +2,7 @@
 
 use std::ops::Range;
 
+use crate::routing::routes;
 use axum::{
     body::{Body, HttpBody},
     extract::State,
@@ -13,7 +14,6 @@ use serde::{Deserialize, Serialize};
 use shardfeed_core::{BlobId, GroupId};
 use shardfeed_node::{BlobLocation, BlobReader, BlobWriter, Error, Node, api::StoredBlob};
 use utoipa::{IntoParams, ToSchema};
-use utoipa_axum::routes;
 
 use super::{ApiError, ApiResult, ApiRouter, Empty, Json, Path, Query};
 

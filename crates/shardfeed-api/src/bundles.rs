@@ -2,12 +2,12 @@
 
 use std::io;
 
+use crate::routing::routes;
 use axum::{body::Body, extract::State, http::header, response::IntoResponse};
 use futures_util::{TryStreamExt, stream};
 use shardfeed_node::Node;
 use shardfeed_node::bundle::{BundleExport, BundleOptions, BundleSummary};
 use tokio_util::io::StreamReader;
-use utoipa_axum::routes;
 
 use super::{ApiError, ApiResult, ApiRouter, Json, Query};
 

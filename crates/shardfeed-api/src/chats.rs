@@ -1,5 +1,6 @@
 //! The list of conversations, and the changes that are shown among a group's messages.
 
+use crate::routing::routes;
 use axum::extract::State;
 use serde::Serialize;
 use shardfeed_core::GroupId;
@@ -7,7 +8,6 @@ use shardfeed_node::Node;
 use shardfeed_node::app::feed::PageRequest;
 use shardfeed_node::app::groups::{Chat, GroupEvent};
 use utoipa::ToSchema;
-use utoipa_axum::routes;
 
 use super::{ApiResult, ApiRouter, Json, Path, Query};
 

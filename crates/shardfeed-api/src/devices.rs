@@ -2,6 +2,7 @@
 
 use std::str::FromStr;
 
+use crate::routing::routes;
 use axum::extract::State;
 use serde::{Deserialize, Serialize};
 use shardfeed_core::{DeviceId, Hash, crypto::EncryptionKey};
@@ -13,7 +14,6 @@ use shardfeed_node::{
     },
 };
 use utoipa::{IntoParams, ToSchema};
-use utoipa_axum::routes;
 
 use super::{ApiResult, ApiRouter, Empty, Json, Path, Query};
 

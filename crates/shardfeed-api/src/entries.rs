@@ -1,5 +1,6 @@
 //! Publishing and listing entries, logs and forks.
 
+use crate::routing::routes;
 use axum::extract::State;
 use serde::{Deserialize, Serialize};
 use shardfeed_core::LogId;
@@ -11,7 +12,6 @@ use shardfeed_node::{
     },
 };
 use utoipa::ToSchema;
-use utoipa_axum::routes;
 
 use super::{ApiResult, ApiRouter, Json, Path, Query};
 

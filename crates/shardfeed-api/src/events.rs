@@ -2,6 +2,7 @@
 
 use std::convert::Infallible;
 
+use crate::routing::routes;
 use axum::{
     extract::State,
     response::sse::{self, Sse},
@@ -10,7 +11,6 @@ use futures_util::{Stream, StreamExt, stream};
 use serde_json::json;
 use shardfeed_node::Event;
 use tokio::sync::broadcast::error::RecvError;
-use utoipa_axum::routes;
 
 use super::{ApiRouter, ApiState};
 

@@ -1,5 +1,6 @@
 //! Following users.
 
+use crate::routing::routes;
 use axum::extract::State;
 use serde::Deserialize;
 use shardfeed_core::UserId;
@@ -8,7 +9,6 @@ use shardfeed_node::{
     app::feed::{FollowList, PageRequest},
 };
 use utoipa::ToSchema;
-use utoipa_axum::routes;
 
 use super::{ApiResult, ApiRouter, Empty, Json, Path, Query};
 

@@ -1,5 +1,6 @@
 //! Private groups and their members.
 
+use crate::routing::routes;
 use axum::extract::State;
 use serde::{Deserialize, Serialize};
 use shardfeed_core::{GroupId, UserId};
@@ -11,7 +12,6 @@ use shardfeed_node::{
     },
 };
 use utoipa::ToSchema;
-use utoipa_axum::routes;
 
 use super::{ApiError, ApiResult, ApiRouter, Empty, Json, Path, Query};
 

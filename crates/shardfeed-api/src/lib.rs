@@ -18,6 +18,7 @@ mod metrics;
 mod moderation;
 mod peers;
 mod qr_codes;
+mod routing;
 mod social;
 mod status;
 mod storage;
@@ -30,7 +31,6 @@ use axum::{
     extract::FromRef,
     http::{Method, StatusCode, Uri},
     middleware,
-    routing::get,
 };
 use serde::Serialize;
 use shardfeed_node::Node;
@@ -86,7 +86,7 @@ struct Empty {}
 struct BaseDocument;
 
 fn create_api() -> ApiRouter {
-    OpenApiRouter::with_openapi(BaseDocument::openapi())
+    OpenApiRouter::default()
         .merge(blobs::create_router())
         .merge(bundles::create_router())
         .merge(devices::create_router())
@@ -107,10 +107,17 @@ fn create_api() -> ApiRouter {
 /// Returns the router of the whole server. Every API call must carry `token`; the routes of
 /// `web_app` need none.
 pub fn create_router(state: ApiState, token: &str, web_app: Router<ApiState>) -> Router {
-    let (api, document) = (Router::from(create_api()), create_document());
+    let api = Router::from(create_api());
+    #[cfg(not(target_family = "wasm"))]
+    let api = {
+        let document = create_document();
+        api.route(
+            "/openapi.json",
+            axum::routing::get(async move || Json(document)),
+        )
+    };
     let access = Arc::new(access::AccessControl::new(token));
-    api.route("/openapi.json", get(async move || Json(document)))
-        .merge(qr_codes::create_router())
+    api.merge(qr_codes::create_router())
         .fallback(reject_path)
         .method_not_allowed_fallback(reject_method)
         .layer(middleware::from_fn_with_state(
@@ -124,7 +131,9 @@ pub fn create_router(state: ApiState, token: &str, web_app: Router<ApiState>) ->
 
 /// Returns the OpenAPI document, with the bearer scheme and the error response of all operations.
 pub fn create_document() -> utoipa::openapi::OpenApi {
-    let mut document = create_api().into_openapi();
+    let mut document = OpenApiRouter::with_openapi(BaseDocument::openapi())
+        .merge(create_api())
+        .into_openapi();
     let scheme = SecurityScheme::Http(Http::new(HttpAuthScheme::Bearer));
     document
         .components

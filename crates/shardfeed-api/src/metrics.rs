@@ -1,5 +1,6 @@
 //! Prometheus metrics. No series has a per-peer or per-user label, so their number is constant.
 
+use crate::routing::routes;
 use axum::{
     extract::State,
     http::{StatusCode, header},
@@ -15,7 +16,6 @@ use shardfeed_node::{
     api::Status,
     engine::{PeerStatus, TrafficCounters},
 };
-use utoipa_axum::routes;
 
 use super::{ApiError, ApiRouter};
 

@@ -1,5 +1,6 @@
 //! What the admins of a group change and decide.
 
+use crate::routing::routes;
 use axum::extract::State;
 use serde::{Deserialize, Serialize};
 use shardfeed_core::{GroupId, Hash, UserId};
@@ -7,7 +8,6 @@ use shardfeed_node::Node;
 use shardfeed_node::app::feed::PageRequest;
 use shardfeed_node::app::groups::{HiddenMessages, UndecidedMember};
 use utoipa::ToSchema;
-use utoipa_axum::routes;
 
 use super::{ApiResult, ApiRouter, Empty, Json, Path, Query};
 

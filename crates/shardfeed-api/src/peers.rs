@@ -1,5 +1,6 @@
 //! The peers that the node dials or accepts.
 
+use crate::routing::routes;
 use axum::extract::State;
 use serde::{Deserialize, Serialize};
 use shardfeed_node::{
@@ -8,7 +9,6 @@ use shardfeed_node::{
     engine::{PeerAddress, PeerStatus},
 };
 use utoipa::ToSchema;
-use utoipa_axum::routes;
 
 use super::{ApiResult, ApiRouter, ApiState, Empty, Json, Path, Query};
 

@@ -1,5 +1,6 @@
 //! Notifications, threads and the search for people.
 
+use crate::routing::routes;
 use axum::extract::State;
 use serde::Deserialize;
 use shardfeed_core::{Hash, UserId};
@@ -7,7 +8,6 @@ use shardfeed_node::Node;
 use shardfeed_node::app::feed::PageRequest;
 use shardfeed_node::app::social::{NotificationList, PeopleList, PostThread};
 use utoipa::IntoParams;
-use utoipa_axum::routes;
 
 use super::{ApiResult, ApiRouter, Empty, Json, Path, Query};
 

@@ -1,10 +1,10 @@
 //! The node's status.
 
+use crate::routing::routes;
 use axum::extract::State;
 use serde::Serialize;
 use shardfeed_node::api::Status;
 use utoipa::ToSchema;
-use utoipa_axum::routes;
 
 use super::{ApiResult, ApiRouter, ApiState, Json};
 

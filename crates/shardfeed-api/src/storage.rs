@@ -2,6 +2,7 @@
 
 use std::path::PathBuf;
 
+use crate::routing::routes;
 use axum::extract::State;
 use serde::{Deserialize, Serialize};
 use shardfeed_core::UserId;
@@ -10,7 +11,6 @@ use shardfeed_node::app::feed::{
     AdmissionList, BlockList, PageRequest, StorageLimits, StorageStatus,
 };
 use utoipa::ToSchema;
-use utoipa_axum::routes;
 
 use super::{ApiError, ApiResult, ApiRouter, Empty, Json, Path, Query};
 

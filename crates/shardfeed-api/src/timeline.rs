@@ -1,5 +1,6 @@
 //! Timelines, search, single entries, profiles and unread counts.
 
+use crate::routing::routes;
 use axum::extract::State;
 use shardfeed_core::{GroupId, Hash, UserId};
 use shardfeed_node::Node;
@@ -7,7 +8,6 @@ use shardfeed_node::app::feed::{
     EntryQuery, PageRequest, Profile, SearchQuery, Timeline, TimelineEntry, TimelineQuery,
     UnreadList,
 };
-use utoipa_axum::routes;
 
 use super::{ApiResult, ApiRouter, Empty, Json, Path, Query};
 

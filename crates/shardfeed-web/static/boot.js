@@ -6,7 +6,7 @@ import { showNotice } from "./notices.js";
 const APP_URL = "/app/js/main.js";
 const WORKER_URL = "/host/worker.js";
 const SERVICE_WORKER_URL = "/service-worker.js";
-const API_PATH_PATTERN = /^\/(v1\/|app\/qr\/|metrics$|openapi\.json$)/;
+const API_PATH_PATTERN = /^\/(v1\/|app\/qr\/|metrics$)/;
 const DISMISSED_KEY = "shardfeed.storageNoticeDismissed";
 /** The store's files stay locked for a moment after the previous worker has ended. */
 const RESTART_DELAY_MS = 200;
