@@ -47,7 +47,7 @@ pub use self::connections::{MAX_DEVICE_LINKS, MAX_PENDING_HANDSHAKES, MAX_RELAY_
 use self::failure::LinkFailure;
 pub use self::failure::PeerErrorCode;
 use self::files::Files;
-pub use self::files::{BlobLocation, FileChunk, FileHandle, MAX_REPLICA_BYTES};
+pub use self::files::{BlobLocation, FileChunk, FileHandle};
 use self::forwarder::DeferredWork;
 pub use self::forwarder::Forwarder;
 pub use self::input::{Input, InputPermit, StepConfig, Stopwatch};
@@ -65,6 +65,7 @@ pub use self::storer::Storer;
 use self::storer::{SessionInput, StorerOutcome};
 pub use self::transmit::MessageFilter;
 use crate::app::AppConfig;
+pub use crate::app::attachments::MAX_REPLICA_BYTES;
 use crate::{App, Event, Result};
 
 const RELOAD_RETRY_INTERVAL: Duration = Duration::from_secs(1);

@@ -177,15 +177,30 @@ impl BlobStore {
 
     /// Evicts the least recently used files until the cache uses at most `cache_bytes_max`.
     pub fn evict_cache(&self, cache_bytes_max: u64) -> Result<(), StoreError> {
+        self.evict_files(BlobArea::Cache, cache_bytes_max, &[])
+            .map(drop)
+    }
+
+    /// Evicts the least recently used files until `area` uses at most `area_bytes_max`, and returns
+    /// their ids. It evicts none of `spared_ids`.
+    pub fn evict_files(
+        &self,
+        area: BlobArea,
+        area_bytes_max: u64,
+        spared_ids: &[BlobId],
+    ) -> Result<Vec<BlobId>, StoreError> {
+        let mut evicted_ids = Vec::new();
         loop {
             let index = self.lock_index();
-            let oldest = index.by_last_use.range((BlobArea::Cache, 0)..).next();
-            let is_over_quota = index.get_area_bytes(BlobArea::Cache) > cache_bytes_max;
+            let mut files = index.by_last_use.range((area, 0)..=(area, u64::MAX));
+            let oldest = files.find(|(_, blob_id)| !spared_ids.contains(blob_id));
+            let is_over_quota = index.get_area_bytes(area) > area_bytes_max;
             let Some((_, &blob_id)) = oldest.filter(|_| is_over_quota) else {
-                return Ok(());
+                return Ok(evicted_ids);
             };
             drop(index);
-            self.remove_files(blob_id, &[BlobArea::Cache])?;
+            self.remove_files(blob_id, &[area])?;
+            evicted_ids.push(blob_id);
         }
     }
 

@@ -1,6 +1,7 @@
 //! Which entries name which files in `attachments`, who else stores them, and which files no entry
 //! needs any more.
 
+mod quota;
 mod reference;
 mod release;
 mod scan;
@@ -9,6 +10,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use shardfeed_core::{GroupId, Hash, Instant, Topic};
 
+pub use self::quota::MAX_REPLICA_BYTES;
 pub(crate) use self::reference::{EntryAddress, Keeper, Reference};
 use self::release::Release;
 use self::scan::Scans;
@@ -63,7 +65,16 @@ impl App {
 
     /// Marks this user's references in `topic`, or in all topics, as unreviewed.
     pub(crate) fn review_own_references(&mut self, topic: Option<Topic>) -> Result<()> {
-        for reference in self.list_topic_references(true, topic)? {
+        for mut reference in self.list_topic_references(true, topic)? {
+            // A removed mirror deletes its copies, also if it is added again later.
+            let mirror_ids = reference
+                .entry
+                .get_group_id()
+                .and_then(|group_id| self.list_mirror_ids(group_id).ok());
+            let is_removed = |keeper: &mut Keeper| matches!((keeper, mirror_ids), (Keeper::Mirror(id), Some(mirror_ids)) if !mirror_ids.contains(id));
+            if reference.keepers.extract_if(.., is_removed).count() > 0 {
+                self.save_reference(&reference)?;
+            }
             self.queue_reference(reference);
         }
         Ok(())

@@ -66,6 +66,7 @@ impl App {
                 _ => Release::Copy(reference.blob_id),
             };
             deleted_ids.extend(entry.map(|_| reference.blob_id));
+            self.charge_file(reference.clone(), None)?;
             self.delete_reference(&reference)?;
             self.store
                 .put_value(NAMESPACE, &encode_value(&release), &release)?;

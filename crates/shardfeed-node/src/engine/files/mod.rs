@@ -21,9 +21,6 @@ use self::routes::Routes;
 use self::serve::ServedRoute;
 use super::{Engine, log_failure};
 
-/// The largest file that a node keeps for another user.
-pub const MAX_REPLICA_BYTES: u64 = 8 << 20;
-
 #[derive(Default)]
 pub(super) struct Files {
     routes: Routes,

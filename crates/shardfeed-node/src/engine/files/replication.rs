@@ -11,10 +11,9 @@ use shardfeed_store::BlobArea;
 use shardfeed_sync::files::{RouteEvent, RouteId, Scope};
 use shardfeed_sync::{LinkKind, PeerInfo};
 
-use super::MAX_REPLICA_BYTES;
 use super::download::Source;
 use super::message::{Audience, Codec, KeepQuery, KeepTarget, Query};
-use crate::app::attachments::{Keeper, Reference};
+use crate::app::attachments::{Keeper, MAX_REPLICA_BYTES, Reference};
 use crate::engine::Engine;
 use crate::{Error, Result};
 
@@ -349,7 +348,7 @@ impl Engine {
                 blob_id,
                 author: Some(author),
             };
-            let size_max = self.get_free_bytes()?;
+            let size_max = self.app.get_free_own_bytes();
             self.files.downloads.retain_file(
                 copy,
                 source,

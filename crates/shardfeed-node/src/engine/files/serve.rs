@@ -2,16 +2,15 @@
 
 use shardfeed_core::blob::{BlobSeal, Block};
 use shardfeed_core::{BlobId, Topic};
-use shardfeed_store::{BlobArea, MIN_BLOB_BYTES};
+use shardfeed_store::BlobArea;
 use shardfeed_sync::files::{RouteEvent, RouteId, Scope};
 
-use super::MAX_REPLICA_BYTES;
 use super::copy::LocalCopy;
 use super::download::Source;
 use super::message::{Audience, Codec, KeepQuery, KeepTarget, Query};
 use crate::Result;
 use crate::app::attachments::{EntryAddress, Keeper, Reference};
-use crate::engine::Engine;
+use crate::engine::{Engine, log_failure};
 
 /// The most files that are fetched for keeping at one time, for one topic and in all.
 const TOPIC_RETENTION_COUNT_MAX: usize = 4;
@@ -65,6 +64,18 @@ impl Engine {
             }
         }
         self.files.replication.handle_retained(blob_id, is_durable);
+        let active_ids = Vec::from_iter(
+            self.files
+                .downloads
+                .iter_retained()
+                .map(|(blob_id, _)| blob_id),
+        );
+        log_failure(
+            "evict kept files",
+            self.app
+                .evict_partial_files(&active_ids)
+                .and(self.app.evict_replicas()),
+        );
     }
 
     pub(super) fn close_served_routes(&mut self, blob_ids: &[BlobId]) {
@@ -197,9 +208,11 @@ impl Engine {
         let Some(reference) = self.admit_copy(audience, query, entry, &mut served.copy)? else {
             return Ok(false);
         };
-        self.app.save_reference(&reference)?;
+        let durable_size = served.copy.read_durable_size();
+        self.app
+            .charge_file(reference.clone(), Some(durable_size.unwrap_or(query.size)))?;
         served.role = Role::Keeper;
-        if served.copy.read_durable_size().is_some() {
+        if durable_size.is_some() {
             self.confirm_copy(route, &served.codec);
             return Ok(true);
         }
@@ -262,11 +275,7 @@ impl Engine {
         if !is_target || self.app.store.is_blocked(&item.log.author)? {
             return Ok(None);
         }
-        let mut reference = self.app.load_reference(&item, copy.get_blob_id())?;
-        let added_bytes = query
-            .size
-            .max(MIN_BLOB_BYTES)
-            .saturating_sub(reference.kept_bytes);
+        let reference = self.app.load_reference(&item, copy.get_blob_id())?;
         let retained = Vec::from_iter(self.files.downloads.iter_retained());
         let is_busy = retained
             .iter()
@@ -277,49 +286,8 @@ impl Engine {
                     .filter(|(_, topic)| *topic == entry.topic)
                     .count()
                     >= TOPIC_RETENTION_COUNT_MAX);
-        let has_room = if reference.is_own {
-            query.size <= self.get_free_bytes()?
-        } else {
-            reference.kept_bytes += added_bytes;
-            query.size <= MAX_REPLICA_BYTES
-                && added_bytes <= self.get_free_replica_bytes(entry.topic)?
-        };
+        let has_room = self.app.has_room_for_file(&reference, query.size)?;
         Ok((copy.read_durable_size().is_some() || (has_room && !is_busy)).then_some(reference))
-    }
-
-    /// Returns the part of the storage budget that nothing but the cache uses.
-    pub(super) fn get_free_bytes(&self) -> Result<u64> {
-        let (store, blobs) = (&self.app.store, self.app.store.get_blobs());
-        let file_bytes = blobs
-            .get_used_bytes()
-            .saturating_sub(blobs.get_area_bytes(BlobArea::Cache));
-        Ok(store
-            .get_policy()
-            .store_bytes_max
-            .saturating_sub(store.get_used_bytes()? + file_bytes))
-    }
-
-    /// Other users' files may take half of a relay's budget, or as much as a device's cache. One
-    /// author or group may take as much as one author's entries.
-    fn get_free_replica_bytes(&self, topic: Topic) -> Result<u64> {
-        let (policy, blobs) = (self.app.store.get_policy(), self.app.store.get_blobs());
-        let node_limit = if self.app.config.is_relay {
-            u64::MAX
-        } else {
-            blobs.get_cache_quota()
-        };
-        let node_bytes =
-            blobs.get_area_bytes(BlobArea::Replica) + blobs.get_area_bytes(BlobArea::Partial);
-        let references = self.app.list_topic_references(false, Some(topic))?;
-        let topic_bytes = references
-            .iter()
-            .map(|reference| reference.kept_bytes)
-            .fold(0, u64::saturating_add);
-        Ok(node_limit
-            .min(policy.store_bytes_max / 2)
-            .saturating_sub(node_bytes)
-            .min(policy.author_bytes_max.saturating_sub(topic_bytes))
-            .min(self.get_free_bytes()?))
     }
 }
 

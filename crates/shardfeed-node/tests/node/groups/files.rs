@@ -214,6 +214,52 @@ fn a_file_that_nobody_keeps_is_not_stored_elsewhere_and_is_refused_quickly() {
 }
 
 #[test]
+fn a_relay_at_its_budget_keeps_the_newest_files() {
+    let mut fixture = Fixture::new(13);
+    let limits = StorageLimits {
+        store_bytes_max: Some(4_000_000),
+        author_bytes_max: Some(3_000_000),
+        ..StorageLimits::default()
+    };
+    fixture.call(LEFT_RELAY, |app, _| app.set_storage_limits(limits));
+    for index in 0..20 {
+        let file = fixture.attach_file(FOUNDER, Visibility::Public, PHOTO_BYTES + index);
+        fixture.wait_until_stored(FOUNDER, &file);
+        let blobs = fixture.network.get_store(LEFT_RELAY).get_blobs();
+        assert!(
+            blobs.contains((BlobArea::Replica, file.blob_id))
+                && blobs.get_used_bytes() <= 2_000_000
+        );
+    }
+}
+
+#[test]
+fn attachments_count_against_the_mirror_quota_and_leave_room_for_messages() {
+    let mut fixture = Fixture::new(14);
+    fixture
+        .network
+        .get_config_mut(LEFT_RELAY)
+        .app
+        .mirrors
+        .quota_bytes = 2 * PHOTO_BYTES as u64 + 30_000;
+    let store = fixture.network.stop_node(LEFT_RELAY);
+    fixture.network.start_node(LEFT_RELAY, store).unwrap();
+    fixture.add_left_mirror();
+    let first = fixture.attach_file(FOUNDER, Visibility::Group, PHOTO_BYTES);
+    fixture.wait_until_stored(FOUNDER, &first);
+    let second = fixture.attach_file(FOUNDER, Visibility::Group, PHOTO_BYTES + 1);
+    fixture.network.run_for(DELIVERY_TIMEOUT);
+    assert_eq!(fixture.read_stored_elsewhere(FOUNDER, &second), Some(false));
+    assert_eq!(fixture.count_ciphertexts(LEFT_RELAY), 2);
+    fixture.call(FOUNDER, |app, _| app.delete_entry(first.entry_id));
+    fixture.wait_until_stored(FOUNDER, &second);
+
+    fixture.call(FOUNDER, |app, group_id| app.set_mirrors(group_id, &[]));
+    fixture.wait_until_files_deleted(&[LEFT_RELAY]);
+    assert_eq!(fixture.read_stored_elsewhere(FOUNDER, &second), Some(false));
+}
+
+#[test]
 fn a_new_relay_gets_the_files_of_the_old_one() {
     let mut fixture = Fixture::new(3);
     let file = fixture.attach_file(FOUNDER, Visibility::Public, PHOTO_BYTES);

@@ -1,0 +1,102 @@
+//! How much space the files that a node keeps may take.
+
+use shardfeed_core::BlobId;
+use shardfeed_store::{BlobArea, MIN_BLOB_BYTES};
+
+use super::Reference;
+use crate::{App, Result};
+
+/// The largest file that a node keeps for another user.
+pub const MAX_REPLICA_BYTES: u64 = 8 << 20;
+/// Files leave the last tenth of a mirror's quota to messages.
+const MIRROR_RESERVE_DIVISOR: u64 = 10;
+
+impl App {
+    /// Returns how much more of its own user's files this device fetches.
+    pub(crate) fn get_free_own_bytes(&self) -> u64 {
+        self.get_area_limit()
+            .saturating_sub(self.store.get_blobs().get_area_bytes(BlobArea::Own))
+    }
+
+    /// Whether this node may keep a file of `size` bytes for `reference`.
+    pub(crate) fn has_room_for_file(&self, reference: &Reference, size: u64) -> Result<bool> {
+        if reference.is_own {
+            return Ok(size <= self.get_free_own_bytes());
+        }
+        let blobs = self.store.get_blobs();
+        let mut free_bytes = if self.config.is_relay {
+            self.get_area_limit()
+        } else {
+            let limit = self.get_area_limit().min(blobs.get_cache_quota());
+            limit.saturating_sub(blobs.get_area_bytes(BlobArea::Replica))
+        };
+        let references = self.list_topic_references(false, Some(reference.entry.topic))?;
+        let topic_bytes = references
+            .iter()
+            .map(|reference| reference.kept_bytes)
+            .sum();
+        free_bytes = free_bytes.min(
+            self.store
+                .get_policy()
+                .author_bytes_max
+                .saturating_sub(topic_bytes),
+        );
+        if let Some(group_id) = reference
+            .entry
+            .get_group_id()
+            .filter(|group_id| self.is_file_mirror(*group_id))
+        {
+            let reserve_bytes = self.config.mirrors.quota_bytes / MIRROR_RESERVE_DIVISOR;
+            free_bytes = free_bytes.min(
+                self.get_mirror_free_bytes(group_id)
+                    .saturating_sub(reserve_bytes),
+            );
+        }
+        let added_bytes = size
+            .max(MIN_BLOB_BYTES)
+            .saturating_sub(reference.kept_bytes);
+        Ok(size <= MAX_REPLICA_BYTES && added_bytes <= free_bytes)
+    }
+
+    /// Saves `reference` as kept with a file of `size` bytes, or as not kept.
+    pub(crate) fn charge_file(
+        &mut self,
+        mut reference: Reference,
+        size: Option<u64>,
+    ) -> Result<()> {
+        let kept_bytes = size
+            .filter(|_| !reference.is_own)
+            .map_or(0, |size| size.max(MIN_BLOB_BYTES));
+        let change = kept_bytes.cast_signed() - reference.kept_bytes.cast_signed();
+        if let Some(group_id) = reference.entry.get_group_id().filter(|_| change != 0) {
+            self.charge_mirror_bytes(group_id, change)?;
+        }
+        reference.kept_bytes = kept_bytes;
+        self.save_reference(&reference)
+    }
+
+    /// Brings other users' files back within their limit, which unfinished transfers count against.
+    pub(crate) fn evict_replicas(&mut self) -> Result<()> {
+        let (blobs, limit) = (self.store.get_blobs().clone(), self.get_area_limit());
+        let limit = limit - blobs.get_area_bytes(BlobArea::Partial).min(limit / 2);
+        for blob_id in blobs.evict_files(BlobArea::Replica, limit, &[])? {
+            for reference in self.list_blob_references(blob_id)? {
+                self.charge_file(reference, None)?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Deletes the oldest unfinished transfers beyond a quarter of the budget. `active_ids` stay.
+    pub(crate) fn evict_partial_files(&self, active_ids: &[BlobId]) -> Result<()> {
+        let blobs = self.store.get_blobs();
+        Ok(blobs
+            .evict_files(BlobArea::Partial, self.get_area_limit() / 2, active_ids)
+            .map(drop)?)
+    }
+
+    /// The eviction of entries makes room for files up to half of the budget.
+    fn get_area_limit(&self) -> u64 {
+        self.store.get_policy().store_bytes_max / 2
+    }
+}
