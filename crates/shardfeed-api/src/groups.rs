@@ -63,6 +63,7 @@ struct JoinRequest {
     /// A group in the state `invited`.
     #[schema(value_type = Option<String>)]
     group_id: Option<GroupId>,
+    /// An invite code, or the code of a group link.
     invite_code: Option<String>,
 }
 

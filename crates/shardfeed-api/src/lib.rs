@@ -12,6 +12,7 @@ mod error;
 mod events;
 mod extract;
 mod follows;
+mod group_links;
 mod groups;
 mod json_limits;
 mod metrics;
@@ -94,6 +95,7 @@ fn create_api() -> ApiRouter {
         .merge(events::create_router())
         .merge(follows::create_router())
         .merge(groups::create_router())
+        .merge(group_links::create_router())
         .merge(chats::create_router())
         .merge(moderation::create_router())
         .merge(metrics::create_router())

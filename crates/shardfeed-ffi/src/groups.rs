@@ -4,8 +4,8 @@ use shardfeed_core::{GroupId, Hash, UserId};
 use shardfeed_node::app::feed::TimelineEntry;
 use shardfeed_node::app::groups::{
     Chat, DefaultMirrors, GroupEvent, GroupEventKind, GroupState, GroupUpdate, GroupView,
-    HiddenMessages, MemberRole, MemberView, MirrorState, NewGroup, PartnerState, UndecidedKind,
-    UndecidedMember, WaitingFor,
+    HiddenMessages, MemberRole, MemberView, MirrorState, NewGroup, PartnerState, Requester,
+    UndecidedKind, UndecidedMember, WaitingFor,
 };
 
 use crate::{error::Result, node::Node, scalars::Count};
@@ -56,6 +56,7 @@ enum WaitingFor {
     Key,
     History,
     Delivery,
+    Approval,
 }
 
 #[uniffi::remote(Record)]
@@ -151,6 +152,12 @@ struct GroupEvent {
     name: Option<String>,
     timestamp: u64,
     logical_clock: u64,
+}
+
+#[uniffi::remote(Record)]
+struct Requester {
+    user_id: UserId,
+    name: Option<String>,
 }
 
 #[uniffi::export(async_runtime = "tokio")]
@@ -314,5 +321,25 @@ impl Node {
     /// Marks a group's messages as read up to and including `entry_id`.
     async fn mark_read_through(&self, group_id: GroupId, entry_id: Hash) -> Result<()> {
         Ok(self.0.mark_read_through(group_id, entry_id).await?)
+    }
+
+    /// Returns a code with which anyone can ask this user for an invitation.
+    async fn create_group_link(&self, group_id: GroupId) -> Result<String> {
+        Ok(self.0.create_group_link(group_id).await?)
+    }
+
+    /// Makes every member's links to the group useless.
+    async fn reset_group_links(&self, group_id: GroupId) -> Result<()> {
+        Ok(self.0.reset_group_links(group_id).await?)
+    }
+
+    /// Lists the users who asked to join through this user's link.
+    async fn list_join_requests(&self, group_id: GroupId) -> Result<Vec<Requester>> {
+        Ok(self.0.list_join_requests(group_id).await?)
+    }
+
+    /// Dismisses a request to join.
+    async fn dismiss_join_request(&self, group_id: GroupId, user_id: UserId) -> Result<()> {
+        Ok(self.0.dismiss_join_request(group_id, user_id).await?)
     }
 }

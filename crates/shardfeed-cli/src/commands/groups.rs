@@ -53,9 +53,21 @@ pub(super) enum Command {
     Invite(Membership),
     /// Accept an invitation or a request to be a mirror
     Join {
-        /// The group id of a received invitation, or an invite code
+        /// The group id of a received invitation, an invite code or a group link
         invitation: String,
     },
+    /// Print a code with which anyone can ask you for an invitation
+    Link { group_id: GroupId },
+    /// Make every member's links useless
+    ResetLinks { group_id: GroupId },
+    /// List the users who asked to join through your link; invite or dismiss each
+    Requests {
+        group_id: GroupId,
+        #[command(flatten)]
+        page: PageArguments,
+    },
+    /// Dismiss a request to join
+    Dismiss(Membership),
     /// Decline an invitation
     Decline { group_id: GroupId },
     /// Leave a group
@@ -234,6 +246,21 @@ pub(super) fn run_command(context: &Context, command: Command) -> Result<()> {
                 "invite_code"
             };
             post_and_print("/v1/groups/join", json!({key: invitation}), "group_id")
+        }
+        Command::Link { group_id } => {
+            post_and_print(&format!("/v1/groups/{group_id}/link"), json!({}), "code")
+        }
+        Command::ResetLinks { group_id } => {
+            let response = client.delete(&format!("/v1/groups/{group_id}/link"))?;
+            context.print_response(&response, "Reset the links")
+        }
+        Command::Requests { group_id, page } => {
+            let path = format!("/v1/groups/{group_id}/requests");
+            context.print_table(&path, page, "requests", &["user_id", "name"])
+        }
+        Command::Dismiss(Membership { group_id, user_id }) => {
+            let response = client.delete(&format!("/v1/groups/{group_id}/requests/{user_id}"))?;
+            context.print_response(&response, &format!("Dismissed the request of {user_id}"))
         }
         Command::Decline { group_id } => {
             let response = client.post(&format!("/v1/groups/{group_id}/decline"), &json!({}))?;

@@ -18,7 +18,7 @@ const MAX_INVITE_CODE_BYTES: usize = 32 * 1024;
 #[derive(Debug, Clone, Copy, PartialEq, Eq, thiserror::Error)]
 pub enum InviteCodeError {
     /// The text is something else, or of another format version.
-    #[error("invite_code must start with {CODE_PREFIX:?}")]
+    #[error("invite_code must start with {CODE_PREFIX:?}, or with \"sfjoin1\" for a group link")]
     WrongPrefix,
     /// The text exceeds the length limit.
     #[error("invite_code is longer than {MAX_INVITE_CODE_BYTES} bytes")]
@@ -74,35 +74,43 @@ impl Invitation {
 
     /// Encodes the invitation in lower-case letters and digits.
     pub fn encode_code(&self) -> String {
-        let mut bytes = encode_value(&(self, &self.preview));
-        bytes.extend(compute_checksum(&bytes));
-        CODE_PREFIX.to_owned() + &BASE32_NOPAD_NOCASE.encode(&bytes).to_ascii_lowercase()
+        encode_code(CODE_PREFIX, encode_value(&(self, &self.preview)))
     }
 
     /// Parses an invite code, ignoring letter case, white space and hyphens.
     pub fn parse_code(text: &str) -> Result<Self, InviteCodeError> {
-        if text.len() > MAX_INVITE_CODE_BYTES {
-            return Err(InviteCodeError::TooLong);
-        }
-        let code = crate::normalize_code(text).replace('-', "");
-        let digits = code
-            .strip_prefix(CODE_PREFIX)
-            .ok_or(InviteCodeError::WrongPrefix)?;
-        let bytes = BASE32_NOPAD_NOCASE
-            .decode(digits.as_bytes())
-            .unwrap_or_default();
-        match bytes.split_last_chunk() {
-            Some((encoded, checksum)) if *checksum == compute_checksum(encoded) => {
-                decode_value(encoded)
-                    .map(|(invitation, preview)| Self {
-                        preview,
-                        ..invitation
-                    })
-                    .or_else(|_| decode_value(encoded))
-                    .map_err(|_| InviteCodeError::Malformed)
-            }
-            _ => Err(InviteCodeError::ChecksumMismatch),
-        }
+        let encoded = decode_code(CODE_PREFIX, text)?;
+        decode_value(&encoded)
+            .map(|(invitation, preview)| Self {
+                preview,
+                ..invitation
+            })
+            .or_else(|_| decode_value(&encoded))
+            .map_err(|_| InviteCodeError::Malformed)
+    }
+}
+
+/// Returns `prefix`, then `bytes` and their checksum in lower-case base 32.
+pub(super) fn encode_code(prefix: &str, mut bytes: Vec<u8>) -> String {
+    bytes.extend(compute_checksum(&bytes));
+    prefix.to_owned() + &BASE32_NOPAD_NOCASE.encode(&bytes).to_ascii_lowercase()
+}
+
+/// Reverses [`encode_code`].
+pub(super) fn decode_code(prefix: &str, text: &str) -> Result<Vec<u8>, InviteCodeError> {
+    if text.len() > MAX_INVITE_CODE_BYTES {
+        return Err(InviteCodeError::TooLong);
+    }
+    let code = crate::normalize_code(text).replace('-', "");
+    let digits = code
+        .strip_prefix(prefix)
+        .ok_or(InviteCodeError::WrongPrefix)?;
+    let bytes = BASE32_NOPAD_NOCASE
+        .decode(digits.as_bytes())
+        .unwrap_or_default();
+    match bytes.split_last_chunk() {
+        Some((encoded, checksum)) if *checksum == compute_checksum(encoded) => Ok(encoded.to_vec()),
+        _ => Err(InviteCodeError::ChecksumMismatch),
     }
 }
 

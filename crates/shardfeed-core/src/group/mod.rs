@@ -12,6 +12,7 @@ mod envelope;
 mod graph;
 mod invitation;
 mod keys;
+mod link;
 mod moderation;
 mod notice;
 mod operation;
@@ -29,6 +30,7 @@ pub use envelope::{Envelope, MAX_ENVELOPE_RECIPIENTS, open_envelope, seal_envelo
 pub use graph::{Change, OperationGraph, OperationSource, Revocation, VerifiedOperation};
 pub use invitation::{Invitation, InvitationPreview, InviteCodeError};
 pub use keys::{EpochId, EpochKey, EpochKeys, SEALED_OVERHEAD_BYTES};
+pub use link::{GroupLink, JoinRequest, LinkToken};
 pub use moderation::Moderation;
 pub use notice::RemovalNotice;
 pub use operation::{

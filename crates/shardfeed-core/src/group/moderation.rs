@@ -1,4 +1,4 @@
-//! What operations say about messages, apart from the cut-offs of removals.
+//! What operations say about messages and links, apart from the cut-offs of removals.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -16,6 +16,7 @@ pub struct Moderation {
     /// The logical clock since which only admins may post.
     restriction_clock: Option<u64>,
     demotion_clocks: BTreeMap<Membership, u64>,
+    link_reset_count: u32,
 }
 
 impl Moderation {
@@ -68,6 +69,7 @@ impl Moderation {
                         .max(Some(clock))
                         .filter(|_| is_restricted);
                 }
+                AdminAction::ResetLinks => self.link_reset_count += 1,
                 AdminAction::Demote(membership) => {
                     _ = self.demotion_clocks.insert(membership, clock)
                 }
@@ -92,6 +94,11 @@ impl Moderation {
     /// Returns what admins have hidden.
     pub fn get_hidden_content(&self) -> &BTreeSet<HiddenContent> {
         &self.hidden
+    }
+
+    /// Returns how often admins have invalidated the group's links.
+    pub fn count_link_resets(&self) -> u32 {
+        self.link_reset_count
     }
 
     /// Whether only admins may post.

@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use super::{Attestation, Author, Claim, Membership, OperationGraph, Role, Roster};
 use crate::GroupId;
 
-/// The most appointments that a notice carries.
+/// The most appointments, and the most departures, that a notice carries.
 const MAX_APPOINTMENT_CHAIN: usize = 8;
 
 /// A signed removal, with the appointments that made its signer an admin.
@@ -15,6 +15,8 @@ const MAX_APPOINTMENT_CHAIN: usize = 8;
 pub struct RemovalNotice {
     /// Starts with the appointment of the removal's signer and leads toward the founder.
     appointments: Vec<Attestation>,
+    /// The departures through which the last of those appointers may have succeeded as an admin.
+    departures: Vec<Attestation>,
     removal: Attestation,
 }
 
@@ -38,10 +40,40 @@ impl RemovalNotice {
             appointments.push(appointment);
             signer = appointer;
         }
+        let is_successor = signer != membership && !roster.is_first_admin(&signer);
+        let mut departures = Vec::from_iter(
+            roster
+                .iter_valid_operations(graph)
+                .filter(|operation| is_successor && operation.is_departure()),
+        );
+        departures
+            .sort_by_key(|departure| roster.get_precedence(&departure.source.author.membership));
+        let departures = departures
+            .iter()
+            .filter_map(|departure| departure.attestation.as_deref().cloned());
         Some(Self {
             appointments,
+            departures: departures.take(MAX_APPOINTMENT_CHAIN).collect(),
             removal,
         })
+    }
+
+    /// Returns the most senior member of `roster` that the notice does not show to have left.
+    fn find_successor(&self, group_id: &GroupId, roster: &Roster) -> Option<Membership> {
+        let departed: BTreeSet<_> = self
+            .departures
+            .iter()
+            .filter_map(|departure| {
+                let signer = departure.verify_signer(group_id).ok()?.membership;
+                (departure.claim == Claim::Removed(signer)).then_some(signer)
+            })
+            .collect();
+        let members = roster
+            .iter_members()
+            .filter(|(membership, role)| *role >= Role::Member && !departed.contains(membership));
+        members
+            .map(|(membership, _)| membership)
+            .min_by_key(|membership| roster.get_precedence(membership))
     }
 
     /// Whether `graph` holds the operation that this notice was built from.
@@ -61,11 +93,11 @@ impl RemovalNotice {
         membership: Membership,
     ) -> Option<Author> {
         if self.removal.claim != Claim::Removed(membership)
-            || self.appointments.len() > MAX_APPOINTMENT_CHAIN
+            || self.appointments.len().max(self.departures.len()) > MAX_APPOINTMENT_CHAIN
         {
             return None;
         }
-        let mut appointed = BTreeSet::new();
+        let mut appointed = BTreeSet::from_iter(self.find_successor(group_id, roster));
         let is_admin = |signer: &Author, appointed: &BTreeSet<Membership>| {
             roster.was_admin(&signer.membership) || appointed.contains(&signer.membership)
         };

@@ -88,6 +88,8 @@ pub enum AdminAction {
     Rename(Vec<u8>),
     /// Sets whether only admins may write messages.
     RestrictPosting(bool),
+    /// Invalidates the group links that members have issued.
+    ResetLinks,
 }
 
 /// What an operation does.

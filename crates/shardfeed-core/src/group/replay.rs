@@ -5,6 +5,9 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use super::{AdminAction, Change, GroupDescriptor, GroupKind, Membership, Role, VerifiedOperation};
 
+/// The founder and the partner of a direct conversation have the ranks below this.
+pub(super) const FIRST_OPERATION_RANK: u32 = 2;
+
 /// A membership that an authorized operation created.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub(super) struct Grant {
@@ -77,7 +80,7 @@ impl Replay {
             replay.set_role(partner.into(), Role::Admin, 1);
         }
         for (index, operation) in operations.iter().enumerate() {
-            let rank = index as u32 + 2;
+            let rank = index as u32 + FIRST_OPERATION_RANK;
             let is_valid = match get_ruling(index) {
                 Ruling::Checked => replay.has_authority(descriptor, operation, rank),
                 ruling => ruling == Ruling::Forced,

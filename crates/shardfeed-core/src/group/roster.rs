@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use super::confirmation::Confirmations;
-use super::replay::Grant;
+use super::replay::{FIRST_OPERATION_RANK, Grant};
 use super::resolve::resolve_operations;
 use super::suspension::apply_late_operations;
 use super::{
@@ -214,11 +214,21 @@ impl Roster {
         target: &Membership,
     ) -> bool {
         self.iter_valid_operations(graph).any(|removal| {
+            // Any member may copy a revocation, but only its signer names cut-offs.
+            let is_remover = removal.source.author.membership.user_id == target.user_id
+                && !matches!(&removal.change, Change::RevokeDevice(revocation) if revocation.cut_offs.is_none());
             let is_demoted = matches!(removal.change, Change::Administer(AdminAction::Demote(admin)) if admin == author.membership)
                 && self.get_role(&author.membership) != Some(Role::Admin);
             (is_demoted || removal.removes(author, &self.confirmations))
-                && (self.is_lifted(&removal.source.id) || removal.source.author.membership.user_id == target.user_id)
+                && (self.is_lifted(&removal.source.id) || is_remover)
         })
+    }
+
+    /// Whether `membership` is an admin without any operation.
+    pub(super) fn is_first_admin(&self, membership: &Membership) -> bool {
+        self.grants
+            .get(membership)
+            .is_some_and(|grant| grant.rank < FIRST_OPERATION_RANK)
     }
 
     /// Whether `membership` is an admin, or was one before a demotion.

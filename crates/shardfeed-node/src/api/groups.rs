@@ -6,7 +6,7 @@ use crate::{
     Node, Result,
     app::groups::{
         Chat, DefaultMirrors, GroupEvent, GroupUpdate, GroupView, HiddenMessages, MemberView,
-        NewGroup, UndecidedMember,
+        NewGroup, Requester, UndecidedMember,
     },
 };
 
@@ -178,6 +178,27 @@ impl Node {
     /// Marks a group's messages as read up to and including `entry_id`.
     pub async fn mark_read_through(&self, group_id: GroupId, entry_id: Hash) -> Result<()> {
         self.call(move |app| app.mark_read_through(group_id, entry_id))
+            .await
+    }
+
+    /// Returns a code with which anyone can ask this user for an invitation.
+    pub async fn create_group_link(&self, group_id: GroupId) -> Result<String> {
+        self.call(move |app| app.create_group_link(group_id)).await
+    }
+
+    /// Makes every member's links to the group useless.
+    pub async fn reset_group_links(&self, group_id: GroupId) -> Result<()> {
+        self.call(move |app| app.reset_group_links(group_id)).await
+    }
+
+    /// Lists the users who asked to join through this user's link.
+    pub async fn list_join_requests(&self, group_id: GroupId) -> Result<Vec<Requester>> {
+        self.call(move |app| app.list_join_requests(group_id)).await
+    }
+
+    /// Dismisses a request to join.
+    pub async fn dismiss_join_request(&self, group_id: GroupId, user_id: UserId) -> Result<()> {
+        self.call(move |app| app.dismiss_join_request(group_id, user_id))
             .await
     }
 }

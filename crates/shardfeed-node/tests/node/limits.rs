@@ -92,5 +92,11 @@ fn group_names_and_invite_codes_are_limited() {
             app.join_group_by_code(&format!("{code:byte_count$}"))
         })
     });
-    assert!(matches!(results, [Ok(_), Err(Error::InvalidArgument(_))]));
+    assert!(matches!(
+        results,
+        [
+            Ok(_),
+            Err(Error::Refused(shardfeed_node::Reason::InvalidCode, _))
+        ]
+    ));
 }

@@ -145,10 +145,15 @@ impl App {
             .iter()
             .map(|content| self.seal_group_content(group_id, content.as_ref()));
         let (specs, bodies): (Vec<_>, Vec<_>) = sealed.collect::<Result<_>>()?;
-        match specs.last() {
-            Some(spec) => self.append_entries(spec, EntryKind::Content, &bodies),
-            None => Ok(Vec::new()),
+        let Some(spec) = specs.last() else {
+            return Ok(Vec::new());
+        };
+        let published = self.append_entries(spec, EntryKind::Content, &bodies)?;
+        // The logs of a device that is not linked are withheld, so no head change reports them.
+        if !self.is_device_linked() {
+            self.update_group_visibility(group_id)?;
         }
+        Ok(published)
     }
 
     /// Deletes one of this user's entries. It appends a signed tombstone, on which every honest

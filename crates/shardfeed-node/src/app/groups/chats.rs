@@ -84,6 +84,9 @@ impl App {
         group_id: GroupId,
         last_message: Option<&TimelineEntry>,
     ) -> Result<u64> {
+        if let Some(created_ms) = self.groups.sent_requests.get_creation_time(group_id) {
+            return Ok(created_ms.min(self.wall_clock_ms));
+        }
         let (details, now_ms) = (self.get_details(group_id)?, self.wall_clock_ms);
         let Some(TimelineEntry {
             entry,

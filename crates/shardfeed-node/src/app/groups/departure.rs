@@ -13,7 +13,7 @@ use crate::{App, Error, Result};
 impl App {
     /// Declines an invitation, which removes this user from the group's roster.
     pub fn decline_invitation(&mut self, group_id: GroupId) -> Result<()> {
-        if self.get_listed_record(group_id)?.state == GroupState::Member {
+        if self.get_group(group_id)?.state == GroupState::Member {
             return Err(Error::Conflict(format!(
                 "the invitation to group {group_id} was accepted; leave the group instead"
             )));
@@ -21,8 +21,12 @@ impl App {
         self.leave_group(group_id)
     }
 
-    /// Leaves the group on all of this user's devices and deletes its messages from them.
+    /// Leaves the group on all of this user's devices and deletes its messages from them. It also
+    /// cancels a request to join.
     pub fn leave_group(&mut self, group_id: GroupId) -> Result<()> {
+        if self.cancel_join_request(group_id)? {
+            return Ok(());
+        }
         self.get_listed_record(group_id)?;
         self.list_merged_groups(group_id)
             .into_iter()

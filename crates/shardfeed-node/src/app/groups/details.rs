@@ -18,6 +18,7 @@ pub(super) struct GroupDetails {
     /// The name in the last renaming, or in the invitation until the roster has arrived.
     pub(super) name: Option<String>,
     pub(super) only_admins_post: bool,
+    pub(super) link_reset_count: u32,
     /// The mirrors on the roster, or in the invitation until the roster has arrived.
     pub(super) mirror_ids: Vec<UserId>,
     /// The name that the inviter gave for itself.
@@ -56,6 +57,7 @@ impl App {
             details.is_deleted &= has_ended;
             details.name = name;
             details.mirror_ids = mirrors.map(|(membership, _)| membership.user_id).collect();
+            details.link_reset_count = roster.get_moderation().count_link_resets();
             details.only_admins_post = roster.get_moderation().is_posting_restricted();
             details.hidden_entries = hidden_entries.collect();
             details.undecided_count = super::decisions::list_undecided(roster).len();

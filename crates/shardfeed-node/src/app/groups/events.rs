@@ -8,6 +8,7 @@ use shardfeed_core::{GroupId, Topic, UserId};
 use shardfeed_store::LogKind;
 use utoipa::ToSchema;
 
+use super::WaitingFor;
 use crate::{App, Result};
 
 /// What happened in a group.
@@ -60,7 +61,9 @@ impl App {
     /// Lists the joins, departures, exclusions, changes of role and renamings, newest first. The
     /// changes of mirrors are omitted.
     pub fn list_group_events(&mut self, group_id: GroupId) -> Result<Vec<GroupEvent>> {
-        self.get_listed_record(group_id)?;
+        if self.get_group(group_id)?.waiting_for == Some(WaitingFor::Approval) {
+            return Ok(Vec::new());
+        }
         let ledger = self.load_ledger(group_id)?;
         let (mut events, mut reported) = (Vec::new(), BTreeSet::new());
         for operation in ledger.roster.iter_valid_operations(&ledger.graph) {

@@ -123,7 +123,8 @@ impl App {
 
     pub(super) fn update_root_interest(&mut self, user_id: UserId) {
         let is_interested = !self.list_offers(user_id).is_empty()
-            || self.groups.root_watches.contains_user(user_id);
+            || self.groups.root_watches.contains_user(user_id)
+            || self.groups.sent_requests.needs_root(user_id);
         self.set_root_interest(user_id, is_interested);
     }
 

@@ -1,13 +1,15 @@
 //! The invitee's side of an invitation.
 
-use shardfeed_core::group::{Envelope, EpochKey, Invitation, Role};
+use shardfeed_core::group::{
+    Envelope, EpochKey, GroupLink, Invitation, InviteCodeError, JoinRequest, Role,
+};
 use shardfeed_core::replica::HeadChange;
 use shardfeed_core::{GroupId, UserId};
 
 use super::GroupState;
 use super::shared_state::SharedGroup;
 use crate::app::{Action, App, Service};
-use crate::{Error, Result};
+use crate::{Error, Reason, Result};
 
 /// Envelopes for further groups are ignored while this many invitations are unanswered.
 pub(super) const MAX_UNANSWERED_INVITATIONS: usize = 1000;
@@ -33,10 +35,15 @@ impl App {
         Ok(())
     }
 
-    /// Accepts the invitation in `invite_code`, which must have been issued to this user.
+    /// Accepts the invitation in `invite_code`, which must have been issued to this user. For the
+    /// code of a group link, it asks the link's issuer for an invitation.
     pub fn join_group_by_code(&mut self, invite_code: &str) -> Result<GroupId> {
-        let invitation = Invitation::parse_code(invite_code)
-            .map_err(|error| Error::InvalidArgument(error.to_string()))?;
+        let invitation = match GroupLink::parse_code(invite_code) {
+            Ok(link) => return self.request_invitation(link),
+            Err(InviteCodeError::WrongPrefix) => Invitation::parse_code(invite_code),
+            Err(error) => Err(error),
+        };
+        let invitation = invitation.map_err(|error| Reason::InvalidCode.to_error(error))?;
         let group_id = invitation.descriptor.compute_group_id();
         let preview = invitation.preview.clone();
         let group = self.verify_invitation(invitation)?;
@@ -139,6 +146,12 @@ impl App {
 
     fn open_envelope(&mut self, sealed: &[u8]) -> Result<()> {
         let (user_id, keys) = (self.get_user_id(), self.list_decryption_keys()?);
+        if let Some((requester, request)) = keys
+            .iter()
+            .find_map(|key| JoinRequest::open(&user_id, key, sealed))
+        {
+            return self.receive_join_request(requester, request);
+        }
         let envelope = keys
             .iter()
             .find_map(|key| Envelope::open(&user_id, key, sealed));

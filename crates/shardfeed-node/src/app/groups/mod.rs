@@ -26,6 +26,7 @@ mod late;
 mod ledger;
 #[cfg(test)]
 mod limit_tests;
+mod links;
 mod mirrors;
 mod names;
 mod record;
@@ -52,6 +53,7 @@ pub use self::commands::NewGroup;
 pub use self::decisions::{HiddenMessages, UndecidedKind, UndecidedMember};
 pub use self::direct::PartnerState;
 pub use self::events::{GroupEvent, GroupEventKind};
+pub use self::links::Requester;
 pub use self::mirrors::{DefaultMirrors, MAX_MIRRORS, MirrorConfig, MirrorPolicy, MirrorState};
 pub(crate) use self::names::NameUpdate;
 pub use self::record::GroupState;
@@ -70,6 +72,7 @@ pub(crate) struct Groups {
     /// The invitations that this device issued and that their invitees have not answered.
     offers: BTreeMap<(UserId, GroupId), invitations::Offer>,
     mirrors: mirrors::Mirrors,
+    sent_requests: links::SentRequests,
     root_watches: root_watches::RootWatches,
     /// When a member starts an epoch, a former member checks its removal or a group restarts.
     deadlines: BTreeMap<GroupId, Instant>,
@@ -94,6 +97,7 @@ impl App {
         self.schedule_witnesses()?;
         self.start_mirrors()?;
         self.start_root_watches()?;
+        self.start_join_requests()?;
         self.start_offers()
     }
 
@@ -108,7 +112,9 @@ impl App {
                 Topic::Inbox(user_id) => self
                     .raise_inbox_ceiling(user_id)
                     .and(self.review_inbox_heads(user_id, &change.heads)),
-                Topic::User(user_id) => self.review_user_root(user_id, &change.heads),
+                Topic::User(user_id) => self
+                    .review_user_root(user_id, &change.heads)
+                    .and(self.seal_join_requests()),
                 Topic::PrivateShards(_) => Ok(()),
             });
         }

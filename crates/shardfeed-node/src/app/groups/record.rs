@@ -21,10 +21,11 @@ const RECORD_NAMESPACE: &str = "groups/v1";
 pub(super) const MAX_GROUPS: usize = 10_000;
 
 /// This user's relation to a group.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize, utoipa::ToSchema)]
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize, utoipa::ToSchema)]
 #[serde(rename_all = "snake_case")]
 pub enum GroupState {
     /// An invitation arrived and was not answered.
+    #[default]
     Invited,
     /// The invitation was accepted, but no member has admitted this device yet.
     Joining,

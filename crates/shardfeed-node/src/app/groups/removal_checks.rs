@@ -6,7 +6,7 @@
 use std::time::Duration;
 
 use shardfeed_core::GroupId;
-use shardfeed_core::group::{Author, Standing};
+use shardfeed_core::group::{Author, Standing, Visibility};
 
 use super::GroupState;
 use super::control_message::Verdict;
@@ -112,7 +112,9 @@ impl App {
                 });
                 let is_revoked = |inviter: &Author| {
                     Some((inviter.membership.user_id, inviter.device_id)) == revoked
-                        && !(is_granted && roster.is_device_barred(inviter))
+                        && !(is_granted
+                            && roster.get_visibility(inviter, &Default::default())
+                                != Visibility::Visible)
                 };
                 (None, inviters.find(is_revoked))
             }

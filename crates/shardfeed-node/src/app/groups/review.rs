@@ -117,6 +117,14 @@ impl App {
         }
         self.update_group_visibility(group_id)?;
         self.review_direct_group(group_id)?;
+        if state != GroupState::Excluded
+            && self.cancel_join_request(group_id)?
+            && self
+                .get_listed_record(group_id)
+                .is_ok_and(|record| record.role != Role::Mirror)
+        {
+            self.join_group(group_id)?;
+        }
         if state != GroupState::Member {
             return Ok(());
         }

@@ -1,5 +1,7 @@
 //! Queries about groups and their members.
 
+use std::collections::BTreeSet;
+
 use serde::{Deserialize, Serialize};
 use shardfeed_core::group::{GroupKind, Role};
 use shardfeed_core::{GroupId, Topic, UserId};
@@ -32,7 +34,7 @@ impl From<Role> for MemberRole {
     }
 }
 
-/// Why a group is not up to date. Each case ends once this device reaches a member or mirror.
+/// Why a group is not up to date.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(rename_all = "snake_case")]
 pub enum WaitingFor {
@@ -44,10 +46,12 @@ pub enum WaitingFor {
     History,
     /// What was written here is stored on no other device.
     Delivery,
+    /// The issuer of a group link has not answered the request to join.
+    Approval,
 }
 
 /// A group as this device knows it.
-#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct GroupView {
     /// The group.
     #[schema(value_type = String)]
@@ -112,17 +116,23 @@ pub struct MemberView {
 impl App {
     /// Lists groups and invitations, ordered by `group_id`.
     pub fn list_groups(&self) -> Result<Vec<GroupView>> {
-        let mut groups = Vec::new();
+        let mut group_ids = BTreeSet::from_iter(self.groups.sent_requests.iter_group_ids());
         for &group_id in self.groups.by_id.keys() {
             if self.is_listed(group_id)? && self.list_merged_groups(group_id)[0] == group_id {
-                groups.push(self.get_group(group_id)?);
+                group_ids.insert(group_id);
             }
         }
-        Ok(groups)
+        group_ids
+            .into_iter()
+            .map(|group_id| self.get_group(group_id))
+            .collect()
     }
 
     /// Returns one group or invitation.
     pub fn get_group(&self, group_id: GroupId) -> Result<GroupView> {
+        if let Some(view) = self.groups.sent_requests.get_view(group_id) {
+            return Ok(view);
+        }
         let record = self.get_listed_record(group_id)?;
         let (descriptor, details) = (&record.descriptor, self.get_details(group_id)?);
         let direct_user_id = match descriptor.kind {
@@ -181,7 +191,9 @@ impl App {
 
     /// Lists the roster, ordered by `user_id`. A former member sees it as of its last sync.
     pub fn list_members(&mut self, group_id: GroupId) -> Result<Vec<MemberView>> {
-        self.get_listed_record(group_id)?;
+        if self.get_group(group_id)?.waiting_for == Some(WaitingFor::Approval) {
+            return Ok(Vec::new());
+        }
         let ledger = self.load_ledger(group_id)?;
         let members = ledger.roster.iter_members();
         members
@@ -208,8 +220,8 @@ impl App {
         self.get_record(group_id)
     }
 
-    /// Omits the group of own devices, deleted chats and the unanswered invitations of blocked users. Those are
-    /// not declined, because that would tell the inviter.
+    /// Omits the group of own devices, deleted chats and the unanswered invitations of blocked
+    /// users. Those are not declined, because that would tell the inviter.
     pub(super) fn is_listed(&self, group_id: GroupId) -> Result<bool> {
         let record = self.get_record(group_id)?;
         Ok(match &record.invitation {

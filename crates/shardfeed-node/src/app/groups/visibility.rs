@@ -12,7 +12,7 @@ use crate::{Event, Result};
 
 impl App {
     /// Updates every message log of the group after its roster or keys changed.
-    pub(super) fn update_group_visibility(&mut self, group_id: GroupId) -> Result<()> {
+    pub(crate) fn update_group_visibility(&mut self, group_id: GroupId) -> Result<()> {
         let mut has_changed = false;
         for mut log in self
             .store

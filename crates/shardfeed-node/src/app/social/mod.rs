@@ -338,7 +338,8 @@ impl App {
         self.send_notice(recipient, envelope)
     }
 
-    fn send_notice(&mut self, recipient: UserId, envelope: Vec<u8>) -> Result<()> {
+    /// Keeps `envelope` in the inbox of `recipient` until a relay holds it.
+    pub(crate) fn send_notice(&mut self, recipient: UserId, envelope: Vec<u8>) -> Result<()> {
         if self.config.is_relay {
             return Ok(self
                 .store

@@ -13,6 +13,7 @@ mod history;
 mod inboxes;
 mod lan_sharing;
 mod late;
+mod links;
 mod membership;
 mod mirrors;
 mod new_device;

@@ -1,0 +1,105 @@
+//! Group links, with which anyone can ask a member for an invitation.
+
+use serde::{Deserialize, Serialize};
+
+use super::invitation::{decode_code, encode_code};
+use super::{GroupDescriptor, InviteCodeError, MAX_GROUP_NAME_BYTES, open_envelope, seal_envelope};
+use crate::codec::{Reader, decode_value, encode_value, write_bytes};
+use crate::crypto::{DecryptionKey, EncryptionKey, compute_hash};
+use crate::tree::AuthorityProof;
+use crate::{GroupId, Hash, SeededRng, UserId};
+
+const CODE_PREFIX: &str = "sfjoin1";
+const REQUEST_TAG: u8 = 0x40;
+/// A request is padded like an invitation, so that a relay sees no name's length.
+const PADDING_BLOCK_BYTES: usize = 1024;
+
+/// Proves that its holder has seen a link.
+pub type LinkToken = [u8; 16];
+
+/// Names a group and a member who may invite. It holds no key of the group.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct GroupLink {
+    /// The group.
+    pub group_id: GroupId,
+    /// The member who gets the requests.
+    pub issuer: UserId,
+    /// The result of [`Self::derive_token`].
+    pub token: LinkToken,
+    /// The group's name when the link was made. It is not signed.
+    pub name: String,
+}
+
+impl GroupLink {
+    /// Derives the token of the links that `issuer` makes after `reset_count` resets.
+    pub fn derive_token(
+        descriptor: &GroupDescriptor,
+        issuer: &UserId,
+        reset_count: u32,
+    ) -> LinkToken {
+        let parameters = encode_value(&(issuer, reset_count));
+        let mac = descriptor
+            .derive_control_key()
+            .compute_mac("group link token", &parameters);
+        std::array::from_fn(|index| mac.0[index])
+    }
+
+    /// Encodes the link in lower-case letters and digits.
+    pub fn encode_code(&self) -> String {
+        encode_code(CODE_PREFIX, encode_value(self))
+    }
+
+    /// Parses a link's code, ignoring letter case, white space and hyphens.
+    pub fn parse_code(text: &str) -> Result<Self, InviteCodeError> {
+        let link: Option<Self> = decode_value(&decode_code(CODE_PREFIX, text)?).ok();
+        link.filter(|link| link.name.len() <= MAX_GROUP_NAME_BYTES)
+            .ok_or(InviteCodeError::Malformed)
+    }
+}
+
+/// What the holder of a link asks of its issuer.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct JoinRequest {
+    /// The link's group.
+    pub group_id: GroupId,
+    /// The link's token.
+    pub token: LinkToken,
+    /// Distinguishes a new request from a copy of a dismissed one.
+    pub nonce: u64,
+    /// The name in the requester's profile.
+    pub name: Option<String>,
+}
+
+impl JoinRequest {
+    /// Computes the hash that the requester's device signs.
+    pub fn compute_challenge(&self) -> Hash {
+        compute_hash("shardfeed v1 join request", &[&encode_value(self)])
+    }
+
+    /// Encrypts the request and its `proof` to `device_keys`, the devices of `issuer`.
+    pub fn seal(
+        &self,
+        proof: &AuthorityProof,
+        issuer: &UserId,
+        device_keys: impl Iterator<Item = EncryptionKey>,
+        rng: &mut SeededRng,
+    ) -> Vec<u8> {
+        let mut plaintext = Vec::new();
+        write_bytes(&mut plaintext, &encode_value(&(self, proof)));
+        plaintext.resize(plaintext.len().next_multiple_of(PADDING_BLOCK_BYTES), 0);
+        seal_envelope(REQUEST_TAG, issuer, device_keys, &plaintext, rng)
+    }
+
+    /// Returns the requester and the request if `sealed` opens with `key` and its proof verifies.
+    pub fn open(issuer: &UserId, key: &DecryptionKey, sealed: &[u8]) -> Option<(UserId, Self)> {
+        let plaintext = open_envelope(REQUEST_TAG, issuer, key, sealed)?;
+        let encoded = Reader::new(&plaintext)
+            .read_bytes("join request", plaintext.len())
+            .ok()?;
+        let (request, proof): (Self, AuthorityProof) = decode_value(encoded).ok()?;
+        Some((
+            proof.verify(&request.compute_challenge()).ok()?.user_id,
+            request,
+        ))
+    }
+}
