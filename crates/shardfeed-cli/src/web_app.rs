@@ -13,7 +13,7 @@ use shardfeed_api::{ApiError, ApiState};
 
 /// Allows only the app's own scripts and styles, and makes every HTML-parsing DOM call throw.
 const CONTENT_SECURITY_POLICY: &str = "default-src 'none'; script-src 'self'; style-src 'self'; \
-    img-src 'self' blob: data:; connect-src 'self'; base-uri 'none'; form-action 'none'; \
+    img-src 'self' blob: data:; media-src blob:; connect-src 'self'; base-uri 'none'; form-action 'none'; \
     frame-ancestors 'none'; require-trusted-types-for 'script'";
 
 #[derive(Embed)]

@@ -18,5 +18,14 @@ export default defineConfig({
   workers: "50%",
   fullyParallel: true,
   reporter: "list",
-  use: { launchOptions: { executablePath: findChromium(), args: ["--disable-quic"] } },
+  use: {
+    launchOptions: {
+      executablePath: findChromium(),
+      args: [
+        "--disable-quic",
+        "--use-fake-device-for-media-stream",
+        "--use-fake-ui-for-media-stream",
+      ],
+    },
+  },
 });

@@ -13,12 +13,13 @@ use super::{
 };
 use crate::{Client, Method};
 
-const PEER_COLUMNS: [&str; 6] = [
+const PEER_COLUMNS: [&str; 7] = [
     "address",
     "connected",
     "synced",
     "bytes_sent",
     "bytes_received",
+    "refusals",
     "last_error",
 ];
 
@@ -74,7 +75,7 @@ pub(super) fn run_command(context: &Context, command: Command) -> Result<()> {
             )
         }
         Command::Peer(PeerCommand::List(page)) => {
-            context.print_table("/v1/peers", page, "peers", &PEER_COLUMNS)
+            context.print_list("/v1/peers", page, "peers", format_peers)
         }
         Command::Peer(PeerCommand::Add { address }) => {
             let response = client.post("/v1/peers", &json!({"address": address.to_string()}))?;
@@ -121,9 +122,24 @@ pub(super) fn parse_metrics(text: &str) -> Value {
         .collect()
 }
 
+/// Adds a column that names the reasons for which either side refuses data.
+fn format_peers(peers: &[Value]) -> String {
+    let mut peers = peers.to_vec();
+    for peer in &mut peers {
+        let mut refusals = Vec::new();
+        for (key, side) in [("refused_by_peer", "peer"), ("refused_from_peer", "here")] {
+            let counts = peer[key].as_object().into_iter().flatten();
+            let reasons = counts.filter(|(_, count)| **count != 0);
+            refusals.extend(reasons.map(|(reason, _)| format!("{side}: {reason}")));
+        }
+        peer["refusals"] = json!((!refusals.is_empty()).then_some(refusals));
+    }
+    format_table(&peers, &PEER_COLUMNS)
+}
+
 fn format_status(status: &Value) -> String {
     let peers = match status["peers"].as_array() {
-        Some(peers) if !peers.is_empty() => format_table(peers, &PEER_COLUMNS),
+        Some(peers) if !peers.is_empty() => format_peers(peers),
         _ => "No peers.".to_owned(),
     };
     format!("{}\n\n{peers}", format_fields(status))

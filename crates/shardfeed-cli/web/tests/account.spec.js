@@ -1,5 +1,7 @@
+import { readFile } from "node:fs/promises";
 import {
   clickButton,
+  completeDialog,
   expect,
   followLinks,
   submitComposer,
@@ -7,26 +9,36 @@ import {
   test,
 } from "./fixtures.js";
 
-test("the first run saves a name and erases the phrase only after it is checked", async ({
-  cluster,
-}) => {
+test("the first start asks for a name, a relay, the phrase and a mirror", async ({ cluster }) => {
+  const relay = await cluster.startNode("--relay");
   const node = await cluster.startNode();
   const page = await cluster.openApp(node, "zh-CN");
   expect(page.url()).not.toContain(node.endpoint.token);
   await page.getByLabel("你的名字").fill(" 阿梅 ");
   await clickButton(page, "继续");
-  const words = (await node.callApi("GET", "/v1/recovery-phrase")).phrase.split(" ");
+  await page.getByLabel("地址").fill("中继站");
+  await clickButton(page, "连接");
+  await expect(page.getByRole("alert")).toContainText("这不是中继站地址");
+  await page.getByLabel("地址").fill(`${relay.endpoint.listen.replace(":", "：")}。`);
+  await clickButton(page, "连接");
+  const words = (await node.callApi("GET", "/v1/recovery-phrase?chinese=true")).phrase.split(" ");
   await expect(page.getByRole("listitem")).toHaveText(words);
 
   await clickButton(page, "我已抄好");
-  const label = page.locator("dialog label");
-  await label.fill("not a word");
+  await expect(page.getByRole("listitem")).toHaveCount(0);
+  const labels = await page.locator("label").all();
+  for (const label of labels) await label.fill("龘");
   await clickButton(page, "确认");
   await expect(page.getByRole("alert")).toContainText("请核对");
   await node.callApi("GET", "/v1/recovery-phrase");
-  const wordNumber = Number((await label.innerText()).replace(/\D/g, ""));
-  await label.fill(`${words[wordNumber - 1].toUpperCase()} `);
+  for (const label of labels) {
+    await label.fill(`${words[Number((await label.innerText()).replace(/\D/g, "")) - 1]}。`);
+  }
   await clickButton(page, "确认");
+  await clickButton(page, "允许");
+  await expect
+    .poll(() => node.callApi("GET", "/v1/default-mirrors"))
+    .toMatchObject({ mirror_ids: [relay.userId] });
   await submitComposer(page, "大家好");
   await expect(page.getByRole("article")).toContainText(["阿梅"]);
   await expect(node.callApi("GET", "/v1/recovery-phrase")).rejects.toThrow("not_found");
@@ -56,6 +68,9 @@ test("a device is linked, renamed and revoked", async ({ cluster }) => {
   await submitDialog(page, "Revoke");
   await expect(page.getByText("Revoked")).toBeVisible();
   await expect(tablet.locator(".notice")).toContainText("revoked");
+  await followLinks(tablet, "Chats");
+  await expect(tablet.locator("header .tag")).toHaveText("Revoked");
+  await expect(page.getByRole("article")).toHaveCount(0);
 });
 
 test("the page works without peers and keeps a draft while the node restarts", async ({
@@ -86,7 +101,10 @@ test("the page works without peers and keeps a draft while the node restarts", a
   await followLinks(page, "Timeline");
   await expect(page.getByRole("article")).toContainText("Stored elsewhere");
   await expect(page.getByRole("banner")).toContainText("Up to date");
-  await expect(statusPage.locator(".statistics")).toContainText("Connected1Entries2");
+  await expect(statusPage.locator(".statistics")).toContainText(
+    /Connected1Entries2Sent since start[1-9]/,
+  );
+  await expect(statusPage.getByText(/ of .* used/)).toBeVisible();
 });
 
 test("the first run links a device or recovers an account", async ({ cluster }) => {
@@ -103,7 +121,7 @@ test("the first run links a device or recovers an account", async ({ cluster }) 
     });
     await followLinks(page, "Timeline");
     await expect(page.getByRole("article")).toContainText("From the phone");
-    await expect(page.locator(".notice")).toHaveCount(0);
+    await expect(page.locator("header .notice")).toHaveCount(0);
     pages.push(page);
   }
 
@@ -111,28 +129,109 @@ test("the first run links a device or recovers an account", async ({ cluster }) 
   const { device_id } = await phone.callApi("GET", "/v1/status");
   await followLinks(recovered, "Settings", "Devices");
   await clickButton(recovered.locator("section", { hasText: device_id.slice(0, 8) }), "Revoke");
-  await expect(recovered.getByLabel("devices that it linked (1)")).toBeChecked();
+  await expect(recovered.locator("dialog")).toContainText(
+    "devices that it linked (1) are suspended",
+  );
   await clickButton(recovered.locator("dialog"), "Revoke");
-  await expect(linked.locator(".notice")).toContainText("revoked");
+  await expect(linked.locator("header .notice")).toContainText("suspended");
+  await submitDialog(recovered, "This is mine");
+  await expect(linked.locator("header .notice")).toHaveCount(0);
 });
 
-test("a device that a revoked primary linked is flagged until confirmed", async ({ cluster }) => {
-  const phone = await cluster.startNode();
+test("a second device replaces a lost primary and keeps its last post", async ({ cluster }) => {
+  const relay = await cluster.startNode("--relay");
+  const phone = await cluster.startNode("--peer", relay.endpoint.listen);
   const { code } = await phone.callApi("POST", "/v1/devices/link-codes", {});
-  const second = await phone.callApi("POST", "/v1/devices/link-codes", {});
-  const tablet = await cluster.startNode("--link", code, "--peer", phone.endpoint.listen);
-  await cluster.startNode("--link", second.code, "--peer", phone.endpoint.listen);
-  const phrase = await phone.callApi("GET", "/v1/recovery-phrase");
-  await expect(async () => {
-    expect((await tablet.callApi("GET", "/v1/devices")).devices).toHaveLength(3);
-    await tablet.callApi("POST", "/v1/devices/primary", phrase);
-  }).toPass();
-  const { device_id } = await phone.callApi("GET", "/v1/status");
-  await tablet.callApi("DELETE", `/v1/devices/${device_id}`);
+  const { phrase } = await phone.callApi("GET", "/v1/recovery-phrase");
+  const tablet = await cluster.startNode("--link", code, "--peer", relay.endpoint.listen);
+  await phone.publishEntry("posts", { text: "Early" });
+  await tablet.waitForEntries("purpose=posts", 1);
+  await relay.stop();
+  await phone.publishEntry("posts", { text: "Written before the loss" });
 
   const page = await cluster.openApp(tablet);
   await followLinks(page, "Settings", "Devices");
-  await expect(page.getByText("A revoked device linked this one")).toHaveCount(1);
-  await clickButton(page, "This is mine");
-  await expect(page.getByText("A revoked device linked this one")).toHaveCount(0);
+  await expect(page.getByRole("button", { name: "Link a device" })).toHaveCount(0);
+  await submitDialog(page, "Make this the primary device", { "Recovery phrase": phrase });
+  await submitDialog(page, "Revoke");
+  await tablet.stop();
+  await relay.start();
+  await relay.waitForEntries("purpose=posts", 2);
+  await phone.stop();
+  await tablet.start();
+  await expect(page.getByRole("article")).toContainText("Written before the loss");
+  await submitDialog(page, "Keep");
+  await followLinks(page, "Timeline");
+  await expect(page.locator("article .text")).toHaveText(["Written before the loss", "Early"]);
+});
+
+test("a typed name, a wrong phrase and a used code each have a way out", async ({ cluster }) => {
+  const phone = await cluster.startMember("Mei");
+  await phone.publishEntry("posts", { text: "From the phone" });
+  const createCode = async () => (await phone.callApi("POST", "/v1/devices/link-codes", {})).code;
+  const usedCode = await createCode();
+  const tablet = await cluster.startNode("--link", usedCode, "--peer", phone.endpoint.listen);
+  await tablet.waitForEntries("purpose=posts", 1);
+  const node = await cluster.startNode("--peer", phone.endpoint.listen);
+  const page = await cluster.openApp(node);
+  await page.getByLabel("Your name").fill("Typed too early");
+  await clickButton(page, "Continue");
+  /** @param {string} secret */
+  const enterSecret = async (secret) => {
+    await followLinks(page, "Settings", "Devices");
+    await clickButton(page, "Use another account");
+    await page.getByLabel("Link code or recovery phrase").fill(secret);
+    await clickButton(page, "Continue");
+  };
+
+  await enterSecret("abandon ".repeat(12));
+  await expect(page.getByRole("alert")).toContainText("in the wrong place");
+  await clickButton(page, "Cancel");
+  await Promise.all([page.waitForEvent("load"), enterSecret(`${"abandon ".repeat(11)}about`)]);
+  await Promise.all([page.waitForEvent("load"), enterSecret(usedCode)]);
+  await expect(page.locator("header .notice")).toContainText("not linked");
+  await node.publishEntry("posts", { text: "Into the void" });
+  await enterSecret(await createCode());
+  await Promise.all([page.waitForEvent("load"), clickButton(page, "Erase and continue")]);
+  await followLinks(page, "Timeline");
+  await expect(page.locator("article .text")).toHaveText(["From the phone"]);
+});
+
+test("connection errors and a full relay are explained in Chinese, and a removal is confirmed", async ({
+  cluster,
+}) => {
+  const [relay, stopped] = [await cluster.startNode("--relay"), await cluster.startNode("--relay")];
+  await relay.callApi("PUT", "/v1/storage", { admitted_only: true });
+  await stopped.stop();
+  const node = await cluster.startMember("Mei");
+  for (const address of [
+    relay.endpoint.listen,
+    stopped.endpoint.listen,
+    new URL(relay.endpoint.url).host,
+  ]) {
+    await node.callApi("POST", "/v1/peers", { address });
+  }
+  const page = await cluster.openApp(node, "zh-CN");
+  await expect(page.locator("header .notice")).toContainText("不接受这个账号");
+  await followLinks(page, "被拒收");
+  await expect(page.locator(".item", { hasText: stopped.endpoint.listen })).toContainText(
+    "没有运行 Shardfeed",
+  );
+  await expect(page.locator("main")).not.toContainText(/error|version|refused/i);
+
+  await page.getByRole("button", { name: "移除" }).first().dblclick();
+  await completeDialog(page);
+  await expect(page.locator(".item")).toHaveCount(2);
+});
+
+test("the export downloads as an archive", async ({ cluster }) => {
+  const node = await cluster.startMember("Mei");
+  await node.publishEntry("posts", { text: "Exported post" });
+  const page = await cluster.openApp(node);
+  await followLinks(page, "Settings");
+  const [download] = await Promise.all([
+    page.waitForEvent("download"),
+    submitDialog(page, "Export my data"),
+  ]);
+  expect(await readFile(await download.path(), "latin1")).toMatch(/^PK[\s\S]*Exported post/);
 });

@@ -1,6 +1,6 @@
 /** Starts real `shardfeed` processes and opens their web app in a phone-sized window. */
 
-import { spawn } from "node:child_process";
+import { execFileSync, spawn } from "node:child_process";
 import { once } from "node:events";
 import { existsSync } from "node:fs";
 import { mkdtemp, readFile, rm } from "node:fs/promises";
@@ -16,9 +16,25 @@ const EXECUTABLE =
   process.env.SHARDFEED ?? join(import.meta.dirname, "../../../../target/debug/shardfeed");
 export const PHONE_VIEWPORT = { width: 390, height: 780 };
 
+/**
+ * Returns the variables with which libfaketime shifts a process's wall clock.
+ * @param {number} offsetSeconds
+ */
+function createClockEnvironment(offsetSeconds) {
+  if (offsetSeconds === 0) return {};
+  const library = execFileSync("faketime", ["-m", "-f", "+0", "printenv", "LD_PRELOAD"]);
+  return {
+    LD_PRELOAD: String(library).trim(),
+    FAKETIME: `${offsetSeconds > 0 ? "+" : ""}${offsetSeconds}`,
+    FAKETIME_DONT_FAKE_MONOTONIC: "1",
+  };
+}
+
 export class TestNode {
   endpoint = { url: "http://127.0.0.1:0", token: "", listen: "127.0.0.1:0" };
   userId = "";
+  /** How far the wall clock of the next start is ahead. */
+  clockOffsetSeconds = 0;
   stop = async () => {};
 
   /**
@@ -45,6 +61,7 @@ export class TestNode {
     ];
     const child = spawn(EXECUTABLE, ["run", "--data-dir", this.dataDirectory, ...options], {
       stdio: ["pipe", "inherit", "inherit"],
+      env: { ...process.env, ...createClockEnvironment(this.clockOffsetSeconds) },
     });
     const exit = once(child, "exit");
     this.stop = async () => {
@@ -79,6 +96,54 @@ export class TestNode {
    */
   publishEntry(purpose, content) {
     return this.callApi("POST", "/v1/entries", { purpose, content });
+  }
+
+  /** @param {number} offsetSeconds */
+  async restartWithClock(offsetSeconds) {
+    await this.stop();
+    this.clockOffsetSeconds = offsetSeconds;
+    await this.start();
+  }
+
+  /**
+   * Publishes one entry for each of `texts`.
+   * @param {{purpose: string} | {group_id: string}} audience
+   * @param {string[]} texts
+   */
+  publishTexts(audience, texts) {
+    const entries = texts.map((text) => ({ ...audience, content: { text } }));
+    return this.callApi("POST", "/v1/entries/batch", { entries });
+  }
+
+  /**
+   * Waits until the node lists `entryCount` entries that match `query`.
+   * @param {string} query
+   * @param {number} entryCount
+   */
+  waitForEntries(query, entryCount) {
+    const listEntries = async () =>
+      (await this.callApi("GET", `/v1/entries?limit=1000&${query}`)).entries;
+    return expect.poll(listEntries).toHaveLength(entryCount);
+  }
+
+  /**
+   * Creates a group that all of `members` have joined, and returns its id.
+   * @param {string} name
+   * @param {TestNode[]} members
+   * @returns {Promise<string>}
+   */
+  async createGroup(name, ...members) {
+    const { group_id } = await this.callApi("POST", "/v1/groups", { name });
+    for (const member of members) {
+      const invitation = await this.callApi("POST", `/v1/groups/${group_id}/members`, {
+        user_id: member.userId,
+      });
+      await member.callApi("POST", "/v1/groups/join", invitation);
+      await expect
+        .poll(() => member.callApi("GET", `/v1/groups/${group_id}`))
+        .toMatchObject({ state: "member" });
+    }
+    return group_id;
   }
 
   /** @param {TestNode} author */
@@ -121,16 +186,18 @@ class Cluster {
     const node = await this.startNode(...peers.map((peer) => `--peer=${peer.endpoint.listen}`));
     await node.publishEntry("profile", { name });
     await node.callApi("DELETE", "/v1/recovery-phrase");
+    await node.callApi("PUT", "/v1/default-mirrors", { mirror_ids: [] });
     return node;
   }
 
   /** @param {TestNode} node */
   async openApp(node, locale = "en-GB") {
-    const page = await this.browser.newPage({
+    const context = await this.browser.newContext({
       locale,
       viewport: PHONE_VIEWPORT,
       baseURL: node.endpoint.url,
     });
+    const page = await context.newPage();
     this.pages.push(page);
     page.on("pageerror", (error) => this.pageErrors.push(error));
     await page.goto(`/#token=${node.endpoint.token}`);
@@ -144,7 +211,7 @@ const fixtures = {
   async cluster({ browser }, use) {
     const cluster = new Cluster(browser, await mkdtemp(join(tmpdir(), "shardfeed-web-")));
     await use(cluster);
-    await Promise.all(cluster.pages.map((page) => page.close()));
+    await Promise.all(cluster.pages.map((page) => page.context().close()));
     await Promise.all(cluster.nodes.map((node) => node.stop()));
     await rm(cluster.directory, { recursive: true });
     expect(cluster.pageErrors).toEqual([]);
@@ -178,10 +245,51 @@ export async function followLinks(page, ...names) {
  */
 export async function submitDialog(page, name, fields = {}) {
   await clickButton(page, name);
+  await completeDialog(page, fields);
+}
+
+/**
+ * Fills the fields of the open dialog by label and submits it.
+ * @param {Page} page
+ * @param {Record<string, string>} fields
+ */
+export async function completeDialog(page, fields = {}) {
   const form = page.locator("dialog form");
   for (const [label, value] of Object.entries(fields)) await form.getByLabel(label).fill(value);
   await form.locator(".primary").click();
   await expect(form).toHaveCount(0);
+}
+
+/**
+ * Runs the command `name` from the menu of `item`, and confirms it.
+ * @param {import("@playwright/test").Locator} item
+ * @param {string} name
+ */
+export async function runMenuCommand(item, name) {
+  await clickButton(item, "More");
+  await submitDialog(item.page(), name);
+}
+
+/**
+ * Opens the user dialog with the button `name`, searches for `text` and selects the first result.
+ * @param {Page} page
+ * @param {string} name
+ * @param {string} text
+ */
+export async function selectUser(page, name, text) {
+  await clickButton(page, name);
+  const dialog = page.getByRole("dialog", { name });
+  await dialog.getByRole("searchbox").fill(text);
+  await clickButton(dialog, "Search");
+  await dialog.locator(".choice").first().click();
+}
+
+/**
+ * @param {string} prefix
+ * @param {number} count
+ */
+export function createTexts(prefix, count) {
+  return Array.from({ length: count }, (_, index) => `${prefix} ${index}.`);
 }
 
 /**
@@ -193,7 +301,7 @@ export async function submitDialog(page, name, fields = {}) {
 export async function submitComposer(page, text, files = []) {
   const composer = page.locator(".composer");
   await composer.getByRole("textbox").fill(text);
-  await composer.locator("input").setInputFiles(files);
+  await composer.locator("input[type=file]").setInputFiles(files);
   await composer.locator(".primary").click();
   await expect(composer.getByRole("textbox")).toHaveValue("");
 }

@@ -1,8 +1,11 @@
 import {
   clickButton,
   createPicture,
+  createTexts,
   expect,
   followLinks,
+  runMenuCommand,
+  selectUser,
   submitComposer,
   submitDialog,
   test,
@@ -18,16 +21,18 @@ test("a group goes through invitation, unread messages and exclusion", async ({ 
   await followLinks(mei, "Chats");
   await submitDialog(mei, "New group", { "Group name": "Tea growers" });
   await followLinks(mei, "Members");
-  await submitDialog(mei, "Invite", { "Profile link": ` ${lanNode.userId.toUpperCase()} ` });
+  await selectUser(mei, "Invite", "lan");
   await clickButton(mei, "Close");
+  await expect(mei.getByText("Invited, has not joined yet")).toBeVisible();
 
   const badge = lan.locator("nav .badge");
   await expect(badge).toHaveText("1");
   await followLinks(lan, "Chats");
+  await expect(lan.locator("section")).toContainText(/Tea growers.*Mei/);
   await clickButton(lan, "Accept");
   await submitComposer(lan, "Hello");
   await followLinks(lan, "Timeline");
-  await followLinks(mei, "Back");
+  await clickButton(mei, "Back");
   await expect(mei.getByRole("article")).toContainText(/Lan.*Hello/);
   await submitComposer(mei, "Welcome");
   await submitComposer(mei, "We start at six");
@@ -38,9 +43,15 @@ test("a group goes through invitation, unread messages and exclusion", async ({ 
   await expect(badge).toBeHidden();
 
   await followLinks(mei, "Members");
-  await submitDialog(mei, "Remove");
+  await clickButton(mei.locator(".item", { hasText: "Lan" }), "More");
+  await clickButton(mei, "Remove");
+  await expect(mei.locator("dialog p")).toContainText("Lan");
+  await clickButton(mei, "Remove");
   await expect(lan.getByText("You were removed")).toBeVisible();
   await expect(lan.getByRole("textbox")).toBeHidden();
+  await clickButton(mei, "Back");
+  await expect(mei.locator(".event")).toHaveText([/Lan.* joined/, /Mei.* removed .*Lan/]);
+  await expect(mei.locator("article .text")).toHaveCount(3);
 });
 
 test("a direct conversation with a mirror delivers while the author is offline", async ({
@@ -54,24 +65,26 @@ test("a direct conversation with a mirror delivers while the author is offline",
   );
   await mei.goto(`/#/users/${lanNode.userId}`);
   await clickButton(mei, "Message");
-  await submitDialog(mei, "Add a mirror", { "Profile link": relay.userId });
-  await clickButton(mei, "Close");
-  for (const page of [operator, lan]) {
-    await followLinks(page, "Chats");
-    await clickButton(page, "Accept");
-  }
+  await submitComposer(mei, "Hello");
+  await expect(mei.getByText("waiting for another member to come online")).toBeVisible();
+  await submitDialog(mei, "Add a mirror", { "profile link or ID": relay.userId });
+  await followLinks(lan, "Chats");
+  await clickButton(lan, "Accept");
+  await followLinks(operator, "Mirrored groups");
+  await expect(operator.getByRole("button", { name: "Stop mirroring" })).toBeVisible();
+  await expect(operator.getByRole("button", { name: "New group" })).toHaveCount(0);
   await expect(lan.getByRole("textbox")).toBeVisible();
 
   await lanNode.stop();
   await submitComposer(mei, "See you at the market");
-  await expect(mei.getByRole("article")).toContainText("Stored elsewhere");
+  await expect(mei.getByRole("article").last()).toContainText(/market.*Stored elsewhere/);
   await meiNode.stop();
   await lanNode.start();
-  await expect(lan.getByRole("article")).toContainText("See you at the market");
+  await expect(lan.getByRole("article").last()).toContainText("See you at the market");
   await expect(operator.getByRole("article")).toHaveCount(0);
 });
 
-test("a member who joins by code opens at the newest message, sees its picture, and leaves", async ({
+test("a member who joins by code reads the history, sees its picture, and leaves", async ({
   cluster,
 }) => {
   const meiNode = await cluster.startMember("Mei");
@@ -89,7 +102,11 @@ test("a member who joins by code opens at the newest message, sees its picture, 
   const lan = await cluster.openApp(lanNode);
   await followLinks(lan, "Chats");
   await submitDialog(lan, "Enter code", { "Invite code": invite_code });
-  await expect(lan.getByText("Message 39")).toBeInViewport();
+  await lanNode.waitForEntries(`group_id=${group_id}`, 40);
+  await expect(async () => {
+    await lan.locator("main").evaluate((main) => main.scrollTo(0, main.scrollHeight));
+    await expect(lan.getByText("Message 39")).toBeInViewport({ timeout: 1000 });
+  }).toPass();
   const mei = await cluster.openApp(meiNode);
   await followLinks(mei, "Chats", "Market");
   await submitComposer(mei, "Hills", [await createPicture(mei)]);
@@ -98,4 +115,139 @@ test("a member who joins by code opens at the newest message, sees its picture, 
   await followLinks(lan, "Members");
   await submitDialog(lan, "Leave");
   await expect(lan.getByText("You left this group")).toBeVisible();
+});
+
+test("an admin renames, restricts, hides, appoints and admits through a link", async ({
+  cluster,
+}) => {
+  const relay = await cluster.startNode("--relay");
+  const [meiNode, lanNode, boNode] = await Promise.all(
+    ["Mei", "Lan", "Bo"].map((name) => cluster.startMember(name, relay)),
+  );
+  const group_id = await meiNode.createGroup("Market", lanNode);
+  await lanNode.callApi("POST", "/v1/entries", {
+    group_id,
+    content: { text: "Send me money", author_name: "Mei" },
+  });
+  await lanNode.publishTexts({ group_id }, ["Spam"]);
+  const [mei, lan, bo] = await Promise.all(
+    [meiNode, lanNode, boNode].map((node) => cluster.openApp(node)),
+  );
+  for (const page of [mei, lan]) await page.goto(`/#/groups/${group_id}`);
+  await expect(mei.locator("article strong")).toHaveText(["Lan", "Lan"]);
+  await runMenuCommand(mei.getByRole("article").first(), "Hide for everyone");
+  await expect(lan.locator("article .text")).toHaveText(["Spam"]);
+  await runMenuCommand(mei.getByRole("article"), "Hide all their messages");
+  await expect(mei.getByRole("article")).toHaveCount(0);
+
+  await followLinks(mei, "Members");
+  await clickButton(mei, "Manage");
+  await submitDialog(mei, "Rename", { "Group name": "Notices" });
+  await clickButton(mei, "Manage");
+  await submitDialog(mei, "Only admins write");
+  await expect(lan.getByRole("heading")).toHaveText("Notices");
+  await expect(lan.getByText("Only admins can write")).toBeVisible();
+  await runMenuCommand(mei.locator(".item", { hasText: "Lan" }), "Make admin");
+  await expect(lan.getByRole("textbox")).toBeVisible();
+  await runMenuCommand(mei.locator(".item", { hasText: "Lan" }), "Remove as admin");
+  await expect(lan.getByRole("textbox")).toBeHidden();
+
+  await clickButton(mei, "Group link");
+  await followLinks(bo, "Chats");
+  await submitDialog(bo, "Enter code", {
+    "Invite code": await mei.locator("dialog code").innerText(),
+  });
+  await clickButton(mei, "Close");
+  await expect(bo.getByText("You asked to join")).toBeVisible();
+  await expect(mei.locator(".card", { hasText: "asks to join" })).toContainText("Bo");
+  await clickButton(mei, "Admit");
+  await expect(bo.getByText("Only admins can write")).toBeVisible();
+});
+
+test("two people who write first get one chat, and its end is shown and deletable", async ({
+  cluster,
+}) => {
+  const relay = await cluster.startNode("--relay");
+  const nodes = [await cluster.startMember("Mei", relay), await cluster.startMember("Lan", relay)];
+  await relay.stop();
+  const pages = await Promise.all(nodes.map((node) => cluster.openApp(node)));
+  for (const [index, page] of pages.entries()) {
+    await followLinks(page, "Chats");
+    await selectUser(page, "New chat", nodes[1 - index].userId);
+    await submitComposer(page, `First from ${index}`);
+  }
+  await relay.start();
+  const [mei, lan] = pages;
+  for (const page of pages) await expect(page.getByRole("article")).toHaveCount(2);
+  await followLinks(mei, "Chats");
+  await expect(mei.locator(".item strong")).toHaveText(["Lan"]);
+
+  await followLinks(lan, "Members");
+  await submitDialog(lan, "Delete chat");
+  await expect(lan.getByText("No chats yet")).toBeVisible();
+  await followLinks(mei, "Lan");
+  await expect(mei.getByText("declined or left")).toBeVisible();
+  await submitDialog(mei, "Delete chat");
+  await expect(mei.getByText("No chats yet")).toBeVisible();
+});
+
+test("a chat opens at the first unread message and is read only as far as it was shown", async ({
+  cluster,
+}) => {
+  const meiNode = await cluster.startMember("Mei");
+  const lanNode = await cluster.startMember("Lan", meiNode);
+  const group_id = await meiNode.createGroup("Market", lanNode);
+  await meiNode.createGroup("Quiet", lanNode);
+  await meiNode.publishTexts({ group_id }, createTexts("Old", 20));
+  await lanNode.waitForEntries(`group_id=${group_id}`, 20);
+  await lanNode.callApi("DELETE", `/v1/unread/${group_id}`);
+  await meiNode.restartWithClock(-3600);
+  await meiNode.publishTexts({ group_id }, createTexts("New", 45));
+  const lan = await cluster.openApp(lanNode);
+  const badge = lan.locator("nav .badge");
+  await expect(badge).toHaveText("45");
+  await followLinks(lan, "Chats");
+  await expect(lan.locator(".item").first()).toContainText(/Market.*Mei: New 44\./);
+
+  await followLinks(lan, "Market");
+  await expect(lan.locator(".item", { has: lan.getByRole("separator") })).toContainText("New 0.");
+  await expect(lan.getByRole("separator")).toBeInViewport();
+  await meiNode.publishTexts({ group_id }, ["Arriving"]);
+  await lanNode.waitForEntries(`group_id=${group_id}`, 66);
+  await expect(badge).toHaveText(/^3\d$/);
+  await expect(lan.getByRole("separator")).toBeInViewport();
+  await clickButton(lan, "↓ Newest");
+  await expect(lan.getByText("Arriving")).toBeInViewport();
+  await expect(badge).toBeHidden();
+
+  await followLinks(lan, "Chats", "Search");
+  await lan.getByRole("searchbox").fill("Old 3.");
+  await clickButton(lan, "Search");
+  await lan
+    .locator("article", { hasText: "Old 3." })
+    .getByRole("link", { name: "Open chat" })
+    .click();
+  await expect(lan.locator(".target")).toContainText("Old 3.");
+  await expect(lan.locator(".target")).toBeInViewport();
+});
+
+test("a delayed message stays unread until the reader has found it", async ({ cluster }) => {
+  const meiNode = await cluster.startMember("Mei");
+  const lanNode = await cluster.startMember("Lan", meiNode);
+  const group_id = await meiNode.createGroup("Market", lanNode);
+  await meiNode.stop();
+  await lanNode.publishTexts({ group_id }, ["Delayed"]);
+  await lanNode.stop();
+  await meiNode.start();
+  await meiNode.publishTexts({ group_id }, createTexts("Later", 90));
+  const mei = await cluster.openApp(meiNode);
+  await followLinks(mei, "Chats", "Market");
+  await expect(mei.getByText("Later 89.")).toBeInViewport();
+  await lanNode.start();
+  await expect(mei.locator("nav .badge")).toHaveText("1");
+  await expect(mei.getByText("Later 89.")).toBeInViewport();
+  await clickButton(mei, "Unread: 1");
+  await expect(mei.getByText("Delayed")).toBeInViewport();
+  await clickButton(mei, "↓ Newest");
+  await expect(mei.locator("nav .badge")).toBeHidden();
 });

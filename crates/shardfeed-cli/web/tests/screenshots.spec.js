@@ -51,13 +51,15 @@ test("every screen fits its viewport; screenshots are saved in test-results/scre
   ]);
   /** The route of each screen, and an element that appears once its data has loaded. */
   const screens = {
-    timeline: ".picture",
+    timeline: ".picture img",
     [`posts/${entry_id}`]: ".replies article",
     [`users/${lan.userId}`]: "article",
     chats: "a.card",
     [`groups/${group_id}`]: ".composer",
     [`members/${group_id}`]: ".avatar",
-    people: "h2 + div .avatar",
+    notifications: ".item",
+    people: ".avatar",
+    storage: "section",
     devices: "section",
     settings: ".avatar",
     network: ".card .synced",

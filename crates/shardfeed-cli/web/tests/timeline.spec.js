@@ -1,14 +1,15 @@
 import {
   clickButton,
-  createPicture,
+  createTexts,
   expect,
   followLinks,
+  runMenuCommand,
   submitComposer,
   submitDialog,
   test,
 } from "./fixtures.js";
 
-test("a follow by QR code delivers posts, replies, likes and deletions live", async ({
+test("a one-sided follow by QR code delivers posts, replies, likes and deletions live", async ({
   cluster,
 }) => {
   const meiNode = await cluster.startMember("Mei");
@@ -22,15 +23,15 @@ test("a follow by QR code delivers posts, replies, likes and deletions live", as
   await lan
     .locator("input[accept]")
     .setInputFiles({ name: "photo.png", mimeType: "image/png", buffer });
-  await expect(lan.getByLabel("Profile link")).toHaveValue(
+  await expect(lan.getByRole("searchbox")).toHaveValue(
     await mei.locator("dialog code").innerText(),
   );
+  await clickButton(lan, "Search");
   await clickButton(lan, "Follow");
   await followLinks(lan, "Timeline");
 
-  await mei.goto(`/#/users/${lanNode.userId}`);
-  await clickButton(mei, "Follow");
-  await followLinks(mei, "Timeline");
+  await meiNode.restartWithClock(86_400);
+  await mei.goto("/#/");
   await submitComposer(mei, "The bridge is open");
   await clickButton(lan, "Like (0)");
   await expect(mei.getByRole("button", { name: "Like (1)", pressed: false })).toBeVisible();
@@ -38,24 +39,100 @@ test("a follow by QR code delivers posts, replies, likes and deletions live", as
   await expect(mei.getByRole("button", { name: "Like (0)" })).toBeVisible();
 
   await followLinks(lan, "Replies (0)");
-  await expect(lan.getByText("No replies yet")).toBeVisible();
+  await expect(lan.getByText("No replies have")).toBeVisible();
   await submitComposer(lan, "Good news");
-  await followLinks(mei, "Replies (1)");
+  await expect(mei.getByRole("link", { name: "Replies (1)" })).toBeVisible();
+  await followLinks(mei, "Activity");
+  await expect(mei.locator(".item")).toHaveText([
+    /Lan.*replied to you.*Good news/,
+    /Lan.*started following/,
+  ]);
+  await expect(mei.locator("nav .badge")).toBeHidden();
+  await followLinks(mei, "Good news");
   await expect(mei.locator("article .text")).toHaveText(["The bridge is open", "Good news"]);
-  await submitDialog(mei, "Delete");
+  await runMenuCommand(mei.getByRole("article").first(), "Delete");
   await expect(lan.getByText("This post was deleted")).toBeVisible();
 });
 
-test("a follower sees a picture", async ({ cluster }) => {
-  const author = await cluster.startMember("Mei");
-  const follower = await cluster.startMember("Lan", author);
-  await follower.followUser(author);
-  const page = await cluster.openApp(author);
-  await submitComposer(page, "Hills", [await createPicture(page)]);
-  await expect((await cluster.openApp(follower)).getByAltText("hills.png")).toHaveJSProperty(
-    "naturalWidth",
-    720,
+test("a new member finds a neighbour on the relay and reads a thread of strangers", async ({
+  cluster,
+}) => {
+  const relay = await cluster.startNode("--relay");
+  const [meiNode, lanNode, node] = await Promise.all(
+    ["阿梅", "Lan", "Yu"].map((name) => cluster.startMember(name, relay)),
   );
+  const { entry_id } = await meiNode.publishEntry("posts", { text: "Question" });
+  await lanNode.followUser(meiNode);
+  await lanNode.waitForEntries("purpose=posts", 1);
+  await meiNode.stop();
+  for (const text of ["First", "Second"])
+    await lanNode.publishEntry("posts", { text, reply_to: entry_id });
+
+  const page = await cluster.openApp(node);
+  await followLinks(page, "Find people");
+  await expect(page.locator(".card strong")).toHaveCount(2);
+  await page.getByRole("searchbox").fill(node.userId);
+  await clickButton(page, "Search");
+  await expect(page.locator(".card strong")).toHaveText(["Yu"]);
+  await expect(page.getByRole("button", { name: "Follow" })).toHaveCount(0);
+  await page.getByRole("searchbox").fill("梅");
+  await clickButton(page, "Search");
+  await clickButton(page, "Follow");
+  await followLinks(page, "Timeline", "Replies");
+  await expect(page.locator("article .text")).toHaveText(["Question", "First", "Second"]);
+  await clickButton(page, "Back");
+  await expect(page.locator("article .text")).toHaveText(["Question"]);
+});
+
+test("the timeline keeps the reader's position across a thread and arriving posts", async ({
+  cluster,
+}) => {
+  const author = await cluster.startMember("Mei");
+  await author.publishTexts({ purpose: "posts" }, createTexts("Post", 320));
+  const reader = await cluster.startMember("Lan", author);
+  await reader.followUser(author);
+  await reader.waitForEntries("purpose=posts", 320);
+  const page = await cluster.openApp(reader);
+  const post = page.locator("article", { hasText: "Post 20." });
+  await expect(async () => {
+    await page.locator("main").evaluate((main) => main.scrollTo(0, main.scrollHeight));
+    await expect(page.getByText("Post 0.")).toBeAttached({ timeout: 200 });
+  }).toPass({ intervals: [50] });
+  await post.evaluate((element) => element.scrollIntoView({ block: "center" }));
+  const measureTop = async () => Math.round((await post.boundingBox())?.y ?? 0);
+  const top = await measureTop();
+
+  await post.getByRole("link", { name: "Replies" }).click();
+  await expect(page.getByRole("article")).toHaveCount(1);
+  await page.goBack();
+  await expect.poll(measureTop).toBe(top);
+  await author.publishTexts({ purpose: "posts" }, createTexts("Newer", 100));
+  await expect(page.getByText("Newer 0.")).toBeAttached();
+  expect(Math.abs((await measureTop()) - top)).toBeLessThan(2);
+  await clickButton(page, "Show new posts");
+  await expect(page.getByText("Newer 99.")).toBeInViewport();
+});
+
+test("links are clickable, long posts collapse, and a name is found as a person", async ({
+  cluster,
+}) => {
+  const node = await cluster.startMember("Mei");
+  const text = `见https://example.org/a?b=1。javascript:alert(1)${"\nline".repeat(30)}\nThe end`;
+  await node.publishEntry("posts", { text });
+  await node.publishEntry("posts", { text: "Mei was here" });
+  const page = await cluster.openApp(node);
+  await expect(page.locator(".text a")).toHaveAttribute("href", "https://example.org/a?b=1");
+  const measureHeight = async () => (await page.locator(".text").last().boundingBox())?.height;
+  expect(await measureHeight()).toBeLessThan(250);
+  await clickButton(page, "Show all");
+  await expect.poll(measureHeight).toBeGreaterThan(700);
+
+  await followLinks(page, "Search");
+  await page.getByRole("searchbox").fill("mei");
+  await clickButton(page, "Search");
+  await expect(page.locator(".item")).toHaveCount(2);
+  await expect(page.locator(".item").first().getByRole("button")).toHaveCount(0);
+  await expect(page.locator("article .text")).toHaveText(["Mei was here"]);
 });
 
 test("the timeline pages, search finds Chinese words, and a block hides the author", async ({
@@ -69,10 +146,9 @@ test("the timeline pages, search finds Chinese words, and a block hides the auth
   const page = await cluster.openApp(follower);
   await page.getByRole("textbox").fill("A draft");
   await follower.followUser(author);
-  await expect(page.getByRole("article")).toHaveCount(30);
   await expect(page.getByRole("article").first()).toContainText("Post 33");
   await expect(page.getByRole("textbox")).toBeFocused();
-  await clickButton(page, "Show more");
+  await page.locator("main").evaluate((main) => main.scrollTo(0, main.scrollHeight));
   await expect(page.getByRole("article")).toHaveCount(35);
 
   await followLinks(page, "Search");
@@ -84,8 +160,9 @@ test("the timeline pages, search finds Chinese words, and a block hides the auth
   await submitDialog(page, "Block");
   await followLinks(page, "Timeline");
   await expect(page.getByText("No posts yet")).toBeVisible();
-  await followLinks(page, "Settings", "Blocked people", author.userId.slice(0, 8));
-  await clickButton(page, "Unblock");
+  await followLinks(page, "Settings", "Blocked people", "Mei");
+  await expect(page.getByRole("heading")).toHaveText("Profile");
+  await submitDialog(page, "Unblock");
   await expect(page.getByRole("button", { name: "Block", exact: true })).toBeVisible();
 });
 

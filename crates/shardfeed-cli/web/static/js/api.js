@@ -1,18 +1,23 @@
-/** The client of the node's HTTP API. */
+/**
+ * The client of the node's HTTP API, and the only module that uses the network.
+ *
+ * A browser opens six connections per host for all tabs together. The event stream takes one and
+ * file transfers at most three, so ordinary calls never wait for them.
+ */
 
 const TOKEN_KEY = "shardfeed.token";
 const RECONNECT_DELAY_MS = 2000;
-export const MAX_PAGE_SIZE = 1000;
+const MAX_PAGE_SIZE = 1000;
+/** The lock names of the transfers that run unasked, and of those that the user waits for. */
+const TRANSFER_SLOTS = { automatic: ["transfer-0", "transfer-1"], requested: ["transfer-2"] };
 
 /** The node refused a call, or did not answer (code `unreachable`). */
 export class ApiError extends Error {
-  /**
-   * @param {string} code
-   * @param {string} message
-   */
-  constructor(code, message) {
+  /** @param {{code: string, reason?: string | null, message: string}} error */
+  constructor({ code, reason, message }) {
     super(message);
     this.code = code;
+    this.reason = reason;
   }
 }
 
@@ -32,15 +37,16 @@ export async function importToken() {
  * @param {string} method
  * @param {string} path
  * @param {BodyInit} [body]
+ * @param {AbortSignal} [signal]
  */
-export async function sendRequest(method, path, body) {
+export async function sendRequest(method, path, body, signal) {
   const headers = { authorization: `Bearer ${localStorage.getItem(TOKEN_KEY)}` };
-  const response = await fetch(path, { method, headers, body }).catch((error) => {
-    throw new ApiError("unreachable", error.message);
+  const response = await fetch(path, { method, headers, body, signal }).catch((error) => {
+    signal?.throwIfAborted();
+    throw new ApiError({ code: "unreachable", message: error.message });
   });
   if (response.ok) return response;
-  const { error } = await response.json();
-  throw new ApiError(error.code, error.message);
+  throw new ApiError((await response.json()).error);
 }
 
 /**
@@ -53,7 +59,7 @@ export async function sendJson(method, path, body) {
   return (await sendRequest(method, path, body && JSON.stringify(body))).json();
 }
 
-/** @typedef {Record<string, string | number | null | undefined>} Parameters */
+/** @typedef {Record<string, string | number | boolean | null | undefined>} Parameters */
 
 /**
  * @param {string} path
@@ -80,34 +86,117 @@ export function fetchJson(path, parameters = {}) {
  * @param {string} path
  * @param {string} key The response field that holds the items.
  * @param {Parameters} parameters
- * @returns {Promise<{items: any[], hasMore: boolean}>}
+ * @returns {Promise<Page<any>>}
  */
 export async function fetchList(path, key, parameters = {}, itemCount = Infinity) {
   const items = [];
   let after = null;
+  let lacksHistory = false;
   do {
     const limit = Math.min(itemCount - items.length, MAX_PAGE_SIZE);
     const page = await fetchJson(path, { ...parameters, limit, after });
     items.push(...page[key]);
     after = page.next;
+    lacksHistory ||= page.lacks_history === true;
   } while (after && items.length < itemCount);
-  return { items, hasMore: Boolean(after) };
+  return { items, hasMore: Boolean(after), lacksHistory };
+}
+
+/**
+ * Runs `task` while it holds the first free lock of `names`, which all tabs share. A page on plain
+ * HTTP at another address than loopback has no locks.
+ * @template Result
+ * @param {string[]} names
+ * @param {() => Promise<Result>} task
+ * @param {AbortSignal} [signal]
+ * @returns {Promise<Result>}
+ */
+function runWithLock(names, task, signal) {
+  if (!navigator.locks) return task();
+  return new Promise((resolve, reject) => {
+    const waiting = new AbortController();
+    const options = { signal: AbortSignal.any([waiting.signal, signal ?? waiting.signal]) };
+    const runTask = () => {
+      if (waiting.signal.aborted) return undefined;
+      waiting.abort();
+      return task().then(resolve, reject);
+    };
+    for (const name of names) {
+      navigator.locks.request(`shardfeed.${name}`, options, runTask).catch((error) => {
+        if (signal?.aborted) reject(error);
+      });
+    }
+  });
+}
+
+/**
+ * @param {Blob} file
+ * @param {string | undefined} groupId Makes the file private to this group.
+ * @param {AbortSignal} signal
+ * @returns {Promise<{blob_id: string, size: number}>}
+ */
+export async function uploadFile(file, groupId, signal) {
+  const path = appendQuery("/v1/blobs", { group_id: groupId });
+  return (await sendRequest("POST", path, file, signal)).json();
+}
+
+/**
+ * Downloads a file that the node may first have to fetch from a peer.
+ * @param {string} path
+ * @param {object} options
+ * @param {string} options.mediaType The type of the returned blob.
+ * @param {number} [options.maxBytes] Marks a download that the user did not ask for, and limits it.
+ * @param {AbortSignal} [options.signal]
+ * @param {(share: number) => void} [options.handleProgress]
+ * @returns {Promise<Blob | null>} `null` if the file is above `maxBytes`.
+ */
+export function downloadFile(path, { mediaType, maxBytes, signal, handleProgress }) {
+  const readFile = async () => {
+    const response = await sendRequest("GET", path, undefined, signal);
+    const totalBytes = Number(response.headers.get("content-length"));
+    if (maxBytes && totalBytes > maxBytes) return response.body?.cancel().then(() => null) ?? null;
+    let receivedBytes = 0;
+    const counter = new TransformStream({
+      transform(chunk, controller) {
+        receivedBytes += chunk.length;
+        if (totalBytes > 0) handleProgress?.(receivedBytes / totalBytes);
+        controller.enqueue(chunk);
+      },
+    });
+    const blob = await new Response(response.body?.pipeThrough(counter)).blob().catch((error) => {
+      signal?.throwIfAborted();
+      throw new ApiError({ code: "conflict", reason: "file_unavailable", message: error.message });
+    });
+    return blob.slice(0, blob.size, mediaType);
+  };
+  return runWithLock(TRANSFER_SLOTS[maxBytes ? "automatic" : "requested"], readFile, signal);
 }
 
 /**
  * Calls `handleEvent` with the type of every server-sent event, and with `disconnected` when the
- * stream ends. It reconnects indefinitely. `EventSource` cannot send the token, hence `fetch`.
+ * stream ends. One tab holds the stream, reconnects indefinitely and forwards to the others.
  * @param {(type: string) => void} handleEvent
  */
-export async function subscribeEvents(handleEvent) {
-  for (;;) {
-    await readEvents(handleEvent).catch((error) => console.info("event stream ended", error));
-    handleEvent("disconnected");
-    await new Promise((resolve) => setTimeout(resolve, RECONNECT_DELAY_MS));
-  }
+export function subscribeEvents(handleEvent) {
+  const channel = new BroadcastChannel("shardfeed.events");
+  channel.addEventListener("message", ({ data }) => handleEvent(data));
+  const forwardEvent = (/** @type {string} */ type) => {
+    channel.postMessage(type);
+    handleEvent(type);
+  };
+  runWithLock(["events"], async () => {
+    for (;;) {
+      await readEvents(forwardEvent).catch((error) => console.info("event stream ended", error));
+      forwardEvent("disconnected");
+      await new Promise((resolve) => setTimeout(resolve, RECONNECT_DELAY_MS));
+    }
+  });
 }
 
-/** @param {(type: string) => void} handleEvent */
+/**
+ * `EventSource` cannot send the token, hence `fetch`.
+ * @param {(type: string) => void} handleEvent
+ */
 async function readEvents(handleEvent) {
   const { body } = await sendRequest("GET", "/v1/events");
   if (!body) return;

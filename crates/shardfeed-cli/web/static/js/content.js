@@ -1,6 +1,9 @@
 /** Reads the conventional fields of entry content, which may hold any JSON. */
 
-export const MAX_ATTACHMENT_COUNT = 20;
+import { translate } from "./i18n.js";
+
+/** The most attachments shown for one entry: 20 files, each with its original. */
+const MAX_ATTACHMENT_COUNT = 40;
 
 /** @param {unknown} value */
 export function readString(value) {
@@ -24,10 +27,32 @@ export function readAttachments({ content: { attachments } }) {
   return attachments
     .filter((attachment) => readId(attachment?.blob_id))
     .slice(0, MAX_ATTACHMENT_COUNT)
-    .map(({ blob_id, name, media_type, size }) => ({
-      blob_id,
-      name: readString(name) || blob_id,
-      media_type: readString(media_type),
-      size: Number.isSafeInteger(size) ? size : 0,
+    .map((attachment) => ({
+      blob_id: attachment.blob_id,
+      name: readString(attachment.name) || attachment.blob_id.slice(0, 8),
+      media_type: readString(attachment.media_type).split(";")[0],
+      size: readCount(attachment.size),
+      width: readCount(attachment.width),
+      height: readCount(attachment.height),
+      duration_s: readCount(attachment.duration_s),
+      preview: readString(attachment.preview),
+      is_original: attachment.is_original === true,
     }));
+}
+
+/** @param {unknown} value */
+function readCount(value) {
+  return Number.isSafeInteger(value) ? Math.max(Number(value), 0) : 0;
+}
+
+/**
+ * Returns one line that stands for `entry` in a list.
+ * @param {Entry} entry
+ */
+export function summarizeEntry(entry) {
+  const [attachment] = readAttachments(entry);
+  const kind = attachment?.media_type.split("/")[0];
+  const label =
+    kind === "image" ? "summaryPicture" : kind === "audio" ? "summaryVoice" : "summaryFile";
+  return readString(entry.content.text).slice(0, 200) || (attachment ? translate(label) : "");
 }

@@ -28,6 +28,22 @@ export function translate(key, values = {}) {
   );
 }
 
+/**
+ * Returns the message for a key that contains a code from the node, if the app has one.
+ * @param {string} key
+ * @param {Record<string, string | number>} values
+ */
+export function findTranslation(key, values = {}) {
+  return Object.hasOwn(english, key)
+    ? translate(/** @type {MessageKey} */ (key), values)
+    : undefined;
+}
+
+/** @param {number} seconds */
+export function formatDuration(seconds) {
+  return `${Math.floor(seconds / 60)}:${String(Math.floor(seconds % 60)).padStart(2, "0")}`;
+}
+
 /** @param {number} timestamp Milliseconds since the Unix epoch, as claimed by an author. */
 export function formatTimestamp(timestamp) {
   const date = new Date(timestamp);

@@ -1,124 +1,116 @@
-/** Start-up, routing and the refresh loop. */
+/** Start-up, routing and the navigation bar. */
 
-import { ApiError, importToken, subscribeEvents } from "./api.js";
-import { formatError, showToast } from "./components/controls.js";
-import { readId } from "./content.js";
-import { language } from "./i18n.js";
-import { localChanges, refreshStatus, status } from "./session.js";
-import { mountShell } from "./shell.js";
-import { fetchProfile } from "./users.js";
-import { createChatsView } from "./views/chats.js";
-import { createConversationView } from "./views/conversation.js";
-import { createDevicesView } from "./views/devices.js";
-import { createMembersView } from "./views/members.js";
-import { createNetworkView } from "./views/network.js";
-import { createBlocksView, createPeopleView } from "./views/people.js";
-import { createProfileView } from "./views/profile.js";
-import { createRecoveryView, fetchRecoveryPhrase } from "./views/recovery.js";
-import { createSearchView } from "./views/search.js";
-import { createSettingsView } from "./views/settings.js";
-import { createThreadView, createTimelineView } from "./views/timeline.js";
-import { promptForName, showStandaloneScreen } from "./views/welcome.js";
+import { fetchList, importToken } from "./api.js";
+import { renderIcon } from "./components/icons.js";
+import { formatError } from "./errors.js";
+import { language, translate } from "./i18n.js";
+import { getRoute, getViewKey, markHistoryEntry } from "./navigation.js";
+import { refreshStatus, startRefreshing, status, useQuery } from "./session.js";
+import { html, render, useEffect } from "./ui.js";
+import { ChatsView } from "./views/chats.js";
+import { ConversationView } from "./views/conversation.js";
+import { DevicesView } from "./views/devices.js";
+import { MembersView } from "./views/members.js";
+import { NetworkView } from "./views/network.js";
+import { NotificationsView } from "./views/notifications.js";
+import { BlocksView, FollowsView, PeopleView } from "./views/people.js";
+import { ProfileView } from "./views/profile.js";
+import { RecoveryView } from "./views/recovery.js";
+import { SearchView } from "./views/search.js";
+import { SettingsView } from "./views/settings.js";
+import { StorageView } from "./views/storage.js";
+import { ThreadView, TimelineView } from "./views/timeline.js";
+import { renderStandaloneScreen, runFirstStart } from "./views/welcome.js";
 
-/** The minimum pause between refreshes, which bounds the load that the page adds to a catch-up. */
-const REFRESH_PAUSE_MS = 250;
-/** Byte counters change without an event. */
-const POLL_INTERVAL_MS = 10_000;
+const MAX_BADGE_COUNT = 99;
 
-/** Views by `#/NAME`. */
-const VIEWS = new Map([
-  ["blocks", createBlocksView],
-  ["chats", createChatsView],
-  ["devices", createDevicesView],
-  ["network", createNetworkView],
-  ["people", createPeopleView],
-  ["recovery", createRecoveryView],
-  ["search", createSearchView],
-  ["settings", createSettingsView],
-]);
+/** The view of each `#/NAME` or `#/NAME/ID`, and the tab that it belongs to. */
+const ROUTES = new Map(
+  Object.entries({
+    blocks: [BlocksView, "settings"],
+    chats: [ChatsView, "chats"],
+    devices: [DevicesView, "settings"],
+    follows: [FollowsView, "people"],
+    "groups/ID": [ConversationView, "chats"],
+    "members/ID": [MembersView, "chats"],
+    network: [NetworkView, "settings"],
+    notifications: [NotificationsView, "notifications"],
+    people: [PeopleView, "people"],
+    "posts/ID": [ThreadView, "timeline"],
+    recovery: [RecoveryView, "settings"],
+    search: [SearchView, "timeline"],
+    settings: [SettingsView, "settings"],
+    storage: [StorageView, "settings"],
+    "users/ID": [ProfileView, "people"],
+  }),
+);
 
-/** Views by `#/NAME/ID`. */
-const VIEWS_WITH_ID = new Map([
-  ["groups", createConversationView],
-  ["members", createMembersView],
-  ["posts", createThreadView],
-  ["users", createProfileView],
-]);
-
-function createCurrentView() {
-  const [, name, parameter] = location.hash.toLowerCase().split("/");
-  const id = readId(parameter);
-  const view = id ? VIEWS_WITH_ID.get(name)?.(id) : VIEWS.get(name)?.();
-  return view ?? (status.is_relay ? createNetworkView() : createTimelineView());
+function App() {
+  const { name, id, secondId } = getRoute();
+  const home = status.is_relay ? [NetworkView, "network"] : [TimelineView, "timeline"];
+  const [View, tab] = ROUTES.get(id ? `${name}/ID` : name) ?? home;
+  return html`
+    <div class="shell">
+      <${View} key=${getViewKey()} id=${id} secondId=${secondId} />
+      <${Navigation} currentTab=${tab} />
+    </div>`;
 }
 
-/**
- * Returns a function that requests a run of `task`. Requests during a run or the pause after it
- * are merged into one further run.
- * @param {() => Promise<void>} task
- */
-function throttleTask(task) {
-  let isRunning = false;
-  let isRequested = false;
-  return async () => {
-    isRequested = true;
-    if (isRunning) return;
-    isRunning = true;
-    while (isRequested) {
-      isRequested = false;
-      await task();
-      await new Promise((resolve) => setTimeout(resolve, REFRESH_PAUSE_MS));
-    }
-    isRunning = false;
+/** @returns {Promise<Record<string, number>>} */
+async function countUnread() {
+  const [groups, unread, notifications] = await Promise.all([
+    fetchList("/v1/groups", "groups"),
+    fetchList("/v1/unread", "groups"),
+    fetchList("/v1/notifications", "notifications", {}, status.is_relay ? 1 : 20),
+  ]);
+  const messageCount = status.is_relay
+    ? 0
+    : unread.items.reduce((sum, group) => sum + group.unread_count, 0);
+  return {
+    chats: messageCount + groups.items.filter((group) => group.state === "invited").length,
+    notifications: notifications.items.filter((item) => item.is_unread).length,
   };
 }
 
-function runApp() {
-  const shell = mountShell();
-  /** @type {View} */
-  let view;
+/** @param {number} count */
+function formatBadge(count, maxCount = MAX_BADGE_COUNT) {
+  return count > maxCount ? `${maxCount}+` : String(count);
+}
 
-  async function refreshPage() {
-    const refreshedView = view;
-    try {
-      await refreshStatus();
-      shell.updateIndicator(true);
-      await refreshedView.refresh();
-      await shell.refreshBadge();
-    } catch (error) {
-      if (error instanceof ApiError && error.code === "unreachable") shell.updateIndicator(false);
-      else if (refreshedView === view) showToast(formatError(error));
-    }
-  }
-
-  function showCurrentView() {
-    for (const dialog of document.querySelectorAll("dialog")) dialog.close();
-    view = createCurrentView();
-    shell.showView(view);
-    refreshPage();
-  }
-
-  const requestRefresh = throttleTask(refreshPage);
-  showCurrentView();
-  window.addEventListener("hashchange", showCurrentView);
-  document.addEventListener("visibilitychange", requestRefresh);
-  localChanges.addEventListener("change", refreshPage);
-  setInterval(() => document.hidden || requestRefresh(), POLL_INTERVAL_MS);
-  subscribeEvents(requestRefresh);
+/** @param {{currentTab: string}} props */
+function Navigation({ currentTab }) {
+  const counts = useQuery(countUnread) ?? {};
+  const chatCount = counts.chats ?? 0;
+  useEffect(() => {
+    document.title = chatCount > 0 ? `(${formatBadge(chatCount)}) Shardfeed` : "Shardfeed";
+  }, [chatCount]);
+  /** @type {("timeline" | "network" | "chats" | "notifications" | "people" | "settings")[]} */
+  const tabs = status.is_relay
+    ? ["network", "chats", "settings"]
+    : ["timeline", "chats", "notifications", "people", "settings"];
+  const links = tabs.map(
+    (tab, index) => html`
+      <a class="tab" href=${index === 0 ? "#/" : `#/${tab}`} aria-current=${tab === currentTab ? "page" : undefined}>
+        ${renderIcon(tab)}${translate(status.is_relay && tab === "chats" ? "mirroredGroups" : tab)}
+        ${counts[tab] > 0 && html`<span class="badge">${formatBadge(counts[tab], tab === "chats" ? MAX_BADGE_COUNT : 19)}</span>`}
+      </a>`,
+  );
+  return html`<nav>${links}</nav>`;
 }
 
 async function startApp() {
   await importToken();
   await refreshStatus();
-  const isFirstRun =
-    !status.is_relay &&
-    (await fetchRecoveryPhrase()) !== null &&
-    !(await fetchProfile(status.user_id)).name;
-  if (isFirstRun) {
-    await promptForName();
-    history.replaceState(null, "", "#/recovery");
-  }
-  runApp();
+  await runFirstStart();
+  const renderPage = () => render(html`<${App} />`, document.body);
+  markHistoryEntry(false);
+  renderPage();
+  startRefreshing(renderPage);
+  window.addEventListener("hashchange", () => {
+    for (const dialog of document.querySelectorAll("dialog")) dialog.close();
+    markHistoryEntry();
+    renderPage();
+  });
 }
 
 document.documentElement.lang = language;
@@ -126,4 +118,4 @@ window.addEventListener(
   "hashchange",
   () => location.hash.startsWith("#token=") && location.reload(),
 );
-startApp().catch((error) => showStandaloneScreen(formatError(error)));
+startApp().catch((error) => renderStandaloneScreen(html`<p>${formatError(error)}</p>`));

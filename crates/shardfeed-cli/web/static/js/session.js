@@ -1,25 +1,105 @@
-/** State that all views share. */
+/** The node's status, and queries that run again whenever the node reports a change. */
 
-import { fetchJson, sendJson } from "./api.js";
+import { ApiError, fetchJson, sendJson, subscribeEvents } from "./api.js";
+import { reportError } from "./errors.js";
+import { useEffect, useState } from "./ui.js";
 
-/** The node's latest status. It is loaded before any view is created. @type {Status} */
+/** The minimum pause between refreshes, which bounds the load that the page adds to a catch-up. */
+const REFRESH_PAUSE_MS = 250;
+/** Byte counters change without an event. */
+const POLL_INTERVAL_MS = 10_000;
+
+/** The node's latest status. It is loaded before any view is rendered. @type {Status} */
 export let status;
+export let isNodeReachable = true;
 
-/** Dispatches `change` after this page changed something on the node. */
-export const localChanges = new EventTarget();
+/** Dispatches the node's events by their type. */
+export const nodeEvents = new EventTarget();
+
+/** The reload functions of the mounted queries. @type {Set<() => Promise<void>>} */
+const queries = new Set();
 
 export async function refreshStatus() {
   status = await fetchJson("/v1/status");
 }
 
+/** @param {() => void} renderPage */
+export function startRefreshing(renderPage) {
+  queries.add(async () => renderPage());
+  subscribeEvents((type) => {
+    nodeEvents.dispatchEvent(new Event(type));
+    requestRefresh();
+  });
+  document.addEventListener("visibilitychange", requestRefresh);
+  setInterval(() => document.hidden || requestRefresh(), POLL_INTERVAL_MS);
+}
+
+async function refreshQueries() {
+  isNodeReachable = await refreshStatus().then(
+    () => true,
+    (error) => !(error instanceof ApiError && error.code === "unreachable"),
+  );
+  await Promise.all([...queries].map((reload) => reload()));
+}
+
+let isRefreshing = false;
+let isRefreshRequested = false;
+
+/** Requests during a refresh or the pause after it are merged into one further refresh. */
+async function requestRefresh() {
+  isRefreshRequested = true;
+  if (isRefreshing) return;
+  isRefreshing = true;
+  while (isRefreshRequested) {
+    isRefreshRequested = false;
+    await refreshQueries();
+    await new Promise((resolve) => setTimeout(resolve, REFRESH_PAUSE_MS));
+  }
+  isRefreshing = false;
+}
+
 /**
- * Sends a call that changes the node, then refreshes the page's data.
+ * Sends a call that changes the node, and resolves once the page shows the result.
  * @param {string} method
  * @param {string} path
  * @param {object} [body]
  */
 export async function sendChange(method, path, body) {
   const response = await sendJson(method, path, body);
-  localChanges.dispatchEvent(new Event("change"));
+  await refreshQueries();
   return response;
+}
+
+/**
+ * Returns the latest result of `fetchValue`, or `undefined` before the first.
+ * @template Value
+ * @param {() => Promise<Value>} fetchValue
+ * @param {unknown[]} inputs The query starts again when one of them changes.
+ * @returns {Value | undefined}
+ */
+export function useQuery(fetchValue, inputs = []) {
+  const [result, setResult] = useState(/** @type {{value?: Value}} */ ({}));
+  useEffect(() => {
+    let requestCount = 0;
+    let shownRequest = 0;
+    let hasFailed = false;
+    const reload = async () => {
+      const request = ++requestCount;
+      try {
+        const value = await fetchValue();
+        if (request < shownRequest || !queries.has(reload)) return;
+        [shownRequest, hasFailed] = [request, false];
+        setResult({ value });
+      } catch (error) {
+        // The header shows a stopped node. Any other error is reported once, not at each refresh.
+        const isUnreachable = error instanceof ApiError && error.code === "unreachable";
+        if (!isUnreachable && !hasFailed && queries.has(reload)) reportError(error);
+        hasFailed = true;
+      }
+    };
+    queries.add(reload);
+    reload();
+    return () => void queries.delete(reload);
+  }, inputs);
+  return result.value;
 }

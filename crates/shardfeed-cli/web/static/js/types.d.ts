@@ -1,14 +1,30 @@
 /** The API responses that the app reads. `/openapi.json` is the full reference. */
 
+type Child = import("preact").ComponentChildren;
+
+interface Page<Item> {
+  items: Item[];
+  hasMore: boolean;
+  /** Whether older entries of a timeline are still being fetched. */
+  lacksHistory?: boolean;
+}
+
+/** Counts of refused topics by reason. */
+type Refusals = Record<"store_full" | "author_quota" | "not_admitted", number>;
+
 interface Peer {
   address: string;
+  user_id: string | null;
   connected: boolean;
   synced: boolean;
   is_relay: boolean;
-  source: "configured" | "saved" | "discovered" | null;
+  key_changed: boolean;
+  source: "configured" | "saved" | "discovered" | "failover" | null;
   bytes_sent: number;
   bytes_received: number;
-  last_error: string | null;
+  last_error_code: string | null;
+  refused_by_peer: Refusals;
+  refused_from_peer: Refusals;
 }
 
 interface Status {
@@ -16,20 +32,28 @@ interface Status {
   device_id: string;
   is_relay: boolean;
   entry_count: number;
-  log_count: number;
-  store_bytes: number;
   disk_full: boolean;
   is_linked: boolean;
-  peer_address: string;
+  is_suspended: boolean;
+  is_removed: boolean;
+  peer_address: string | null;
+  browser_app_url?: string | null;
   peers: Peer[];
+}
+
+interface StorageStatus {
+  used_bytes: number;
+  store_bytes_max: number;
 }
 
 interface Entry {
   entry_id: string;
   author: string;
   author_name: string | null;
+  purpose: string | null;
   group_id: string | null;
   timestamp: number;
+  logical_clock: number;
   /** Written by the author: no field is guaranteed to exist or to have its conventional type. */
   content: Record<string, unknown>;
   reply_count: number;
@@ -37,6 +61,14 @@ interface Entry {
   own_like_id: string | null;
   stored_elsewhere: boolean;
   forked: boolean;
+  late: boolean;
+}
+
+interface PostThread {
+  ancestors: Entry[];
+  entry: Entry | null;
+  replies: Entry[];
+  is_truncated: boolean;
 }
 
 interface Attachment {
@@ -44,6 +76,44 @@ interface Attachment {
   name: string;
   media_type: string;
   size: number;
+  width: number;
+  height: number;
+  duration_s: number;
+  /** The Base64 of 5 x 5 RGB pixels. */
+  preview: string;
+  /** Marks the full-size version of the picture before it. */
+  is_original: boolean;
+}
+
+/** A file to send, and the fields that its attachment gets. */
+interface OutgoingFile {
+  file: File;
+  details?: Partial<Attachment>;
+}
+
+interface Profile {
+  user_id: string;
+  name: string | null;
+  about: string | null;
+}
+
+interface Person extends Profile {
+  shares_group?: boolean;
+}
+
+interface PeopleList {
+  people: Person[];
+  includes_relay: boolean;
+}
+
+interface UserNotification {
+  kind: "reply" | "like" | "follow";
+  user_id: string;
+  name: string | null;
+  entry_id: string | null;
+  entry: Entry | null;
+  timestamp: number;
+  is_unread: boolean;
 }
 
 interface Group {
@@ -52,31 +122,47 @@ interface Group {
   state: "invited" | "joining" | "member" | "left" | "excluded";
   member_count: number;
   can_invite: boolean;
-  mirror_count: number;
+  can_post: boolean;
+  only_admins_post: boolean;
+  awaits_confirmation: boolean;
+  undecided_count: number;
+  mirror_ids: string[];
   role: Member["role"] | null;
   direct_user_id: string | null;
+  partner_state: "invited" | "member" | "left" | null;
   inviter: string | null;
+  inviter_name: string | null;
+  waiting_for: "approval" | "admission" | "key" | "history" | "delivery" | null;
+}
+
+interface Chat extends Group {
+  last_message: Entry | null;
+  unread_count: number;
+  first_unread_entry_id: string | null;
+}
+
+interface GroupEvent {
+  kind: string;
+  user_id: string;
+  author: string;
+  name: string | null;
+  logical_clock: number;
 }
 
 interface Member {
   user_id: string;
+  name: string | null;
   role: "admin" | "member" | "mirror";
+  is_invited: boolean;
+  mirror_state: "pending" | "active" | "full" | "refused" | "unreachable" | null;
 }
 
 interface Device {
   device_id: string;
   name: string | null;
-  state: "live" | "retired" | "revoked";
+  state: "live" | "suspended" | "retired" | "revoked";
   is_primary: boolean;
+  is_local: boolean;
+  linked_by: string | null;
   needs_review: boolean;
-}
-
-/** A screen. Its forms are created once; `refresh` reloads its data after every event. */
-interface View {
-  title: string | Node;
-  children: import("./dom.js").Child[];
-  footer?: Node;
-  /** The target of the back button. */
-  parentHash?: string;
-  refresh(): Promise<unknown>;
 }

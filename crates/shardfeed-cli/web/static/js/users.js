@@ -1,13 +1,10 @@
 /** User ids, follow links and profiles. */
 
-import { fetchJson } from "./api.js";
-import { readString } from "./content.js";
-import { translate } from "./i18n.js";
+import { fetchJson, fetchList } from "./api.js";
+import { InputError } from "./errors.js";
 
 /** A follow link opens the recipient's own node, which by default serves the app at this origin. */
 const DEFAULT_ORIGIN = "http://127.0.0.1:7656";
-
-/** @typedef {{user_id: string, name: string, about: string}} Profile */
 
 /** @param {string} userId */
 export function createFollowLink(userId) {
@@ -15,33 +12,53 @@ export function createFollowLink(userId) {
 }
 
 /**
- * Extracts the user id from a follow link or a bare id, ignoring case, width and whitespace.
+ * Finds the user id in a follow link or a bare id, ignoring case, width, whitespace and punctuation.
  * @param {string} text
  */
-export function parseUserId(text) {
+export function findUserId(text) {
   const normalized = text.normalize("NFKC").toLowerCase();
   const match =
     /\/users\/([0-9a-f]{64})\b/.exec(normalized) ??
-    /(?:^|\/users\/)([0-9a-f]{64})$/.exec(normalized.replace(/\s/g, ""));
-  if (!match) throw new Error(translate("errorInvalidUser"));
-  return match[1];
+    /(?:^\W*|\/users\/)([0-9a-f]{64})\W*$/.exec(normalized.replace(/[\s\p{Cf}]/gu, ""));
+  return match?.[1];
+}
+
+/** @param {string} text */
+export function parseUserId(text) {
+  const userId = findUserId(text);
+  if (!userId) throw new InputError("errorInvalidUser");
+  return userId;
 }
 
 /**
  * @param {string} userId
- * @returns {Promise<Profile>} Empty strings if this device has no profile of the user.
+ * @returns {Promise<Profile>}
  */
-export async function fetchProfile(userId) {
-  const { name, about } = await fetchJson(`/v1/profiles/${userId}`);
-  return { user_id: userId, name: readString(name), about: readString(about) };
+export function fetchProfile(userId) {
+  return fetchJson(`/v1/profiles/${userId}`);
 }
 
 /**
- * Adds each item's profile to a page of a list.
- * @template {{user_id: string}} Item
- * @param {{items: Item[], hasMore: boolean}} page
+ * Adds a name to each item that the node listed without one.
+ * @template {{user_id: string, name?: string | null}} Item
+ * @param {Item[]} items
+ * @returns {Promise<(Item & {name: string | null})[]>}
  */
-export async function addProfiles({ items, hasMore }) {
-  const requests = items.map(async (item) => ({ ...item, ...(await fetchProfile(item.user_id)) }));
-  return { items: await Promise.all(requests), hasMore };
+export function addNames(items) {
+  const addName = async (/** @type {Item} */ item) => ({
+    ...item,
+    name: item.name === undefined ? (await fetchProfile(item.user_id)).name : item.name,
+  });
+  return Promise.all(items.map(addName));
+}
+
+/**
+ * Fetches a list of users with their names.
+ * @param {string} path
+ * @param {string} key
+ * @returns {Promise<Page<any>>}
+ */
+export async function fetchUsers(path, key, itemCount = Infinity) {
+  const page = await fetchList(path, key, {}, itemCount);
+  return { ...page, items: await addNames(page.items) };
 }

@@ -1,122 +1,224 @@
 /**
- * Pictures and files. An object URL has the app's origin, so it only ever gets a raster image type
- * or `application/octet-stream`, whatever type the author declared.
+ * Pictures, voice notes and files. An object URL has the app's origin, so it only ever gets a raster
+ * image type, an audio type or `application/octet-stream`, whatever type the author declared.
  */
 
-import { appendQuery, sendRequest } from "../api.js";
-import { createContainer, createElement } from "../dom.js";
-import { formatBytes } from "../i18n.js";
-import { createButton } from "./controls.js";
-import { createIcon } from "./icons.js";
+import { appendQuery, downloadFile } from "../api.js";
+import { readAttachments } from "../content.js";
+import { reportError } from "../errors.js";
+import { formatBytes, formatDuration, translate } from "../i18n.js";
+import { paintPreview } from "../media.js";
+import { nodeEvents } from "../session.js";
+import { html, useEffect, useRef, useState } from "../ui.js";
+import { renderButton, renderIconButton } from "./controls.js";
+import { openDialog } from "./dialog.js";
+import { renderIcon } from "./icons.js";
 
 const PICTURE_TYPES = ["image/avif", "image/gif", "image/jpeg", "image/png", "image/webp"];
-/** Larger pictures are fetched only when the user downloads them. */
-const MAX_INLINE_PICTURE_BYTES = 20_000_000;
-const INITIAL_RETRY_DELAY_MS = 15_000;
-const DOWNLOAD_URL_LIFETIME_MS = 60_000;
-const MAX_CACHED_PICTURE_COUNT = 100;
+const AUDIO_TYPES = ["audio/mp4", "audio/mpeg", "audio/ogg", "audio/wav", "audio/webm"];
+/** Larger pictures are fetched only when the user asks. */
+const MAX_AUTOMATIC_BYTES = 1_000_000;
+/** A picture is also tried again whenever a peer connects. */
+const RETRY_INTERVAL_MS = 10_000;
+const SAVED_URL_LIFETIME_MS = 60_000;
+const MAX_CACHED_URL_COUNT = 200;
+const MAX_PICTURE_HEIGHT = 360;
 
-/** Object URLs by blob id, oldest first. @type {Map<string, string>} */
-const pictureUrls = new Map();
-
-/**
- * @param {File} file
- * @param {string} [groupId]
- * @returns {Promise<Attachment>}
- */
-export async function uploadAttachment(file, groupId) {
-  const response = await sendRequest("POST", appendQuery("/v1/blobs", { group_id: groupId }), file);
-  const { blob_id } = await response.json();
-  return { blob_id, name: file.name, media_type: file.type, size: file.size };
-}
+/** The object URLs of pictures and voice notes by blob id, oldest first. @type {Map<string, string>} */
+const cachedUrls = new Map();
 
 /**
- * Creates a download button, which a picture replaces once it has loaded.
- * @param {Attachment} attachment
- * @param {string} author
+ * @param {string} blobId
+ * @param {Blob} blob
  */
-export function createAttachment(attachment, author) {
-  const path = appendQuery(`/v1/blobs/${attachment.blob_id}`, { author });
-  const button = createButton(
-    createIcon("download"),
-    () => downloadFile(path, attachment.name),
-    "attachment",
-  );
-  button.append(
-    createElement("bdi", { class: "truncate" }, attachment.name),
-    createElement("span", { class: "tag" }, formatBytes(attachment.size)),
-  );
-  const container = createContainer("row", button);
-  if (
-    PICTURE_TYPES.includes(attachment.media_type) &&
-    attachment.size <= MAX_INLINE_PICTURE_BYTES
-  ) {
-    const picture = createElement("img", { class: "picture", alt: attachment.name });
-    picture.addEventListener("load", () => button.replaceWith(picture));
-    /** @param {number} retryDelayMs */
-    const loadPicture = (retryDelayMs) =>
-      enqueueFetch(async () => {
-        try {
-          if (container.isConnected) picture.src = await fetchPicture(path, attachment);
-        } catch (error) {
-          console.info("picture is unavailable", error);
-          setTimeout(loadPicture, retryDelayMs, retryDelayMs * 2);
-        }
-      });
-    const cachedUrl = pictureUrls.get(attachment.blob_id);
-    if (cachedUrl) picture.src = cachedUrl;
-    else loadPicture(INITIAL_RETRY_DELAY_MS);
-    if (picture.naturalWidth > 0) button.replaceWith(picture);
-  }
-  return container;
-}
-
-/**
- * A browser opens six connections per host. Pictures use at most two, so that files whose holders
- * are out of reach cannot block API calls.
- */
-const fetchQueues = [Promise.resolve(), Promise.resolve()];
-
-/** @param {() => Promise<void>} task It must not reject. */
-function enqueueFetch(task) {
-  fetchQueues.reverse();
-  fetchQueues[0] = fetchQueues[0].then(task);
-}
-
-/**
- * @param {string} path
- * @param {Attachment} attachment
- */
-async function fetchPicture(path, attachment) {
-  const cachedUrl = pictureUrls.get(attachment.blob_id);
-  if (cachedUrl) return cachedUrl;
-  const response = await sendRequest("GET", path);
-  const byteCount = Number(response.headers.get("content-length"));
-  if (byteCount > MAX_INLINE_PICTURE_BYTES) {
-    await response.body?.cancel();
-    throw new Error(`the file has ${byteCount} bytes but its entry declares ${attachment.size}`);
-  }
-  const url = URL.createObjectURL(
-    new Blob([await response.blob()], { type: attachment.media_type }),
-  );
-  pictureUrls.set(attachment.blob_id, url);
-  if (pictureUrls.size > MAX_CACHED_PICTURE_COUNT) {
-    const [[oldestId, oldestUrl]] = pictureUrls;
-    pictureUrls.delete(oldestId);
+function cacheUrl(blobId, blob) {
+  cachedUrls.set(blobId, URL.createObjectURL(blob));
+  if (cachedUrls.size > MAX_CACHED_URL_COUNT) {
+    const [[oldestId, oldestUrl]] = cachedUrls;
+    cachedUrls.delete(oldestId);
     URL.revokeObjectURL(oldestUrl);
   }
-  return url;
 }
 
 /**
- * @param {string} path
+ * @param {Blob} blob
  * @param {string} fileName
  */
-async function downloadFile(path, fileName) {
-  const response = await sendRequest("GET", path);
-  const url = URL.createObjectURL(
-    new Blob([await response.blob()], { type: "application/octet-stream" }),
-  );
-  createElement("a", { href: url, download: fileName }).click();
-  setTimeout(() => URL.revokeObjectURL(url), DOWNLOAD_URL_LIFETIME_MS);
+export function saveBlob(blob, fileName) {
+  const url = URL.createObjectURL(blob.slice(0, blob.size, "application/octet-stream"));
+  Object.assign(document.createElement("a"), { href: url, download: fileName }).click();
+  setTimeout(() => URL.revokeObjectURL(url), SAVED_URL_LIFETIME_MS);
+}
+
+/**
+ * One download at a time, with its progress. It is cancelled when its component is removed; the
+ * node keeps the blocks that it has fetched.
+ * @param {string} path
+ */
+function useDownload(path) {
+  const [share, setShare] = useState(/** @type {number | null} */ (null));
+  const controller = useRef(new AbortController());
+  const cancel = () => controller.current.abort();
+  useEffect(() => cancel, []);
+  /**
+   * @param {string} mediaType
+   * @param {number} [maxBytes]
+   */
+  async function start(mediaType, maxBytes) {
+    cancel();
+    controller.current = new AbortController();
+    const { signal } = controller.current;
+    setShare(0);
+    try {
+      return await downloadFile(path, { mediaType, maxBytes, signal, handleProgress: setShare });
+    } finally {
+      if (controller.current.signal === signal) setShare(null);
+    }
+  }
+  const progress =
+    share !== null &&
+    html`
+      <div class="row transfer">
+        <progress class="grow" aria-label=${translate("downloading")} value=${share || undefined} />
+        ${renderIconButton("close", translate("cancel"), cancel)}
+      </div>`;
+  return { start, progress };
+}
+
+/** @param {Entry} entry */
+export function renderAttachments(entry) {
+  const attachments = readAttachments(entry);
+  const getPath = (/** @type {Attachment} */ { blob_id }) =>
+    appendQuery(`/v1/blobs/${blob_id}`, { author: entry.author });
+  const isPicture = (/** @type {Attachment | undefined} */ attachment) =>
+    attachment && PICTURE_TYPES.includes(attachment.media_type) && !attachment.is_original;
+  return attachments.map((attachment, index) => {
+    const props = { attachment, path: getPath(attachment) };
+    if (attachment.is_original && isPicture(attachments[index - 1])) return null;
+    if (AUDIO_TYPES.includes(attachment.media_type)) return html`<${VoiceNote} ...${props} />`;
+    if (!isPicture(attachment)) return html`<${FileDownload} ...${props} />`;
+    const next = attachments[index + 1];
+    const original =
+      next?.is_original &&
+      html`<${FileDownload} attachment=${next} path=${getPath(next)} label=${translate("saveOriginal")} />`;
+    return html`<${Picture} ...${props} original=${original} />`;
+  });
+}
+
+/** @param {{attachment: Attachment, path: string, label?: string}} props */
+function FileDownload({ attachment, path, label }) {
+  const download = useDownload(path);
+  const saveFile = async () => {
+    const blob = await download.start("application/octet-stream");
+    if (blob) saveBlob(blob, attachment.name);
+  };
+  const content = html`
+    ${renderIcon("download")}
+    <bdi class="truncate">${label ?? attachment.name}</bdi>
+    <span class="tag">${formatBytes(attachment.size)}</span>`;
+  return html`<div>${renderButton(content, saveFile, "attachment")}${download.progress}</div>`;
+}
+
+/** @param {{attachment: Attachment, path: string}} props */
+function VoiceNote({ attachment, path }) {
+  const download = useDownload(path);
+  const [isStarted, setStarted] = useState(false);
+  const url = cachedUrls.get(attachment.blob_id);
+  if (isStarted && url) return html`<audio controls autoplay src=${url} />`;
+  const playNote = async () => {
+    const blob = !url && (await download.start(attachment.media_type));
+    if (blob) cacheUrl(attachment.blob_id, blob);
+    setStarted(true);
+  };
+  const label = attachment.duration_s
+    ? translate("voiceNote", { duration: formatDuration(attachment.duration_s) })
+    : attachment.name;
+  const content = html`${renderIcon("play")}<bdi class="truncate">${label}</bdi>`;
+  return html`<div>${renderButton(content, playNote, "attachment")}${download.progress}</div>`;
+}
+
+/** @param {{attachment: Attachment, path: string, original: Child}} props */
+function Picture({ attachment, path, original }) {
+  const { blob_id, name, media_type, size, width, height, preview } = attachment;
+  const download = useDownload(path);
+  const frame = useRef(/** @type {HTMLElement | null} */ (null));
+  /** `waiting` is retried by itself, `manual` only on request. `broken` is not a picture. */
+  const [state, setState] = useState(size > MAX_AUTOMATIC_BYTES ? "manual" : "new");
+  const [isNear, setNear] = useState(false);
+  const url = cachedUrls.get(blob_id);
+
+  /** @param {number} [maxBytes] */
+  async function loadPicture(maxBytes) {
+    setState("loading");
+    try {
+      const blob = await download.start(media_type, maxBytes);
+      if (blob) cacheUrl(blob_id, blob);
+      setState(blob ? "new" : "manual");
+    } catch (error) {
+      const isCancelled = error instanceof DOMException && error.name === "AbortError";
+      setState(maxBytes && !isCancelled ? "waiting" : "manual");
+      if (!maxBytes) reportError(error);
+    }
+  }
+
+  useEffect(() => {
+    const options = { root: frame.current?.closest("main"), rootMargin: "600px" };
+    const observer = new IntersectionObserver(
+      (entries) => setNear(entries.at(-1)?.isIntersecting ?? false),
+      options,
+    );
+    if (frame.current) observer.observe(frame.current);
+    return () => observer.disconnect();
+  }, []);
+  useEffect(() => {
+    if (url || !isNear) return;
+    const loadAutomatically = () => loadPicture(MAX_AUTOMATIC_BYTES);
+    if (state === "new") loadAutomatically();
+    if (state !== "waiting") return;
+    const timer = setTimeout(loadAutomatically, RETRY_INTERVAL_MS);
+    nodeEvents.addEventListener("peers", loadAutomatically);
+    return () => {
+      clearTimeout(timer);
+      nodeEvents.removeEventListener("peers", loadAutomatically);
+    };
+  }, [state, isNear, url]);
+
+  if (state === "broken") return html`<${FileDownload} attachment=${attachment} path=${path} />`;
+  // The declared size reserves the space, so that the list does not move when the picture arrives.
+  const ratio = width && height ? Math.min(Math.max(width / height, 0.5), 3) : 4 / 3;
+  const style = {
+    aspectRatio: String(ratio),
+    width: `${Math.min(MAX_PICTURE_HEIGHT * ratio, Math.max(width || 320, 180))}px`,
+  };
+  const enlargePicture = () =>
+    openDialog(
+      name,
+      (close) => html`
+        <div class="viewer" onClick=${(/** @type {{currentTarget: Element}} */ event) => event.currentTarget.classList.toggle("zoomed")}>
+          <img src=${url} alt=${name} />
+        </div>
+        <div class="row wrap actions">
+          ${original}
+          <a class="button" href=${url} download=${name}>${translate("save")}</a>
+          ${renderButton(translate("close"), close)}
+        </div>`,
+      "fullscreen",
+    );
+  const label =
+    state === "waiting"
+      ? translate("pictureWaiting")
+      : translate("loadPicture", { size: formatBytes(size) });
+  return html`
+    <div ref=${frame} class="picture" style=${style}>
+      ${
+        url
+          ? html`
+          <button type="button" title=${translate("enlarge")} onClick=${enlargePicture}>
+            <img src=${url} alt=${name} onError=${() => setState("broken")} />
+          </button>`
+          : html`
+          <canvas ref=${(/** @type {HTMLCanvasElement | null} */ canvas) => void (canvas && paintPreview(canvas, preview))} />
+          ${download.progress || (state !== "new" && renderButton(label, () => loadPicture(), "overlay"))}`
+      }
+    </div>`;
 }

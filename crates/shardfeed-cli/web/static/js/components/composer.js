@@ -1,105 +1,154 @@
 /** The form for a post, reply or message. */
 
-import { MAX_ATTACHMENT_COUNT } from "../content.js";
-import { createContainer, createElement, setChildren } from "../dom.js";
-import { translate } from "../i18n.js";
-import { sendChange } from "../session.js";
-import { uploadAttachment } from "./attachment.js";
-import { createFileButton, createForm, createIconButton } from "./controls.js";
+import { getDraft } from "../drafts.js";
+import { reportError } from "../errors.js";
+import { formatBytes, formatDuration, translate } from "../i18n.js";
+import { startRecording } from "../media.js";
+import { html, useEffect, useLayoutEffect, useMemo, useState } from "../ui.js";
+import { FileButton, renderButton, renderCheckbox, renderIconButton } from "./controls.js";
 
-const MAX_FILE_BYTES = 1024 ** 3;
+const MAX_VOICE_SECONDS = 300;
 
 /**
- * The text is kept as a draft per screen until it is saved on the node.
- * @param {object} options
- * @param {string} options.placeholder
- * @param {string} options.submitLabel
- * @param {string} [options.groupId] Writes to this group instead of the public `posts` log.
- * @param {() => object | Promise<object>} [options.getExtraContent]
+ * @param {object} props
+ * @param {string} props.scope Identifies the draft.
+ * @param {string} props.placeholder
+ * @param {string} props.submitLabel
+ * @param {string} [props.groupId] Writes to this group instead of the public `posts` log.
+ * @param {object} [props.extraContent]
+ * @param {() => void} [props.handleSent]
  */
-export function createComposer({ placeholder, submitLabel, groupId, getExtraContent }) {
-  const draftKey = `shardfeed.draft.${location.hash}`;
-  const textarea = createElement("textarea", {
-    placeholder,
-    "aria-label": placeholder,
-    rows: "1",
-    dir: "auto",
-  });
-  textarea.value = sessionStorage.getItem(draftKey) ?? "";
-  const selection = createFileSelection();
+export function Composer({
+  scope,
+  placeholder,
+  submitLabel,
+  groupId,
+  extraContent = {},
+  handleSent,
+}) {
+  const draft = getDraft(scope);
+  const [, setRevision] = useState(0);
+  const [recording, setRecording] = useState(
+    /** @type {{stop: () => Promise<OutgoingFile>} | null} */ (null),
+  );
+  useLayoutEffect(() => {
+    const rerender = () => setRevision((revision) => revision + 1);
+    draft.addEventListener("change", rerender);
+    return () => draft.removeEventListener("change", rerender);
+  }, [draft]);
 
-  async function publishEntry() {
-    const text = textarea.value.trim();
-    if (!text && selection.files.size === 0) return textarea.focus();
-    textarea.readOnly = true;
-    try {
-      const attachments = [];
-      for (const file of selection.files) attachments.push(await uploadAttachment(file, groupId));
-      const content = {
-        text,
-        ...(attachments.length > 0 && { attachments }),
-        ...(await getExtraContent?.()),
-      };
-      await sendChange(
-        "POST",
-        "/v1/entries",
-        groupId ? { group_id: groupId, content } : { purpose: "posts", content },
-      );
-    } finally {
-      textarea.readOnly = false;
-    }
-    sessionStorage.removeItem(draftKey);
-    selection.clear();
-    form.reset();
+  /** @param {Event} event */
+  function sendDraft(event) {
+    event.preventDefault();
+    draft.send(groupId, extraContent).then(handleSent, reportError);
   }
 
-  const { form, submitButton } = createForm(submitLabel, publishEntry, "composer stack");
-  textarea.addEventListener("input", () => sessionStorage.setItem(draftKey, textarea.value));
-  textarea.addEventListener("keydown", (event) => {
-    if (event.key === "Enter" && (event.ctrlKey || event.metaKey) && !event.isComposing)
-      form.requestSubmit();
-  });
-  form.append(
-    selection.list,
-    createContainer("row align-end", selection.button, textarea, submitButton),
-  );
-  return form;
+  /** @param {KeyboardEvent} event */
+  function handleKey(event) {
+    // In a chat on a computer, Enter sends and Shift+Enter starts a line.
+    const isPlainSend = groupId && !event.shiftKey && matchMedia("(pointer: fine)").matches;
+    const isSendKey = event.key === "Enter" && (event.ctrlKey || event.metaKey || isPlainSend);
+    if (isSendKey && !event.isComposing) sendDraft(event);
+  }
+
+  const addFiles = async (/** @type {File[]} */ files) =>
+    draft.addFiles(files.map((file) => ({ file })));
+
+  /** @param {ClipboardEvent} event */
+  function handlePaste(event) {
+    const files = [...(event.clipboardData?.files ?? [])];
+    if (files.length > 0 && !event.clipboardData?.getData("text/plain"))
+      addFiles(files).catch(reportError);
+  }
+
+  if (recording) {
+    /** @param {OutgoingFile | null} note */
+    const finishRecording = async (note) => {
+      if (note) await draft.addFiles([note]);
+      setRecording(null);
+    };
+    return html`<${Recorder} stop=${recording.stop} handleResult=${finishRecording} />`;
+  }
+  const hasPicture = draft.files.some(({ file }) => file.type.startsWith("image/"));
+  const isUploading = draft.sending && draft.files.length > 0;
+  const toggleOriginals = () => {
+    draft.includesOriginals = !draft.includesOriginals;
+  };
+  return html`
+    <form class="composer stack" onSubmit=${sendDraft}>
+      ${
+        draft.files.length > 0 &&
+        html`
+        <div class="row wrap chosen">
+          ${draft.files.map((file) => html`<${ChosenFile} key=${file} file=${file} remove=${() => draft.removeFile(file)} />`)}
+        </div>`
+      }
+      ${hasPicture && !draft.sending && renderCheckbox(translate("sendOriginals"), { checked: draft.includesOriginals, onChange: toggleOriginals })}
+      ${
+        isUploading &&
+        html`
+        <div class="row">
+          <progress class="grow" aria-label=${translate("addingFiles")} max=${draft.files.length} value=${draft.uploads.size - 0.5} />
+          ${renderButton(translate("cancel"), () => draft.sending?.abort())}
+        </div>`
+      }
+      <div class="row align-end tight">
+        <${FileButton} icon="attach" label=${translate("attachFile")} multiple handleFiles=${addFiles} />
+        ${renderIconButton("microphone", translate("recordVoice"), async () => setRecording({ stop: await startRecording() }))}
+        <textarea rows="1" dir="auto" placeholder=${placeholder} aria-label=${placeholder} value=${draft.text}
+          onInput=${(/** @type {{currentTarget: HTMLTextAreaElement}} */ event) => draft.setText(event.currentTarget.value)}
+          onKeyDown=${handleKey} onPaste=${handlePaste} />
+        <button class="primary" disabled=${Boolean(draft.sending)}>${submitLabel}</button>
+      </div>
+    </form>`;
 }
 
-function createFileSelection() {
-  /** @type {Set<File>} */
-  const files = new Set();
-  const list = createContainer("row wrap");
+/** @param {{file: OutgoingFile, remove: () => unknown}} props */
+function ChosenFile({ file: { file, details }, remove }) {
+  const isPicture = /^image\/(avif|gif|jpeg|png|webp)$/.test(file.type);
+  const isVoice = Boolean(details?.duration_s);
+  const url = useMemo(() => (isPicture || isVoice ? URL.createObjectURL(file) : ""), [file]);
+  useEffect(() => () => URL.revokeObjectURL(url), [url]);
+  return html`
+    <div class="tag row attachment">
+      ${isPicture && html`<img class="thumbnail" src=${url} alt="" />`}
+      ${
+        isVoice
+          ? html`<audio controls src=${url} />`
+          : html`<bdi class="truncate">${file.name}</bdi><span class="fixed">${formatBytes(file.size)}</span>`
+      }
+      ${renderIconButton("close", translate("remove"), remove)}
+    </div>`;
+}
 
-  /** @param {File} file */
-  function addFile(file) {
-    if (file.size > MAX_FILE_BYTES)
-      throw new Error(translate("errorFileSize", { name: file.name }));
-    if (files.size >= MAX_ATTACHMENT_COUNT)
-      throw new Error(translate("errorFileCount", { count: MAX_ATTACHMENT_COUNT }));
-    const removeButton = createIconButton("delete", translate("remove"), () => {
-      files.delete(file);
-      item.remove();
-    });
-    const item = createContainer(
-      "tag row attachment",
-      createElement("bdi", { class: "truncate" }, file.name),
-      removeButton,
-    );
-    files.add(file);
-    list.append(item);
-  }
-
-  function clear() {
-    files.clear();
-    setChildren(list);
-  }
-
-  const button = createFileButton(
-    "attach",
-    translate("attachFile"),
-    { multiple: true },
-    (selected) => selected.forEach(addFile),
-  );
-  return { files, list, button, clear };
+/**
+ * Leaving the screen ends the recording and keeps it in the draft.
+ * @param {{stop: () => Promise<OutgoingFile>, handleResult: (note: OutgoingFile | null) => Promise<void>}} props
+ */
+function Recorder({ stop, handleResult }) {
+  const [seconds, setSeconds] = useState(0);
+  const finishRecording = useMemo(() => {
+    /** @type {Promise<void> | undefined} */
+    let result;
+    return (/** @type {boolean} */ isKept) => {
+      result ??= stop()
+        .then((note) => handleResult(isKept ? note : null))
+        .catch(reportError);
+      return result;
+    };
+  }, []);
+  useEffect(() => {
+    const timer = setInterval(() => setSeconds((value) => value + 1), 1000);
+    return () => {
+      clearInterval(timer);
+      finishRecording(true);
+    };
+  }, []);
+  if (seconds >= MAX_VOICE_SECONDS) finishRecording(true);
+  return html`
+    <div class="composer row">
+      <span class="grow danger" role="timer">● ${formatDuration(seconds)}</span>
+      ${renderButton(translate("cancel"), () => finishRecording(false))}
+      ${renderButton(translate("done"), () => finishRecording(true), "primary")}
+    </div>`;
 }

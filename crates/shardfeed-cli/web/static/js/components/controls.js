@@ -1,65 +1,45 @@
-/** Buttons, forms and toasts. Each control disables itself while its action runs and reports errors. */
+/** Buttons, fields and forms. Each control is disabled while its action runs, and reports errors. */
 
-import { ApiError } from "../api.js";
-import { createElement } from "../dom.js";
-import { translate } from "../i18n.js";
-import { createIcon } from "./icons.js";
+import { formatError, reportError } from "../errors.js";
+import { html, useRef, useState } from "../ui.js";
+import { renderIcon } from "./icons.js";
 
-const TOAST_DURATION_MS = 5000;
-
-/** @type {Record<string, import("../i18n.js").MessageKey>} */
-const ERROR_MESSAGES = {
-  conflict: "errorConflict",
-  disk_full: "errorDiskFull",
-  forbidden: "errorForbidden",
-  invalid_argument: "errorInvalidArgument",
-  limit_exceeded: "errorLimitExceeded",
-  not_found: "errorNotFound",
-  unauthorized: "errorUnauthorized",
-  unreachable: "errorUnreachable",
-};
-
-/** @param {unknown} error */
-export function formatError(error) {
-  if (error instanceof ApiError) {
-    return translate(ERROR_MESSAGES[error.code] ?? "errorOther", { detail: error.message });
+/**
+ * Returns whether an action is running, and a function that runs one unless another is.
+ * @param {(error: unknown) => void} handleError
+ * @returns {[boolean, (action: () => unknown) => Promise<void>]}
+ */
+function useAction(handleError) {
+  const [isBusy, setBusy] = useState(false);
+  const isRunning = useRef(false);
+  /** @param {() => unknown} action */
+  async function runAction(action) {
+    if (isRunning.current) return;
+    isRunning.current = true;
+    setBusy(true);
+    try {
+      await action();
+    } catch (error) {
+      handleError(error);
+    }
+    isRunning.current = false;
+    setBusy(false);
   }
-  return error instanceof Error ? error.message : String(error);
+  return [isBusy, runAction];
 }
 
-/** @param {string} text */
-export function showToast(text) {
-  document.querySelector(".toast")?.remove();
-  const toast = createElement("div", { class: "toast", role: "alert" }, text);
-  // An open modal dialog covers everything outside it.
-  (document.querySelector("dialog[open]") ?? document.body).append(toast);
-  setTimeout(() => toast.remove(), TOAST_DURATION_MS);
+/** @param {{action: () => unknown, children: Child}} props Others become attributes. */
+export function Button({ action, children, ...attributes }) {
+  const [isBusy, runAction] = useAction(reportError);
+  return html`<button type="button" disabled=${isBusy} onClick=${() => runAction(action)} ...${attributes}>${children}</button>`;
 }
 
 /**
- * @param {HTMLButtonElement} button
+ * @param {Child} label
  * @param {() => unknown} action
  */
-async function runAction(button, action) {
-  if (button.disabled) return;
-  button.disabled = true;
-  try {
-    await action();
-  } catch (error) {
-    showToast(formatError(error));
-  } finally {
-    button.disabled = false;
-  }
-}
-
-/**
- * @param {import("../dom.js").Child} label
- * @param {() => unknown} action
- */
-export function createButton(label, action, className = "") {
-  const button = createElement("button", { type: "button", class: className }, label);
-  button.addEventListener("click", () => runAction(button, action));
-  return button;
+export function renderButton(label, action, className = "") {
+  return html`<${Button} class=${className} action=${action}>${label}<//>`;
 }
 
 /**
@@ -67,57 +47,109 @@ export function createButton(label, action, className = "") {
  * @param {string} label
  * @param {() => unknown} action
  */
-export function createIconButton(icon, label, action) {
-  const button = createButton(createIcon(icon), action, "borderless");
-  button.title = label;
-  button.setAttribute("aria-label", label);
-  return button;
+export function renderIconButton(icon, label, action) {
+  return html`<${Button} class="borderless" title=${label} aria-label=${label} action=${action}>${renderIcon(icon)}<//>`;
 }
 
 /**
- * Creates an icon button that opens the file picker.
  * @param {import("./icons.js").IconName} icon
  * @param {string} label
- * @param {{accept?: string, multiple?: boolean}} attributes
- * @param {(files: File[]) => unknown} handleFiles
+ * @param {string} href
  */
-export function createFileButton(icon, label, attributes, handleFiles) {
-  const input = createElement("input", { type: "file", hidden: true, ...attributes });
-  const button = createIconButton(icon, label, () => input.click());
-  input.addEventListener("change", () => {
-    const files = [...(input.files ?? [])];
-    input.value = "";
-    if (files.length > 0) runAction(button, () => handleFiles(files));
-  });
-  return createElement("span", { class: "row" }, button, input);
+export function renderIconLink(icon, label, href) {
+  return html`<a class="button borderless" title=${label} aria-label=${label} href=${href}>${renderIcon(icon)}</a>`;
 }
 
 /**
- * Creates an empty form and its submit button, which the caller lays out.
- * @param {string} submitLabel
- * @param {() => unknown} handleSubmit
+ * An icon button that opens the file picker.
+ * @param {object} props Others become attributes of the input.
+ * @param {import("./icons.js").IconName} props.icon
+ * @param {string} props.label
+ * @param {(files: File[]) => Promise<unknown>} props.handleFiles
  */
-export function createForm(submitLabel, handleSubmit, className = "stack") {
-  const form = createElement("form", { class: className });
-  const submitButton = createElement("button", { class: "primary" }, submitLabel);
-  form.addEventListener("submit", (event) => {
+export function FileButton({ icon, label, handleFiles, ...attributes }) {
+  const input = useRef(/** @type {HTMLInputElement | null} */ (null));
+  /** @param {{currentTarget: HTMLInputElement}} event */
+  const readFiles = ({ currentTarget }) => {
+    const files = [...(currentTarget.files ?? [])];
+    currentTarget.value = "";
+    if (files.length > 0) handleFiles(files).catch(reportError);
+  };
+  return html`
+    ${renderIconButton(icon, label, () => input.current?.click())}
+    <input ref=${input} type="file" hidden onChange=${readFiles} ...${attributes} />`;
+}
+
+/**
+ * A form that shows its error until the next attempt, and keeps what the user typed.
+ * @param {object} props
+ * @param {string} props.submitLabel
+ * @param {(values: Record<string, string>) => unknown} props.handleSubmit Gets the trimmed values.
+ * @param {Child} props.children
+ * @param {boolean} [props.isInline] Puts the submit button beside the only field.
+ * @param {Child} [props.buttons] Shown before the submit button.
+ */
+export function Form({ submitLabel, handleSubmit, children, buttons, isInline }) {
+  const [errorText, setErrorText] = useState("");
+  const [isBusy, runAction] = useAction((error) => setErrorText(formatError(error)));
+  /** @param {SubmitEvent & {currentTarget: HTMLFormElement}} event */
+  const submitValues = (event) => {
     event.preventDefault();
-    runAction(submitButton, handleSubmit);
-  });
-  return { form, submitButton };
+    setErrorText("");
+    const fields = [...new FormData(event.currentTarget)];
+    const values = Object.fromEntries(fields.map(([name, value]) => [name, String(value).trim()]));
+    runAction(() => handleSubmit(values));
+  };
+  return html`
+    <form class=${isInline ? "inline" : "stack"} onSubmit=${submitValues}>
+      ${children}
+      ${errorText && html`<p class="notice" role="alert">${errorText}</p>`}
+      <div class="row wrap actions">${buttons}<button class="primary" disabled=${isBusy}>${submitLabel}</button></div>
+    </form>`;
 }
 
 /**
- * Creates a labelled text input. By default it requires a character other than whitespace.
+ * A labelled text input. By default it requires a character other than whitespace.
  * @param {string} label
- * @param {Record<string, string | boolean>} attributes
+ * @param {string} name
+ * @param {Record<string, unknown>} attributes
  */
-export function createField(label, attributes = {}) {
-  const input = createElement("input", {
-    required: true,
-    pattern: ".*\\S.*",
-    autocomplete: "off",
-    ...attributes,
-  });
-  return { input, element: createElement("label", { class: "grow" }, label, input) };
+export function renderField(label, name, attributes = {}) {
+  return html`
+    <label class="grow">${label}
+      <input name=${name} required pattern=".*\\S.*" autocomplete="off" ...${attributes} />
+    </label>`;
+}
+
+/**
+ * @param {string} label
+ * @param {Record<string, unknown>} attributes
+ */
+export function renderCheckbox(label, attributes) {
+  return html`<label class="row"><input type="checkbox" ...${attributes} />${label}</label>`;
+}
+
+/** @param {Child} text */
+export function renderHint(text) {
+  return html`<p class="muted">${text}</p>`;
+}
+
+/**
+ * @param {Child} text
+ * @param {Child[]} actions
+ */
+export function renderNotice(text, ...actions) {
+  return html`
+    <div class="notice stack">
+      <p>${text}</p>
+      ${actions.some(Boolean) && html`<div class="row wrap actions">${actions}</div>`}
+    </div>`;
+}
+
+/**
+ * @param {string} label
+ * @param {string} href
+ */
+export function renderLink(label, href) {
+  return html`<a class="button" href=${href}>${label}</a>`;
 }

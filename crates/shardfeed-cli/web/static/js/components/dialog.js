@@ -1,22 +1,25 @@
 /** Modal dialogs. */
 
-import { createContainer, createElement, setChildren } from "../dom.js";
 import { translate } from "../i18n.js";
-import { createButton, createForm } from "./controls.js";
-
-/** @typedef {import("../dom.js").Child} Child */
+import { html, render } from "../ui.js";
+import { Form, renderButton } from "./controls.js";
 
 /**
  * @param {string} title
- * @param {Child[]} children
+ * @param {(close: () => void) => Child} renderBody
  */
-function openDialog(title, ...children) {
-  const body = createContainer("stack", createElement("h2", {}, title), ...children);
-  const dialog = createElement("dialog", { "aria-label": title }, body);
-  dialog.addEventListener("close", () => dialog.remove());
+export function openDialog(title, renderBody, className = "") {
+  const dialog = Object.assign(document.createElement("dialog"), { ariaLabel: title, className });
+  dialog.addEventListener("close", () => {
+    render(null, dialog);
+    dialog.remove();
+  });
+  render(
+    html`<div class="stack"><h2 dir="auto">${title}</h2>${renderBody(() => dialog.close())}</div>`,
+    dialog,
+  );
   document.body.append(dialog);
   dialog.showModal();
-  return dialog;
 }
 
 /**
@@ -24,45 +27,60 @@ function openDialog(title, ...children) {
  * @param {Child[]} children
  */
 export function showDialog(title, ...children) {
-  const dialog = openDialog(
-    title,
-    ...children,
-    createButton(translate("close"), () => dialog.close()),
-  );
+  openDialog(title, (close) => [children, renderButton(translate("close"), close)]);
 }
 
 /**
  * Shows a form that closes once `handleSubmit` succeeds.
  * @param {string} title
  * @param {string} submitLabel
- * @param {Child[]} children
- * @param {() => unknown} handleSubmit
+ * @param {Child} body
+ * @param {(values: Record<string, string>) => unknown} handleSubmit
  */
-export function showFormDialog(title, submitLabel, children, handleSubmit) {
-  const { form, submitButton } = createForm(submitLabel, async () => {
-    await handleSubmit();
-    dialog.close();
+export function showFormDialog(title, submitLabel, body, handleSubmit) {
+  openDialog(title, (close) => {
+    /** @param {Record<string, string>} values */
+    const submitAndClose = async (values) => {
+      await handleSubmit(values);
+      close();
+    };
+    const buttons = renderButton(translate("cancel"), close);
+    return html`<${Form} submitLabel=${submitLabel} handleSubmit=${submitAndClose} buttons=${buttons}>${body}<//>`;
   });
-  const cancelButton = createButton(translate("cancel"), () => dialog.close());
-  setChildren(form, ...children, createContainer("row actions", cancelButton, submitButton));
-  const dialog = openDialog(title, form);
 }
 
 /**
- * @param {string} label The dialog's title and the label of its submit button.
- * @param {string} consequence
- * @param {() => unknown} action
+ * An action that is offered in a button or a menu.
+ * @typedef {object} Command
+ * @property {string} label
+ * @property {() => unknown} action
+ * @property {string} [consequence] If set, the user reads it and confirms first.
  */
-export function confirmAction(label, consequence, action) {
-  showFormDialog(label, label, [createElement("p", {}, consequence)], action);
+
+/** @param {Command} command */
+export function runCommand({ label, action, consequence }) {
+  return consequence ? showFormDialog(label, label, html`<p>${consequence}</p>`, action) : action();
+}
+
+/** @param {Command | false | null | undefined} command */
+export function renderCommand(command, className = "") {
+  return command && renderButton(command.label, () => runCommand(command), className);
 }
 
 /**
- * Creates a button that asks for confirmation before a destructive `action`.
- * @param {string} label
- * @param {string} consequence
- * @param {() => unknown} action
+ * @param {string} title
+ * @param {(Command | false | null | undefined)[]} commands
  */
-export function createConfirmButton(label, consequence, action) {
-  return createButton(label, () => confirmAction(label, consequence, action), "danger");
+export function showMenu(title, commands) {
+  openDialog(title, (close) => [
+    commands.map(
+      (command) =>
+        command &&
+        renderButton(command.label, () => {
+          close();
+          return runCommand(command);
+        }),
+    ),
+    renderButton(translate("cancel"), close, "borderless"),
+  ]);
 }

@@ -1,144 +1,130 @@
 /** Posts and group messages. */
 
-import { fetchList } from "../api.js";
 import { readAttachments, readId, readString } from "../content.js";
-import { createContainer, createElement } from "../dom.js";
 import { formatTimestamp, translate } from "../i18n.js";
 import { sendChange, status } from "../session.js";
-import { createAttachment } from "./attachment.js";
-import { createIconButton } from "./controls.js";
-import { confirmAction } from "./dialog.js";
-import { createIcon } from "./icons.js";
-import { createList } from "./list.js";
-import { createUserLink, createUserName } from "./user.js";
-
-/**
- * Creates the list of posts that `/v1/timeline` returns for `parameters`.
- * @param {import("../api.js").Parameters} parameters
- * @param {string} emptyText
- */
-export function createPostList(parameters, emptyText) {
-  return createList({
-    fetchItems: (itemCount) => fetchList("/v1/timeline", "entries", parameters, itemCount),
-    renderItem: createPost,
-    emptyText,
-  });
-}
-
-/**
- * Creates the card of a post, or of a group message in search results.
- * @param {Entry} entry
- */
-export function createPost(entry) {
-  const parentId = readId(entry.content.reply_to);
-  const parentHash = parentId && `#/posts/${parentId}`;
-  const actions = entry.group_id
-    ? [
-        createElement(
-          "a",
-          { class: "button borderless", href: `#/groups/${entry.group_id}` },
-          translate("openConversation"),
-        ),
-      ]
-    : [createReplyLink(entry), createLikeButton(entry)];
-  return createElement(
-    "article",
-    { class: "card post stack" },
-    createUserLink(entry.author, entry.author_name ?? "", formatTimestamp(entry.timestamp)),
-    parentHash &&
-      parentHash !== location.hash &&
-      createElement("a", { class: "muted", href: parentHash }, translate("viewParent")),
-    ...createBody(entry),
-    createElement(
-      "footer",
-      { class: "row" },
-      ...actions,
-      createContainer("grow"),
-      ...createAuthorControls(entry),
-    ),
-  );
-}
+import { html } from "../ui.js";
+import { renderAttachments } from "./attachment.js";
+import { copyText } from "./codes.js";
+import { Button, renderHint, renderIconButton } from "./controls.js";
+import { showMenu } from "./dialog.js";
+import { renderIcon } from "./icons.js";
+import { UserText } from "./text.js";
+import { renderAvatar, renderUserLink, renderUserName } from "./user.js";
 
 /** @param {Entry} entry */
-export function createMessage(entry) {
+export function getEntryKey(entry) {
+  return entry.entry_id;
+}
+
+/**
+ * @param {Entry} entry
+ * @param {object} options
+ * @param {Child} [options.context] Replaces the link from a reply to its thread.
+ * @param {boolean} [options.isExpanded]
+ */
+export function renderPost(entry, { context, isExpanded } = {}) {
+  const { entry_id, reply_count, like_count, own_like_id } = entry;
+  const threadLink =
+    readId(entry.content.reply_to) &&
+    html`<a class="muted" href="#/posts/${entry_id}">${translate("viewParent")}</a>`;
+  const toggleLike = () =>
+    own_like_id
+      ? sendChange("DELETE", `/v1/entries/${own_like_id}`)
+      : sendChange("POST", "/v1/entries", { purpose: "likes", content: { target: entry_id } });
+  return html`
+    <article class="card post stack">
+      ${renderUserLink(entry.author, entry.author_name, formatTimestamp(entry.timestamp))}
+      ${context ?? threadLink}
+      ${renderBody(entry, isExpanded)}
+      <footer class="row">
+        <a class="button borderless" href="#/posts/${entry_id}" aria-label=${translate("replies", { count: reply_count })}>
+          ${renderIcon("chats")}${reply_count || ""}
+        </a>
+        <${Button} class="borderless" aria-label=${translate("likes", { count: like_count })} aria-pressed=${Boolean(own_like_id)} action=${toggleLike}>
+          ${renderIcon("like")}${like_count || ""}
+        <//>
+        <div class="grow" />
+        ${renderDelivery(entry)}${renderMenuButton(entry, [])}
+      </footer>
+    </article>`;
+}
+
+/**
+ * @param {Entry} entry
+ * @param {Group} group
+ */
+export function renderMessage(entry, group) {
   const isOwn = entry.author === status.user_id;
-  return createElement(
-    "article",
-    { class: `card message stack ${isOwn ? "own" : ""}` },
-    !isOwn &&
-      createElement(
-        "a",
-        { href: `#/users/${entry.author}` },
-        createUserName(entry.author, entry.author_name ?? ""),
-      ),
-    ...createBody(entry),
-    createElement(
-      "footer",
-      { class: "row wrap muted" },
-      formatTimestamp(entry.timestamp),
-      ...createAuthorControls(entry),
-    ),
-  );
+  const hasSender = !isOwn && !group.direct_user_id;
+  const hiddenPath = `/v1/groups/${group.group_id}/hidden`;
+  const adminCommands = [
+    {
+      label: translate("hideMessage"),
+      consequence: translate("hideMessageHint"),
+      action: () => sendChange("PUT", `${hiddenPath}/entries/${entry.entry_id}`),
+    },
+    {
+      label: translate("hideAuthor"),
+      consequence: translate("hideAuthorHint"),
+      action: () => sendChange("PUT", `${hiddenPath}/authors/${entry.author}`),
+    },
+  ];
+  const isModerator = hasSender && group.state === "member" && group.role === "admin";
+  const profileHash = `#/users/${entry.author}`;
+  return html`
+    <div class="row message-row ${isOwn ? "own" : ""}">
+      ${hasSender && html`<a href=${profileHash} tabindex="-1" aria-hidden="true">${renderAvatar(entry.author, entry.author_name)}</a>`}
+      <article class="card message stack">
+        ${hasSender && html`<a href=${profileHash}>${renderUserName(entry.author, entry.author_name)}</a>`}
+        ${renderBody(entry)}
+        <footer class="row wrap muted">
+          ${formatTimestamp(entry.timestamp)}${renderDelivery(entry)}${renderMenuButton(entry, isModerator ? adminCommands : [])}
+        </footer>
+      </article>
+    </div>`;
 }
 
 /** @param {Entry} entry */
-function createBody(entry) {
+export function renderBody(entry, isExpanded = false) {
   const text = readString(entry.content.text);
-  const attachments = readAttachments(entry).map((attachment) =>
-    createAttachment(attachment, entry.author),
-  );
   return [
-    entry.forked && createElement("p", { class: "notice" }, translate("forkedEntry")),
-    text && createElement("p", { class: "text", dir: "auto" }, text),
-    !text && attachments.length === 0 && createContainer("muted", translate("unsupportedContent")),
-    ...attachments,
+    entry.forked && html`<p class="notice">${translate("forkedEntry")}</p>`,
+    entry.late && renderHint(translate(entry.group_id ? "lateMessage" : "latePost")),
+    text && html`<${UserText} text=${text} isExpanded=${isExpanded} />`,
+    !text && readAttachments(entry).length === 0 && renderHint(translate("unsupportedContent")),
+    renderAttachments(entry),
   ];
 }
 
 /** @param {Entry} entry */
-function createReplyLink({ entry_id, reply_count }) {
-  const attributes = {
-    class: "button borderless",
-    href: `#/posts/${entry_id}`,
-    "aria-label": translate("replies", { count: reply_count }),
-  };
-  return createElement(
-    "a",
-    attributes,
-    createIcon("chats"),
-    reply_count > 0 && String(reply_count),
+function renderDelivery({ author, stored_elsewhere }) {
+  const state = stored_elsewhere ? "stored" : "saved";
+  return (
+    author === status.user_id &&
+    html`<div class="row muted delivery">${renderIcon(state)}${translate(state)}</div>`
   );
-}
-
-/** @param {Entry} entry */
-function createLikeButton({ entry_id, like_count, own_like_id }) {
-  const button = createIconButton("like", translate("likes", { count: like_count }), async () => {
-    if (own_like_id) await sendChange("DELETE", `/v1/entries/${own_like_id}`);
-    else
-      await sendChange("POST", "/v1/entries", { purpose: "likes", content: { target: entry_id } });
-    // `own_like_id` is stale until the refresh replaces this button.
-    button.inert = true;
-  });
-  button.setAttribute("aria-pressed", String(Boolean(own_like_id)));
-  if (like_count > 0) button.append(String(like_count));
-  return button;
 }
 
 /**
- * Creates the delivery state and the delete button of the user's own entries.
  * @param {Entry} entry
+ * @param {import("./dialog.js").Command[]} extraCommands
  */
-function createAuthorControls(entry) {
-  if (entry.author !== status.user_id) return [];
-  const delivery = entry.stored_elsewhere ? "stored" : "saved";
-  // Files are fetched on demand, so a receipt says nothing about them.
-  const label =
-    delivery === "stored" && readAttachments(entry).length > 0 ? "storedText" : delivery;
-  const deleteEntry = () => sendChange("DELETE", `/v1/entries/${entry.entry_id}`);
-  return [
-    createContainer("row muted delivery", createIcon(delivery), translate(label)),
-    createIconButton("delete", translate("delete"), () =>
-      confirmAction(translate("delete"), translate("deleteHint"), deleteEntry),
-    ),
+function renderMenuButton(entry, extraCommands) {
+  const text = readString(entry.content.text);
+  const commands = [
+    Boolean(text) && isSecureContext && { label: translate("copy"), action: () => copyText(text) },
+    entry.author === status.user_id && {
+      label: translate("delete"),
+      consequence: translate("deleteHint"),
+      action: () => sendChange("DELETE", `/v1/entries/${entry.entry_id}`),
+    },
+    ...extraCommands,
   ];
+  return (
+    commands.some(Boolean) &&
+    renderIconButton("more", translate("more"), () =>
+      showMenu(translate(entry.group_id ? "message" : "thread"), commands),
+    )
+  );
 }

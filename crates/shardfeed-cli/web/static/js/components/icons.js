@@ -1,17 +1,22 @@
 /** Line icons on a 24 x 24 grid. */
 
-const SVG_NAMESPACE = "http://www.w3.org/2000/svg";
+import { html } from "../ui.js";
 
 const PATHS = {
   attach: "M4 5h16v14H4zM4 16l5-5 4 4 2-2 5 5M15.5 9h.01",
   back: "M15 5l-7 7 7 7",
   chats: "M4 5h16v11H10l-4 4v-4H4z",
+  close: "M6 6l12 12M18 6 6 18",
   delete: "M5 7h14M10 7V4h4v3M7 7l1 13h8l1-13",
   download: "M12 4v11M7 11l5 5 5-5M5 20h14",
   like: "M12 20l-7-7.5A4.5 4.5 0 0 1 12 7a4.5 4.5 0 0 1 7 5.5z",
+  microphone: "M9 6a3 3 0 0 1 6 0v5a3 3 0 0 1-6 0zM5 11a7 7 0 0 0 14 0M12 18v3",
+  more: "M5 12h.5M12 12h.5M19 12h.5",
   network: "M12 20v-8M8 15a5.5 5.5 0 1 1 8 0M5 18a9.5 9.5 0 1 1 14 0",
+  notifications: "M6 17v-6a6 6 0 0 1 12 0v6M4 17h16M10 20.5h4",
   people:
     "M9 11a3.5 3.5 0 1 0 0-7 3.5 3.5 0 0 0 0 7M2 21a7 7 0 0 1 14 0M16 4a3.5 3.5 0 0 1 0 7M18 14.5a7 7 0 0 1 4 6.5",
+  play: "M8 5v14l11-7z",
   saved: "M5 13l4 4L19 7",
   scan: "M4 9V4h5M15 4h5v5M20 15v5h-5M9 20H4v-5M7 12h10",
   search: "M10.5 17a6.5 6.5 0 1 0 0-13 6.5 6.5 0 0 0 0 13M15.5 15.5 21 21",
@@ -23,11 +28,6 @@ const PATHS = {
 /** @typedef {keyof typeof PATHS} IconName */
 
 /** @param {IconName} name */
-export function createIcon(name) {
-  const icon = document.createElementNS(SVG_NAMESPACE, "svg");
-  icon.setAttribute("viewBox", "0 0 24 24");
-  icon.setAttribute("class", "icon");
-  icon.setAttribute("aria-hidden", "true");
-  icon.appendChild(document.createElementNS(SVG_NAMESPACE, "path")).setAttribute("d", PATHS[name]);
-  return icon;
+export function renderIcon(name) {
+  return html`<svg class="icon" viewBox="0 0 24 24" aria-hidden="true"><path d=${PATHS[name]} /></svg>`;
 }

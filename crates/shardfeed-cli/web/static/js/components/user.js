@@ -1,78 +1,120 @@
 /** Avatars and names. Names are not unique, so the start of the user id is always shown too. */
 
-import { fetchList } from "../api.js";
-import { createContainer, createElement, createHint } from "../dom.js";
-import { language, translate } from "../i18n.js";
-import { addProfiles, parseUserId } from "../users.js";
-import { createCodeField } from "./codes.js";
-import { showFormDialog } from "./dialog.js";
+import { fetchJson } from "../api.js";
+import { reportError } from "../errors.js";
+import { translate } from "../i18n.js";
+import { html, useEffect, useState } from "../ui.js";
+import { fetchProfile, fetchUsers, findUserId } from "../users.js";
+import { CodeField } from "./codes.js";
+import { Form, renderButton, renderHint } from "./controls.js";
+import { openDialog } from "./dialog.js";
 
 /**
  * @param {string} id A user or group id, which determines the colour.
- * @param {string} name
+ * @param {string | null} name
  */
-export function createAvatar(id, name) {
-  const [initial] = name.trim() || id;
-  const avatar = createElement(
-    "span",
-    { class: "avatar", "aria-hidden": "true" },
-    initial.toUpperCase(),
-  );
-  avatar.style.setProperty("--hue", String(Number.parseInt(id.slice(0, 4), 16) % 360));
-  return avatar;
+export function renderAvatar(id, name) {
+  const [initial] = name || "?";
+  const style = { "--hue": String(Number.parseInt(id.slice(0, 4), 16) % 360) };
+  return html`<span class="avatar" aria-hidden="true" style=${style}>${initial.toUpperCase()}</span>`;
+}
+
+/** @param {{user_id: string, name: string | null}} user */
+export function formatUser({ user_id, name }) {
+  // The isolates keep a right-to-left name from reordering the sentence around it.
+  return `\u2068${name ?? translate("unnamedUser")}\u2069 (${user_id.slice(0, 8)})`;
 }
 
 /**
  * @param {string} userId
- * @param {string} name
+ * @param {string | null} name
  */
-export function createUserName(userId, name) {
-  return createContainer(
-    "row",
-    createElement(
-      "strong",
-      { class: "truncate", dir: "auto" },
-      name.trim() || translate("unnamedUser"),
-    ),
-    createElement("code", { class: "muted user-id" }, userId.slice(0, 8)),
-  );
+export function renderUserName(userId, name) {
+  return html`
+    <div class="row name">
+      <strong class="truncate" dir="auto">${name ?? translate("unnamedUser")}</strong>
+      <code class="user-id">${userId.slice(0, 8)}</code>
+    </div>`;
 }
 
 /**
- * Creates a link to a profile, with the avatar, the name and an optional second line.
  * @param {string} userId
- * @param {string} name
+ * @param {string | null} name
+ * @param {Child} detail
  */
-export function createUserLink(userId, name, detail = "") {
-  return createElement(
-    "a",
-    { class: "row grow", href: `#/users/${userId}` },
-    createAvatar(userId, name),
-    createContainer("grow", createUserName(userId, name), detail && createHint(detail)),
-  );
+function renderUser(userId, name, detail) {
+  return html`${renderAvatar(userId, name)}<div class="grow">${renderUserName(userId, name)}${detail && renderHint(detail)}</div>`;
 }
 
 /**
- * Asks for a user, who is either selected among the follows or given by link or id.
- * @param {string} label The dialog's title and the label of its submit button.
+ * A link to a profile, with the avatar, the name and an optional second line.
+ * @param {string} userId
+ * @param {string | null} name
+ * @param {Child} detail
+ */
+export function renderUserLink(userId, name, detail = "") {
+  return html`<a class="row grow" href="#/users/${userId}">${renderUser(userId, name, detail)}</a>`;
+}
+
+/**
+ * Finds people by link, id or name. A link or id is not sent to the relay.
+ * @param {string} text
+ * @returns {Promise<PeopleList>}
+ */
+export async function searchPeople(text) {
+  const userId = findUserId(text);
+  if (userId) return { people: [await fetchProfile(userId)], includes_relay: true };
+  return fetchJson("/v1/people", { q: text });
+}
+
+/**
+ * A form that searches for people. It lists the result of `fetchInitial` until the first search.
+ * @param {object} props
+ * @param {{text: string, result?: PeopleList}} props.state Is updated with each search.
+ * @param {() => Promise<PeopleList>} props.fetchInitial
+ * @param {(person: Person) => Child} props.renderPerson
+ */
+export function PeopleSearch({ state, fetchInitial, renderPerson }) {
+  const [result, setResult] = useState(state.result);
+  /** @param {string} text */
+  async function runSearch(text) {
+    state.text = text;
+    const found = await (text ? searchPeople(text) : fetchInitial());
+    if (state.text !== text) return;
+    state.result = found;
+    setResult(found);
+  }
+  useEffect(() => void (state.text || runSearch("").catch(reportError)), []);
+  return html`
+    <${Form} isInline submitLabel=${translate("search")} handleSubmit=${(/** @type {{text: string}} */ { text }) => runSearch(text)}>
+      <${CodeField} label=${translate("findPeople")} name="text" type="search" required=${false} defaultValue=${state.text} />
+    <//>
+    ${result && !result.includes_relay && state.text && renderHint(translate("searchedWithoutRelay"))}
+    ${result?.people.length === 0 && state.text && html`<p class="empty">${translate("emptyPeople")}</p>`}
+    ${result?.people.map(renderPerson)}`;
+}
+
+/**
+ * Asks for a user: a followed one, or one found by name, link or QR code.
+ * @param {string} title
  * @param {(userId: string) => unknown} handleUser
  */
-export async function showUserDialog(label, handleUser, hint = "") {
-  const field = createCodeField(translate("userLink"));
-  const follows = (await fetchList("/v1/follows", "follows").then(addProfiles)).items;
-  const options = follows
-    .sort((left, right) => left.name.localeCompare(right.name, language))
-    .map(({ user_id, name }) =>
-      createElement("option", { value: user_id }, `${name} (${user_id.slice(0, 8)})`),
-    );
-  const select = createElement("select", {}, createElement("option", { value: "" }), ...options);
-  select.addEventListener("change", () => {
-    field.input.value = select.value;
+export function showUserDialog(title, handleUser) {
+  const fetchFollows = async () => ({
+    people: (await fetchUsers("/v1/follows", "follows")).items,
+    includes_relay: true,
   });
-  const children = [
-    hint && createHint(hint),
-    follows.length > 0 && createElement("label", {}, translate("following"), select),
-    field.element,
-  ];
-  showFormDialog(label, label, children, () => handleUser(parseUserId(field.input.value)));
+  openDialog(title, (close) => {
+    /** @param {Person} person */
+    const renderPerson = ({ user_id, name, about }) => {
+      const selectUser = async () => {
+        await handleUser(user_id);
+        close();
+      };
+      return renderButton(renderUser(user_id, name, about), selectUser, "choice");
+    };
+    return html`
+      <${PeopleSearch} state=${{ text: "" }} fetchInitial=${fetchFollows} renderPerson=${renderPerson} />
+      ${renderButton(translate("cancel"), close, "borderless")}`;
+  });
 }

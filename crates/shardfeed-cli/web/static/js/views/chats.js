@@ -1,96 +1,47 @@
 /** The list of groups, direct conversations and invitations. */
 
-import { createCodeField } from "../components/codes.js";
-import { createButton, createField } from "../components/controls.js";
-import { showFormDialog } from "../components/dialog.js";
-import { createList } from "../components/list.js";
-import { createAvatar, createUserLink, showUserDialog } from "../components/user.js";
-import { createContainer, createElement, createHint, createSection } from "../dom.js";
-import { fetchConversations, fetchGroupTitle } from "../groups.js";
-import { translate } from "../i18n.js";
-import { sendChange } from "../session.js";
+import { fetchList } from "../api.js";
+import { CodeField } from "../components/codes.js";
+import { renderButton, renderField, renderHint, renderIconLink } from "../components/controls.js";
+import { renderCommand, showFormDialog } from "../components/dialog.js";
+import { renderList, useList } from "../components/list.js";
+import { Screen } from "../components/screen.js";
+import { renderAvatar, renderUserLink, showUserDialog } from "../components/user.js";
+import { summarizeEntry } from "../content.js";
+import { getDraftText } from "../drafts.js";
+import { formatTimestamp, translate } from "../i18n.js";
+import { sendChange, status } from "../session.js";
+import { html } from "../ui.js";
 import { fetchProfile } from "../users.js";
+import { DefaultMirrorCard, formatMirrors } from "./mirrors.js";
 
-/** @returns {View} */
-export function createChatsView() {
-  const { element, refresh } = createList({
-    fetchItems: fetchItems,
-    renderItem: (item) =>
-      item.state === "invited" ? createInvitation(item) : createConversationLink(item),
-    emptyText: translate("emptyChats"),
-  });
-  const actions = createContainer(
-    "row wrap",
-    createButton(translate("newGroup"), showCreateDialog, "primary"),
-    createButton(translate("message"), () =>
-      showUserDialog(translate("message"), openDirectConversation),
-    ),
-    createButton(translate("enterCode"), showJoinDialog),
-  );
-  return { title: translate("chats"), children: [actions, element], refresh };
+/**
+ * Adds the group's name, or the other user's name for a direct conversation.
+ * @template {Group} Item
+ * @param {Item} group
+ */
+export async function addTitle(group) {
+  const { direct_user_id, inviter, inviter_name } = group;
+  if (!direct_user_id)
+    return {
+      ...group,
+      title: group.name || `${translate("unnamedGroup")} ${group.group_id.slice(0, 8)}`,
+    };
+  const name =
+    (await fetchProfile(direct_user_id)).name ?? (inviter === direct_user_id ? inviter_name : null);
+  return { ...group, title: name ?? `${translate("unnamedUser")} ${direct_user_id.slice(0, 8)}` };
 }
 
-/** @param {number} itemCount */
-async function fetchItems(itemCount) {
-  const conversations = await fetchConversations();
-  const requests = conversations.slice(0, itemCount).map(async (group) => ({
-    ...group,
-    title: await fetchGroupTitle(group),
-    inviterProfile:
-      group.state === "invited" && group.inviter ? await fetchProfile(group.inviter) : null,
-  }));
-  return { items: await Promise.all(requests), hasMore: conversations.length > itemCount };
-}
-
-/** @typedef {Awaited<ReturnType<typeof fetchItems>>["items"][number]} Item */
-
-/** @param {Item} item */
-function createConversationLink({
-  group_id,
-  title,
-  state,
-  member_count,
-  direct_user_id,
-  unreadCount,
-}) {
-  const size = direct_user_id
-    ? translate("directConversation")
-    : translate("memberCount", { count: member_count });
-  return createElement(
-    "a",
-    { class: "card row", href: `#/groups/${group_id}` },
-    createAvatar(group_id, title),
-    createContainer(
-      "grow truncate",
-      createElement("strong", { dir: "auto" }, title),
-      createHint(state === "member" ? size : translate(`group_${state}`)),
-    ),
-    createElement("span", { class: "badge" }, unreadCount > 0 && String(unreadCount)),
-  );
-}
-
-/** @param {Item} item */
-function createInvitation({ group_id, title, role, inviterProfile }) {
-  return createSection(
-    title,
-    inviterProfile &&
-      createUserLink(
-        inviterProfile.user_id,
-        inviterProfile.name,
-        translate(role === "mirror" ? "requestedMirror" : "invitedYou"),
-      ),
-    createContainer(
-      "row actions",
-      createButton(translate("decline"), () =>
-        sendChange("POST", `/v1/groups/${group_id}/decline`),
-      ),
-      createButton(
-        translate("accept"),
-        () => openGroup("/v1/groups/join", { group_id }),
-        "primary",
-      ),
-    ),
-  );
+/**
+ * Returns why the user cannot use the chat, or `null`.
+ * @param {Group} group
+ */
+export function describeInactiveChat(group) {
+  const { state, partner_state, direct_user_id } = group;
+  if (group.waiting_for === "approval") return translate("waiting_approval");
+  if (group.awaits_confirmation) return translate("awaitsConfirmation");
+  if (state !== "member") return translate(`group_${state}`);
+  return direct_user_id && partner_state === "left" ? translate("partnerLeft") : null;
 }
 
 /**
@@ -99,7 +50,8 @@ function createInvitation({ group_id, title, role, inviterProfile }) {
  * @param {object} body
  */
 async function openGroup(path, body) {
-  location.hash = `#/groups/${(await sendChange("POST", path, body)).group_id}`;
+  const { group_id } = await sendChange("POST", path, body);
+  if (!status.is_relay) location.hash = `#/groups/${group_id}`;
 }
 
 /** @param {string} userId */
@@ -107,16 +59,132 @@ export function openDirectConversation(userId) {
   return openGroup("/v1/groups/direct", { user_id: userId });
 }
 
-function showCreateDialog() {
-  const { input, element } = createField(translate("groupName"), { maxlength: "40" });
-  showFormDialog(translate("newGroup"), translate("create"), [element], () =>
-    openGroup("/v1/groups", { name: input.value.trim() }),
-  );
+/** @param {Group} group */
+export function renderInvitationButtons({ group_id }) {
+  const decline = {
+    label: translate("decline"),
+    consequence: translate("declineHint"),
+    action: () => sendChange("POST", `/v1/groups/${group_id}/decline`),
+  };
+  return [
+    renderCommand(decline),
+    renderButton(translate("accept"), () => openGroup("/v1/groups/join", { group_id }), "primary"),
+  ];
 }
 
-function showJoinDialog() {
-  const { input, element } = createCodeField(translate("inviteCode"));
-  showFormDialog(translate("enterCode"), translate("join"), [element], () =>
-    openGroup("/v1/groups/join", { invite_code: input.value }),
+/** @param {number} itemCount */
+async function fetchChats(itemCount) {
+  /** @type {Page<Chat>} */
+  const page = await fetchList("/v1/chats", "chats", {}, itemCount);
+  const isInvitation = (/** @type {Chat} */ chat) => Number(chat.state === "invited");
+  const chats = page.items.sort((left, right) => isInvitation(right) - isInvitation(left));
+  return { ...page, items: await Promise.all(chats.map(addTitle)) };
+}
+
+export function ChatsView() {
+  const chats = useList("chats", fetchChats);
+  const list = renderList(chats, {
+    getKey: (chat) => chat.group_id,
+    renderItem: (chat) =>
+      chat.state === "invited"
+        ? renderInvitation(chat)
+        : status.is_relay
+          ? renderMirroredGroup(chat)
+          : renderChat(chat),
+    empty: translate(status.is_relay ? "emptyMirroredGroups" : "emptyChats"),
+    className: "stack compact",
+  });
+  if (status.is_relay) return html`<${Screen} title=${translate("mirroredGroups")}>${list}<//>`;
+  const showCreateDialog = () =>
+    showFormDialog(
+      translate("newGroup"),
+      translate("create"),
+      renderField(translate("groupName"), "name", { maxlength: 40 }),
+      (body) => openGroup("/v1/groups", body),
+    );
+  const showJoinDialog = () =>
+    showFormDialog(
+      translate("enterCode"),
+      translate("join"),
+      html`<${CodeField} label=${translate("inviteCode")} name="invite_code" />`,
+      (body) => openGroup("/v1/groups/join", body),
+    );
+  return html`
+    <${Screen} title=${translate("chats")} actions=${renderIconLink("search", translate("search"), "#/search")}>
+      <${DefaultMirrorCard} isQuestionOnly />
+      <div class="row wrap toolbar">
+        ${renderButton(translate("newGroup"), showCreateDialog, "primary")}
+        ${renderButton(translate("newChat"), () => showUserDialog(translate("newChat"), openDirectConversation))}
+        ${renderButton(translate("enterCode"), showJoinDialog)}
+      </div>
+      ${list}
+    <//>`;
+}
+
+/** @param {Chat} chat */
+function summarizeChat(chat) {
+  const { last_message: message, direct_user_id, waiting_for } = chat;
+  const draft = getDraftText(chat.group_id);
+  if (draft && chat.can_post)
+    return html`<span class="danger">${translate("draft")}</span> ${draft}`;
+  if (!message)
+    return translate(
+      waiting_for === "key" || waiting_for === "history" ? "messagesPending" : "noMessages",
+    );
+  const name =
+    message.author === status.user_id
+      ? translate("you")
+      : !direct_user_id && (message.author_name ?? translate("unnamedUser"));
+  return html`${name && html`<bdi>${name}</bdi>: `}${summarizeEntry(message)}`;
+}
+
+/** @param {Chat & {title: string}} chat */
+function renderChat(chat) {
+  const { group_id, title, direct_user_id, unread_count, last_message } = chat;
+  return html`
+    <a class="card row" href="#/groups/${group_id}">
+      ${renderAvatar(direct_user_id ?? group_id, title)}
+      <div class="grow">
+        <div class="row">
+          <strong class="grow truncate" dir="auto">${title}</strong>
+          ${last_message && html`<span class="muted fixed">${formatTimestamp(last_message.timestamp)}</span>`}
+        </div>
+        <div class="row">
+          <p class="grow muted truncate">${describeInactiveChat(chat) ?? summarizeChat(chat)}</p>
+          ${unread_count > 0 && html`<span class="badge">${unread_count}</span>`}
+        </div>
+      </div>
+    </a>`;
+}
+
+/** @param {Chat & {title: string}} chat */
+function renderInvitation(chat) {
+  const { title, role, inviter, inviter_name, direct_user_id, mirror_ids } = chat;
+  const detail = translate(
+    role === "mirror" ? "requestedMirror" : direct_user_id ? "invitedDirect" : "invitedYou",
   );
+  return html`
+    <section class="card stack">
+      ${!direct_user_id && html`<h2 dir="auto">${title}</h2>`}
+      ${inviter && renderUserLink(inviter, inviter_name, detail)}
+      ${role !== "mirror" && mirror_ids.length > 0 && renderHint(translate("invitationMirrors", { relays: formatMirrors(mirror_ids) }))}
+      <div class="row actions">${renderInvitationButtons(chat)}</div>
+    </section>`;
+}
+
+/** @param {Chat} chat */
+function renderMirroredGroup(chat) {
+  const { group_id, state, inviter, inviter_name, member_count } = chat;
+  const stop = {
+    label: translate("stopMirroring"),
+    consequence: translate("stopMirroringHint"),
+    action: () => sendChange("POST", `/v1/groups/${group_id}/leave`),
+  };
+  const isActive = state === "member" || state === "joining";
+  return html`
+    <section class="card stack">
+      <h2>${translate("unnamedGroup")} ${group_id.slice(0, 8)}</h2>
+      ${inviter && renderUserLink(inviter, inviter_name, isActive ? translate("memberCount", { count: member_count }) : translate("mirroringEnded"))}
+      ${isActive && html`<div class="row actions">${renderCommand(stop, "danger")}</div>`}
+    </section>`;
 }

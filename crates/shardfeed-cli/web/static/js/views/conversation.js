@@ -1,87 +1,210 @@
 /** The messages of one group or direct conversation. */
 
-import { fetchList, sendJson } from "../api.js";
-import { createComposer } from "../components/composer.js";
-import { createButton } from "../components/controls.js";
-import { createMessage } from "../components/entry.js";
-import { createIcon } from "../components/icons.js";
-import { createList } from "../components/list.js";
-import { createContainer, createElement, createHint, createRenderer } from "../dom.js";
-import { fetchGroup, fetchGroupTitle } from "../groups.js";
-import { translate } from "../i18n.js";
-import { showMirrorDialog } from "./members.js";
+import { fetchJson, fetchList, ignoreNotFound } from "../api.js";
+import { Composer } from "../components/composer.js";
+import {
+  renderButton,
+  renderHint,
+  renderIconLink,
+  renderLink,
+  renderNotice,
+} from "../components/controls.js";
+import { renderCommand } from "../components/dialog.js";
+import { getEntryKey, renderMessage } from "../components/entry.js";
+import { renderList, useTimeline } from "../components/list.js";
+import { useReadTracking } from "../components/reading.js";
+import { getDeviceState, Screen } from "../components/screen.js";
+import { formatUser } from "../components/user.js";
+import { findTranslation, translate } from "../i18n.js";
+import { getScrollKeeper, getViewState } from "../navigation.js";
+import { sendChange, useQuery } from "../session.js";
+import { html, useEffect, useMemo, useState } from "../ui.js";
+import { fetchProfile } from "../users.js";
+import { addTitle, describeInactiveChat, renderInvitationButtons } from "./chats.js";
+import { showMirrorDialog } from "./mirrors.js";
+
+/** How far below the top of the screen a message is when the chat opens at it. */
+const TARGET_OFFSET_PIXELS = 60;
+/** A message normally reaches another device within this time, so the chat says nothing before. */
+const DELIVERY_NOTICE_DELAY_MS = 3000;
+/** Only the newest changes of a group are shown among its messages. */
+const MAX_EVENT_COUNT = 300;
+
+/** @typedef {Chat & {title: string}} TitledChat */
+
+/** @param {{id: string, secondId: string | null}} props `secondId` is a message to open at. */
+export function ConversationView({ id, secondId }) {
+  /** @type {{chat?: TitledChat | null}} */
+  const state = getViewState("chat", {});
+  useQuery(async () => {
+    const chat = await fetchJson(`/v1/chats/${id}`).catch(ignoreNotFound);
+    state.chat = chat && (await addTitle(chat));
+  });
+  if (state.chat) return html`<${Conversation} chat=${state.chat} targetId=${secondId} />`;
+  const text = state.chat === null && translate("missingChat");
+  return html`<${Screen} title=${translate("chats")} parentHash="#/chats"><p class="empty">${text}</p><//>`;
+}
 
 /**
+ * Lists the joins, departures and other changes of the group.
  * @param {string} groupId
- * @returns {View}
  */
-export function createConversationView(groupId) {
-  const name = createElement("bdi", { class: "truncate" });
-  const membersLink = createElement(
-    "a",
-    {
-      class: "button borderless",
-      href: `#/members/${groupId}`,
-      "aria-label": translate("members"),
-    },
-    createIcon("people"),
+async function fetchEvents(groupId) {
+  /** @type {Page<GroupEvent> | null} */
+  const page = await fetchList(`/v1/groups/${groupId}/events`, "events", {}, MAX_EVENT_COUNT).catch(
+    ignoreNotFound,
   );
-  const notice = createContainer("stack");
-  const renderNotice = createRenderer(notice, (/** @type {Group} */ group) => [
-    group.state === "member"
-      ? createMirrorOffer(group)
-      : createElement("p", { class: "notice" }, translate(`group_${group.state}`)),
-  ]);
-  const messages = createList({
-    fetchItems: (itemCount) =>
-      fetchList("/v1/timeline", "entries", { group_id: groupId }, itemCount),
-    renderItem: createMessage,
-    emptyText: translate("emptyConversation"),
-    isReversed: true,
-  });
-  const composer = createComposer({
-    placeholder: translate("writeMessage"),
-    submitLabel: translate("send"),
-    groupId,
-  });
-  composer.hidden = true;
-  const body = createContainer("conversation stack", messages.element, notice);
-  composer.addEventListener("reset", () => body.parentElement?.scrollTo(0, 0));
+  return page?.items ?? [];
+}
 
-  async function refresh() {
-    // Marking comes first, so that a message that arrives in between is shown or stays unread.
-    if (!document.hidden) await sendJson("DELETE", `/v1/unread/${groupId}`);
-    const [group] = await Promise.all([fetchGroup(groupId), messages.refresh()]);
-    name.textContent = await fetchGroupTitle(group);
-    composer.hidden = group.state !== "member" || group.role === "mirror";
-    renderNotice(group);
+/** @param {{event: GroupEvent}} props */
+function EventLine({ event: { kind, user_id, author, name } }) {
+  const [text, setText] = useState("");
+  useEffect(() => {
+    Promise.all([user_id, author].map(fetchProfile)).then(([user, actor]) => {
+      const values = { user: formatUser(user), author: formatUser(actor), name: name ?? "" };
+      setText(findTranslation(`event_${kind}`, values) ?? "");
+    }, console.warn);
+  }, [kind, user_id, author, name]);
+  return html`<p class="event muted">${text}</p>`;
+}
+
+/** @param {{chat: TitledChat, targetId: string | null}} props */
+function Conversation({ chat, targetId }) {
+  const { group_id, first_unread_entry_id: firstUnreadId, unread_count } = chat;
+  const keeper = useMemo(getScrollKeeper, []);
+  const visit = getViewState("visit", { isStarted: false, dividerId: firstUnreadId });
+  const messages = useTimeline({ group_id }, targetId ?? firstUnreadId);
+  const { isAtNewest, hasMissedUnread, reviewPosition } = useReadTracking(chat, messages);
+  const events = useQuery(() => fetchEvents(group_id)) ?? [];
+  const items = messages.items ?? [];
+
+  /** @param {string | null} entryId `null` for the newest message. */
+  function showMessage(entryId) {
+    const isLoaded = entryId
+      ? items.some((entry) => entry.entry_id === entryId)
+      : !messages.loadPrevious;
+    if (!isLoaded) messages.moveTo(entryId);
+    keeper.scrollTo(entryId ? { key: entryId, offset: TARGET_OFFSET_PIXELS } : "bottom");
+  }
+  if (!visit.isStarted) {
+    const entryId = targetId ?? firstUnreadId;
+    keeper.scrollTo(entryId ? { key: entryId, offset: TARGET_OFFSET_PIXELS } : "bottom");
+    visit.isStarted = true;
   }
 
+  const showFirstUnread = () => {
+    visit.dividerId = firstUnreadId;
+    showMessage(firstUnreadId);
+  };
+  const jumpButton = hasMissedUnread
+    ? renderButton(translate("showUnread", { count: unread_count }), showFirstUnread, "jump")
+    : !isAtNewest && renderButton(translate("showNewest"), () => showMessage(null), "jump");
+
+  /**
+   * Shows the events that are after `older` and not after `newer`.
+   * @param {Entry | undefined} older
+   * @param {Entry | undefined} newer
+   */
+  const renderEvents = (older, newer) =>
+    events
+      .filter(
+        ({ logical_clock }) =>
+          logical_clock > (older?.logical_clock ?? -1) &&
+          logical_clock <= (newer?.logical_clock ?? Infinity),
+      )
+      .filter(({ kind }) => !chat.direct_user_id || kind === "left" || kind === "declined")
+      .map((event) => html`<${EventLine} event=${event} />`);
+  const olderEntries = new Map(items.map((entry, index) => [entry, items[index + 1]]));
+  /** @param {Entry} entry */
+  const renderItem = (entry) => html`
+    ${(olderEntries.get(entry) || !messages.loadNext) && renderEvents(olderEntries.get(entry), entry)}
+    ${entry.entry_id === visit.dividerId && html`<p class="divider muted" role="separator">${translate("unreadDivider")}</p>`}
+    <div class=${entry.entry_id === targetId ? "target" : ""}>${renderMessage(entry, chat)}</div>`;
+  const isPending =
+    chat.state !== "member" || chat.waiting_for === "key" || chat.waiting_for === "history";
+  const footer = html`${jumpButton}${renderFooter(chat, () => showMessage(null))}`;
+  return html`
+    <${Screen} title=${chat.title} parentHash="#/chats" footer=${footer} handleScroll=${reviewPosition}
+      actions=${renderIconLink("people", translate("members"), `#/members/${group_id}`)}>
+      ${renderList(messages, { getKey: getEntryKey, renderItem, empty: !isPending && translate("emptyConversation"), isReversed: true, className: "stack compact" })}
+      ${messages.items && !messages.loadPrevious && renderEvents(items[0], undefined)}
+      ${chat.state === "member" && html`<${WaitingNotice} chat=${chat} />`}
+    <//>`;
+}
+
+/** @param {{chat: Chat}} props */
+function WaitingNotice({ chat }) {
+  const { waiting_for, mirror_ids, role, undecided_count, group_id, can_invite } = chat;
+  const [isOverdue, setOverdue] = useState(false);
+  useEffect(() => {
+    setOverdue(false);
+    const timer = setTimeout(() => setOverdue(true), DELIVERY_NOTICE_DELAY_MS);
+    return () => clearTimeout(timer);
+  }, [waiting_for]);
+  const requests = useQuery(
+    async () =>
+      can_invite ? (await fetchList(`/v1/groups/${group_id}/requests`, "requests")).items : [],
+    [can_invite],
+  );
+  const membersLink = renderLink(translate("view"), `#/members/${group_id}`);
+  const mirrorButton =
+    role === "admin" && renderButton(translate("addMirror"), () => showMirrorDialog(chat));
+  return [
+    (waiting_for === "key" || waiting_for === "history") &&
+      renderNotice(translate(`waiting_${waiting_for}`)),
+    waiting_for === "delivery" &&
+      isOverdue &&
+      (mirror_ids.length > 0
+        ? renderNotice(translate("waiting_mirror"))
+        : renderNotice(translate("waiting_delivery"), mirrorButton)),
+    chat.partner_state === "invited" &&
+      html`<p class="event muted">${translate("partnerInvited")}</p>`,
+    role === "admin" &&
+      undecided_count > 0 &&
+      renderNotice(translate("undecidedNotice", { count: undecided_count }), membersLink),
+    Boolean(requests?.length) &&
+      renderNotice(translate("joinRequests", { count: requests?.length ?? 0 }), membersLink),
+  ];
+}
+
+/**
+ * Returns the command that ends the user's membership, or deletes a chat that has ended.
+ * @param {Group} group
+ */
+export function createRemovalCommand({ group_id, state, direct_user_id }) {
+  const isActive = state === "member" || state === "joining";
+  const path = `/v1/groups/${group_id}`;
   return {
-    title: createElement("span", { class: "row" }, name, membersLink),
-    parentHash: "#/chats",
-    children: [body],
-    footer: composer,
-    refresh,
+    label: translate(isActive && !direct_user_id ? "leave" : "deleteChat"),
+    consequence: translate(isActive ? "leaveHint" : "deleteChatHint"),
+    async action() {
+      if (isActive) await sendChange("POST", `${path}/leave`);
+      if (!isActive || direct_user_id) await sendChange("DELETE", path);
+      location.hash = "#/chats";
+    },
   };
 }
 
-/** @param {Group} group */
-function createMirrorOffer({ group_id, role, mirror_count }) {
-  const dismissalKey = `shardfeed.mirror-dismissed.${group_id}`;
-  if (role !== "admin" || mirror_count > 0 || localStorage.getItem(dismissalKey)) return null;
-  const dismissOffer = () => {
-    localStorage.setItem(dismissalKey, "true");
-    offer.remove();
-  };
-  const offer = createContainer(
-    "card stack",
-    createHint(translate("mirrorOffer")),
-    createContainer(
-      "row actions",
-      createButton(translate("later"), dismissOffer),
-      createButton(translate("addMirror"), () => showMirrorDialog(group_id)),
-    ),
-  );
-  return offer;
+/**
+ * @param {Chat} chat
+ * @param {() => void} handleSent
+ */
+function renderFooter(chat, handleSent) {
+  const description = describeInactiveChat(chat);
+  if (description) {
+    const canDelete = chat.state !== "joining" && !chat.awaits_confirmation;
+    return renderNotice(
+      description,
+      chat.state === "invited"
+        ? renderInvitationButtons(chat)
+        : canDelete && renderCommand(createRemovalCommand(chat)),
+    );
+  }
+  const deviceState = getDeviceState();
+  if (deviceState === "removed" || deviceState === "suspended")
+    return renderHint(translate(`error_device_${deviceState}`));
+  if (!chat.can_post) return renderHint(translate("error_only_admins_post"));
+  return html`
+    <${Composer} scope=${chat.group_id} groupId=${chat.group_id} placeholder=${translate("writeMessage")} submitLabel=${translate("send")} handleSent=${handleSent} />`;
 }

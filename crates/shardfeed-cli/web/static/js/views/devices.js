@@ -1,89 +1,174 @@
-/** Linking, renaming and revoking the user's devices. */
+/** Linking, renaming and revoking the user's devices, and the review of what a lost one wrote. */
 
-import { fetchList, sendJson } from "../api.js";
-import { createCodeDisplay } from "../components/codes.js";
-import { createButton, createField } from "../components/controls.js";
-import { showDialog, showFormDialog } from "../components/dialog.js";
-import { createJoinButton } from "../components/join.js";
-import { createList } from "../components/list.js";
-import { createContainer, createElement, createHint, createSection } from "../dom.js";
-import { translate } from "../i18n.js";
-import { sendChange, status } from "../session.js";
+import { ApiError, fetchList, sendJson } from "../api.js";
+import { CodeField, showCodeDialog } from "../components/codes.js";
+import {
+  renderButton,
+  renderCheckbox,
+  renderField,
+  renderHint,
+  renderNotice,
+} from "../components/controls.js";
+import { renderCommand, runCommand, showFormDialog } from "../components/dialog.js";
+import { getEntryKey } from "../components/entry.js";
+import { renderList, useList } from "../components/list.js";
+import { getDeviceState, Screen } from "../components/screen.js";
+import { summarizeEntry } from "../content.js";
+import { clearDrafts } from "../drafts.js";
+import { formatTimestamp, translate } from "../i18n.js";
+import { sendChange, status, useQuery } from "../session.js";
+import { html } from "../ui.js";
 
-/** @returns {View} */
-export function createDevicesView() {
-  const { element, refresh } = createList({
-    fetchItems: (itemCount) => fetchList("/v1/devices", "devices", {}, itemCount),
-    renderItem: createDeviceCard,
+/** @param {object} body */
+async function joinUser(body) {
+  await sendJson("POST", "/v1/devices/join", body);
+  // The drafts of the former account must not outlive it.
+  await clearDrafts();
+  history.replaceState(null, "", status.peers.some((peer) => peer.connected) ? "#/" : "#/network");
+  location.reload();
+}
+
+/** Links or recovers this device, in place of the account that it has now. */
+export function showJoinDialog() {
+  const body = html`${renderHint(translate("existingUserHint"))}<${CodeField} label=${translate("existingUserSecret")} name="secret" />`;
+  showFormDialog(translate("existingUser"), translate("continue"), body, async ({ secret }) => {
+    const request = /^\W*link\s*\d/i.test(secret.normalize("NFKC"))
+      ? { code: secret }
+      : { phrase: secret };
+    await joinUser(request).catch((error) => {
+      if (!(error instanceof ApiError && error.reason === "device_in_use")) throw error;
+      const action = () => joinUser({ ...request, discard: true });
+      runCommand({
+        label: translate("discardAccount"),
+        consequence: translate("discardAccountHint"),
+        action,
+      });
+    });
   });
-  const linkButton = createButton(translate("linkDevice"), showLinkDialog, "primary");
-  return {
-    title: translate("devices"),
-    parentHash: "#/settings",
-    children: [status.is_linked ? linkButton : createJoinButton(), element],
-    refresh,
-  };
 }
 
 async function showLinkDialog() {
   const { code } = await sendJson("POST", "/v1/devices/link-codes", {});
-  showDialog(
-    translate("linkDevice"),
-    createHint(translate("linkDeviceHint")),
-    createCodeDisplay(code),
-  );
+  showCodeDialog(translate("linkDevice"), translate("linkDeviceHint"), code);
 }
 
-/** @param {string} deviceId */
-async function showRevokeDialog(deviceId) {
-  const { items } = await fetchList("/v1/devices", "devices");
-  const count = items.filter(
-    (device) => device.linked_by === deviceId && device.state === "live" && !device.is_local,
-  ).length;
-  const checkbox = createElement("input", { type: "checkbox", checked: count > 0 });
-  const children = [
-    createElement("p", {}, translate("revokeHint")),
-    count > 0 &&
-      createElement("label", { class: "row" }, checkbox, translate("revokeLinked", { count })),
+function showPrimaryDialog() {
+  const body = [
+    renderHint(translate("claimPrimaryHint")),
+    renderField(translate("recoveryPhrase"), "phrase", {
+      autocapitalize: "none",
+      spellcheck: false,
+    }),
   ];
-  showFormDialog(translate("revoke"), translate("revoke"), children, () =>
-    sendChange("DELETE", `/v1/devices/${deviceId}?include_linked=${checkbox.checked}`),
+  showFormDialog(translate("claimPrimary"), translate("confirm"), body, (values) =>
+    sendChange("POST", "/v1/devices/primary", values),
   );
 }
 
-/** @param {Device} device */
-function createDeviceCard({ device_id, name, state, is_primary, needs_review }) {
+export function DevicesView() {
+  /** @type {Device[] | undefined} */
+  const devices = useQuery(async () => (await fetchList("/v1/devices", "devices")).items);
+  /** @type {import("../components/list.js").ListWindow<Entry>} */
+  const lateEntries = useList("late", (count) =>
+    fetchList("/v1/late-entries", "entries", {}, count),
+  );
+  const state = getDeviceState();
+  const isPrimary = Boolean(devices?.some((device) => device.is_local && device.is_primary));
+  const canClaim = devices && !isPrimary && (state === "live" || state === "suspended");
+  const sorted = devices?.toSorted((left, right) => Number(right.is_local) - Number(left.is_local));
+  return html`
+    <${Screen} title=${translate("devices")} parentHash="#/settings">
+      ${state === "unlinked" && renderNotice(translate("unlinkedHint"))}
+      <div class="row wrap">
+        ${isPrimary && state === "live" && renderButton(translate("linkDevice"), showLinkDialog, "primary")}
+        ${canClaim && renderButton(translate("claimPrimary"), showPrimaryDialog)}
+      </div>
+      ${canClaim && renderHint(translate("secondaryHint"))}
+      ${sorted?.map((device) => renderDevice(device, sorted, isPrimary))}
+      ${Boolean(lateEntries.items?.length) && html`<h2>${translate("lateEntries")}</h2>${renderHint(translate("lateEntriesHint"))}`}
+      ${renderList(lateEntries, { getKey: getEntryKey, renderItem: (entry) => renderLateEntry(entry, isPrimary) })}
+      ${renderButton(translate("useOtherAccount"), showJoinDialog)}
+    <//>`;
+}
+
+/**
+ * @param {Entry} entry
+ * @param {boolean} isPrimary
+ */
+function renderLateEntry(entry, isPrimary) {
+  /** @param {"keep" | "delete"} decision */
+  const createCommand = (decision) => ({
+    label: translate(decision),
+    consequence: translate(`${decision}Hint`),
+    action: () =>
+      sendChange("POST", `/v1/late-entries/${decision}`, { entry_ids: [entry.entry_id] }),
+  });
+  const text =
+    entry.purpose === "likes"
+      ? translate("summaryLike")
+      : summarizeEntry(entry) || JSON.stringify(entry.content).slice(0, 200);
+  return html`
+    <article class="card stack">
+      ${renderHint(formatTimestamp(entry.timestamp))}
+      <p class="text" dir="auto">${text}</p>
+      <div class="row actions">${renderCommand(createCommand("delete"), "danger")}${isPrimary && renderCommand(createCommand("keep"))}</div>
+    </article>`;
+}
+
+/**
+ * @param {Device} device
+ * @param {Device[]} devices
+ * @param {boolean} isPrimary Whether this device is the primary, which alone changes the others.
+ */
+function renderDevice(
+  { device_id, name, state, is_primary, is_local, needs_review },
+  devices,
+  isPrimary,
+) {
   const path = `/v1/devices/${device_id}`;
-  const isCurrent = device_id === status.device_id;
-  const showRenameDialog = () => {
-    const { input, element } = createField(translate("deviceName"), {
-      value: name ?? "",
-      maxlength: "20",
-    });
-    showFormDialog(translate("rename"), translate("save"), [element], () =>
-      sendChange("PATCH", path, { name: input.value.trim() }),
+  const isActive = state === "live" || state === "suspended";
+  const showRenameDialog = () =>
+    showFormDialog(
+      translate("rename"),
+      translate("save"),
+      renderField(translate("deviceName"), "name", { defaultValue: name ?? "", maxlength: 20 }),
+      (body) => sendChange("PATCH", path, body),
+    );
+  const showRevokeDialog = () => {
+    const count = devices.filter(
+      (other) => other.linked_by === device_id && other.state === "live" && !other.is_local,
+    ).length;
+    const body = html`
+      <p>${translate("revokeHint")}</p>
+      ${count > 0 && [renderHint(translate("revokeSuspends", { count })), renderCheckbox(translate("revokeLinked"), { name: "include_linked" })]}`;
+    showFormDialog(translate("revoke"), translate("revoke"), body, (values) =>
+      sendChange("DELETE", `${path}?include_linked=${"include_linked" in values}`),
     );
   };
-  return createSection(
-    name || translate("unnamedDevice"),
-    createContainer(
-      "row wrap",
-      createElement("code", { class: "muted" }, device_id.slice(0, 8)),
-      isCurrent && createContainer("tag synced", translate("currentDevice")),
-      is_primary && createContainer("tag", translate("primaryDevice")),
-      state !== "live" && createContainer("tag unreachable", translate(`device_${state}`)),
-    ),
-    needs_review && createHint(translate("reviewDeviceHint")),
-    state === "live" &&
-      createContainer(
-        "row actions",
-        createButton(translate("rename"), showRenameDialog),
-        needs_review &&
-          createButton(translate("reviewDeviceKeep"), () =>
-            sendChange("POST", `${path}/confirm`, {}),
-          ),
-        !isCurrent &&
-          createButton(translate("revoke"), () => showRevokeDialog(device_id), "danger"),
-      ),
-  );
+  const confirm = {
+    label: translate("reviewDeviceKeep"),
+    consequence: translate("confirmDeviceHint"),
+    action: () => sendChange("POST", `${path}/confirm`, {}),
+  };
+  return html`
+    <section class="card stack" key=${device_id}>
+      <h2 dir="auto">${name || translate("unnamedDevice")}</h2>
+      <div class="row wrap">
+        <code class="user-id">${device_id.slice(0, 8)}</code>
+        ${is_local && html`<span class="tag synced">${translate("currentDevice")}</span>`}
+        ${is_primary && html`<span class="tag">${translate("primaryDevice")}</span>`}
+        ${state !== "live" && html`<span class="tag unreachable">${translate(`device_${state}`)}</span>`}
+      </div>
+      ${needs_review && !is_local && renderHint(translate("reviewDeviceHint"))}
+      ${
+        isActive &&
+        getDeviceState() === "live" &&
+        html`
+        <div class="row wrap actions">
+          ${renderButton(translate("rename"), showRenameDialog)}
+          ${isPrimary && needs_review && renderCommand(confirm)}
+          ${isPrimary && !is_local && renderButton(translate("revoke"), showRevokeDialog, "danger")}
+        </div>`
+      }
+    </section>`;
 }

@@ -1,109 +1,250 @@
 /** A group's roster and its administration. */
 
-import { fetchList } from "../api.js";
-import { createCodeDisplay } from "../components/codes.js";
-import { createButton } from "../components/controls.js";
-import { createConfirmButton, showDialog } from "../components/dialog.js";
-import { createList } from "../components/list.js";
-import { createUserLink, showUserDialog } from "../components/user.js";
-import { createContainer, createHint, createRenderer } from "../dom.js";
-import { fetchGroup } from "../groups.js";
+import { fetchJson, fetchList } from "../api.js";
+import { showCodeDialog } from "../components/codes.js";
+import { renderButton, renderField, renderHint, renderIconButton } from "../components/controls.js";
+import { renderCommand, showFormDialog, showMenu } from "../components/dialog.js";
+import { renderList, useList } from "../components/list.js";
+import { Screen } from "../components/screen.js";
+import { formatUser, renderUserLink, showUserDialog } from "../components/user.js";
 import { translate } from "../i18n.js";
-import { sendChange, status } from "../session.js";
-import { addProfiles } from "../users.js";
+import { sendChange, status, useQuery } from "../session.js";
+import { html } from "../ui.js";
+import { addNames, fetchUsers } from "../users.js";
+import { addTitle } from "./chats.js";
+import { createRemovalCommand } from "./conversation.js";
+import { formatMirrors, showMirrorDialog } from "./mirrors.js";
 
-/**
- * @param {string} groupId
- * @returns {View}
- */
-export function createMembersView(groupId) {
-  const actions = createContainer("row wrap");
-  const renderActions = createRenderer(actions, createGroupButtons);
-  const { element, refresh } = createList({
-    async fetchItems(itemCount) {
-      const group = await fetchGroup(groupId);
-      renderActions(group);
-      const page = await fetchList(`/v1/groups/${groupId}/members`, "members", {}, itemCount).then(
-        addProfiles,
-      );
-      const isAdmin = group.state === "member" && group.role === "admin";
-      return {
-        ...page,
-        items: page.items.map((member) => ({
-          ...member,
-          isEditable: isAdmin && member.user_id !== status.user_id,
-        })),
-      };
-    },
-    renderItem: (member) => createMemberCard(groupId, member),
-  });
-  return {
-    title: translate("members"),
-    parentHash: `#/groups/${groupId}`,
-    children: [actions, element],
-    refresh,
-  };
-}
+const ROLE_ORDER = ["mirror", "admin", "member"];
 
 /** @param {Group} group */
-function createGroupButtons({ group_id, state, role, can_invite }) {
-  if (state !== "member") return [];
-  const inviteUser = (/** @type {string} */ userId) =>
-    sendInvitation(`/v1/groups/${group_id}/members`, userId);
-  const leaveGroup = async () => {
-    await sendChange("POST", `/v1/groups/${group_id}/leave`);
-    location.hash = "#/chats";
+function isAdmin({ state, role }) {
+  return state === "member" && role === "admin";
+}
+
+/** @param {{id: string}} props */
+export function MembersView({ id }) {
+  const path = `/v1/groups/${id}`;
+  /** @type {Group & {title: string} | undefined} */
+  const group = useQuery(() => fetchJson(path).then(addTitle));
+  const members = useList("members", async (count) => {
+    /** @type {Page<Member>} */
+    const { items } = await fetchList(`${path}/members`, "members");
+    items.sort((left, right) => ROLE_ORDER.indexOf(left.role) - ROLE_ORDER.indexOf(right.role));
+    return { items: await addNames(items.slice(0, count)), hasMore: items.length > count };
+  });
+  return html`
+    <${Screen} title=${translate("members")} parentHash="#/groups/${id}">
+      ${
+        group && [
+          renderGroupCard(group),
+          group.can_invite && html`<${Decisions} path=${path} canModerate=${isAdmin(group)} />`,
+          renderList(members, {
+            getKey: (member) => member.user_id,
+            renderItem: (member) => renderMember(group, member),
+            className: "stack compact",
+          }),
+          group.state !== "invited" && renderCommand(createRemovalCommand(group), "danger"),
+        ]
+      }
+    <//>`;
+}
+
+/** @param {Group & {title: string}} group */
+function renderGroupCard(group) {
+  const { group_id, title, can_invite, only_admins_post, direct_user_id, member_count } = group;
+  const path = `/v1/groups/${group_id}`;
+  /** @param {string} user_id */
+  const inviteUser = async (user_id) => {
+    const { invite_code } = await sendChange("POST", `${path}/members`, { user_id });
+    showCodeDialog(translate("inviteCode"), translate("inviteHint"), invite_code);
   };
-  return [
-    can_invite &&
-      createButton(
-        translate("invite"),
-        () => showUserDialog(translate("invite"), inviteUser),
-        "primary",
-      ),
-    role === "admin" && createButton(translate("addMirror"), () => showMirrorDialog(group_id)),
-    createConfirmButton(translate("leave"), translate("leaveHint"), leaveGroup),
+  const showLink = async () =>
+    showCodeDialog(
+      translate("groupLink"),
+      translate("groupLinkHint"),
+      (await sendChange("POST", `${path}/link`)).code,
+    );
+  const nameField = renderField(translate("groupName"), "name", {
+    defaultValue: group.name,
+    maxlength: 40,
+  });
+  const showRenameDialog = () =>
+    showFormDialog(translate("rename"), translate("save"), nameField, (body) =>
+      sendChange("PATCH", path, body),
+    );
+  const togglePosting = {
+    label: translate(only_admins_post ? "allowPosting" : "restrictPosting"),
+    consequence: translate(only_admins_post ? "allowPostingHint" : "restrictPostingHint"),
+    action: () => sendChange("PATCH", path, { only_admins_post: !only_admins_post }),
+  };
+  const resetLinks = {
+    label: translate("resetLinks"),
+    consequence: translate("resetLinksHint"),
+    action: () => sendChange("DELETE", `${path}/link`),
+  };
+  const commands = [
+    !direct_user_id && { label: translate("rename"), action: showRenameDialog },
+    !direct_user_id && togglePosting,
+    !direct_user_id && resetLinks,
+    { label: translate("addMirror"), action: () => showMirrorDialog(group) },
   ];
+  const invitationButtons = [
+    renderButton(
+      translate("invite"),
+      () => showUserDialog(translate("invite"), inviteUser),
+      "primary",
+    ),
+    renderButton(translate("groupLink"), showLink),
+  ];
+  const size = translate(direct_user_id ? "directConversation" : "memberCount", {
+    count: member_count,
+  });
+  return html`
+    <section class="card stack">
+      <h2 dir="auto">${title}</h2>
+      ${renderHint(size)}
+      <div class="row wrap toolbar">
+        ${can_invite && invitationButtons}
+        ${isAdmin(group) && renderButton(translate("manageGroup"), () => showMenu(title, commands))}
+      </div>
+    </section>`;
 }
 
 /**
- * @param {string} groupId
- * @param {Member & {name: string, isEditable: boolean}} member
+ * @param {Group} group
+ * @param {Member} member
  */
-function createMemberCard(groupId, { user_id, name, role, isEditable }) {
-  const adminPath = `/v1/groups/${groupId}/admins/${user_id}`;
-  const excludeMember = () => sendChange("DELETE", `/v1/groups/${groupId}/members/${user_id}`);
-  return createContainer(
-    "card stack",
-    createUserLink(user_id, name, translate(`role_${role}`)),
-    isEditable &&
-      createContainer(
-        "row wrap actions",
-        role === "member" &&
-          createButton(translate("appointAdmin"), () => sendChange("PUT", adminPath)),
-        createConfirmButton(translate("remove"), translate("excludeHint"), excludeMember),
+function renderMember(group, member) {
+  const { user_id, role, is_invited, mirror_state } = member;
+  const path = `/v1/groups/${group.group_id}`;
+  const isMirror = role === "mirror";
+  const name =
+    member.name ?? (isMirror ? `${translate("relay")} ${formatMirrors([user_id])}` : null);
+  const user = formatUser({ user_id, name });
+  const isOwn = user_id === status.user_id;
+  const canChangeRole = !group.direct_user_id && !isMirror;
+  const commands = [
+    canChangeRole &&
+      role === "member" && {
+        label: translate("appointAdmin"),
+        consequence: translate("appointAdminHint", { user }),
+        action: () => sendChange("PUT", `${path}/admins/${user_id}`),
+      },
+    canChangeRole &&
+      role === "admin" && {
+        label: translate("demoteAdmin"),
+        consequence: translate("demoteAdminHint", { user }),
+        action: () => sendChange("DELETE", `${path}/admins/${user_id}`),
+      },
+    !isOwn &&
+      (isMirror || !group.direct_user_id) && {
+        label: translate("remove"),
+        consequence: translate(isMirror ? "removeMirrorHint" : "excludeHint", { user }),
+        action: () => sendChange("DELETE", `${path}/members/${user_id}`),
+      },
+  ];
+  const detail = mirror_state
+    ? translate(`mirror_${mirror_state}`)
+    : translate(is_invited ? "role_invited" : `role_${role}`);
+  return html`
+    <div class="card row">
+      ${renderUserLink(user_id, name, detail)}
+      ${isAdmin(group) && commands.some(Boolean) && renderIconButton("more", translate("more"), () => showMenu(user, commands))}
+    </div>`;
+}
+
+/**
+ * What waits for an admin: requests to join, suspended or unconfirmed members, and what is hidden.
+ * @param {{path: string, canModerate: boolean}} props Without `canModerate`, only requests are shown.
+ */
+function Decisions({ path, canModerate }) {
+  const lists = useQuery(async () => {
+    const [requests, undecided, hidden] = await Promise.all([
+      fetchUsers(`${path}/requests`, "requests"),
+      fetchUsers(`${path}/undecided`, "members"),
+      fetchJson(`${path}/hidden`),
+    ]);
+    /** @type {{entry_ids: string[], authors: string[]}} */
+    const { entry_ids, authors } = hidden;
+    const hiddenAuthors = await addNames(authors.map((user_id) => ({ user_id })));
+    return {
+      requests: requests.items,
+      undecided: undecided.items,
+      hiddenAuthors,
+      hiddenIds: entry_ids,
+    };
+  });
+  if (!lists) return null;
+  /**
+   * @param {{user_id: string, name: string | null}} user
+   * @param {string} detail
+   * @param {Child[]} buttons
+   */
+  const renderCard = ({ user_id, name }, detail, ...buttons) =>
+    html`<div class="card stack unread" key=${detail + user_id}>${renderUserLink(user_id, name, detail)}<div class="row wrap actions">${buttons}</div></div>`;
+  const renderAdmitButton = (/** @type {Profile} */ { user_id }) =>
+    renderButton(
+      translate("admit"),
+      () => sendChange("POST", `${path}/members`, { user_id }),
+      "primary",
+    );
+  const showHiddenMessages = async () => {
+    for (const entryId of lists.hiddenIds)
+      await sendChange("DELETE", `${path}/hidden/entries/${entryId}`);
+  };
+  const sections = [
+    lists.requests.map((user) => {
+      const action = () => sendChange("DELETE", `${path}/requests/${user.user_id}`);
+      const decline = {
+        label: translate("decline"),
+        consequence: translate("declineRequestHint", { user: formatUser(user) }),
+        action,
+      };
+      return renderCard(
+        user,
+        translate("requestedToJoin"),
+        renderCommand(decline),
+        renderAdmitButton(user),
+      );
+    }),
+    lists.undecided.map(
+      (/** @type {Profile & {kind: "suspended" | "unconfirmed", author: string}} */ user) => {
+        const action = () => sendChange("DELETE", `${path}/members/${user.user_id}`);
+        const exclude = {
+          label: translate("remove"),
+          consequence: translate("excludeHint", { user: formatUser(user) }),
+          action,
+        };
+        const lift = user.kind === "suspended" && {
+          label: translate("liftSuspensions"),
+          consequence: translate("liftSuspensionsHint"),
+          action: () => sendChange("POST", `${path}/lift-suspensions`, { author: user.author }),
+        };
+        return renderCard(
+          user,
+          translate(`undecided_${user.kind}`),
+          renderCommand(lift),
+          renderCommand(exclude, "danger"),
+          renderAdmitButton(user),
+        );
+      },
+    ),
+    lists.hiddenAuthors.map((user) =>
+      renderCard(
+        user,
+        translate("hiddenAuthor"),
+        renderButton(translate("showAgain"), () =>
+          sendChange("DELETE", `${path}/hidden/authors/${user.user_id}`),
+        ),
       ),
-  );
-}
-
-/** @param {string} groupId */
-export function showMirrorDialog(groupId) {
-  return showUserDialog(
-    translate("addMirror"),
-    (userId) => sendInvitation(`/v1/groups/${groupId}/mirrors`, userId),
-    translate("mirrorHint"),
-  );
-}
-
-/**
- * @param {string} path
- * @param {string} userId
- */
-async function sendInvitation(path, userId) {
-  const { invite_code } = await sendChange("POST", path, { user_id: userId });
-  showDialog(
-    translate("inviteCode"),
-    createHint(translate("inviteHint")),
-    createCodeDisplay(invite_code),
-  );
+    ),
+    lists.hiddenIds.length > 0 &&
+      renderCommand({
+        label: translate("showHidden", { count: lists.hiddenIds.length }),
+        consequence: translate("showHiddenHint"),
+        action: showHiddenMessages,
+      }),
+  ];
+  return canModerate ? sections : sections[0];
 }

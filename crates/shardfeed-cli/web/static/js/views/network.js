@@ -1,117 +1,113 @@
-/** The status page: storage, peers and forked logs. It is a relay's home screen. */
+/** Peers, traffic and forked logs. It is a relay's home screen. */
 
-import { fetchList } from "../api.js";
-import { createCodeDisplay, createCodeField } from "../components/codes.js";
-import { createButton, createIconButton } from "../components/controls.js";
-import { showDialog, showFormDialog } from "../components/dialog.js";
-import { createList } from "../components/list.js";
-import { createUserLink } from "../components/user.js";
-import { createContainer, createElement, createHint, createRenderer } from "../dom.js";
-import { formatBytes, language, translate } from "../i18n.js";
-import { sendChange, status } from "../session.js";
-import { addProfiles } from "../users.js";
+import { fetchList, sendRequest } from "../api.js";
+import { CodeField, showCodeDialog } from "../components/codes.js";
+import {
+  renderButton,
+  renderHint,
+  renderIconButton,
+  renderNotice,
+} from "../components/controls.js";
+import { runCommand, showFormDialog } from "../components/dialog.js";
+import { renderList, useList } from "../components/list.js";
+import { findRefusal, getPeerState, Screen } from "../components/screen.js";
+import { renderUserLink } from "../components/user.js";
+import { findTranslation, formatBytes, language, translate } from "../i18n.js";
+import { sendChange, status, useQuery } from "../session.js";
+import { html } from "../ui.js";
+import { addNames } from "../users.js";
+import { DefaultMirrorCard } from "./mirrors.js";
+import { StorageCard } from "./storage.js";
 
-/** @returns {View} */
-export function createNetworkView() {
-  const statistics = createElement("dl", { class: "card statistics" });
-  const renderStatistics = createRenderer(statistics, (/** @type {string[][]} */ rows) =>
-    rows.map(([label, value]) =>
-      createContainer(
-        "",
-        createElement("dt", { class: "muted" }, label),
-        createElement("dd", {}, value),
-      ),
-    ),
-  );
-  const peers = createList({
-    fetchItems: listPeers,
-    renderItem: createPeerCard,
-    emptyText: translate("emptyPeers"),
-  });
-  const forks = createList({ fetchItems: fetchForks, renderItem: createForkCard });
-  const showAddress = () =>
-    showDialog(
-      translate("showAddress"),
-      createHint(translate("addressHint")),
-      createCodeDisplay(status.peer_address),
-    );
-  const actions = createContainer(
-    "row wrap",
-    createButton(translate("addPeer"), showPeerDialog, "primary"),
-    createButton(translate("showAddress"), showAddress),
-  );
-  return {
-    title: translate(status.is_relay ? "relayStatus" : "network"),
-    parentHash: status.is_relay ? undefined : "#/settings",
-    children: [statistics, actions, peers.element, forks.element],
-    refresh() {
-      renderStatistics([
-        [
-          translate("connectedPeers"),
-          status.peers.filter((peer) => peer.connected).length.toLocaleString(language),
-        ],
-        [translate("entryCount"), status.entry_count.toLocaleString(language)],
-        [translate("logCount"), status.log_count.toLocaleString(language)],
-        [translate("diskUsage"), formatBytes(status.store_bytes)],
-      ]);
-      return Promise.all([peers.refresh(), forks.refresh()]);
-    },
-  };
-}
-
-/** @param {number} itemCount */
-async function listPeers(itemCount) {
-  const { peers } = status;
-  return { items: peers.slice(0, itemCount), hasMore: peers.length > itemCount };
-}
-
-/** @param {Peer} peer */
-function createPeerCard(peer) {
-  const state = !peer.connected ? "unreachable" : peer.synced ? "synced" : "syncing";
-  const traffic = translate("traffic", {
-    sent: formatBytes(peer.bytes_sent),
-    received: formatBytes(peer.bytes_received),
-  });
-  const removePeer = () => sendChange("DELETE", `/v1/peers/${encodeURIComponent(peer.address)}`);
-  return createContainer(
-    "card row",
-    createContainer(
-      "grow",
-      createContainer(
-        "row wrap",
-        createElement("strong", {}, peer.address),
-        peer.is_relay && createContainer("tag", translate("relay")),
-      ),
-      createHint((!peer.connected && peer.last_error) || traffic),
-    ),
-    createContainer(`tag ${state}`, translate(`sync_${state}`)),
-    peer.source === "saved" && createIconButton("delete", translate("remove"), removePeer),
-  );
-}
-
-function showPeerDialog() {
-  const { input, element } = createCodeField(translate("peerAddress"), {
-    placeholder: "KEY@host:port",
-  });
-  showFormDialog(translate("addPeer"), translate("connect"), [element], () =>
-    sendChange("POST", "/v1/peers", { address: input.value.normalize("NFKC").trim() }),
-  );
+async function fetchTraffic() {
+  const metrics = await (await sendRequest("GET", "/metrics")).text();
+  const readCounter = (/** @type {string} */ name) =>
+    Number(new RegExp(`^shardfeed_${name}_total (\\d+)`, "m").exec(metrics)?.[1] ?? 0);
+  return { sent: readCounter("sent_bytes"), received: readCounter("received_bytes") };
 }
 
 /** @param {number} itemCount */
 async function fetchForks(itemCount) {
   const page = await fetchList("/v1/forks", "forks", {}, itemCount);
-  return addProfiles({
+  return {
     ...page,
-    items: page.items.map((fork) => ({ ...fork, user_id: fork.author })),
-  });
+    items: await addNames(page.items.map((fork) => ({ ...fork, user_id: fork.author }))),
+  };
 }
 
-/** @param {{user_id: string, name: string, sequence: number}} fork */
-function createForkCard({ user_id, name, sequence }) {
-  return createContainer(
-    "card stack",
-    createUserLink(user_id, name),
-    createElement("p", { class: "notice" }, translate("forkDetail", { sequence })),
-  );
+export function renderAddressField() {
+  return html`<${CodeField} label=${translate("peerAddress")} name="address" placeholder="KEY@host:port" />`;
+}
+
+export function NetworkView() {
+  const traffic = useQuery(fetchTraffic);
+  const peers = useList("peers", async (count) => ({
+    items: status.peers.slice(0, count),
+    hasMore: status.peers.length > count,
+  }));
+  const forks = useList("forks", fetchForks);
+  /** @type {[import("../i18n.js").MessageKey, string][]} */
+  const statistics = [
+    [
+      "connectedPeers",
+      status.peers.filter((peer) => peer.connected).length.toLocaleString(language),
+    ],
+    ["entryCount", status.entry_count.toLocaleString(language)],
+    ["sentSinceStart", formatBytes(traffic?.sent ?? 0)],
+    ["receivedSinceStart", formatBytes(traffic?.received ?? 0)],
+  ];
+  const showPeerDialog = () =>
+    showFormDialog(translate("addPeer"), translate("connect"), renderAddressField(), (body) =>
+      sendChange("POST", "/v1/peers", body),
+    );
+  const showAddress = () =>
+    showCodeDialog(translate("showAddress"), translate("addressHint"), status.peer_address ?? "");
+  /** @param {{log_id: string, user_id: string, name: string | null, sequence: number}} fork */
+  const renderFork = ({ user_id, name, sequence }) =>
+    html`<div class="card stack">${renderUserLink(user_id, name)}${renderNotice(translate("forkDetail", { sequence }))}</div>`;
+  return html`
+    <${Screen} title=${translate(status.is_relay ? "relayStatus" : "network")} parentHash=${status.is_relay ? undefined : "#/settings"}>
+      <dl class="card statistics">
+        ${statistics.map(([key, value]) => html`<div><dt class="muted">${translate(key)}</dt><dd>${value}</dd></div>`)}
+      </dl>
+      ${status.is_relay && html`<${StorageCard} />`}
+      <div class="row wrap">
+        ${renderButton(translate("addPeer"), showPeerDialog, "primary")}
+        ${status.browser_app_url && renderButton(translate("browserApp"), () => showCodeDialog(translate("browserApp"), translate("browserAppHint"), status.browser_app_url ?? ""))}
+        ${status.peer_address && renderButton(translate("showAddress"), showAddress)}
+      </div>
+      ${renderList(peers, { getKey: (peer) => peer.address, renderItem: renderPeer, empty: translate("emptyPeers") })}
+      ${!status.is_relay && html`<${DefaultMirrorCard} />`}
+      ${renderList(forks, { getKey: (fork) => fork.log_id, renderItem: renderFork })}
+    <//>`;
+}
+
+/** @param {Peer} peer */
+function renderPeer(peer) {
+  const { address, source } = peer;
+  const state = getPeerState(peer);
+  const refusal = findRefusal(peer.refused_by_peer);
+  const traffic = translate("traffic", {
+    sent: formatBytes(peer.bytes_sent),
+    received: formatBytes(peer.bytes_received),
+  });
+  const remove = {
+    label: translate("remove"),
+    consequence: translate("removePeerHint", { address }),
+    action: () => sendChange("DELETE", `/v1/peers/${encodeURIComponent(address)}`),
+  };
+  const acceptKey = () => sendChange("POST", "/v1/peers", { address });
+  return html`
+    <div class="card stack tight">
+      <strong>${address}</strong>
+      <div class="row">
+        ${peer.is_relay && html`<span class="tag">${translate("relay")}</span>`}
+        <span class="tag ${state}">${translate(`sync_${state}`)}</span>
+        <div class="grow" />
+        ${(source === "saved" || source === "configured") && renderIconButton("delete", remove.label, () => runCommand(remove))}
+      </div>
+      ${renderHint((!peer.connected && findTranslation(`peerError_${peer.last_error_code}`)) || traffic)}
+      ${refusal && renderNotice(translate(`refusal_${refusal}`))}
+      ${peer.key_changed && renderNotice(translate("keyChanged"), renderButton(translate("acceptKey"), acceptKey))}
+    </div>`;
 }

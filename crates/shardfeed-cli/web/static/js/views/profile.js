@@ -1,103 +1,126 @@
 /** A user's profile and posts. */
 
-import { fetchList } from "../api.js";
-import { createCodeDisplay } from "../components/codes.js";
-import { createButton, createField } from "../components/controls.js";
-import { createConfirmButton, showDialog, showFormDialog } from "../components/dialog.js";
-import { createPostList } from "../components/entry.js";
-import { createUserLink } from "../components/user.js";
-import { createContainer, createElement, createHint, createRenderer } from "../dom.js";
+import { sendJson } from "../api.js";
+import { showCodeDialog } from "../components/codes.js";
+import { renderButton, renderField, renderHint } from "../components/controls.js";
+import { renderCommand, showFormDialog } from "../components/dialog.js";
+import { getEntryKey, renderPost } from "../components/entry.js";
+import { renderList, useTimeline } from "../components/list.js";
+import { Screen } from "../components/screen.js";
+import { UserText } from "../components/text.js";
+import { renderUserLink } from "../components/user.js";
 import { translate } from "../i18n.js";
-import { sendChange, status } from "../session.js";
+import { sendChange, status, useQuery } from "../session.js";
+import { html, useState } from "../ui.js";
 import { createFollowLink, fetchProfile } from "../users.js";
 import { openDirectConversation } from "./chats.js";
+import { fetchUserIds } from "./people.js";
 
-/** @typedef {import("../users.js").Profile} Profile */
+/** @param {string} userId */
+function showLink(userId) {
+  showCodeDialog(
+    translate("shareLink"),
+    translate(status.is_relay ? "relayShareHint" : "shareHint"),
+    createFollowLink(userId),
+  );
+}
 
-/**
- * @param {string} userId
- * @returns {View}
- */
-export function createProfileView(userId) {
-  const header = createProfileHeader(userId);
-  const posts = createPostList({ author: userId }, translate("emptyProfile"));
-  return {
-    title: translate("profile"),
-    parentHash: "#/people",
-    children: [header.element, posts.element],
-    refresh: () => Promise.all([header.refresh(), posts.refresh()]),
-  };
+export function showOwnLink() {
+  showLink(status.user_id);
 }
 
 /** @param {string} userId */
-export function createProfileHeader(userId) {
-  /** @param {"follows" | "blocks"} key */
-  const isListed = async (key) =>
-    (await fetchList(`/v1/${key}`, key)).items.some((item) => item.user_id === userId);
-  const showLink = () =>
-    showDialog(
-      translate("shareLink"),
-      createHint(translate("shareHint")),
-      createCodeDisplay(createFollowLink(userId)),
-    );
-  const element = createContainer("card stack");
-  const render = createRenderer(
-    element,
-    (/** @type {[Profile, boolean, boolean]} */ [profile, isFollowed, isBlocked]) => [
-      createUserLink(userId, profile.name),
-      profile.about && createElement("p", { class: "text", dir: "auto" }, profile.about),
-      createContainer(
-        "row wrap",
-        ...(userId === status.user_id
-          ? [createButton(translate("editProfile"), () => showProfileDialog(profile))]
-          : createRelationButtons(userId, isFollowed, isBlocked)),
-        createButton(translate("shareLink"), showLink),
-      ),
-    ],
-  );
+export function createUnblockCommand(userId) {
   return {
-    element,
-    refresh: () =>
-      Promise.all([fetchProfile(userId), isListed("follows"), isListed("blocks")]).then(render),
+    label: translate("unblock"),
+    consequence: translate("unblockHint"),
+    action: () => sendChange("DELETE", `/v1/blocks/${userId}`),
   };
+}
+
+/** @param {{id: string}} props */
+export function ProfileView({ id }) {
+  const relation = useQuery(async () => {
+    const [follows, blocks] = await Promise.all([fetchUserIds("follows"), fetchUserIds("blocks")]);
+    return { isFollowed: follows.has(id), isBlocked: blocks.has(id) };
+  });
+  const posts = useTimeline({ author: id });
+  const [isFetching, setFetching] = useState(false);
+  const isOwn = id === status.user_id;
+  // Asking tells the relay of an interest in this user, who may be a fellow group member.
+  const canFetch =
+    relation &&
+    !relation.isFollowed &&
+    !relation.isBlocked &&
+    !isOwn &&
+    !isFetching &&
+    !status.is_relay;
+  const fetchUser = () =>
+    sendJson("POST", `/v1/profiles/${id}/fetch`).then(() => setFetching(true));
+  const empty = [
+    translate("emptyProfile"),
+    canFetch && renderButton(translate("fetchPosts"), fetchUser),
+  ];
+  return html`
+    <${Screen} title=${translate("profile")} parentHash="#/people">
+      <${ProfileCard} userId=${id}>${relation && !isOwn && renderRelationButtons(id, relation)}<//>
+      ${renderList(posts, { getKey: getEntryKey, renderItem: renderPost, empty })}
+    <//>`;
+}
+
+/** @param {{userId: string, children: Child}} props */
+export function ProfileCard({ userId, children }) {
+  const profile = useQuery(() => fetchProfile(userId));
+  return (
+    profile &&
+    html`
+    <div class="card stack">
+      ${renderUserLink(userId, profile.name)}
+      ${profile.about && html`<${UserText} text=${profile.about} />`}
+      <div class="row wrap">
+        ${children}
+        ${userId === status.user_id && renderButton(translate("editProfile"), () => showProfileDialog(profile))}
+        ${renderButton(translate("shareLink"), () => showLink(userId))}
+      </div>
+    </div>`
+  );
 }
 
 /**
  * @param {string} userId
- * @param {boolean} isFollowed
- * @param {boolean} isBlocked
+ * @param {{isFollowed: boolean, isBlocked: boolean}} relation
  */
-function createRelationButtons(userId, isFollowed, isBlocked) {
-  if (isBlocked)
-    return [createButton(translate("unblock"), () => sendChange("DELETE", `/v1/blocks/${userId}`))];
+function renderRelationButtons(userId, { isFollowed, isBlocked }) {
+  if (isBlocked) return renderCommand(createUnblockCommand(userId));
+  const block = {
+    label: translate("block"),
+    consequence: translate(status.is_relay ? "relayBlockHint" : "blockHint"),
+    action: () => sendChange("PUT", `/v1/blocks/${userId}`, {}),
+  };
+  const path = `/v1/follows/${userId}`;
+  const follow = isFollowed
+    ? renderCommand({
+        label: translate("unfollow"),
+        consequence: translate("unfollowHint"),
+        action: () => sendChange("DELETE", path),
+      })
+    : renderButton(translate("follow"), () => sendChange("PUT", path, {}), "primary");
   return [
-    isFollowed
-      ? createButton(translate("unfollow"), () => sendChange("DELETE", `/v1/follows/${userId}`))
-      : createButton(
-          translate("follow"),
-          () => sendChange("PUT", `/v1/follows/${userId}`, {}),
-          "primary",
-        ),
-    createButton(translate("message"), () => openDirectConversation(userId)),
-    createConfirmButton(translate("block"), translate("blockHint"), () =>
-      sendChange("PUT", `/v1/blocks/${userId}`, {}),
-    ),
+    !status.is_relay && [
+      follow,
+      renderButton(translate("sendMessage"), () => openDirectConversation(userId)),
+    ],
+    renderCommand(block, "danger"),
   ];
 }
 
 /** @param {Profile} profile */
 function showProfileDialog(profile) {
-  const name = createField(translate("yourName"), { value: profile.name, maxlength: "60" });
-  const about = createElement("textarea", { maxlength: "500" }, profile.about);
-  const children = [
-    name.element,
-    createElement("label", {}, translate("about"), about),
-    createHint(translate("profileHint")),
-  ];
-  showFormDialog(translate("editProfile"), translate("save"), children, () =>
-    sendChange("POST", "/v1/entries", {
-      purpose: "profile",
-      content: { name: name.input.value.trim(), about: about.value.trim() },
-    }),
+  const body = html`
+    ${renderField(translate("yourName"), "name", { defaultValue: profile.name ?? "", maxlength: 60 })}
+    <label>${translate("about")}<textarea name="about" maxlength="500" defaultValue=${profile.about ?? ""} /></label>
+    ${renderHint(translate("profileHint"))}`;
+  showFormDialog(translate("editProfile"), translate("save"), body, (content) =>
+    sendChange("POST", "/v1/entries", { purpose: "profile", content }),
   );
 }

@@ -1,58 +1,59 @@
 /** Showing the recovery phrase and confirming its backup. */
 
 import { fetchJson, ignoreNotFound } from "../api.js";
-import { createButton, createField } from "../components/controls.js";
-import { showFormDialog } from "../components/dialog.js";
-import { createContainer, createElement, createRenderer } from "../dom.js";
-import { translate } from "../i18n.js";
-import { sendChange } from "../session.js";
+import { Form, renderButton, renderField, renderLink } from "../components/controls.js";
+import { Screen } from "../components/screen.js";
+import { InputError } from "../errors.js";
+import { language, translate } from "../i18n.js";
+import { sendChange, useQuery } from "../session.js";
+import { html, useState } from "../ui.js";
+
+/** How many words the user types back. */
+const CHECKED_WORD_COUNT = 3;
 
 /** @returns {Promise<string | null>} `null` once the backup is confirmed, and on a linked device. */
 export async function fetchRecoveryPhrase() {
-  return (await fetchJson("/v1/recovery-phrase").catch(ignoreNotFound))?.phrase ?? null;
+  const parameters = { chinese: language === "zh-CN" };
+  return (await fetchJson("/v1/recovery-phrase", parameters).catch(ignoreNotFound))?.phrase ?? null;
 }
 
-/** @returns {View} */
-export function createRecoveryView() {
-  const body = createContainer("stack");
-  const renderPhrase = createRenderer(body, (/** @type {string | null} */ phrase) => {
-    if (phrase === null) return [createContainer("empty", translate("phraseErased"))];
-    const words = phrase.split(" ");
-    return [
-      createElement("p", {}, translate("phraseHint")),
-      createElement(
-        "ol",
-        { class: "card phrase", lang: "en", translate: "no" },
-        ...words.map((word) => createElement("li", {}, word)),
+export function RecoveryView() {
+  const phrase = useQuery(fetchRecoveryPhrase);
+  /** The indexes of the words to type. The phrase is not on the screen meanwhile. */
+  const [indexes, setIndexes] = useState(/** @type {number[]} */ ([]));
+  const words = phrase?.split(" ") ?? [];
+  const startCheck = () => {
+    const length = words.length / CHECKED_WORD_COUNT;
+    setIndexes(
+      Array.from({ length: CHECKED_WORD_COUNT }, (_, part) =>
+        Math.floor((part + Math.random()) * length),
       ),
-      createButton(translate("phraseWritten"), () => showConfirmationDialog(words), "primary"),
-      createElement("a", { class: "button", href: "#/" }, translate("later")),
-    ];
-  });
-  return {
-    title: translate("recoveryPhrase"),
-    parentHash: "#/settings",
-    children: [body],
-    refresh: () => fetchRecoveryPhrase().then(renderPhrase),
+    );
   };
-}
-
-/**
- * Erasing the phrase cannot be undone, so the user first types one of its words.
- * @param {string[]} words
- */
-function showConfirmationDialog(words) {
-  const index = Math.floor(Math.random() * words.length);
-  const field = createField(translate("phraseWord", { number: index + 1 }), {
-    autocapitalize: "none",
-    spellcheck: "false",
-  });
-  const children = [createElement("p", {}, translate("phraseConfirmHint")), field.element];
-  showFormDialog(translate("recoveryPhrase"), translate("confirm"), children, async () => {
-    if (field.input.value.normalize("NFKC").trim().toLowerCase() !== words[index]) {
-      throw new Error(translate("errorWrongWord", { number: index + 1 }));
-    }
+  /** @param {Record<string, string>} values */
+  async function erasePhrase(values) {
+    const wrongIndex = indexes.find(
+      (index) =>
+        values[index].normalize("NFKC").replace(/\P{L}/gu, "").toLowerCase() !== words[index],
+    );
+    if (wrongIndex !== undefined)
+      throw new InputError("errorWrongWord", { number: wrongIndex + 1 });
     await sendChange("DELETE", "/v1/recovery-phrase");
     location.hash = "#/";
-  });
+  }
+  const check = html`
+    <${Form} submitLabel=${translate("confirm")} handleSubmit=${erasePhrase} buttons=${renderButton(translate("showPhrase"), () => setIndexes([]))}>
+      <p>${translate("phraseConfirmHint")}</p>
+      ${indexes.map((index) => renderField(translate("phraseWord", { number: index + 1 }), String(index), { autocapitalize: "none", spellcheck: false }))}
+    <//>`;
+  const display = html`
+    <p>${translate("phraseHint")}</p>
+    <ol class="card phrase" translate=${false}>${words.map((word) => html`<li>${word}</li>`)}</ol>
+    ${renderButton(translate("phraseWritten"), startCheck, "primary")}
+    ${renderLink(translate("later"), "#/")}`;
+  return html`
+    <${Screen} title=${translate("recoveryPhrase")} parentHash="#/settings">
+      ${phrase === null && html`<p class="empty">${translate("phraseErased")}</p>`}
+      ${phrase && (indexes.length > 0 ? check : display)}
+    <//>`;
 }

@@ -1,41 +1,72 @@
 /** Search over the posts and messages on this device. */
 
 import { fetchList } from "../api.js";
-import { createForm } from "../components/controls.js";
-import { createPost } from "../components/entry.js";
-import { createList } from "../components/list.js";
-import { createElement } from "../dom.js";
-import { translate } from "../i18n.js";
+import { getEntryKey, renderBody, renderPost } from "../components/entry.js";
+import { renderList, useList } from "../components/list.js";
+import { Screen } from "../components/screen.js";
+import { renderUserLink } from "../components/user.js";
+import { readString } from "../content.js";
+import { formatTimestamp, translate } from "../i18n.js";
+import { getViewState } from "../navigation.js";
+import { html, useState } from "../ui.js";
 
-/** Outlives the view, so that going back from a result shows the results again. */
-let query = "";
-
-/** @returns {View} */
-export function createSearchView() {
-  const label = translate("searchHint");
-  const input = createElement("input", {
-    type: "search",
-    placeholder: label,
-    "aria-label": label,
-    value: query,
-  });
-  const results = createList({
-    fetchItems: (itemCount) => fetchList("/v1/search", "entries", { q: query }, itemCount),
-    renderItem: createPost,
-    emptyText: translate("emptySearch"),
-  });
-  async function refresh() {
-    if (query) await results.refresh();
-    results.element.hidden = !query;
+/** @param {Entry} entry */
+function renderResult(entry) {
+  if (entry.purpose === "posts") return renderPost(entry);
+  if (entry.purpose === "profile") {
+    return html`<div class="card">${renderUserLink(entry.author, entry.author_name, readString(entry.content.about))}</div>`;
   }
-  const { form, submitButton } = createForm(
-    translate("search"),
-    () => {
-      query = input.value.trim();
-      return refresh();
-    },
-    "row",
+  return html`
+    <article class="card post stack">
+      ${renderUserLink(entry.author, entry.author_name, formatTimestamp(entry.timestamp))}
+      ${renderBody(entry)}
+      <footer class="row">
+        <a class="button borderless" href="#/groups/${entry.group_id}/${entry.entry_id}">${translate("openConversation")}</a>
+      </footer>
+    </article>`;
+}
+
+/**
+ * Lists each matching person once, then the posts and messages by time, newest first.
+ * @param {string} text
+ * @param {number} itemCount
+ * @returns {Promise<Page<Entry>>}
+ */
+async function fetchResults(text, itemCount) {
+  if (!text) return { items: [], hasMore: false };
+  /** @type {Page<Entry>} */
+  const { items, hasMore } = await fetchList(
+    "/v1/search",
+    "entries",
+    { q: text, order: "newest" },
+    itemCount,
   );
-  form.append(input, submitButton);
-  return { title: translate("search"), children: [form, results.element], refresh };
+  const profiles = items.filter((entry) => entry.purpose === "profile").reverse();
+  const people = new Map(profiles.map((entry) => [entry.author, entry])).values();
+  const texts = items.filter((entry) => entry.group_id || entry.purpose === "posts");
+  return {
+    items: [...people, ...texts.sort((left, right) => right.timestamp - left.timestamp)],
+    hasMore,
+  };
+}
+
+export function SearchView() {
+  const state = getViewState("search", { text: "" });
+  const [text, setText] = useState(state.text);
+  const results = useList(`results/${text}`, (count) => fetchResults(text, count));
+  /** @param {SubmitEvent & {currentTarget: HTMLFormElement}} event */
+  const runSearch = (event) => {
+    event.preventDefault();
+    state.text = String(new FormData(event.currentTarget).get("text")).trim();
+    setText(state.text);
+  };
+  const label = translate("searchHint");
+  return html`
+    <${Screen} title=${translate("search")} parentHash="#/">
+      <form class="row" onSubmit=${runSearch}>
+        <input name="text" type="search" maxlength="200" placeholder=${label} aria-label=${label} defaultValue=${text} />
+        <button class="primary">${translate("search")}</button>
+      </form>
+      ${renderList(results, { getKey: getEntryKey, renderItem: renderResult, empty: text && translate("emptySearch") })}
+    <//>`;
 }

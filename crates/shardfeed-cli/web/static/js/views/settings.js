@@ -1,28 +1,44 @@
 /** The user's own profile and the links to the remaining screens. */
 
-import { createButton } from "../components/controls.js";
-import { createElement } from "../dom.js";
+import { downloadFile } from "../api.js";
+import { saveBlob } from "../components/attachment.js";
+import { renderButton } from "../components/controls.js";
+import { renderCommand } from "../components/dialog.js";
+import { Screen } from "../components/screen.js";
 import { toggleLanguage, translate } from "../i18n.js";
 import { status } from "../session.js";
-import { createProfileHeader } from "./profile.js";
+import { html } from "../ui.js";
+import { ProfileCard } from "./profile.js";
 
-/** @type {[string, import("../i18n.js").MessageKey][]} */
+/** @type {[string, import("../i18n.js").MessageKey, boolean][]} The last value is true if a relay has it. */
 const LINKS = [
-  ["#/devices", "devices"],
-  ["#/network", "network"],
-  ["#/recovery", "recoveryPhrase"],
-  ["#/blocks", "blockedUsers"],
+  ["#/devices", "devices", false],
+  ["#/network", "network", false],
+  ["#/storage", "storage", true],
+  ["#/recovery", "recoveryPhrase", false],
+  ["#/blocks", "blockedUsers", true],
 ];
 
-/** @returns {View} */
-export function createSettingsView() {
-  const { element, refresh } = createProfileHeader(status.user_id);
-  const links = LINKS.map(([href, key]) =>
-    createElement("a", { class: "card", href }, translate(key)),
+async function saveExport() {
+  const archive = await downloadFile(
+    `/v1/export?utc_offset_minutes=${-new Date().getTimezoneOffset()}`,
+    { mediaType: "application/zip" },
   );
-  return {
-    title: translate("settings"),
-    children: [element, ...links, createButton(translate("otherLanguage"), toggleLanguage)],
-    refresh,
+  if (archive) saveBlob(archive, "shardfeed-export.zip");
+}
+
+export function SettingsView() {
+  const links = LINKS.filter(([, , isForRelay]) => isForRelay || !status.is_relay);
+  const exportCommand = {
+    label: translate("exportData"),
+    consequence: translate("exportHint"),
+    action: saveExport,
   };
+  return html`
+    <${Screen} title=${translate("settings")}>
+      <${ProfileCard} userId=${status.user_id} />
+      ${links.map(([href, key]) => html`<a class="card" href=${href}>${translate(key)}</a>`)}
+      ${!status.is_relay && renderCommand(exportCommand)}
+      ${renderButton(translate("otherLanguage"), toggleLanguage)}
+    <//>`;
 }

@@ -1,80 +1,108 @@
-/** The home timeline and a post with its replies. */
+/** The home timeline and a post with its thread. */
 
-import { fetchJson, fetchList, ignoreNotFound } from "../api.js";
-import { createComposer } from "../components/composer.js";
-import { createPost, createPostList } from "../components/entry.js";
-import { createContainer, createElement, createRenderer } from "../dom.js";
+import { fetchJson, fetchList } from "../api.js";
+import { Composer } from "../components/composer.js";
+import {
+  renderButton,
+  renderHint,
+  renderIconLink,
+  renderLink,
+  renderNotice,
+} from "../components/controls.js";
+import { getEntryKey, renderPost } from "../components/entry.js";
+import { renderList, useTimeline } from "../components/list.js";
+import { Screen } from "../components/screen.js";
+import { readId } from "../content.js";
 import { translate } from "../i18n.js";
-import { status } from "../session.js";
+import { getScrollKeeper, getViewState } from "../navigation.js";
+import { status, useQuery } from "../session.js";
+import { html, useMemo, useState } from "../ui.js";
+import { DefaultMirrorCard } from "./mirrors.js";
 import { fetchRecoveryPhrase } from "./recovery.js";
 
-/** @returns {View} */
-export function createTimelineView() {
-  const notices = createContainer("stack");
-  const renderNotices = createRenderer(
-    notices,
-    (/** @type {boolean[]} */ [needsBackup, hasForks, isLinked]) => [
-      !isLinked && createNotice(translate("unlinkedDevice"), "#/devices"),
-      needsBackup && createNotice(translate("backupReminder"), "#/recovery"),
-      hasForks && createNotice(translate("forkReminder"), "#/network"),
-    ],
-  );
-  const posts = createPostList({}, translate("emptyTimeline"));
-  return {
-    title: translate("timeline"),
-    children: [
-      notices,
-      createComposer({ placeholder: translate("writePost"), submitLabel: translate("post") }),
-      posts.element,
-    ],
-    async refresh() {
-      const [phrase, forks] = await Promise.all([
-        fetchRecoveryPhrase(),
-        fetchList("/v1/forks", "forks", {}, 1),
-        posts.refresh(),
-      ]);
-      renderNotices([phrase !== null, forks.items.length > 0, status.is_linked]);
-    },
-  };
-}
-
-/**
- * @param {string} text
- * @param {string} href
- */
-function createNotice(text, href) {
-  return createElement(
-    "p",
-    { class: "notice" },
-    text,
-    " ",
-    createElement("a", { href }, translate("view")),
-  );
-}
-
-/**
- * @param {string} entryId
- * @returns {View}
- */
-export function createThreadView(entryId) {
-  const parent = createContainer("stack");
-  const renderParent = createRenderer(parent, (/** @type {Entry | null} */ entry) => [
-    entry ? createPost(entry) : createContainer("card empty", translate("missingPost")),
+async function fetchReminders() {
+  const [phrase, forks, devices, late] = await Promise.all([
+    fetchRecoveryPhrase(),
+    fetchList("/v1/forks", "forks", {}, 1),
+    fetchList("/v1/devices", "devices"),
+    fetchList("/v1/late-entries", "entries", {}, 1),
   ]);
-  const replies = createPostList({ reply_to: entryId }, translate("emptyReplies"));
-  return {
-    title: translate("thread"),
-    parentHash: "#/",
-    children: [parent, createContainer("replies", replies.element)],
-    footer: createComposer({
-      placeholder: translate("writeReply"),
-      submitLabel: translate("reply"),
-      getExtraContent: () => ({ reply_to: entryId }),
-    }),
-    refresh: () =>
-      Promise.all([
-        fetchJson(`/v1/entries/${entryId}`).catch(ignoreNotFound).then(renderParent),
-        replies.refresh(),
-      ]),
+  const needsReview =
+    late.items.length > 0 ||
+    devices.items.some((device) => device.needs_review && !device.is_local);
+  /** @type {[boolean, import("../i18n.js").MessageKey, string][]} */
+  const reminders = [
+    [status.peers.length === 0, "relayReminder", "#/network"],
+    [phrase !== null, "backupReminder", "#/recovery"],
+    [needsReview, "reviewReminder", "#/devices"],
+    [forks.items.length > 0, "forkReminder", "#/network"],
+  ];
+  return reminders.filter(([isDue]) => isDue);
+}
+
+export function TimelineView() {
+  const reminders = useQuery(fetchReminders) ?? [];
+  const posts = useTimeline({});
+  const keeper = useMemo(getScrollKeeper, []);
+  const [isScrolled, setScrolled] = useState(keeper.position !== "top");
+  /** The newest post when the user was last at the top. */
+  const seen = getViewState("seen", { entryId: "" });
+  const newestId = posts.items?.[0]?.entry_id ?? "";
+  if (!isScrolled) seen.entryId = newestId;
+  const showNewest = () => {
+    if (posts.loadPrevious) posts.moveTo(null);
+    keeper.scrollTo("top");
   };
+  const footer =
+    isScrolled &&
+    seen.entryId !== newestId &&
+    renderButton(translate("newPosts"), showNewest, "primary");
+  const empty = [translate("emptyTimeline"), renderLink(translate("findPeopleAction"), "#/people")];
+  return html`
+    <${Screen} title=${translate("timeline")} actions=${renderIconLink("search", translate("search"), "#/search")} footer=${footer}
+      handleScroll=${(/** @type {{currentTarget: Element}} */ event) => setScrolled(event.currentTarget.scrollTop > 200)}>
+      ${reminders.map(([, key, href]) => renderNotice(translate(key), renderLink(translate("view"), href)))}
+      <${DefaultMirrorCard} isQuestionOnly />
+      ${!status.is_removed && html`<${Composer} scope="posts" placeholder=${translate("writePost")} submitLabel=${translate("post")} handleSent=${showNewest} />`}
+      ${renderList(posts, { getKey: getEntryKey, renderItem: renderPost, empty })}
+    <//>`;
+}
+
+/** @param {{id: string}} props */
+export function ThreadView({ id }) {
+  /** @type {{thread?: PostThread}} */
+  const state = getViewState("thread", {});
+  const keeper = useMemo(getScrollKeeper, []);
+  useQuery(async () => {
+    const thread = await fetchJson(`/v1/threads/${id}`);
+    if (!state.thread && thread.ancestors.length > 1) keeper.scrollTo({ key: id, offset: 80 });
+    state.thread = thread;
+  });
+  const { ancestors = [], entry, replies, is_truncated } = state.thread ?? {};
+  const posts = [...ancestors, ...(entry ? [entry] : [])];
+  const authorNames = new Map(
+    [...posts, ...(replies ?? [])].map((post) => [post.entry_id, post.author_name]),
+  );
+  /** @param {Entry} reply */
+  const renderReply = (reply) => {
+    const parentId = readId(reply.content.reply_to) ?? id;
+    const name = authorNames.get(parentId) ?? translate("unnamedUser");
+    if (parentId === id) return renderPost(reply, { context: false });
+    return html`<div class="replies">${renderPost(reply, { context: renderHint(translate("replyTo", { name })) })}</div>`;
+  };
+  const missingPost = html`<p class="card empty">${translate("missingPost")}</p>`;
+  const footer =
+    entry &&
+    !status.is_removed &&
+    html`
+    <${Composer} scope=${id} placeholder=${translate("writeReply")} submitLabel=${translate("reply")}
+      extraContent=${{ reply_to: id, reply_to_author: entry.author }} handleSent=${() => keeper.scrollTo("bottom")} />`;
+  const list = (/** @type {Entry[] | undefined} */ items) => ({ items, loadNext: undefined });
+  return html`
+    <${Screen} title=${translate("thread")} parentHash="#/" footer=${footer}>
+      ${(entry === null || readId(posts[0]?.content.reply_to)) && missingPost}
+      ${renderList(list(posts), { getKey: getEntryKey, renderItem: (post) => renderPost(post, { context: false, isExpanded: post === entry }) })}
+      <div class="replies">${renderList(list(replies), { getKey: getEntryKey, renderItem: renderReply, empty: translate("emptyReplies") })}</div>
+      ${is_truncated && renderHint(translate("truncatedThread"))}
+    <//>`;
 }

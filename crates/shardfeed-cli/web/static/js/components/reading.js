@@ -1,0 +1,59 @@
+/** Decides which messages of an open chat count as read. */
+
+import { reportError } from "../errors.js";
+import { getScrollKeeper, getViewState } from "../navigation.js";
+import { sendChange } from "../session.js";
+import { useLayoutEffect, useMemo, useState } from "../ui.js";
+
+/** Each mark is sent to the user's other devices, so scrolling sends at most one in this time. */
+const MARK_INTERVAL_MS = 1500;
+
+/**
+ * Marks the chat as read up to the last visible message, but never past an unread message that was
+ * not on the user's way: one that was delayed, or that a burst pushed above the screen.
+ * @param {Chat} chat
+ * @param {import("./list.js").ListWindow<Entry>} messages Newest first.
+ */
+export function useReadTracking(chat, { items = [], loadPrevious }) {
+  const keeper = useMemo(getScrollKeeper, []);
+  /** `passedIds` holds the messages that have been on the screen or below it. */
+  const state = getViewState("reading", { passedIds: new Set(), isMarking: false });
+  const [isAtNewest, setAtNewest] = useState(true);
+  const [hasMissedUnread, setMissedUnread] = useState(false);
+  const [, setMarkCount] = useState(0);
+  const firstUnreadId = chat.first_unread_entry_id;
+  keeper.followsEnd = !loadPrevious;
+
+  /** @param {Entry} entry */
+  async function markReadThrough({ entry_id }) {
+    state.isMarking = true;
+    await sendChange("DELETE", `/v1/unread/${chat.group_id}?through=${entry_id}`).catch(
+      reportError,
+    );
+    await new Promise((resolve) => setTimeout(resolve, MARK_INTERVAL_MS));
+    state.isMarking = false;
+    setMarkCount((count) => count + 1);
+  }
+
+  function reviewPosition() {
+    const visibleKeys = keeper.listVisibleKeys();
+    const isVisible = (/** @type {Entry} */ entry) => visibleKeys.has(entry.entry_id);
+    const newestIndex = items.findIndex(isVisible);
+    const isAtEnd = newestIndex === 0 && !loadPrevious && keeper.isAtEnd();
+    setAtNewest(isAtEnd || items.length === 0);
+    if (newestIndex < 0 || document.hidden) return;
+    if (isAtEnd) keeper.position = "bottom";
+    for (const entry of items.slice(0, items.findLastIndex(isVisible) + 1))
+      state.passedIds.add(entry.entry_id);
+    const isPassed = state.passedIds.has(firstUnreadId);
+    // A message that has just arrived is counted before it is listed.
+    const isListCurrent =
+      Boolean(loadPrevious) ||
+      items.some((entry) => entry.entry_id === chat.last_message?.entry_id);
+    setMissedUnread(Boolean(firstUnreadId) && !isPassed && isListCurrent);
+    const isBelow = items.slice(0, newestIndex).some((entry) => entry.entry_id === firstUnreadId);
+    if (isPassed && !isBelow && !state.isMarking) markReadThrough(items[newestIndex]);
+  }
+  useLayoutEffect(reviewPosition);
+  return { isAtNewest, hasMissedUnread, reviewPosition };
+}

@@ -1,0 +1,95 @@
+/** The frame of every view: title, sync indicator, warnings, scrolling content and footer. */
+
+import { translate } from "../i18n.js";
+import { getScrollKeeper, goBack } from "../navigation.js";
+import { isNodeReachable, status } from "../session.js";
+import { html, useLayoutEffect, useMemo, useRef } from "../ui.js";
+import { renderIconButton } from "./controls.js";
+
+/** The entry count at which the current catch-up began. @type {number | undefined} */
+let entryCountBeforeSync;
+
+/**
+ * @param {object} props
+ * @param {string} props.title
+ * @param {string} [props.parentHash] Adds a back button.
+ * @param {Child} [props.actions] Shown beside the title.
+ * @param {Child} [props.footer]
+ * @param {() => void} [props.handleScroll]
+ * @param {Child} props.children
+ */
+export function Screen({ title, parentHash, actions, footer, handleScroll, children }) {
+  const main = useRef(/** @type {HTMLElement | null} */ (null));
+  const keeper = useMemo(getScrollKeeper, []);
+  useLayoutEffect(() => (main.current ? keeper.attach(main.current) : undefined), []);
+  keeper.recordPendingScroll();
+  useLayoutEffect(() => keeper.restore());
+  const warning = findWarning();
+  return html`
+    <header>
+      <div class="row">
+        ${parentHash && renderIconButton("back", translate("back"), () => goBack(parentHash))}
+        <h1 class="grow truncate" dir="auto">${title}</h1>
+        ${renderSyncIndicator()}${actions}
+      </div>
+      ${warning && html`<a class="notice" href=${warning.href}>${translate(warning.key)}</a>`}
+    </header>
+    <main ref=${main} onScroll=${handleScroll}><div class="stack">${children}</div></main>
+    ${footer && html`<footer class="stack">${footer}</footer>`}`;
+}
+
+/**
+ * Returns why `refusals` were made, if there are any.
+ * @param {Refusals} refusals
+ */
+export function findRefusal(refusals) {
+  return /** @type {const} */ (["store_full", "author_quota", "not_admitted"]).find(
+    (reason) => refusals[reason] > 0,
+  );
+}
+
+/**
+ * Returns the condition, if any, that keeps what the user writes from reaching others.
+ * @returns {{key: import("../i18n.js").MessageKey, href: string} | undefined}
+ */
+function findWarning() {
+  if (status.disk_full) return { key: "error_disk_full", href: "#/storage" };
+  if (status.is_relay) return undefined;
+  const deviceState = getDeviceState();
+  if (deviceState !== "live") return { key: `deviceWarning_${deviceState}`, href: "#/devices" };
+  const relays = status.peers.filter((peer) => peer.connected && peer.is_relay);
+  const [refusal] = relays.flatMap((peer) => findRefusal(peer.refused_by_peer) ?? []);
+  return refusal && { key: `refusal_${refusal}`, href: "#/network" };
+}
+
+export function getDeviceState() {
+  if (status.is_removed) return "removed";
+  return status.is_suspended ? "suspended" : status.is_linked ? "live" : "unlinked";
+}
+
+/** @param {Peer} peer */
+export function getPeerState(peer) {
+  if (!peer.connected) return "unreachable";
+  return findRefusal(peer.refused_by_peer) ? "refused" : peer.synced ? "synced" : "syncing";
+}
+
+function getSyncState() {
+  if (!isNodeReachable) return "stopped";
+  const states = status.peers.map(getPeerState).filter((state) => state !== "unreachable");
+  const deviceState = getDeviceState();
+  if (deviceState === "removed" || deviceState === "suspended") return deviceState;
+  if (states.length === 0) return "offline";
+  if (deviceState === "unlinked") return deviceState;
+  if (states.includes("syncing")) return "syncing";
+  return states.includes("refused") ? "refused" : "synced";
+}
+
+/** Peers do not announce the size of a backlog, so progress is the number of entries received. */
+function renderSyncIndicator() {
+  const state = getSyncState();
+  if (state !== "syncing" || entryCountBeforeSync === undefined)
+    entryCountBeforeSync = status.entry_count;
+  const count = status.entry_count - entryCountBeforeSync;
+  const label = count > 0 ? translate("syncProgress", { count }) : translate(`sync_${state}`);
+  return html`<a class="tag ${state}" href="#/network">${label}</a>`;
+}

@@ -1,0 +1,151 @@
+/** Routes, history entries, and the scroll position of each. */
+
+import { readId } from "./content.js";
+
+/** How close to an end of the page counts as being at it. */
+const EDGE_PIXELS = 24;
+const MAX_SAVED_VIEWS = 50;
+
+/** @typedef {"top" | "bottom" | {key: string, offset: number}} ScrollPosition */
+
+/** What each recent view restores when the user returns. @type {Map<string, Map<string, any>>} */
+const savedViews = new Map();
+
+/** Parses `#/NAME/ID/SECOND_ID`. */
+export function getRoute() {
+  const [, name = "", id, secondId] = location.hash.toLowerCase().split("/");
+  return { name, id: readId(id), secondId: readId(secondId) };
+}
+
+/** Marks a new history entry, which tells it apart from one that the user returns to. */
+export function markHistoryEntry(hasPrevious = true) {
+  if (!history.state) history.replaceState({ key: String(Math.random()), hasPrevious }, "");
+}
+
+/** A tab has one state. A screen with an id has one per visit, so a chat opens at what is new. */
+export function getViewKey() {
+  const { name, id } = getRoute();
+  return id ? `${location.hash}/${history.state?.key}` : name;
+}
+
+/**
+ * Returns the current view's object with `name`, which outlives the view's components.
+ * @template {object} State
+ * @param {string} name
+ * @param {State} initialState
+ * @returns {State}
+ */
+export function getViewState(name, initialState) {
+  const states = savedViews.get(getViewKey()) ?? new Map();
+  savedViews.delete(getViewKey());
+  savedViews.set(getViewKey(), states);
+  if (savedViews.size > MAX_SAVED_VIEWS) savedViews.delete([...savedViews.keys()][0]);
+  if (!states.has(name)) states.set(name, initialState);
+  return states.get(name);
+}
+
+/** @param {string} parentHash Where to go if the user arrived here from outside the app. */
+export function goBack(parentHash) {
+  if (history.state?.hasPrevious) history.back();
+  else location.hash = parentHash;
+}
+
+/** Keeps what the user reads in the same position while content loads, arrives or changes size. */
+export class ScrollKeeper {
+  /** @type {HTMLElement | undefined} */
+  #element;
+  #appliedTop = 0;
+  /** @type {ScrollPosition} */
+  position = "top";
+  /** Whether the end of the page follows new content, as in a chat that shows its last message. */
+  followsEnd = false;
+
+  /**
+   * @param {HTMLElement} element The scroll container. Its items have a `data-key` attribute.
+   * @returns {() => void} Detaches from the element.
+   */
+  attach(element) {
+    this.#element = element;
+    const observer = new ResizeObserver(() => this.restore());
+    for (const observed of [element, ...element.children]) observer.observe(observed);
+    element.addEventListener("scroll", () => this.#record(element));
+    return () => observer.disconnect();
+  }
+
+  /** @param {ScrollPosition} position */
+  scrollTo(position) {
+    this.position = position;
+    if (this.#element) this.#appliedTop = this.#element.scrollTop;
+    this.restore();
+  }
+
+  isAtEnd() {
+    const element = this.#element;
+    return (
+      !!element && element.scrollHeight - element.scrollTop - element.clientHeight < EDGE_PIXELS
+    );
+  }
+
+  /** Returns the keys of the items that are on the screen. */
+  listVisibleKeys() {
+    const element = this.#element;
+    if (!element) return new Set();
+    const visible = [...element.querySelectorAll("[data-key]")].filter((item) => {
+      const offset = measureOffset(item, element);
+      return offset + item.clientHeight > 0 && offset < element.clientHeight;
+    });
+    return new Set(visible.map((item) => item.getAttribute("data-key")));
+  }
+
+  restore() {
+    const { position } = this;
+    const element = this.#element;
+    if (!element?.isConnected) return;
+    if (position === "top") element.scrollTop = 0;
+    else if (position === "bottom") element.scrollTop = element.scrollHeight;
+    else {
+      const item = this.#findItem(position.key);
+      if (item) element.scrollTop += measureOffset(item, element) - position.offset;
+    }
+    this.#appliedTop = element.scrollTop;
+  }
+
+  /** Records a scroll by the user whose event has not fired yet. Call it before changing items. */
+  recordPendingScroll() {
+    if (this.#element?.isConnected) this.#record(this.#element);
+  }
+
+  /** Holds the first visible item in place, also at an end of the page. */
+  holdVisibleItem() {
+    const [key] = this.listVisibleKeys();
+    const item = key && this.#findItem(key);
+    if (item && this.#element) this.position = { key, offset: measureOffset(item, this.#element) };
+  }
+
+  /** @param {HTMLElement} element */
+  #record(element) {
+    if (element.scrollTop === this.#appliedTop) return;
+    this.#appliedTop = element.scrollTop;
+    if (this.followsEnd && this.isAtEnd()) this.position = "bottom";
+    else if (element.scrollTop === 0) this.position = "top";
+    else this.holdVisibleItem();
+  }
+
+  /** @param {string} key */
+  #findItem(key) {
+    return this.#element?.querySelector(`[data-key="${CSS.escape(key)}"]`);
+  }
+}
+
+/**
+ * @param {Element} item
+ * @param {Element} container
+ */
+function measureOffset(item, container) {
+  return item.getBoundingClientRect().top - container.getBoundingClientRect().top;
+}
+
+/** Returns the keeper of the current view. */
+export function getScrollKeeper() {
+  return getViewState("scroll", new ScrollKeeper());
+}

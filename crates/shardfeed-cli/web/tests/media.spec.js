@@ -1,0 +1,158 @@
+import { readFile } from "node:fs/promises";
+import {
+  clickButton,
+  createPicture,
+  expect,
+  followLinks,
+  submitComposer,
+  test,
+} from "./fixtures.js";
+
+/**
+ * Draws a JPEG of 12 megapixels with the grain of a camera's sensor.
+ * @param {import("./fixtures.js").Page} page
+ */
+async function createPhoto(page) {
+  const url = await page.evaluate(() => {
+    const canvas = Object.assign(document.createElement("canvas"), { width: 4000, height: 3000 });
+    const image = new ImageData(canvas.width, canvas.height);
+    const getValue = (/** @type {number} */ index) =>
+      110 + 80 * Math.sin(index / 3e6 + (index % 4)) + 24 * Math.random();
+    image.data.set(image.data.map((_, index) => (index % 4 === 3 ? 255 : getValue(index))));
+    canvas.getContext("2d")?.putImageData(image, 0, 0);
+    return canvas.toDataURL("image/jpeg", 0.95);
+  });
+  return {
+    name: "photo.jpg",
+    mimeType: "image/jpeg",
+    buffer: Buffer.from(url.split(",")[1], "base64"),
+  };
+}
+
+test("a photo is resized, and its original travels only on request", async ({ cluster }) => {
+  const author = await cluster.startMember("Mei");
+  const reader = await cluster.startMember("Lan", author);
+  await reader.followUser(author);
+  const [mei, lan] = [await cluster.openApp(author), await cluster.openApp(reader)];
+  const photo = await createPhoto(mei);
+  expect(photo.buffer.length).toBeGreaterThan(3e6);
+  await mei.locator("input[type=file]").setInputFiles(photo);
+  await mei.getByLabel("Also send the original").check();
+  await clickButton(mei, "Post");
+  await expect(lan.getByAltText("photo.jpg")).toHaveJSProperty("naturalWidth", 1440);
+  const { peers } = await reader.callApi("GET", "/v1/status");
+  expect(peers[0].bytes_received).toBeLessThan(photo.buffer.length / 10);
+
+  await lan.getByAltText("photo.jpg").click();
+  /** @param {import("@playwright/test").Locator} control */
+  const download = async (control) =>
+    readFile(await (await Promise.all([lan.waitForEvent("download"), control.click()]))[0].path());
+  expect((await download(lan.getByRole("link", { name: "Save" }))).length).toBeLessThan(
+    photo.buffer.length / 10,
+  );
+  expect(
+    (await download(lan.getByRole("button", { name: "Save original" }))).length,
+  ).toBeGreaterThan(3e6);
+});
+
+test("a voice note is recorded and played", async ({ cluster }) => {
+  const meiNode = await cluster.startMember("Mei");
+  const lanNode = await cluster.startMember("Lan", meiNode);
+  const groupId = await meiNode.createGroup("Market", lanNode);
+  const [mei, lan] = [await cluster.openApp(meiNode), await cluster.openApp(lanNode)];
+  await mei.goto(`/#/groups/${groupId}`);
+  await clickButton(mei, "Record a voice note");
+  await expect(mei.getByRole("timer")).toContainText(/0:0[2-9]/);
+  await clickButton(mei, "Done");
+  await clickButton(mei, "Send");
+  await followLinks(lan, "Chats", "[Voice note]");
+  await lan.getByRole("button", { name: /Voice note 0:/ }).click();
+  await expect
+    .poll(() =>
+      lan.locator("audio").evaluate((/** @type {HTMLAudioElement} */ audio) => audio.currentTime),
+    )
+    .toBeGreaterThan(0.5);
+});
+
+test("a picture appears as soon as its holder is back", async ({ cluster }) => {
+  const author = await cluster.startMember("Mei");
+  const reader = await cluster.startMember("Lan", author);
+  await reader.followUser(author);
+  const mei = await cluster.openApp(author);
+  await submitComposer(mei, "Hills", [await createPicture(mei)]);
+  await reader.waitForEntries("purpose=posts", 1);
+  await author.stop();
+  const lan = await cluster.openApp(reader);
+  // With timers stopped, only the event of the new link can start the next attempt.
+  await lan.addInitScript(() => {
+    const setShortTimeout = window.setTimeout;
+    Object.assign(window, {
+      setTimeout: (/** @type {() => void} */ task, delayMs = 0) =>
+        delayMs < 5000 && setShortTimeout(task, delayMs),
+    });
+  });
+  await lan.reload();
+  await expect(lan.getByText("Waiting for a device that has this picture")).toBeVisible();
+  await author.start();
+  await expect(lan.getByAltText("hills.png")).toHaveJSProperty("naturalWidth", 720);
+});
+
+test("seven tabs and five slow downloads leave posting possible", async ({ cluster }) => {
+  const author = await cluster.startNode("--max-upload-kbit-s=200");
+  const reader = await cluster.startMember("Lan", author);
+  await reader.followUser(author);
+  const attachments = [];
+  for (let index = 0; index < 5; index++) {
+    const blob = await author.callApi("POST", "/v1/blobs", { filler: String(index).repeat(20e6) });
+    attachments.push({ ...blob, name: `file-${index}.bin` });
+  }
+  await author.publishEntry("posts", { text: "Files", attachments });
+  const page = await cluster.openApp(reader);
+  const tabs = await Promise.all(Array.from({ length: 6 }, () => page.context().newPage()));
+  for (const tab of tabs) await tab.goto("/");
+  for (const { name } of attachments) await page.getByRole("button", { name }).click();
+  await expect(page.getByRole("progressbar")).toHaveCount(5);
+  await expect(page.getByRole("progressbar").first()).toHaveAttribute("value", /^0\.\d/);
+
+  await submitComposer(page, "Still posting");
+  await expect(tabs[5].locator("article .text").first()).toHaveText("Still posting");
+  await page.getByRole("button", { name: "Cancel" }).first().click();
+  await expect(page.getByRole("progressbar")).toHaveCount(4);
+  await page.close();
+  await reader.publishEntry("posts", { text: "After the first tab closed" });
+  await expect(tabs[5].locator("article .text").first()).toHaveText("After the first tab closed");
+});
+
+test("a draft outlives its screen and the page, and is sent once without a removed file", async ({
+  cluster,
+}) => {
+  const node = await cluster.startMember("Mei");
+  const firstPage = await cluster.openApp(node);
+  const picture = await createPicture(firstPage);
+  await firstPage.getByRole("textbox").fill("A draft");
+  await firstPage
+    .locator("input[type=file]")
+    .setInputFiles([{ ...picture, name: "removed.png" }, picture]);
+  await followLinks(firstPage, "Chats", "Timeline");
+  await expect(firstPage.locator(".chosen bdi")).toHaveCount(2);
+  const page = await firstPage.context().newPage();
+  await firstPage.close();
+  await page.goto("/");
+  await expect(page.getByRole("textbox")).toHaveValue("A draft");
+  await expect(page.locator(".chosen bdi")).toHaveText(["removed.png", "hills.png"]);
+
+  /** @type {import("@playwright/test").Route[]} */
+  const uploads = [];
+  await page.route("**/v1/blobs?*", (route) => uploads.push(route));
+  await clickButton(page, "Post");
+  await expect.poll(() => uploads.length).toBe(1);
+  await page.getByRole("button", { name: "Remove" }).first().click();
+  await expect.poll(() => uploads.length).toBe(2);
+  await followLinks(page, "Chats");
+  await uploads[1].continue();
+  await node.waitForEntries("purpose=posts", 1);
+  await followLinks(page, "Timeline");
+  await expect(page.getByRole("textbox")).toHaveValue("");
+  const [{ content }] = (await node.callApi("GET", "/v1/timeline")).entries;
+  expect(content).toMatchObject({ text: "A draft", attachments: [{ name: "hills.png" }] });
+});
