@@ -1,12 +1,12 @@
 //! Whole nodes on a simulated network.
 
-#[cfg(target_os = "linux")]
-mod discovery;
 mod failover;
 mod feed;
 mod groups;
 mod identity;
 mod limits;
+#[cfg(target_os = "linux")]
+mod namespaces;
 mod refusals;
 mod social;
 mod village;
