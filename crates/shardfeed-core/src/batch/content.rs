@@ -71,7 +71,7 @@ impl ContentWriter {
 
     fn open_entry(&self, entry: &RunEntry, author: &UserId) -> Option<(PayloadHeader, Vec<u8>)> {
         let (header, body) = PayloadHeader::split_payload(entry.payload()?).ok()?;
-        let content = self.epoch_key.open_content(author, body)?;
+        let content = self.epoch_key.open_resealable_content(author, body)?;
         (header.kind == EntryKind::Content && !content.is_empty()).then_some((header, content))
     }
 

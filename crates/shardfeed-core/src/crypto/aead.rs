@@ -1,7 +1,9 @@
 //! Authenticated symmetric encryption, with counter and synthetic nonces.
 
+use aes_siv::{KeyInit, siv::Aes256Siv};
 use ring::aead::{Aad, CHACHA20_POLY1305, LessSafeKey, Nonce, UnboundKey};
 use subtle::ConstantTimeEq;
+use zeroize::Zeroizing;
 
 use super::CryptoError;
 use crate::Secret;
@@ -48,16 +50,13 @@ impl AeadKey {
     }
 }
 
-/// Seals `plaintext` without a nonce, by the SIV construction over keyed BLAKE3.
+/// Seals `plaintext` without a nonce, by AES-SIV (RFC 5297) with 256-bit AES keys.
 ///
-/// The tag is a MAC of `associated_data` and `plaintext` and selects the keystream. A forked
-/// writer that repeats `associated_data` therefore reveals only whether the plaintexts are equal.
+/// A forked writer that repeats `associated_data` reveals only whether the plaintexts are equal.
 pub fn seal_deterministic(key: &Secret, associated_data: &[u8], plaintext: &[u8]) -> Vec<u8> {
-    let tag = compute_synthetic_iv(key, associated_data, plaintext);
-    let mut sealed = vec![0; TAG_BYTES + plaintext.len()];
-    sealed[..TAG_BYTES].copy_from_slice(&tag);
-    apply_keystream(key, &tag, plaintext, &mut sealed[TAG_BYTES..]);
-    sealed
+    create_cipher(key)
+        .encrypt([associated_data], plaintext)
+        .expect("there is one header")
 }
 
 /// Decrypts and authenticates the output of [`seal_deterministic`].
@@ -66,38 +65,59 @@ pub fn open_deterministic(
     associated_data: &[u8],
     sealed: &[u8],
 ) -> Result<Vec<u8>, CryptoError> {
+    create_cipher(key)
+        .decrypt([associated_data], sealed)
+        .map_err(|_| CryptoError::DecryptionFailed)
+}
+
+/// Like [`open_deterministic`], for signed or stored data, which may have entry format 1. The tag
+/// tells the two constructions apart.
+pub fn open_stored(
+    key: &Secret,
+    associated_data: &[u8],
+    sealed: &[u8],
+) -> Result<Vec<u8>, CryptoError> {
+    open_deterministic(key, associated_data, sealed)
+        .or_else(|_| open_format_1(key, associated_data, sealed))
+}
+
+/// Expands `key` to the two AES keys.
+fn create_cipher(key: &Secret) -> Aes256Siv {
+    let mut keys = Zeroizing::new([0; 64]);
+    blake3::Hasher::new_keyed(key.as_bytes())
+        .update(b"aes-siv key\0")
+        .finalize_xof()
+        .fill(&mut *keys);
+    Aes256Siv::new((&*keys).into())
+}
+
+/// Opens the SIV construction over keyed BLAKE3 that entry format 1 used.
+fn open_format_1(
+    key: &Secret,
+    associated_data: &[u8],
+    sealed: &[u8],
+) -> Result<Vec<u8>, CryptoError> {
     let (tag, ciphertext) = sealed
-        .split_first_chunk()
+        .split_first_chunk::<TAG_BYTES>()
         .ok_or(CryptoError::DecryptionFailed)?;
     let mut plaintext = vec![0; ciphertext.len()];
-    apply_keystream(key, tag, ciphertext, &mut plaintext);
-    let expected_tag = compute_synthetic_iv(key, associated_data, &plaintext);
-    bool::from(expected_tag.ct_eq(tag))
-        .then_some(plaintext)
-        .ok_or(CryptoError::DecryptionFailed)
-}
-
-fn compute_synthetic_iv(key: &Secret, associated_data: &[u8], plaintext: &[u8]) -> [u8; TAG_BYTES] {
-    let mut tag = [0; TAG_BYTES];
-    blake3::Hasher::new_keyed(key.as_bytes())
-        .update(b"siv tag\0")
-        .update(&(associated_data.len() as u64).to_le_bytes())
-        .update(associated_data)
-        .update(plaintext)
-        .finalize_xof()
-        .fill(&mut tag);
-    tag
-}
-
-fn apply_keystream(key: &Secret, tag: &[u8; TAG_BYTES], input: &[u8], output: &mut [u8]) {
     blake3::Hasher::new_keyed(key.as_bytes())
         .update(b"siv keystream\0")
         .update(tag)
         .finalize_xof()
-        .fill(output);
-    for (output_byte, input_byte) in output.iter_mut().zip(input) {
-        *output_byte ^= input_byte;
+        .fill(&mut plaintext);
+    for (plaintext_byte, ciphertext_byte) in plaintext.iter_mut().zip(ciphertext) {
+        *plaintext_byte ^= ciphertext_byte;
     }
+    let expected = blake3::Hasher::new_keyed(key.as_bytes())
+        .update(b"siv tag\0")
+        .update(&(associated_data.len() as u64).to_le_bytes())
+        .update(associated_data)
+        .update(&plaintext)
+        .finalize();
+    bool::from(expected.as_bytes()[..TAG_BYTES].ct_eq(tag))
+        .then_some(plaintext)
+        .ok_or(CryptoError::DecryptionFailed)
 }
 
 #[cfg(test)]
@@ -113,7 +133,7 @@ mod tests {
     fn only_the_exact_ciphertext_opens() {
         let rng = &mut SeededRng::seed_from_u64(1);
         let key = Secret::generate(rng);
-        let cases: [(Vec<u8>, Open); 2] = [
+        let cases: [(Vec<u8>, Open); 3] = [
             (
                 AeadKey::new(&key).seal([0; 12], b"context", b"text"),
                 |key, associated_data, sealed| {
@@ -124,6 +144,7 @@ mod tests {
                 seal_deterministic(&key, b"context", b"text"),
                 open_deterministic,
             ),
+            (seal_deterministic(&key, b"context", b"text"), open_stored),
         ];
         for (sealed, open) in cases {
             assert_eq!(open(&key, b"context", &sealed).unwrap(), b"text");

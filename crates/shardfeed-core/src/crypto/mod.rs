@@ -5,7 +5,7 @@ mod multi_recipient;
 mod public_key_encryption;
 mod signature;
 
-pub use aead::{AeadKey, TAG_BYTES, open_deterministic, seal_deterministic};
+pub use aead::{AeadKey, TAG_BYTES, open_deterministic, open_stored, seal_deterministic};
 pub use multi_recipient::MultiRecipientCiphertext;
 pub use public_key_encryption::{DecryptionKey, EncryptionKey, HPKE_OVERHEAD_BYTES};
 pub use signature::{

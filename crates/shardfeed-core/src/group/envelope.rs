@@ -5,7 +5,7 @@ use serde::{Deserialize, Serialize};
 use super::{EpochKey, Invitation};
 use crate::codec::{Reader, decode_value, encode_value, write_bytes};
 use crate::crypto::{
-    DecryptionKey, EncryptionKey, HPKE_OVERHEAD_BYTES, open_deterministic, seal_deterministic,
+    DecryptionKey, EncryptionKey, HPKE_OVERHEAD_BYTES, open_stored, seal_deterministic,
 };
 use crate::{Secret, SeededRng, UserId};
 
@@ -94,7 +94,7 @@ pub fn open_envelope(
         .chunks(WRAPPED_KEY_BYTES);
     let key_bytes = wrapped_keys.find_map(|wrapped| key.open(&recipient.0, wrapped).ok())?;
     let content_key = Secret::from_bytes(key_bytes.try_into().ok()?);
-    open_deterministic(&content_key, &recipient.0, reader.read_remaining()).ok()
+    open_stored(&content_key, &recipient.0, reader.read_remaining()).ok()
 }
 
 #[cfg(test)]

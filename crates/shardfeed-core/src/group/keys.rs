@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 
-use crate::crypto::{TAG_BYTES, open_deterministic, seal_deterministic};
+use crate::crypto::{CryptoError, TAG_BYTES, open_deterministic, open_stored, seal_deterministic};
 use crate::{Hash, Secret, SeededRng, UserId};
 
 /// The length of the epoch id prefix that starts a sealed message.
@@ -62,8 +62,23 @@ impl EpochKey {
 
     /// Reverses [`Self::seal_content`]. Returns `None` unless `author` sealed `body` under this key.
     pub fn open_content(&self, author: &UserId, body: &[u8]) -> Option<Vec<u8>> {
+        self.open_body(author, body, open_stored)
+    }
+
+    /// Like [`Self::open_content`], but only if [`Self::seal_content`] restores `body`, which
+    /// excludes entry format 1.
+    pub(crate) fn open_resealable_content(&self, author: &UserId, body: &[u8]) -> Option<Vec<u8>> {
+        self.open_body(author, body, open_deterministic)
+    }
+
+    fn open_body(
+        &self,
+        author: &UserId,
+        body: &[u8],
+        open: impl Fn(&Secret, &[u8], &[u8]) -> Result<Vec<u8>, CryptoError>,
+    ) -> Option<Vec<u8>> {
         let sealed = body.strip_prefix(&self.compute_epoch_id().0[..EPOCH_PREFIX_BYTES])?;
-        open_deterministic(&self.derive_read_key()?, &author.0, sealed).ok()
+        open(&self.derive_read_key()?, &author.0, sealed).ok()
     }
 
     /// Derives the key of the epoch's packed batches. Returns `None` for a sync-only key.

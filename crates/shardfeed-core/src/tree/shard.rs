@@ -6,7 +6,7 @@ use super::{
 };
 use crate::codec::{DecodeError, Reader, write_bytes, write_varint};
 use crate::crypto::{
-    Signature, SignatureCheck, TAG_BYTES, VerifyingKey, compute_hash, open_deterministic,
+    Signature, SignatureCheck, TAG_BYTES, VerifyingKey, compute_hash, open_stored,
     seal_deterministic,
 };
 use crate::{DeviceId, GroupId, Hash, LogId, Secret, Topic, UserId};
@@ -222,7 +222,7 @@ impl ShardEntry {
             Announcement::Sealed(sealed) if self.shard.index == expected_index => sealed,
             _ => return Err(TreeError::WrongShard),
         };
-        let plaintext = open_deterministic(
+        let plaintext = open_stored(
             announcement_key,
             &build_associated_data(&self.shard, &group_id.0),
             sealed,

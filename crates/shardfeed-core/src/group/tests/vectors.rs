@@ -39,3 +39,14 @@ fn formats_match_the_vectors_in_the_specification() {
         "the format changed; actual vectors:\n{rows}"
     );
 }
+
+#[test]
+fn message_of_entry_format_1_opens_and_is_not_packed() {
+    let key = EpochKey::Secret(Secret::from_bytes([3; 32]));
+    let body = data_encoding::HEXLOWER
+        .decode(b"7ce1774ab949aafd19b7893f136a220abe350c39")
+        .unwrap();
+    let author = get_user_id(2);
+    assert_eq!(key.open_content(&author, &body).unwrap(), b"{}");
+    assert_eq!(key.open_resealable_content(&author, &body), None);
+}

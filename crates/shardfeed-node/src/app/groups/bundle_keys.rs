@@ -4,7 +4,7 @@
 //! gets no read key, and a receiver keeps only keys that an operation commits to.
 
 use shardfeed_core::codec::{decode_value, encode_value};
-use shardfeed_core::crypto::{open_deterministic, seal_deterministic};
+use shardfeed_core::crypto::{open_stored, seal_deterministic};
 use shardfeed_core::group::{EpochKey, Role};
 use shardfeed_core::{GroupId, Secret, Topic};
 use zeroize::Zeroizing;
@@ -160,8 +160,7 @@ impl App {
         current_key: &EpochKey,
         sealed: &[u8],
     ) -> Result<()> {
-        let opened =
-            open_deterministic(&derive_wrapping_key(current_key), &group_id.0, sealed).ok();
+        let opened = open_stored(&derive_wrapping_key(current_key), &group_id.0, sealed).ok();
         let other_key = opened.and_then(|plaintext| decode_value(&Zeroizing::new(plaintext)).ok());
         if self.insert_epoch_keys(
             group_id,
