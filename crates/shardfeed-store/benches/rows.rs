@@ -9,6 +9,7 @@ mod fixtures;
 use std::time::Instant;
 
 use fixtures::{AUTHOR, TOPIC, create_rng, insert_log, try_append};
+use shardfeed_store::testing::UnverifiedWrites;
 use shardfeed_store::{Store, StoreError};
 
 const ENTRIES_PER_COMMIT: u64 = 2_000;

@@ -41,7 +41,7 @@ impl<Payload: AsRef<[u8]>> EntryRow<Payload> {
 
 impl Store {
     /// Inserts `entries` and moves the head of `log` to the last one.
-    pub fn append_entries(
+    pub(crate) fn append_entries(
         &mut self,
         log: &mut LogRow,
         entries: &[EntryRow<impl AsRef<[u8]>>],
@@ -56,7 +56,7 @@ impl Store {
 
     /// Inserts `entries` without moving the head. Sequences may be sparse; one that is already
     /// stored is skipped. Returns the number of inserted rows.
-    pub fn insert_entries(
+    pub(crate) fn insert_entries(
         &mut self,
         log: &mut LogRow,
         entries: &[EntryRow<impl AsRef<[u8]>>],
@@ -211,7 +211,7 @@ impl Store {
 
     /// Replaces the payload at `sequence` with `remainder` and marks the entry as erased. Returns
     /// `false` if the entry is missing or already erased.
-    pub fn erase_payload(
+    pub(crate) fn erase_payload(
         &mut self,
         log: &LogRow,
         sequence: u64,
@@ -247,7 +247,7 @@ impl Store {
     }
 
     /// Deletes the entries of `log` in `sequences` without moving the head.
-    pub fn delete_entries(
+    pub(crate) fn delete_entries(
         &mut self,
         log: &LogRow,
         sequences: RangeInclusive<u64>,

@@ -18,14 +18,14 @@ const TOPIC_CONDITION: &str = "key > ?1 << 32 AND key < (?1 + 1) << 32";
 
 /// Decides which scopes a subscription covers.
 #[derive(Debug)]
-pub struct ScopeFilter<'a> {
+pub(crate) struct ScopeFilter<'a> {
     selection: &'a Selection,
     shard_codes: BTreeSet<i64>,
 }
 
 impl<'a> ScopeFilter<'a> {
     /// Prepares the filter for `subscription`.
-    pub fn new(subscription: &'a Subscription) -> Self {
+    pub(crate) fn new(subscription: &'a Subscription) -> Self {
         let shard_codes = match (&subscription.topic, &subscription.selection) {
             (Topic::User(user_id), Selection::Purposes(purposes)) => purposes
                 .iter()
@@ -42,7 +42,7 @@ impl<'a> ScopeFilter<'a> {
     }
 
     /// Whether a row with `scope` is one of the subscription's heads.
-    pub fn covers_scope(&self, scope: &Scope) -> bool {
+    pub(crate) fn covers_scope(&self, scope: &Scope) -> bool {
         self.covers_columns(scope.to_code(), scope.as_purpose())
     }
 
@@ -79,7 +79,7 @@ impl Store {
     }
 
     /// Lists the subscription's heads, ordered by log id.
-    pub fn read_heads(&self, subscription: &Subscription) -> Result<Vec<Head>, StoreError> {
+    pub(crate) fn read_heads(&self, subscription: &Subscription) -> Result<Vec<Head>, StoreError> {
         let mut heads = self.select_heads(
             subscription,
             TOPIC_CONDITION,

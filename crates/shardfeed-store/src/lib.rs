@@ -29,6 +29,8 @@ mod query;
 mod records;
 mod recovery;
 mod replica;
+#[cfg(feature = "testing")]
+pub mod testing;
 mod topics;
 mod transaction;
 
@@ -41,8 +43,9 @@ pub use blobs::{
 pub use directory::{DATABASE_FILE_NAME, LOCK_FILE_NAME};
 pub use entries::EntryRow;
 pub use error::StoreError;
-pub use heads::ScopeFilter;
-pub use log_row::{LogKey, LogKind, LogRow, NewLog, Scope};
+pub(crate) use heads::ScopeFilter;
+pub(crate) use log_row::NewLog;
+pub use log_row::{LogKey, LogKind, LogRow, Scope};
 pub use policy::{MAX_AUTHOR_COUNT, Refusal, StoragePolicy, UserList};
 pub use query::{
     ContentEntry, EntryCursor, EntryFilter, EntryPage, EntryRange, EntryTerms, LogCache, LogFilter,

@@ -109,7 +109,8 @@ impl Scope {
     }
 }
 
-/// The input of [`Store::insert_log`](crate::Store::insert_log).
+/// A row to insert.
+#[cfg_attr(not(feature = "testing"), expect(unreachable_pub))]
 #[derive(Debug, Clone)]
 pub struct NewLog<'a> {
     /// The topic that the row belongs to.

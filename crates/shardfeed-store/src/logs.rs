@@ -53,7 +53,7 @@ pub(crate) struct LastInsertion {
 
 impl Store {
     /// Inserts a row. The caller has checked that the topic has no row with this log id.
-    pub fn insert_log(
+    pub(crate) fn insert_log(
         &mut self,
         new_log: NewLog<'_>,
         origin: Origin,
@@ -146,7 +146,7 @@ impl Store {
     }
 
     /// Moves the head of `log`.
-    pub fn set_head(
+    pub(crate) fn set_head(
         &mut self,
         log: &mut LogRow,
         sequence: u64,
@@ -203,7 +203,7 @@ impl Store {
     }
 
     /// Changes the selections that cover `log`. Peers see it as a new head.
-    pub fn set_scope(
+    pub(crate) fn set_scope(
         &mut self,
         log: &mut LogRow,
         scope: Scope,
@@ -249,7 +249,7 @@ impl Store {
     }
 
     /// Sets [`LogRow::fork_sequence`].
-    pub fn set_fork_sequence(
+    pub(crate) fn set_fork_sequence(
         &mut self,
         log: &mut LogRow,
         fork_sequence: Option<u64>,

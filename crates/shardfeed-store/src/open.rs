@@ -4,7 +4,7 @@ use std::path::Path;
 use std::sync::Arc;
 
 use rand::Rng;
-use rusqlite::{Connection, backup::Backup};
+use rusqlite::Connection;
 use shardfeed_core::SeededRng;
 
 use crate::directory::{
@@ -77,32 +77,6 @@ impl Store {
         )
     }
 
-    /// Copies a store that has no uncommitted writes into memory. The copy has the same
-    /// incarnation, like an undetectable rollback; see [`Store::renew_incarnation`].
-    pub fn copy_to_memory(&self) -> Result<Self, StoreError> {
-        let mut connection = Connection::open_in_memory()?;
-        connection.pragma_update(None::<&str>, "page_size", self.page_bytes)?;
-        self.copy_database(&mut connection)?;
-        Self::initialize(Database::new(connection, None), &[], self.incarnation)
-    }
-
-    pub(crate) fn copy_database(&self, destination: &mut Connection) -> Result<(), StoreError> {
-        match Backup::new(&self.database.connection, destination)?.step(-1)? {
-            rusqlite::backup::StepResult::Done => Ok(()),
-            _ => Err(StoreError::UncommittedWrites),
-        }
-    }
-
-    /// Draws a new incarnation, which invalidates the cursors that peers hold.
-    pub fn renew_incarnation(&mut self, rng: &mut SeededRng) -> Result<(), StoreError> {
-        self.incarnation = rng.next_u64();
-        self.database.execute(
-            "UPDATE metadata SET incarnation = ?",
-            [self.incarnation.cast_signed()],
-        )?;
-        Ok(())
-    }
-
     /// Whether the earlier `incarnation` belongs to this database file and not to a copy of it. A
     /// restore in place or a change of the files' owner renews only the lower 32 bits.
     pub fn is_same_file(&self, incarnation: u64) -> bool {
@@ -124,25 +98,6 @@ impl Store {
             .connection
             .pragma_update(None::<&str>, "cache_size", -size_kib)?;
         self.set_wal_size(size_bytes / 2)
-    }
-
-    /// Disables fsync and the WAL until the store is reopened, for loading data that can be
-    /// generated again. A crash in this mode can damage the database.
-    pub fn enable_bulk_load(&mut self) -> Result<(), StoreError> {
-        let pragmas = "PRAGMA synchronous = OFF; PRAGMA journal_mode = MEMORY;";
-        self.database.connection.execute_batch(pragmas)?;
-        self.set_cache_size(64 << 20)
-    }
-
-    /// Makes writes that grow the database past `size_bytes` fail with [`StoreError::DiskFull`].
-    /// `Some(0)` simulates a disk that is full now.
-    pub fn set_size_limit(&mut self, size_bytes: Option<u64>) -> Result<(), StoreError> {
-        let page_count =
-            (size_bytes.unwrap_or(u64::MAX) / self.page_bytes).clamp(1, u64::from(u32::MAX - 1));
-        Ok(self
-            .database
-            .connection
-            .pragma_update(None::<&str>, "max_page_count", page_count)?)
     }
 
     /// Returns the size of the database pages that are in use.

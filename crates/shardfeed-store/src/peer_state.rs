@@ -24,7 +24,7 @@ pub(crate) struct PendingPeerStates {
 
 impl Store {
     /// Returns the record last saved for `peer`.
-    pub fn get_peer_state(
+    pub(crate) fn get_peer_state(
         &self,
         peer: &PeerKey,
         kind: PeerStateKind,
@@ -39,7 +39,7 @@ impl Store {
     }
 
     /// Saves a record for `peer` with the next commit. A power loss may lose it.
-    pub fn put_peer_state(&mut self, peer: &PeerKey, kind: PeerStateKind, state: &[u8]) {
+    pub(crate) fn put_peer_state(&mut self, peer: &PeerKey, kind: PeerStateKind, state: &[u8]) {
         self.peer_states
             .records
             .insert(encode_name(peer, kind), state.to_vec());

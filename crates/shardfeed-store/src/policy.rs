@@ -158,7 +158,7 @@ impl Store {
 
     /// Like [`Store::check_admission`], but checks only the per-author limits. Group data uses
     /// this, because every member must hold the same logs whomever it blocks.
-    pub fn check_quota(
+    pub(crate) fn check_quota(
         &self,
         author: &UserId,
         adds_log: bool,

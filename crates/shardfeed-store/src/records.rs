@@ -118,7 +118,11 @@ impl Store {
     }
 
     /// Replaces the certificate of `log`.
-    pub fn set_certificate(&mut self, log: &LogRow, certificate: &[u8]) -> Result<(), StoreError> {
+    pub(crate) fn set_certificate(
+        &mut self,
+        log: &LogRow,
+        certificate: &[u8],
+    ) -> Result<(), StoreError> {
         let previous_bytes = self.get_certificate(log.key)?.len();
         self.write_certificate(log, certificate, previous_bytes)
     }

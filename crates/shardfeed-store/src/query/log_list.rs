@@ -68,7 +68,7 @@ impl Store {
     }
 
     /// Returns the metafeed or leaf log with `log_id`, at the cost of one index lookup per topic.
-    pub fn find_log(&self, log_id: &LogId) -> Result<Option<LogRow>, StoreError> {
+    pub(crate) fn find_log(&self, log_id: &LogId) -> Result<Option<LogRow>, StoreError> {
         let condition = "logs.key >> 32 IN (SELECT +key FROM topics)
                          AND substr(log_id, 1, 6) = substr(?1, 1, 6) AND +log_id = ?1";
         Ok(self

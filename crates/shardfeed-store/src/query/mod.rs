@@ -65,7 +65,7 @@ impl EntryFilter {
     }
 
     /// Whether the entries of `log` satisfy the conditions.
-    pub fn matches_log(&self, log: &LogRow) -> bool {
+    pub(crate) fn matches_log(&self, log: &LogRow) -> bool {
         self.author.is_none_or(|author| author == log.author)
             && self
                 .purpose

@@ -1,7 +1,9 @@
 use std::fs;
 
 use shardfeed_core::PeerKey;
+use shardfeed_core::replica::Replica;
 use shardfeed_core::replica::{HeadChange, PeerStateKind};
+use shardfeed_store::testing::UnverifiedWrites;
 use shardfeed_store::{DATABASE_FILE_NAME, Store, StoreError};
 use tempfile::tempdir;
 
@@ -121,7 +123,7 @@ fn failed_operation_undoes_only_its_own_writes() {
                 .map(|change| &change.head)
                 .eq(&expected)
         );
-        assert_eq!(store.read_heads(&TOPIC.into()).unwrap(), expected);
+        assert_eq!(store.list_heads(&TOPIC.into()).unwrap(), expected);
         assert_eq!(
             store.get_author_usage(&AUTHOR).unwrap().log_count,
             earlier_log_count
@@ -136,18 +138,20 @@ fn reads_and_peer_state_start_no_durable_transaction() {
     store
         .run_atomically(|store| store.read_fingerprint(&TOPIC.into()))
         .unwrap();
-    store.put_peer_state(&peer, PeerStateKind::Session, b"cursor");
+    store
+        .save_peer_state(&peer, PeerStateKind::Session, b"cursor")
+        .unwrap();
     assert!(!store.has_uncommitted_writes());
     store.commit().unwrap();
-    let copy = store.copy_to_memory().unwrap();
+    let mut copy = store.copy_to_memory().unwrap();
     assert_eq!(
-        copy.get_peer_state(&peer, PeerStateKind::Session)
+        copy.load_peer_state(&peer, PeerStateKind::Session)
             .unwrap()
             .unwrap(),
         b"cursor"
     );
     assert_eq!(
-        copy.get_peer_state(&peer, PeerStateKind::Router).unwrap(),
+        copy.load_peer_state(&peer, PeerStateKind::Router).unwrap(),
         None
     );
 }

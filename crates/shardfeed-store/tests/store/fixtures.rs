@@ -4,7 +4,8 @@ use rand::SeedableRng;
 use shardfeed_core::log::{EntryKind, PayloadHeader};
 use shardfeed_core::replica::{Head, Origin};
 use shardfeed_core::{GroupId, Hash, LogId, SeededRng, Topic, UserId};
-use shardfeed_store::{EntryRow, LogKind, LogRow, NewLog, Scope, Store, StoreError};
+use shardfeed_store::testing::{NewLog, UnverifiedWrites};
+use shardfeed_store::{EntryRow, LogKind, LogRow, Scope, Store, StoreError};
 
 pub(crate) const AUTHOR: UserId = UserId([1; 32]);
 pub(crate) const OTHER_AUTHOR: UserId = UserId([2; 32]);

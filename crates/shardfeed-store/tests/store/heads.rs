@@ -1,8 +1,10 @@
 use proptest::prelude::*;
+use shardfeed_core::replica::Replica;
 use shardfeed_core::replica::{HeadChange, Origin};
 use shardfeed_core::tree::ShardIndex;
 use shardfeed_core::{Hash, Selection, Subscription};
-use shardfeed_store::{AuthorUsage, NewLog, Scope};
+use shardfeed_store::testing::{NewLog, UnverifiedWrites};
+use shardfeed_store::{AuthorUsage, Scope};
 
 use crate::fixtures::*;
 
@@ -39,7 +41,7 @@ fn selections_cover_their_scopes() {
         expected.sort();
         assert_eq!(
             store
-                .read_heads(&Subscription {
+                .list_heads(&Subscription {
                     topic: TOPIC,
                     selection
                 })

@@ -1,5 +1,6 @@
 use proptest::prelude::*;
 use shardfeed_core::replica::Replica;
+use shardfeed_store::testing::UnverifiedWrites;
 use shardfeed_store::{
     EntryFilter, EntryRange, EntryTerms, LogFilter, LogKey, Order, Relation, Store, UserList,
 };

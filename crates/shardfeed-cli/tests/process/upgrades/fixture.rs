@@ -166,7 +166,7 @@ impl Release {
 
 /// Stores the file identity that release 0.1.0 computes for `directory`, so that a node does not
 /// detect the copy. The WAL is left in place.
-fn write_file_identity(directory: &Path) {
+pub(super) fn write_file_identity(directory: &Path) {
     let database_path = directory.join("store.sqlite");
     let database = fs::metadata(&database_path).unwrap();
     let lock = fs::metadata(directory.join("store.lock")).unwrap();

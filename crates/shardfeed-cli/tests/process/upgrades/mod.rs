@@ -3,9 +3,14 @@
 mod fixture;
 mod generator;
 
+use std::io::{BufRead, BufReader};
+use std::process::{Command, Stdio};
+
 use serde_json::json;
 
-use self::fixture::{BUNDLE_FILE_NAME, GROUP_FILE_CONTENT, PUBLIC_FILE_CONTENT, Release};
+use self::fixture::{
+    BUNDLE_FILE_NAME, GROUP_FILE_CONTENT, PUBLIC_FILE_CONTENT, Release, write_file_identity,
+};
 use crate::blobs::{assert_content, open_blob};
 use crate::harness::{TestNode, wait_until};
 
@@ -90,6 +95,71 @@ fn data_directories_open_unchanged_and_keep_syncing() {
         excluded.wait_for_sync(1);
         excluded.wait_for_texts("", &SYNCED_MESSAGES[..3]);
         assert_eq!(founder.get("/v1/forks")["forks"], json!([]));
+    }
+}
+
+#[test]
+fn migration_continues_after_a_kill_in_each_step() {
+    for release in Release::extract_all() {
+        let mut node = release.restore_node("member");
+        let directory = node.data_directory();
+        // The old indexes of a large store, so that each deletion takes several transactions.
+        let padding = "
+            CREATE TEMP VIEW numbers AS WITH RECURSIVE series(number) AS
+                (SELECT 1000000 UNION ALL SELECT number + 1 FROM series LIMIT 700000) SELECT * FROM series;
+            INSERT INTO entry_terms_docsize (id) SELECT number FROM numbers;
+            INSERT INTO timeline SELECT 0, 0, number, number % 127 FROM numbers";
+        let connection = rusqlite::Connection::open(directory.join("store.sqlite")).unwrap();
+        connection.execute_batch(padding).unwrap();
+        drop(connection);
+        write_file_identity(&directory);
+        for step in ["step 2 of 4", "step 4 of 4"] {
+            let mut child = Command::new(env!("CARGO_BIN_EXE_shardfeed"))
+                .args([
+                    "run",
+                    "--exit-on-stdin-close",
+                    "--no-discovery",
+                    "--listen=127.0.0.1:0",
+                    "--api=127.0.0.1:0",
+                    "--data-dir",
+                ])
+                .arg(&directory)
+                .stdin(Stdio::piped())
+                .stderr(Stdio::piped())
+                .spawn()
+                .unwrap();
+            let mut lines = BufReader::new(child.stderr.take().unwrap())
+                .lines()
+                .map(Result::unwrap);
+            let line = lines.find(|line| line.contains(step) || line.contains("node ready"));
+            child.kill().unwrap();
+            child.wait().unwrap();
+            assert!(line.unwrap().contains(step));
+        }
+        node.restart();
+        release.assert_responses("member", &node);
+        wait_until("the old indexes are gone from the file", || {
+            std::fs::metadata(directory.join("store.sqlite"))
+                .unwrap()
+                .len()
+                < 1_000_000
+        });
+    }
+}
+
+#[test]
+fn damaged_store_of_a_release_is_salvaged() {
+    for release in Release::extract_all() {
+        let mut node = release.restore_node("member");
+        let connection =
+            rusqlite::Connection::open(node.data_directory().join("store.sqlite")).unwrap();
+        connection
+            .execute_batch("UPDATE metadata SET position = 0")
+            .unwrap();
+        drop(connection);
+        node.restart();
+        assert!(node.data_directory().join("damaged-1").exists());
+        wait_for_entries(&release, &node, &[], &[]);
     }
 }
 
