@@ -5,7 +5,8 @@ use std::time::Duration;
 
 use shardfeed_core::{Hash, Instant, PeerKey, Secret, Selection, Subscription, Topic, UserId};
 use shardfeed_sync::router::{
-    ChannelId, ChannelSpec, CloseReason, Router, RouterConfig, RouterEvent,
+    ChannelId, ChannelSpec, CloseReason, DeltaFormat, Demand, Router, RouterConfig, RouterEvent,
+    StateId, UpdateKind,
 };
 use shardfeed_sync::{LinkId, MAX_MESSAGE_BYTES, PeerInfo, Role};
 
@@ -39,6 +40,7 @@ impl RouterNode {
         let config = RouterConfig {
             local_key: PeerKey([index as u8; 32]),
             is_relay: flags >> index & 1 != 0,
+            repair: Default::default(),
         };
         let mut router = Router::new(config, create_rng(index as u64));
         let selection = if index == 1 {
@@ -53,11 +55,22 @@ impl RouterNode {
                 selection,
             }),
         ];
-        let channels = specs
+        let channels: Vec<_> = specs
             .into_iter()
             .filter(|_| index != HUB || flags & HUB_SUBSCRIBES != 0)
             .map(|spec| router.subscribe(Instant::ZERO, spec))
             .collect();
+        for channel in &channels {
+            router.set_state(Instant::ZERO, *channel, StateId::default());
+        }
+        if let Some(channel) = channels.first() {
+            router.set_base(
+                Instant::ZERO,
+                *channel,
+                StateId::default(),
+                DeltaFormat::Packed,
+            );
+        }
         Self {
             router,
             index,
@@ -104,11 +117,15 @@ impl RouterNode {
             RECONNECT => self.reconnect_link(neighbour),
             ADVANCE_CLOCK => self.now = self.now + TICK_DURATION * argument.into(),
             _ => {
-                for channel in &self.channels {
-                    self.router.multicast(self.now, *channel, None, b"entry");
-                    self.router.request_receipt(self.now, *channel);
+                if let [private, public] = self.channels[..] {
                     self.router
-                        .set_fingerprint(self.now, *channel, Hash([argument; 32]));
+                        .publish_update(self.now, private, UpdateKind::Live, b"entry");
+                    self.router.multicast(self.now, public, None, b"entry");
+                }
+                for channel in &self.channels {
+                    self.router.open_receipt_circuit(self.now, *channel);
+                    self.router
+                        .set_state(self.now, *channel, Hash([argument; 32]).into());
                 }
             }
         }
@@ -138,11 +155,24 @@ impl RouterNode {
             RouterEvent::CircuitMessage { circuit, .. } => {
                 router.close_circuit(now, circuit, CloseReason::Finished)
             }
+            RouterEvent::Update {
+                channel,
+                kind,
+                batch,
+                ..
+            } if kind != UpdateKind::Preview => {
+                router.acknowledge_update(now, channel, !batch.is_empty())
+            }
+            RouterEvent::Offer { channel, .. } => router.set_demand(now, channel, Demand::Ready),
+            RouterEvent::DeltaRequested { channel, query } => {
+                router.send_delta(now, channel, query, Some(&[b"delta".into()]))
+            }
             RouterEvent::PublicInterest {
                 subscription,
                 is_active,
             } => {
                 let channel = router.subscribe(now, ChannelSpec::Public(subscription));
+                router.set_state(now, channel, StateId::default());
                 if !is_active {
                     router.unsubscribe(now, channel);
                     router.unsubscribe(now, channel);
@@ -164,7 +194,10 @@ pub(crate) fn run_script(input: &[u8]) -> Option<()> {
     }
     hub.run_step(ADVANCE_CLOCK, &[u8::MAX]);
     let status = hub.router.get_status();
-    assert_eq!((status.circuit_count, status.queued_bytes), (0, 0));
+    assert_eq!(
+        (status.circuit_count, status.queued_bytes, status.held_bytes),
+        (0, 0, 0)
+    );
     result
 }
 

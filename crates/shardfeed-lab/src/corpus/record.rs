@@ -24,8 +24,16 @@ pub(super) enum TreeRecord<'a> {
 }
 
 impl TreeRecord<'_> {
+    /// Inserts the record as a local write, which the node publishes.
     pub(super) fn insert_into(self, store: &mut Store) -> anyhow::Result<()> {
-        let origin = Origin::Local;
+        self.insert_with_origin(store, Origin::Local)
+    }
+
+    pub(super) fn insert_with_origin(
+        self,
+        store: &mut Store,
+        origin: Origin,
+    ) -> anyhow::Result<()> {
         let (insertion, name) = match self {
             Self::Certificate(certificate) => (
                 store.insert_device_certificate(certificate, origin),

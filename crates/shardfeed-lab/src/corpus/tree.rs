@@ -68,7 +68,12 @@ impl SignedTree {
         positions: &Range<Position>,
     ) -> anyhow::Result<()> {
         let mut records = self.list_topic_records(target, positions).into_iter();
-        records.try_for_each(|record| record.insert_into(store))
+        // A node would publish local writes to a group, and these have already passed its channel.
+        let origin = match target {
+            Target::Group(_) => Origin::Circuit(0),
+            _ => Origin::Local,
+        };
+        records.try_for_each(|record| record.insert_with_origin(store, origin))
     }
 
     /// Lists the records at `positions` of the topic of `target`: one group, or all public logs.

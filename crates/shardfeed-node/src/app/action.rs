@@ -36,11 +36,7 @@ pub(crate) enum Action {
     },
     RemoveService(Service),
     /// Gives a subscribed topic interactive priority until its first sync completes.
-    PrioritizeTopic {
-        topic: Topic,
-        /// Whether the user requested the topic on another device.
-        is_background: bool,
-    },
+    PrioritizeTopic(Topic),
     /// Gives a service interactive priority until its first circuit closes.
     PrioritizeService(Service),
     /// Sends one message of at most `MAX_MESSAGE_BYTES`. [`CircuitInput::Writable`] follows.

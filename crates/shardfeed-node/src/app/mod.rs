@@ -209,6 +209,12 @@ impl App {
             .and(self.handle_groups_topic_synced(topic))
     }
 
+    /// Whether a sync of `topic` with any other subscriber would confirm a write or complete a join.
+    pub(crate) fn needs_receipt(&self, topic: &Topic) -> bool {
+        self.has_unconfirmed_writes(topic)
+            || matches!(topic, Topic::Group(group_id) if self.awaits_first_sync(*group_id))
+    }
+
     /// An error closes the circuit as failed.
     pub(crate) fn handle_circuit(
         &mut self,

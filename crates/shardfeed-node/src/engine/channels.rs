@@ -3,17 +3,15 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use shardfeed_core::replica::{LogRequest, Origin, Replica, ReplicaError, TopicChange};
+use shardfeed_core::replica::{Origin, Replica, ReplicaError, TopicChange};
 use shardfeed_core::{Hash, Instant, Secret, Subscription, Topic};
-use shardfeed_sync::router::{ChannelId, ChannelSpec, CloseReason, MAX_MULTICAST_BYTES};
+use shardfeed_sync::router::{ChannelId, ChannelSpec, CloseReason};
 use shardfeed_sync::{CircuitId, LinkId};
 
 use super::tunnels::Tunnels;
 use super::{Engine, Output, log_failure};
 use crate::app::{Action, Service};
 
-/// A change of more logs than this is left to repairs.
-const MAX_MULTICAST_LOG_COUNT: usize = 64;
 /// After a commit that changed this many heads in an unfinished transfer, the router gets the
 /// fingerprint when the transfer ends, but no later than [`MAX_FINGERPRINT_DELAY`].
 const MIN_DEFERRED_HEAD_COUNT: usize = 128;
@@ -124,6 +122,7 @@ impl Engine {
                 Action::Unsubscribe(topic) => {
                     self.replicator.unsubscribe(now, &topic);
                     let channel = self.channels.subscribed.remove(&topic);
+                    channel.inspect(|channel| self.remove_subscriber(*channel, false));
                     self.release_channel(channel);
                 }
                 Action::SetService {
@@ -133,15 +132,10 @@ impl Engine {
                 } => self.set_service(service, key, digest),
                 Action::RetryRefused => self.replicator.retry_refused(now, &mut self.app.store),
                 Action::RemoveService(service) => self.remove_service(service),
-                Action::PrioritizeTopic {
-                    topic,
-                    is_background,
-                } => {
+                Action::PrioritizeTopic(topic) => {
                     let channel = self.channels.subscribed.get(&topic).copied();
                     self.set_urgent(channel, true);
-                    if let Some(channel) = channel.filter(|_| is_background) {
-                        self.router.mark_background(now, channel);
-                    }
+                    channel.inspect(|channel| self.start_join(*channel));
                 }
                 Action::PrioritizeService(service) => {
                     self.set_urgent(self.channels.services.get(&service).copied(), true)
@@ -182,38 +176,21 @@ impl Engine {
         }
     }
 
-    /// Multicasts local entries and gives the router the new fingerprints.
+    /// Publishes local entries and gives the router the new fingerprints.
     pub(super) fn update_channels(&mut self, changes: &[TopicChange]) -> Result<(), ReplicaError> {
-        let (now, store) = (self.app.now, &mut self.app.store);
+        let now = self.app.now;
         let mut changed_channels = BTreeMap::new();
+        let mut publications = Vec::new();
         for change in changes {
-            for (_, channel) in self
-                .channels
-                .by_topic
-                .range((change.topic, ChannelId(0))..=(change.topic, ChannelId(u64::MAX)))
-            {
-                let Some(Content::Topic(subscription)) = self.channels.get_content(*channel) else {
-                    continue;
-                };
+            let channels = (self.channels.by_topic)
+                .range((change.topic, ChannelId(0))..=(change.topic, ChannelId(u64::MAX)));
+            for (_, channel) in channels {
                 changed_channels.insert(*channel, change);
-                // Only its author multicasts a private entry. Each subscriber passes on a public one.
-                let (is_multicast, source) = match change.origin {
-                    Origin::Local | Origin::Bundle => (true, None),
-                    Origin::Link(link) | Origin::Multicast(link) => {
-                        (change.topic.is_public(), Some(LinkId(link)))
-                    }
-                    Origin::Circuit(_) => (false, None),
-                };
-                if is_multicast
-                    && self.router.has_multicast_receivers(*channel, source)
-                    && let Some(batch) = export_change(store, subscription, change)?
-                {
-                    self.router.multicast(now, *channel, source, &batch);
-                    if change.origin == Origin::Local {
-                        self.router.request_receipt(now, *channel);
-                    }
-                }
+                publications.push((*channel, change));
             }
+        }
+        for (channel, change) in publications {
+            self.publish_change(channel, change)?;
         }
         for (channel, change) in changed_channels {
             if let Origin::Link(link) = change.origin
@@ -249,6 +226,7 @@ impl Engine {
         }) {
             return;
         }
+        previous.inspect(|channel| self.remove_subscriber(*channel, true));
         self.release_channel(previous);
         self.replicator
             .subscribe(self.app.now, subscription.clone(), key.clone());
@@ -274,7 +252,7 @@ impl Engine {
             )
         });
         self.channels.services.insert(service, channel);
-        self.router.set_fingerprint(self.app.now, channel, digest);
+        self.router.set_state(self.app.now, channel, digest.into());
         self.replicator.set_service(self.app.now, key, digest);
     }
 
@@ -328,14 +306,10 @@ impl Engine {
 
     fn read_fingerprint(&mut self, channel: ChannelId) {
         if let Some(Content::Topic(subscription)) = self.channels.get_content(channel) {
-            let result = self.app.store.get_fingerprint(subscription);
-            log_failure(
-                "read a fingerprint",
-                result.map(|fingerprint| {
-                    self.router
-                        .set_fingerprint(self.app.now, channel, fingerprint)
-                }),
-            );
+            let topic = subscription.topic;
+            let result = (self.app.store.read_fingerprint(subscription))
+                .and_then(|fingerprint| self.set_channel_state(channel, topic, fingerprint.into()));
+            log_failure("read a fingerprint", result);
         }
     }
 
@@ -388,26 +362,4 @@ impl Engine {
         }
         self.router.unsubscribe(self.app.now, id);
     }
-}
-
-/// Encodes `change` as one batch, or returns `None` if it does not fit a multicast frame.
-fn export_change(
-    replica: &mut dyn Replica,
-    subscription: &Subscription,
-    change: &TopicChange,
-) -> Result<Option<Vec<u8>>, ReplicaError> {
-    if change.heads.len() > MAX_MULTICAST_LOG_COUNT {
-        return Ok(None);
-    }
-    let requests = change
-        .heads
-        .iter()
-        .map(|change| LogRequest {
-            log_id: change.head.log_id,
-            remote_sequence: change.previous_sequence,
-        })
-        .collect();
-    let mut export = replica.start_export(subscription, requests, false)?;
-    let batch = replica.export_batch(&mut export, MAX_MULTICAST_BYTES)?;
-    Ok(batch.filter(|batch| export.pending.is_empty() && batch.len() <= MAX_MULTICAST_BYTES))
 }

@@ -9,9 +9,10 @@ use shardfeed_sync::session::SessionId;
 
 use super::Engine;
 use super::channels::Content;
+use super::updates::export_batches;
 
-/// A holder's changes are backlog from no session, and no circuit has this id.
-const HOLDER_ORIGIN: Origin = Origin::Circuit(u64::MAX);
+/// Deltas and a holder's changes are backlog from no session, and no circuit has this id.
+pub(super) const BACKLOG_ORIGIN: Origin = Origin::Circuit(u64::MAX);
 
 pub(super) fn convert_session(session: SessionId) -> Claimant {
     match session {
@@ -85,7 +86,7 @@ impl Engine {
         let session = match claimant {
             Claimant::Link(link) => SessionId::Link(link),
             Claimant::Circuit(circuit) => SessionId::Circuit(circuit),
-            Claimant::Offer => return,
+            Claimant::Offer => return self.accept_offer(&topic),
         };
         self.replicator
             .handle_claim_answer(self.app.now, session, &topic, is_granted);
@@ -102,21 +103,16 @@ fn export_changes(
     if changes.is_empty() {
         return Ok(None);
     }
-    let mut export = replica.start_export(
+    let requests = changes.iter().map(LogRequest::from).collect();
+    let batches = export_batches(
+        replica,
         subscription,
-        changes.iter().map(LogRequest::from).collect(),
-        false,
-    )?;
-    export.is_packed = replica.has_read_key(&subscription.topic);
-    let (mut batches, mut byte_count) = (Vec::new(), 0);
-    while let Some(batch) = replica.export_batch(&mut export, MAX_SHARED_BYTES)? {
-        byte_count += batch.len();
-        if byte_count > MAX_SHARED_BYTES {
-            batches.clear();
-            break;
-        }
-        batches.push(batch);
-    }
+        requests,
+        true,
+        MAX_SHARED_BYTES,
+        MAX_SHARED_BYTES,
+    )?
+    .unwrap_or_default();
     let weight = get_fingerprint_weight(&replica.get_fingerprint(subscription)?);
     Ok(Some(SharedChanges { weight, batches }))
 }
@@ -130,7 +126,7 @@ fn import_changes(
     let mut is_refused = false;
     for batch in &changes.batches {
         is_refused |= replica
-            .import_batch(subscription, batch, HOLDER_ORIGIN)?
+            .import_batch(subscription, batch, BACKLOG_ORIGIN)?
             .refused_count
             > 0;
     }

@@ -1,6 +1,5 @@
 //! Passes events between the router, the replicator and the application.
 
-use shardfeed_core::replica::{Origin, Replica};
 use shardfeed_sync::CircuitId;
 use shardfeed_sync::router::{CloseReason, RouterEvent};
 use shardfeed_sync::session::{ReplicatorEvent, SessionError, SessionId};
@@ -179,23 +178,21 @@ impl Engine {
                     .insert(self.channels.tunnels.get_session(circuit)),
             ),
             RouterEvent::CircuitClosed { circuit, reason } => self.remove_circuit(circuit, reason),
-            RouterEvent::Multicast {
+            RouterEvent::Update {
                 link,
                 channel,
-                bytes,
-            } => {
-                tracing::trace!(target: "shardfeed_wire", link = link.0, bytes = %data_encoding::HEXLOWER.encode_display(&bytes), "multicast frame received");
-                self.traffic.multicast_bytes_received += bytes.len() as u64;
-                // The neighbour may only have forwarded the frame, so a bad one does not close the link.
-                if let Some(Content::Topic(subscription)) = self.channels.get_content(channel)
-                    && let Err(error) =
-                        self.app
-                            .store
-                            .import_batch(subscription, &bytes, Origin::Multicast(link.0))
-                {
-                    tracing::warn!(link = link.0, %error, "dropping a multicast frame");
-                }
+                kind,
+                batch,
+            } => self.import_update(channel, link, kind, &batch),
+            RouterEvent::InStep { channel } => self.handle_in_step(channel),
+            RouterEvent::Offer {
+                channel,
+                byte_count,
+            } => self.handle_offer(channel, byte_count),
+            RouterEvent::DeltaRequested { channel, query } => {
+                self.handle_delta_request(channel, query)
             }
+            RouterEvent::ParentChanged => self.handle_parent_change(),
             RouterEvent::PublicInterest {
                 subscription,
                 is_active,

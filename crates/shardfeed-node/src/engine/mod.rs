@@ -6,6 +6,7 @@
 //! is durable.
 
 mod channels;
+mod checkpoints;
 mod claims;
 mod connections;
 mod directory;
@@ -20,6 +21,7 @@ mod memory;
 mod peer;
 mod peer_address;
 mod peers;
+mod receipts;
 mod refusals;
 mod relay_info;
 mod status;
@@ -27,6 +29,7 @@ mod step;
 mod storer;
 mod transmit;
 mod tunnels;
+mod updates;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
@@ -38,6 +41,7 @@ use shardfeed_store::{Store, StoreError};
 pub use shardfeed_sync::LinkId;
 use shardfeed_sync::link::EgressScheduler;
 pub use shardfeed_sync::link::TransportConfig;
+pub use shardfeed_sync::router::RepairConfig;
 use shardfeed_sync::router::{Router, RouterConfig};
 use shardfeed_sync::session::{Replicator, ReplicatorConfig, SessionConfig, SessionId};
 
@@ -89,6 +93,8 @@ pub struct EngineConfig {
     pub dial: DialConfig,
     /// The tuning of links.
     pub transport: TransportConfig,
+    /// When the router shares deltas and splices circuits.
+    pub repair: RepairConfig,
 }
 
 /// A reading of both clocks.
@@ -131,6 +137,9 @@ pub struct Engine {
     replicator: Replicator,
     router: Router,
     channels: Channels,
+    subscribers: updates::Subscribers,
+    receipts: receipts::Receipts,
+    repair_config: RepairConfig,
     files: Files,
     /// Sessions to poll besides those that the replicator reports.
     ready_sessions: BTreeSet<SessionId>,
@@ -155,7 +164,7 @@ impl Engine {
     /// Opens the node in `store`. A new identity is durable when this returns.
     pub fn open(config: EngineConfig, store: Store, rng: SeededRng, clock: Clock) -> Result<Self> {
         let mut app = App::open(config.app, store, rng, clock.now, clock.wall_clock_ms)?;
-        let (replicator, router) = create_protocols(&mut app);
+        let (replicator, router) = create_protocols(&mut app, config.repair);
         let connections = Connections::new(app.rng.fork());
         let mut engine = Self {
             app,
@@ -172,6 +181,9 @@ impl Engine {
             replicator,
             router,
             channels: Channels::default(),
+            subscribers: Default::default(),
+            receipts: Default::default(),
+            repair_config: config.repair,
             files: Files::default(),
             ready_sessions: BTreeSet::new(),
             outputs: VecDeque::new(),
@@ -243,6 +255,8 @@ impl Engine {
             has_input.then_some(self.app.now),
             self.reload_at,
             self.channels.poll_timeout(self.app.now),
+            self.subscribers.poll_timeout(),
+            self.receipts.poll_timeout(),
             self.app.poll_timeout(),
             self.links.poll_timeout(),
             self.replicator.poll_timeout(),
@@ -261,6 +275,8 @@ impl Engine {
         for link in self.connections.list_links() {
             self.close_link(link, &"the node is shutting down");
         }
+        self.dispatch_events();
+        self.save_checkpoints(true);
         let result = self.run_step();
         self.app.store.save_key_copy();
         result
@@ -282,6 +298,8 @@ impl Engine {
         }
         self.split().0.handle_timeout(now);
         self.run_file_step();
+        self.save_checkpoints(false);
+        self.open_receipt_circuits();
         self.run_dial_timers();
     }
 
@@ -308,6 +326,7 @@ impl Engine {
             log_failure("update channels", self.update_channels(&changes));
             self.outputs.push_back(Output::Committed(changes));
         }
+        self.finish_updates();
         Ok(())
     }
 
@@ -323,10 +342,10 @@ impl Engine {
 
     /// Closes every link, drops every subscription and schedules a reload of the application.
     fn reset_protocols(&mut self, reason: &dyn std::fmt::Display) {
-        (self.replicator, self.router) = create_protocols(&mut self.app);
+        (self.replicator, self.router) = create_protocols(&mut self.app, self.repair_config);
         self.router
             .set_forwarding_limit(self.max_forward_bytes_per_hour);
-        self.channels = Channels::default();
+        (self.channels, self.subscribers, self.receipts) = Default::default();
         for link in self.connections.list_links() {
             self.remove_connection(link, LinkFailure::new(reason));
         }
@@ -344,7 +363,7 @@ impl Engine {
     }
 }
 
-fn create_protocols(app: &mut App) -> (Replicator, Router) {
+fn create_protocols(app: &mut App, repair: RepairConfig) -> (Replicator, Router) {
     let (local_key, is_relay) = (app.identity.get_peer_key(), app.config.is_relay);
     (
         Replicator::new(
@@ -359,6 +378,7 @@ fn create_protocols(app: &mut App) -> (Replicator, Router) {
             RouterConfig {
                 local_key,
                 is_relay,
+                repair,
             },
             app.rng.fork(),
         ),

@@ -65,6 +65,10 @@ pub struct TrafficCounters {
     pub multicast_bytes_received: u64,
     /// Bytes of batches that the holders of LAN claims shared with this node.
     pub shared_bytes_received: u64,
+    /// Bytes of the batches in backlog updates and deltas.
+    pub delta_bytes_received: u64,
+    /// Records in updates and deltas that were already stored.
+    pub duplicate_update_record_count: u64,
     /// Circuits that ended at this node.
     pub circuit_count: u64,
     /// Links closed because the peer broke the protocol or a limit.

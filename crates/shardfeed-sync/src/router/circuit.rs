@@ -5,22 +5,16 @@ use std::time::Duration;
 use shardfeed_core::Instant;
 use shardfeed_core::codec::encode_value;
 
+use super::channel::Pairing;
 use super::endpoint::{CREDIT_BYTES, MAX_RECORD_BYTES, WINDOW_BYTES};
 use super::limits::MAX_QUEUED_BYTES;
 use super::local_end::LocalEnd;
-use super::repair::Repair;
+use super::outbox::Class;
 use super::wire::{CircuitNumber, Frame, OpenRequest, Signal};
-use super::{CloseReason, Router, RouterEvent};
+use super::{ChannelId, CloseReason, Router, RouterEvent};
 use crate::{CircuitId, LinkId};
 
-/// This many initial bytes of every circuit are interactive, so its handshake never waits for bulk.
-pub(super) const INITIAL_INTERACTIVE_BYTES: usize = 400;
-const SWEEP_INTERVAL: Duration = Duration::from_secs(2);
-/// A repair that carries less than `MIN_PROGRESS_BYTES` in this time frees its ports for other
-/// partners. Its circuit stays open, in case the path is merely slow.
-const STALL_TIMEOUT: Duration = Duration::from_secs(12);
-const BUSY_STALL_TIMEOUT: Duration = Duration::from_secs(36);
-const MIN_PROGRESS_BYTES: usize = 2048;
+const SWEEP_INTERVAL: Duration = Duration::from_secs(5);
 /// A circuit without any traffic for this time is reset.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(45);
 
@@ -30,8 +24,7 @@ pub(super) struct Leg {
     pub(super) number: CircuitNumber,
     /// Sent together with the first signal.
     pub(super) unsent_request: Option<OpenRequest>,
-    /// How many more bytes may be sent as interactive. It never grows, which preserves order.
-    pub(super) interactive_bytes: usize,
+    pub(super) is_urgent: bool,
 }
 
 pub(super) enum Side {
@@ -43,6 +36,9 @@ fn ends_locally(sides: &[Side; 2]) -> bool {
     !matches!(sides, [Side::Link(_), Side::Link(_)])
 }
 
+/// The repair that a circuit belongs to.
+pub(super) type Repair = (ChannelId, Pairing);
+
 pub(super) struct Circuit {
     pub(super) sides: [Side; 2],
     pub(super) repair: Option<Repair>,
@@ -51,10 +47,7 @@ pub(super) struct Circuit {
     /// By sending side: the data bytes not yet credited, and whether it has finished.
     uncredited_bytes: [usize; 2],
     is_finished: [bool; 2],
-    byte_count: usize,
     active_at: Instant,
-    /// The start of the current stall interval, and `byte_count` at that time.
-    checkpoint: (Instant, usize),
 }
 
 impl Circuit {
@@ -70,7 +63,7 @@ impl Circuit {
             && self.uncredited_bytes[sender] < WINDOW_BYTES
             && length <= MAX_RECORD_BYTES;
         self.uncredited_bytes[sender] += length;
-        self.byte_count += length;
+
         is_allowed
     }
 
@@ -78,8 +71,6 @@ impl Circuit {
     fn admit_signal(&mut self, sender: usize, signal: Signal<'_>) -> bool {
         match signal {
             Signal::Data(record) => self.admit_record(sender, record.len()),
-            Signal::Marker { length } => self.admit_record(sender, length.into()),
-            Signal::OfferDetour(_) => true,
             Signal::Credit => {
                 let remaining = self.uncredited_bytes[1 - sender].checked_sub(CREDIT_BYTES);
                 remaining
@@ -102,6 +93,9 @@ impl Router {
         let id = CircuitId(self.next_circuit_id);
         self.next_circuit_id += 1;
         let is_local = ends_locally(&sides);
+        if let Some(link) = repair.and_then(|(_, pairing)| pairing.target?.as_link()) {
+            self.get_neighbour_mut(link).repair_count += 1;
+        }
         for side in &mut sides {
             match side {
                 Side::Local(end) => {
@@ -133,9 +127,8 @@ impl Router {
             is_tunnel,
             uncredited_bytes: [0; 2],
             is_finished: [false; 2],
-            byte_count: 0,
+
             active_at: self.now,
-            checkpoint: (self.now, 0),
         };
         self.circuits.insert(id, circuit);
         if !is_tunnel {
@@ -157,15 +150,10 @@ impl Router {
         let circuit = &self.circuits[&id];
         let is_second = matches!(&circuit.sides[1], Side::Link(leg) if (leg.link, leg.number) == (link, number));
         let sender = usize::from(is_second);
-        if matches!(signal, Signal::Data([_, ..])) && circuit.uncredited_bytes[sender] == 0 {
-            if circuit.byte_count == 0 {
-                self.record_first_round_trip(id, link, self.now - circuit.active_at);
-            }
-            self.offer_detour(id, sender);
-        } else if circuit.byte_count <= MAX_RECORD_BYTES {
-            self.record_response_time(id, link, self.now - circuit.active_at);
+        if matches!(signal, Signal::Data(_)) {
+            self.get_neighbour_mut(link).active_at = self.now;
         }
-        self.route_signal(id, sender, signal);
+        self.pass_signal(id, sender, signal);
     }
 
     /// Passes a signal from side `sender` to the other side.
@@ -176,14 +164,6 @@ impl Router {
         circuit.active_at = self.now;
         if !circuit.admit_signal(sender, signal) {
             return self.reset_circuit(id, (signal == Signal::Reset).then_some(sender));
-        }
-        if let Some(repair) = &mut circuit.repair {
-            self.scheduler.record_progress(
-                self.now,
-                &mut self.channels,
-                repair,
-                circuit.byte_count,
-            );
         }
         let is_complete = circuit.is_finished == [true; 2];
         let is_delivered = match (&circuit.sides, signal) {
@@ -213,12 +193,17 @@ impl Router {
         else {
             return false;
         };
-        let Leg { link, number, .. } = *leg;
+        let Leg {
+            link,
+            number,
+            is_urgent,
+            ..
+        } = *leg;
         if let Some(request) = leg.unsent_request.take() {
             self.outbox
                 .send_control(link, &Frame::Open { number, request });
         }
-        if matches!(signal, Signal::Credit | Signal::OfferDetour(_)) {
+        if signal == Signal::Credit {
             self.outbox
                 .send_control(link, &Frame::Circuit { number, signal });
             return true;
@@ -230,15 +215,23 @@ impl Router {
             uplink.schedule_flush(self.now);
         }
         let frame = encode_value(&Frame::Circuit { number, signal });
-        if frame.len() <= leg.interactive_bytes
-            && self.outbox.try_send_interactive(self.now, link, &frame)
-        {
-            leg.interactive_bytes -= frame.len();
-            return true;
+        let class = if is_urgent {
+            Class::Urgent
+        } else {
+            Class::Backlog
+        };
+        self.get_neighbour_mut(link).active_at = self.now;
+        if self.outbox.queue_record(link, class, number, frame) > 2 * WINDOW_BYTES {
+            return false;
         }
-        leg.interactive_bytes = 0;
-        self.outbox.send_bulk(link, number, frame) <= 2 * WINDOW_BYTES
-            && self.outbox.get_bulk_bytes() <= MAX_QUEUED_BYTES
+        if self.outbox.get_bulk_bytes() > MAX_QUEUED_BYTES
+            && let Some(link) = self.outbox.find_longest_queue()
+        {
+            for id in Vec::from_iter(self.neighbours[&link].circuits.values().copied()) {
+                self.reset_circuit(id, None);
+            }
+        }
+        true
     }
 
     /// Fails a circuit and tells each side except `informed_side`.
@@ -285,24 +278,22 @@ impl Router {
             neighbour.circuits.remove(&leg.number);
             neighbour.local_circuit_count -= usize::from(ends_locally(&circuit.sides));
         }
-        if let Some(repair) = circuit.repair.take() {
-            self.end_repair(repair, circuit.byte_count, is_finished);
+        if let Some((channel, pairing)) = circuit.repair {
+            if let Some(link) = pairing.target.and_then(|port| port.as_link()) {
+                self.get_neighbour_mut(link).repair_count -= 1;
+                self.counters.repair_count += 1;
+                self.counters.failed_repair_count += u64::from(!is_finished);
+            }
+            self.channels
+                .end_circuit(self.now, channel, pairing, is_finished);
         }
-        self.detours.remove_circuit(id);
         self.handle_tunnel_removed(id);
         self.handle_lan_circuit_removed(id, is_finished);
         Some(circuit)
     }
 
-    /// Replaces stalled partners and resets idle circuits.
+    /// Resets idle circuits.
     pub(super) fn sweep_circuits(&mut self) {
-        let now = self.now;
-        let stall_timeout = if self.is_busy() {
-            BUSY_STALL_TIMEOUT
-        } else {
-            STALL_TIMEOUT
-        };
-        let mut stalled_repairs = Vec::new();
         let mut idle_circuits = Vec::new();
         self.sweep_at = None;
         for (id, circuit) in self
@@ -310,30 +301,16 @@ impl Router {
             .iter_mut()
             .filter(|(_, circuit)| !circuit.is_tunnel)
         {
-            self.sweep_at = Some(now + SWEEP_INTERVAL);
+            self.sweep_at = Some(self.now + SWEEP_INTERVAL);
             // Waiting for this node's own link is not the partner's fault.
-            let is_queued = circuit
+            if circuit
                 .iter_legs()
-                .any(|leg| self.outbox.has_stream(leg.link, leg.number));
-            if is_queued {
-                circuit.active_at = now;
-            }
-            if is_queued || circuit.byte_count >= circuit.checkpoint.1 + MIN_PROGRESS_BYTES {
-                circuit.checkpoint = (now, circuit.byte_count);
-            } else if now - circuit.checkpoint.0 >= stall_timeout {
-                stalled_repairs.extend(
-                    circuit
-                        .repair
-                        .take()
-                        .map(|repair| (repair, circuit.byte_count)),
-                );
-            }
-            if now - circuit.active_at >= IDLE_TIMEOUT {
+                .any(|leg| self.outbox.has_stream(leg.link, leg.number))
+            {
+                circuit.active_at = self.now;
+            } else if self.now - circuit.active_at >= IDLE_TIMEOUT {
                 idle_circuits.push(*id);
             }
-        }
-        for (repair, byte_count) in stalled_repairs {
-            self.end_repair(repair, byte_count, false);
         }
         for id in idle_circuits {
             self.reset_circuit(id, None);

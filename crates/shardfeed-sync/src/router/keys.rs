@@ -1,4 +1,4 @@
-//! What a subscriber derives from a channel's key: tag, digests, proofs and multicast sealing.
+//! What a subscriber derives from a channel's key: tag, digests, proofs and sealed batches.
 
 use curve25519_dalek::constants::RISTRETTO_BASEPOINT_POINT;
 use curve25519_dalek::ristretto::{CompressedRistretto, RistrettoPoint};
@@ -9,9 +9,10 @@ use shardfeed_core::codec::{Reader, encode_value, write_bytes};
 use shardfeed_core::crypto::{compute_hash, open_deterministic, seal_deterministic};
 use shardfeed_core::{Hash, Secret, SeededRng, Subscription};
 
-use super::ChannelSpec;
-use super::limits::MAX_MULTICAST_BYTES;
-use super::wire::{Digest, truncate_hash};
+use super::channel::Digest;
+use super::limits::MAX_UPDATE_BYTES;
+use super::wire::truncate_hash;
+use super::{ChannelSpec, StateId};
 
 const MIN_PADDING_STEP: usize = 64;
 
@@ -60,8 +61,8 @@ impl ChannelKey {
         ))
     }
 
-    pub(super) fn compute_digest(&self, fingerprint: &Hash) -> Digest {
-        truncate_hash(self.0.compute_mac("channel digest", &fingerprint.0))
+    pub(super) fn compute_digest(&self, state: StateId) -> Digest {
+        truncate_hash(self.0.compute_mac("channel digest", &state.0))
     }
 
     /// Computes the token that opens a direct circuit on the link named by `binding`.
@@ -94,25 +95,27 @@ impl ChannelKey {
         self.0.derive_secret("channel circuit key", &[])
     }
 
-    /// Pads `message` by at most 64 bytes or an eighth of its length, and seals it.
-    pub(super) fn seal_multicast(&self, message: &[u8]) -> Vec<u8> {
+    /// Seals `batch`. With `is_padded` it grows by at most 64 bytes or an eighth of its length.
+    pub(super) fn seal_batch(&self, batch: &[u8], is_padded: bool) -> Vec<u8> {
         let mut padded = Vec::new();
-        write_bytes(&mut padded, message);
-        let step = (padded.len().next_power_of_two() / 16).max(MIN_PADDING_STEP);
-        padded.resize(padded.len().next_multiple_of(step), 0);
-        seal_deterministic(&self.derive_multicast_key(), &[], &padded)
+        write_bytes(&mut padded, batch);
+        if is_padded {
+            let step = (padded.len().next_power_of_two() / 16).max(MIN_PADDING_STEP);
+            padded.resize(padded.len().next_multiple_of(step), 0);
+        }
+        seal_deterministic(&self.derive_batch_key(), &[], &padded)
     }
 
-    pub(super) fn open_multicast(&self, sealed: &[u8]) -> Option<Vec<u8>> {
-        let padded = open_deterministic(&self.derive_multicast_key(), &[], sealed).ok()?;
+    pub(super) fn open_batch(&self, sealed: &[u8]) -> Option<Vec<u8>> {
+        let padded = open_deterministic(&self.derive_batch_key(), &[], sealed).ok()?;
         Reader::new(&padded)
-            .read_bytes("multicast length", MAX_MULTICAST_BYTES)
+            .read_bytes("batch length", MAX_UPDATE_BYTES)
             .ok()
             .map(Vec::from)
     }
 
-    fn derive_multicast_key(&self) -> Secret {
-        self.0.derive_secret("channel multicast key", &[])
+    fn derive_batch_key(&self) -> Secret {
+        self.0.derive_secret("channel batch key", &[])
     }
 }
 

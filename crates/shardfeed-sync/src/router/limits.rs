@@ -1,7 +1,12 @@
 //! Limits on what neighbours can make a router hold or send.
 
-/// The largest multicast message. Larger updates spread through repairs.
-pub const MAX_MULTICAST_BYTES: usize = 32 * 1024;
+/// The largest batch in an update or in one part of a delta.
+pub const MAX_UPDATE_BYTES: usize = 160 * 1024;
+
+/// The largest delta that a subscriber exports. A greater difference takes a circuit.
+pub const MAX_DELTA_BYTES: usize = 512 * 1024;
+/// The most deltas of one channel at a time. Ports with further bases take circuits.
+pub(super) const MAX_DELTAS_PER_CHANNEL: usize = 64;
 
 /// The greatest depth of the spanning tree.
 pub(super) const MAX_TREE_DEPTH: u8 = 64;
@@ -31,15 +36,13 @@ pub(super) const MAX_CIRCUITS_PER_UPLINK: usize = 8192;
 pub(super) const MAX_CIRCUITS_PER_UNTRUSTED_PARENT: usize = 4096;
 /// The rate at which a neighbour other than the parent or a pinned relay may open circuits.
 pub(super) const OPENS_PER_SECOND: u64 = 64;
-/// The circuit bytes queued over all links. A circuit that exceeds it is reset.
+/// The circuit bytes queued over all links. Above it, the circuits of the link with the most are reset.
 pub(super) const MAX_QUEUED_BYTES: usize = 96 << 20;
-/// The most beacons whose paths a relay keeps. Further ones are dropped.
-pub(super) const MAX_BEACON_COUNT: usize = 32 * 1024;
 
-/// The multicast rate accepted from a child that is not a pinned relay. The excess is dropped.
-pub(super) const MULTICAST_BYTES_PER_SECOND: u64 = 32 * 1024;
-/// The burst that goes with [`MULTICAST_BYTES_PER_SECOND`].
-pub(super) const MULTICAST_BURST_BYTES: u64 = 512 * 1024;
+/// The rate of updates accepted from a child that is not a pinned relay. The excess is dropped.
+pub(super) const UPDATE_BYTES_PER_SECOND: u64 = 32 * 1024;
+/// The burst that goes with [`UPDATE_BYTES_PER_SECOND`].
+pub(super) const UPDATE_BURST_BYTES: u64 = 512 * 1024;
 
 /// The rate of new LAN claims accepted from a neighbour. The excess is dropped.
 pub(super) const LAN_CLAIMS_PER_SECOND: u64 = 2_000;

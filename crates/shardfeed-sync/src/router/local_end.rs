@@ -113,7 +113,7 @@ impl Router {
         starts_handshake: bool,
     ) -> Option<Side> {
         let key = match purpose {
-            Purpose::Channel(id) => self.channels.get(&id)?.get_key()?.derive_circuit_key(),
+            Purpose::Channel(id) => self.channels.get_key(id)?.derive_circuit_key(),
             _ => ChannelKey::from_public_name(&[]).derive_circuit_key(),
         };
         let handshake_payload = match purpose {
@@ -210,7 +210,7 @@ impl Router {
                     });
                 }
             }
-            Signal::Finish | Signal::Reset | Signal::OfferDetour(_) | Signal::Marker { .. } => {
+            Signal::Finish | Signal::Reset => {
                 return false;
             }
         }

@@ -8,7 +8,7 @@ use crate::{LinkId, files::Scope};
 impl Router {
     /// Returns the scope that reaches the subscribers of a private channel.
     pub fn get_channel_scope(&self, channel: ChannelId) -> Option<Scope> {
-        match self.channels.get(&channel)?.name {
+        match self.channels.get(channel)?.name {
             ChannelName::Private(tag) => Some(Scope::Channel(tag)),
             ChannelName::Public(_) => None,
         }
@@ -22,17 +22,17 @@ impl Router {
             Scope::Channel(tag) => ChannelName::Private(tag),
             Scope::Broadcast => return None,
         };
-        self.channel_ids.get(&name).copied()
+        self.channels.find_id(&name)
     }
 
     /// Iterates over the parent link and the child links that have subscribers in `scope`.
     pub fn iter_scope_links(&self, scope: Scope) -> impl Iterator<Item = LinkId> {
         let channel = self
             .find_scope_channel(scope)
-            .and_then(|channel| self.channels.get(&channel));
+            .and_then(|channel| self.channels.get(channel));
         channel
             .into_iter()
-            .flat_map(|channel| channel.iter_links())
+            .flat_map(|channel| channel.state.iter_links())
             .map(|(link, _)| link)
             .chain(self.get_uplink_link())
     }

@@ -1,42 +1,39 @@
-//! Forwarding: the spanning tree, channels, circuits and multicast.
+//! Forwarding: the spanning tree, channels and circuits.
 //!
 //! Nodes form a spanning tree. Each one declares to its parent the channels that have subscribers
-//! in its subtree, with a digest of what they hold. A node that sees two different digests for a
-//! channel splices a circuit between a subscriber behind each, and the two sync end to end. New
-//! entries also travel as multicast frames, which only saves time: the digests repair any loss.
+//! in its subtree, and reports what they hold. Forwarders pass sealed updates and deltas to the
+//! subscribers that lack them. Where digests still differ, they splice a circuit between two
+//! subscribers, which sync end to end.
 
-mod budget;
 mod channel;
 mod circuit;
-mod detour;
+mod config;
 mod endpoint;
+mod host;
 mod interest;
 mod keys;
 mod lan;
 mod limits;
+mod local;
 mod local_end;
 mod lookup;
 mod memory;
 mod meter;
-mod multicast;
 mod neighbour;
 mod outbox;
-mod plan;
-mod port;
 mod possession;
 mod public;
-mod receipt;
 mod refusal;
-mod repair;
 mod resume;
 mod splice;
+mod table;
 #[cfg(test)]
 mod tests;
 mod topology;
 mod tunnel;
 mod types;
+mod updates;
 mod uplink;
-mod wait_queue;
 mod wire;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -44,22 +41,21 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use shardfeed_core::{Instant, SeededRng, Subscription};
 
 use crate::{CircuitId, LinkId, PeerInfo, Priority};
-use channel::Channel;
+pub use channel::{DeltaFormat, Demand, UpdateKind};
 use circuit::Circuit;
-use keys::ChannelName;
+pub use config::RepairConfig;
 pub use lan::{ClaimConfig, ClaimEvent, ClaimRequest, Claimant, MAX_SHARED_BYTES, SharedChanges};
-pub use limits::MAX_MULTICAST_BYTES;
+pub use limits::{MAX_DELTA_BYTES, MAX_UPDATE_BYTES};
 use meter::ForwardingMeter;
-use multicast::Direction;
 use neighbour::Neighbour;
 use outbox::Outbox;
-use receipt::PendingReceipts;
-use repair::Scheduler;
 use resume::{SaveSchedule, SavedTables, TableChange};
+use table::ChannelTable;
 use topology::Topology;
 use tunnel::Tunnel;
 pub use types::{
-    ChannelId, ChannelSpec, CloseReason, RouterConfig, RouterError, RouterEvent, RouterStatus,
+    ChannelId, ChannelSpec, CloseReason, DeltaQuery, RouterConfig, RouterError, RouterEvent,
+    RouterStatus, StateId,
 };
 use uplink::Uplink;
 use wire::Frame;
@@ -79,21 +75,14 @@ pub struct Router {
     sharing_links: BTreeSet<LinkId>,
     topology: Topology,
     uplink: Option<Uplink>,
-    channels: BTreeMap<ChannelId, Box<Channel>>,
-    channel_ids: BTreeMap<ChannelName, ChannelId>,
-    next_channel_id: u64,
+    channels: ChannelTable,
     local_channel_count: usize,
     /// The public channels that the owner has been asked to subscribe to on behalf of others.
     served: BTreeSet<Subscription>,
     /// Public channels whose subscribers changed since they were last matched.
     unmatched: BTreeSet<Subscription>,
     refusals: refusal::Refusals,
-    receipts: PendingReceipts,
-    /// When local subscriptions stop being urgent, in order.
-    urgency_expiries: VecDeque<(Instant, ChannelId)>,
     lan: lan::LanSharing,
-    detours: detour::Detours,
-    scheduler: Scheduler,
     circuits: BTreeMap<CircuitId, Circuit>,
     next_circuit_id: u64,
     /// The ephemeral keys of the circuits whose handshake this node started.
@@ -122,18 +111,12 @@ impl Router {
             sharing_links: BTreeSet::new(),
             topology,
             uplink: None,
-            channels: BTreeMap::new(),
-            channel_ids: BTreeMap::new(),
-            next_channel_id: 0,
+            channels: ChannelTable::default(),
             local_channel_count: 0,
             served: BTreeSet::new(),
             unmatched: BTreeSet::new(),
             refusals: refusal::Refusals::default(),
-            receipts: PendingReceipts::default(),
-            urgency_expiries: VecDeque::new(),
             lan,
-            detours: detour::Detours::default(),
-            scheduler: Scheduler::default(),
             circuits: BTreeMap::new(),
             next_circuit_id: 0,
             opening_keys: BTreeSet::new(),
@@ -158,9 +141,9 @@ impl Router {
         RouterStatus {
             parent: self.get_uplink_link(),
             tree_depth: self.topology.get_depth(),
-            channel_count: self.channels.len(),
+            channel_count: self.channels.count_channels(),
             circuit_count: self.circuits.len(),
-            waiting_channel_count: self.scheduler.count_waiting_channels(),
+            held_bytes: self.channels.count_held_bytes(),
             queued_bytes: self.outbox.get_bulk_bytes(),
             forwarded_bytes: self.meter.forwarded_bytes,
             ..self.counters
@@ -176,12 +159,8 @@ impl Router {
         saved_state: Option<&[u8]>,
     ) {
         self.now = now;
-        let neighbour = Neighbour::new(peer, SavedTables::decode(saved_state));
-        self.outbox
-            .add_link(link, self.config.is_relay && peer.is_relay);
-        if self.config.is_relay && neighbour.is_trusted() {
-            self.detours.add_link(link);
-        }
+        let neighbour = Neighbour::new(now, peer, SavedTables::decode(saved_state));
+        self.outbox.add_link(link);
         self.saves.add_link(now, link);
         self.topology.add_link(now, link, peer.kind);
         self.neighbours.insert(link, neighbour);
@@ -208,10 +187,9 @@ impl Router {
         for circuit in circuits {
             self.reset_circuit(circuit, None);
         }
-        self.remove_detour_link(link);
         self.remove_lan_link(link);
         self.remove_link_refusals(link);
-        self.scheduler.release_link(link);
+
         self.topology.remove_link(now, link);
         self.saves.remove_link(link);
         self.sharing_links.remove(&link);
@@ -251,10 +229,9 @@ impl Router {
             self.sweep_circuits();
         }
         self.match_changed_channels();
-        self.open_receipt_circuits();
-        self.expire_urgency();
+
         self.run_lan_timers();
-        self.run_scheduler();
+        self.evaluate_channels();
         self.flush_uplink();
         self.saves.handle_timeout(now);
     }
@@ -266,10 +243,8 @@ impl Router {
             self.tunnel.poll_timeout(),
             self.sweep_at,
             self.unmatched.first().map(|_| self.now),
-            self.receipts.poll_timeout(),
-            self.urgency_expiries.front().map(|(expiry, _)| *expiry),
             self.lan.poll_timeout(),
-            self.scheduler.poll_timeout(),
+            self.channels.poll_timeout(),
             self.uplink.as_ref().and_then(Uplink::poll_timeout),
             self.saves.poll_timeout(),
         ];
@@ -281,6 +256,7 @@ impl Router {
         for (link, frame) in self.topology.drain_output() {
             self.outbox.send_control(link, &Frame::Topology(frame));
         }
+        self.evaluate_channels();
         self.flush_local_ends();
         self.flush_uplink();
         self.outbox.poll_ready()
@@ -293,7 +269,18 @@ impl Router {
         link: LinkId,
         bulk_allowed: bool,
     ) -> Option<(Priority, Vec<u8>)> {
-        self.outbox.poll_message(link, bulk_allowed)
+        loop {
+            match self.outbox.poll_output(link, bulk_allowed)? {
+                outbox::Output::Message(priority, message) => return Some((priority, message)),
+                outbox::Output::Turn(class, id) => {
+                    let queued_bytes = self.outbox.count_ready_bytes(link);
+                    self.modify_channel(id, |channel, host| {
+                        channel.deliver_backlog(link, class, host)
+                    });
+                    self.outbox.end_turn(link, class, id, queued_bytes);
+                }
+            }
+        }
     }
 
     /// Returns the next event.
@@ -316,12 +303,15 @@ impl Router {
                 alias,
                 subscription,
             } => self.handle_public_declaration(link, alias, subscription)?,
-            Frame::Report { alias, report } => self.handle_report(link, alias, report),
+            Frame::Up { alias, message } => self.handle_child_message(link, alias, message),
+            Frame::Down { alias, message } => self.handle_parent_message(link, alias, message),
             Frame::Withdraw(alias) => {
                 self.remove_alias(link, alias);
                 self.schedule_save(link, TableChange::Aliases);
             }
 
+            Frame::Reattached if self.get_uplink_link() == Some(link) => self.announce_new_parent(),
+            Frame::Reattached => {}
             Frame::Detach => self.remove_all_aliases(link),
             Frame::ProofRequest {
                 binding,
@@ -334,20 +324,8 @@ impl Router {
                 proof,
             } => self.handle_proof(link, binding, tags, proof),
             Frame::Solicit { alias, selection } => self.handle_solicit(link, alias, selection),
-            Frame::MulticastUp(multicast) => {
-                self.handle_multicast(link, Direction::TowardRoot, multicast)
-            }
-            Frame::MulticastDown(multicast) => {
-                self.handle_multicast(link, Direction::FromRoot, multicast)
-            }
             Frame::LanRoute(route) => self.handle_lan_route(link, route),
             Frame::Claim { token, signal } => self.handle_claim_signal(link, token, signal),
-            Frame::Beacon { id, hop_count } => self.handle_beacon(link, id, hop_count),
-            Frame::Detoured {
-                address,
-                hop_count,
-                record,
-            } => self.handle_detoured_record(link, address, hop_count, record),
             Frame::JoinRequest {
                 subscription,
                 is_active,

@@ -7,9 +7,10 @@ use shardfeed_core::crypto::compute_hash;
 use shardfeed_core::{Hash, Instant};
 
 use super::ChannelId;
+use super::channel::PortKind;
 use super::limits::{
     MAX_CIRCUITS_PER_LINK, MAX_CIRCUITS_PER_UNTRUSTED_PARENT, MAX_CIRCUITS_PER_UPLINK,
-    MULTICAST_BURST_BYTES, MULTICAST_BYTES_PER_SECOND, OPENS_PER_SECOND,
+    OPENS_PER_SECOND, UPDATE_BURST_BYTES, UPDATE_BYTES_PER_SECOND,
 };
 use super::resume::SavedTables;
 use super::wire::{Alias, CircuitNumber};
@@ -33,17 +34,20 @@ pub(super) struct Neighbour {
     pub(super) circuits: BTreeMap<CircuitNumber, CircuitId>,
     /// How many of `circuits` end at this node.
     pub(super) local_circuit_count: usize,
-    /// The running repairs that involve subscribers behind this child.
+    /// How many of `circuits` repair a port of this link.
     pub(super) repair_count: usize,
+    pub(super) connected_at: Instant,
+    /// When the neighbour last sent part of a delta, or a circuit's record crossed the link.
+    pub(super) active_at: Instant,
     pub(super) next_circuit_number: CircuitNumber,
-    pub(super) multicast_tokens: TokenBucket,
+    pub(super) update_tokens: TokenBucket,
     /// Limits the rate at which the neighbour opens circuits as a child.
     pub(super) open_tokens: TokenBucket,
     pub(super) saved: SavedTables,
 }
 
 impl Neighbour {
-    pub(super) fn new(peer: &PeerInfo, saved: SavedTables) -> Self {
+    pub(super) fn new(now: Instant, peer: &PeerInfo, saved: SavedTables) -> Self {
         Self {
             kind: peer.kind,
             binding: compute_hash("link binding", &[&peer.handshake_hash.0]),
@@ -56,9 +60,11 @@ impl Neighbour {
             circuits: BTreeMap::new(),
             local_circuit_count: 0,
             repair_count: 0,
+            connected_at: now,
+            active_at: now,
             open_tokens: TokenBucket::new(OPENS_PER_SECOND, 2 * MAX_CIRCUITS_PER_LINK as u64),
             next_circuit_number: CircuitNumber::from(peer.role == Role::Responder),
-            multicast_tokens: TokenBucket::new(MULTICAST_BYTES_PER_SECOND, MULTICAST_BURST_BYTES),
+            update_tokens: TokenBucket::new(UPDATE_BYTES_PER_SECOND, UPDATE_BURST_BYTES),
             saved,
         }
     }
@@ -71,10 +77,23 @@ impl Neighbour {
         if is_parent {
             return self.circuits.len() < MAX_CIRCUITS_PER_UNTRUSTED_PARENT;
         }
-        let is_admitted = self.circuits.len() < self.repair_count + MAX_CIRCUITS_PER_LINK
-            && self.open_tokens.has_tokens(now);
+        let parity = self.next_circuit_number % 2;
+        let opened_count = self
+            .circuits
+            .keys()
+            .filter(|number| *number % 2 != parity)
+            .count();
+        let is_admitted = opened_count < MAX_CIRCUITS_PER_LINK && self.open_tokens.has_tokens(now);
         self.open_tokens.consume_tokens(now, is_admitted.into());
         is_admitted
+    }
+
+    pub(super) fn get_port_kind(&self, channel: ChannelId) -> PortKind {
+        match self.kind {
+            _ if self.shared_channels.contains(&channel) => PortKind::Shared,
+            LinkKind::Backhaul => PortKind::Backhaul,
+            _ => PortKind::Device,
+        }
     }
 
     pub(super) fn is_relay(&self) -> bool {

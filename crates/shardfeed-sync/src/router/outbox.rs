@@ -1,18 +1,52 @@
-//! The frames waiting for each link, by priority.
+//! What waits for each link: frames that are ready, and the flows that take turns to add more.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
-use shardfeed_core::Instant;
 use shardfeed_core::codec::encode_value;
 
+use super::ChannelId;
 use super::wire::{CircuitNumber, Frame};
-use crate::{LinkId, Priority, TokenBucket};
+use crate::{LinkId, Priority, Scheduler};
 
 /// Frames are added to a message until it has this size.
 const TARGET_MESSAGE_BYTES: usize = 8 * 1024;
-const INTERACTIVE_BYTES_PER_SECOND: u64 = 32 * 1024;
-const BACKHAUL_INTERACTIVE_BYTES_PER_SECOND: u64 = 256 * 1024;
-const INTERACTIVE_BURST_BYTES: u64 = 1 << 20;
+/// A flow keeps its turn for this long, so that most backlogs finish in one.
+const QUANTUM_BYTES: u32 = 32 * 1024;
+/// With more interactive messages than this waiting, live updates are left to the backlog.
+const MAX_LIVE_MESSAGE_COUNT: usize = 32;
+
+/// The classes of flows.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub(super) enum Class {
+    /// A user is waiting.
+    Urgent,
+    /// A backlog that many other subscribers wait for.
+    Shared,
+    Backlog,
+}
+
+impl Class {
+    const WEIGHTS: [(Self, u16); 3] = [(Self::Urgent, 8), (Self::Shared, 8), (Self::Backlog, 1)];
+
+    pub(super) fn get_priority(self) -> Priority {
+        match self {
+            Self::Urgent => Priority::Interactive,
+            Self::Shared | Self::Backlog => Priority::CatchUp,
+        }
+    }
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash)]
+enum Flow {
+    Circuit(CircuitNumber),
+    Channel(ChannelId),
+}
+
+pub(super) enum Output {
+    Message(Priority, Vec<u8>),
+    /// The channel may send frames now. [`Outbox::end_turn`] must follow.
+    Turn(Class, ChannelId),
+}
 
 #[derive(Default)]
 struct Stream {
@@ -20,37 +54,41 @@ struct Stream {
     byte_count: usize,
 }
 
-/// Each kind has its own rate limit, so a rejoin's handshakes and joins cannot displace live entries.
-#[derive(Clone, Copy)]
-enum InteractiveKind {
-    Circuit,
-    Multicast,
-}
-
 struct LinkQueues {
-    control: VecDeque<Vec<u8>>,
-    interactive: VecDeque<Vec<u8>>,
-    /// By [`InteractiveKind`].
-    interactive_tokens: [TokenBucket; 2],
+    /// By priority: control, interactive and catch-up.
+    messages: [VecDeque<Vec<u8>>; 3],
+    /// The bytes added to `messages` so far.
+    total_bytes: usize,
     streams: BTreeMap<CircuitNumber, Stream>,
-    /// The streams in round-robin order.
-    turns: VecDeque<CircuitNumber>,
-    /// The frames of other relays' circuits, in order of arrival.
-    detoured: VecDeque<Vec<u8>>,
+    stream_bytes: usize,
+    turns: Scheduler<Class, Flow>,
 }
 
 impl LinkQueues {
-    fn pop_bulk_frame(&mut self) -> Option<Vec<u8>> {
-        let number = self.turns.pop_front()?;
+    fn append_frame(&mut self, priority: Priority, frame: Vec<u8>) {
+        self.total_bytes += frame.len();
+        let messages = &mut self.messages[priority as usize];
+        match messages.back_mut() {
+            Some(message) if message.len() < TARGET_MESSAGE_BYTES => message.extend(frame),
+            _ => messages.push_back(frame),
+        }
+    }
+
+    /// Moves a circuit's next frame to the messages and returns its length.
+    fn run_stream_turn(&mut self, class: Class, number: CircuitNumber) -> Option<usize> {
         let stream = self.streams.get_mut(&number)?;
         let frame = stream.frames.pop_front()?;
-        stream.byte_count -= frame.len();
+        let length = frame.len();
+        stream.byte_count -= length;
+        self.stream_bytes -= length;
         if stream.frames.is_empty() {
             self.streams.remove(&number);
         } else {
-            self.turns.push_back(number);
+            self.turns.activate(class, Flow::Circuit(number));
         }
-        Some(frame)
+        self.turns.charge(class, Flow::Circuit(number), length);
+        self.append_frame(class.get_priority(), frame);
+        Some(length)
     }
 }
 
@@ -62,133 +100,128 @@ pub(super) struct Outbox {
 }
 
 impl Outbox {
-    pub(super) fn add_link(&mut self, link: LinkId, is_backhaul: bool) {
-        let rate = if is_backhaul {
-            BACKHAUL_INTERACTIVE_BYTES_PER_SECOND
-        } else {
-            INTERACTIVE_BYTES_PER_SECOND
-        };
+    pub(super) fn add_link(&mut self, link: LinkId) {
         let queues = LinkQueues {
-            control: VecDeque::new(),
-            interactive: VecDeque::new(),
-            interactive_tokens: std::array::from_fn(|_| {
-                TokenBucket::new(rate, INTERACTIVE_BURST_BYTES)
-            }),
+            messages: Default::default(),
+            total_bytes: 0,
             streams: BTreeMap::new(),
-            turns: VecDeque::new(),
-            detoured: VecDeque::new(),
+            stream_bytes: 0,
+            turns: Scheduler::new(QUANTUM_BYTES, Class::WEIGHTS),
         };
         self.links.insert(link, queues);
     }
 
     pub(super) fn remove_link(&mut self, link: LinkId) {
         self.ready_links.remove(&link);
-        if let Some(queues) = self.links.remove(&link) {
-            self.bulk_bytes -= queues
-                .streams
-                .values()
-                .map(|stream| stream.byte_count)
-                .chain(queues.detoured.iter().map(Vec::len))
-                .sum::<usize>();
-        }
+        self.bulk_bytes -= self
+            .links
+            .remove(&link)
+            .map_or(0, |queues| queues.stream_bytes);
     }
 
-    /// Returns the catch-up bytes queued over all links.
+    /// Returns the circuit bytes queued over all links.
     pub(super) fn get_bulk_bytes(&self) -> usize {
         self.bulk_bytes
     }
 
+    /// Returns the link with the most circuit bytes queued.
+    pub(super) fn find_longest_queue(&self) -> Option<LinkId> {
+        let longest = self
+            .links
+            .iter()
+            .max_by_key(|(_, queues)| queues.stream_bytes);
+        longest.map(|(link, _)| *link)
+    }
+
     /// Omits circuit data, which other nodes send and which has a node-wide limit of its own.
     pub(super) fn count_link_bytes(&self, link: LinkId) -> usize {
-        self.links.get(&link).map_or(0, |queues| {
-            let urgent = queues.control.iter().chain(&queues.interactive);
-            urgent.map(Vec::capacity).sum()
+        let messages = self
+            .links
+            .get(&link)
+            .into_iter()
+            .flat_map(|queues| &queues.messages);
+        messages.flatten().map(Vec::capacity).sum()
+    }
+
+    /// Returns a count that grows by the length of every frame that becomes ready for `link`.
+    pub(super) fn count_ready_bytes(&self, link: LinkId) -> usize {
+        self.links.get(&link).map_or(0, |queues| queues.total_bytes)
+    }
+
+    pub(super) fn has_live_capacity(&self, link: LinkId) -> bool {
+        (self.links.get(&link)).is_some_and(|queues| {
+            queues.messages[Priority::Interactive as usize].len() < MAX_LIVE_MESSAGE_COUNT
         })
     }
 
     pub(super) fn send_control(&mut self, link: LinkId, frame: &Frame<'_>) {
+        self.send_frame(link, Priority::Control, frame);
+    }
+
+    pub(super) fn send_frame(&mut self, link: LinkId, priority: Priority, frame: &Frame<'_>) {
         if let Some(queues) = self.links.get_mut(&link) {
-            append_frame(&mut queues.control, &encode_value(frame));
+            queues.append_frame(priority, encode_value(frame));
             self.ready_links.insert(link);
         }
     }
 
-    /// Queues an encoded frame of a circuit, unless the link's interactive rate is exhausted.
-    pub(super) fn try_send_interactive(
-        &mut self,
-        now: Instant,
-        link: LinkId,
-        frame: &[u8],
-    ) -> bool {
-        self.try_send_limited(now, link, InteractiveKind::Circuit, frame)
+    pub(super) fn request_turn(&mut self, link: LinkId, class: Class, channel: ChannelId) {
+        if let Some(queues) = self.links.get_mut(&link)
+            && !queues.turns.contains(class, Flow::Channel(channel))
+        {
+            queues.turns.activate(class, Flow::Channel(channel));
+            self.ready_links.insert(link);
+        }
     }
 
-    /// Queues an encoded multicast frame, unless the link's multicast rate is exhausted.
-    pub(super) fn try_send_multicast(&mut self, now: Instant, link: LinkId, frame: &[u8]) -> bool {
-        self.try_send_limited(now, link, InteractiveKind::Multicast, frame)
-    }
-
-    fn try_send_limited(
+    /// Charges a channel for its frames since [`Self::count_ready_bytes`] returned `ready_bytes`.
+    pub(super) fn end_turn(
         &mut self,
-        now: Instant,
         link: LinkId,
-        kind: InteractiveKind,
-        frame: &[u8],
-    ) -> bool {
-        let Some(queues) = self
-            .links
-            .get_mut(&link)
-            .filter(|queues| queues.interactive_tokens[kind as usize].has_tokens(now))
-        else {
-            return false;
-        };
-        queues.interactive_tokens[kind as usize].consume_tokens(now, frame.len() as u64);
-        append_frame(&mut queues.interactive, frame);
-        self.ready_links.insert(link);
-        true
+        class: Class,
+        channel: ChannelId,
+        ready_bytes: usize,
+    ) {
+        if let Some(queues) = self.links.get_mut(&link) {
+            queues.turns.charge(
+                class,
+                Flow::Channel(channel),
+                queues.total_bytes - ready_bytes,
+            );
+        }
     }
 
     /// Queues an encoded frame of a circuit and returns the bytes now queued for that circuit.
-    pub(super) fn send_bulk(
+    pub(super) fn queue_record(
         &mut self,
         link: LinkId,
+        class: Class,
         number: CircuitNumber,
         frame: Vec<u8>,
     ) -> usize {
         let Some(queues) = self.links.get_mut(&link) else {
             return 0;
         };
-        let stream = queues.streams.entry(number).or_insert_with(|| {
-            queues.turns.push_back(number);
-            Stream::default()
-        });
+        let stream = queues.streams.entry(number).or_default();
         stream.byte_count += frame.len();
+        queues.stream_bytes += frame.len();
         self.bulk_bytes += frame.len();
         stream.frames.push_back(frame);
+        queues.turns.activate(class, Flow::Circuit(number));
         self.ready_links.insert(link);
         stream.byte_count
     }
 
-    /// Queues an encoded [`Frame::Detoured`].
-    pub(super) fn send_detoured(&mut self, link: LinkId, frame: Vec<u8>) {
-        if let Some(queues) = self.links.get_mut(&link) {
-            self.bulk_bytes += frame.len();
-            queues.detoured.push_back(frame);
-            self.ready_links.insert(link);
-        }
-    }
-
     pub(super) fn has_stream(&self, link: LinkId, number: CircuitNumber) -> bool {
-        self.links
-            .get(&link)
-            .is_some_and(|queues| queues.streams.contains_key(&number))
+        (self.links.get(&link)).is_some_and(|queues| queues.streams.contains_key(&number))
     }
 
     pub(super) fn discard_stream(&mut self, link: LinkId, number: CircuitNumber) {
         if let Some(queues) = self.links.get_mut(&link)
             && let Some(stream) = queues.streams.remove(&number)
         {
-            queues.turns.retain(|turn| *turn != number);
+            queues.turns.remove_peer(Flow::Circuit(number));
+            queues.stream_bytes -= stream.byte_count;
             self.bulk_bytes -= stream.byte_count;
         }
     }
@@ -197,64 +230,40 @@ impl Outbox {
         self.ready_links.pop_first()
     }
 
-    pub(super) fn poll_message(
-        &mut self,
-        link: LinkId,
-        bulk_allowed: bool,
-    ) -> Option<(Priority, Vec<u8>)> {
+    /// Returns the next message of `link`, or the turn that must run before it is complete.
+    pub(super) fn poll_output(&mut self, link: LinkId, bulk_allowed: bool) -> Option<Output> {
         let queues = self.links.get_mut(&link)?;
-        if let Some(message) = queues.control.pop_front() {
-            return Some((Priority::Control, message));
-        }
-        if let Some(message) = queues.interactive.pop_front() {
-            return Some((Priority::Interactive, message));
-        }
-        if !bulk_allowed {
-            return None;
-        }
-        // Each message serves both queues, so neither starves.
-        let mut message = Vec::new();
-        fill_message(&mut message, || queues.pop_bulk_frame());
-        fill_message(&mut message, || queues.detoured.pop_front());
-        self.bulk_bytes -= message.len();
-        (!message.is_empty()).then_some((Priority::CatchUp, message))
-    }
-}
-
-/// Appends about [`TARGET_MESSAGE_BYTES`] of frames.
-fn fill_message(message: &mut Vec<u8>, mut pop_frame: impl FnMut() -> Option<Vec<u8>>) {
-    let target_length = message.len() + TARGET_MESSAGE_BYTES;
-    while message.len() < target_length
-        && let Some(frame) = pop_frame()
-    {
-        if message.is_empty() {
-            *message = frame;
-        } else {
-            message.extend(frame);
-        }
-    }
-}
-
-fn append_frame(messages: &mut VecDeque<Vec<u8>>, frame: &[u8]) {
-    match messages.back_mut() {
-        Some(message) if message.len() < TARGET_MESSAGE_BYTES => message.extend_from_slice(frame),
-        _ => messages.push_back(frame.to_vec()),
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn circuits_and_multicast_have_separate_rate_limits() {
-        let (mut outbox, link, frame) = (Outbox::default(), LinkId(0), [0; 1024]);
-        outbox.add_link(link, false);
-        for try_send in [Outbox::try_send_interactive, Outbox::try_send_multicast] {
-            let frame_count = (0..10_000)
-                .take_while(|_| try_send(&mut outbox, Instant::ZERO, link, &frame))
-                .count();
-            assert_eq!((frame_count * frame.len()) as u64, INTERACTIVE_BURST_BYTES);
+        let priorities = [Priority::Control, Priority::Interactive, Priority::CatchUp];
+        let priorities = &priorities[..2 + usize::from(bulk_allowed)];
+        loop {
+            let next = priorities.iter().find_map(|priority| {
+                Some((
+                    *priority,
+                    queues.messages[*priority as usize].front()?.len(),
+                ))
+            });
+            let can_grow = next.is_none_or(|(priority, length)| {
+                priority == Priority::CatchUp && length < TARGET_MESSAGE_BYTES
+            });
+            let is_eligible = |class| bulk_allowed || class == Class::Urgent;
+            match can_grow
+                .then(|| queues.turns.pop_where(is_eligible))
+                .flatten()
+            {
+                Some((class, Flow::Channel(channel), ())) => {
+                    return Some(Output::Turn(class, channel));
+                }
+                Some((class, Flow::Circuit(number), ())) => {
+                    self.bulk_bytes -= queues.run_stream_turn(class, number).unwrap_or(0);
+                }
+                None => {
+                    let (priority, _) = next?;
+                    return Some(Output::Message(
+                        priority,
+                        queues.messages[priority as usize].pop_front()?,
+                    ));
+                }
+            }
         }
     }
 }

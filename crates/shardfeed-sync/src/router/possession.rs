@@ -33,7 +33,7 @@ impl Router {
         let ids: Vec<ChannelId> = channels
             .iter()
             .map(|(id, _)| *id)
-            .filter(|id| self.channels[id].local.is_some() || uplink.awaiting_proof.insert(*id))
+            .filter(|id| self.channels[*id].local.is_some() || uplink.awaiting_proof.insert(*id))
             .collect();
         if !uplink.awaiting_proof.is_empty() {
             uplink
@@ -112,13 +112,13 @@ impl Router {
     ) -> Option<(Vec<Tag>, Possession)> {
         let mut local_channels = Vec::new();
         let mut requests: BTreeMap<LinkId, Vec<Alias>> = BTreeMap::new();
-        for channel in ids.iter().filter_map(|id| self.channels.get(id)) {
+        for channel in ids.iter().filter_map(|id| self.channels.get(*id)) {
             let ChannelName::Private(tag) = channel.name else {
                 continue;
             };
             if let Some(key) = channel.get_key() {
                 local_channels.push((tag, key.clone()));
-            } else if let Some((link, alias)) = channel.iter_links().choose(&mut self.rng) {
+            } else if let Some((link, alias)) = channel.state.iter_links().choose(&mut self.rng) {
                 requests.entry(link).or_default().push(alias);
             }
         }
@@ -144,19 +144,13 @@ impl Router {
 
     /// Declares those of `tags` that have subscribers and no alias yet.
     fn send_declaration(&mut self, tags: Vec<Tag>, proof: Option<Possession>) {
-        let Some(uplink) = self
-            .uplink
-            .as_mut()
-            .filter(|uplink| uplink.resumption.is_none())
-        else {
+        let Some(uplink) = self.uplink.as_mut().filter(|uplink| !uplink.is_resuming) else {
             return;
         };
         let assign_alias = |tag| {
-            let id = self
-                .channel_ids
-                .get(&ChannelName::Private(tag))
-                .filter(|id| uplink.get_alias(**id).is_none());
-            (id.map(|id| uplink.allocate_alias(*id)), tag)
+            let id = (self.channels.find_id(&ChannelName::Private(tag)))
+                .filter(|id| uplink.get_alias(*id).is_none());
+            (id.map(|id| uplink.allocate_alias(id)), tag)
         };
         let channels: Vec<_> = tags.into_iter().map(assign_alias).collect();
         if channels.iter().any(|(alias, _)| alias.is_some()) {

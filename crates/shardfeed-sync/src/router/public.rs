@@ -11,7 +11,6 @@ use shardfeed_core::{Selection, Subscription, Topic};
 use super::interest::is_forwardable;
 use super::keys::ChannelName;
 use super::limits::MAX_SELECTIONS_PER_TOPIC;
-use super::port::PortId;
 use super::wire::{Alias, Frame};
 use super::{ChannelId, Router, RouterEvent};
 use crate::LinkId;
@@ -20,7 +19,7 @@ impl Router {
     pub(super) fn handle_solicit(&mut self, link: LinkId, alias: Alias, selection: Selection) {
         let Some(channel) = self
             .resolve_uplink_alias(link, alias)
-            .and_then(|id| self.channels.get_mut(&id))
+            .and_then(|id| self.channels.get_mut(id))
         else {
             return;
         };
@@ -68,9 +67,10 @@ impl Router {
         self.update_join_request(changed);
         if self.config.is_relay && !self.refusals.is_refused_locally(&changed.topic) {
             let id = self
-                .channel_ids
-                .get(&ChannelName::Public(Box::new(changed.clone())));
-            let has_children = id.is_some_and(|id| self.channels[id].iter_links().next().is_some());
+                .channels
+                .find_id(&ChannelName::Public(Box::new(changed.clone())));
+            let has_children =
+                id.is_some_and(|id| self.channels[id].state.iter_links().next().is_some());
             return self.set_served(
                 changed.clone(),
                 has_children || self.refusals.is_requested(changed),
@@ -80,7 +80,7 @@ impl Router {
         let channels = self.list_topic_channels(topic);
         let mut served = BTreeSet::new();
         for (id, selection) in &channels {
-            let channel = &self.channels[id];
+            let channel = &self.channels[*id];
             let solicited = channel
                 .solicitations
                 .iter()
@@ -121,25 +121,15 @@ impl Router {
 
     /// Lists the topic's channels, except those that exist only because this node serves them.
     fn list_topic_channels(&self, topic: Topic) -> Vec<(ChannelId, Selection)> {
-        // `Selection::Complete` sorts first.
-        let channels = self
-            .channel_ids
-            .range(ChannelName::Public(Box::new(topic.into()))..);
-        channels
-            .map_while(|(name, id)| {
-                Some((
-                    *id,
-                    name.as_subscription()
-                        .filter(|subscription| subscription.topic == topic)?,
-                ))
-            })
+        self.channels
+            .iter_topic(topic)
             .filter(|(id, subscription)| {
-                let channel = &self.channels[id];
+                let channel = &self.channels[*id];
                 let reference_count = channel
                     .local
                     .as_ref()
                     .map_or(0, |local| local.reference_count);
-                channel.ports.iter().any(|port| port.id != PortId::Local)
+                channel.state.iter_links().next().is_some()
                     || reference_count > usize::from(self.served.contains(subscription))
             })
             .map(|(id, subscription)| (id, subscription.selection.clone()))
@@ -148,12 +138,13 @@ impl Router {
     }
 
     fn solicit_children(&mut self, id: ChannelId, selections: &BTreeSet<Selection>) {
-        let Some(channel) = self.channels.get_mut(&id) else {
+        let Some(channel) = self.channels.get_mut(id) else {
             return;
         };
-        for (link, alias) in channel.iter_links().collect::<Vec<_>>() {
+        for (link, alias) in channel.state.iter_links().collect::<Vec<_>>() {
             for selection in selections {
-                if channel.solicitations.len() < channel.ports.len() * MAX_SELECTIONS_PER_TOPIC
+                if channel.solicitations.len()
+                    < channel.state.count_ports() * MAX_SELECTIONS_PER_TOPIC
                     && channel
                         .solicitations
                         .insert((Some(link), selection.clone()))

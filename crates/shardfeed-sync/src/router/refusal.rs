@@ -65,12 +65,8 @@ impl Router {
         if !has_changed {
             return;
         }
-        let later = self
-            .channel_ids
-            .range(ChannelName::Public(Box::new(topic.into()))..);
-        let channels: Vec<_> = later
-            .map_while(|(name, id)| Some((*id, name.as_subscription()?.clone())))
-            .take_while(|(_, subscription)| subscription.topic == topic)
+        let channels: Vec<_> = (self.channels.iter_topic(topic))
+            .map(|(id, subscription)| (id, subscription.clone()))
             .collect();
         for (id, subscription) in channels {
             self.queue_report(id);
@@ -95,10 +91,10 @@ impl Router {
             requests.insert((subscription.clone(), link));
         }
         if let Some(id) = self
-            .channel_ids
-            .get(&ChannelName::Public(Box::new(subscription.clone())))
+            .channels
+            .find_id(&ChannelName::Public(Box::new(subscription.clone())))
         {
-            self.queue_report(*id);
+            self.queue_report(id);
         }
         self.unmatched.insert(subscription);
     }
@@ -107,10 +103,11 @@ impl Router {
     pub(super) fn update_join_request(&mut self, subscription: &Subscription) {
         let is_active = self.refusals.is_refused_locally(&subscription.topic)
             && (self
-                .channel_ids
-                .get(&ChannelName::Public(Box::new(subscription.clone()))))
+                .channels
+                .find_id(&ChannelName::Public(Box::new(subscription.clone()))))
             .is_some_and(|id| {
                 self.channels[id]
+                    .state
                     .iter_links()
                     .any(|(link, _)| !self.neighbours[&link].is_relay())
             });

@@ -8,13 +8,13 @@ use shardfeed_core::Instant;
 use shardfeed_core::codec::{decode_value, encode_value};
 use shardfeed_core::crypto::compute_hash;
 
+use super::channel::{ChildMessage, Digest, PortId, Report};
 use super::keys::ChannelName;
-use super::port::PortId;
-use super::wire::{Alias, Digest, Frame, Report, Resumption, truncate_hash};
-use super::{Router, RouterError};
+use super::wire::{Alias, Frame, Resumption, truncate_hash};
+use super::{ChannelId, Router, RouterError};
 use crate::LinkId;
 
-const STATE_VERSION: u8 = 1;
+const STATE_VERSION: u8 = 2;
 /// Larger tables, as between relays, change too often to be worth saving.
 const MAX_SAVED_CHANNELS: usize = 4096;
 /// A change is saved after half the link's age, within these bounds.
@@ -121,61 +121,52 @@ impl Router {
 
     /// Encodes the link's tables, or returns `None` if the saved state should stay as it is.
     pub(super) fn encode_peer_state(&self, link: LinkId) -> Option<Vec<u8>> {
-        let build_table = |aliases: &BTreeMap<Alias, _>| -> Table {
-            if aliases.len() > MAX_SAVED_CHANNELS {
-                return Table::new();
-            }
-            let channels = aliases
+        let build_table = |aliases: &BTreeMap<Alias, ChannelId>,
+                           get_report: &dyn Fn(ChannelId) -> Option<Report>|
+         -> Table {
+            let aliases = aliases
                 .iter()
-                .filter_map(|(alias, id)| Some((*alias, self.channels.get(id)?)));
-            channels
-                .map(|(alias, channel)| {
-                    (
-                        alias,
-                        channel.name.clone(),
-                        channel.get_port(PortId::Link(link)).map(|port| port.report),
-                    )
-                })
-                .collect()
+                .filter(|_| aliases.len() <= MAX_SAVED_CHANNELS);
+            let build_row = |(alias, id): (&Alias, &ChannelId)| {
+                Some((
+                    *alias,
+                    self.channels.get(*id)?.name.clone(),
+                    get_report(*id).map(Report::reset_counters),
+                ))
+            };
+            aliases.filter_map(build_row).collect()
         };
         let uplink = self
             .uplink
             .as_ref()
-            .filter(|uplink| uplink.link == link && uplink.resumption.is_none());
+            .filter(|uplink| uplink.link == link && !uplink.is_resuming);
         let tables = SavedTables {
-            child_table: build_table(&self.neighbours.get(&link)?.aliases),
+            child_table: build_table(&self.neighbours.get(&link)?.aliases, &|id| {
+                self.channels[id].state.get_report(PortId::Link(link))
+            }),
             uplink_table: uplink
-                .map(|uplink| build_table(&uplink.channels_by_alias))
+                .map(|uplink| {
+                    build_table(&uplink.channels_by_alias, &|id| {
+                        uplink.declarations[&id].sent_report
+                    })
+                })
                 .unwrap_or_default(),
         };
         (!tables.child_table.is_empty() || !tables.uplink_table.is_empty())
             .then(|| encode_value(&(STATE_VERSION, tables)))
     }
 
-    /// Asks a new parent to restore the saved table, if there is one.
+    /// Asks a new parent to restore the saved table, if there is one. The reports that have changed
+    /// since follow without waiting for the answer.
     pub(super) fn request_resumption(&mut self) {
         let Some(link) = self.get_uplink_link() else {
             return;
         };
-        let mut table = std::mem::take(&mut self.get_neighbour_mut(link).saved.uplink_table);
-        for (_, name, report) in &mut table {
-            *report = self
-                .channel_ids
-                .get(name)
-                .and_then(|id| self.get_upward_report(*id));
-        }
+        let table = std::mem::take(&mut self.get_neighbour_mut(link).saved.uplink_table);
         let Some(uplink) = self.uplink.as_mut().filter(|_| !table.is_empty()) else {
             return;
         };
-        let mut unused_aliases = Vec::new();
-        for (alias, name, report) in &table {
-            uplink.next_alias = alias.wrapping_add(1);
-            match report {
-                Some(_) => uplink.insert_declaration(self.channel_ids[name], *alias, *report),
-                None => unused_aliases.push(*alias),
-            }
-        }
-        uplink.resumption = Some(unused_aliases);
+        uplink.is_resuming = true;
         let (aliases_hash, reports_hash) = hash_table(&table);
         self.outbox.send_control(
             link,
@@ -184,6 +175,13 @@ impl Router {
                 reports_hash,
             },
         );
+        for (alias, name, report) in table {
+            uplink.next_alias = alias.wrapping_add(1);
+            match self.channels.find_id(&name) {
+                Some(id) => uplink.insert_declaration(id, alias, report),
+                None => self.outbox.send_control(link, &Frame::Withdraw(alias)),
+            }
+        }
     }
 
     pub(super) fn handle_resume(
@@ -205,7 +203,7 @@ impl Router {
         {
             self.add_alias(link, alias, name)?;
             if let (Resumption::AliasesAndReports, Some(report)) = (resumption, report) {
-                self.handle_report(link, alias, report);
+                self.handle_child_message(link, alias, ChildMessage::Report(report));
             }
         }
         Ok(())
@@ -215,25 +213,23 @@ impl Router {
         let Some(uplink) = self.uplink.as_mut().filter(|uplink| uplink.link == link) else {
             return;
         };
-        let Some(unused_aliases) = uplink.resumption.take() else {
+        if !std::mem::take(&mut uplink.is_resuming) {
             return;
-        };
+        }
         match resumption {
             Resumption::Nothing => {
                 uplink.declarations.clear();
                 uplink.channels_by_alias.clear();
                 uplink.next_alias = 0;
-                return;
             }
             Resumption::Aliases => uplink
                 .declarations
                 .values_mut()
                 .for_each(|declaration| declaration.sent_report = None),
-            Resumption::AliasesAndReports => {}
+            Resumption::AliasesAndReports => (uplink.declarations.keys())
+                .for_each(|id| self.channels.request_evaluation(self.now, *id)),
         }
-        for alias in unused_aliases {
-            self.outbox.send_control(link, &Frame::Withdraw(alias));
-        }
+        uplink.mark_modified(self.now, self.channels.iter().map(|(id, _)| id));
     }
 }
 

@@ -2,33 +2,22 @@
 
 use shardfeed_core::Instant;
 
-use super::circuit::{INITIAL_INTERACTIVE_BYTES, Leg, Side};
+use super::channel::{Pairing, PortId};
+use super::circuit::{Leg, Repair, Side};
 use super::keys::{ChannelName, Tag};
 use super::limits::{MAX_CIRCUITS_PER_UPLINK, MAX_HOP_COUNT};
 use super::local_end::Purpose;
-use super::plan::Pairing;
-use super::port::{PortId, RepairRole};
-use super::repair::Repair;
 use super::wire::{Alias, CircuitNumber, Destination, Frame, OpenRequest, Signal};
 use super::{ChannelId, Router, RouterError};
 use crate::{CircuitId, LinkId};
-
-/// The parameters of a circuit toward one port.
-#[derive(Clone, Copy)]
-pub(super) struct Hop {
-    pub(super) hop_count: u8,
-    pub(super) starts_handshake: bool,
-    pub(super) is_urgent: bool,
-    pub(super) is_retry: bool,
-    pub(super) is_untrusted: bool,
-}
+use rand::RngExt;
 
 impl Router {
     /// Opens a circuit to the neighbour on `link`, which also subscribes to the private `channel`.
     pub fn open_direct_circuit(&mut self, now: Instant, link: LinkId, channel: ChannelId) {
         self.now = now;
         let (Some(neighbour), Some(state)) =
-            (self.neighbours.get(&link), self.channels.get(&channel))
+            (self.neighbours.get(&link), self.channels.get(channel))
         else {
             return;
         };
@@ -79,27 +68,40 @@ impl Router {
         ))
     }
 
-    pub(super) fn splice_circuit(&mut self, channel: ChannelId, pairing: &Pairing) {
-        let [first, second] = pairing.ports.map(|(port, _)| port);
-        let hop = Hop {
+    /// Opens a circuit to the nearest other subscriber with the same digest. A session over it proves
+    /// that a holder of the key has this node's entries, and that this node has the holder's.
+    pub fn open_receipt_circuit(&mut self, now: Instant, channel: ChannelId) {
+        self.now = now;
+        let request = OpenRequest {
+            destination: Destination::NearestRelay,
             hop_count: 0,
             starts_handshake: false,
-            is_urgent: pairing.is_urgent,
-            is_retry: pairing.is_retry,
-            is_untrusted: false,
+            is_urgent: true,
         };
-        if let Some(first_side) = self.create_port_side(channel, first, hop)
-            && let Some(second_side) = self.create_port_side(
-                channel,
-                second,
-                Hop {
-                    starts_handshake: true,
-                    ..hop
-                },
-            )
+        let is_shared = (self.sharing_links.iter())
+            .any(|link| self.neighbours[link].shared_channels.contains(&channel));
+        if !is_shared
+            && let Some(far_side) = self.create_outward_side(channel, PortId::Local, false, request)
+            && let Some(local_side) = self.create_local_side(Purpose::Channel(channel), true)
         {
-            let repair = self.begin_repair(channel, &pairing.ports, pairing.is_urgent);
-            self.insert_circuit([first_side, second_side], repair, false);
+            self.insert_circuit([local_side, far_side], None, false);
+        }
+    }
+
+    pub(super) fn splice_circuit(&mut self, channel: ChannelId, pairing: Pairing) {
+        let [partner, target] =
+            [(pairing.partner, false), (pairing.target, true)].map(|(port, starts_handshake)| {
+                let request = OpenRequest {
+                    destination: Destination::NearestRelay,
+                    hop_count: 0,
+                    starts_handshake,
+                    is_urgent: pairing.is_urgent,
+                };
+                self.create_channel_side(channel, port, pairing.round > 0, request)
+            });
+        match partner.zip(target) {
+            Some(sides) => drop(self.insert_circuit(sides.into(), Some((channel, pairing)), false)),
+            None => self.channels.end_circuit(self.now, channel, pairing, false),
         }
     }
 
@@ -118,28 +120,27 @@ impl Router {
         }
         let is_within_limits =
             neighbour.admit_circuit(now, is_parent) && request.hop_count < MAX_HOP_COUNT;
+        let next_request = OpenRequest {
+            hop_count: request.hop_count.saturating_add(1),
+            ..request
+        };
         let next_hop = match request.destination {
             _ if !is_within_limits => None,
-            Destination::Subtree {
-                alias,
-                is_retry,
-                is_untrusted,
-            } => {
-                let hop = Hop {
-                    hop_count: request.hop_count + 1,
-                    starts_handshake: request.starts_handshake,
-                    is_urgent: request.is_urgent,
-                    is_retry,
-                    is_untrusted: is_untrusted || !self.neighbours[&link].is_trusted(),
-                };
-                self.extend_to_subtree(link, alias, hop)
+            Destination::Subtree { alias, is_retry } => {
+                self.extend_to_subtree(link, alias, is_retry, next_request)
             }
             Destination::Neighbour { tag, token } => self
                 .accept_direct_circuit(link, tag, token)
                 .map(|side| (side, None)),
-            Destination::NearestSubscriber(alias) => self
-                .extend_receipt(link, alias, request)
-                .map(|side| (side, None)),
+            Destination::Outside { alias, is_retry } => (self.neighbours[&link]
+                .aliases
+                .get(&alias)
+                .copied())
+            .filter(|_| self.meter.get_blocked_until(now).is_none())
+            .and_then(|channel| {
+                self.create_outward_side(channel, PortId::Link(link), is_retry, next_request)
+            })
+            .map(|side| (side, None)),
             Destination::Root { nonce } => match self.uplink {
                 Some(_) => self.extend_to_parent(link, request),
                 None => self.create_local_side(Purpose::ProbeAnswer(nonce), false),
@@ -156,7 +157,7 @@ impl Router {
                     link,
                     number,
                     unsent_request: None,
-                    interactive_bytes: get_interactive_bytes(&request),
+                    is_urgent: request.is_urgent,
                 };
                 self.insert_circuit(
                     [Side::Link(leg), side],
@@ -179,32 +180,60 @@ impl Router {
         &mut self,
         link: LinkId,
         alias: Alias,
-        hop: Hop,
+        is_retry: bool,
+        request: OpenRequest,
     ) -> Option<(Side, Option<Repair>)> {
         let channel = self.resolve_uplink_alias(link, alias)?;
-        let port = self
-            .channels
-            .get_mut(&channel)?
-            .select_representative(hop.is_retry)?
-            .id;
+        let port =
+            self.channels
+                .get_mut(channel)?
+                .state
+                .select_port(None, is_retry, self.rng.random())?;
         if port != PortId::Local && self.meter.get_blocked_until(self.now).is_some() {
             return None;
         }
-        let side = self.create_port_side(channel, port, hop)?;
-        // A stranger could otherwise occupy every port, or make each one fail and back off.
-        if hop.is_untrusted {
-            return Some((side, None));
+        let side = self.create_channel_side(channel, Some(port), is_retry, request)?;
+        self.channels
+            .get_mut(channel)?
+            .state
+            .begin_circuit(Some(port));
+        let pairing = Pairing {
+            target: None,
+            partner: Some(port),
+            round: 0,
+            is_urgent: request.is_urgent,
+        };
+        Some((side, Some((channel, pairing))))
+    }
+
+    /// Returns a side toward a subscriber that is not behind `origin`.
+    fn create_outward_side(
+        &mut self,
+        channel: ChannelId,
+        origin: PortId,
+        is_retry: bool,
+        request: OpenRequest,
+    ) -> Option<Side> {
+        // Some retries go further up, in case every port here fails.
+        if is_retry
+            && self.rng.random_ratio(1, 4)
+            && let Some(side) = self.create_channel_side(channel, None, is_retry, request)
+        {
+            return Some(side);
         }
-        Some((
-            side,
-            self.begin_repair(channel, &[(port, RepairRole::Merger)], hop.is_urgent),
-        ))
+        let port = self.channels.get_mut(channel)?.state.select_port(
+            Some(origin),
+            is_retry,
+            self.rng.random(),
+        );
+        self.create_channel_side(channel, port, is_retry, request)
     }
 
     fn accept_direct_circuit(&mut self, link: LinkId, tag: Tag, token: [u8; 16]) -> Option<Side> {
-        let channel = *self.channel_ids.get(&ChannelName::Private(tag))?;
-        let expected_token = self.channels[&channel]
-            .get_key()?
+        let channel = self.channels.find_id(&ChannelName::Private(tag))?;
+        let expected_token = self
+            .channels
+            .get_key(channel)?
             .compute_direct_token(&self.neighbours[&link].binding);
         // `blake3::Hash` compares in constant time.
         if blake3::hash(&token) != blake3::hash(&expected_token) {
@@ -213,34 +242,38 @@ impl Router {
         self.create_local_side(Purpose::Channel(channel), false)
     }
 
-    pub(super) fn create_port_side(
+    /// Returns a side toward `port`, or toward the parent without one. `request` gets its destination.
+    fn create_channel_side(
         &mut self,
         channel: ChannelId,
-        port: PortId,
-        hop: Hop,
+        port: Option<PortId>,
+        is_retry: bool,
+        request: OpenRequest,
     ) -> Option<Side> {
-        let Hop {
-            hop_count,
-            starts_handshake,
-            is_urgent,
-            is_retry,
-            is_untrusted,
-        } = hop;
-        let PortId::Link(link) = port else {
-            return self.create_local_side(Purpose::Channel(channel), starts_handshake);
-        };
-        let destination = Destination::Subtree {
-            alias: self.channels.get(&channel)?.get_port(port)?.alias,
-            is_retry,
-            is_untrusted,
+        let (link, destination) = match port {
+            Some(PortId::Local) => {
+                return self.create_local_side(Purpose::Channel(channel), request.starts_handshake);
+            }
+            Some(port @ PortId::Link(link)) => {
+                let alias = self.channels.get(channel)?.state.get_alias(port)?;
+                (link, Destination::Subtree { alias, is_retry })
+            }
+            None => {
+                let uplink = self.uplink.as_ref()?;
+                (
+                    uplink.link,
+                    Destination::Outside {
+                        alias: uplink.get_alias(channel)?,
+                        is_retry,
+                    },
+                )
+            }
         };
         Some(self.create_link_side(
             link,
             OpenRequest {
                 destination,
-                hop_count,
-                starts_handshake,
-                is_urgent,
+                ..request
             },
         ))
     }
@@ -253,15 +286,7 @@ impl Router {
             link,
             number,
             unsent_request: Some(request),
-            interactive_bytes: get_interactive_bytes(&request),
+            is_urgent: request.is_urgent,
         })
-    }
-}
-
-fn get_interactive_bytes(request: &OpenRequest) -> usize {
-    if request.is_urgent {
-        usize::MAX
-    } else {
-        INITIAL_INTERACTIVE_BYTES
     }
 }

@@ -3,6 +3,7 @@
 use shardfeed_core::codec::DecodeError;
 use shardfeed_core::{Hash, PeerKey, Secret, Subscription};
 
+use super::{DeltaFormat, RepairConfig, UpdateKind};
 use crate::{CircuitId, LinkId, PeerInfo, Role};
 
 /// What a router knows about its own node.
@@ -12,6 +13,8 @@ pub struct RouterConfig {
     pub local_key: PeerKey,
     /// Whether the node replicates every public topic and is preferred for transit.
     pub is_relay: bool,
+    /// Tuning values.
+    pub repair: RepairConfig,
 }
 
 /// Names a channel to subscribe to.
@@ -26,6 +29,25 @@ pub enum ChannelSpec {
 /// A local subscription to a channel. An id never names two different channels.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct ChannelId(pub u64);
+
+/// Names one state of a replica: the start of its fingerprint.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
+pub struct StateId(pub(super) [u8; 12]);
+
+impl From<Hash> for StateId {
+    fn from(fingerprint: Hash) -> Self {
+        Self(super::wire::truncate_hash(fingerprint))
+    }
+}
+
+/// A request for the entries that a subscriber in an earlier state lacks.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct DeltaQuery {
+    pub(super) id: u8,
+    pub(super) base: super::channel::Digest,
+    /// What the receivers can import.
+    pub format: DeltaFormat,
+}
 
 /// How a circuit ended.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -76,15 +98,39 @@ pub enum RouterEvent {
         /// How it ended.
         reason: CloseReason,
     },
-    /// A multicast frame arrived on a subscribed channel.
-    Multicast {
-        /// The link that delivered it. That neighbour may only have forwarded it, unverified.
-        link: LinkId,
+    /// A batch arrived on a subscribed channel. Unless it is a preview, the owner answers with
+    /// `acknowledge_update` after the commit.
+    Update {
+        /// For a public channel, the link that delivered it. That neighbour may only have forwarded it.
+        link: Option<LinkId>,
         /// The local subscription.
         channel: ChannelId,
-        /// The plaintext.
-        bytes: Vec<u8>,
+        /// Why it was sent.
+        kind: UpdateKind,
+        /// The plaintext; empty if the seal was invalid.
+        batch: Vec<u8>,
     },
+    /// The updates so far are all that the channel has, and it has this node's. Nothing proves this.
+    InStep {
+        /// The local subscription.
+        channel: ChannelId,
+    },
+    /// A relay holds updates until this node demands them or reports another digest.
+    Offer {
+        /// The local subscription.
+        channel: ChannelId,
+        /// About how large they are.
+        byte_count: usize,
+    },
+    /// The owner must answer with `send_delta`.
+    DeltaRequested {
+        /// The local subscription.
+        channel: ChannelId,
+        /// The request.
+        query: DeltaQuery,
+    },
+    /// The parent has changed. Updates that were published and not confirmed may have been lost.
+    ParentChanged,
     /// A step of sharing a fetch with the other phones on the LAN.
     Claim {
         /// The local subscription.
@@ -134,16 +180,14 @@ pub struct RouterStatus {
     pub channel_count: usize,
     /// The circuits that end at or pass through this node.
     pub circuit_count: usize,
-    /// The channels whose repairs wait for capacity.
-    pub waiting_channel_count: usize,
+    /// The sealed updates and deltas that wait for delivery.
+    pub held_bytes: usize,
     /// The circuit bytes that wait for a link.
     pub queued_bytes: usize,
     /// The bytes forwarded on behalf of other nodes so far.
     pub forwarded_bytes: u64,
-    /// The circuit bytes that this relay has received on paths outside the tree.
-    pub detoured_bytes: u64,
-    /// The repairs that have ended so far.
+    /// The circuits of repairs that have ended so far.
     pub repair_count: u64,
-    /// How many of those were reset or stalled.
+    /// How many of those were reset.
     pub failed_repair_count: u64,
 }

@@ -1,19 +1,16 @@
 //! The child's side of the link to its parent: declaring channels and reporting digests.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::time::Duration;
 
 use shardfeed_core::Instant;
 
+use super::channel::{self, ChildMessage, Report};
 use super::interest::is_forwardable;
 use super::keys::{ChannelName, Tag};
 use super::resume::TableChange;
-use super::wire::{Alias, Frame, Report};
-use super::{ChannelId, Router};
+use super::wire::{Alias, Frame};
+use super::{ChannelId, Router, RouterEvent};
 use crate::LinkId;
-
-/// Changes within this time share one message.
-const REPORT_DELAY: Duration = Duration::from_millis(250);
 
 pub(super) struct Declaration {
     pub(super) alias: Alias,
@@ -28,24 +25,27 @@ pub(super) struct Uplink {
     /// Channels whose declaration or report may be out of date.
     modified: BTreeSet<ChannelId>,
     flush_at: Option<Instant>,
+    /// When reports were last sent.
+    flushed_at: Option<Instant>,
     /// Channels for which a descendant has been asked for a proof, and when to ask again.
     pub(super) awaiting_proof: BTreeSet<ChannelId>,
     pub(super) proof_retry_at: Option<Instant>,
-    /// While a resumption is unanswered: the saved aliases of channels that are no longer needed.
-    pub(super) resumption: Option<Vec<Alias>>,
+    /// Whether a resumption is unanswered. Until then, nothing is declared.
+    pub(super) is_resuming: bool,
 }
 
 impl Uplink {
     pub(super) fn poll_timeout(&self) -> Option<Instant> {
-        self.flush_at
-            .into_iter()
-            .chain(self.proof_retry_at)
-            .min()
-            .filter(|_| self.resumption.is_none())
+        self.flush_at.into_iter().chain(self.proof_retry_at).min()
     }
 
     pub(super) fn schedule_flush(&mut self, deadline: Instant) {
         self.flush_at = self.flush_at.into_iter().chain([deadline]).min();
+    }
+
+    pub(super) fn mark_modified(&mut self, now: Instant, ids: impl IntoIterator<Item = ChannelId>) {
+        self.modified.extend(ids);
+        self.schedule_flush(now);
     }
 
     pub(super) fn get_alias(&self, id: ChannelId) -> Option<Alias> {
@@ -63,6 +63,17 @@ impl Uplink {
         self.declarations
             .insert(id, Declaration { alias, sent_report });
         self.channels_by_alias.insert(alias, id);
+    }
+
+    /// Returns whether the parent can be sent messages about a private channel.
+    pub(super) fn get_declaration(&self, id: ChannelId) -> channel::Declaration {
+        match self.declarations.get(&id) {
+            Some(Declaration {
+                sent_report: Some(_),
+                ..
+            }) if !self.is_resuming => channel::Declaration::Declared(self.link),
+            _ => channel::Declaration::Pending,
+        }
     }
 
     /// Assigns an alias to a channel. Its first report follows with the next flush.
@@ -100,7 +111,7 @@ impl Router {
         if let Some(previous) = self
             .uplink
             .take()
-            .filter(|uplink| !uplink.declarations.is_empty() || uplink.resumption.is_some())
+            .filter(|uplink| !uplink.declarations.is_empty() || uplink.is_resuming)
         {
             self.outbox.send_control(previous.link, &Frame::Detach);
         }
@@ -109,21 +120,39 @@ impl Router {
             declarations: BTreeMap::new(),
             channels_by_alias: BTreeMap::new(),
             next_alias: 0,
-            modified: self.channels.keys().copied().collect(),
+            modified: self.channels.iter().map(|(id, _)| id).collect(),
             flush_at: Some(self.now),
+            flushed_at: None,
             awaiting_proof: BTreeSet::new(),
             proof_retry_at: None,
-            resumption: None,
+            is_resuming: false,
         });
+        self.channels.reset_parent(self.now);
+        match parent {
+            Some(_) => self.announce_new_parent(),
+            None => self.events.push_back(RouterEvent::ParentChanged),
+        }
         self.request_resumption();
         self.reroute_tunnels();
+    }
+
+    /// Makes the subscribers here and below publish their unconfirmed updates again. A relay has
+    /// confirmed those of its children.
+    pub(super) fn announce_new_parent(&mut self) {
+        self.events.push_back(RouterEvent::ParentChanged);
+        let parent = self.get_uplink_link();
+        for (link, neighbour) in self.neighbours.iter().filter(|_| !self.config.is_relay) {
+            if !neighbour.aliases.is_empty() && Some(*link) != parent {
+                self.outbox.send_control(*link, &Frame::Reattached);
+            }
+        }
     }
 
     /// Returns what the parent should know about a channel; `None` if it should not be declared.
     pub(super) fn get_upward_report(&self, id: ChannelId) -> Option<Report> {
         let link = self.get_uplink_link()?;
         let parent = &self.neighbours[&link];
-        let channel = self.channels.get(&id)?;
+        let channel = self.channels.get(id)?;
         if let Some(subscription) = channel.name.as_subscription() {
             let is_synced_directly = if self.config.is_relay {
                 !self.refusals.is_refused_locally(&subscription.topic)
@@ -137,7 +166,7 @@ impl Router {
                 return None;
             }
         }
-        channel.summarize_ports()
+        channel.state.summarize_ports()
     }
 
     /// Schedules an update for the parent if its view of the channel is out of date.
@@ -146,24 +175,12 @@ impl Router {
         let Some(uplink) = &mut self.uplink else {
             return;
         };
-        let declaration = uplink.declarations.get(&id);
-        let delay = match (
-            declaration.map(|declaration| declaration.sent_report),
-            report,
-        ) {
-            (None, None) => return,
-            (Some(sent_report), Some(_)) if sent_report == report => return,
-            (None, Some(_))
-            | (
-                _,
-                Some(Report {
-                    is_urgent: true, ..
-                }),
-            ) => Duration::ZERO,
-            _ => REPORT_DELAY,
-        };
-        uplink.modified.insert(id);
-        uplink.schedule_flush(self.now + delay);
+        let sent_report = (uplink.declarations.get(&id)).map(|declaration| declaration.sent_report);
+        if sent_report != report.map(Some) {
+            uplink.modified.insert(id);
+            let interval = self.config.repair.report_interval;
+            uplink.schedule_flush(uplink.flushed_at.map_or(self.now, |time| time + interval));
+        }
     }
 
     /// Sends the declarations, reports and withdrawals that are due.
@@ -181,7 +198,7 @@ impl Router {
             {
                 uplink.modified.append(&mut uplink.awaiting_proof);
             }
-            uplink.flush_at = None;
+            (uplink.flush_at, uplink.flushed_at) = (None, Some(now));
             let modified = std::mem::take(&mut uplink.modified);
             let undeclared: Vec<_> = modified
                 .into_iter()
@@ -197,7 +214,8 @@ impl Router {
         let uplink = self.uplink.as_mut()?;
         let frame = match (uplink.declarations.get_mut(&id), report) {
             (None, None) => return None,
-            (None, Some(_)) => match &self.channels[&id].name {
+            (None, Some(_)) if uplink.is_resuming => return None,
+            (None, Some(_)) => match &self.channels[id].name {
                 ChannelName::Private(tag) => return Some(*tag),
                 ChannelName::Public(subscription) => Frame::DeclarePublic {
                     alias: uplink.allocate_alias(id),
@@ -210,18 +228,21 @@ impl Router {
                 Frame::Withdraw(alias)
             }
             (Some(declaration), Some(report)) => {
-                if declaration.sent_report.replace(report) == Some(report) {
-                    return None;
+                match declaration.sent_report.replace(report) {
+                    Some(sent_report) if sent_report == report => return None,
+                    Some(_) => {}
+                    // Updates have waited for the first report.
+                    None => self.channels.request_evaluation(self.now, id),
                 }
-                Frame::Report {
+                Frame::Up {
                     alias: declaration.alias,
-                    report,
+                    message: ChildMessage::Report(report),
                 }
             }
         };
         let link = uplink.link;
         self.outbox.send_control(link, &frame);
-        if !matches!(frame, Frame::Report { .. }) {
+        if !matches!(frame, Frame::Up { .. }) {
             self.schedule_save(link, TableChange::Aliases);
         }
         None

@@ -4,7 +4,7 @@ use serde::{Deserialize, Serialize};
 use shardfeed_core::codec::DecodeError;
 use shardfeed_core::{Hash, Selection, Subscription};
 
-use super::detour::{BeaconId, DetourAddress};
+use super::channel::{ChildMessage, Digest, ParentMessage};
 use super::keys::{Possession, Tag};
 use super::lan::{ClaimSignal, LanRoute, Token};
 use super::limits::MAX_CHANNELS_PER_FRAME;
@@ -14,47 +14,6 @@ use super::topology::{Nonce, TopologyFrame};
 pub(super) type Alias = u32;
 /// The name of a circuit on one link. The link's initiator allocates the even numbers.
 pub(super) type CircuitNumber = u64;
-/// A truncated keyed hash of a subscriber's fingerprint.
-pub(super) type Digest = [u8; 8];
-
-/// What the subscribers behind a link tell their parent about a channel.
-#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(from = "(Digest, u8)", into = "(Digest, u8)")]
-pub(super) struct Report {
-    pub(super) digest: Digest,
-    /// The base-2 logarithm of the number of subscribers, below 32.
-    pub(super) weight: u8,
-    /// A direct session is expected to deliver the data, so repairs can wait.
-    pub(super) is_deferred: bool,
-    /// A user is waiting for the data.
-    pub(super) is_urgent: bool,
-    /// With `is_urgent`: the user waits at another device, so other repairs need not yield.
-    pub(super) is_background: bool,
-}
-
-impl From<(Digest, u8)> for Report {
-    fn from((digest, flags): (Digest, u8)) -> Self {
-        Self {
-            digest,
-            weight: flags & 0x1f,
-            is_deferred: flags & 0x20 != 0,
-            is_urgent: flags & 0x40 != 0,
-            is_background: flags & 0x80 != 0,
-        }
-    }
-}
-
-impl From<Report> for (Digest, u8) {
-    fn from(report: Report) -> Self {
-        (
-            report.digest,
-            report.weight
-                | u8::from(report.is_deferred) << 5
-                | u8::from(report.is_urgent) << 6
-                | u8::from(report.is_background) << 7,
-        )
-    }
-}
 
 /// How much of a saved interest table the parent restored.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
@@ -67,22 +26,17 @@ pub(super) enum Resumption {
 /// Where a new circuit leads.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) enum Destination {
-    /// A subscriber in the receiver's subtree that has the reported digest or, after a failed
-    /// repair, each subscriber in turn. With `is_untrusted`, the circuit came down from a node that
-    /// its child has not pinned.
-    Subtree {
-        alias: Alias,
-        is_retry: bool,
-        is_untrusted: bool,
-    },
+    /// A subscriber in the receiver's subtree that has the reported digest or, with `is_retry`, any.
+    Subtree { alias: Alias, is_retry: bool },
     /// The receiver itself. `token` shows that the sender holds the channel's key.
     Neighbour { tag: Tag, token: [u8; 16] },
     /// The first relay toward the root.
     NearestRelay,
     /// The root, which signs `nonce`.
     Root { nonce: Nonce },
-    /// The closest subscriber outside the sender's subtree that has the same digest.
-    NearestSubscriber(Alias),
+    /// The closest subscriber outside the sender's subtree that has the same digest or, with
+    /// `is_retry`, any.
+    Outside { alias: Alias, is_retry: bool },
     /// The holder of a LAN claim.
     Claimant(Token),
 }
@@ -98,18 +52,6 @@ pub(super) enum Signal<'a> {
     Finish,
     /// The circuit failed.
     Reset,
-    /// The relay at one edge of the backhaul accepts the other edge's records at this address.
-    OfferDetour(DetourAddress),
-    /// Stands for a record of `length` bytes that takes the detour.
-    Marker { length: u16 },
-}
-
-/// A sealed message for all subscribers of a channel.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
-pub(super) struct Multicast<'a> {
-    pub(super) alias: Alias,
-    pub(super) hop_count: u8,
-    pub(super) sealed: &'a [u8],
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -130,11 +72,19 @@ pub(super) enum Frame<'a> {
         alias: Alias,
         subscription: Subscription,
     },
-    Report {
+    Up {
         alias: Alias,
-        report: Report,
+        #[serde(borrow)]
+        message: ChildMessage<'a>,
+    },
+    Down {
+        alias: Alias,
+        #[serde(borrow)]
+        message: ParentMessage<'a>,
     },
     Withdraw(Alias),
+    /// The sender has a new parent, which lacks the updates that passed before.
+    Reattached,
     /// Withdraws every channel.
     Detach,
     /// Asks a child for a proof that an ancestor can present on the link named by `binding`.
@@ -153,8 +103,6 @@ pub(super) enum Frame<'a> {
         alias: Alias,
         selection: Selection,
     },
-    MulticastUp(#[serde(borrow)] Multicast<'a>),
-    MulticastDown(#[serde(borrow)] Multicast<'a>),
     Open {
         number: CircuitNumber,
         request: OpenRequest,
@@ -169,17 +117,6 @@ pub(super) enum Frame<'a> {
     Claim {
         token: Token,
         signal: ClaimSignal,
-    },
-    /// Flooded between pinned relays. Its reverse path leads to the link on which it started.
-    Beacon {
-        id: BeaconId,
-        hop_count: u8,
-    },
-    /// A circuit's record on the reverse path of a beacon.
-    Detoured {
-        address: DetourAddress,
-        hop_count: u8,
-        record: &'a [u8],
     },
     /// Asks a relay to declare a public channel to the sender, which refuses to store the topic.
     JoinRequest {

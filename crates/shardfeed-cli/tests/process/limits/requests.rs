@@ -121,7 +121,7 @@ fn unread_resets_of_excess_circuits_are_limited() {
 
 /// Declares a public channel and reports a digest for it.
 fn write_declaration(message: &mut Vec<u8>, index: u64, selection: Selection) {
-    let (declare_tag, report_tag) = (4_u8, 5_u8);
+    let (declare_tag, up_tag, report_tag) = (4_u8, 5_u8, 0_u8);
     let subscription = Subscription {
         topic: Topic::User(create_user_id(index)),
         selection,
@@ -130,9 +130,11 @@ fn write_declaration(message: &mut Vec<u8>, index: u64, selection: Selection) {
         declare_tag,
         index,
         subscription,
-        report_tag,
+        up_tag,
         index,
-        [1_u8; 9],
+        report_tag,
+        [1_u8; 8],
+        [0_u8; 3],
     )));
 }
 

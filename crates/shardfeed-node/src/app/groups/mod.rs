@@ -137,6 +137,10 @@ impl App {
         Ok(())
     }
 
+    pub(super) fn awaits_first_sync(&self, group_id: GroupId) -> bool {
+        (self.groups.by_id.get(&group_id)).is_some_and(|group| !group.record.has_synced)
+    }
+
     pub(super) fn handle_groups_topic_synced(&mut self, topic: Topic) -> Result<()> {
         if let Topic::Group(group_id) = topic
             && self.groups.by_id.contains_key(&group_id)
@@ -144,13 +148,7 @@ impl App {
             self.announce_name(group_id, NameUpdate::IfMissing)?;
         }
         match topic {
-            Topic::Group(group_id)
-                if self
-                    .groups
-                    .by_id
-                    .get(&group_id)
-                    .is_some_and(|group| !group.record.has_synced) =>
-            {
+            Topic::Group(group_id) if self.awaits_first_sync(group_id) => {
                 self.mark_group_synced(group_id)
             }
             Topic::Inbox(user_id) => self.raise_inbox_ceiling(user_id),

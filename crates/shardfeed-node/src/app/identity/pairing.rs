@@ -271,10 +271,7 @@ impl App {
         self.start_groups()?;
         // The follows and groups come from there.
         if let Some(group_id) = self.get_own_devices_group_id() {
-            self.push_action(Action::PrioritizeTopic {
-                topic: Topic::Group(group_id),
-                is_background: false,
-            });
+            self.push_action(Action::PrioritizeTopic(Topic::Group(group_id)));
         }
         self.save_decryption_key()?;
         self.publish_stored_settings()

@@ -31,7 +31,7 @@ fn joining_and_leaving_apply_to_every_device() {
 }
 
 #[test]
-fn an_established_device_joins_after_the_requesting_device() {
+fn an_established_device_joins_together_with_the_requesting_device() {
     let mut fixture = Fixture::new(1);
     let requester = fixture.add_member(LEFT_RELAY);
     let established = fixture.link_device(requester, LEFT_RELAY);
@@ -48,11 +48,9 @@ fn an_established_device_joins_after_the_requesting_device() {
     fixture.network.run_for(DELIVERY_TIMEOUT);
 
     fixture.call(requester, App::join_group);
-    // A repair that is not urgent starts after 1.2 s.
     fixture.network.run_for(Duration::from_millis(1_200));
     let states = [requester, established].map(|node| fixture.get_view(node).unwrap().state);
-    assert_eq!(states, [GroupState::Member, GroupState::Joining]);
-    fixture.wait_for_state(established, GroupState::Member);
+    assert_eq!(states, [GroupState::Member; 2]);
 }
 
 #[test]

@@ -10,11 +10,10 @@ use super::fixture::{DELIVERY_TIMEOUT, FOUNDER, Fixture, LEFT_RELAY};
 use super::new_device::publish_entries;
 
 #[test]
-fn a_circuit_does_not_wait_for_the_public_backlog_of_other_links() {
+fn a_group_does_not_wait_for_the_public_backlog_of_other_links() {
     let mut fixture = Fixture::new(1);
     let member = fixture.add_member(LEFT_RELAY);
     let followers = [(); 24].map(|()| fixture.add_device(LEFT_RELAY, IdentitySource::NewUser));
-    // The member's repairs are urgent for a while after its join.
     fixture.network.run_for(DELIVERY_TIMEOUT);
     fixture.network.disconnect(member, LEFT_RELAY);
     let group = Audience::Group(fixture.group_id);

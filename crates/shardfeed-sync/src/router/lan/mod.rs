@@ -28,7 +28,7 @@ use super::limits::{
     LAN_CLAIM_BURST, LAN_CLAIMS_PER_SECOND, MAX_QUEUED_REPLY_BYTES, REPLY_BYTES_PER_CLAIM,
 };
 use super::local_end::Purpose;
-use super::port::PortId;
+use super::outbox::Class;
 use super::wire::{CircuitNumber, Destination, Frame, OpenRequest};
 use super::{ChannelId, Router, RouterEvent};
 use crate::{CircuitId, LinkId, TokenBucket};
@@ -175,6 +175,10 @@ impl LanSharing {
         self.own.poll_timeout()
     }
 
+    pub(super) fn has_neighbours(&self) -> bool {
+        !self.rate_limits.is_empty()
+    }
+
     fn get_generation(&self, now: Instant, channel: ChannelId) -> Option<u32> {
         let current = self
             .generations
@@ -208,9 +212,9 @@ impl Router {
         if self.lan.own.get_claim_mut(channel).is_none() {
             let is_joining = (self
                 .channels
-                .get(&channel)
-                .and_then(|state| state.get_port(PortId::Local)))
-            .is_some_and(|port| port.report.is_urgent);
+                .get(channel)
+                .and_then(|entry| entry.local.as_ref()))
+            .is_some_and(|local| local.is_urgent);
             let mut claim = OwnClaim::new(now, request.byte_count, request.position);
             claim.scope = is_joining.then_some(request.user_id.0);
             claim.is_paced = !is_joining && !matches!(claimant, Claimant::Circuit(_));
@@ -253,10 +257,7 @@ impl Router {
         changes: Option<SharedChanges>,
     ) {
         let generation = self.lan.get_generation(self.now, channel).unwrap_or(0);
-        let key = self
-            .channels
-            .get(&channel)
-            .and_then(|state| state.get_key());
+        let key = self.channels.get_key(channel);
         let sealed = (key.zip(changes)).map(|(key, changes)| {
             key.seal_claim_reply(&token, &encode_value(&(generation, changes)))
         });
@@ -302,6 +303,9 @@ impl Router {
                 TokenBucket::new(LAN_CLAIMS_PER_SECOND, LAN_CLAIM_BURST),
             );
             self.handle_lan_route(link, None);
+            if self.lan.rate_limits.len() == 1 {
+                self.update_local_demands();
+            }
         }
     }
 
@@ -309,6 +313,9 @@ impl Router {
         if self.lan.rate_limits.remove(&link).is_some() {
             self.lan.tree.remove_link(link);
             self.lan.table.remove_link(link);
+            if !self.lan.has_neighbours() {
+                self.update_local_demands();
+            }
             self.update_lan_tree();
         }
     }
@@ -416,7 +423,11 @@ impl Router {
                         .consume_tokens(self.now, (sealed.len() / REPLY_BYTES_PER_CLAIM) as u64);
                 }
                 let frame = encode_value(&Frame::Claim { token, signal });
-                if self.outbox.send_bulk(link, REPLY_STREAM, frame) > MAX_QUEUED_REPLY_BYTES {
+                if self
+                    .outbox
+                    .queue_record(link, Class::Backlog, REPLY_STREAM, frame)
+                    > MAX_QUEUED_REPLY_BYTES
+                {
                     self.outbox.discard_stream(link, REPLY_STREAM);
                 }
                 return;
@@ -430,10 +441,7 @@ impl Router {
     fn start_round(&mut self, channel: ChannelId) {
         let (now, lan) = (self.now, &mut self.lan);
         let generation = lan.get_generation(now, channel);
-        let key = self
-            .channels
-            .get(&channel)
-            .and_then(|state| state.get_key());
+        let key = self.channels.get_key(channel);
         let claim = lan
             .own
             .get_claim_mut(channel)
@@ -519,10 +527,7 @@ impl Router {
         self.lan
             .own
             .set_state(self.now, channel, ClaimState::Waiting, Some(deadline));
-        let key = self
-            .channels
-            .get(&channel)
-            .and_then(|state| state.get_key());
+        let key = self.channels.get_key(channel);
         let reply = key
             .zip(sealed)
             .and_then(|(key, sealed)| key.open_claim_reply(&token, &sealed));

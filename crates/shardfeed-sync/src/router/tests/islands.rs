@@ -169,7 +169,6 @@ fn members_converge_while_a_stranger_keeps_opening_circuits_as_their_root() {
                 destination: Destination::Subtree {
                     alias: 0,
                     is_retry: true,
-                    is_untrusted: false,
                 },
                 hop_count: 0,
                 starts_handshake: true,

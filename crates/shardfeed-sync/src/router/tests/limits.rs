@@ -8,8 +8,8 @@ use super::seconds;
 use crate::LinkId;
 use crate::router::RouterError;
 use crate::router::limits::{
-    MAX_CHANNEL_COUNT, MAX_CHANNELS_PER_LINK, MAX_CHANNELS_PER_TRUSTED_LINK, MAX_MULTICAST_BYTES,
-    MAX_SUBSCRIPTION_BYTES, MAX_TREE_DEPTH,
+    MAX_CHANNEL_COUNT, MAX_CHANNELS_PER_LINK, MAX_CHANNELS_PER_TRUSTED_LINK,
+    MAX_SUBSCRIPTION_BYTES, MAX_TREE_DEPTH, MAX_UPDATE_BYTES,
 };
 use crate::router::wire::{Destination, Frame, OpenRequest};
 
@@ -150,8 +150,8 @@ fn a_link_holds_at_most_8_tunnels() {
 }
 
 #[test]
-fn an_oversized_multicast_message_is_not_sent() {
-    let is_sent = [MAX_MULTICAST_BYTES, MAX_MULTICAST_BYTES + 1].map(|byte_count| {
+fn an_oversized_update_is_not_sent() {
+    let is_sent = [MAX_UPDATE_BYTES, MAX_UPDATE_BYTES + 1].map(|byte_count| {
         let mut network = Network::new(1);
         let [sender, receiver] = [(); 2].map(|()| network.add_member(&[], &[0]));
         let link = network.connect_nodes(sender, receiver);
@@ -159,8 +159,12 @@ fn an_oversized_multicast_message_is_not_sent() {
         // The length prefix takes 3 bytes.
         let message = encode_value(&vec![0_u32; byte_count - 3]);
         let node = &mut network.nodes[sender];
-        node.router
-            .multicast(network.now, node.channels[&0], None, &message);
+        node.router.publish_update(
+            network.now,
+            node.channels[&0],
+            crate::router::UpdateKind::Live,
+            &message,
+        );
         network.run_for(seconds(5));
         network.sent_bytes[&link] > byte_count
     });

@@ -10,12 +10,13 @@ use super::network::Network;
 use super::node::{Behaviour, create_spec};
 use super::seconds;
 use crate::LinkId;
+use crate::router::channel::{ChildMessage, Update};
 use crate::router::endpoint::{MAX_RECORD_BYTES, WINDOW_BYTES};
 use crate::router::keys::{ChannelKey, ChannelName, Possession, Tag};
-use crate::router::limits::{MAX_CHANNELS_PER_LINK, MAX_CIRCUITS_PER_LINK, MULTICAST_BURST_BYTES};
+use crate::router::limits::{MAX_CHANNELS_PER_LINK, MAX_CIRCUITS_PER_LINK, UPDATE_BURST_BYTES};
 use crate::router::local_end::Purpose;
-use crate::router::wire::{Destination, Frame, Multicast, OpenRequest, Signal};
-use crate::router::{Router, RouterError};
+use crate::router::wire::{Destination, Frame, OpenRequest, Signal};
+use crate::router::{Router, RouterError, UpdateKind};
 
 /// A relay with one honest member, and a link on which the test plays a second member.
 struct Fixture {
@@ -27,6 +28,7 @@ struct Fixture {
 impl Fixture {
     fn new() -> Self {
         let mut network = Network::new(1);
+        network.format = crate::router::DeltaFormat::Unsupported;
         let relay = network.add_relay(&[]);
         let [honest_link, link] = [(); 2].map(|()| {
             let member = network.add_member(&[], &[]);
@@ -191,21 +193,24 @@ fn a_sender_that_ignores_the_window_is_reset() {
 }
 
 #[test]
-fn a_multicast_flood_is_cut_to_the_burst_limit() {
+fn an_update_flood_is_cut_to_the_burst_limit() {
     let mut fixture = Fixture::new();
     for _ in 0..1000 {
         fixture
-            .inject_frame(&Frame::MulticastUp(Multicast {
+            .inject_frame(&Frame::Up {
                 alias: 0,
-                hop_count: 0,
-                sealed: &[0; 10_000],
-            }))
+                message: ChildMessage::Update(Update {
+                    kind: UpdateKind::Backlog,
+                    hop_count: 0,
+                    sealed: &[0; 10_000],
+                }),
+            })
             .unwrap();
     }
     fixture.network.run_for(seconds(1));
     let forwarded_bytes = fixture.network.sent_bytes[&fixture.honest_link] as u64;
     assert!(
-        forwarded_bytes.abs_diff(MULTICAST_BURST_BYTES) < 20_000,
+        forwarded_bytes.abs_diff(UPDATE_BURST_BYTES) < 20_000,
         "{forwarded_bytes} bytes"
     );
     assert_eq!(fixture.network.count_entries(1), 0);
@@ -295,7 +300,6 @@ fn a_circuit_that_returns_to_its_origin_is_refused() {
     let destination = Destination::Subtree {
         alias,
         is_retry: false,
-        is_untrusted: false,
     };
     node.router
         .open_local_circuit(link, Purpose::Channel(channel), destination);

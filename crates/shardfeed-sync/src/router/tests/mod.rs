@@ -1,6 +1,6 @@
 //! Tests of routers joined in memory. A replica is a set of numbers, and a session swaps two sets.
 
-mod detours;
+mod deltas;
 mod islands;
 mod lan;
 mod limits;

@@ -3,11 +3,11 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use shardfeed_core::codec::encode_value;
 use shardfeed_core::crypto::compute_hash;
 use shardfeed_core::{Hash, Instant};
 
 use super::node::{GroupIndex, Node};
+use crate::router::DeltaFormat;
 use crate::router::wire::Frame;
 use crate::{LinkId, LinkKind, PeerInfo, Role};
 
@@ -27,6 +27,8 @@ pub(super) struct Network {
     /// Links that lose every message and stay open.
     pub(super) silent_links: BTreeSet<LinkId>,
     pub(super) unpinned_relays: BTreeSet<NodeIndex>,
+    /// What the channels of new nodes import.
+    pub(super) format: DeltaFormat,
     pub(super) sent_bytes: BTreeMap<LinkId, usize>,
     saved_states: BTreeMap<[NodeIndex; 2], Vec<u8>>,
     in_flight: BTreeMap<(Instant, u64), (LinkId, NodeIndex, Vec<u8>)>,
@@ -37,6 +39,7 @@ impl Network {
     pub(super) fn new(seed: u64) -> Self {
         Self {
             seed,
+            format: DeltaFormat::Packed,
             ..Self::default()
         }
     }
@@ -60,6 +63,7 @@ impl Network {
         let node = self.nodes.len();
         self.nodes
             .push(Node::new(self.seed << 32 | node as u64, is_relay));
+        self.nodes[node].format = self.format;
         for peer in peers {
             self.connect_nodes(node, *peer);
         }
@@ -133,11 +137,7 @@ impl Network {
     }
 
     pub(super) fn publish_entry(&mut self, node: NodeIndex, group: GroupIndex, entry: u32) {
-        let channel = self.nodes[node].add_entries(self.now, group, &[]);
-        self.nodes[node]
-            .router
-            .multicast(self.now, channel, None, &encode_value(&[entry][..]));
-        self.add_entries(node, group, &[entry]);
+        self.nodes[node].publish_entry(self.now, group, entry);
     }
 
     /// Counts the circuits that completed their handshake.

@@ -9,8 +9,8 @@ use shardfeed_core::{Instant, PeerKey, Secret, SeededRng};
 
 use crate::CircuitId;
 use crate::router::{
-    ChannelId, ChannelSpec, ClaimEvent, Claimant, CloseReason, Router, RouterConfig, RouterEvent,
-    SharedChanges,
+    ChannelId, ChannelSpec, ClaimEvent, Claimant, CloseReason, DeltaFormat, DeltaQuery, Demand,
+    Router, RouterConfig, RouterEvent, SharedChanges, StateId, UpdateKind,
 };
 
 pub(super) type GroupIndex = u32;
@@ -21,19 +21,38 @@ pub(super) fn create_spec(group: GroupIndex) -> ChannelSpec {
     ))
 }
 
-/// How a node behaves in a circuit.
+/// How a node behaves in a circuit and with updates and deltas.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum Behaviour {
     Honest,
     /// Never sends anything.
     Stalling,
-    /// Ends each session without storing anything.
+    /// Ends each session without storing anything, and stores no update.
     Declining,
-    /// Sends an empty set and then reports a new, meaningless digest.
+    /// Sends empty sets and then reports a new, meaningless digest.
     Lying,
 }
 
+/// The entries of one group, and the states that they have had.
+#[derive(Default)]
+struct Replica {
+    entries: BTreeSet<u32>,
+    history: Vec<BTreeSet<u32>>,
+    /// What was published here since the last confirmation.
+    unconfirmed: Vec<u32>,
+}
+
+fn compute_state(entries: &BTreeSet<u32>) -> StateId {
+    compute_hash("test replica", &[&encode_value(entries)]).into()
+}
+
 pub(super) struct Node {
+    /// What its channels import, if it is set before they are subscribed.
+    pub(super) format: DeltaFormat,
+    pub(super) exported_delta_count: usize,
+    pub(super) offer_count: usize,
+    /// The entries that updates and deltas have delivered, duplicates included.
+    pub(super) received_entry_count: usize,
     pub(super) config: RouterConfig,
     pub(super) router: Router,
     pub(super) behaviour: Behaviour,
@@ -42,7 +61,7 @@ pub(super) struct Node {
     /// The answers to this node's claims.
     pub(super) claim_answers: Vec<(ChannelId, bool)>,
     pub(super) tunnels: BTreeSet<CircuitId>,
-    replicas: BTreeMap<ChannelId, BTreeSet<u32>>,
+    replicas: BTreeMap<ChannelId, Replica>,
     circuits: BTreeMap<CircuitId, ChannelId>,
 }
 
@@ -51,11 +70,16 @@ impl Node {
         let config = RouterConfig {
             local_key: PeerKey(compute_hash("test node", &[&seed.to_le_bytes()]).0),
             is_relay,
+            repair: Default::default(),
         };
         Self {
             config,
             router: Router::new(config, SeededRng::seed_from_u64(seed)),
             behaviour: Behaviour::Honest,
+            format: DeltaFormat::Packed,
+            exported_delta_count: 0,
+            offer_count: 0,
+            received_entry_count: 0,
             channels: BTreeMap::new(),
             opened_circuit_count: 0,
             claim_answers: Vec::new(),
@@ -66,7 +90,7 @@ impl Node {
     }
 
     pub(super) fn get_entries(&self, group: GroupIndex) -> Option<&BTreeSet<u32>> {
-        self.replicas.get(self.channels.get(&group)?)
+        Some(&self.replicas.get(self.channels.get(&group)?)?.entries)
     }
 
     /// Subscribes to `group` if necessary and stores `entries` without multicasting them.
@@ -76,12 +100,65 @@ impl Node {
         group: GroupIndex,
         entries: &[u32],
     ) -> ChannelId {
-        let channel = *self
-            .channels
-            .entry(group)
+        let is_new = !self.channels.contains_key(&group);
+        let channel = *(self.channels.entry(group))
             .or_insert_with(|| self.router.subscribe(now, create_spec(group)));
         self.import_entries(now, channel, &encode_value(entries));
+        if is_new {
+            self.confirm_state(now, channel);
+        }
         channel
+    }
+
+    /// Writes `entry` as its author.
+    pub(super) fn publish_entry(&mut self, now: Instant, group: GroupIndex, entry: u32) {
+        let (channel, batch) = (
+            self.add_entries(now, group, &[]),
+            encode_value(&[entry][..]),
+        );
+        self.router
+            .publish_update(now, channel, UpdateKind::Live, &batch);
+        self.import_entries(now, channel, &batch);
+        self.replicas
+            .entry(channel)
+            .or_default()
+            .unconfirmed
+            .push(entry);
+    }
+
+    /// Forgets the earlier states of `group`, like a node that was offline during them.
+    pub(super) fn clear_history(&mut self, group: GroupIndex) {
+        self.replicas
+            .entry(self.channels[&group])
+            .or_default()
+            .history
+            .clear();
+    }
+
+    fn confirm_state(&mut self, now: Instant, channel: ChannelId) {
+        let replica = self.replicas.entry(channel).or_default();
+        replica.unconfirmed.clear();
+        self.router
+            .set_base(now, channel, compute_state(&replica.entries), self.format);
+        self.router.set_demand(now, channel, Demand::OnOffer);
+    }
+
+    fn export_delta(&mut self, now: Instant, channel: ChannelId, query: DeltaQuery) {
+        let (replica, empty) = (&self.replicas[&channel], BTreeSet::new());
+        let base = (replica.history.iter().chain([&empty])).find(|state| {
+            self.router
+                .is_delta_base(channel, query, compute_state(state))
+        });
+        let batches = base.map(|base| {
+            let entries = replica
+                .entries
+                .difference(base)
+                .filter(|_| self.behaviour == Behaviour::Honest);
+            Vec::from_iter(entries.collect::<Vec<_>>().chunks(1000).map(encode_value))
+        });
+        self.exported_delta_count += usize::from(batches.is_some());
+        self.router
+            .send_delta(now, channel, query, batches.as_deref());
     }
 
     /// Handles the router's events and returns whether there was any.
@@ -96,7 +173,11 @@ impl Node {
 
     fn handle_event(&mut self, now: Instant, event: RouterEvent) {
         match event {
-            RouterEvent::CircuitOpened { .. } | RouterEvent::CircuitMessage { .. }
+            RouterEvent::CircuitOpened { .. }
+            | RouterEvent::CircuitMessage { .. }
+            | RouterEvent::Update { .. }
+            | RouterEvent::DeltaRequested { .. }
+            | RouterEvent::InStep { .. }
                 if self.behaviour == Behaviour::Stalling => {}
             RouterEvent::CircuitOpened {
                 circuit, channel, ..
@@ -104,6 +185,7 @@ impl Node {
                 self.opened_circuit_count += 1;
                 self.circuits.insert(circuit, channel);
                 let entries: Vec<_> = self.replicas[&channel]
+                    .entries
                     .iter()
                     .filter(|_| self.behaviour == Behaviour::Honest)
                     .collect();
@@ -116,17 +198,53 @@ impl Node {
                     self.import_entries(now, channel, &bytes);
                 }
                 if self.behaviour == Behaviour::Lying {
-                    self.router.set_fingerprint(
+                    self.router.set_state(
                         now,
                         channel,
-                        compute_hash("test lie", &[&circuit.0.to_le_bytes()]),
+                        compute_hash("test lie", &[&circuit.0.to_le_bytes()]).into(),
                     );
                 }
                 self.router
                     .close_circuit(now, circuit, CloseReason::Finished);
             }
-            RouterEvent::Multicast { channel, bytes, .. } => {
-                self.import_entries(now, channel, &bytes)
+            RouterEvent::Update {
+                channel,
+                kind,
+                batch,
+                ..
+            } => {
+                let entries = decode_value::<Vec<u32>>(&batch).ok();
+                self.received_entry_count += entries.as_ref().map_or(0, Vec::len);
+                if entries.is_some() && self.behaviour == Behaviour::Honest {
+                    self.import_entries(now, channel, &batch);
+                }
+                if kind != UpdateKind::Preview {
+                    self.router
+                        .acknowledge_update(now, channel, entries.is_some());
+                }
+            }
+            RouterEvent::InStep { .. } if self.behaviour == Behaviour::Lying => {}
+            RouterEvent::InStep { channel } => self.confirm_state(now, channel),
+            RouterEvent::Offer { channel, .. } => {
+                self.offer_count += 1;
+                self.router.set_demand(now, channel, Demand::Ready);
+            }
+            RouterEvent::DeltaRequested { channel, query } => {
+                self.export_delta(now, channel, query)
+            }
+            RouterEvent::ParentChanged => {
+                for (channel, replica) in self
+                    .replicas
+                    .iter()
+                    .filter(|(_, replica)| !replica.unconfirmed.is_empty())
+                {
+                    self.router.publish_update(
+                        now,
+                        *channel,
+                        UpdateKind::Backlog,
+                        &encode_value(&replica.unconfirmed),
+                    );
+                }
             }
             RouterEvent::Claim { channel, event } => self.handle_claim_event(now, channel, event),
             RouterEvent::TunnelOpened { circuit, .. } => assert!(self.tunnels.insert(circuit)),
@@ -145,7 +263,7 @@ impl Node {
             }
             ClaimEvent::Requested { .. } if self.behaviour == Behaviour::Stalling => {}
             ClaimEvent::Requested { token, .. } => {
-                let entries = &self.replicas[&channel];
+                let entries = &self.replicas[&channel].entries;
                 let batches = Vec::from_iter((entries.len() <= 10).then(|| encode_value(entries)));
                 let changes = SharedChanges {
                     weight: entries.len() as u32,
@@ -164,7 +282,7 @@ impl Node {
                     .for_each(|batch| self.import_entries(now, channel, batch));
                 self.router.finish_delivery(
                     channel,
-                    self.replicas[&channel].len() as u32 >= changes.weight,
+                    self.replicas[&channel].entries.len() as u32 >= changes.weight,
                 );
             }
         }
@@ -172,15 +290,14 @@ impl Node {
 
     fn import_entries(&mut self, now: Instant, channel: ChannelId, bytes: &[u8]) {
         let replica = self.replicas.entry(channel).or_default();
-        let initial_count = replica.len();
-        replica.extend(decode_value::<Vec<u32>>(bytes).unwrap());
-        if replica.len() > initial_count {
+        replica
+            .entries
+            .extend(decode_value::<Vec<u32>>(bytes).unwrap());
+        if replica.history.last() != Some(&replica.entries) {
+            replica.history.push(replica.entries.clone());
             self.router.release_claim(now, channel, Claimant::Offer);
         }
-        self.router.set_fingerprint(
-            now,
-            channel,
-            compute_hash("test replica", &[&encode_value(replica)]),
-        );
+        self.router
+            .set_state(now, channel, compute_state(&replica.entries));
     }
 }

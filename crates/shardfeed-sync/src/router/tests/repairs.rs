@@ -1,13 +1,13 @@
-//! The cost and order of repairs.
-
-use shardfeed_core::Instant;
+//! The cost and order of repairs over circuits.
 
 use super::network::{Network, NodeIndex};
 use super::node::Behaviour;
 use super::seconds;
+use crate::router::DeltaFormat;
 
 fn create_star(member_count: usize) -> (Network, NodeIndex, Vec<NodeIndex>) {
     let mut network = Network::new(1);
+    network.format = DeltaFormat::Unsupported;
     let relay = network.add_relay(&[]);
     let members = (0..member_count)
         .map(|_| network.add_member(&[relay], &[]))
@@ -25,7 +25,7 @@ fn equal_replicas_cost_no_circuit_and_no_idle_traffic() {
 }
 
 #[test]
-fn concurrent_multicast_is_fast_and_causes_no_circuit() {
+fn concurrent_updates_are_fast_and_cause_no_circuit() {
     let (mut network, relay, mut members) = create_star(5);
     let other_relay = network.add_relay(&[relay]);
     members.extend((0..5).map(|_| network.add_member(&[other_relay], &[])));
@@ -42,46 +42,16 @@ fn concurrent_multicast_is_fast_and_causes_no_circuit() {
 }
 
 #[test]
-fn a_mass_rejoin_gathers_first_and_crosses_the_backhaul_rarely() {
-    for seed in 0..6 {
-        let mut network = Network::new(seed);
-        let remote_relay = network.add_relay(&[]);
-        let remote_member = network.add_member(&[remote_relay], &[1000]);
-        let relay = network.add_relay(&[remote_relay]);
-        network.run_for(seconds(5));
-        for index in 0..200 {
-            network.add_member(
-                &[relay],
-                &Vec::from_iter((index % 25 == 0).then_some(index)),
-            );
-            network.run_for(seconds(1) / 40);
-        }
-        network.run_for(seconds(20));
-        assert!(network.is_converged(0));
-        assert!(
-            network.count_circuits() <= 240,
-            "seed {seed}: {} circuits",
-            network.count_circuits()
-        );
-        let crossing_count = network.nodes[remote_member].opened_circuit_count;
-        assert!(
-            crossing_count <= 5,
-            "seed {seed}: {crossing_count} crossings"
-        );
-    }
-}
-
-#[test]
 fn a_receipt_costs_one_circuit_to_the_nearest_subscriber() {
     let (mut network, relay, members) = create_star(5);
     let other_relay = network.add_relay(&[relay]);
     let author = network.add_member(&[other_relay], &[]);
     network.run_for(seconds(5));
-    for entry in 0..3 {
-        network.publish_entry(author, 0, entry);
-        let node = &mut network.nodes[author];
-        node.router.request_receipt(network.now, node.channels[&0]);
-    }
+    network.publish_entry(author, 0, 1);
+    network.run_for(seconds(1));
+    let node = &mut network.nodes[author];
+    node.router
+        .open_receipt_circuit(network.now, node.channels[&0]);
     network.run_for(seconds(10));
     let answer_count: usize = members
         .iter()
@@ -113,52 +83,6 @@ fn add_joiners(network: &mut Network, relay: NodeIndex, joiner_count: usize) -> 
         joiner
     };
     (0..joiner_count).map(add_joiner).collect()
-}
-
-/// Returns whether all `members` have `circuit_count` circuits each at some time in the next 0.5 s.
-fn wait_until_all_serve(
-    network: &mut Network,
-    members: &[NodeIndex],
-    circuit_count: usize,
-) -> bool {
-    (0..100).any(|_| {
-        network.run_for(seconds(1) / 200);
-        members
-            .iter()
-            .all(|member| network.nodes[*member].router.get_status().circuit_count == circuit_count)
-    })
-}
-
-#[test]
-fn concurrent_joiners_get_different_sources_even_if_only_one_is_current() {
-    let (mut network, relay, members) = create_star(3);
-    members
-        .iter()
-        .for_each(|member| network.add_entries(*member, 0, &[1]));
-    network.run_for(seconds(5));
-    network.add_entries(members[0], 0, &[2]);
-    network.run_for(seconds(1) / 2);
-    add_joiners(&mut network, relay, members.len());
-    assert!(wait_until_all_serve(&mut network, &members, 1));
-    assert!(network.nodes[relay].router.has_large_urgent_repair());
-    network.run_for(seconds(15));
-    assert!(network.is_converged(0));
-    assert!(!network.nodes[relay].router.has_large_urgent_repair());
-}
-
-#[test]
-fn concurrent_joiners_are_spread_evenly_over_unmerged_members() {
-    let (mut network, relay, _) = create_star(0);
-    let members = [1, 2, 3].map(|entry| network.add_member(&[relay], &[entry]));
-    network.run_for(seconds(1) / 2);
-    add_joiners(&mut network, relay, 2 * members.len());
-    assert!(wait_until_all_serve(&mut network, &members, 1));
-    assert_eq!(
-        network.nodes[relay].router.get_status().circuit_count,
-        members.len()
-    );
-    network.run_for(seconds(15));
-    assert!(network.is_converged(0));
 }
 
 #[test]
@@ -211,75 +135,38 @@ fn the_source_timeout_applies_to_joiners_of_the_same_plan() {
 }
 
 #[test]
-fn joiners_that_never_finish_do_not_starve_a_later_one() {
-    for behaviour in [Behaviour::Stalling, Behaviour::Lying] {
-        let (mut network, relay) = create_star_with_failing_joiners(behaviour);
-        network.run_for(seconds(1));
-        let joiner = add_joiners(&mut network, relay, 1)[0];
-        network.run_for(seconds(60));
-        assert_eq!(network.count_entries(joiner), 1);
-    }
-}
-
-/// Returns a relay with one member that holds an entry, and ten joiners with `behaviour`.
-fn create_star_with_failing_joiners(behaviour: Behaviour) -> (Network, NodeIndex) {
-    let (mut network, relay, members) = create_star(1);
-    network.publish_entry(members[0], 0, 1);
-    network.run_for(seconds(5));
-    for node in add_joiners(&mut network, relay, 10) {
-        network.nodes[node].behaviour = behaviour;
-    }
-    (network, relay)
-}
-
-#[test]
-fn joiners_that_never_finish_do_not_starve_a_background_joiner() {
-    for behaviour in [Behaviour::Stalling, Behaviour::Lying] {
-        let (mut network, relay) = create_star_with_failing_joiners(behaviour);
-        network.run_for(seconds(15));
-        let joiner = add_joiners(&mut network, relay, 1)[0];
-        let node = &mut network.nodes[joiner];
-        node.router.mark_background(network.now, node.channels[&0]);
-        network.run_for(seconds(60));
-        assert_eq!(network.count_entries(joiner), 1);
-    }
-}
-
-#[test]
-fn other_repairs_yield_to_a_background_joiner_only_if_it_has_a_lan_link() {
-    for has_lan_link in [false, true] {
-        let (mut network, relay, members) = create_star(3);
-        network.publish_entry(members[0], 0, 1);
-        network.run_for(seconds(5));
-        let peers = [relay, members[1]];
-        let joiner = network.add_member(&peers[..1 + usize::from(has_lan_link)], &[]);
-        let node = &mut network.nodes[joiner];
-        node.router.set_urgent(network.now, node.channels[&0], true);
-        node.router.mark_background(network.now, node.channels[&0]);
-        let mut has_yielded = false;
-        for _ in 0..100 {
-            network.run_for(seconds(1) / 200);
-            has_yielded |= network.nodes[relay].router.has_large_urgent_repair();
+fn any_number_of_failing_joiners_delays_another_by_a_bounded_time() {
+    for behaviour in [Behaviour::Stalling, Behaviour::Lying, Behaviour::Declining] {
+        for failing_count in [10, 100] {
+            let (mut network, relay, members) = create_star(1);
+            network.publish_entry(members[0], 0, 1);
+            network.run_for(seconds(5));
+            for node in add_joiners(&mut network, relay, failing_count) {
+                network.nodes[node].behaviour = behaviour;
+            }
+            network.run_for(seconds(1));
+            let joiner = network.add_member(&[relay], &[]);
+            network.run_for(seconds(30));
+            assert_eq!(
+                network.count_entries(joiner),
+                1,
+                "{failing_count} failing joiners"
+            );
         }
-        assert_eq!(network.count_entries(joiner), 1);
-        assert_eq!(has_yielded, has_lan_link);
     }
 }
 
 #[test]
-fn urgency_outlasts_the_first_sync_and_then_expires() {
-    let (mut network, _, members) = create_star(2);
-    let node = &mut network.nodes[members[1]];
-    for is_urgent in [true, false] {
-        node.router
-            .set_urgent(network.now, node.channels[&0], is_urgent);
-    }
-    for (entry, is_urgent) in [(1, true), (2, false)] {
-        network.run_for(seconds(15));
-        network.add_entries(members[0], 0, &[entry]);
-        network.run_for(seconds(1));
-        assert_eq!(network.is_converged(0), is_urgent);
-    }
+fn a_change_spreads_to_many_ports_in_few_rounds() {
+    let (mut network, _, members) = create_star(200);
+    network.add_entries(members[7], 0, &[1]);
+    network.run_for(seconds(6));
+    assert!(network.is_converged(0));
+    assert!(
+        network.count_circuits() < 220,
+        "{} circuits",
+        network.count_circuits()
+    );
 }
 
 #[test]
@@ -326,36 +213,6 @@ fn changed_reports_are_saved_later_than_changed_aliases() {
     assert_eq!(count_saves(&mut network, seconds(15)), 1);
     network.add_entries(members[0], 1, &[]);
     assert_eq!(count_saves(&mut network, seconds(40)), 1);
-}
-
-#[test]
-fn a_loaded_backhaul_first_repairs_the_channel_with_most_subscribers() {
-    const GROUP_COUNT: u32 = 300;
-    for seed in 0..4 {
-        let mut network = Network::new(seed);
-        let remote_relay = network.add_relay(&[]);
-        let relay = network.add_relay(&[remote_relay]);
-        let [author, reader] = [remote_relay, relay].map(|relay| network.add_phone(&[relay]));
-        for group in (0..GROUP_COUNT).rev() {
-            network.add_entries(author, group, &[]);
-            network.add_entries(reader, group, &[]);
-        }
-        network.run_for(seconds(5));
-        (0..8).for_each(|_| _ = network.add_member(&[relay], &[]));
-        network.run_for(seconds(5));
-        (0..GROUP_COUNT).for_each(|group| network.add_entries(author, group, &[1]));
-        while network.count_entries(reader) == 0 {
-            assert!(network.now < Instant::ZERO + seconds(70), "seed {seed}");
-            network.run_for(seconds(1) / 4);
-        }
-        let waiting_count = (0..GROUP_COUNT)
-            .filter(|group| !network.is_converged(*group))
-            .count();
-        assert!(
-            waiting_count > GROUP_COUNT as usize / 2,
-            "seed {seed}: {waiting_count} channels waited"
-        );
-    }
 }
 
 #[test]
@@ -418,7 +275,7 @@ fn a_known_child_resumes_its_interest_table() {
         network.sent_bytes[&link]
     };
     assert_eq!(reconnect(&[]), 48);
-    assert!(reconnect(&[7, 80]) < 1300);
+    assert!(reconnect(&[7, 80]) < 700);
 }
 
 #[test]

@@ -1,0 +1,128 @@
+//! The states that a group has had on this node, so that it can name its base and export deltas.
+//!
+//! All of it is a hint. Without it, the group is repaired over circuits.
+
+use std::collections::VecDeque;
+
+use serde::{Deserialize, Serialize};
+use shardfeed_core::codec::encode_value;
+use shardfeed_core::replica::{Cursor, HeadChange, LogRequest};
+use shardfeed_core::{LogId, Topic};
+use shardfeed_store::{Store, StoreError};
+use shardfeed_sync::router::StateId;
+
+const NAMESPACE: &str = "volatile/checkpoints";
+/// About three days of an average group.
+const MAX_CHECKPOINT_COUNT: usize = 256;
+/// Writes to further logs are left to repairs.
+const MAX_UNCONFIRMED_LOG_COUNT: usize = 64;
+
+#[derive(Default, Serialize, Deserialize)]
+pub(super) struct Checkpoints {
+    incarnation: u64,
+    /// Each state with an arrival position at which it held, oldest first.
+    states: VecDeque<(StateId, u64)>,
+    /// The state in which the group was last in step with its channel.
+    base: StateId,
+    /// The logs written here since then, each with its sequence before.
+    written_logs: Vec<(LogId, Option<u64>)>,
+}
+
+impl Checkpoints {
+    /// Loads the checkpoints of `topic`, whose current state is `state`.
+    pub(super) fn load(store: &Store, topic: &Topic, state: StateId) -> Result<Self, StoreError> {
+        let cursor = store.read_cursor();
+        let saved = store.get_value::<Self>(NAMESPACE, &encode_value(topic))?;
+        let mut checkpoints = saved
+            .filter(|saved| saved.incarnation == cursor.incarnation)
+            .unwrap_or_default();
+        // A group that is in step is seldom saved, and has probably stayed in step since.
+        let was_in_step = checkpoints.is_in_step();
+        checkpoints.add_state(state, cursor);
+        if was_in_step {
+            checkpoints.base = state;
+        }
+        Ok(checkpoints)
+    }
+
+    pub(super) fn save(&self, store: &mut Store, topic: &Topic) -> Result<(), StoreError> {
+        store.put_value(NAMESPACE, &encode_value(topic), self)
+    }
+
+    pub(super) fn delete(store: &mut Store, topic: &Topic) -> Result<(), StoreError> {
+        store
+            .delete_value(NAMESPACE, &encode_value(topic))
+            .map(drop)
+    }
+
+    pub(super) fn get_base(&self) -> StateId {
+        self.base
+    }
+
+    pub(super) fn get_state(&self) -> StateId {
+        self.states
+            .back()
+            .map(|(state, _)| *state)
+            .unwrap_or_default()
+    }
+
+    pub(super) fn is_in_step(&self) -> bool {
+        self.base == self.get_state() && self.written_logs.is_empty()
+    }
+
+    /// Returns whether `state` is new.
+    pub(super) fn add_state(&mut self, state: StateId, cursor: Cursor) -> bool {
+        self.incarnation = cursor.incarnation;
+        let is_new = state != self.get_state();
+        if is_new {
+            if self.states.len() == MAX_CHECKPOINT_COUNT {
+                self.states.pop_front();
+            }
+            self.states.push_back((state, cursor.position));
+        }
+        is_new
+    }
+
+    /// Records a local write, and returns whether it is the first to its log since the base.
+    pub(super) fn add_write(&mut self, change: &HeadChange) -> bool {
+        let log_id = change.head.log_id;
+        let is_first = self.written_logs.len() < MAX_UNCONFIRMED_LOG_COUNT
+            && self
+                .written_logs
+                .iter()
+                .all(|(written, _)| *written != log_id);
+        self.written_logs
+            .extend(is_first.then_some((log_id, change.previous_sequence)));
+        is_first
+    }
+
+    pub(super) fn set_base(&mut self, base: StateId) {
+        self.base = base;
+    }
+
+    /// Records that the channel has everything that is here, and the other way round.
+    pub(super) fn confirm_state(&mut self) {
+        self.base = self.get_state();
+        self.written_logs = Vec::new();
+    }
+
+    /// Lists what was written here and may not have reached the channel.
+    pub(super) fn list_writes(&self) -> Vec<LogRequest> {
+        let create_request = |&(log_id, remote_sequence)| LogRequest {
+            log_id,
+            remote_sequence,
+        };
+        self.written_logs.iter().map(create_request).collect()
+    }
+
+    /// Returns the arrival position of the newest state that `is_base` accepts.
+    pub(super) fn find_position(&self, is_base: impl Fn(StateId) -> bool) -> Option<u64> {
+        let states = [(StateId::default(), 0)]
+            .into_iter()
+            .chain(self.states.iter().copied());
+        states
+            .rev()
+            .find(|(state, _)| is_base(*state))
+            .map(|(_, position)| position)
+    }
+}

@@ -1,0 +1,72 @@
+//! Receipts: proof from another subscriber that the two hold the same entries.
+//!
+//! What a forwarder says about updates proves nothing. An author that must know that its entries are
+//! stored elsewhere, or a joiner that must know that it has the history, opens one circuit instead.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use shardfeed_core::Instant;
+use shardfeed_sync::router::ChannelId;
+
+use super::Engine;
+use super::channels::Content;
+
+/// Lets an update arrive first, and lets one receipt cover a burst of entries. Each retry doubles it.
+const FIRST_DELAY: Duration = Duration::from_secs(1);
+/// Later attempts start when a subscriber appears and needs something from this node.
+const MAX_ATTEMPT_COUNT: u32 = 7;
+
+#[derive(Default)]
+pub(super) struct Receipts {
+    /// The time of each channel's next attempt, and the number of earlier ones.
+    attempts: BTreeMap<ChannelId, (Instant, u32)>,
+    deadlines: BTreeSet<(Instant, ChannelId)>,
+}
+
+impl Receipts {
+    pub(super) fn poll_timeout(&self) -> Option<Instant> {
+        self.deadlines.first().map(|(deadline, _)| *deadline)
+    }
+
+    /// Shortly opens a circuit, if the application then still waits for a receipt.
+    pub(super) fn request_receipt(&mut self, now: Instant, channel: ChannelId) {
+        self.schedule_attempt(channel, now + FIRST_DELAY, 0);
+    }
+
+    /// The same without the delay, for a node that has just received a backlog.
+    pub(super) fn request_sync_proof(&mut self, now: Instant, channel: ChannelId) {
+        self.schedule_attempt(channel, now, 0);
+    }
+
+    fn schedule_attempt(&mut self, channel: ChannelId, deadline: Instant, attempt_count: u32) {
+        let (scheduled, count) = self.attempts.entry(channel).or_insert((deadline, 0));
+        self.deadlines.remove(&(*scheduled, channel));
+        (*scheduled, *count) = (deadline.min(*scheduled), attempt_count);
+        self.deadlines.insert((*scheduled, channel));
+    }
+
+    fn pop_due(&mut self, now: Instant) -> Option<(ChannelId, u32)> {
+        self.poll_timeout().filter(|deadline| *deadline <= now)?;
+        let (_, channel) = self.deadlines.pop_first()?;
+        Some((channel, self.attempts.remove(&channel)?.1))
+    }
+}
+
+impl Engine {
+    pub(super) fn open_receipt_circuits(&mut self) {
+        let now = self.app.now;
+        while let Some((channel, attempt_count)) = self.receipts.pop_due(now) {
+            if let Some(Content::Topic(subscription)) = self.channels.get_content(channel)
+                && self.app.needs_receipt(&subscription.topic)
+            {
+                self.router.open_receipt_circuit(now, channel);
+                if attempt_count + 1 < MAX_ATTEMPT_COUNT {
+                    let deadline = now + FIRST_DELAY * (2 << attempt_count);
+                    self.receipts
+                        .schedule_attempt(channel, deadline, attempt_count + 1);
+                }
+            }
+        }
+    }
+}

@@ -1,0 +1,195 @@
+//! Derives each port's version and the channel's head from the reported digests.
+
+use std::collections::BTreeMap;
+
+use shardfeed_core::Instant;
+
+use super::message::Digest;
+use super::port::{Port, PortId, PortKind, Standing};
+use super::{Channel, Head, Host};
+
+impl Channel {
+    pub(super) fn update_head(&mut self, host: &mut impl Host) {
+        self.infer_versions();
+        let is_founded = |port: &Port| port.is_reliable() && port.version.is_some();
+        if !self.ports.iter().any(is_founded) {
+            self.select_founder(host.get_time());
+            self.infer_versions();
+        }
+        self.elect_head();
+        if let Some(index) = self.compare_with_head(host) {
+            // The port's new entries came without an update, so all others need a delta.
+            tracing::trace!(port = ?self.ports[index].id, port_count = self.ports.len(), "the head moved without an update");
+            self.log.push_gap(host.get_time());
+            self.parent.clear_confirmation();
+            for port in &mut self.ports {
+                if let Standing::Repairing(repair) = &mut port.standing {
+                    repair.retry_partners();
+                }
+            }
+            self.set_head(index, self.log.get_version());
+            self.infer_versions();
+        }
+    }
+
+    /// Gives each port the newest version that its digest or its base is known to include.
+    fn infer_versions(&mut self) {
+        let (floor, newest) = (self.log.get_floor(), self.log.get_version());
+        for port in &mut self.ports {
+            if port.version == Some(newest)
+                && port.acknowledged_version == port.version
+                && port.is_reliable()
+            {
+                continue;
+            }
+            let of_digest = self.log.find_version(port.report.digest);
+            let known = of_digest.max(self.log.find_version(port.report.base));
+            port.version = port.version.filter(|version| *version >= floor);
+            port.acknowledged_version = port
+                .acknowledged_version
+                .filter(|version| *version >= floor)
+                .max(known);
+            if known > port.version {
+                (port.version, port.delta_position) = (known, None);
+            }
+            if let Standing::Repairing(repair) = &mut port.standing {
+                // A repair brings the older entries, and later updates need not wait for it.
+                repair
+                    .version
+                    .get_or_insert(*port.version.get_or_insert(newest));
+            }
+            // A port holds the updates that it sent.
+            let is_own = |source| source == Some(port.id);
+            while let Some(version) = port.version
+                && let Some((next, update)) = self.log.iter_after(version).next()
+                && is_own(update.source)
+            {
+                port.version = Some(next);
+            }
+            if port.is_acknowledged() {
+                port.acknowledged_version = port.version;
+            }
+            if port.version.is_some() {
+                port.delta_failure_count = 0;
+            }
+        }
+    }
+
+    /// Starts the versions afresh from one port, because none is known to follow the log.
+    pub(super) fn select_founder(&mut self, now: Instant) {
+        let ports = self.ports.iter().enumerate();
+        let Some((index, port)) = ports
+            .filter(|(_, port)| port.kind != PortKind::Shared)
+            .min_by_key(|(_, port)| (port.is_repairing(), port.is_urgent()))
+        else {
+            return;
+        };
+        let version = port.version.unwrap_or(self.log.get_floor());
+        self.parent.restart(self.head.version, port.report);
+        self.set_head(index, version);
+        self.ports[index].counted_at = now;
+    }
+
+    fn set_head(&mut self, index: usize, version: super::Version) {
+        let port = &mut self.ports[index];
+        (port.version, port.acknowledged_version) = (Some(version), Some(version));
+        (port.standing, port.delta_position) = (Standing::Following, None);
+        let digest = port.report.digest;
+        self.head = Head { digest, version };
+        self.log.record_digest(digest, version);
+    }
+
+    /// Makes the head the most common digest at the newest acknowledged version. This node's own
+    /// digest outweighs all others.
+    fn elect_head(&mut self) {
+        let is_voter = |port: &&Port| {
+            port.is_acknowledged()
+                && port.kind != PortKind::Shared
+                && match &port.standing {
+                    Standing::Repairing(repair) => repair.is_persistent(),
+                    _ => true,
+                }
+        };
+        let voters = self.ports.iter().filter(is_voter);
+        let Some(version) = voters.clone().filter_map(|port| port.version).max() else {
+            return;
+        };
+        if version < self.head.version {
+            return;
+        }
+        let is_same_version = version == self.head.version;
+        let (mut head_votes, mut other_votes) = (0, BTreeMap::<Digest, u64>::new());
+        for port in voters.filter(|port| port.version == Some(version)) {
+            let votes = match port.id {
+                PortId::Local if !port.is_repairing() => 1 << 32,
+                _ => 1 << port.report.weight,
+            };
+            let is_ahead = is_same_version && matches!(port.standing, Standing::Ahead(_));
+            if is_ahead || port.report.digest == self.head.digest {
+                head_votes += votes;
+            } else {
+                *other_votes.entry(port.report.digest).or_default() += votes;
+            }
+        }
+        let winner = other_votes.into_iter().max_by_key(|(_, votes)| *votes);
+        if let Some((digest, _)) = winner.filter(|(_, votes)| *votes > head_votes) {
+            self.head.digest = digest;
+        }
+        self.head.version = version;
+        self.log.record_digest(self.head.digest, version);
+    }
+
+    /// Updates the ports' standings, and returns the index of a port that is to become the head.
+    fn compare_with_head(&mut self, host: &mut impl Host) -> Option<usize> {
+        let (now, timeout) = (host.get_time(), host.get_config().divergence_timeout);
+        let Head { digest, version } = self.head;
+        let is_compared = |port: &Port| {
+            port.kind != PortKind::Shared && port.version == Some(version) && port.is_acknowledged()
+        };
+        let ports = self
+            .ports
+            .iter()
+            .filter(|port| port.kind != PortKind::Shared);
+        let first_digest = ports.clone().next()?.report.digest;
+        let is_unanimous = ports.clone().all(|port| port.report.digest == first_digest);
+        let holder_count = ports.filter(|port| port.report.digest == digest).count();
+        let is_explained = self
+            .circuit_finished_at
+            .is_some_and(|time| now - time < timeout);
+        let is_newest = version == self.log.get_version();
+        let mut successor = None;
+        for (index, port) in self.ports.iter_mut().enumerate() {
+            if port.report.digest == digest {
+                let is_in_step = match &port.standing {
+                    Standing::Repairing(repair) => repair.version <= Some(version),
+                    // A sole holder may be the one that is wrong, and lose the next election.
+                    _ => is_unanimous || holder_count > 1,
+                };
+                if is_in_step {
+                    port.standing = Standing::Following;
+                }
+                continue;
+            }
+            match port.standing {
+                _ if !is_compared(port) => {}
+                Standing::Following => {
+                    port.standing = match port.report.base == digest {
+                        true => Standing::Ahead(now),
+                        false => Standing::Diverged(now),
+                    };
+                    host.schedule_evaluation(now + timeout);
+                }
+                Standing::Diverged(since) if host.has_passed(since + timeout) => {
+                    port.start_repair(now, "its digest differs")
+                }
+                Standing::Ahead(since)
+                    if is_unanimous || is_explained || host.has_passed(since + timeout) =>
+                {
+                    successor = successor.or(is_newest.then_some(index));
+                }
+                _ => {}
+            }
+        }
+        successor
+    }
+}

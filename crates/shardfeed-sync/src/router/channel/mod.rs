@@ -1,0 +1,292 @@
+//! One channel at one node: its ports, and what each of them has been given.
+//!
+//! Sealed *updates* from any port or from the parent form a short log, in which each port has a
+//! version. A port from before the log first gets a *delta*, which one subscriber exports for all
+//! ports with the same base. Neither is trusted: ports report their digests, and one that still
+//! differs from the channel's *head* is repaired over circuits.
+
+mod delivery;
+mod delta;
+mod head;
+mod log;
+mod message;
+mod parent;
+mod port;
+mod repair;
+
+use std::time::Duration;
+
+use shardfeed_core::{Instant, SeededRng};
+
+use self::delta::Deltas;
+use self::log::{UpdateLog, Version};
+pub(super) use self::message::{ChildMessage, Digest, ParentMessage, Report, Update};
+pub use self::message::{DeltaFormat, Demand, UpdateKind};
+use self::parent::Parent;
+use self::port::{Delivery, Port, Standing};
+pub(super) use self::port::{PortId, PortKind};
+pub(super) use self::repair::Pairing;
+use super::RepairConfig;
+use super::outbox::Class;
+use super::wire::Alias;
+use crate::{LinkId, Priority};
+
+/// Whether the parent takes part in a channel.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub(super) enum Declaration {
+    /// This node is the root, or does not declare the channel.
+    None,
+    Pending,
+    Declared(LinkId),
+}
+
+/// What a link has done across all channels.
+#[derive(Debug, Clone, Copy, Default)]
+pub(super) struct LinkActivity {
+    pub(super) connected_at: Instant,
+    pub(super) round_trip_time: Duration,
+    /// When it last carried part of a delta or a circuit's record.
+    pub(super) active_at: Instant,
+    /// Whether it may be the target of another repair.
+    pub(super) has_repair_capacity: bool,
+}
+
+/// The node around a channel.
+pub(super) trait Host {
+    fn get_time(&self) -> Instant;
+    fn get_config(&self) -> &RepairConfig;
+    fn get_rng(&mut self) -> &mut SeededRng;
+    fn is_relay(&self) -> bool;
+    fn get_declaration(&self) -> Declaration;
+    fn get_activity(&self, port: PortId) -> LinkActivity;
+    /// Whether memory allows another delta to be requested.
+    fn has_delta_capacity(&self) -> bool;
+    /// Whether the forwarding limit allows traffic between two links.
+    fn can_forward(&self) -> bool;
+    /// Whether the forwarding limit allows `byte_count` more bytes; if so, counts them.
+    fn admit_forwarded_bytes(&mut self, byte_count: usize) -> bool;
+    /// Whether a live update to `link` would leave soon.
+    fn has_live_capacity(&self, link: LinkId) -> bool;
+    fn send_to_port(
+        &mut self,
+        port: PortId,
+        alias: Alias,
+        priority: Priority,
+        message: ParentMessage<'_>,
+    );
+    fn send_to_parent(&mut self, priority: Priority, message: ChildMessage<'_>);
+    /// Requests a call of [`Channel::deliver_backlog`] at the link's turn.
+    fn request_turn(&mut self, link: LinkId, class: Class);
+    /// Requests a circuit, and a call of [`Channel::end_circuit`] after it.
+    fn splice_circuit(&mut self, pairing: Pairing);
+    /// Requests a call of [`Channel::evaluate`] no later than `deadline`.
+    fn schedule_evaluation(&mut self, deadline: Instant);
+
+    /// Whether `deadline` has passed. If not, the channel is evaluated again then.
+    fn has_passed(&mut self, deadline: Instant) -> bool {
+        let has_passed = deadline <= self.get_time();
+        if !has_passed {
+            self.schedule_evaluation(deadline);
+        }
+        has_passed
+    }
+}
+
+/// The digest that the updates up to a version lead to.
+#[derive(Debug, Clone, Copy, Default)]
+struct Head {
+    digest: Digest,
+    version: Version,
+}
+
+/// The replication state of one channel. After each change, the owner calls [`Self::evaluate`].
+#[derive(Default)]
+pub(super) struct Channel {
+    /// Ordered by id.
+    ports: Vec<Port>,
+    last_inserted_at: Instant,
+    /// How many circuits from elsewhere have asked for any subscriber.
+    retry_count: u32,
+    head: Head,
+    log: UpdateLog,
+    deltas: Deltas,
+    parent: Parent,
+    /// When a circuit to one of the ports last finished, which explains a change of its digest.
+    circuit_finished_at: Option<Instant>,
+}
+
+impl Channel {
+    pub(super) fn count_ports(&self) -> usize {
+        self.ports.len()
+    }
+
+    /// Returns the memory of the sealed data that waits for delivery.
+    pub(super) fn count_held_bytes(&self) -> usize {
+        self.log.count_bytes() + self.deltas.count_bytes()
+    }
+
+    /// Iterates over the child links that have subscribers, with their aliases.
+    pub(super) fn iter_links(&self) -> impl Iterator<Item = (LinkId, Alias)> {
+        self.ports
+            .iter()
+            .filter_map(|port| Some((port.id.as_link()?, port.alias)))
+    }
+
+    pub(super) fn get_report(&self, id: PortId) -> Option<Report> {
+        Some(self.ports[self.find_port(id)?].report)
+    }
+
+    pub(super) fn get_alias(&self, id: PortId) -> Option<Alias> {
+        Some(self.ports[self.find_port(id)?].alias)
+    }
+
+    fn find_port(&self, id: PortId) -> Option<usize> {
+        self.ports.binary_search_by_key(&id, |port| port.id).ok()
+    }
+
+    /// Adds a port, unless it exists.
+    pub(super) fn insert_port(
+        &mut self,
+        now: Instant,
+        id: PortId,
+        alias: Alias,
+        kind: PortKind,
+        report: Report,
+    ) {
+        if let Err(index) = self.ports.binary_search_by_key(&id, |port| port.id) {
+            // Ports are most of a relay's routing state, so doubling would waste too much.
+            if self.ports.len() == self.ports.capacity() {
+                self.ports.reserve_exact(1 + self.ports.len() / 4);
+            }
+            self.ports
+                .insert(index, Port::new(now, id, alias, kind, report));
+            self.last_inserted_at = now;
+            if self.ports.len() == 1 {
+                self.select_founder(now);
+            }
+        }
+    }
+
+    pub(super) fn set_port_kind(&mut self, id: PortId, kind: PortKind) {
+        if let Some(index) = self.find_port(id) {
+            self.ports[index].kind = kind;
+        }
+    }
+
+    pub(super) fn remove_port(&mut self, id: PortId) {
+        if let Some(index) = self.find_port(id) {
+            self.ports.remove(index);
+            self.deltas.fail_source(id);
+        }
+        if self.ports.is_empty() {
+            *self = Self::default();
+        }
+    }
+
+    pub(super) fn handle_child_message(
+        &mut self,
+        id: PortId,
+        message: ChildMessage<'_>,
+        host: &mut impl Host,
+    ) {
+        let (now, Some(index)) = (host.get_time(), self.find_port(id)) else {
+            return;
+        };
+
+        match message {
+            ChildMessage::Report(report) => self.handle_report(now, index, report),
+            ChildMessage::Update(update) => {
+                if update.kind != UpdateKind::Preview {
+                    self.ports[index].count_update(now);
+                }
+                self.forward_update(Some(id), update, host);
+                self.record_acknowledgement(index);
+            }
+            ChildMessage::DeltaPart {
+                id: delta_id,
+                sealed,
+            } => self.deltas.add_part(now, id, delta_id, sealed),
+            ChildMessage::DeltaEnd {
+                id: delta_id,
+                is_complete,
+            } => self.deltas.end_delta(id, delta_id, is_complete),
+        }
+    }
+
+    fn handle_report(&mut self, now: Instant, index: usize, report: Report) {
+        let port = &mut self.ports[index];
+        let previous = std::mem::replace(&mut port.report, report);
+        if previous.update_count != report.update_count {
+            port.counted_at = now;
+        }
+        if previous.digest != report.digest {
+            if port.delivery == Delivery::Offered {
+                port.delivery = Delivery::Unconfirmed;
+            }
+            let was_at_head = previous.digest == self.head.digest
+                && port.version == Some(self.head.version)
+                && port.acknowledged_version == port.version
+                && previous.update_count == report.update_count;
+            match &mut port.standing {
+                // The partners that have been tried lack what the port has gained without an update.
+                Standing::Repairing(repair) if previous.update_count == report.update_count => {
+                    repair.retry_partners()
+                }
+                Standing::Repairing(_) => {}
+                standing if was_at_head => *standing = Standing::Ahead(now),
+                _ => {}
+            }
+        }
+        if previous.loss_parity != report.loss_parity {
+            port.start_repair(now, "it lost an update");
+        }
+        self.record_acknowledgement(index);
+    }
+
+    fn record_acknowledgement(&mut self, index: usize) {
+        let port = &mut self.ports[index];
+        if port.is_acknowledged() {
+            port.has_backlog_in_flight = false;
+            port.acknowledged_version = port.version;
+            if let Some(version) = port.version.filter(|_| port.is_reliable()) {
+                self.log.record_digest(port.report.digest, version);
+            }
+        }
+    }
+
+    /// Starts whatever the ports need, and drops the data that none of them needs any more.
+    pub(super) fn evaluate(&mut self, host: &mut impl Host) {
+        let expiry = host.get_config().hold_timeout;
+        let now = host.get_time();
+        self.log
+            .drop_updates(|_, update| update.received_at + expiry <= now);
+        self.update_head(host);
+        self.update_deltas(host);
+        self.start_repairs(host);
+        self.start_deliveries(host);
+        self.update_parent(host);
+        self.drop_delivered_updates(host.get_declaration());
+        if let Some(received_at) = self.log.get_oldest_time() {
+            host.schedule_evaluation(received_at + expiry);
+        }
+    }
+
+    /// Drops all sealed data. The ports that needed it are repaired.
+    pub(super) fn evict_data(&mut self) {
+        self.log.drop_updates(|_, _| true);
+        self.deltas.fail_all();
+    }
+
+    fn drop_delivered_updates(&mut self, declaration: Declaration) {
+        let ports = self
+            .ports
+            .iter()
+            .filter(|port| port.kind != PortKind::Shared);
+        let needed_version = (ports.filter_map(|port| port.version))
+            .chain(self.deltas.get_oldest_version())
+            .chain((declaration != Declaration::None).then(|| self.parent.get_version()))
+            .fold(self.head.version, Version::min);
+        self.log
+            .drop_updates(|version, _| version <= needed_version);
+    }
+}

@@ -1,0 +1,292 @@
+//! The parent's side of a channel, to which all ports together are one port.
+
+use super::delivery::{TURN_BYTES, admit_update};
+use super::delta::Progress;
+use super::log::Version;
+use super::message::{ChildMessage, Demand, Digest, ParentMessage, Report, Update, UpdateKind};
+use super::port::{PortId, PortKind};
+use super::{Channel, Declaration, Host};
+use crate::router::outbox::Class;
+use crate::{LinkId, Priority};
+
+/// What the parent last said about its own data.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
+enum Supply {
+    #[default]
+    Unknown,
+    /// It has more.
+    Pending,
+    /// It has given everything. The base moves once the head reaches this version.
+    Complete(Version),
+    /// The base has moved.
+    Confirmed,
+}
+
+#[derive(Default)]
+pub(super) struct Parent {
+    /// The parent has been given every update up to this version.
+    version: Version,
+    /// The updates in both directions, modulo 2^16, and the version that includes them.
+    update_count: u16,
+    counted_version: Version,
+    supply: Supply,
+    /// Its digest and update count are the last ones that matched each other.
+    report: Report,
+}
+
+impl Parent {
+    pub(super) fn get_version(&self) -> Version {
+        self.version
+    }
+
+    /// Whether ports that have the newest version may be told that they are in step. A relay serves
+    /// its valley also while its parent has not answered.
+    pub(super) fn is_in_step(&self, is_relay: bool) -> bool {
+        match self.supply {
+            Supply::Unknown => is_relay,
+            Supply::Pending => false,
+            Supply::Complete(_) | Supply::Confirmed => true,
+        }
+    }
+
+    /// Starts over from the `founder`'s state. No port holds the updates after `head_version`.
+    pub(super) fn restart(&mut self, head_version: Version, founder: Report) {
+        self.report.loss_parity ^= head_version < self.counted_version;
+        (self.report.digest, self.report.base) = (founder.digest, founder.base);
+        if let Supply::Complete(_) = self.supply {
+            self.supply = Supply::Confirmed;
+        }
+    }
+
+    /// Records that the ports hold something that the parent has not confirmed.
+    pub(super) fn clear_confirmation(&mut self) {
+        if self.supply != Supply::Pending {
+            self.supply = Supply::Unknown;
+        }
+    }
+
+    fn count_update(&mut self, version: Version) {
+        self.update_count = self.update_count.wrapping_add(1);
+        self.counted_version = self.counted_version.max(version);
+    }
+}
+
+impl Channel {
+    /// Discards what concerned the previous parent.
+    pub(in crate::router) fn reset_parent(&mut self) {
+        let report = Report {
+            digest: self.head.digest,
+            ..self.parent.report.reset_counters()
+        };
+        self.parent = Parent {
+            version: self.log.get_version(),
+            report,
+            ..Parent::default()
+        };
+        for delta in self.deltas.iter_requested_by_parent() {
+            delta.parent_position = None;
+        }
+    }
+
+    /// Replaces the base, if this node is the only subscriber and has replaced its own.
+    pub(in crate::router) fn set_local_base(&mut self, base: Digest) {
+        if let [port] = &mut self.ports[..]
+            && port.id == PortId::Local
+        {
+            (self.parent.report.base, port.first_base) = (base, base);
+        }
+    }
+
+    /// Returns what to tell the parent, or `None` without subscribers.
+    pub(in crate::router) fn summarize_ports(&self) -> Option<Report> {
+        self.ports.first().map(|_| self.parent.report)
+    }
+
+    pub(in crate::router) fn handle_parent_message(
+        &mut self,
+        message: ParentMessage<'_>,
+        host: &mut impl Host,
+    ) {
+        let newest = self.log.get_version();
+        match message {
+            ParentMessage::Update(update) => {
+                if update.kind == UpdateKind::Backlog {
+                    self.parent.supply = Supply::Pending;
+                }
+                self.forward_update(None, update, host);
+                if update.kind != UpdateKind::Preview {
+                    self.parent.count_update(self.log.get_version());
+                }
+            }
+            ParentMessage::InStep(head) => {
+                self.parent.supply = Supply::Complete(newest);
+                let has_sent_all = (self.log.iter_after(self.parent.version))
+                    .all(|(_, update)| update.source.is_none());
+                // Ports can reach this digest over their LAN, without any of them being served here.
+                if let Some((digest, _)) =
+                    head.filter(|(_, count)| has_sent_all && *count == self.parent.update_count)
+                {
+                    self.log.record_digest(digest, newest);
+                }
+            }
+            ParentMessage::Offer(byte_count) => {
+                self.parent.supply = Supply::Pending;
+                self.forward_offer(byte_count, host);
+            }
+            ParentMessage::DeltaRequest(request) => self.handle_delta_request(request, host),
+        }
+    }
+
+    /// Sends a live update from `source` that follows the version `previous`.
+    pub(super) fn forward_live_to_parent(
+        &mut self,
+        source: Option<PortId>,
+        previous: Version,
+        update: Update<'_>,
+        host: &mut impl Host,
+    ) {
+        let Declaration::Declared(link) = host.get_declaration() else {
+            return;
+        };
+        let is_in_order = update.kind == UpdateKind::Live
+            && (self.log.iter_after(self.parent.version))
+                .all(|(version, held)| version > previous || held.source.is_none());
+        if host.has_live_capacity(link) && admit_update(source, None, update.sealed, host) {
+            let kind = if is_in_order {
+                UpdateKind::Live
+            } else {
+                UpdateKind::Preview
+            };
+            host.send_to_parent(
+                Priority::Interactive,
+                ChildMessage::Update(Update { kind, ..update }),
+            );
+            if is_in_order {
+                self.parent.version = previous + 1;
+                self.parent.count_update(previous + 1);
+            }
+        }
+    }
+
+    /// Updates the report, and requests a turn if the parent lacks something.
+    pub(super) fn update_parent(&mut self, host: &mut impl Host) {
+        let parent = &mut self.parent;
+        let newest = self.log.get_version();
+        let unsent =
+            (self.log.iter_after(parent.version)).find(|(_, update)| update.source.is_some());
+        parent.version = unsent.map_or(newest, |(version, _)| version - 1);
+        if (parent.counted_version..=parent.version).contains(&self.head.version) {
+            (parent.report.digest, parent.report.update_count) =
+                (self.head.digest, parent.update_count);
+            if matches!(parent.supply, Supply::Complete(version) if version <= self.head.version) {
+                (parent.report.base, parent.supply) = (self.head.digest, Supply::Confirmed);
+            }
+        }
+        let Some(first) = self.ports.first() else {
+            return;
+        };
+        let ports = self
+            .ports
+            .iter()
+            .filter(|port| port.kind != PortKind::Shared);
+        let subscriber_count: u64 = self.ports.iter().map(|port| 1 << port.report.weight).sum();
+        let report = &mut parent.report;
+        report.weight = (subscriber_count.ilog2() as u8).min(Report::MAX_WEIGHT);
+        report.format = ports
+            .clone()
+            .map(|port| port.report.format)
+            .min()
+            .unwrap_or_default();
+        report.demand = match ports
+            .map(|port| port.report.demand)
+            .max()
+            .unwrap_or_default()
+        {
+            _ if first.id != PortId::Local && !host.can_forward() => {
+                host.schedule_evaluation(host.get_time() + host.get_config().stall_timeout);
+                Demand::Deferred
+            }
+            Demand::OnOffer if host.is_relay() => Demand::Ready,
+            demand => demand,
+        };
+        if report.format == super::DeltaFormat::Unsupported {
+            report.base = report.digest;
+        }
+        if let Declaration::Declared(link) = host.get_declaration() {
+            if parent.version < newest {
+                host.request_turn(link, Class::Shared);
+            }
+            for delta in self.deltas.iter_requested_by_parent() {
+                let has_part = delta
+                    .parent_position
+                    .is_some_and(|(_, index)| index < delta.parts.len());
+                if has_part || delta.progress == Progress::Complete {
+                    let class = if delta.request.is_urgent {
+                        Class::Urgent
+                    } else {
+                        Class::Backlog
+                    };
+                    host.request_turn(link, class);
+                }
+            }
+        }
+    }
+
+    /// Sends one turn of updates or of a requested delta, if `link` leads to the parent.
+    pub(super) fn send_backlog_to_parent(
+        &mut self,
+        link: LinkId,
+        class: Class,
+        host: &mut impl Host,
+    ) {
+        if host.get_declaration() != Declaration::Declared(link) {
+            return;
+        }
+        let (priority, mut sent_bytes) = (class.get_priority(), 0);
+        for (version, held) in self.log.iter_after(self.parent.version) {
+            if class != Class::Shared || sent_bytes >= TURN_BYTES {
+                break;
+            }
+            self.parent.version = version;
+            if admit_update(held.source, None, &held.sealed, host) {
+                let update = Update {
+                    kind: UpdateKind::Backlog,
+                    hop_count: held.hop_count,
+                    sealed: &held.sealed,
+                };
+                host.send_to_parent(priority, ChildMessage::Update(update));
+                self.parent.count_update(version);
+                sent_bytes += held.sealed.len();
+            }
+        }
+        for delta in self.deltas.iter_requested_by_parent() {
+            while sent_bytes < TURN_BYTES
+                && delta.request.is_urgent == (class == Class::Urgent)
+                && let Some((id, index)) = delta.parent_position
+                && let Some(sealed) = delta.parts.get(index)
+            {
+                if !admit_update(Some(delta.source), None, sealed, host) {
+                    delta.progress = Progress::Failed;
+                    break;
+                }
+                host.send_to_parent(priority, ChildMessage::DeltaPart { id, sealed });
+                delta.parent_position = Some((id, index + 1));
+                sent_bytes += sealed.len();
+            }
+            let is_sent = |(_, index): &mut (u8, usize)| *index == delta.parts.len();
+            if delta.progress == Progress::Complete
+                && delta.request.is_urgent == (class == Class::Urgent)
+                && let Some((id, _)) = delta.parent_position.take_if(is_sent)
+            {
+                host.send_to_parent(
+                    priority,
+                    ChildMessage::DeltaEnd {
+                        id,
+                        is_complete: true,
+                    },
+                );
+            }
+        }
+        self.update_parent(host);
+    }
+}

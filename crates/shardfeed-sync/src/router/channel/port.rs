@@ -1,0 +1,149 @@
+//! Ports: the subscribers of one channel on this node or behind one child link.
+
+use shardfeed_core::Instant;
+
+use super::log::Version;
+use super::message::{Demand, Digest, Report};
+use super::repair::Repair;
+use crate::LinkId;
+use crate::router::wire::Alias;
+
+/// Where subscribers are: on this node, or behind a child link.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(in crate::router) enum PortId {
+    Local,
+    Link(LinkId),
+}
+
+impl PortId {
+    pub(in crate::router) fn as_link(self) -> Option<LinkId> {
+        match self {
+            Self::Local => None,
+            Self::Link(link) => Some(link),
+        }
+    }
+}
+
+/// What is behind a port.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(in crate::router) enum PortKind {
+    Device,
+    /// A pinned relay, which is trusted to answer eventually.
+    Backhaul,
+    /// A neighbour whose link session with this node covers the channel.
+    Shared,
+}
+
+/// How far the updates that a port lacks have come.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub(super) enum Delivery {
+    /// Nothing has been sent or offered since the port was last told that it is in step.
+    Idle,
+    /// They wait for the link's turn.
+    Queued { since: Instant, is_urgent: bool },
+    /// They wait for the port's demand.
+    Offered,
+    /// Everything that was held has been sent, or the offer has lapsed.
+    Unconfirmed,
+}
+
+/// How a port's digest compares with the channel's head.
+pub(super) enum Standing {
+    /// It is equal, or updates and deltas are expected to make it so.
+    Following,
+    /// It has differed at the same version since this time.
+    Diverged(Instant),
+    /// The same, after it had been equal. Replicas only grow, so it holds more.
+    Ahead(Instant),
+    Repairing(Box<Repair>),
+}
+
+pub(super) struct Port {
+    pub(super) id: PortId,
+    pub(super) alias: Alias,
+    pub(super) kind: PortKind,
+    pub(super) report: Report,
+    /// The base of the first report. The port can export a delta from there.
+    pub(super) first_base: Digest,
+    /// The port has been given every update up to this version. Without one it needs a delta.
+    pub(super) version: Option<Version>,
+    /// The version that its digest included when it had last counted every update.
+    pub(super) acknowledged_version: Option<Version>,
+    /// The updates in both directions, modulo 2^16.
+    pub(super) update_count: u16,
+    /// When the oldest unacknowledged update passed, or the last one was acknowledged.
+    pub(super) counted_at: Instant,
+    /// Whether a backlog is unacknowledged, which a live update could overtake.
+    pub(super) has_backlog_in_flight: bool,
+    pub(super) delivery: Delivery,
+    /// The id of the delta that the port is receiving, and the index of its next part.
+    pub(super) delta_position: Option<(u8, u16)>,
+    /// How many deltas for the port have failed since it last had a version.
+    pub(super) delta_failure_count: u8,
+    /// The circuits in which the port serves another one.
+    pub(super) partner_count: u16,
+    /// The channel's retry count when a retry last led to the port.
+    pub(super) retry_index: u32,
+    pub(super) inserted_at: Instant,
+    pub(super) standing: Standing,
+}
+
+impl Port {
+    pub(super) fn new(
+        now: Instant,
+        id: PortId,
+        alias: Alias,
+        kind: PortKind,
+        report: Report,
+    ) -> Self {
+        Self {
+            id,
+            alias,
+            kind,
+            report,
+            first_base: report.base,
+            version: None,
+            acknowledged_version: None,
+            update_count: 0,
+            counted_at: now,
+            has_backlog_in_flight: false,
+            delivery: Delivery::Idle,
+            delta_position: None,
+            delta_failure_count: 0,
+            partner_count: 0,
+            retry_index: 0,
+            inserted_at: now,
+            standing: Standing::Following,
+        }
+    }
+
+    /// Whether the port's digest reflects every update that has passed in either direction.
+    pub(super) fn is_acknowledged(&self) -> bool {
+        self.report.update_count == self.update_count
+    }
+
+    pub(super) fn is_urgent(&self) -> bool {
+        self.report.demand == Demand::Urgent
+    }
+
+    pub(super) fn is_repairing(&self) -> bool {
+        matches!(self.standing, Standing::Repairing(_))
+    }
+
+    /// Whether the port's digest says what the updates up to its version lead to.
+    pub(super) fn is_reliable(&self) -> bool {
+        self.kind != PortKind::Shared && !self.is_repairing()
+    }
+
+    /// Whether the port has subscribers of its own to serve.
+    pub(super) fn is_forwarder(&self) -> bool {
+        self.kind == PortKind::Backhaul || self.report.weight > 0
+    }
+
+    pub(super) fn count_update(&mut self, now: Instant) {
+        if self.is_acknowledged() {
+            self.counted_at = now;
+        }
+        self.update_count = self.update_count.wrapping_add(1);
+    }
+}

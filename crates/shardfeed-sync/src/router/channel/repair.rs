@@ -1,0 +1,365 @@
+//! Repairs: circuits for the ports that updates and deltas do not bring into step.
+//!
+//! A forwarder cannot tell which end of a circuit failed. A repair therefore runs in rounds, each
+//! with four times as many partners as the last, and never waits for a partner for longer than a
+//! timeout. Two honest ports meet within a number of rounds that is logarithmic in the others.
+
+use std::time::Duration;
+
+use rand::RngExt;
+use shardfeed_core::Instant;
+
+use super::log::Version;
+use super::message::Demand;
+use super::port::{Port, PortId, PortKind, Standing};
+use super::{Channel, Declaration, Host};
+
+const ROUND_GROWTH: u32 = 4;
+/// A port that serves this many circuits is avoided for one stall timeout. Repaired ports take over.
+const MAX_PARTNER_COUNT: u16 = 2;
+/// After this many rounds, the digest of a port is taken to be as valid as any other.
+const PERSISTENT_ROUND: u8 = 3;
+/// How often a repair that waits for capacity is reconsidered, and the pause between urgent rounds.
+const RECHECK_INTERVAL: Duration = Duration::from_millis(250);
+
+/// A circuit of a repair.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub(in crate::router) struct Pairing {
+    /// The port under repair, which starts the handshake. `None` is a subscriber beyond the parent.
+    pub(in crate::router) target: Option<PortId>,
+    pub(in crate::router) partner: Option<PortId>,
+    /// After round 0, a forwarder behind either port picks any of its subscribers.
+    pub(in crate::router) round: u8,
+    pub(in crate::router) is_urgent: bool,
+}
+
+pub(super) struct Repair {
+    /// The circuits must bring the port to this version. Updates bring the rest.
+    pub(super) version: Option<Version>,
+    /// The number of rounds that have ended.
+    round: u8,
+    /// When the current round started, or the last one ended.
+    changed_at: Instant,
+    /// The circuits of the current round that are still open.
+    circuit_count: u32,
+    /// How many partners have been tried, in the order that `seed` gives; `None` after all of them.
+    tried_count: Option<u32>,
+    /// Ports that were inserted after this time may not have been tried.
+    listed_at: Instant,
+    seed: u64,
+}
+
+impl Repair {
+    pub(super) fn is_persistent(&self) -> bool {
+        self.round >= PERSISTENT_ROUND
+    }
+
+    pub(super) fn retry_partners(&mut self) {
+        self.tried_count.get_or_insert(0);
+    }
+
+    fn end_round(&mut self, now: Instant) {
+        (self.round, self.changed_at, self.circuit_count) = (self.round.saturating_add(1), now, 0);
+    }
+}
+
+impl Port {
+    pub(super) fn start_repair(&mut self, now: Instant, cause: &str) {
+        if !self.is_repairing() {
+            tracing::debug!(port = ?self.id, kind = ?self.kind, report = ?self.report, version = self.version, cause, "repairing a port");
+            self.delta_position = None;
+            self.standing = Standing::Repairing(Box::new(Repair {
+                version: None,
+                round: 0,
+                changed_at: now,
+                circuit_count: 0,
+                tried_count: Some(0),
+                listed_at: now,
+                seed: 0,
+            }));
+        }
+    }
+
+    pub(super) fn is_in_first_round(&self) -> bool {
+        matches!(&self.standing, Standing::Repairing(repair) if repair.round == 0)
+    }
+
+    /// Returns a pseudo-random sort key.
+    pub(super) fn shuffle(&self, seed: u64) -> u64 {
+        let mixed = (self.id.as_link().map_or(0, |link| link.0 + 1) ^ seed)
+            .wrapping_mul(0x9e37_79b9_7f4a_7c15);
+        (mixed ^ mixed >> 32).wrapping_mul(0x9e37_79b9_7f4a_7c15)
+    }
+}
+
+impl Channel {
+    pub(super) fn start_repairs(&mut self, host: &mut impl Host) {
+        let (now, config) = (host.get_time(), *host.get_config());
+        // Once one port has found every partner busy, the others need not look.
+        let mut are_partners_busy = false;
+
+        for index in 0..self.ports.len() {
+            let port = &mut self.ports[index];
+            if port.kind == PortKind::Shared {
+                continue;
+            }
+            // A pinned relay acknowledges once one of its own subscribers has been served.
+            let timeout = config.max_stall_extension
+                + if port.is_forwarder() {
+                    config.hold_timeout
+                } else {
+                    Duration::ZERO
+                };
+            if !port.is_acknowledged() && host.has_passed(port.counted_at + timeout) {
+                port.update_count = port.report.update_count;
+                port.start_repair(now, "it does not acknowledge");
+            }
+            if self.is_round_due(index, host) {
+                let may_wait = !self.ports[index].is_urgent()
+                    && matches!(&self.ports[index].standing, Standing::Repairing(repair)
+                    if repair.round == 0 && now < repair.changed_at + config.stall_timeout);
+                if may_wait && are_partners_busy || !self.start_round(index, may_wait, host) {
+                    are_partners_busy |= may_wait;
+                    host.schedule_evaluation(
+                        now + if may_wait {
+                            RECHECK_INTERVAL
+                        } else {
+                            config.stall_timeout
+                        },
+                    );
+                }
+            }
+        }
+    }
+
+    /// Ends the port's round if it has stalled, and returns whether the next one may start.
+    fn is_round_due(&mut self, index: usize, host: &mut impl Host) -> bool {
+        let (now, config) = (host.get_time(), *host.get_config());
+        let port = &mut self.ports[index];
+        let Standing::Repairing(repair) = &mut port.standing else {
+            return false;
+        };
+        let activity = host.get_activity(port.id);
+        let is_due = if repair.circuit_count > 0 {
+            let timeout = config.stall_timeout + 4 * activity.round_trip_time;
+            let deadline = (repair.changed_at.max(activity.active_at) + timeout)
+                .min(repair.changed_at + config.max_stall_extension);
+            // The circuits stay open, in case their paths are merely slow.
+            let is_stalled = host.has_passed(deadline);
+            if is_stalled {
+                repair.end_round(now);
+            }
+            is_stalled
+        } else {
+            let pause = match port.report.demand {
+                Demand::Deferred => config.max_stall_extension,
+                _ if repair.round == 0 => Duration::ZERO,
+                _ if repair.tried_count.is_none() && self.last_inserted_at <= repair.listed_at => {
+                    config.retry_interval
+                }
+                Demand::Urgent => RECHECK_INTERVAL,
+                _ => config.divergence_timeout,
+            };
+            host.has_passed(repair.changed_at + pause)
+        };
+        is_due && (activity.has_repair_capacity || host.has_passed(now + RECHECK_INTERVAL))
+    }
+
+    /// Pairs the port with its next partners, and returns whether there are any.
+    fn start_round(
+        &mut self,
+        index: usize,
+        avoids_busy_partners: bool,
+        host: &mut impl Host,
+    ) -> bool {
+        let (now, random) = (host.get_time(), host.get_rng().random());
+        let target = &self.ports[index];
+        let Standing::Repairing(repair) = &target.standing else {
+            return false;
+        };
+        let Repair {
+            round,
+            mut tried_count,
+            mut listed_at,
+            ..
+        } = **repair;
+        let seed = if round == 0 || tried_count.is_none() {
+            random
+        } else {
+            repair.seed
+        };
+        let can_forward = target.id == PortId::Local || host.can_forward();
+        let others = self.ports.iter().filter(|port| {
+            port.report.digest != target.report.digest
+                && port.kind != PortKind::Shared
+                && (can_forward || port.id == PortId::Local)
+        });
+        let partners: Vec<Option<PortId>> = if round == 0 {
+            let is_free = |port: &&Port| {
+                !avoids_busy_partners
+                    || port.is_reliable()
+                        && port.version.is_some()
+                        && (port.id == PortId::Local || port.partner_count < MAX_PARTNER_COUNT)
+            };
+            let best = others.filter(is_free).min_by_key(|port| {
+                let is_behind = port.report.digest != self.head.digest;
+                (
+                    port.id != PortId::Local,
+                    is_behind,
+                    port.kind,
+                    port.partner_count,
+                    port.shuffle(seed),
+                )
+            });
+            best.map(|port| Some(port.id)).into_iter().collect()
+        } else {
+            // Each subscriber behind a port gets a chance, at both ends.
+            let is_untried = |port: &Port| tried_count.is_none() && port.inserted_at > listed_at;
+            let mut candidates: Vec<_> = others
+                .flat_map(|port| {
+                    let count = 1 << port.report.weight.max(target.report.weight);
+                    (0..count).map(move |copy| {
+                        (!is_untried(port), copy, port.shuffle(seed), Some(port.id))
+                    })
+                })
+                .collect();
+            if can_forward
+                && matches!(host.get_declaration(), Declaration::Declared(_))
+                && !candidates.is_empty()
+            {
+                let copies = 0..host.get_config().max_round_circuits;
+                candidates.extend(copies.map(|copy| (true, copy, seed, None)));
+            }
+            candidates.sort_unstable();
+            let count = match tried_count {
+                Some(_) => ROUND_GROWTH.saturating_pow(round.into()),
+                None => candidates
+                    .iter()
+                    .filter(|(is_tried, ..)| !is_tried)
+                    .count()
+                    .max(1) as u32,
+            };
+            let count = count
+                .min(host.get_config().max_round_circuits)
+                .min(candidates.len() as u32);
+            let first = tried_count.unwrap_or(0);
+            if tried_count.is_none() {
+                listed_at = now;
+            }
+            tried_count =
+                tried_count
+                    .map(|tried_count| tried_count + count)
+                    .filter(|tried_count| {
+                        (*tried_count as usize) < candidates.len() || round < PERSISTENT_ROUND
+                    });
+            let rotated = candidates
+                .iter()
+                .cycle()
+                .skip(first as usize % candidates.len().max(1));
+            rotated
+                .take(count as usize)
+                .map(|(.., partner)| *partner)
+                .collect()
+        };
+        let (target, is_urgent) = (Some(target.id), target.is_urgent());
+        for &partner in &partners {
+            let partner_index = partner.and_then(|id| self.find_port(id));
+            let is_urgent =
+                is_urgent || partner_index.is_some_and(|index| self.ports[index].is_urgent());
+            self.begin_circuit(partner);
+            host.splice_circuit(Pairing {
+                target,
+                partner,
+                round,
+                is_urgent,
+            });
+        }
+        if let Standing::Repairing(repair) = &mut self.ports[index].standing
+            && !partners.is_empty()
+        {
+            let circuit_count = partners.len() as u32;
+            **repair = Repair {
+                round,
+                changed_at: now,
+                circuit_count,
+                tried_count,
+                listed_at,
+                seed,
+                ..**repair
+            };
+            host.schedule_evaluation(now + host.get_config().stall_timeout);
+        }
+        !partners.is_empty()
+    }
+
+    /// Counts a circuit that `partner` serves.
+    pub(in crate::router) fn begin_circuit(&mut self, partner: Option<PortId>) {
+        if let Some(index) = partner.and_then(|id| self.find_port(id)) {
+            let port = &mut self.ports[index];
+            port.partner_count = port.partner_count.saturating_add(1);
+        }
+    }
+
+    pub(in crate::router) fn end_circuit(
+        &mut self,
+        now: Instant,
+        pairing: Pairing,
+        is_finished: bool,
+    ) {
+        if is_finished {
+            self.circuit_finished_at = Some(now);
+        }
+        if let Some(index) = pairing.partner.and_then(|id| self.find_port(id)) {
+            self.ports[index].partner_count = self.ports[index].partner_count.saturating_sub(1);
+        }
+        if let Some(index) = pairing.target.and_then(|id| self.find_port(id))
+            && let port = &mut self.ports[index]
+            && let Standing::Repairing(repair) = &mut port.standing
+            && repair.round == pairing.round
+            && repair.circuit_count > 0
+        {
+            repair.circuit_count -= 1;
+            if repair.circuit_count == 0 {
+                repair.end_round(now);
+                // The port ended the circuit because a neighbour is fetching the same entries.
+                repair.round -= u8::from(port.report.demand == Demand::Deferred);
+            }
+        }
+    }
+
+    /// Selects the port to which a circuit from `origin` leads. With `is_retry` the ports take turns;
+    /// otherwise it has the digest of `origin`, or the head's if the circuit comes from the parent.
+    pub(in crate::router) fn select_port(
+        &mut self,
+        origin: Option<PortId>,
+        is_retry: bool,
+        seed: u64,
+    ) -> Option<PortId> {
+        if is_retry {
+            let others = self.ports.iter_mut().filter(|port| Some(port.id) != origin);
+            let port = others.min_by_key(|port| port.retry_index)?;
+            self.retry_count = self.retry_count.wrapping_add(1);
+            port.retry_index = self.retry_count;
+            return Some(port.id);
+        }
+        let others = self.ports.iter().filter(|port| Some(port.id) != origin);
+        let port = match origin {
+            None => others.min_by_key(|port| {
+                let is_behind = port.report.digest != self.head.digest;
+                (
+                    port.id != PortId::Local,
+                    is_behind,
+                    port.report.demand == Demand::Deferred,
+                    port.partner_count,
+                    port.shuffle(seed),
+                )
+            }),
+            Some(origin) => {
+                let digest = self.get_report(origin)?.digest;
+                let equal = others.filter(|port| port.report.digest == digest);
+                equal.min_by_key(|port| (port.id != PortId::Local, port.kind, port.shuffle(seed)))
+            }
+        };
+        port.map(|port| port.id)
+    }
+}

@@ -1,0 +1,232 @@
+//! Runs a channel's operations against the node's links, limits and owner.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use shardfeed_core::{Instant, SeededRng};
+
+use super::channel::{
+    Channel, ChildMessage, Declaration, Host, LinkActivity, Pairing, ParentMessage, PortId,
+};
+use super::keys::ChannelKey;
+use super::limits::MAX_QUEUED_BYTES;
+use super::meter::ForwardingMeter;
+use super::neighbour::Neighbour;
+use super::outbox::{Class, Outbox};
+use super::uplink::Uplink;
+use super::wire::{Alias, Frame};
+use super::{ChannelId, DeltaQuery, RepairConfig, Router, RouterConfig, RouterEvent};
+use crate::{LinkId, Priority};
+
+/// A pinned relay acts for many devices, so it may be the target of this many times more repairs.
+const BACKHAUL_REPAIR_FACTOR: usize = 16;
+
+pub(super) struct ChannelHost<'a> {
+    id: ChannelId,
+    key: Option<&'a ChannelKey>,
+    now: Instant,
+    config: &'a RouterConfig,
+    rng: &'a mut SeededRng,
+    neighbours: &'a BTreeMap<LinkId, Neighbour>,
+    /// `None` also for a public channel that is not declared.
+    uplink: Option<&'a Uplink>,
+    outbox: &'a mut Outbox,
+    meter: &'a mut ForwardingMeter,
+    events: &'a mut VecDeque<RouterEvent>,
+    held_bytes: usize,
+    pairings: Vec<Pairing>,
+    deadline: Option<Instant>,
+}
+
+impl Router {
+    /// Applies `operation` to a channel and has the channel evaluated afterwards.
+    pub(super) fn modify_channel(
+        &mut self,
+        id: ChannelId,
+        operation: impl FnOnce(&mut Channel, &mut ChannelHost<'_>),
+    ) {
+        self.run_channel(id, operation);
+        self.channels.request_evaluation(self.now, id);
+    }
+
+    pub(super) fn evaluate_channels(&mut self) {
+        while let Some(id) = self.channels.poll_due_channel(self.now) {
+            self.apply_local_report(id);
+            self.run_channel(id, |channel, host| channel.evaluate(host));
+            self.queue_report(id);
+        }
+    }
+
+    pub(super) fn run_channel(
+        &mut self,
+        id: ChannelId,
+        operation: impl FnOnce(&mut Channel, &mut ChannelHost<'_>),
+    ) {
+        let held_bytes = self.channels.count_held_bytes();
+        let Some(entry) = self.channels.get_mut(id) else {
+            return;
+        };
+        let _span = tracing::debug_span!("channel", id = id.0).entered();
+        let mut host = ChannelHost {
+            id,
+            key: entry.local.as_ref().map(|local| &local.key),
+            now: self.now,
+            config: &self.config,
+            rng: &mut self.rng,
+            neighbours: &self.neighbours,
+            uplink: (self.uplink.as_ref()).filter(|uplink| {
+                entry.name.as_subscription().is_none() || uplink.get_alias(id).is_some()
+            }),
+            outbox: &mut self.outbox,
+            meter: &mut self.meter,
+            events: &mut self.events,
+            held_bytes,
+            pairings: Vec::new(),
+            deadline: None,
+        };
+        operation(&mut entry.state, &mut host);
+        let ChannelHost {
+            pairings, deadline, ..
+        } = host;
+        if let Some(deadline) = deadline {
+            self.channels.schedule_evaluation(id, deadline);
+        }
+        self.channels
+            .update_held_bytes(self.now, id, self.config.repair.max_held_bytes);
+        for pairing in pairings {
+            self.splice_circuit(id, pairing);
+        }
+    }
+}
+
+impl ChannelHost<'_> {
+    fn create_event(&self, message: ParentMessage<'_>) -> RouterEvent {
+        let channel = self.id;
+        match message {
+            ParentMessage::Update(update) => RouterEvent::Update {
+                link: None,
+                channel,
+                kind: update.kind,
+                batch: self
+                    .key
+                    .and_then(|key| key.open_batch(update.sealed))
+                    .unwrap_or_default(),
+            },
+            ParentMessage::InStep(_) => RouterEvent::InStep { channel },
+            ParentMessage::Offer(byte_count) => RouterEvent::Offer {
+                channel,
+                byte_count: byte_count as usize,
+            },
+            ParentMessage::DeltaRequest(request) => RouterEvent::DeltaRequested {
+                channel,
+                query: DeltaQuery {
+                    id: request.id,
+                    base: request.base,
+                    format: request.format,
+                },
+            },
+        }
+    }
+}
+
+impl Host for ChannelHost<'_> {
+    fn get_time(&self) -> Instant {
+        self.now
+    }
+
+    fn get_config(&self) -> &RepairConfig {
+        &self.config.repair
+    }
+
+    fn get_rng(&mut self) -> &mut SeededRng {
+        self.rng
+    }
+
+    fn is_relay(&self) -> bool {
+        self.config.is_relay
+    }
+
+    fn get_declaration(&self) -> Declaration {
+        self.uplink
+            .map_or(Declaration::None, |uplink| uplink.get_declaration(self.id))
+    }
+
+    fn get_activity(&self, port: PortId) -> LinkActivity {
+        let Some(neighbour) = port.as_link().and_then(|link| self.neighbours.get(&link)) else {
+            return LinkActivity {
+                has_repair_capacity: true,
+                ..LinkActivity::default()
+            };
+        };
+        let factor = if neighbour.is_trusted() {
+            BACKHAUL_REPAIR_FACTOR
+        } else {
+            1
+        };
+        let limit = match self.outbox.get_bulk_bytes() > MAX_QUEUED_BYTES / 2 {
+            true => factor,
+            false => factor * self.config.repair.max_link_repairs,
+        };
+        LinkActivity {
+            connected_at: neighbour.connected_at,
+            round_trip_time: neighbour.round_trip_time,
+            active_at: neighbour.active_at,
+            has_repair_capacity: neighbour.repair_count < limit,
+        }
+    }
+
+    fn has_delta_capacity(&self) -> bool {
+        self.held_bytes < self.config.repair.max_held_bytes / 2
+    }
+
+    fn can_forward(&self) -> bool {
+        self.meter.get_blocked_until(self.now).is_none()
+    }
+
+    fn admit_forwarded_bytes(&mut self, byte_count: usize) -> bool {
+        self.meter.admit_multicast_bytes(self.now, byte_count)
+    }
+
+    fn has_live_capacity(&self, link: LinkId) -> bool {
+        self.outbox.has_live_capacity(link)
+    }
+
+    fn send_to_port(
+        &mut self,
+        port: PortId,
+        alias: Alias,
+        priority: Priority,
+        message: ParentMessage<'_>,
+    ) {
+        match port {
+            PortId::Local => self.events.push_back(self.create_event(message)),
+            PortId::Link(link) => {
+                self.outbox
+                    .send_frame(link, priority, &Frame::Down { alias, message })
+            }
+        }
+    }
+
+    fn send_to_parent(&mut self, priority: Priority, message: ChildMessage<'_>) {
+        if let Some(uplink) = self.uplink
+            && let Some(alias) = uplink.get_alias(self.id)
+        {
+            self.outbox
+                .send_frame(uplink.link, priority, &Frame::Up { alias, message });
+        }
+    }
+
+    fn request_turn(&mut self, link: LinkId, class: Class) {
+        self.outbox.request_turn(link, class, self.id);
+    }
+
+    fn splice_circuit(&mut self, pairing: Pairing) {
+        self.pairings.push(pairing);
+    }
+
+    fn schedule_evaluation(&mut self, deadline: Instant) {
+        self.deadline = Some(
+            self.deadline
+                .map_or(deadline, |earlier| earlier.min(deadline)),
+        );
+    }
+}

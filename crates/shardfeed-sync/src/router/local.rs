@@ -1,0 +1,271 @@
+//! This node's own subscriptions, as the router's owner sees them.
+
+use shardfeed_core::Instant;
+
+use super::channel::{ChildMessage, PortId, PortKind, Report, Update};
+use super::keys::ChannelKey;
+use super::limits::MAX_UPDATE_BYTES;
+use super::{ChannelId, ChannelSpec, DeltaFormat, DeltaQuery, Demand, Router, StateId, UpdateKind};
+use crate::LinkId;
+
+pub(super) struct LocalSubscription {
+    pub(super) key: ChannelKey,
+    pub(super) reference_count: usize,
+    pub(super) is_urgent: bool,
+    is_deferred: bool,
+    /// `None` until the owner has set a state. The channel gets it at its next evaluation, so the
+    /// changes of one step form one report.
+    report: Option<Report>,
+}
+
+impl Router {
+    /// Subscribes to a channel. Calls are counted: an equal `spec` returns the same id, which stays
+    /// valid until as many [`Self::unsubscribe`] calls. [`Self::set_state`] must follow.
+    pub fn subscribe(&mut self, now: Instant, spec: ChannelSpec) -> ChannelId {
+        self.now = now;
+        let (name, key) = ChannelKey::from_spec(spec);
+        let (id, channel) = self.channels.intern_channel(name);
+        let local = channel.local.get_or_insert_with(|| {
+            self.local_channel_count += 1;
+            Box::new(LocalSubscription {
+                key,
+                reference_count: 0,
+                is_urgent: false,
+                is_deferred: false,
+                report: None,
+            })
+        });
+        local.reference_count += 1;
+        self.handle_membership_change(id);
+        id
+    }
+
+    /// Reverses one [`Self::subscribe`] call. The last one fails the channel's open circuits.
+    pub fn unsubscribe(&mut self, now: Instant, channel: ChannelId) {
+        self.now = now;
+        let Some(entry) = self.channels.get_mut(channel) else {
+            return;
+        };
+        let Some(local) = &mut entry.local else {
+            return;
+        };
+        local.reference_count -= 1;
+        if local.reference_count == 0 {
+            entry.local = None;
+            entry.state.remove_port(PortId::Local);
+            self.local_channel_count -= 1;
+            self.reset_channel_circuits(channel);
+            for link in self.sharing_links.clone() {
+                self.set_shared(now, link, channel, false);
+            }
+        }
+        self.handle_membership_change(channel);
+    }
+
+    /// Sets the state of the local copy. Call it after subscribing and after every change.
+    pub fn set_state(&mut self, now: Instant, channel: ChannelId, state: StateId) {
+        self.modify_local(now, channel, |local| {
+            let report = local.report.get_or_insert_default();
+            report.digest = local.key.compute_digest(state);
+            if report.format == DeltaFormat::Unsupported {
+                report.base = report.digest;
+            }
+        });
+    }
+
+    /// Sets the state in which the local copy was last in step, and the deltas that it can import.
+    pub fn set_base(
+        &mut self,
+        now: Instant,
+        channel: ChannelId,
+        base: StateId,
+        format: DeltaFormat,
+    ) {
+        let Some(base) = self
+            .channels
+            .get_key(channel)
+            .map(|key| key.compute_digest(base))
+        else {
+            return;
+        };
+        self.modify_report(now, channel, |report| {
+            (report.base, report.format) = (base, format)
+        });
+        self.modify_channel(channel, |channel, _| channel.set_local_base(base));
+    }
+
+    /// Says how soon this node needs what it lacks. Without a neighbour on a LAN it needs no offer.
+    pub fn set_demand(&mut self, now: Instant, channel: ChannelId, demand: Demand) {
+        self.modify_report(now, channel, |report| report.demand = demand);
+    }
+
+    /// Postpones deliveries and repairs while a neighbour is responsible for fetching the channel.
+    pub fn set_deferred(&mut self, now: Instant, channel: ChannelId, is_deferred: bool) {
+        self.modify_local(now, channel, |local| local.is_deferred = is_deferred);
+    }
+
+    /// Makes the channel's deliveries and repairs interactive while a user waits for a join.
+    pub fn set_urgent(&mut self, now: Instant, channel: ChannelId, is_urgent: bool) {
+        self.modify_local(now, channel, |local| local.is_urgent = is_urgent);
+    }
+
+    /// Records whether the direct session on `link` covers the channel.
+    pub fn set_shared(&mut self, now: Instant, link: LinkId, channel: ChannelId, is_shared: bool) {
+        self.now = now;
+        let is_shared = is_shared && self.channels.get_key(channel).is_some();
+        let Some(neighbour) = self.neighbours.get_mut(&link) else {
+            return;
+        };
+        let shared = &mut neighbour.shared_channels;
+        let has_changed = if is_shared {
+            shared.insert(channel)
+        } else {
+            shared.remove(&channel)
+        };
+        if has_changed {
+            self.sharing_links.insert(link);
+            self.topology
+                .set_similar(now, link, shared.len() * 2 > self.local_channel_count);
+            let kind = neighbour.get_port_kind(channel);
+            self.modify_channel(channel, |channel, _| {
+                channel.set_port_kind(PortId::Link(link), kind)
+            });
+        }
+    }
+
+    /// Sends a batch of at most [`MAX_UPDATE_BYTES`] to the other subscribers of a private channel.
+    pub fn publish_update(
+        &mut self,
+        now: Instant,
+        channel: ChannelId,
+        kind: UpdateKind,
+        batch: &[u8],
+    ) {
+        self.now = now;
+        self.apply_local_report(channel);
+        if let Some(key) = self
+            .channels
+            .get_key(channel)
+            .filter(|_| batch.len() <= MAX_UPDATE_BYTES)
+        {
+            let sealed = &key.seal_batch(batch, kind != UpdateKind::Backlog);
+            self.send_local_message(
+                channel,
+                ChildMessage::Update(Update {
+                    kind,
+                    hop_count: 0,
+                    sealed,
+                }),
+            );
+            if kind != UpdateKind::Preview {
+                self.acknowledge_update(now, channel, true);
+            }
+        }
+    }
+
+    /// Says that the state reflects one more update, or that the update could not be stored.
+    pub fn acknowledge_update(&mut self, now: Instant, channel: ChannelId, is_stored: bool) {
+        self.modify_report(now, channel, |report| {
+            report.update_count = report.update_count.wrapping_add(1)
+        });
+        if !is_stored && let Some(entry) = self.channels.get_mut(channel) {
+            let parity = entry
+                .state
+                .get_report(PortId::Local)
+                .is_some_and(|report| report.loss_parity);
+            self.modify_report(now, channel, |report| report.loss_parity = !parity);
+        }
+    }
+
+    /// Whether `query` asks for the changes since `state`.
+    pub fn is_delta_base(&self, channel: ChannelId, query: DeltaQuery, state: StateId) -> bool {
+        (self.channels.get_key(channel)).is_some_and(|key| key.compute_digest(state) == query.base)
+    }
+
+    /// Answers `query` with batches of at most [`MAX_UPDATE_BYTES`], or refuses it with `None`.
+    pub fn send_delta(
+        &mut self,
+        now: Instant,
+        channel: ChannelId,
+        query: DeltaQuery,
+        batches: Option<&[Vec<u8>]>,
+    ) {
+        self.now = now;
+        let id = query.id;
+        for batch in batches.into_iter().flatten() {
+            if let Some(key) = self.channels.get_key(channel) {
+                let sealed = &key.seal_batch(batch, false);
+                self.send_local_message(channel, ChildMessage::DeltaPart { id, sealed });
+            }
+        }
+        let is_complete = batches.is_some();
+        self.send_local_message(channel, ChildMessage::DeltaEnd { id, is_complete });
+    }
+
+    /// Gives the channel the local subscription's report.
+    pub(super) fn apply_local_report(&mut self, id: ChannelId) {
+        let Some(local) = self.channels.get(id).and_then(|entry| entry.local.as_ref()) else {
+            return;
+        };
+        let Some(mut report) = local.report else {
+            return;
+        };
+        report.demand = match report.demand {
+            _ if local.is_deferred => Demand::Deferred,
+            Demand::OnOffer | Demand::Ready if local.is_urgent => Demand::Urgent,
+            Demand::OnOffer
+                if report.format != DeltaFormat::Unsupported && !self.lan.has_neighbours() =>
+            {
+                Demand::Ready
+            }
+            demand => demand,
+        };
+        let now = self.now;
+        self.run_channel(id, |channel, host| {
+            channel.insert_port(now, PortId::Local, 0, PortKind::Device, report);
+            channel.handle_child_message(PortId::Local, ChildMessage::Report(report), host);
+        });
+    }
+
+    /// Updates the demand of every subscription after the first LAN link opens or the last one closes.
+    pub(super) fn update_local_demands(&mut self) {
+        let subscribed = self
+            .channels
+            .iter()
+            .filter(|(_, entry)| entry.local.is_some() && entry.name.as_subscription().is_none());
+        for id in Vec::from_iter(subscribed.map(|(id, _)| id)) {
+            self.channels.request_evaluation(self.now, id);
+        }
+    }
+
+    fn send_local_message(&mut self, id: ChannelId, message: ChildMessage<'_>) {
+        self.modify_channel(id, |channel, host| {
+            channel.handle_child_message(PortId::Local, message, host)
+        });
+    }
+
+    fn modify_report(&mut self, now: Instant, id: ChannelId, update: impl FnOnce(&mut Report)) {
+        self.modify_local(now, id, |local| {
+            if let Some(report) = &mut local.report {
+                update(report);
+            }
+        });
+    }
+
+    fn modify_local(
+        &mut self,
+        now: Instant,
+        id: ChannelId,
+        update: impl FnOnce(&mut LocalSubscription),
+    ) {
+        self.now = now;
+        if let Some(local) = self
+            .channels
+            .get_mut(id)
+            .and_then(|entry| entry.local.as_mut())
+        {
+            update(local);
+            self.channels.request_evaluation(now, id);
+        }
+    }
+}

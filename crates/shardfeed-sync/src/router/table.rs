@@ -1,0 +1,213 @@
+//! All channels of a node, by id and by name, and when each is next evaluated.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Index;
+use std::time::Duration;
+
+use shardfeed_core::{Instant, Selection, Subscription, Topic};
+
+use super::ChannelId;
+use super::channel::{Channel, Pairing};
+use super::keys::{ChannelKey, ChannelName};
+use super::local::LocalSubscription;
+use crate::LinkId;
+
+/// An evaluation visits every port, so the changes of a large channel share one.
+const EVALUATION_INTERVAL_PER_PORT: Duration = Duration::from_micros(50);
+
+pub(super) struct ChannelEntry {
+    pub(super) name: ChannelName,
+    pub(super) state: Channel,
+    pub(super) local: Option<Box<LocalSubscription>>,
+    /// The number of aliases that children hold for this channel.
+    pub(super) alias_count: u32,
+    /// The selections solicited from each child, or by the parent (`None`).
+    pub(super) solicitations: BTreeSet<(Option<LinkId>, Selection)>,
+    evaluated_at: Instant,
+    evaluation_at: Option<Instant>,
+    held_bytes: usize,
+}
+
+impl ChannelEntry {
+    pub(super) fn get_key(&self) -> Option<&ChannelKey> {
+        self.local.as_ref().map(|local| &local.key)
+    }
+}
+
+#[derive(Default)]
+pub(super) struct ChannelTable {
+    entries: BTreeMap<ChannelId, Box<ChannelEntry>>,
+    ids: BTreeMap<ChannelName, ChannelId>,
+    last_id: u64,
+    evaluations: BTreeSet<(Instant, ChannelId)>,
+    /// The channels that hold sealed data, by its size.
+    holders: BTreeSet<(usize, ChannelId)>,
+    held_bytes: usize,
+}
+
+impl Index<ChannelId> for ChannelTable {
+    type Output = ChannelEntry;
+
+    fn index(&self, id: ChannelId) -> &ChannelEntry {
+        &self.entries[&id]
+    }
+}
+
+impl ChannelTable {
+    pub(super) fn count_channels(&self) -> usize {
+        self.entries.len()
+    }
+
+    pub(super) fn count_held_bytes(&self) -> usize {
+        self.held_bytes
+    }
+
+    pub(super) fn get(&self, id: ChannelId) -> Option<&ChannelEntry> {
+        self.entries.get(&id).map(Box::as_ref)
+    }
+
+    pub(super) fn get_mut(&mut self, id: ChannelId) -> Option<&mut ChannelEntry> {
+        self.entries.get_mut(&id).map(Box::as_mut)
+    }
+
+    /// Returns the key of a local subscription.
+    pub(super) fn get_key(&self, id: ChannelId) -> Option<&ChannelKey> {
+        self.get(id)?.get_key()
+    }
+
+    pub(super) fn find_id(&self, name: &ChannelName) -> Option<ChannelId> {
+        self.ids.get(name).copied()
+    }
+
+    pub(super) fn iter(&self) -> impl Iterator<Item = (ChannelId, &ChannelEntry)> {
+        self.entries.iter().map(|(id, entry)| (*id, &**entry))
+    }
+
+    /// Iterates over the channels of the public `topic`.
+    pub(super) fn iter_topic(
+        &self,
+        topic: Topic,
+    ) -> impl Iterator<Item = (ChannelId, &Subscription)> {
+        // `Selection::Complete` sorts first.
+        let later = self
+            .ids
+            .range(ChannelName::Public(Box::new(topic.into()))..);
+        later
+            .map_while(|(name, id)| Some((*id, name.as_subscription()?)))
+            .take_while(move |(_, subscription)| subscription.topic == topic)
+    }
+
+    pub(super) fn intern_channel(&mut self, name: ChannelName) -> (ChannelId, &mut ChannelEntry) {
+        let id = *self.ids.entry(name.clone()).or_insert_with(|| {
+            self.last_id += 1;
+            ChannelId(self.last_id)
+        });
+        let entry = self.entries.entry(id).or_insert_with(|| {
+            Box::new(ChannelEntry {
+                name,
+                state: Channel::default(),
+                local: None,
+                alias_count: 0,
+                solicitations: BTreeSet::new(),
+                evaluated_at: Instant::ZERO,
+                evaluation_at: None,
+                held_bytes: 0,
+            })
+        });
+        (id, entry)
+    }
+
+    pub(super) fn remove_channel(&mut self, id: ChannelId) {
+        if let Some(entry) = self.entries.remove(&id) {
+            self.ids.remove(&entry.name);
+            self.holders.remove(&(entry.held_bytes, id));
+            self.held_bytes -= entry.held_bytes;
+            if let Some(deadline) = entry.evaluation_at {
+                self.evaluations.remove(&(deadline, id));
+            }
+        }
+    }
+
+    /// Makes every channel start afresh with a new parent.
+    pub(super) fn reset_parent(&mut self, now: Instant) {
+        self.entries
+            .values_mut()
+            .for_each(|entry| entry.state.reset_parent());
+        for id in Vec::from_iter(self.holders.iter().map(|(_, id)| *id)) {
+            self.request_evaluation(now, id);
+        }
+    }
+
+    pub(super) fn end_circuit(
+        &mut self,
+        now: Instant,
+        id: ChannelId,
+        pairing: Pairing,
+        is_finished: bool,
+    ) {
+        if let Some(entry) = self.get_mut(id) {
+            entry.state.end_circuit(now, pairing, is_finished);
+            self.request_evaluation(now, id);
+        }
+    }
+
+    /// Evaluates a channel that has changed as soon as its size allows.
+    pub(super) fn request_evaluation(&mut self, now: Instant, id: ChannelId) {
+        if let Some(entry) = self.get(id) {
+            let other_count = entry.state.count_ports().saturating_sub(1) as u32;
+            let earliest = entry.evaluated_at + EVALUATION_INTERVAL_PER_PORT * other_count;
+            self.schedule_evaluation(id, earliest.max(now));
+        }
+    }
+
+    /// Evaluates a channel at `deadline` at the latest.
+    pub(super) fn schedule_evaluation(&mut self, id: ChannelId, deadline: Instant) {
+        if let Some(entry) = self.entries.get_mut(&id)
+            && entry
+                .evaluation_at
+                .is_none_or(|scheduled| deadline < scheduled)
+        {
+            if let Some(scheduled) = entry.evaluation_at.replace(deadline) {
+                self.evaluations.remove(&(scheduled, id));
+            }
+            self.evaluations.insert((deadline, id));
+        }
+    }
+
+    pub(super) fn poll_timeout(&self) -> Option<Instant> {
+        self.evaluations.first().map(|(deadline, _)| *deadline)
+    }
+
+    /// Returns a channel that must be evaluated now.
+    pub(super) fn poll_due_channel(&mut self, now: Instant) -> Option<ChannelId> {
+        self.poll_timeout().filter(|deadline| *deadline <= now)?;
+        let (_, id) = self.evaluations.pop_first()?;
+        let entry = self.get_mut(id)?;
+        (entry.evaluated_at, entry.evaluation_at) = (now, None);
+        Some(id)
+    }
+
+    /// Recounts a channel's sealed data. Above `max_bytes` in all, the channels with the most lose theirs.
+    pub(super) fn update_held_bytes(&mut self, now: Instant, id: ChannelId, max_bytes: usize) {
+        let Some(entry) = self.entries.get_mut(&id) else {
+            return;
+        };
+        let byte_count = entry.state.count_held_bytes();
+        let previous = std::mem::replace(&mut entry.held_bytes, byte_count);
+        if previous != byte_count {
+            self.holders.remove(&(previous, id));
+            self.holders
+                .extend((byte_count > 0).then_some((byte_count, id)));
+            self.held_bytes = self.held_bytes - previous + byte_count;
+        }
+        while self.held_bytes > max_bytes
+            && let Some((byte_count, id)) = self.holders.pop_last()
+            && let Some(entry) = self.entries.get_mut(&id)
+        {
+            entry.state.evict_data();
+            entry.held_bytes = 0;
+            self.held_bytes -= byte_count;
+            self.request_evaluation(now, id);
+        }
+    }
+}

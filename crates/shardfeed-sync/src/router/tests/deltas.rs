@@ -1,0 +1,223 @@
+//! Catching up through updates and deltas.
+
+use rand::{RngExt, SeedableRng};
+use shardfeed_core::SeededRng;
+
+use super::network::{Network, NodeIndex};
+use super::node::Behaviour;
+use super::seconds;
+
+/// Returns two relays in a row, and a member behind the first that has been online throughout and
+/// has gained `entry_count` entries since the state `[0]`.
+fn create_valley(seed: u64, entry_count: u32) -> (Network, NodeIndex, NodeIndex) {
+    let mut network = Network::new(seed);
+    let remote_relay = network.add_relay(&[]);
+    let remote_member = network.add_member(&[remote_relay], &[0]);
+    let relay = network.add_relay(&[remote_relay]);
+    network.run_for(seconds(5));
+    network.add_entries(remote_member, 0, &Vec::from_iter(1..=entry_count));
+    network.run_for(seconds(5));
+    (network, relay, remote_member)
+}
+
+fn count_deltas(network: &Network) -> usize {
+    network
+        .nodes
+        .iter()
+        .map(|node| node.exported_delta_count)
+        .sum()
+}
+
+fn count_held_bytes(network: &Network) -> usize {
+    network
+        .nodes
+        .iter()
+        .map(|node| node.router.get_status().held_bytes)
+        .sum()
+}
+
+#[test]
+fn one_upload_serves_every_port_with_the_same_base() {
+    for seed in 0..6 {
+        let (mut network, relay, _) = create_valley(seed, 5000);
+        let members: Vec<_> = (0..100)
+            .map(|_| network.add_member(&[relay], &[0]))
+            .collect();
+        network.run_for(seconds(2));
+        assert!(network.is_converged(0), "seed {seed}");
+        assert_eq!(
+            (count_deltas(&network), network.count_circuits()),
+            (1, 0),
+            "seed {seed}"
+        );
+        assert!(
+            members
+                .iter()
+                .all(|member| network.nodes[*member].received_entry_count == 5000)
+        );
+        assert_eq!(count_held_bytes(&network), 0);
+    }
+}
+
+#[test]
+fn a_mass_rejoin_with_backlogs_needs_no_circuit_and_no_timer() {
+    for seed in 0..6 {
+        let (mut network, relay, _) = create_valley(seed, 10);
+        for index in 0..200 {
+            let member = network.add_member(&[], &[0]);
+            if index % 25 == 0 {
+                network.publish_entry(member, 0, 1000 + index);
+            }
+            network.connect_nodes(member, relay);
+            network.run_for(seconds(1) / 40);
+        }
+        network.run_for(seconds(1) / 2);
+        assert!(network.is_converged(0), "seed {seed}");
+        assert_eq!(
+            (network.count_entries(1), network.count_circuits()),
+            (19, 0),
+            "seed {seed}"
+        );
+    }
+}
+
+#[test]
+fn a_backlog_behind_a_phone_reaches_a_relay_that_the_phone_finds_later() {
+    let (mut network, relay, remote_member) = create_valley(1, 10);
+    let forwarder = network.add_phone(&[]);
+    let author = network.add_member(&[forwarder], &[0]);
+    network.run_for(seconds(5));
+    network.publish_entry(author, 0, 1000);
+    network.run_for(seconds(5));
+    network.connect_nodes(forwarder, relay);
+    network.run_for(seconds(2));
+    assert!(network.is_converged(0));
+    assert_eq!(
+        (
+            network.count_entries(remote_member),
+            network.count_circuits()
+        ),
+        (12, 0)
+    );
+}
+
+#[test]
+fn an_unknown_base_costs_one_circuit_for_all_ports_that_have_it() {
+    for seed in 0..6 {
+        let (mut network, relay, _) = create_valley(seed, 0);
+        let source = network.add_member(&[relay], &[0, 1, 2]);
+        network.run_for(seconds(10));
+        network
+            .nodes
+            .iter_mut()
+            .filter(|node| !node.channels.is_empty())
+            .for_each(|node| node.clear_history(0));
+        let circuit_count = network.count_circuits();
+        (0..50).for_each(|_| _ = network.add_member(&[relay], &[0, 1]));
+        network.run_for(seconds(2));
+        assert!(
+            network.is_converged(0) && network.count_entries(source) == 3,
+            "seed {seed}"
+        );
+        assert_eq!(network.count_circuits() - circuit_count, 1, "seed {seed}");
+    }
+}
+
+#[test]
+fn entries_that_came_without_an_update_spread_as_deltas() {
+    let (mut network, relay, _) = create_valley(1, 0);
+    let members: Vec<_> = (0..50)
+        .map(|_| network.add_member(&[relay], &[0]))
+        .collect();
+    network.run_for(seconds(5));
+    network.add_entries(members[3], 0, &[1]);
+    network.run_for(seconds(5));
+    assert!(network.is_converged(0));
+    assert_eq!(network.count_circuits(), 0);
+}
+
+#[test]
+fn a_port_that_was_served_elsewhere_is_sent_nothing() {
+    let (mut network, relay, _) = create_valley(1, 5000);
+    let member = network.add_member(&[relay], &[0]);
+    let node = &mut network.nodes[member];
+    node.router
+        .set_deferred(network.now, node.channels[&0], true);
+    network.add_member(&[relay], &[0]);
+    network.run_for(seconds(2));
+    network.add_entries(member, 0, &Vec::from_iter(1..=5000));
+    let node = &mut network.nodes[member];
+    node.router
+        .set_deferred(network.now, node.channels[&0], false);
+    network.run_for(seconds(30));
+    assert_eq!(
+        (
+            network.nodes[member].received_entry_count,
+            network.count_circuits()
+        ),
+        (0, 0)
+    );
+}
+
+#[test]
+fn only_a_large_backlog_is_offered_and_only_to_a_phone_with_a_neighbour() {
+    for (entry_count, offer_count) in [(10, 0), (5000, 1)] {
+        let (mut network, relay, _) = create_valley(1, entry_count);
+        network.add_member(&[relay], &[0]);
+        network.run_for(seconds(5));
+        let neighbour = network.add_phone(&[relay]);
+        let members =
+            [&[relay, neighbour][..], &[relay]].map(|peers| network.add_member(peers, &[0]));
+        network.run_for(seconds(1));
+        assert!(network.is_converged(0));
+        assert_eq!(
+            members.map(|member| network.nodes[member].offer_count),
+            [offer_count, 0]
+        );
+    }
+}
+
+#[test]
+fn a_forwarder_holds_nothing_for_longer_than_the_hold_timeout() {
+    let (mut network, relay, remote_member) = create_valley(1, 0);
+    let absent = network.add_member(&[relay], &[0]);
+    network.run_for(seconds(5));
+    let node = &mut network.nodes[absent];
+    node.router
+        .set_deferred(network.now, node.channels[&0], true);
+    let link = network.list_links(remote_member)[0];
+    network.close_link(link);
+    network.publish_entry(remote_member, 0, 1);
+    network.connect_nodes(remote_member, 0);
+    network.run_for(seconds(1));
+    assert!(count_held_bytes(&network) > 0);
+    network.run_for(seconds(60));
+    assert_eq!(count_held_bytes(&network), 0);
+}
+
+#[test]
+fn two_honest_members_meet_whatever_the_others_do() {
+    for seed in 0..12 {
+        let rng = &mut SeededRng::seed_from_u64(seed);
+        let mut network = Network::new(seed);
+        let first_relay = network.add_relay(&[]);
+        let relays = [first_relay, network.add_relay(&[first_relay])];
+        let behaviour =
+            [Behaviour::Stalling, Behaviour::Lying, Behaviour::Declining][seed as usize % 3];
+        for _ in 0..rng.random_range(1..60) {
+            // Each copies the digest of one honest member, so that digests do not set them apart.
+            let faulty =
+                network.add_member(&[relays[rng.random_range(0..2)]], &[rng.random_range(0..2)]);
+            network.nodes[faulty].behaviour = behaviour;
+        }
+        network.run_for(seconds(rng.random_range(0..100)));
+        let honest =
+            [0, 1].map(|entry| network.add_member(&[relays[rng.random_range(0..2)]], &[entry]));
+        network.run_for(seconds(60));
+        assert_eq!(
+            honest.map(|member| network.count_entries(member)),
+            [2, 2],
+            "seed {seed}"
+        );
+    }
+}
