@@ -1,7 +1,7 @@
 //! Measures the processor time of one relay's sync sessions and store during a rejoin.
 //!
 //! The relay's neighbours run real sessions over a shared snapshot instead of stores, so thousands
-//! fit one process. Links, the router and groups' data are left out.
+//! fit one process. Links, the router and groups' data are left out, so every LAN claim is granted.
 
 mod network;
 mod snapshot;

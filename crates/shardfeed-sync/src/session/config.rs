@@ -37,6 +37,10 @@ pub struct SessionConfig {
     pub fast_message_bytes: usize,
     /// A link with at most this round-trip time is fast.
     pub fast_round_trip_time: Duration,
+    /// How long a new device holds back older logs for groups that it has not heard from.
+    pub first_fetch_idle_timeout: Duration,
+    /// How long it holds them back in all.
+    pub first_fetch_timeout: Duration,
     /// How often stalls, services, refusals and the saved state are checked.
     pub maintenance_interval: Duration,
     /// How long a link's open pulls may go without a response.
@@ -67,6 +71,8 @@ impl Default for SessionConfig {
             slow_message_bytes: 16 * 1024,
             fast_message_bytes: 96 * 1024,
             fast_round_trip_time: Duration::from_millis(25),
+            first_fetch_idle_timeout: Duration::from_secs(4),
+            first_fetch_timeout: Duration::from_secs(20),
             maintenance_interval: Duration::from_secs(5),
             link_stall_timeout: Duration::from_secs(120),
             circuit_stall_timeout: Duration::from_secs(60),

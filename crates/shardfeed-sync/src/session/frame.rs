@@ -11,6 +11,7 @@ use shardfeed_core::replica::{MAX_HISTORY_REQUEST_BYTES, RefusalReason};
 use shardfeed_core::{Topic, UserId};
 
 use super::fragment::BatchPrefix;
+use super::recency::{RECENT_LOG_COUNT, RecencyLimit};
 use super::table::{Answer, Offer, SlotId};
 use crate::MAX_MESSAGE_BYTES;
 use crate::reconcile::{Summary, read_integer, write_integer};
@@ -65,6 +66,7 @@ pub(super) struct PullOptions {
     pub(super) prefix: Option<BatchPrefix>,
     /// Whether a live entry or an invitation waits for the response.
     pub(super) is_interactive: bool,
+    pub(super) recency: Option<RecencyLimit>,
 }
 
 #[derive(Debug, Clone, PartialEq, Eq)]
@@ -135,6 +137,8 @@ pub(super) enum TopicFrame<'a> {
     /// The sender's storage policy started or stopped refusing data of the topic.
     Refusal(Option<RefusalReason>),
     ServiceDigest(Digest),
+    /// Answers a survey with the times of the newest logs, in Unix milliseconds.
+    Times(Vec<u64>),
 }
 
 impl<'a> Frame<'a> {
@@ -247,6 +251,7 @@ impl<'a> TopicFrame<'a> {
             Self::Done { .. } => 11,
             Self::Decline | Self::Refusal(_) => 12,
             Self::ServiceDigest(_) => 13,
+            Self::Times(_) => 14,
         }
     }
 
@@ -284,6 +289,12 @@ impl<'a> TopicFrame<'a> {
                 output.extend_from_slice(batch);
             }
             Self::ServiceDigest(digest) => write_digest(output, *digest),
+            Self::Times(times) => {
+                write_varint(output, times.len() as u64);
+                times
+                    .iter()
+                    .for_each(|time_ms| write_varint(output, *time_ms));
+            }
         }
     }
 
@@ -322,6 +333,14 @@ impl<'a> TopicFrame<'a> {
                 reason => Self::Refusal(decode_value(reason)?),
             },
             13 => Self::ServiceDigest(read_digest(reader)?),
+            14 => {
+                let count = reader.read_count("time count", RECENT_LOG_COUNT)?;
+                Self::Times(
+                    (0..count)
+                        .map(|_| reader.read_varint())
+                        .collect::<Result<_, _>>()?,
+                )
+            }
             _ => return Err(DecodeError::Invalid("frame kind")),
         })
     }

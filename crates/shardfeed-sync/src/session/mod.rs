@@ -23,6 +23,7 @@ mod node;
 mod opening;
 mod outbox;
 mod pull;
+mod recency;
 mod refusal;
 mod replicator;
 mod response_cache;

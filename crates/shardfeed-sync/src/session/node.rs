@@ -11,6 +11,7 @@ use super::index::TopicIndex;
 use super::limits::MAX_PARTIAL_BATCHES;
 use super::locks::TopicLocks;
 use super::negotiate::Binding;
+use super::recency::FirstFetch;
 use super::refusal::LocalRefusals;
 use super::response_cache::ResponseCache;
 use super::state::SessionKind;
@@ -49,6 +50,8 @@ pub(super) struct NodeState {
     uploaders: LinkedHashMap<SessionId, Instant>,
     /// The sessions whose advertisements of backlog wait for the pacer.
     pub(super) delayed_sessions: VecDeque<SessionId>,
+    pub(super) first_fetch: Option<FirstFetch>,
+    pub(super) first_fetch_allowed_at: Instant,
     pub(super) response_cache: ResponseCache,
     pub(super) refusals: LocalRefusals,
     /// The fragments of interrupted pulls.
@@ -77,6 +80,8 @@ impl NodeState {
             locks: TopicLocks::default(),
             uploaders: LinkedHashMap::new(),
             delayed_sessions: VecDeque::new(),
+            first_fetch: None,
+            first_fetch_allowed_at: Instant::ZERO,
             response_cache: ResponseCache::default(),
             refusals: LocalRefusals::default(),
             partial_batches: LruCache::new(MAX_PARTIAL_BATCHES),

@@ -172,6 +172,11 @@ impl Session {
                 .are_acknowledged(self.outbox.get_ackable_count())
     }
 
+    pub(super) fn is_fast(&self, node: &NodeState) -> bool {
+        (self.peer.as_ref())
+            .is_some_and(|peer| peer.round_trip_time <= node.tuning.fast_round_trip_time)
+    }
+
     pub(super) fn estimate_memory(&self) -> MemoryUsage {
         let queued_bytes = self.outbox.get_queued_bytes()
             + self.opening.estimate_bytes()
@@ -340,6 +345,7 @@ impl Session {
             (TopicFrame::Refusal(reason), Some(shared)) => {
                 self.handle_refusal(node, shared.subscription.topic, reason)?
             }
+            (TopicFrame::Times(times), Some(shared)) => self.handle_times(node, &shared, &times)?,
             (TopicFrame::Decline, Some(shared)) => self
                 .advertisements
                 .cancel_receipt(&shared.subscription.topic),

@@ -8,6 +8,7 @@ mod departures;
 mod device_removals;
 mod devices;
 mod files;
+mod first_page;
 mod fixture;
 mod history;
 mod inboxes;

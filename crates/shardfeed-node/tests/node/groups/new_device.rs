@@ -41,7 +41,7 @@ fn add_followed_author(fixture: &mut Fixture) -> NodeIndex {
     author
 }
 
-fn link_slow_device(fixture: &mut Fixture) -> NodeIndex {
+pub(super) fn link_slow_device(fixture: &mut Fixture) -> NodeIndex {
     fixture.network.run_for(DELIVERY_TIMEOUT);
     let code = fixture.call(FOUNDER, |app, _| app.create_link_code());
     let device = fixture.add_device(LEFT_RELAY, IdentitySource::Link(code));

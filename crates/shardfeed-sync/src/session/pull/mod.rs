@@ -17,6 +17,7 @@ use super::fragment::PartialBatch;
 use super::frame::{Digest, Target, TopicFrame, TopicState};
 use super::limits::{MAX_PENDING_TOPICS, WorkBudget, check_limit};
 use super::node::NodeState;
+use super::recency::PullScope;
 use super::state::{Session, SessionKind, SharedTopic};
 use super::{ReplicatorEvent, Result};
 
@@ -95,7 +96,7 @@ impl Pulls {
         }
     }
 
-    /// Moves a pull up to `class`. An interactive pull no longer waits for its claim.
+    /// Moves a pull up to `class`. An interactive pull no longer waits for its claim or for newer topics.
     pub(super) fn promote_pull(&mut self, target: Target, class: PullClass) {
         if let Some(pull) = self
             .queue
@@ -104,7 +105,7 @@ impl Pulls {
         {
             pull.class = class;
             if pull.phase == Phase::Queued
-                || (pull.phase, class) == (Phase::Claiming, PullClass::Interactive)
+                || (class == PullClass::Interactive && pull.phase != Phase::Active)
             {
                 self.queue.queue_pull(target, 0, 0);
             }
@@ -290,8 +291,33 @@ impl Session {
             self.decline_pull(node, shared);
             return Ok(());
         }
+        let is_interactive = (self.pulls.queue.get_pull(target))
+            .is_some_and(|pull| pull.class == PullClass::Interactive);
+        let scope = if node.config.is_relay
+            || is_interactive
+            || self.is_fast(node)
+            || remote.weight <= local.weight
+        {
+            PullScope::Whole
+        } else {
+            node.choose_scope(replica, self.id, &shared.subscription)?
+        };
+        let recency = match scope {
+            PullScope::Whole => None,
+            PullScope::Limited(limit) => Some(limit),
+            PullScope::Held => {
+                // An idle circuit would occupy a repair that another group needs.
+                match self.kind {
+                    SessionKind::Circuit => self.decline_pull(node, shared),
+                    _ => self.pulls.set_phase(target, Phase::Blocked),
+                }
+                return Ok(());
+            }
+        };
         let byte_count = estimate_missing_bytes(node, local, remote);
         let is_shareable = !node.config.is_relay
+            && !is_interactive
+            && recency.is_none()
             && node.lan_link_count > 0
             && self.kind != SessionKind::Lan
             && !self.is_lan_circuit
@@ -299,7 +325,6 @@ impl Session {
         if let Some(pull) = self.pulls.queue.get_pull_mut(target)
             && is_shareable
             && !pull.has_claim
-            && pull.class != PullClass::Interactive
         {
             (pull.has_claim, pull.phase) = (true, Phase::Claiming);
             node.events.push_back(ReplicatorEvent::ClaimRequested {
@@ -314,7 +339,7 @@ impl Session {
         }
         node.locks
             .acquire_lock(topic, self.id, node.now + node.tuning.lock_review_interval);
-        self.send_first_pull(node, replica, shared, local, remote)
+        self.send_first_pull(node, replica, shared, local, remote, recency)
     }
 
     /// Starts the pull that waits for a claim, or gives it up for what a LAN neighbour fetches.
@@ -373,6 +398,9 @@ impl Session {
         }
         if let Some(active) = self.pulls.active.remove(&topic) {
             self.pulls.active_bytes -= active.byte_count;
+            if let Some(limit) = active.recency {
+                node.end_limited_pull(topic, limit);
+            }
         }
         if let Some(batch) = self.pulls.partial_batches.remove(&topic) {
             node.partial_batches.insert(topic, batch);

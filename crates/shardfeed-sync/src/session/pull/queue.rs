@@ -26,7 +26,7 @@ pub(in crate::session) enum PullClass {
 pub(super) enum Phase {
     /// Waits for its turn in this session.
     Queued,
-    /// Waits for another session's lock.
+    /// Waits for another session's lock, or for the recent logs of other topics.
     Blocked,
     /// Waits for the answer to a LAN claim.
     Claiming,

@@ -16,6 +16,7 @@ use crate::session::frame::{
 };
 use crate::session::limits::{MAX_PARTIAL_BATCHES, check_limit};
 use crate::session::node::NodeState;
+use crate::session::recency::RecencyLimit;
 use crate::session::state::{Session, SessionKind, SharedTopic};
 use crate::session::{Result, SessionError};
 
@@ -23,6 +24,7 @@ use crate::session::{Result, SessionError};
 pub(super) struct ActivePull {
     /// What the pull counts against the window.
     pub(super) byte_count: usize,
+    pub(super) recency: Option<RecencyLimit>,
     is_exact: bool,
     /// `None` while the pull rests on the cursor.
     requester: Option<Requester>,
@@ -63,6 +65,7 @@ impl Session {
         shared: &SharedTopic,
         local: TopicState,
         remote: TopicState,
+        recency: Option<RecencyLimit>,
     ) -> Result {
         let topic = shared.subscription.topic;
         let weight_difference = remote.weight.saturating_sub(local.weight);
@@ -73,6 +76,7 @@ impl Session {
             topic,
             ActivePull {
                 byte_count,
+                recency,
                 expected_digest: remote.digest,
                 missing_entry_count: weight_difference as usize,
                 ..ActivePull::default()
@@ -82,11 +86,15 @@ impl Session {
         (pull.phase, pull.is_remote_ahead) = (Phase::Active, false);
         self.pulls.total_count += 1;
         node.counters.pull_count += 1;
+        if recency.is_some() {
+            return self.send_summary(node, replica, shared);
+        }
         if self.pulls.attempts.remove(&topic) == Some((local.digest, remote.digest)) {
             return self.send_exact_pull(node, replica, shared);
         }
         if let Some(cursor) = self.cursor
             && weight_difference > 0
+            && local.weight > 0
             && replica.get_topic_position(&topic)? <= cursor
         {
             return self.send_pull(
@@ -129,6 +137,7 @@ impl Session {
             options: PullOptions {
                 refusals,
                 prefix,
+                recency: active.recency,
                 is_interactive: pull.class == PullClass::Interactive,
             },
             basis,
@@ -220,6 +229,23 @@ impl Session {
                 "Retry after a complete list of heads",
             ))?;
         self.send_pull(node, replica, shared, PullBasis::Summary(summary))
+    }
+
+    pub(in crate::session) fn handle_times(
+        &mut self,
+        node: &mut NodeState,
+        shared: &SharedTopic,
+        times: &[u64],
+    ) -> Result {
+        let (active, _) = self.pulls.get_active(shared)?;
+        if let Some(fetch) = node
+            .first_fetch
+            .as_mut()
+            .filter(|_| active.recency.is_some())
+        {
+            fetch.record_times(shared.subscription.topic, times);
+        }
+        Ok(())
     }
 
     pub(in crate::session) fn handle_fragment(
@@ -425,8 +451,8 @@ impl Session {
         let local_digest = self.read_state(replica, &shared.subscription)?.digest;
         let (active, pull) = self.pulls.get_active(shared)?;
         let latest_digest = pull.remote.digest;
-        if !shared.is_interactive() {
-            pull.class = pull.class.max(PullClass::Preferred);
+        if !shared.is_interactive() && pull.class == PullClass::Interactive {
+            pull.class = PullClass::Preferred;
         }
         let ActivePull {
             is_exact,
@@ -436,6 +462,7 @@ impl Session {
             has_refused_records,
             is_local_changed,
             is_cancelled,
+            recency,
             ..
         } = *active;
         self.pulls
@@ -452,7 +479,7 @@ impl Session {
             self.complete_pull(node, replica, shared);
             return Ok(());
         }
-        if is_cancelled {
+        if is_cancelled || recency.is_some() {
             self.requeue_pull(node, shared);
             return Ok(());
         }

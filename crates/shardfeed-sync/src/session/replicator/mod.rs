@@ -13,6 +13,7 @@ use super::frame::Target;
 use super::limits::{MAX_UNPINNED_RELAY_SESSIONS, check_limit};
 use super::node::NodeState;
 use super::pull::queue::PullClass;
+use super::recency::FirstFetch;
 use super::state::{Session, SessionKind};
 use super::{
     ReplicatorConfig, ReplicatorEvent, SessionConfig, SessionError, SessionId, SyncCounters,
@@ -207,6 +208,13 @@ impl Replicator {
     pub fn handle_timeout(&mut self, now: Instant, replica: &mut dyn Replica) {
         self.node.now = now;
         self.node.locks.handle_timeout(now, &self.node.tuning);
+        if let Some(fetch) = self
+            .node
+            .first_fetch
+            .take_if(|fetch| fetch.poll_timeout() <= now)
+        {
+            self.wake_pulls(fetch.into_held_pulls());
+        }
         self.review_due_refusals(replica);
         self.release_advertisements();
         self.apply_shared_changes();
@@ -253,6 +261,7 @@ impl Replicator {
             (self.node.delayed_sessions.front())
                 .map(|_| self.advertisement_pacer.get_refill_deadline()),
             self.node.locks.poll_timeout(),
+            self.node.first_fetch.as_ref().map(FirstFetch::poll_timeout),
             self.refusal_review_at,
         ];
         deadlines.into_iter().flatten().min()
@@ -412,10 +421,8 @@ impl Replicator {
         self.sessions.insert(session.id, Box::new(session));
     }
 
-    /// Passes on to the other sessions what one of them has changed in the node.
-    fn apply_shared_changes(&mut self) {
-        self.announce_refusals();
-        for (id, topic) in self.node.locks.take_wakeups() {
+    fn wake_pulls(&mut self, pulls: Vec<(SessionId, Topic)>) {
+        for (id, topic) in pulls {
             if let Some(session) = self.sessions.get_mut(&id)
                 && let Some(shared) = session.find_topic(&self.node, &topic)
             {
@@ -423,6 +430,13 @@ impl Replicator {
                 self.ready.insert(id);
             }
         }
+    }
+
+    /// Passes on to the other sessions what one of them has changed in the node.
+    fn apply_shared_changes(&mut self) {
+        self.announce_refusals();
+        let wakeups = self.node.locks.take_wakeups();
+        self.wake_pulls(wakeups);
         for topic in std::mem::take(&mut self.node.newly_followed_topics) {
             for link in &self.mesh_links {
                 if let Some(session) = self.sessions.get_mut(&SessionId::Link(*link)) {

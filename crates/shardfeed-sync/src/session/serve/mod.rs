@@ -4,16 +4,17 @@ mod transfer;
 
 use std::collections::{BTreeMap, VecDeque};
 
+use shardfeed_core::Topic;
 use shardfeed_core::replica::{Export, Head, HeadChange, LogRequest, Replica, TopicChange};
 use shardfeed_core::tree::compute_root_id;
-use shardfeed_core::{Selection, Topic};
 
 use self::transfer::{ResponseClass, Transfer};
-use super::frame::{PullBasis, PullRequest, Target, TopicFrame};
+use super::frame::{PullBasis, PullOptions, PullRequest, Target, TopicFrame};
 use super::limits::{
     MAX_BUFFERED_SYMBOLS, MAX_CONCURRENT_PULLS, MAX_CONCURRENT_RELAY_PULLS, check_limit,
 };
 use super::node::NodeState;
+use super::recency::{RECENT_LOG_COUNT, has_timeline_entries};
 use super::response_cache::ResponseKey;
 use super::state::{Session, SessionKind, SharedTopic};
 use super::{Result, SessionError};
@@ -27,9 +28,6 @@ const CURSOR_PULL_COST: usize = 64;
 /// A peer that lacks fewer logs than this is taken to be a member that catches up.
 const MIN_JOIN_LOG_COUNT: usize = 32;
 
-/// About this many messages hold the logs of a first page of entries.
-const RECENT_MESSAGE_COUNT: u32 = 16;
-
 /// The largest batch that is sent at interactive priority.
 const MAX_INTERACTIVE_BATCH_BYTES: usize = 16 * 1024;
 
@@ -40,7 +38,7 @@ pub(super) struct Responses {
     transfers: VecDeque<Transfer>,
     classes: Scheduler<ResponseClass, ()>,
     /// The number of messages of batches so far.
-    message_count: u32,
+    message_count: usize,
 }
 
 impl Default for Responses {
@@ -220,7 +218,7 @@ impl Session {
             PullBasis::Cursor { weight_difference }
                 if self.kind == SessionKind::Downlink
                     && topic.is_public()
-                    && !has_refusals
+                    && transfer.options == PullOptions::default()
                     && !is_interactive =>
             {
                 Some(ResponseKey {
@@ -254,6 +252,15 @@ impl Session {
             replica.omit_refused(&mut export, &transfer.options.refusals)?;
         }
         replica.add_history(&mut export, &history)?;
+        if let Some(limit) = transfer.options.recency {
+            self.request_budget
+                .charge_request(node.now, export.pending.len());
+            let times = limit.apply_to(replica, &mut export)?;
+            if limit.is_survey {
+                self.outbox
+                    .queue_topic_frame(shared.target, TopicFrame::Times(times));
+            }
+        }
         if export.is_complete() {
             self.outbox.queue_frame(&transfer.create_done_frame(&[]));
         } else if is_interactive
@@ -264,7 +271,7 @@ impl Session {
         } else {
             let is_first_fetch = cache_key.is_none() && self.is_first_fetch(&export);
             self.is_circuit_source = self.kind == SessionKind::Circuit;
-            transfer.is_extensible = self.is_join(&export);
+            transfer.is_extensible = transfer.options.recency.is_none() && self.is_join(&export);
             transfer.start_export(replica, export, is_first_fetch)?;
             if let Some(key) = cache_key
                 && let Some(batches) =
@@ -288,15 +295,11 @@ impl Session {
             && new_logs.count() >= MIN_JOIN_LOG_COUNT.max(export.pending.len() / 2)
     }
 
-    /// Whether a device lacks all requested logs of a user whom it follows.
+    /// Whether a neighbouring device lacks all requested logs of a user whom it follows, or of a group.
     fn is_first_fetch(&self, export: &Export) -> bool {
-        self.kind == SessionKind::Downlink
-            && matches!(export.subscription.topic, Topic::User(_))
-            && export.subscription.selection != Selection::Complete
-            && export
-                .pending
-                .iter()
-                .all(|request| request.remote_sequence.is_none())
+        matches!(self.kind, SessionKind::Downlink | SessionKind::Lan)
+            && has_timeline_entries(&export.subscription)
+            && (export.pending.iter()).all(|request| request.remote_sequence.is_none())
     }
 
     /// Returns what to send and whether the requester is ahead, or `None` if `basis` is not sufficient.
@@ -379,9 +382,8 @@ impl Session {
         node: &NodeState,
         replica: &mut dyn Replica,
     ) -> Result<Option<Vec<u8>>> {
+        let is_fast = self.is_fast(node);
         let (tuning, responses) = (&node.tuning, &mut self.responses);
-        let is_fast = (self.peer.as_ref())
-            .is_some_and(|peer| peer.round_trip_time <= tuning.fast_round_trip_time);
         let max_bytes = if is_fast {
             tuning.fast_message_bytes
         } else {
@@ -394,16 +396,16 @@ impl Session {
             && let Some(mut transfer) = responses.pop_transfer()
         {
             let (class, offset) = (transfer.get_class(), message.len());
-            let batch_bytes = match class {
-                // A large batch would continue with the older logs of its topic. A fixed size makes every
-                // attempt at a fragmented batch encode the same bytes.
-                ResponseClass::History
-                    if !is_fast && responses.message_count < RECENT_MESSAGE_COUNT =>
-                {
-                    tuning.first_message_bytes
-                }
-                _ if transfer.is_resumed() => tuning.first_message_bytes,
-                _ => target_bytes - offset,
+            // A large batch would continue with older logs. A fixed size makes every attempt at a
+            // fragmented batch encode the same bytes.
+            let is_recent = transfer.options.recency.is_some()
+                || (class == ResponseClass::History
+                    && !is_fast
+                    && responses.message_count < RECENT_LOG_COUNT);
+            let batch_bytes = if is_recent || transfer.is_resumed() {
+                tuning.first_message_bytes
+            } else {
+                target_bytes - offset
             };
             transfer.write_next_frame(replica, batch_bytes, target_bytes, &mut message)?;
             responses.classes.charge(class, (), message.len() - offset);

@@ -181,6 +181,9 @@ impl Transfer {
             return Ok(Vec::new());
         };
         let batch = replica.export_batch(export, target_bytes)?;
+        if self.options.recency.is_some() {
+            export.history.gaps.clear();
+        }
         self.update_activity(replica)?;
         Ok(batch.unwrap_or_default())
     }

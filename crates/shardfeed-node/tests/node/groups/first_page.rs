@@ -1,0 +1,88 @@
+//! A new device's first page of entries, behind a history that takes minutes.
+
+use std::time::Duration;
+
+use serde_json::json;
+use shardfeed_core::Topic;
+use shardfeed_node::app::feed::{Audience, NewEntry};
+use shardfeed_node::app::groups::NewGroup;
+use shardfeed_node::app::identity::IdentitySource;
+use shardfeed_node::testing::NodeIndex;
+
+use super::fixture::{DELIVERY_TIMEOUT, FOUNDER, Fixture, LEFT_RELAY};
+use super::new_device::link_slow_device;
+
+const AUTHOR_COUNT: usize = 30;
+const GROUP_COUNT: usize = 20;
+
+fn publish_texts(
+    fixture: &mut Fixture,
+    node: NodeIndex,
+    audience: Audience,
+    entry_count: usize,
+    text: &str,
+) {
+    let entries = vec![NewEntry::new(audience, &json!({"text": text})); entry_count];
+    fixture.call(node, |app, _| app.publish_entries(&entries));
+}
+
+fn count_entries(fixture: &mut Fixture, node: NodeIndex, topics: &[Topic]) -> Vec<u64> {
+    let store = fixture.network.get_store(node);
+    (topics
+        .iter()
+        .map(|topic| store.count_topic_entries(topic).unwrap()))
+    .collect()
+}
+
+#[test]
+fn the_newest_entries_of_all_topics_precede_the_history_of_any() {
+    let mut fixture = Fixture::new(1);
+    let mut sources = Vec::new();
+    for _ in 0..AUTHOR_COUNT {
+        let author = fixture.add_device(LEFT_RELAY, IdentitySource::NewUser);
+        fixture.call_with_user(
+            FOUNDER,
+            |app, _, user_id| app.follow_user(user_id, None),
+            author,
+        );
+        sources.push((
+            author,
+            Topic::User(fixture.get_user_id(author)),
+            Audience::Public("posts".into()),
+        ));
+    }
+    for _ in 0..GROUP_COUNT {
+        let group_id = fixture.call(FOUNDER, |app, _| {
+            app.create_group(NewGroup {
+                name: "group".into(),
+                ..NewGroup::default()
+            })
+        });
+        sources.push((FOUNDER, Topic::Group(group_id), Audience::Group(group_id)));
+    }
+    for (node, _, audience) in &sources {
+        for _ in 0..20 {
+            publish_texts(&mut fixture, *node, audience.clone(), 20, &"x".repeat(300));
+            fixture.network.run_for(Duration::from_millis(50));
+        }
+    }
+    let mut recent_topics = Vec::new();
+    for (node, topic, audience) in sources.iter().step_by(3) {
+        fixture.network.run_for(Duration::from_secs(1));
+        publish_texts(&mut fixture, *node, audience.clone(), 1, "recent");
+        recent_topics.push(*topic);
+    }
+    let device = link_slow_device(&mut fixture);
+    let started_at = fixture.network.get_elapsed_time();
+    fixture.wait_for_value(false, |fixture| {
+        count_entries(fixture, device, &recent_topics).contains(&0)
+    });
+    let duration = fixture.network.get_elapsed_time() - started_at;
+    assert!(duration < Duration::from_secs(6), "{duration:?}");
+    println!("first page after {duration:?}");
+
+    let topics = Vec::from_iter(sources.iter().map(|(_, topic, _)| *topic));
+    let expected = count_entries(&mut fixture, FOUNDER, &topics);
+    fixture.network.run_for(DELIVERY_TIMEOUT);
+    fixture.wait_for_value(expected, |fixture| count_entries(fixture, device, &topics));
+}
