@@ -26,7 +26,7 @@ fn derive_wrapping_key(current_key: &EpochKey) -> Secret {
 impl App {
     /// Lists the control keys and sync keys of the groups that this device is a member of.
     pub(crate) fn list_bundle_keys(&self) -> Vec<Secret> {
-        let records = self.groups.by_id.values().map(|group| &group.record);
+        let records = self.groups.registry.iter().map(|(_, record)| record);
         records
             .filter(|record| record.state == GroupState::Member)
             .flat_map(|record| {
@@ -65,11 +65,7 @@ impl App {
 
     /// Lists the epoch secrets of each mirrored group. A new device cannot get those from the mirror.
     pub(crate) fn list_mirrored_secrets(&self) -> Vec<(GroupId, Vec<EpochKey>)> {
-        let groups = self
-            .groups
-            .by_id
-            .iter()
-            .map(|(group_id, group)| (*group_id, &group.record));
+        let groups = self.groups.registry.iter();
         groups
             .filter(|(_, record)| {
                 record.mirror_count > 0 && record.require_role(Role::Member).is_ok()

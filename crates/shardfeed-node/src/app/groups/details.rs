@@ -10,9 +10,7 @@ use super::GroupState;
 use super::ledger::Ledger;
 use crate::{App, Result};
 
-pub(super) const DETAILS_NAMESPACE: &str = "group details/v1";
-
-/// Stored beside the [`GroupRecord`](super::record::GroupRecord), unless it is the default.
+/// Stored beside the [`GroupRecord`](super::record::GroupRecord).
 #[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
 pub(super) struct GroupDetails {
     /// The name in the last renaming, or in the invitation until the roster has arrived.

@@ -69,22 +69,18 @@ impl App {
 
     /// Lists the groups shared with `partner` alone. The first is the one that is listed.
     fn list_direct_groups(&self, partner: UserId) -> Vec<GroupId> {
-        let groups = self
-            .groups
-            .by_id
-            .iter()
-            .filter(|(_, group)| group.record.get_partner() == Some(partner));
-        let mut group_ids: Vec<_> = groups.map(|(group_id, _)| *group_id).collect();
-        group_ids.retain(|group_id| self.is_listed(*group_id).unwrap_or(true));
-        group_ids.sort_by_key(|group_id| {
-            let record = &self.groups.by_id[group_id].record;
+        let mut groups =
+            Vec::from_iter(self.groups.registry.iter().filter(|(group_id, record)| {
+                record.get_partner() == Some(partner) && self.is_listed(*group_id).unwrap_or(true)
+            }));
+        groups.sort_by_key(|(group_id, record)| {
             (
                 record.has_ended(),
                 self.has_partner_left(*group_id),
                 record.state != GroupState::Member,
             )
         });
-        group_ids
+        groups.into_iter().map(|(group_id, _)| group_id).collect()
     }
 
     /// Lists the groups that form one conversation with `group_id`, the listed one first.
@@ -129,14 +125,16 @@ impl App {
         };
         self.update_details(group_id, |details| details.partner_state = state)?;
         let group_ids = self.list_direct_groups(partner);
-        let get_state = |app: &Self, group_id: &GroupId| app.groups.by_id[group_id].record.state;
-        if group_ids
-            .iter()
-            .any(|id| self.groups.by_id[id].record.is_active() && !self.has_partner_left(*id))
+        let find_group = |predicate: &dyn Fn(GroupId, &GroupRecord) -> bool| {
+            group_ids.iter().copied().find(|id| {
+                self.get_record(*id)
+                    .is_ok_and(|record| predicate(*id, record))
+            })
+        };
+        if find_group(&|id, record| record.is_active() && !self.has_partner_left(id)).is_some()
             && self.require_active_device().is_ok()
-            && let Some(&invitation_id) = group_ids
-                .iter()
-                .find(|id| get_state(self, id) == GroupState::Invited)
+            && let Some(invitation_id) =
+                find_group(&|_, record| record.state == GroupState::Invited)
         {
             self.join_group(invitation_id)?;
         }

@@ -76,6 +76,6 @@ impl App {
 
     /// Lists the groups of this device, in every state.
     pub(crate) fn list_known_group_ids(&self) -> Vec<GroupId> {
-        self.groups.by_id.keys().copied().collect()
+        self.groups.registry.list_ids()
     }
 }

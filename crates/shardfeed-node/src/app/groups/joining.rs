@@ -164,15 +164,15 @@ impl App {
     ) -> Result<()> {
         let group_id = invitation.descriptor.compute_group_id();
         let mut unanswered_count = 0;
-        for (&id, group) in &self.groups.by_id {
+        for (id, record) in self.groups.registry.iter() {
             unanswered_count +=
-                usize::from(group.record.state == GroupState::Invited && self.is_listed(id)?);
+                usize::from(record.state == GroupState::Invited && self.is_listed(id)?);
         }
         if self
             .store
             .is_blocked(&invitation.attestation.get_signer().user_id)?
             || unanswered_count >= MAX_UNANSWERED_INVITATIONS
-                && !self.groups.by_id.contains_key(&group_id)
+                && !self.groups.registry.contains(&group_id)
         {
             return Ok(());
         }
@@ -180,7 +180,7 @@ impl App {
         let Ok(group) = self.verify_invitation(invitation) else {
             return Ok(());
         };
-        if self.groups.by_id.contains_key(&group_id) {
+        if self.groups.registry.contains(&group_id) {
             self.reopen_membership(group_id, &group)?;
         }
         if self.advance_membership(group)? {

@@ -10,7 +10,7 @@ use rand::RngExt;
 use shardfeed_core::group::{Author, CutOff, OperationBody, Role, Roster, Visibility};
 use shardfeed_core::log::{EntryKind, PayloadHeader};
 use shardfeed_core::{GroupId, Topic};
-use shardfeed_store::{LogKind, LogRow};
+use shardfeed_store::{LogKind, LogRow, Store};
 
 use super::GroupState;
 use super::ledger::MAX_CUT_OFFS;
@@ -32,6 +32,65 @@ struct LatePrefixes {
     agreed: u64,
 }
 
+fn find_late_prefixes(
+    store: &Store,
+    roster: &Roster,
+    author: &Author,
+    log: &LogRow,
+) -> Result<Option<LatePrefixes>> {
+    let moderation = roster.get_moderation();
+    let mut cut_off = match roster.get_visibility(author, &log.head.log_id) {
+        Visibility::Visible => None,
+        Visibility::Until(cut_off) => Some(measure_prefix(store, log, &cut_off)?),
+        Visibility::Hidden => Some(0),
+    };
+    if roster.get_role(&author.membership) == Some(Role::Member)
+        && let Some(deadline) = moderation.get_posting_deadline(&author.membership)
+    {
+        cut_off = cut_off
+            .into_iter()
+            .chain(find_posting_cut_off(store, log, deadline)?)
+            .min();
+    }
+    let Some(cut_off) = cut_off else {
+        return Ok(None);
+    };
+    let mut agreed = cut_off;
+    for prefix in moderation.get_witnessed_prefixes(&log.head.log_id) {
+        agreed = agreed.max(measure_prefix(store, log, prefix)?);
+    }
+    Ok(Some(LatePrefixes { cut_off, agreed }))
+}
+
+/// Returns the length of the prefix of `log` that `prefix` names.
+fn measure_prefix(store: &Store, log: &LogRow, prefix: &CutOff) -> Result<u64> {
+    let entry = store.get_entry(log.key, prefix.sequence)?;
+    // The entry is on another branch. The fork proof will show where the two diverge.
+    let is_on_branch = entry.is_some_and(|entry| entry.hash != prefix.hash);
+    Ok(prefix.sequence.saturating_sub(is_on_branch.into()))
+}
+
+/// Returns the sequence before the first message of `log` whose clock is after `deadline`.
+fn find_posting_cut_off(store: &Store, log: &LogRow, deadline: u64) -> Result<Option<u64>> {
+    let mut cut_off = None;
+    if log.activity_ms > deadline {
+        store.visit_entries(log.key, 1..=log.head.sequence, |entry| {
+            match PayloadHeader::split_payload(&entry.payload) {
+                Ok((header, _))
+                    if !entry.is_erased
+                        && header.kind == EntryKind::Content
+                        && header.logical_clock > deadline =>
+                {
+                    cut_off = Some(entry.sequence - 1);
+                    ControlFlow::Break(())
+                }
+                _ => ControlFlow::Continue(()),
+            }
+        })?;
+    }
+    Ok(cut_off)
+}
+
 impl App {
     /// Marks the late entries of `log` and returns the last sequence that may be shown, or `None`
     /// if the log has no cut-off.
@@ -43,7 +102,7 @@ impl App {
         log: &LogRow,
     ) -> Result<Option<u64>> {
         let key = log.head.log_id.0;
-        let Some(prefixes) = self.find_late_prefixes(roster, author, log)? else {
+        let Some(prefixes) = find_late_prefixes(&self.store, roster, author, log)? else {
             if self.store.get_late_cut_off(log)?.is_some() {
                 self.store.set_late_cut_off(log, None)?;
                 self.store.delete_value(ACCEPTED_NAMESPACE, &key)?;
@@ -66,66 +125,6 @@ impl App {
             self.schedule_witnesses()?;
         }
         Ok(Some(accepted))
-    }
-
-    fn find_late_prefixes(
-        &self,
-        roster: &Roster,
-        author: &Author,
-        log: &LogRow,
-    ) -> Result<Option<LatePrefixes>> {
-        let moderation = roster.get_moderation();
-        let mut cut_off = match roster.get_visibility(author, &log.head.log_id) {
-            Visibility::Visible => None,
-            Visibility::Until(cut_off) => Some(self.measure_prefix(log, &cut_off)?),
-            Visibility::Hidden => Some(0),
-        };
-        if roster.get_role(&author.membership) == Some(Role::Member)
-            && let Some(deadline) = moderation.get_posting_deadline(&author.membership)
-        {
-            cut_off = cut_off
-                .into_iter()
-                .chain(self.find_posting_cut_off(log, deadline)?)
-                .min();
-        }
-        let Some(cut_off) = cut_off else {
-            return Ok(None);
-        };
-        let mut agreed = cut_off;
-        for prefix in moderation.get_witnessed_prefixes(&log.head.log_id) {
-            agreed = agreed.max(self.measure_prefix(log, prefix)?);
-        }
-        Ok(Some(LatePrefixes { cut_off, agreed }))
-    }
-
-    /// Returns the length of the prefix of `log` that `prefix` names.
-    fn measure_prefix(&self, log: &LogRow, prefix: &CutOff) -> Result<u64> {
-        let entry = self.store.get_entry(log.key, prefix.sequence)?;
-        // The entry is on another branch. The fork proof will show where the two diverge.
-        let is_on_branch = entry.is_some_and(|entry| entry.hash != prefix.hash);
-        Ok(prefix.sequence.saturating_sub(is_on_branch.into()))
-    }
-
-    /// Returns the sequence before the first message of `log` whose clock is after `deadline`.
-    fn find_posting_cut_off(&self, log: &LogRow, deadline: u64) -> Result<Option<u64>> {
-        let mut cut_off = None;
-        if log.activity_ms > deadline {
-            self.store
-                .visit_entries(log.key, 1..=log.head.sequence, |entry| {
-                    match PayloadHeader::split_payload(&entry.payload) {
-                        Ok((header, _))
-                            if !entry.is_erased
-                                && header.kind == EntryKind::Content
-                                && header.logical_clock > deadline =>
-                        {
-                            cut_off = Some(entry.sequence - 1);
-                            ControlFlow::Break(())
-                        }
-                        _ => ControlFlow::Continue(()),
-                    }
-                })?;
-        }
-        Ok(cut_off)
     }
 
     fn may_witness(&self, group_id: GroupId, roster: &Roster) -> Result<bool> {
@@ -178,7 +177,7 @@ impl App {
                     .store
                     .get_entry(log.key, accepted.min(log.head.sequence))?
                 && let Some(prefixes) =
-                    self.find_late_prefixes(roster, &self.get_log_author(&log)?, &log)?
+                    find_late_prefixes(&self.store, roster, &self.get_log_author(&log)?, &log)?
                 && entry.sequence > prefixes.agreed
                 && unwitnessed.len() < MAX_CUT_OFFS
             {

@@ -70,11 +70,7 @@ impl App {
         let fingerprint = self
             .store
             .get_fingerprint(&get_membership_subscription(group_id))?;
-        let cached = self
-            .groups
-            .by_id
-            .get(&group_id)
-            .and_then(|group| group.ledger.as_ref());
+        let cached = self.groups.registry.get_cached_ledger(group_id);
         if let Some(ledger) = cached.filter(|ledger| ledger.fingerprint == fingerprint) {
             return Ok(ledger.clone());
         }
@@ -97,9 +93,8 @@ impl App {
             roster,
         });
         self.groups
-            .by_id
-            .entry(group_id)
-            .and_modify(|group| group.ledger = Some(ledger.clone()));
+            .registry
+            .set_cached_ledger(group_id, Some(ledger.clone()));
         Ok(ledger)
     }
 

@@ -30,6 +30,7 @@ mod links;
 mod mirrors;
 mod names;
 mod record;
+mod registry;
 mod removal_checks;
 mod restart;
 mod review;
@@ -66,7 +67,7 @@ use crate::Result;
 /// The groups of this device, in memory.
 #[derive(Default)]
 pub(crate) struct Groups {
-    by_id: BTreeMap<GroupId, record::Group>,
+    registry: registry::Registry,
     own_devices_group_id: Option<GroupId>,
     control_sessions: BTreeMap<CircuitId, control::ControlSession>,
     /// The invitations that this device issued and that their invitees have not answered.
@@ -83,7 +84,8 @@ pub(crate) struct Groups {
 impl App {
     /// Loads the group records and opens their channels. Rosters are loaded on first use.
     pub(super) fn start_groups(&mut self) -> Result<()> {
-        let group_ids = self.load_group_records()?;
+        self.groups.registry = registry::Registry::load(&self.store)?;
+        let group_ids = self.groups.registry.list_ids();
         self.start_own_devices_group()?;
         for group_id in group_ids {
             self.update_group_channels(group_id)?;
@@ -138,12 +140,13 @@ impl App {
     }
 
     pub(super) fn awaits_first_sync(&self, group_id: GroupId) -> bool {
-        (self.groups.by_id.get(&group_id)).is_some_and(|group| !group.record.has_synced)
+        self.get_record(group_id)
+            .is_ok_and(|record| !record.has_synced)
     }
 
     pub(super) fn handle_groups_topic_synced(&mut self, topic: Topic) -> Result<()> {
         if let Topic::Group(group_id) = topic
-            && self.groups.by_id.contains_key(&group_id)
+            && self.groups.registry.contains(&group_id)
         {
             self.announce_name(group_id, NameUpdate::IfMissing)?;
         }

@@ -8,9 +8,8 @@ use shardfeed_core::group::{Membership, Role};
 use shardfeed_core::log::{EntryKind, PayloadHeader};
 use shardfeed_core::{GroupId, UserId};
 
-use crate::app::Action;
 use crate::app::feed::Profile;
-use crate::{App, Event, Result};
+use crate::{App, Result};
 
 /// Maps a group and a user to a [`MemberName`].
 const NAMESPACE: &str = "member names/v1";
@@ -121,7 +120,7 @@ impl App {
             (member.logical_clock, member.name) = (header.logical_clock, name.clone());
             self.save_known_name(author.user_id, name)?;
         }
-        self.push_action(Action::Emit(Event::Group { group_id }));
+        self.emit_group_event(group_id);
         Ok(self.store.put_value(
             NAMESPACE,
             [group_id.0, author.user_id.0].as_flattened(),

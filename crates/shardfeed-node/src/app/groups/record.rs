@@ -1,7 +1,6 @@
 //! What a device stores about each group apart from its logs.
 
 use std::collections::BTreeSet;
-use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use shardfeed_core::group::{
@@ -9,13 +8,10 @@ use shardfeed_core::group::{
 };
 use shardfeed_core::{DeviceId, GroupId, Hash, UserId};
 
-use super::details::{DETAILS_NAMESPACE, GroupDetails};
-use super::ledger::Ledger;
+use super::details::GroupDetails;
 use super::mirrors::MAX_MIRRORED_GROUPS;
 use crate::app::{Action, App};
 use crate::{Error, Event, Result};
-
-const RECORD_NAMESPACE: &str = "groups/v1";
 
 /// The most groups, in any state, on one device.
 pub(super) const MAX_GROUPS: usize = 10_000;
@@ -107,32 +103,7 @@ impl GroupRecord {
     }
 }
 
-pub(super) struct Group {
-    pub(super) record: GroupRecord,
-    details: GroupDetails,
-    pub(super) ledger: Option<Arc<Ledger>>,
-}
-
 impl App {
-    pub(super) fn load_group_records(&mut self) -> Result<Vec<GroupId>> {
-        for (_, record) in self
-            .store
-            .list_values::<GroupRecord>(RECORD_NAMESPACE, &[])?
-        {
-            let group_id = record.descriptor.compute_group_id();
-            let details = self.store.get_value(DETAILS_NAMESPACE, &group_id.0)?;
-            self.groups.by_id.insert(
-                group_id,
-                Group {
-                    record,
-                    details: details.unwrap_or_default(),
-                    ledger: None,
-                },
-            );
-        }
-        Ok(self.groups.by_id.keys().copied().collect())
-    }
-
     /// Stores the record of a group that this device did not know.
     pub(super) fn insert_record(&mut self, record: GroupRecord) -> Result<GroupId> {
         let is_mirror = record.descriptor.is_mirror_form() && self.config.is_relay;
@@ -141,104 +112,77 @@ impl App {
         } else {
             MAX_GROUPS
         };
-        if self.groups.by_id.len() > limit {
+        if self.groups.registry.len() > limit {
             return Err(Error::LimitExceeded(format!(
                 "this device has reached the limit of {limit} groups"
             )));
         }
-        let group_id = record.descriptor.compute_group_id();
-        self.store
-            .register_group(group_id, &record.descriptor.derive_announcement_key())?;
-        self.store
-            .put_value(RECORD_NAMESPACE, &group_id.0, &record)?;
-        self.groups.by_id.insert(
-            group_id,
-            Group {
-                record,
-                details: GroupDetails::default(),
-                ledger: None,
-            },
-        );
-        let created_ms = self.wall_clock_ms;
-        self.update_details(group_id, |details| details.created_ms = created_ms)?;
+        let details = GroupDetails {
+            created_ms: self.wall_clock_ms,
+            ..GroupDetails::default()
+        };
+        let group_id = self
+            .groups
+            .registry
+            .insert(&mut self.store, record, details)?;
         self.emit_group_event(group_id);
         Ok(group_id)
     }
 
     /// Forgets a group whose channels are closed.
     pub(super) fn delete_record(&mut self, group_id: GroupId) -> Result<()> {
-        self.groups.by_id.remove(&group_id);
         self.groups.deadlines.remove(&group_id);
-        for namespace in [RECORD_NAMESPACE, DETAILS_NAMESPACE] {
-            self.store.delete_value(namespace, &group_id.0)?;
-        }
         self.emit_group_event(group_id);
-        Ok(())
+        self.groups.registry.remove(&mut self.store, group_id)
     }
 
     pub(super) fn get_record(&self, group_id: GroupId) -> Result<&GroupRecord> {
-        self.groups
-            .by_id
-            .get(&group_id)
-            .map(|group| &group.record)
-            .ok_or_else(|| create_not_found_error(group_id))
+        self.groups.registry.get_record(group_id)
     }
 
-    /// Applies `update`, and saves the record if it changed.
+    pub(super) fn get_details(&self, group_id: GroupId) -> Result<&GroupDetails> {
+        self.groups.registry.get_details(group_id)
+    }
+
+    /// Applies `update`, and emits an event if the record changed.
     pub(super) fn update_record<T>(
         &mut self,
         group_id: GroupId,
         update: impl FnOnce(&mut GroupRecord) -> T,
     ) -> Result<T> {
-        let group = self
-            .groups
-            .by_id
-            .get_mut(&group_id)
-            .ok_or_else(|| create_not_found_error(group_id))?;
-        let previous = group.record.clone();
-        let output = update(&mut group.record);
-        if group.record != previous {
-            self.store
-                .put_value(RECORD_NAMESPACE, &group_id.0, &group.record)?;
+        let (output, has_changed) =
+            self.groups
+                .registry
+                .update_record(&mut self.store, group_id, update)?;
+        if has_changed {
             self.emit_group_event(group_id);
         }
         Ok(output)
     }
 
-    pub(super) fn get_details(&self, group_id: GroupId) -> Result<&GroupDetails> {
-        let group = self.groups.by_id.get(&group_id);
-        Ok(&group
-            .ok_or_else(|| create_not_found_error(group_id))?
-            .details)
-    }
-
-    /// Applies `update`, and saves the details if they changed.
+    /// Applies `update`, and emits an event if the details changed.
     pub(super) fn update_details(
         &mut self,
         group_id: GroupId,
         update: impl FnOnce(&mut GroupDetails),
     ) -> Result<()> {
-        let group = self.groups.by_id.get_mut(&group_id);
-        let details = &mut group
-            .ok_or_else(|| create_not_found_error(group_id))?
-            .details;
-        let previous = details.clone();
-        update(details);
-        if *details != previous {
-            self.store
-                .put_value(DETAILS_NAMESPACE, &group_id.0, details)?;
+        if self
+            .groups
+            .registry
+            .update_details(&mut self.store, group_id, update)?
+            .1
+        {
             self.emit_group_event(group_id);
         }
         Ok(())
     }
 
+    /// Emits one event for a run of changes, such as the logs and names that a join brings.
     pub(super) fn emit_group_event(&mut self, group_id: GroupId) {
-        if !self.is_own_devices_group(group_id) {
-            self.push_action(Action::Emit(Event::Group { group_id }));
+        let event = Event::Group { group_id };
+        let is_repeated = matches!(self.actions.last(), Some(Action::Emit(last)) if *last == event);
+        if !is_repeated && !self.is_own_devices_group(group_id) {
+            self.push_action(Action::Emit(event));
         }
     }
-}
-
-pub(super) fn create_not_found_error(group_id: GroupId) -> Error {
-    Error::NotFound(format!("no group or invitation has group_id {group_id}"))
 }

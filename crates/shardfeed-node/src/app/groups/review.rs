@@ -30,7 +30,7 @@ impl App {
         group_id: GroupId,
         heads: &[HeadChange],
     ) -> Result<()> {
-        if !self.groups.by_id.contains_key(&group_id) {
+        if !self.groups.registry.contains(&group_id) {
             return Ok(());
         }
         let has_left = self.get_record(group_id)?.state == GroupState::Left;
@@ -49,7 +49,7 @@ impl App {
                     let author = self.get_log_author(&log)?;
                     self.acknowledge_offer(group_id, author.membership)?;
                     if change.previous_sequence.is_none() {
-                        self.push_action(Action::Emit(crate::Event::Group { group_id }));
+                        self.emit_group_event(group_id);
                         self.review_direct_group(group_id)?;
                         self.check_revocations(group_id, log.author, &[author.device_id])?;
                     }

@@ -37,7 +37,7 @@ impl App {
             }
         }
         // The devices also know the control secrets of groups that the user may join later.
-        let group_ids = Vec::from_iter(self.groups.by_id.keys().copied());
+        let group_ids = self.groups.registry.list_ids();
         self.bar_devices(&group_ids, device_ids)
     }
 
@@ -49,7 +49,7 @@ impl App {
     ) -> Result<()> {
         let user_id = self.get_user_id();
         for &group_id in group_ids {
-            if device_ids.is_empty() || !self.groups.by_id.contains_key(&group_id) {
+            if device_ids.is_empty() || !self.groups.registry.contains(&group_id) {
                 continue;
             }
             let mut removals = Vec::new();
@@ -142,10 +142,10 @@ impl App {
     pub(super) fn list_active_group_ids(&self) -> Vec<GroupId> {
         let groups = self
             .groups
-            .by_id
+            .registry
             .iter()
-            .filter(|(_, group)| group.record.is_active());
-        groups.map(|(group_id, _)| *group_id).collect()
+            .filter(|(_, record)| record.is_active());
+        groups.map(|(group_id, _)| group_id).collect()
     }
 
     /// Reacts to a change of the root metafeed of `user_id` among `heads`.
@@ -153,9 +153,9 @@ impl App {
         let is_own_user = user_id == self.get_user_id();
         let has_other_groups = self
             .groups
-            .by_id
-            .keys()
-            .any(|group_id| !self.is_own_devices_group(*group_id));
+            .registry
+            .iter()
+            .any(|(group_id, _)| !self.is_own_devices_group(group_id));
         if !(is_own_user || has_other_groups) || !self.has_root_change(user_id, heads)? {
             return Ok(());
         }
@@ -193,7 +193,7 @@ impl App {
                 record.device_id == device_id && matches!(record.status, DeviceStatus::Confirmed(_))
             })
         };
-        for group_id in Vec::from_iter(self.groups.by_id.keys().copied()) {
+        for group_id in self.groups.registry.list_ids() {
             let is_resumed = is_confirmed(self.get_device_id());
             let is_changed = self.update_record(group_id, |record| {
                 let previous = (record.state, record.uncopied_revocations.len());

@@ -123,7 +123,7 @@ impl App {
             .groups
             .own_devices_group_id
             .insert(descriptor.compute_group_id());
-        if self.groups.by_id.contains_key(&group_id) {
+        if self.groups.registry.contains(&group_id) {
             return Ok(());
         }
         let mut record = GroupRecord::new(descriptor, GroupState::Member, user_id.into());
@@ -389,7 +389,7 @@ impl App {
                 self.push_action(Action::Emit(Event::Devices))
             }
             Setting::UnsharedGroup(group_id, _) => {
-                if self.groups.by_id.contains_key(&group_id) {
+                if self.groups.registry.contains(&group_id) {
                     self.review_group(group_id)?;
                 }
             }
@@ -416,8 +416,8 @@ impl App {
 
     /// Whether this device is a member of any group other than that of its user's devices.
     fn has_joined_group(&self) -> bool {
-        self.groups.by_id.iter().any(|(group_id, group)| {
-            group.record.state == GroupState::Member && !self.is_own_devices_group(*group_id)
+        self.groups.registry.iter().any(|(group_id, record)| {
+            record.state == GroupState::Member && !self.is_own_devices_group(group_id)
         })
     }
 

@@ -7,7 +7,8 @@ use shardfeed_core::group::{GroupKind, Role};
 use shardfeed_core::{GroupId, Topic, UserId};
 use utoipa::ToSchema;
 
-use super::record::{GroupRecord, create_not_found_error};
+use super::record::GroupRecord;
+use super::registry::create_not_found_error;
 use super::{GroupState, MirrorState};
 use crate::Result;
 use crate::app::App;
@@ -117,7 +118,7 @@ impl App {
     /// Lists groups and invitations, ordered by `group_id`.
     pub fn list_groups(&self) -> Result<Vec<GroupView>> {
         let mut group_ids = BTreeSet::from_iter(self.groups.sent_requests.iter_group_ids());
-        for &group_id in self.groups.by_id.keys() {
+        for group_id in self.groups.registry.list_ids() {
             if self.is_listed(group_id)? && self.list_merged_groups(group_id)[0] == group_id {
                 group_ids.insert(group_id);
             }

@@ -87,16 +87,12 @@ impl App {
         let mut sizes = BTreeMap::from_iter(self.store.list_values(USAGE_NAMESPACE, &[])?);
         let hosted = self
             .groups
-            .by_id
+            .registry
             .iter()
-            .filter(|(_, group)| group.record.role == Role::Mirror);
-        let hosted = Vec::from_iter(hosted.map(|(group_id, group)| {
-            (
-                *group_id,
-                group.record.descriptor.founder,
-                group.record.state,
-            )
-        }));
+            .filter(|(_, record)| record.role == Role::Mirror);
+        let hosted = Vec::from_iter(
+            hosted.map(|(group_id, record)| (group_id, record.descriptor.founder, record.state)),
+        );
         if self.config.is_relay || !hosted.is_empty() {
             self.open_mirror_service(self.get_user_id());
         }
@@ -319,11 +315,10 @@ impl App {
     /// Deletes the groups that removed this mirror or have no member left, and frees rosters.
     pub(in crate::app) fn handle_hosting_timeout(&mut self) -> Result<()> {
         for group_id in std::mem::take(&mut self.groups.mirrors.hosting.changed_ids) {
-            let Some(group) = self.groups.by_id.get_mut(&group_id) else {
+            self.groups.registry.set_cached_ledger(group_id, None);
+            let Ok(record) = self.get_record(group_id) else {
                 continue;
             };
-            group.ledger = None;
-            let record = &group.record;
             match record.state {
                 _ if record.role != Role::Mirror => self.release_hosted_group(group_id)?,
                 GroupState::Left => self.release_hosted_group(group_id)?,

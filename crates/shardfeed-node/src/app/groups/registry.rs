@@ -1,0 +1,177 @@
+//! The groups that a device knows, in memory and in the store.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use shardfeed_core::GroupId;
+use shardfeed_store::Store;
+
+use super::details::GroupDetails;
+use super::ledger::Ledger;
+use super::record::GroupRecord;
+use crate::{Error, Result};
+
+const RECORD_NAMESPACE: &str = "groups/v1";
+const DETAILS_NAMESPACE: &str = "group details/v1";
+
+struct Group {
+    record: GroupRecord,
+    details: GroupDetails,
+    ledger: Option<Arc<Ledger>>,
+}
+
+/// Holds each group's record and details, saves every change of them, and caches its ledger.
+#[derive(Default)]
+pub(super) struct Registry(BTreeMap<GroupId, Group>);
+
+impl Registry {
+    pub(super) fn load(store: &Store) -> Result<Self> {
+        let mut registry = Self::default();
+        for (_, record) in store.list_values::<GroupRecord>(RECORD_NAMESPACE, &[])? {
+            let group_id = record.descriptor.compute_group_id();
+            let details = store
+                .get_value(DETAILS_NAMESPACE, &group_id.0)?
+                .unwrap_or_default();
+            registry.0.insert(
+                group_id,
+                Group {
+                    record,
+                    details,
+                    ledger: None,
+                },
+            );
+        }
+        Ok(registry)
+    }
+
+    pub(super) fn insert(
+        &mut self,
+        store: &mut Store,
+        record: GroupRecord,
+        details: GroupDetails,
+    ) -> Result<GroupId> {
+        let group_id = record.descriptor.compute_group_id();
+        store.register_group(group_id, &record.descriptor.derive_announcement_key())?;
+        store.put_value(RECORD_NAMESPACE, &group_id.0, &record)?;
+        store.put_value(DETAILS_NAMESPACE, &group_id.0, &details)?;
+        self.0.insert(
+            group_id,
+            Group {
+                record,
+                details,
+                ledger: None,
+            },
+        );
+        Ok(group_id)
+    }
+
+    pub(super) fn remove(&mut self, store: &mut Store, group_id: GroupId) -> Result<()> {
+        self.0.remove(&group_id);
+        for namespace in [RECORD_NAMESPACE, DETAILS_NAMESPACE] {
+            store.delete_value(namespace, &group_id.0)?;
+        }
+        Ok(())
+    }
+
+    pub(super) fn len(&self) -> usize {
+        self.0.len()
+    }
+
+    pub(super) fn contains(&self, group_id: &GroupId) -> bool {
+        self.0.contains_key(group_id)
+    }
+
+    /// Iterates in the order of group ids.
+    pub(super) fn iter(&self) -> impl Iterator<Item = (GroupId, &GroupRecord)> + Clone {
+        self.0
+            .iter()
+            .map(|(group_id, group)| (*group_id, &group.record))
+    }
+
+    pub(super) fn list_ids(&self) -> Vec<GroupId> {
+        self.0.keys().copied().collect()
+    }
+
+    fn get_group(&self, group_id: GroupId) -> Result<&Group> {
+        self.0
+            .get(&group_id)
+            .ok_or_else(|| create_not_found_error(group_id))
+    }
+
+    fn get_group_mut(&mut self, group_id: GroupId) -> Result<&mut Group> {
+        self.0
+            .get_mut(&group_id)
+            .ok_or_else(|| create_not_found_error(group_id))
+    }
+
+    pub(super) fn get_record(&self, group_id: GroupId) -> Result<&GroupRecord> {
+        Ok(&self.get_group(group_id)?.record)
+    }
+
+    pub(super) fn get_details(&self, group_id: GroupId) -> Result<&GroupDetails> {
+        Ok(&self.get_group(group_id)?.details)
+    }
+
+    /// Applies `update`. Returns its output and whether the record changed.
+    pub(super) fn update_record<T>(
+        &mut self,
+        store: &mut Store,
+        group_id: GroupId,
+        update: impl FnOnce(&mut GroupRecord) -> T,
+    ) -> Result<(T, bool)> {
+        update_value(
+            store,
+            RECORD_NAMESPACE,
+            group_id,
+            &mut self.get_group_mut(group_id)?.record,
+            update,
+        )
+    }
+
+    /// Applies `update`. Returns its output and whether the details changed.
+    pub(super) fn update_details<T>(
+        &mut self,
+        store: &mut Store,
+        group_id: GroupId,
+        update: impl FnOnce(&mut GroupDetails) -> T,
+    ) -> Result<(T, bool)> {
+        update_value(
+            store,
+            DETAILS_NAMESPACE,
+            group_id,
+            &mut self.get_group_mut(group_id)?.details,
+            update,
+        )
+    }
+
+    /// Returns the ledger that was last loaded, which may be outdated.
+    pub(super) fn get_cached_ledger(&self, group_id: GroupId) -> Option<&Arc<Ledger>> {
+        self.0.get(&group_id)?.ledger.as_ref()
+    }
+
+    pub(super) fn set_cached_ledger(&mut self, group_id: GroupId, ledger: Option<Arc<Ledger>>) {
+        if let Some(group) = self.0.get_mut(&group_id) {
+            group.ledger = ledger;
+        }
+    }
+}
+
+fn update_value<Value: Clone + PartialEq + serde::Serialize, T>(
+    store: &mut Store,
+    namespace: &str,
+    group_id: GroupId,
+    value: &mut Value,
+    update: impl FnOnce(&mut Value) -> T,
+) -> Result<(T, bool)> {
+    let previous = value.clone();
+    let output = update(value);
+    let has_changed = *value != previous;
+    if has_changed {
+        store.put_value(namespace, &group_id.0, value)?;
+    }
+    Ok((output, has_changed))
+}
+
+pub(super) fn create_not_found_error(group_id: GroupId) -> Error {
+    Error::NotFound(format!("no group or invitation has group_id {group_id}"))
+}
