@@ -78,5 +78,6 @@ pub(crate) enum Timer {
     HistoryRetryEnd,
     Groups,
     Witnesses,
+    Departures,
     Social,
 }

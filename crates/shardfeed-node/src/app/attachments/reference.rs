@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 use shardfeed_core::codec::encode_value;
 use shardfeed_core::{BlobId, GroupId, LogId, PeerKey, Topic, UserId};
-use shardfeed_store::{ContentEntry, EntryCursor};
+use shardfeed_store::{BlobArea, ContentEntry, EntryCursor};
 
 use crate::app::Action;
 use crate::{App, Event, Result};
@@ -102,6 +102,18 @@ impl App {
         Ok(true)
     }
 
+    /// Whether this device has an attachment of its user in `topic` that no other node keeps.
+    pub(crate) fn has_undelivered_files(&self, topic: Topic) -> Result<bool> {
+        let references = self.list_topic_references(true, Some(topic))?;
+        Ok(references.iter().any(|reference| {
+            reference.keepers.is_empty()
+                && self
+                    .store
+                    .get_blobs()
+                    .contains((BlobArea::Own, reference.blob_id))
+        }))
+    }
+
     /// Returns the files that `item` names, or `None` if this device has no key for it.
     pub(crate) fn read_attachments(&self, item: &ContentEntry) -> Result<Option<Vec<BlobId>>> {
         let plaintext = self.read_plaintext(item)?;
@@ -157,6 +169,9 @@ impl App {
             reference.keepers.push(keeper);
             self.save_reference(&reference)?;
             self.push_action(Action::Emit(Event::Stored));
+            if let Some(group_id) = reference.entry.get_group_id() {
+                self.review_postponed_departure(group_id)?;
+            }
         }
         Ok(())
     }

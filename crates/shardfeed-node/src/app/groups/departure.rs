@@ -3,12 +3,21 @@
 //! A departure voids the user's operations beyond its cut-offs, and this device may lack those of
 //! the user's other devices. It is therefore appended in the control session that delivers it,
 //! after the peer's membership logs have arrived.
+//!
+//! Files travel only between members. While no other node has an attachment of this user, the device
+//! therefore stays a member, and only shows the group as left.
+
+use std::time::Duration;
 
 use shardfeed_core::group::{Claim, Membership, Role};
 use shardfeed_core::{GroupId, Topic};
 
 use super::GroupState;
+use crate::app::Timer;
 use crate::{App, Error, Result};
+
+/// How long a leaver that has reached a member waits for a node to keep its attachments.
+const FILE_DELIVERY_TIMEOUT: Duration = Duration::from_secs(600);
 
 impl App {
     /// Declines an invitation, which removes this user from the group's roster.
@@ -34,6 +43,50 @@ impl App {
     }
 
     pub(super) fn leave_single_group(&mut self, group_id: GroupId) -> Result<()> {
+        if self.must_deliver_files(group_id)? {
+            return self.update_details(group_id, |details| details.is_leaving = true);
+        }
+        self.end_membership(group_id)
+    }
+
+    fn must_deliver_files(&mut self, group_id: GroupId) -> Result<bool> {
+        Ok(self.get_record(group_id)?.state == GroupState::Member
+            && self.has_undelivered_files(Topic::Group(group_id))?
+            && self.has_other_member(group_id)?)
+    }
+
+    /// Whether the user left, and this device is still a member to deliver attachments.
+    pub(super) fn is_leaving(&self, group_id: GroupId) -> bool {
+        self.get_details(group_id)
+            .is_ok_and(|details| details.is_leaving)
+    }
+
+    /// Completes a postponed departure if no attachment is left to deliver. Returns whether it did.
+    pub(crate) fn review_postponed_departure(&mut self, group_id: GroupId) -> Result<bool> {
+        let is_due = self.is_leaving(group_id) && !self.must_deliver_files(group_id)?;
+        if is_due {
+            self.end_membership(group_id)?;
+        }
+        Ok(is_due)
+    }
+
+    /// Starts the timeout of a postponed departure, because a member of the group was reached.
+    pub(super) fn start_delivery_timeout(&mut self, group_id: GroupId) {
+        if self.is_leaving(group_id) && self.groups.delivering_ids.insert(group_id) {
+            self.set_timer(Timer::Departures, FILE_DELIVERY_TIMEOUT);
+        }
+    }
+
+    pub(in crate::app) fn handle_departures_timeout(&mut self) -> Result<()> {
+        let mut group_ids = std::mem::take(&mut self.groups.delivering_ids);
+        group_ids.retain(|group_id| self.is_leaving(*group_id));
+        group_ids
+            .into_iter()
+            .try_for_each(|group_id| self.end_membership(group_id))
+    }
+
+    fn end_membership(&mut self, group_id: GroupId) -> Result<()> {
+        self.update_details(group_id, |details| details.is_leaving = false)?;
         let state = self.get_record(group_id)?.state;
         let author = self.get_own_author(group_id)?;
         self.update_record(group_id, |record| {

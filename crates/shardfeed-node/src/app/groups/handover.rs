@@ -32,7 +32,7 @@ impl App {
         self.purge_unselected(topic, Some(&Selection::Membership))
     }
 
-    fn has_other_member(&mut self, group_id: GroupId) -> Result<bool> {
+    pub(super) fn has_other_member(&mut self, group_id: GroupId) -> Result<bool> {
         let (ledger, user_id) = (self.load_ledger(group_id)?, self.get_user_id());
         Ok(ledger
             .roster

@@ -77,6 +77,8 @@ pub(crate) struct Groups {
     root_watches: root_watches::RootWatches,
     /// When a member starts an epoch, a former member checks its removal or a group restarts.
     deadlines: BTreeMap<GroupId, Instant>,
+    /// The groups whose postponed departure has a timeout running.
+    delivering_ids: BTreeSet<GroupId>,
     /// The unfinished joins that the user requested on this device since it started.
     requested_joins: BTreeSet<GroupId>,
 }
@@ -149,6 +151,7 @@ impl App {
             && self.groups.registry.contains(&group_id)
         {
             self.announce_name(group_id, NameUpdate::IfMissing)?;
+            self.start_delivery_timeout(group_id);
         }
         match topic {
             Topic::Group(group_id) if self.awaits_first_sync(group_id) => {

@@ -112,6 +112,9 @@ impl App {
         }
         self.update_group_channels(group_id)?;
         self.review_offers(group_id, &ledger)?;
+        if self.review_postponed_departure(group_id)? {
+            return Ok(());
+        }
         if state == GroupState::Left {
             return Ok(());
         }

@@ -102,3 +102,19 @@ fn unsent_messages_of_every_device_are_delivered_after_leaving() {
         fixture.wait_for_value(0, |fixture| fixture.count_ciphertexts(phone));
     }
 }
+
+#[test]
+fn unsent_exclusion_is_delivered_after_leaving_on_another_device() {
+    let mut fixture = Fixture::new(6);
+    let [member, excluded] = [LEFT_RELAY; 2].map(|relay| fixture.add_member(relay));
+    let phone = fixture.link_device(FOUNDER, RIGHT_RELAY);
+    fixture.start_partition();
+    fixture.call_with_user(phone, App::exclude_member, excluded);
+    fixture.call(FOUNDER, App::leave_group);
+    fixture.assert_agreement(&[member, excluded]);
+    fixture.network.disconnect(FOUNDER, LEFT_RELAY);
+    fixture.network.connect(FOUNDER, RIGHT_RELAY);
+    fixture.wait_for_state(phone, GroupState::Left);
+    fixture.end_partition();
+    fixture.assert_agreement(&[member]);
+}

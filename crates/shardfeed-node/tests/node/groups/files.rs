@@ -507,3 +507,20 @@ fn a_post_overtakes_queued_file_blocks() {
     fixture.network.run_for(Duration::from_secs(5));
     assert!(fixture.read_stored_elsewhere(follower, &post).is_some());
 }
+
+#[test]
+fn attachment_sent_offline_is_delivered_after_leaving() {
+    let mut fixture = Fixture::new(1);
+    let member = fixture.add_member(RIGHT_RELAY);
+    fixture.start_partition();
+    let file = fixture.attach_file(FOUNDER, Visibility::Group, PHOTO_BYTES);
+    fixture.call(FOUNDER, App::leave_group);
+    assert_eq!(fixture.get_view(FOUNDER).unwrap().state, GroupState::Left);
+    assert_eq!(fixture.read_stored_elsewhere(FOUNDER, &file), None);
+    let store = fixture.network.crash_node(FOUNDER);
+    fixture.network.start_node(FOUNDER, store).unwrap();
+    fixture.end_partition();
+    fixture.assert_agreement(&[member]);
+    fixture.wait_until_files_deleted(&[FOUNDER]);
+    fixture.assert_readable(member, &file);
+}
