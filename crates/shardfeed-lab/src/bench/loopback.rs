@@ -10,7 +10,7 @@ use serde_json::{Value, json};
 use shardfeed_cli::{Client, NodeProcess, Proxy};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(2);
-const TIMEOUT: Duration = Duration::from_secs(180);
+pub(super) const TIMEOUT: Duration = Duration::from_secs(180);
 /// Bytes are counted until none has passed for this long, as in the peer drivers.
 const IDLE_WINDOW: Duration = Duration::from_secs(1);
 
@@ -53,11 +53,20 @@ fn restrict_cores(_core_count: usize) -> Result<()> {
 pub(super) struct LoopbackNode {
     process: NodeProcess,
     directory: PathBuf,
+    is_relay: bool,
     proxies: Vec<Proxy>,
 }
 
 impl LoopbackNode {
     pub(super) fn start(directory: &Path) -> Result<Self> {
+        Self::spawn_process(directory, false)
+    }
+
+    pub(super) fn start_relay(directory: &Path) -> Result<Self> {
+        Self::spawn_process(directory, true)
+    }
+
+    fn spawn_process(directory: &Path, is_relay: bool) -> Result<Self> {
         let executable = std::env::current_exe()?
             .with_file_name(format!("shardfeed{}", std::env::consts::EXE_SUFFIX));
         let arguments = [
@@ -68,13 +77,14 @@ impl LoopbackNode {
         let process = NodeProcess::spawn(
             &executable,
             directory,
-            arguments,
+            arguments.into_iter().chain(is_relay.then_some("--relay")),
             &directory.with_extension("log"),
         )
         .with_context(|| format!("cannot start {}", executable.display()))?;
         Ok(Self {
             process,
             directory: directory.to_owned(),
+            is_relay,
             proxies: Vec::new(),
         })
     }
@@ -92,9 +102,9 @@ impl LoopbackNode {
 
     /// Kills the process and starts another, which holds only what was committed.
     pub(super) fn kill_and_restart(self) -> Result<Self> {
-        let directory = self.directory.clone();
+        let (directory, is_relay) = (self.directory.clone(), self.is_relay);
         drop(self);
-        Self::start(&directory)
+        Self::spawn_process(&directory, is_relay)
     }
 
     pub(super) fn connect_peer(&mut self, peer: &Self) -> Result<()> {
@@ -119,18 +129,22 @@ impl LoopbackNode {
             .with_context(|| format!("expected {entry_count} entries"))
     }
 
+    /// Returns the TCP payload of both directions of the links that this node dialled.
+    pub(super) fn count_bytes(&self) -> u64 {
+        self.proxies.iter().map(Proxy::byte_count).sum()
+    }
+
     /// Waits until the peers are synced and idle. Returns the TCP payload of both directions.
     pub(super) fn count_bytes_until_idle(&self) -> Result<f64> {
         self.wait_for_status(|status| {
             let peers = status["peers"].as_array().into_iter().flatten();
             peers.filter(|peer| peer["synced"] == true).count() >= self.proxies.len()
         })?;
-        let count_bytes = || self.proxies.iter().map(Proxy::byte_count).sum::<u64>();
         let start = Instant::now();
         loop {
-            let byte_count = count_bytes();
+            let byte_count = self.count_bytes();
             thread::sleep(IDLE_WINDOW);
-            if count_bytes() == byte_count {
+            if self.count_bytes() == byte_count {
                 return Ok(byte_count as f64);
             }
             ensure!(

@@ -7,6 +7,7 @@ mod dataset;
 mod first_sync;
 mod join;
 mod loopback;
+mod mirror;
 mod peers;
 mod reconnect;
 mod restart;
@@ -63,6 +64,8 @@ enum Case {
     FivePeers,
     /// A node with 1,000,000 entries starts.
     Restart,
+    /// A relay mirrors 30,000 groups, idles and restarts.
+    Mirror,
     /// A join and a new phone over 1 Mbit/s, with a year of history.
     History,
     /// The scenario valley-rejoin-1k.
@@ -85,6 +88,7 @@ impl Case {
             Self::Join => join::measure_join,
             Self::FivePeers => first_sync::measure_five_peers,
             Self::Restart => restart::measure_restart,
+            Self::Mirror => mirror::measure_mirror,
             Self::History => return scenarios::measure_history(table),
             Self::Rejoin => return scenarios::measure_rejoin(table),
             Self::RejoinNoLan => return scenarios::measure_rejoin_without_lan(table),
