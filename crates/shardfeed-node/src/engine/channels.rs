@@ -42,6 +42,8 @@ pub(super) struct Channels {
     /// Public channels that this node serves to remote subscribers.
     served: BTreeMap<Subscription, ChannelId>,
     services: BTreeMap<Service, ChannelId>,
+    /// Indexed by [`hash_service_key`]. A mirror has a service for each of its groups.
+    services_by_key: BTreeMap<Hash, ChannelId>,
     pub(super) circuits: BTreeMap<CircuitId, ChannelId>,
     /// Service circuits that are owed a `CircuitInput::Writable`.
     pub(super) awaiting_writable: BTreeSet<CircuitId>,
@@ -86,10 +88,7 @@ impl Channels {
     }
 
     pub(super) fn find_service_channel(&self, key: &Secret) -> Option<ChannelId> {
-        self.services
-            .values()
-            .copied()
-            .find(|channel| self.by_id[channel].key.as_ref() == Some(key))
+        self.services_by_key.get(&hash_service_key(key)).copied()
     }
 
     fn is_unchanged(&self, channel: ChannelId, content: &Content, key: Option<&Secret>) -> bool {
@@ -252,6 +251,9 @@ impl Engine {
             )
         });
         self.channels.services.insert(service, channel);
+        self.channels
+            .services_by_key
+            .insert(hash_service_key(&key), channel);
         self.router.set_state(self.app.now, channel, digest.into());
         self.replicator.set_service(self.app.now, key, digest);
     }
@@ -260,6 +262,7 @@ impl Engine {
         let channel = self.channels.services.remove(&service);
         if let Some(key) = channel.and_then(|channel| self.channels.by_id[&channel].key.as_ref()) {
             self.replicator.remove_service(self.app.now, key);
+            self.channels.services_by_key.remove(&hash_service_key(key));
         }
         self.release_channel(channel);
     }
@@ -362,4 +365,8 @@ impl Engine {
         }
         self.router.unsubscribe(self.app.now, id);
     }
+}
+
+fn hash_service_key(key: &Secret) -> Hash {
+    key.compute_mac("service channel index", &[])
 }

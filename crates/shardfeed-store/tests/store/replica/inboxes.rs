@@ -107,7 +107,7 @@ fn ceiling_under_a_later_root_entry_replaces_the_greatest_level() {
     for index in 0..MAX_INBOX_ENVELOPES {
         writer.write_envelope(&Envelope {
             priority: ceiling.get_max_priority(),
-            sealed: index.to_le_bytes().into(),
+            sealed: index.to_be_bytes().into(),
         });
     }
     let (flood, mut relay) = (writer.into_bytes(), create_store());
