@@ -2,6 +2,7 @@
 //!
 //! An envelope is a head whose id is the hash of its bytes and whose sequence is its priority. A
 //! full inbox keeps the greatest (priority, id) pairs, so all holders evict the same envelopes.
+//! Notices and invitations are bounded separately, so that many likes evict no invitation.
 
 use shardfeed_core::batch::{Envelope, INITIAL_PRIORITY_CEILING, InboxCeiling, MAX_ENVELOPE_BYTES};
 use shardfeed_core::crypto::compute_hash;
@@ -12,7 +13,7 @@ use super::markers::{Marker, MarkerOwner};
 use super::{Insertion, build_empty_head};
 use crate::{LogKind, LogRow, NewLog, Scope, Store, StoreError};
 
-/// The number of envelopes that an inbox keeps.
+/// The number of invitations, and that of notices, that an inbox keeps.
 pub const MAX_INBOX_ENVELOPES: usize = 256;
 
 /// The priority follows the clock in steps of an hour, so it reveals little about the sender.
@@ -21,6 +22,25 @@ const PRIORITIES_PER_STEP: u64 = 1 << 16;
 
 fn compute_envelope_id(recipient: &UserId, sealed: &[u8]) -> LogId {
     LogId(compute_hash("shardfeed v1 envelope id", &[&recipient.0, sealed]).0)
+}
+
+/// A notice starts with a byte of at least 0x80. Its head has the zero hash.
+fn build_envelope_head(recipient: &UserId, envelope: &Envelope) -> Head {
+    let head = build_empty_head(compute_envelope_id(recipient, &envelope.sealed));
+    let is_notice = envelope.sealed.first().is_some_and(|byte| *byte >= 0x80);
+    Head {
+        sequence: envelope.priority,
+        hash: if is_notice {
+            Hash::default()
+        } else {
+            head.hash
+        },
+        ..head
+    }
+}
+
+fn is_notice(head: &Head) -> bool {
+    head.hash == Hash::default()
 }
 
 fn compute_ceiling_id(recipient: &UserId) -> LogId {
@@ -82,9 +102,11 @@ impl Store {
             self.list_envelope_rows(recipient)?,
             self.get_max_priority(recipient)?,
         );
-        if rows.len() < MAX_INBOX_ENVELOPES
-            || rows.iter().any(|row| row.head.sequence < max_priority)
-        {
+        let (notices, invitations): (Vec<_>, Vec<_>) = rows
+            .iter()
+            .filter(|row| row.head.sequence >= max_priority)
+            .partition(|row| is_notice(&row.head));
+        if notices.len().max(invitations.len()) < MAX_INBOX_ENVELOPES {
             return Ok(None);
         }
         let stored = self.read_inbox_ceiling(recipient)?;
@@ -166,10 +188,7 @@ impl Store {
             return Ok(Insertion::Unlinked);
         }
         let topic = Topic::Inbox(*recipient);
-        let head = Head {
-            sequence: envelope.priority,
-            ..build_empty_head(compute_envelope_id(recipient, &envelope.sealed))
-        };
+        let head = build_envelope_head(recipient, envelope);
         if let Some(mut row) = self.get_log(&topic, &head.log_id)? {
             if row.head.sequence >= head.sequence {
                 return Ok(Insertion::Duplicate);
@@ -177,7 +196,8 @@ impl Store {
             self.set_head(&mut row, head.sequence, head.hash, origin)?;
             return Ok(Insertion::Stored);
         }
-        let rows = self.list_envelope_rows(recipient)?;
+        let mut rows = self.list_envelope_rows(recipient)?;
+        rows.retain(|row| is_notice(&row.head) == is_notice(&head));
         let compute_rank = |head: &Head| (head.sequence, head.log_id);
         if rows.len() >= MAX_INBOX_ENVELOPES
             && let Some(lowest) = rows.iter().min_by_key(|row| compute_rank(&row.head))

@@ -132,11 +132,11 @@ pub(super) fn parse_batch(
             BatchRecord::CompactRun(run) => runs.push(ReceivedRun::Compact(run)),
         }
     }
-    if dependencies.envelopes.len() > MAX_INBOX_ENVELOPES {
+    if dependencies.envelopes.len() > 2 * MAX_INBOX_ENVELOPES {
         return Err(ImportError::from(DecodeError::LimitExceeded {
             field: "envelope count",
             actual: dependencies.envelopes.len() as u64,
-            limit: MAX_INBOX_ENVELOPES,
+            limit: 2 * MAX_INBOX_ENVELOPES,
         })
         .into());
     }

@@ -49,6 +49,10 @@ impl App {
             self.store.insert_run(&leaf.topic(), run, Origin::Local)?;
         }
         self.record_local_write(leaf.topic(), previous_position)?;
+        // A withheld log causes no change for the groups module to review.
+        if let (LeafKind::Group(group_id), None) = (&leaf.kind, self.get_local_device_state()) {
+            self.update_group_visibility(*group_id)?;
+        }
         let entries = runs
             .iter()
             .flat_map(|run| (run.first_sequence..).zip(run.hashes()));

@@ -71,7 +71,10 @@ impl App {
             .store
             .get_fingerprint(&get_membership_subscription(group_id))?;
         let cached = self.groups.registry.get_cached_ledger(group_id);
-        if let Some(ledger) = cached.filter(|ledger| ledger.fingerprint == fingerprint) {
+        // The logs of a device that is not linked yet are in no fingerprint.
+        let is_linked = self.get_local_device_state().is_some();
+        if let Some(ledger) = cached.filter(|ledger| is_linked && ledger.fingerprint == fingerprint)
+        {
             return Ok(ledger.clone());
         }
         let mut graph = OperationGraph::default();

@@ -130,3 +130,17 @@ fn ceiling_under_a_later_root_entry_replaces_the_greatest_level() {
     relay.insert_envelope(&user_id, b"invitation").unwrap();
     assert_eq!(relay.list_envelopes(&user_id).unwrap().len(), 1);
 }
+
+#[test]
+fn notices_evict_no_invitation() {
+    let (mut relay, mut recipient) = (create_store(), create_store());
+    let invitation_id = relay.insert_envelope(&RECIPIENT, b"invitation").unwrap();
+    for index in 0..2 * MAX_INBOX_ENVELOPES {
+        let notice = [&[0x80][..], &index.to_le_bytes()].concat();
+        relay.insert_envelope(&RECIPIENT, &notice).unwrap();
+    }
+    sync_stores(&mut relay, &mut recipient, &Topic::Inbox(RECIPIENT).into());
+    let envelopes = recipient.list_envelopes(&RECIPIENT).unwrap();
+    assert_eq!(envelopes.len(), MAX_INBOX_ENVELOPES + 1);
+    assert!(envelopes.iter().any(|(id, _)| *id == invitation_id));
+}
