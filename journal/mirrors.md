@@ -1,0 +1,29 @@
+# Mirrors as the default path
+
+## Problem
+
+Two phones that are never online together could not exchange a message. A mirror needed its operator's consent per group,
+learned the group's name, and could confirm a message whose key existed only on its author's phone.
+
+## Decisions
+
+The options were compared by argument. Only the chosen ones were built.
+
+| Question | Option | Effect |
+|---|---|---|
+| How a relay learns of a group | An invitation in its inbox | No answer, so `full` and `refused` look like `pending`. An inbox is a bounded queue that strangers can flood. |
+| | A service per relay (chosen) | One circuit carries up to 256 groups and returns a verdict for each. A wiped mirror is simply asked again. |
+| How keys reach a device that was never online | A ledger operation per device and epoch | Every member stores every envelope for ever, and nobody knows the device until its user's root is fetched. |
+| | Key packages on the mirror (chosen) | A package replaces older ones, and a device fetches only its user's envelopes. Its size follows the devices, not devices times epochs. |
+| How a recovered device reads | A public recovery key per user, as one more recipient | A new field in every root, and one more envelope per user in every rekey. |
+| | The lost device's decryption key in the keyring (chosen) | One entry per device. The recovered device opens the envelopes that exist anyway. |
+| What the mirror gets | The members' descriptor | It contains the name and the control secret. |
+| | A reduced descriptor (chosen) | The mirror can verify control entries but cannot derive the name. |
+
+Key packages travel in the session that hands over a new sync key. A mirror cannot fetch an epoch's messages before that, so
+its receipt covers the key without a second kind of receipt.
+
+## Left open
+
+A device whose root was on no relay when its user was invited has no envelope. It gets the secrets of the invitation, and
+later ones when a member next comes online.
