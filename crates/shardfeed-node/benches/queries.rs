@@ -11,12 +11,13 @@ use serde_json::json;
 use shardfeed_core::SeededRng;
 use shardfeed_node::app::AppConfig;
 use shardfeed_node::app::feed::{
-    Audience, EntryOrder, EntryQuery, NewEntry, PageRequest, TimelineQuery,
+    Audience, EntryOrder, EntryQuery, NewEntry, PageRequest, TimelineEntry, TimelineQuery,
 };
 use shardfeed_node::{App, Result};
 use shardfeed_store::Store;
 
 const WORD_COUNT: usize = 50_000;
+const LIKE_COUNT: usize = 300;
 const PAGE_LIMIT: usize = 50;
 const PAGE: PageRequest = PageRequest {
     limit: Some(PAGE_LIMIT),
@@ -174,6 +175,33 @@ fn time_search(app: &mut App, text: &str, texts: &[String]) -> Result<Duration> 
     Ok(time)
 }
 
+/// Times a page whose posts each have a like in each of [`LIKE_COUNT`] logs.
+fn time_liked_page(app: &mut App) -> Result<()> {
+    let posts = app.list_timeline(&TimelineQuery::default(), &PAGE)?.entries;
+    let create_like = |post: &TimelineEntry| {
+        NewEntry::new(
+            Audience::Public("likes".into()),
+            &json!({"target": post.entry.entry_id}),
+        )
+    };
+    let likes = Vec::from_iter(posts.iter().map(create_like));
+    for _ in 0..LIKE_COUNT {
+        let log_id = app.publish_entries(&likes)?[0].log_id;
+        app.close_log(log_id)?;
+    }
+    while !app.update_search_index()? {}
+    app.get_store().commit()?;
+    let mut times = Vec::new();
+    for _ in 0..100 {
+        let start = Instant::now();
+        let page = app.list_timeline(&TimelineQuery::default(), &PAGE)?;
+        times.push(start.elapsed());
+        assert!(page.entries.iter().all(|post| post.own_like_id.is_some()));
+    }
+    print_percentiles("timeline page with 300 likes per post", times);
+    Ok(())
+}
+
 fn main() -> Result<()> {
     let entry_count = std::env::args()
         .find_map(|argument| argument.parse().ok())
@@ -200,5 +228,5 @@ fn main() -> Result<()> {
         .iter()
         .map(|query| time_search(&mut app, query, &texts));
     print_percentiles("search page", times.collect::<Result<_>>()?);
-    Ok(())
+    time_liked_page(&mut app)
 }

@@ -78,6 +78,7 @@ pub struct Store {
     has_unavailable_history: bool,
     /// While history is requested again, the logs whose start a source lacked, with their first sequence.
     history_retry: Option<std::collections::BTreeMap<LogKey, u64>>,
+    older_ranges: Vec<(LogKey, std::ops::RangeInclusive<u64>)>,
     eviction: eviction::Eviction,
     /// The arrival position at the last commit.
     committed_position: u64,

@@ -206,6 +206,7 @@ impl Store {
             fetch_order: Default::default(),
             has_unavailable_history: true,
             history_retry: None,
+            older_ranges: Vec::new(),
             eviction: Default::default(),
             committed_position: 0,
             new_forks: Vec::new(),

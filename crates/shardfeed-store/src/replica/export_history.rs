@@ -5,7 +5,7 @@ use std::ops::ControlFlow;
 
 use shardfeed_core::batch::HistoryStart;
 use shardfeed_core::codec::Reader;
-use shardfeed_core::log::MAX_RUN_ENTRIES;
+use shardfeed_core::log::{EntryKind, MAX_RUN_ENTRIES, PayloadHeader};
 use shardfeed_core::replica::{Export, HistoryGap, ReplicaError};
 
 use super::export::{Exporter, Progress};
@@ -155,15 +155,35 @@ impl Exporter<'_> {
             return Ok(Progress::Complete);
         }
         let target_bytes = self.get_remaining_bytes().max(RECENT_BYTES_MAX);
-        Ok(
-            match self.export_detached_run(log, first_sequence, target_bytes)? {
-                ControlFlow::Break(()) => Progress::BatchFull(remote_sequence),
-                ControlFlow::Continue(sequence) if sequence < log.head.sequence => {
-                    Progress::Partial(sequence)
-                }
-                ControlFlow::Continue(_) => Progress::Complete,
-            },
-        )
+        let progress = self.export_detached_run(log, first_sequence, target_bytes)?;
+        if progress.is_continue() && first_sequence > log.first_sequence {
+            self.export_first_annotation(log)?;
+        }
+        Ok(match progress {
+            ControlFlow::Break(()) => Progress::BatchFull(remote_sequence),
+            ControlFlow::Continue(sequence) if sequence < log.head.sequence => {
+                Progress::Partial(sequence)
+            }
+            ControlFlow::Continue(_) => Progress::Complete,
+        })
+    }
+
+    /// Writes the name with which a message log starts, so that its newest messages show it.
+    fn export_first_annotation(&mut self, log: &LogRow) -> Result<(), StoreError> {
+        let is_annotation = |row: EntryRow| {
+            row.signature.is_some()
+                && !row.is_erased
+                && PayloadHeader::split_payload(&row.payload)
+                    .is_ok_and(|(header, _)| header.kind == EntryKind::Annotation)
+        };
+        if self.store.get_entry(log.key, 1)?.is_some_and(is_annotation)
+            && let Some(run) = self.store.read_run(log, None, 1, 0)?
+        {
+            let prefix_length = self.store.find_unique_prefix_length(log)?;
+            self.writer
+                .write_detached_run(&run, prefix_length, &log.author);
+        }
+        Ok(())
     }
 
     /// Whether the newest gap has newer entries than the next pending log, which must have been

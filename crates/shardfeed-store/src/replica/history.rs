@@ -6,6 +6,7 @@
 //! is one hash chain, and has an *anchor*: the record of the hash that precedes it.
 
 use std::collections::BTreeSet;
+use std::ops::RangeInclusive;
 
 use shardfeed_core::batch::HistoryStart;
 use shardfeed_core::codec::write_varint;
@@ -20,7 +21,7 @@ use shardfeed_core::{GroupId, Hash, Subscription, Topic};
 use super::Insertion;
 use super::runs::RunRow;
 use crate::database::INTEGER_MAX;
-use crate::{EntryFilter, LogRow, RecordOwner, ScopeFilter, Store, StoreError};
+use crate::{EntryFilter, LogKey, LogRow, RecordOwner, ScopeFilter, Store, StoreError};
 
 /// The bytes of a log id by which a history request names a log.
 pub(super) const REQUEST_PREFIX_BYTES: usize = 4;
@@ -56,6 +57,12 @@ impl Store {
     /// Sets the fetch order until the store is reopened. The default is the sequence order.
     pub fn set_fetch_order(&mut self, fetch_order: FetchOrder) {
         self.fetch_order = fetch_order;
+    }
+
+    /// Returns the uncommitted entries that were inserted before the held range of their log since
+    /// the last call. No change of a head covers them.
+    pub fn take_older_ranges(&mut self) -> Vec<(LogKey, RangeInclusive<u64>)> {
+        std::mem::take(&mut self.older_ranges)
     }
 
     fn is_ordered_topic(&self, topic: &Topic) -> bool {
@@ -242,6 +249,7 @@ impl Store {
         for missing in rows.split(is_stored).filter(|missing| !missing.is_empty()) {
             self.insert_older_entries(log, missing)?;
         }
+        self.older_ranges.push((log.key, first..=last.sequence));
         self.process_tombstones(log, run, rows)?;
         self.reapply_deletion_proofs(log, first..=last.sequence)?;
         let first_sequence = self.find_range_start(log, log.first_sequence)?;

@@ -37,6 +37,9 @@ pub struct SessionConfig {
     pub fast_message_bytes: usize,
     /// A link with at most this round-trip time is fast.
     pub fast_round_trip_time: Duration,
+    /// On a link with at most this round-trip time, long logs go in sequence order, which is cheaper
+    /// to store than their newest entries first; see journal/history.md.
+    pub in_order_round_trip_time: Duration,
     /// How long a new device holds back older logs for groups that it has not heard from.
     pub first_fetch_idle_timeout: Duration,
     /// How long it holds them back in all.
@@ -71,6 +74,7 @@ impl Default for SessionConfig {
             slow_message_bytes: 16 * 1024,
             fast_message_bytes: 96 * 1024,
             fast_round_trip_time: Duration::from_millis(25),
+            in_order_round_trip_time: Duration::from_millis(4),
             first_fetch_idle_timeout: Duration::from_secs(4),
             first_fetch_timeout: Duration::from_secs(20),
             maintenance_interval: Duration::from_secs(5),

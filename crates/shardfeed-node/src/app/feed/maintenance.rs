@@ -22,6 +22,7 @@ impl App {
             is_newest_first: !self.config.is_relay,
             ordered_group_id: self.get_own_devices_group_id(),
         });
+        self.review_older_messages()?;
         self.store.enforce_budget()?;
         if self.store.needs_maintenance() && !self.has_timer(Timer::Storage) {
             self.set_timer(Timer::Storage, SLICE_INTERVAL);

@@ -41,11 +41,11 @@ impl App {
                 .get_log(&Topic::Group(group_id), &change.head.log_id)?
             {
                 Some(mut log) if log.kind == LogKind::Group && !has_left => {
-                    // An unchanged head means that older entries arrived, which may hold settings.
-                    let reviewed_sequence = change.previous_sequence.filter(|sequence| {
-                        *sequence != change.head.sequence || !self.is_own_devices_group(group_id)
-                    });
-                    self.update_log_visibility(group_id, &mut log, reviewed_sequence.unwrap_or(0))?;
+                    self.update_log_visibility(
+                        group_id,
+                        &mut log,
+                        change.previous_sequence.unwrap_or(0),
+                    )?;
                     let author = self.get_log_author(&log)?;
                     self.acknowledge_offer(group_id, author.membership)?;
                     if change.previous_sequence.is_none() {

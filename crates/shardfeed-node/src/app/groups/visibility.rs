@@ -1,6 +1,6 @@
 //! Decides how much of each message log is shown.
 
-use std::ops::ControlFlow;
+use std::ops::{ControlFlow, RangeInclusive};
 
 use shardfeed_core::group::HiddenContent;
 use shardfeed_core::log::{EntryKind, PayloadHeader};
@@ -51,39 +51,71 @@ impl App {
         }
         let first_sequence = reviewed_sequence.min(log.get_visible_length()) + 1;
         let sequences = first_sequence..=limit.unwrap_or(u64::MAX).min(log.head.sequence);
-        let (mut shared_changes, mut annotations) = (Vec::new(), Vec::new());
-        // A mirror shows nothing, and a limit would keep it from applying tombstones.
-        if !sequences.is_empty() && !self.is_file_mirror(group_id) {
-            let keys = &self.get_record(group_id)?.keys;
-            self.store.visit_entries(log.key, sequences, |entry| {
-                if !entry.is_erased
-                    && let Ok((header, body)) = PayloadHeader::split_payload(&entry.payload)
-                    && matches!(header.kind, EntryKind::Content | EntryKind::Annotation)
-                {
-                    let Some(content) = keys.open_content(&log.author, body) else {
-                        limit = Some(entry.sequence - 1);
-                        return ControlFlow::Break(());
-                    };
-                    if header.kind == EntryKind::Annotation {
-                        annotations.push((header, content));
-                    } else if self.is_own_devices_group(group_id) {
-                        shared_changes.push(content);
-                    }
-                }
-                ControlFlow::Continue(())
-            })?;
-        }
+        let unreadable_sequence = self.apply_entries(group_id, log, sequences)?;
+        let limit = unreadable_sequence.map(|sequence| sequence - 1).or(limit);
         self.store.set_visible_limit(log, limit)?;
-        for (header, content) in annotations {
-            self.apply_annotation(group_id, author.membership, header, &content)?;
-        }
         // Settings merge in any order, so those on the branches of a fork apply too.
         if limit.is_none() && log.fork_sequence.is_some() && self.is_own_devices_group(group_id) {
-            shared_changes.extend(self.open_branch_entries(group_id, log)?);
+            for change in self.open_branch_entries(group_id, log)? {
+                self.import_shared_state(&change)?;
+            }
         }
-        shared_changes
-            .iter()
-            .try_for_each(|change| self.import_shared_state(change))
+        Ok(())
+    }
+
+    /// Applies the names and settings in the history that arrived after newer messages.
+    pub(crate) fn review_older_messages(&mut self) -> Result<()> {
+        for (key, sequences) in self.store.take_older_ranges() {
+            if let Some(log) = self.store.get_log_by_key(key)?
+                && let Some(group_id) = log.get_group_id()
+                && self.get_record(group_id).is_ok()
+            {
+                let last_sequence = log.get_visible_length().min(*sequences.end());
+                self.apply_entries(group_id, &log, *sequences.start()..=last_sequence)?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Applies the names and settings in `sequences` of `log`, up to the first entry that no key
+    /// opens. Returns the sequence of that entry.
+    fn apply_entries(
+        &mut self,
+        group_id: GroupId,
+        log: &LogRow,
+        sequences: RangeInclusive<u64>,
+    ) -> Result<Option<u64>> {
+        // A mirror shows nothing, and a limit would keep it from applying tombstones.
+        if sequences.is_empty() || self.is_file_mirror(group_id) {
+            return Ok(None);
+        }
+        let (mut shared_changes, mut annotations) = (Vec::new(), Vec::new());
+        let (keys, mut unreadable_sequence) = (&self.get_record(group_id)?.keys, None);
+        self.store.visit_entries(log.key, sequences, |entry| {
+            if !entry.is_erased
+                && let Ok((header, body)) = PayloadHeader::split_payload(&entry.payload)
+                && matches!(header.kind, EntryKind::Content | EntryKind::Annotation)
+            {
+                let Some(content) = keys.open_content(&log.author, body) else {
+                    unreadable_sequence = Some(entry.sequence);
+                    return ControlFlow::Break(());
+                };
+                if header.kind == EntryKind::Annotation {
+                    annotations.push((header, content));
+                } else if self.is_own_devices_group(group_id) {
+                    shared_changes.push(content);
+                }
+            }
+            ControlFlow::Continue(())
+        })?;
+        for (header, content) in annotations {
+            let author = self.get_log_author(log)?.membership;
+            self.apply_annotation(group_id, author, header, &content)?;
+        }
+        for change in shared_changes {
+            self.import_shared_state(&change)?;
+        }
+        Ok(unreadable_sequence)
     }
 
     fn open_branch_entries(&self, group_id: GroupId, log: &LogRow) -> Result<Vec<Vec<u8>>> {

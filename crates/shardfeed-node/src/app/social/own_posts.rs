@@ -12,8 +12,8 @@ use crate::app::feed::POSTS_PURPOSE;
 #[derive(Default)]
 pub(super) struct OwnPosts {
     entry_ids: BTreeSet<Hash>,
-    /// How much of each log was read.
-    lengths: BTreeMap<LogId, u64>,
+    /// The first and last sequence that was read of each log.
+    ranges: BTreeMap<LogId, (u64, u64)>,
     /// The arrival position of the user's topic at the last read.
     position: u64,
 }
@@ -31,12 +31,15 @@ impl OwnPosts {
         if std::mem::replace(&mut self.position, position) != position {
             for log in store.list_logs_of_kind(&topic, LogKind::Public)? {
                 if log.scope.as_purpose() == Some(POSTS_PURPOSE) {
-                    let length = self.lengths.entry(log.head.log_id).or_default();
-                    store.visit_entries(log.key, *length + 1..=log.head.sequence, |row| {
-                        self.entry_ids.insert(row.hash);
-                        *length = row.sequence;
-                        ControlFlow::Continue(())
-                    })?;
+                    let held = (log.first_sequence, log.head.sequence);
+                    let (first, last) =
+                        (self.ranges.insert(log.head.log_id, held)).unwrap_or((1, 0));
+                    for sequences in [held.0..=first - 1, last + 1..=held.1] {
+                        store.visit_entries(log.key, sequences, |row| {
+                            self.entry_ids.insert(row.hash);
+                            ControlFlow::Continue(())
+                        })?;
+                    }
                 }
             }
         }

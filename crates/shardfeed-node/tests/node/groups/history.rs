@@ -10,6 +10,7 @@ use shardfeed_node::app::feed::{
 use shardfeed_node::app::identity::IdentitySource;
 use shardfeed_node::testing::NodeIndex;
 
+use super::chats::set_name;
 use super::fixture::{DELIVERY_TIMEOUT, FOUNDER, Fixture, LEFT_RELAY, read_text};
 use super::new_device::SLOW_PATH;
 
@@ -97,6 +98,35 @@ fn joiner_gets_the_newest_and_live_messages_before_the_history() {
     assert!(scroll_back(&mut fixture, joiner, 10_001).0 > 5_000);
     fixture.network.run_for(DELIVERY_TIMEOUT);
     assert_eq!(scroll_back(&mut fixture, joiner, 10_001), (0, false));
+}
+
+#[test]
+fn joiner_learns_the_first_name_at_once_and_a_later_one_with_the_history() {
+    let mut fixture = Fixture::new(1);
+    let member = fixture.add_member(LEFT_RELAY);
+    let entry = NewEntry::new(
+        Audience::Group(fixture.group_id),
+        &json!({"text": "x".repeat(1_000)}),
+    );
+    for name in ["first", "second"] {
+        set_name(&mut fixture, member, name);
+        fixture.network.run_for(DELIVERY_TIMEOUT);
+        fixture.call(member, |app, _| {
+            app.publish_entries(&vec![entry.clone(); 1_000])
+        });
+    }
+    let joiner = fixture.add_device(LEFT_RELAY, IdentitySource::NewUser);
+    fixture.call_with_user(FOUNDER, App::invite_member, joiner);
+    fixture
+        .network
+        .set_conditions(joiner, LEFT_RELAY, SLOW_PATH);
+    fixture.accept_invitation(joiner);
+    measure_delay(&mut fixture, joiner, "x");
+    for expected in ["first", "second"] {
+        let page = read_page(&mut fixture, joiner, 1, None);
+        assert_eq!(page.entries[0].author_name.as_deref(), Some(expected));
+        fixture.network.run_for(DELIVERY_TIMEOUT);
+    }
 }
 
 #[test]

@@ -260,6 +260,9 @@ impl Session {
                 self.outbox
                     .queue_topic_frame(shared.target, TopicFrame::Times(times));
             }
+        } else if let Some(peer) = &self.peer {
+            export.history.is_newest_first &=
+                peer.round_trip_time > node.tuning.in_order_round_trip_time;
         }
         if export.is_complete() {
             self.outbox.queue_frame(&transfer.create_done_frame(&[]));
