@@ -289,3 +289,21 @@ proptest! {
         }
     }
 }
+
+#[test]
+fn cut_off_applies_when_the_newest_entries_arrive_first() {
+    let mut primary = Author::create_user(1);
+    let (subscription, mut lost) = (primary.select_all_purposes(), primary.link_device(2));
+    write_posts(&mut lost, "before", 50, 1);
+    let complete = Subscription::from(primary.topic());
+    pull_compact(&mut primary.store, &mut lost.store, &complete);
+    primary.append_root(primary.build_revocation(lost.device.device_id()));
+    write_posts(&mut lost, "after", 50, 1);
+    pull_compact(&mut primary.store, &mut lost.store, &complete);
+    let mut phone = create_phone();
+    while !are_synced(&mut phone, &mut primary.store, &subscription) {
+        assert!(pull_history(&mut phone, &mut primary.store, &subscription, 1).stored_count > 0);
+        assert!(list_shown_sequences(&mut phone).last() <= Some(&50));
+    }
+    assert_eq!(list_shown_sequences(&mut phone), Vec::from_iter(1..=50));
+}
