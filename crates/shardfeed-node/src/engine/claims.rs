@@ -60,9 +60,9 @@ impl Engine {
                 self.router.release_claim(self.app.now, channel, claimant)
             }
             (ClaimEvent::Requested { token, position }, subscription) => {
-                let result = subscription.map_or(Ok(None), |subscription| {
-                    export_changes(store, &subscription, position)
-                });
+                let result = subscription
+                    .map(|subscription| export_changes(store, &subscription, position))
+                    .transpose();
                 let changes = result
                     .inspect_err(|error| tracing::error!(%error, "cannot export claimed changes"));
                 self.router
@@ -93,16 +93,13 @@ impl Engine {
     }
 }
 
-/// Returns `None` if nothing has changed after `position`.
+/// The weight also tells of older entries, which changed no head.
 fn export_changes(
     replica: &mut dyn Replica,
     subscription: &Subscription,
     position: u64,
-) -> Result<Option<SharedChanges>, ReplicaError> {
+) -> Result<SharedChanges, ReplicaError> {
     let changes = replica.list_changed_heads(subscription, position)?;
-    if changes.is_empty() {
-        return Ok(None);
-    }
     let requests = changes.iter().map(LogRequest::from).collect();
     let batches = export_batches(
         replica,
@@ -114,7 +111,7 @@ fn export_changes(
     )?
     .unwrap_or_default();
     let weight = get_fingerprint_weight(&replica.get_fingerprint(subscription)?);
-    Ok(Some(SharedChanges { weight, batches }))
+    Ok(SharedChanges { weight, batches })
 }
 
 /// Returns whether the replica now has as much as the holder, or as much as its policy accepts.

@@ -249,7 +249,7 @@ impl Router {
         self.flush_claims();
     }
 
-    /// Answers [`ClaimEvent::Requested`]. `changes` is `None` if there are none.
+    /// Answers [`ClaimEvent::Requested`]. `changes` is `None` if they cannot be read.
     pub fn share_changes(
         &mut self,
         channel: ChannelId,
