@@ -52,6 +52,8 @@ struct Subscriber {
     is_urgent: bool,
     /// The bytes of backlog that have been stored since the base.
     backlog_bytes: usize,
+    /// Whether the history must come through a circuit, whose session puts the newest logs of all groups first.
+    needs_circuit: bool,
 }
 
 /// What must wait for the next commit.
@@ -116,6 +118,7 @@ impl Engine {
                 fetch: Fetch::Idle,
                 is_urgent: false,
                 backlog_bytes: 0,
+                needs_circuit: false,
             };
             self.subscribers.by_channel.insert(channel, subscriber);
             self.subscribers
@@ -156,6 +159,9 @@ impl Engine {
         if let Some(subscriber) = self.subscribers.by_channel.get_mut(&channel) {
             subscriber.checkpoints.set_base(StateId::default());
             subscriber.fetch = Fetch::ClaimingJoin;
+            subscriber.needs_circuit = self
+                .replicator
+                .is_fetching_recent_logs(self.app.now, &mut self.app.store);
             let topic = subscriber.topic;
             self.subscribers
                 .schedule_save(channel, self.app.now + PROMPT_SAVE_DELAY);
@@ -385,6 +391,7 @@ impl Engine {
         if let Some(subscriber) = self.subscribers.by_channel.get_mut(&channel) {
             let is_joining = subscriber.checkpoints.get_base() == StateId::default();
             subscriber.checkpoints.confirm_state();
+            subscriber.needs_circuit = false;
             if std::mem::take(&mut subscriber.backlog_bytes) > 0 || is_joining {
                 self.receipts.request_sync_proof(self.app.now, channel);
             }
@@ -420,9 +427,13 @@ impl Engine {
 
     fn report_base(&mut self, channel: ChannelId) {
         let Subscriber {
-            topic, checkpoints, ..
+            topic,
+            checkpoints,
+            needs_circuit,
+            ..
         } = &self.subscribers.by_channel[&channel];
         let format = match self.app.store.has_read_key(topic) {
+            _ if *needs_circuit => DeltaFormat::Unsupported,
             true => DeltaFormat::Packed,
             false => DeltaFormat::Compact,
         };

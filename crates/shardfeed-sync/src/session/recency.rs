@@ -142,9 +142,7 @@ impl NodeState {
         {
             return Ok(PullScope::Whole);
         }
-        if self.first_fetch.is_none() {
-            self.start_first_fetch(replica)?;
-        }
+        self.start_first_fetch(replica)?;
         let Some(fetch) = &mut self.first_fetch else {
             return Ok(PullScope::Whole);
         };
@@ -184,7 +182,13 @@ impl NodeState {
     }
 
     /// Starts a first fetch if most of what the device subscribes to is still empty.
-    fn start_first_fetch(&mut self, replica: &mut dyn Replica) -> Result {
+    pub(super) fn start_first_fetch(&mut self, replica: &mut dyn Replica) -> Result {
+        if self.config.is_relay
+            || self.first_fetch.is_some()
+            || self.now < self.first_fetch_allowed_at
+        {
+            return Ok(());
+        }
         let (mut empty_count, mut stored_count, mut group_count) = (0, 0, 0);
         for (topic, _) in self
             .topics

@@ -306,11 +306,7 @@ impl Session {
             PullScope::Whole => None,
             PullScope::Limited(limit) => Some(limit),
             PullScope::Held => {
-                // An idle circuit would occupy a repair that another group needs.
-                match self.kind {
-                    SessionKind::Circuit => self.decline_pull(node, shared),
-                    _ => self.pulls.set_phase(target, Phase::Blocked),
-                }
+                self.pulls.set_phase(target, Phase::Blocked);
                 return Ok(());
             }
         };

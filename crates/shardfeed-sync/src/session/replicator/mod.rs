@@ -247,6 +247,13 @@ impl Replicator {
         }
     }
 
+    /// Whether this is a new device that orders its pulls by recency across topics. A group should then
+    /// come through a session instead of as one delta.
+    pub fn is_fetching_recent_logs(&mut self, now: Instant, replica: &mut dyn Replica) -> bool {
+        self.node.now = now;
+        self.node.start_first_fetch(replica).is_ok() && self.node.first_fetch.is_some()
+    }
+
     /// Whether a transfer of `topic` from the peer of `link` is in progress.
     pub fn is_pulling(&self, link: LinkId, topic: &Topic) -> bool {
         self.sessions
