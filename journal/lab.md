@@ -142,3 +142,23 @@ A rehearsal with 16,200 devices reported one late delivery. Two entries counted 
 and the final audit found them all. The lab assumed that a commit lists a log once, but the store lists
 it once for each origin, so a log that two peers extend in one commit can appear in descending order and
 its first range was skipped. This is from reading the code; the node's store was not kept.
+
+## The bound
+
+`relay_floor_s` leaves out signatures, LAN sharing and authors who return late: on `short-outage` it is 1.1 s, although
+the last author returns 2 s after the first device. Adding the wait to the transfer would not be a lower bound, because
+the two overlap. `bound_s` treats each of uplinks, backhaul and a LAN component's access links as one machine whose jobs
+have a release time and a due date, for which earliest-due-date-first with preemption is optimal. It gives 1.9 s there.
+
+## Cheaper runs
+
+On `short-outage`, 42 of the 44 relays only forward and store. With `topology.relay_valleys=4` and a lead time of 10 s,
+single runs of the nodes of `aebb704` on a shared machine gave:
+
+| | Wall time | CPU time | Stores | p99 |
+|---|--:|--:|--:|--:|
+| 44 relays | 180 s | 1,051 s | 25 GB | 22.7 s, under load; 16 s in an earlier run |
+| 8 relays | 90 s | 689 s | not measured | 15.7 s |
+
+A year of `aged-valley` would be 22 million entries, most of which no running phone subscribes to. `aged-village` keeps a
+phone's 300 follows, 40 groups and 6,000 entries a day with a tenth of the members.

@@ -42,3 +42,34 @@ say which roster is right; concurrent membership histories have their own random
   The fault was in the router.
 - The model required an entry whose author was wiped and whose only other holders were then excluded
   (seed 229). No member may sync with those holders, so the model was wrong (`2d95e25`).
+
+## Scripts in place of seeds
+
+The suite kept 125 seeds that had once failed. A later commit added one random draw, after which most of them described
+other runs and still passed. A seed now only generates a script of explicit steps, and the tests keep scripts. A step that
+names a missing node does nothing, so delta debugging can remove any step: failures of 100 to 200 steps shrink to about 10.
+The first ten scripts were written from the table above and were not run against the old commits.
+
+## An oracle for racing removals
+
+The first model let only admins with a safe disk change a roster, and treated everything past a cut-off as optional. It so
+accepted the erasure of messages that members had read. Predicting the roster under races would need a second
+implementation of the product's rules, with the same mistakes. The model instead records what each node has shown, and
+requires only what follows from the promises:
+
+- A change counts as durable while a node that is never removed has shown its effect.
+- An addition is certain if it and its author's authority were shown by whoever later removed that author.
+- A removal is certain unless its target removed its author, an admin lifted it, or somebody invited the target again.
+- Everything else must only be the same on all members.
+
+A revocation has no effect that other members can observe. After 60 s of a healed network, every member therefore writes
+once more, and no revoked device may show that message.
+
+Before the changes to removal, 90 of 200 seeds failed with the order check off, and 40 of 40 with it.
+
+| Wrong assumption of the model | Correction |
+|---|---|
+| A deletion by an author that then forks must hold everywhere. | The outcome is open. |
+| A node that drops its own messages reports `stored_elsewhere` truly. | It is exempt. |
+| An entry of a crawling peer must be on all honest nodes or none at the deadline. | It can arrive in the last moment, so it is not checked. |
+| A confirmed entry is in the peer's store at the next check. | A peer with a budget may have evicted it. |

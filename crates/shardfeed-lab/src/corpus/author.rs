@@ -275,7 +275,7 @@ impl Author {
         }
     }
 
-    /// Signs each entry by itself, as a device does that publishes them one at a time.
+    /// Signs each entry after the history by itself, as a device does that publishes them one at a time.
     fn sign_runs(
         &self,
         outline: &LogOutline,
@@ -290,7 +290,24 @@ impl Author {
                     .map(|run| (None, run)),
             );
         }
-        for &entry in &outline.entries {
+        let (history_length, run_length) = (
+            (outline.entries).partition_point(|&entry| {
+                self.plan.traffic.get_entry(entry).time_s < self.plan.history_end_s
+            }),
+            self.plan
+                .scenario
+                .history
+                .entries_per_signature
+                .unwrap_or(1),
+        );
+        let (history, later_entries) = outline.entries.split_at(history_length);
+        for entries in history.chunks(run_length as usize) {
+            let payloads = entries.iter().map(|&entry| self.encode_payload(entry));
+            let runs = writer.append_runs(payloads.collect::<anyhow::Result<Vec<_>>>()?)?;
+            log.runs
+                .extend(runs.into_iter().map(|run| (Some(entries[0]), run)));
+        }
+        for &entry in later_entries {
             let payloads = vec![self.encode_payload(entry)?];
             if self.plan.traffic.get_entry(entry).delivery == Delivery::ForkBranch {
                 log.branches

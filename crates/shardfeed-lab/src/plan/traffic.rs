@@ -14,7 +14,7 @@ use crate::scenario::{EventKind, ScenarioError};
 /// The largest number of entries in a scenario.
 const MAX_ENTRY_COUNT: f64 = 1e8;
 /// The longest period over which the history is spread.
-const MAX_HISTORY_S: f64 = 365.0 * 86_400.0;
+const MAX_HISTORY_S: f64 = 10.0 * 365.0 * 86_400.0;
 /// The target of the log that a `fork` event forks.
 pub(super) const FORKED_TARGET: Target = Target::Public(0);
 

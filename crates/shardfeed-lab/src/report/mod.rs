@@ -175,6 +175,9 @@ impl From<&Histogram> for LatencyReport {
 pub struct RefillReport {
     /// The number of completed refills.
     pub count: usize,
+    /// Those whose history the access link cannot carry within the run. Only their newest entries
+    /// are required, and they are not in `all_entries_p99_s`.
+    pub partial_count: usize,
     /// From the node's start until it showed one of its newest entries.
     pub first_recent_entry_p99_s: f64,
     /// The content of the logs of the node's newest entries.
@@ -206,7 +209,13 @@ fn summarize_refills(plan: &Plan, record: &Record, is_new: bool) -> RefillReport
             refills().map(|refill| refill.recent_entries_s),
             99,
         ),
-        all_entries_p99_s: compute_percentile(refills().map(|refill| refill.all_entries_s), 99),
+        all_entries_p99_s: compute_percentile(
+            refills().filter_map(|refill| refill.all_entries_s),
+            99,
+        ),
+        partial_count: refills()
+            .filter(|refill| refill.all_entries_s.is_none())
+            .count(),
     }
 }
 

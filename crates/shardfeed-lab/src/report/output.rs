@@ -6,7 +6,8 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, bail, ensure};
 
 use super::{
-    HostRecord, InviteReport, LatencyReport, RejoinReport, Report, ReportOptions, WakeReport, html,
+    HostRecord, InviteReport, LatencyReport, RefillReport, RejoinReport, Report, ReportOptions,
+    WakeReport, html,
 };
 use crate::plan::Plan;
 use crate::scenario::Scenario;
@@ -89,6 +90,17 @@ impl fmt::Display for Report {
                 formatter,
                 "invites: {count} joins, first message p99 {first_message_p99_s:.2} s, all \
                  announcements p99 {all_announcements_p99_s:.2} s"
+            )?;
+        }
+        if self.new_devices.count > 0 {
+            let RefillReport {
+                count,
+                recent_entries_p99_s,
+                ..
+            } = self.new_devices;
+            writeln!(
+                formatter,
+                "new devices: {count}, 20 newest entries p99 {recent_entries_p99_s:.1} s"
             )?;
         }
         let outside_faults = &self.live_by_time.live_outside_faults;

@@ -118,8 +118,8 @@ pub struct RefillRecord {
     pub recent_log_bytes: u64,
     /// From its start until it showed its newest entries.
     pub recent_entries_s: f64,
-    /// From its start until it showed all earlier entries.
-    pub all_entries_s: f64,
+    /// From its start until it showed all earlier entries, unless the run is too short for them.
+    pub all_entries_s: Option<f64>,
 }
 
 /// A delivery that took longer than promise P4 allows on an uncongested path.

@@ -224,6 +224,8 @@ pub struct HistoryConfig {
     pub entries_per_member: f64,
     /// The length of the longest root metafeed.
     pub root_entries_max: u32,
+    /// How many consecutive history entries of a log share a signature; by default 1.
+    pub entries_per_signature: Option<u32>,
     /// Whether to leave out public logs that no running device replicates and that get no entry
     /// after the history. By default they are left out only if one host's relays would be too large.
     pub omit_idle_logs: Option<bool>,

@@ -74,6 +74,11 @@ pub(super) fn validate_scenario(scenario: &Scenario) -> Result<(), ScenarioError
         [
             ("entries_per_member", history.entries_per_member, 0.0..=1e7),
             (
+                "entries_per_signature",
+                history.entries_per_signature.unwrap_or(1).into(),
+                1.0..=1000.0,
+            ),
+            (
                 "root_entries_max",
                 history.root_entries_max.into(),
                 0.0..=1e5,

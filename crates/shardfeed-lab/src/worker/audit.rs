@@ -213,8 +213,8 @@ impl Auditor<'_> {
             .collect()
     }
 
-    /// Returns every entry that the node shows, sorted. Checks that each log is a gapless prefix in
-    /// the order of writing, and that no entry appears twice.
+    /// Returns every entry that the node shows, sorted. Checks that each log is a gapless range in
+    /// the order of writing, and that no entry appears twice. The tracker misses any older ones.
     pub(super) fn read_all_entries(&mut self) -> Result<Vec<EntryIndex>> {
         let (mut shown, mut heads) = (Vec::new(), HashMap::<LogId, (u64, EntryIndex)>::new());
         let mut next_page = Some(None);
@@ -227,7 +227,7 @@ impl Auditor<'_> {
                 };
                 let (previous_sequence, previous_index) = heads
                     .insert(entry.log_id, (entry.sequence, index))
-                    .unwrap_or((0, 0));
+                    .unwrap_or((entry.sequence - 1, 0));
                 if entry.sequence != previous_sequence + 1 || index < previous_index {
                     let message = format!(
                         "shows entry {index} at sequence {} of log {} after entry \

@@ -4,7 +4,7 @@ mod timing;
 
 use std::sync::Arc;
 
-use self::timing::compute_joined_history_time;
+use self::timing::{compute_joined_history_time, compute_transfer_time};
 use crate::plan::{Delivery, EntryIndex, NodeIndex, Plan, PlannedEntry, Requirement, Target};
 use crate::report::{CatchUpRecord, Check, LateDelivery, Record, RefillRecord};
 
@@ -35,6 +35,8 @@ pub(super) struct Tracker {
     caught_up_at_s: Option<f64>,
     /// The start of a refill in progress.
     refill_start_s: Option<f64>,
+    /// Whether the run is too short for the node's whole history.
+    has_partial_history: bool,
     late_deliveries: Vec<LateDelivery>,
     /// The time allowed for the history of the groups that the node joins during the run.
     joined_history_s: f64,
@@ -64,6 +66,7 @@ impl Tracker {
             node,
             caught_up_at_s: rejoin.is_none().then_some(START_UP_S),
             refill_start_s: None,
+            has_partial_history: false,
             late_deliveries: Vec::new(),
         }
     }
@@ -178,9 +181,29 @@ impl Tracker {
         self.refill_start_s.is_some()
     }
 
-    /// Starts timing the refill of an empty or old disk.
+    /// Starts timing the refill of an empty or old disk. If a device's access link cannot carry the
+    /// history before the run ends, only its newest entries stay required.
     pub(super) fn start_refill(&mut self, now_s: f64) {
         self.refill_start_s = Some(now_s);
+        let plan = self.plan.clone();
+        let missing = self.list_missing(now_s, Requirement::Required);
+        let transfer_s =
+            compute_transfer_time(&plan, missing.map(|index| plan.traffic.get_entry(index)));
+        if plan.topology.devices.contains(&self.node)
+            && now_s + transfer_s > plan.scenario.run.duration_s
+        {
+            self.has_partial_history = true;
+            let recent_start = self
+                .get_written(now_s)
+                .len()
+                .saturating_sub(RECENT_ENTRY_COUNT);
+            let history_length = self.get_written(plan.history_end_s).len().min(recent_start);
+            for expected in &mut self.expected[..history_length] {
+                if expected.requirement == Requirement::Required && !expected.is_shown {
+                    expected.requirement = Requirement::Optional;
+                }
+            }
+        }
     }
 
     /// Completes the catch-up and the refill if their entries have arrived. Returns whether neither
@@ -215,7 +238,7 @@ impl Tracker {
                     first_recent_entry_s: arrivals.fold(recent_s, f64::min) - start_s,
                     recent_log_bytes: self.count_log_bytes(recent(), written),
                     recent_entries_s: recent_s - start_s,
-                    all_entries_s: all_s - start_s,
+                    all_entries_s: (!self.has_partial_history).then_some(all_s - start_s),
                 });
                 self.refill_start_s = None;
                 self.check_deadlines_after(all_s);

@@ -20,18 +20,24 @@ pub(super) fn compute_joined_history_time(plan: &Plan, node: NodeIndex) -> f64 {
         .list_subscribed_entries(node)
         .into_iter()
         .map(|index| plan.traffic.get_entry(index));
-    let history_bytes: f64 = entries
-        .filter(|entry| {
-            matches!(entry.target, Target::Group(_))
-                && plan
-                    .find_subscription_time(node, entry)
-                    .is_some_and(|time_s| entry.time_s < time_s)
-        })
-        .map(|entry| f64::from(entry.content_bytes) + ENTRY_OVERHEAD_BYTES)
-        .sum();
+    let history = entries.filter(|entry| {
+        matches!(entry.target, Target::Group(_))
+            && plan
+                .find_subscription_time(node, entry)
+                .is_some_and(|time_s| entry.time_s < time_s)
+    });
+    compute_transfer_time(plan, history)
+}
+
+/// Returns how long a busy access link needs for `entries`.
+pub(super) fn compute_transfer_time<'a>(
+    plan: &Plan,
+    entries: impl Iterator<Item = &'a PlannedEntry>,
+) -> f64 {
+    let sizes = entries.map(|entry| f64::from(entry.content_bytes) + ENTRY_OVERHEAD_BYTES);
     let access_kbit_s = plan.scenario.links.access.kbit_s;
     access_kbit_s.map_or(0.0, |kbit_s| {
-        history_bytes / (kbit_s * 125.0 * LINK_UTILIZATION_MIN)
+        sizes.sum::<f64>() / (kbit_s * 125.0 * LINK_UTILIZATION_MIN)
     })
 }
 
