@@ -25,6 +25,11 @@ macro_rules! list_limits {
 pub(super) const LIMITS: &[Limit] = list_limits! {
     step.max_input_bytes: 1..=65_536,
     step.quantum_bytes: 64..=4096,
+    repair.max_held_bytes: 16_384..=1 << 20,
+    repair.max_unoffered_bytes: 0..=2048,
+    repair.merge_threshold: 2..=4,
+    repair.max_round_circuits: 2..=64,
+    repair.max_link_repairs: 2..=128,
     transport.quantum_bytes: 64..=1024,
     transport.turn_bytes: 1024..=12_288,
     transport.max_unscheduled_bytes: 0..=1024,
