@@ -108,6 +108,13 @@ impl Network {
         self.streams.set_conditions((right, left), conditions);
     }
 
+    /// Loses segments in both directions of a path with probability `loss_rate`, below 1. As in TCP, a lost
+    /// segment and all behind it wait for a timeout that doubles with each loss.
+    pub fn set_loss_rate(&mut self, left: NodeIndex, right: NodeIndex, loss_rate: f64) {
+        self.streams.set_loss_rate((left, right), loss_rate);
+        self.streams.set_loss_rate((right, left), loss_rate);
+    }
+
     /// Steps the wall clock of `node` to `wall_clock_ms`.
     pub fn set_wall_clock(&mut self, node: NodeIndex, wall_clock_ms: u64) {
         self.nodes[node.0].wall_clock_origin_ms =

@@ -30,6 +30,8 @@ impl Default for PathConditions {
     }
 }
 
+/// As in Linux. The round trip is added to it.
+const MIN_RETRANSMISSION_TIMEOUT: Duration = Duration::from_millis(200);
 /// A long write arrives in parts, as on a real stream.
 const SEGMENTS_PER_SECOND: u64 = 32;
 
@@ -56,6 +58,8 @@ enum Segment {
 struct Path {
     conditions: PathConditions,
     is_blocked: bool,
+    /// The probability that one transmission of a segment is lost.
+    loss_rate: f64,
     busy_until: Instant,
     segments: VecDeque<(Instant, StreamId, Segment)>,
     /// The arrival time under which the path is in `Streams::arrivals`.
@@ -147,6 +151,10 @@ impl Streams {
         self.paths.entry(direction).or_default().conditions = conditions;
     }
 
+    pub(super) fn set_loss_rate(&mut self, direction: Direction, loss_rate: f64) {
+        self.paths.entry(direction).or_default().loss_rate = loss_rate;
+    }
+
     pub(super) fn set_blocked(&mut self, now: Instant, direction: Direction, is_blocked: bool) {
         self.paths.entry(direction).or_default().is_blocked = is_blocked;
         self.schedule_path(now, direction);
@@ -221,9 +229,14 @@ impl Streams {
         };
         path.busy_until = path.busy_until.max(now)
             + Duration::from_micros(byte_count * 1_000_000 / path.conditions.bytes_per_second);
-        let arrival = path.busy_until
+        let mut arrival = path.busy_until
             + path.conditions.delay
             + path.conditions.jitter.mul_f64(self.rng.random());
+        let mut retransmission_timeout = MIN_RETRANSMISSION_TIMEOUT + path.conditions.delay * 2;
+        while path.loss_rate > 0.0 && self.rng.random_bool(path.loss_rate) {
+            arrival = arrival + retransmission_timeout;
+            retransmission_timeout *= 2;
+        }
         path.segments.push_back((arrival, stream, segment));
         self.schedule_path(now, (source, destination));
     }

@@ -5,7 +5,7 @@ use std::time::Duration;
 use serde_json::json;
 use shardfeed_node::app::feed::{Audience, NewEntry};
 use shardfeed_node::engine::{PeerErrorCode, PeerSource, PeerStatus};
-use shardfeed_node::testing::{Network, NodeIndex, format_address};
+use shardfeed_node::testing::{Network, NodeIndex, PathConditions, format_address};
 
 fn seconds(count: u64) -> Duration {
     Duration::from_secs(count)
@@ -276,4 +276,52 @@ fn a_discovered_address_of_the_users_own_relay_is_an_uplink() {
         })
         .unwrap();
     assert!(valley.is_post_delivered(relay, seconds(2)));
+}
+
+#[test]
+fn a_lossy_200_kbit_link_carries_a_backlog_and_live_posts_without_a_reconnect() {
+    let conditions = PathConditions {
+        delay: Duration::from_millis(150),
+        jitter: Duration::from_millis(50),
+        bytes_per_second: 25_000,
+    };
+    for seed in 0..5 {
+        let mut valley = Valley::new(seed, 2);
+        let (author, relay) = (valley.author, valley.relays[0]);
+        let store = valley.network.stop_node(author);
+        valley.network.set_conditions(author, relay, conditions);
+        valley.network.set_loss_rate(author, relay, 0.03);
+        valley
+            .network
+            .get_config_mut(author)
+            .dial
+            .connect_failover_delay = seconds(10);
+        valley.network.start_node(author, store).unwrap();
+        let post = NewEntry::new(
+            Audience::Public("posts".into()),
+            &json!({"text": "a".repeat(1000)}),
+        );
+        valley
+            .network
+            .call(author, |app| app.publish_entries(&vec![post; 1000]))
+            .unwrap();
+        valley.network.run_for(seconds(3));
+        for second in 0..300 {
+            valley.publish_post();
+            valley.network.run_for(seconds(1));
+            let peers = valley.list_peers();
+            assert!(
+                matches!(
+                    peers[..],
+                    [PeerStatus {
+                        connected: true,
+                        ..
+                    }]
+                ),
+                "seed {seed}, second {second}: {peers:?}"
+            );
+        }
+        valley.network.run_for(seconds(5));
+        assert_eq!(valley.count_posts(relay), 1300);
+    }
 }

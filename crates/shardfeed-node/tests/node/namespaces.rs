@@ -151,3 +151,62 @@ async fn a_backlog_crosses_a_lossy_link_of_200_kbit_s() {
     let statistics: serde_json::Value = serde_json::from_slice(&output.stdout).unwrap();
     assert!(statistics[0]["drops"].as_u64().unwrap() > 0, "{statistics}");
 }
+
+#[tokio::test]
+async fn a_link_local_address_with_an_interface_name_is_dialled() {
+    if !enter_namespace(
+        "ip link add left type veth peer name right && ip link set left up && ip link set right up \
+         && ip address add fe80::1/64 dev left nodad",
+    ) {
+        return;
+    }
+    let directory = tempfile::tempdir().unwrap();
+    let _listener = start_node(&directory.path().join("listener"), |config| {
+        config.listen_address = Some("[::]:7655".into())
+    })
+    .await;
+    let node = start_node(&directory.path().join("dialler"), |_| ()).await;
+    node.add_peer("[fe80::1%left]:7655".parse().unwrap())
+        .await
+        .unwrap();
+    wait_until("the peer is connected", async || {
+        node.list_peers().await.unwrap()[0].connected
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn each_failure_of_a_dial_has_its_own_code() {
+    if !enter_namespace("true") {
+        return;
+    }
+    let directory = tempfile::tempdir().unwrap();
+    let node = start_node(&directory.path().join("node"), |config| {
+        config.listen_address = Some("127.0.0.1:7655".into())
+    })
+    .await;
+    let _other = start_node(&directory.path().join("other"), |config| {
+        config.listen_address = Some("127.0.0.1:7656".into())
+    })
+    .await;
+    let cases = [
+        ("127.0.0.1:1".to_owned(), PeerErrorCode::ConnectionRefused),
+        ("127.0.0.1:7655".to_owned(), PeerErrorCode::OwnAddress),
+        (
+            format!("{}@127.0.0.1:7656", node.get_peer_key()),
+            PeerErrorCode::KeyMismatch,
+        ),
+        ("192.0.2.1:1".to_owned(), PeerErrorCode::Unreachable),
+    ];
+    for (address, _) in &cases {
+        node.add_peer(address.parse().unwrap()).await.unwrap();
+    }
+    wait_until("each peer has its error code", async || {
+        let peers = node.list_peers().await.unwrap();
+        peers
+            .iter()
+            .map(|peer| peer.last_error_code)
+            .eq(cases.iter().map(|(_, code)| Some(*code)))
+    })
+    .await;
+}

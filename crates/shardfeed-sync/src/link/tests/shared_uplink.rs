@@ -38,6 +38,18 @@ struct Star {
 
 impl Star {
     fn start(uplink_bytes_per_second: usize, access_bytes_per_second: usize) -> Self {
+        Self::start_with(
+            DEVICE_COUNT,
+            uplink_bytes_per_second,
+            access_bytes_per_second,
+        )
+    }
+
+    fn start_with(
+        device_count: usize,
+        uplink_bytes_per_second: usize,
+        access_bytes_per_second: usize,
+    ) -> Self {
         let mut star = Self {
             now: Instant::ZERO,
             relay: EgressScheduler::new(Arc::default(), None),
@@ -51,7 +63,7 @@ impl Star {
             bulk_bytes: 0,
             interactive_bytes: 0,
         };
-        let links = (0..DEVICE_COUNT as u64).map(LinkId);
+        let links = (0..device_count as u64).map(LinkId);
         for link in links.clone() {
             star.relay
                 .insert_link(link, create_link(Role::Responder, None));
@@ -276,5 +288,19 @@ fn bulk_keeps_a_share_while_many_links_flood_interactive_messages() {
     let utilization = star.run_for(Duration::from_secs(30));
     // The weights give sessions 3 parts in 35.
     assert!(utilization > 0.075, "utilization is {utilization}");
+    assert_eq!(star.stall_count, 0);
+}
+
+#[test]
+fn four_thousand_links_fill_50_mbit_and_leave_room_for_live_messages() {
+    let mut star = Star::start_with(4000, 6_250_000, FAST_ACCESS_BYTES_PER_SECOND);
+    star.run_for(Duration::from_secs(2));
+    let utilization = star.run_for(Duration::from_secs(4));
+    assert!(utilization > 0.95, "utilization is {utilization}");
+    let latency = (0..5).map(|_| star.time_transfer(1, 300)).max().unwrap();
+    assert!(
+        latency < Duration::from_millis(700),
+        "latency is {latency:?}"
+    );
     assert_eq!(star.stall_count, 0);
 }
