@@ -95,6 +95,8 @@ pub struct EngineConfig {
     pub transport: TransportConfig,
     /// When the router shares deltas and splices circuits.
     pub repair: RepairConfig,
+    /// The tuning of sync sessions.
+    pub session: SessionConfig,
 }
 
 /// A reading of both clocks.
@@ -131,6 +133,7 @@ pub struct Engine {
     /// Whether failover and the relay info must be brought up to date.
     are_peers_modified: bool,
     dial_config: DialConfig,
+    session_config: SessionConfig,
     relay_info_config: RelayInfoConfig,
     /// The relay info that this relay last sent.
     relay_info_message: Vec<u8>,
@@ -164,7 +167,7 @@ impl Engine {
     /// Opens the node in `store`. A new identity is durable when this returns.
     pub fn open(config: EngineConfig, store: Store, rng: SeededRng, clock: Clock) -> Result<Self> {
         let mut app = App::open(config.app, store, rng, clock.now, clock.wall_clock_ms)?;
-        let (replicator, router) = create_protocols(&mut app, config.repair);
+        let (replicator, router) = create_protocols(&mut app, config.repair, &config.session);
         let connections = Connections::new(app.rng.fork());
         let mut engine = Self {
             app,
@@ -176,6 +179,7 @@ impl Engine {
             peers: BTreeMap::new(),
             are_peers_modified: true,
             dial_config: config.dial,
+            session_config: config.session,
             relay_info_config: config.relay_info,
             relay_info_message: Vec::new(),
             replicator,
@@ -342,7 +346,8 @@ impl Engine {
 
     /// Closes every link, drops every subscription and schedules a reload of the application.
     fn reset_protocols(&mut self, reason: &dyn std::fmt::Display) {
-        (self.replicator, self.router) = create_protocols(&mut self.app, self.repair_config);
+        (self.replicator, self.router) =
+            create_protocols(&mut self.app, self.repair_config, &self.session_config);
         self.router
             .set_forwarding_limit(self.max_forward_bytes_per_hour);
         (self.channels, self.subscribers, self.receipts) = Default::default();
@@ -363,7 +368,11 @@ impl Engine {
     }
 }
 
-fn create_protocols(app: &mut App, repair: RepairConfig) -> (Replicator, Router) {
+fn create_protocols(
+    app: &mut App,
+    repair: RepairConfig,
+    session_config: &SessionConfig,
+) -> (Replicator, Router) {
     let (local_key, is_relay) = (app.identity.get_peer_key(), app.config.is_relay);
     (
         Replicator::new(
@@ -371,7 +380,7 @@ fn create_protocols(app: &mut App, repair: RepairConfig) -> (Replicator, Router)
                 local_key,
                 is_relay,
             },
-            SessionConfig::default(),
+            session_config.clone(),
             app.rng.fork(),
         ),
         Router::new(

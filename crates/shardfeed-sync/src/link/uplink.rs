@@ -23,7 +23,7 @@ const PROBE_HISTORY_LENGTH: usize = 9;
 /// For this time after a queue, the window grows by at most [`STEADY_GAIN`] in one round of turns.
 const QUEUE_MEMORY: Duration = Duration::from_secs(4);
 const STEADY_GAIN: f64 = 0.25;
-/// The same during a transfer. An endless one therefore cannot keep the uplink from filling.
+/// The same beyond its earlier size during a transfer. An endless one therefore cannot keep the uplink from filling.
 const TRANSFER_GAIN: f64 = 0.01;
 
 /// Sent bytes whose acknowledgement is timed.
@@ -78,6 +78,8 @@ pub(super) struct UplinkWindow {
     /// Until when a queue counts as recent.
     queue_seen_until: Instant,
     transfers: TransferTracker,
+    /// The window when the latest transfers began.
+    window_before_transfer_bytes: u64,
 }
 
 impl UplinkWindow {
@@ -92,6 +94,7 @@ impl UplinkWindow {
             no_queue_until: Instant::ZERO,
             queue_seen_until: Instant::ZERO,
             transfers: TransferTracker::default(),
+            window_before_transfer_bytes: 0,
         }
     }
 
@@ -131,6 +134,9 @@ impl UplinkWindow {
         byte_count: usize,
         config: &TransportConfig,
     ) {
+        if !self.transfers.is_active(now) {
+            self.window_before_transfer_bytes = self.window_bytes;
+        }
         if now < self.queue_seen_until || self.transfers.is_active(now) {
             self.transfers.record_turn(now, byte_count, config);
         }
@@ -226,7 +232,9 @@ impl UplinkWindow {
             if has_queue && ratio < 1.0 {
                 self.queue_seen_until = now + QUEUE_MEMORY;
             }
-            let max_gain = if self.transfers.is_active(turn.sent_at) {
+            let max_gain = if self.transfers.is_active(turn.sent_at)
+                && self.window_bytes >= self.window_before_transfer_bytes
+            {
                 TRANSFER_GAIN
             } else if now < self.queue_seen_until {
                 STEADY_GAIN
@@ -245,6 +253,7 @@ impl UplinkWindow {
                     .saturating_add_signed(change_bytes)
                     .min(config.max_window_bytes)
                     .max(self.min_window_bytes);
+                tracing::trace!(target: "shardfeed_uplink", window_bytes = self.window_bytes, self.in_flight_bytes, ?delay, has_queue, "window steered");
             }
         }
     }
