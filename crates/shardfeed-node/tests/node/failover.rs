@@ -325,3 +325,38 @@ fn a_lossy_200_kbit_link_carries_a_backlog_and_live_posts_without_a_reconnect() 
         assert_eq!(valley.count_posts(relay), 1300);
     }
 }
+
+#[test]
+fn a_relay_that_the_user_did_not_add_learns_neither_the_owner_nor_the_follows() {
+    for is_discovered in [false, true] {
+        let mut valley = Valley::new(1, 1);
+        let (phone, stranger) = (valley.network.add_device(), valley.network.add_relay());
+        let user_id = valley
+            .network
+            .call(valley.author, |app| Ok(app.get_user_id()))
+            .unwrap();
+        valley.network.connect(phone, valley.relays[0]);
+        valley
+            .network
+            .call(phone, |app| app.follow_user(user_id, None))
+            .unwrap();
+        assert!(valley.is_post_delivered(phone, seconds(5)));
+        valley.network.stop_node(valley.relays[0]);
+
+        let initial_count = valley.count_posts(stranger);
+        if is_discovered {
+            let address = format_address(stranger).parse().unwrap();
+            valley
+                .network
+                .call_engine(phone, |engine| {
+                    engine.add_peer(address, PeerSource::Discovered)
+                })
+                .unwrap();
+        } else {
+            valley.network.connect(stranger, phone);
+        }
+        valley.network.run_for(seconds(60));
+        assert!(valley.network.get_engine(stranger).list_peers()[0].connected);
+        assert_eq!(valley.count_posts(stranger), initial_count);
+    }
+}

@@ -404,21 +404,21 @@ impl EgressScheduler {
             let has_room = link.get_queued_bytes(Priority::CatchUp)
                 <= self.config.max_unscheduled_bytes
                 && link.window.is_below(backlog_percent, now, &self.config);
-            // Where the link is the bottleneck, the producer that has had more than its share waits.
-            let ahead = match scheduled.producer_balance {
-                ..=-1 if scheduled.is_turn_requested[Producer::Router as usize] => {
-                    Some(Producer::Session)
-                }
-                1.. if scheduled.is_turn_requested[Producer::Session as usize] => {
-                    Some(Producer::Router)
-                }
-                _ => None,
-            }
-            .filter(|_| *is_backhaul || !self.uplink.is_limiting(now, &self.config));
+            // Where the link is the bottleneck, the producer that has had more than its share waits for
+            // the other. It does not if that one would queue behind other links.
+            let behind = PRODUCERS[usize::from(scheduled.producer_balance > 0)];
+            let behind_class = Class {
+                work: Work::Produce(behind),
+                is_backhaul: *is_backhaul,
+            };
+            let is_behind_next = scheduled.producer_balance != 0
+                && scheduled.is_turn_requested[behind as usize]
+                && self.scheduler.count_items(behind_class)
+                    <= usize::from(self.scheduler.contains(behind_class, id));
             let producing = PRODUCERS.into_iter().filter(|producer| {
                 has_room
                     && scheduled.is_turn_requested[*producer as usize]
-                    && Some(*producer) != ahead
+                    && (*producer == behind || !is_behind_next)
             });
             for work in sending.map(Work::Send).chain(producing.map(Work::Produce)) {
                 self.scheduler.activate(

@@ -104,12 +104,6 @@ impl UplinkWindow {
             .max(link_count as u64 * config.min_uplink_window_bytes_per_link);
     }
 
-    /// Whether the window has recently been full.
-    pub(super) fn is_limiting(&self, now: Instant, config: &TransportConfig) -> bool {
-        self.limited_at
-            .is_some_and(|limited_at| now - limited_at < config.target_turn_delay)
-    }
-
     /// Whether interactive messages may start a turn.
     pub(super) fn is_open(&self) -> bool {
         self.in_flight_bytes < self.window_bytes.max(self.min_window_bytes)

@@ -18,6 +18,8 @@ use crate::{CircuitId, LinkKind, PeerInfo, Role, TokenBucket};
 
 pub(super) struct Neighbour {
     pub(super) kind: LinkKind,
+    /// Whether it claims to be a relay, but the user of this device has not chosen it.
+    pub(super) is_unchosen_relay: bool,
     /// The round-trip time without queueing.
     pub(super) round_trip_time: Duration,
     /// Names this link in proofs of possession.
@@ -50,6 +52,7 @@ impl Neighbour {
     pub(super) fn new(now: Instant, peer: &PeerInfo, saved: SavedTables) -> Self {
         Self {
             kind: peer.kind,
+            is_unchosen_relay: peer.is_relay && peer.kind == LinkKind::Lan,
             binding: compute_hash("link binding", &[&peer.handshake_hash.0]),
             round_trip_time: peer.round_trip_time,
             aliases: BTreeMap::new(),

@@ -162,7 +162,8 @@ impl Router {
                     && (parent.is_relay() || parent.shared_channels.contains(&id))
                     && !self.refusals.is_refused_by(link, subscription.topic)
             };
-            if is_synced_directly || !is_forwardable(subscription) {
+            // A declaration names its topic, and a relay would fetch and keep it.
+            if is_synced_directly || parent.is_unchosen_relay || !is_forwardable(subscription) {
                 return None;
             }
         }

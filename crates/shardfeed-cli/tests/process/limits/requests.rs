@@ -11,14 +11,14 @@ use shardfeed_node::engine::{DEVICE_MEMORY_BUDGET_BYTES, MAX_LINK_MEMORY_BYTES};
 use shardfeed_sync::link::Protocol;
 use shardfeed_sync::reconcile::{Precision, Requester};
 use shardfeed_sync::session::limits::{
-    MAX_ROWS_PER_MESSAGE, MAX_SLOTS, MAX_UNPRODUCTIVE_HEADS_PER_SECOND,
+    MAX_PENDING_TOPICS, MAX_ROWS_PER_MESSAGE, MAX_SLOTS, MAX_UNPRODUCTIVE_HEADS_PER_SECOND,
 };
 
 use super::raw_peer::RawPeer;
 use super::*;
 
 /// A pull of slot 0 from a cursor, which a new session does not have.
-const CURSOR_PULL: [u8; 3] = [0x17, 0, 2];
+const CURSOR_PULL: [u8; 3] = [0x17, 0, 4];
 
 fn create_user_id(index: u64) -> UserId {
     let mut user_id = UserId([1; 32]);
@@ -100,7 +100,7 @@ fn topics_advertised_by_an_unpinned_relay_are_limited() {
             [1_u8; 7],
         )));
     });
-    assert_refused_and_still_syncs(&relay, MAX_LINK_MEMORY_BYTES, "bytes of memory");
+    assert_refused_and_still_syncs(&relay, MAX_PENDING_TOPICS, "advertised topics");
 }
 
 /// Each circuit beyond the limit is answered with a reset, which this peer never reads.
