@@ -9,8 +9,9 @@ use super::peers::read_number;
 use super::table::Target::{self, AtMost};
 use super::table::{Metric, Table};
 
-const REJOIN_SCENARIO: &str = include_str!("../../../../scenarios/valley-rejoin-1k.toml");
-const HISTORY_SCENARIO: &str = include_str!("../../../../scenarios/year-of-history.toml");
+// Both are symbolic links into scenarios/, which `cargo package` replaces by the files.
+const REJOIN_SCENARIO: &str = include_str!("valley-rejoin-1k.toml");
+const HISTORY_SCENARIO: &str = include_str!("year-of-history.toml");
 const RELAY_CRASH_EVENT: &str = "
 [[events]]
 at_s = 50
