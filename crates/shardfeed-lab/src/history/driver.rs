@@ -176,9 +176,11 @@ impl Driver<'_> {
     fn inject_fault(&mut self) -> Result<Fault> {
         let links = self.network.list_links();
         let node = NODES[self.rng.random_range(0..NODES.len())];
+        // A browser has no backups.
+        let may_restore = self.restores_backups && !self.network.paths.is_browser(node);
         let fault = match self.rng.random_range(0..10) {
-            0 if self.restores_backups => Fault::Backup(node),
-            1 if self.restores_backups => Fault::Restore(node),
+            0 if may_restore => Fault::Backup(node),
+            1 if may_restore => Fault::Restore(node),
             0..4 => Fault::Kill(node),
             4 | 5 => Fault::Pause(node),
             _ => Fault::Link(

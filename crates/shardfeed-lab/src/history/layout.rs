@@ -80,6 +80,9 @@ pub(super) const REMOVED_NODES: [Node; 3] = [Guest, Leaver, LostDevice];
 /// The nodes that start as unused users and are admitted under load.
 pub(super) const ADDED_NODES: [Node; 3] = [Invitee, NewDevice, RecoveredDevice];
 
+/// The nodes that run in a browser on request. Each dials one relay, and is dialled by nobody.
+pub(super) const BROWSER_NODES: [Node; 2] = [NewDevice, RecoveredDevice];
+
 pub(super) const MIRROR: Node = EastRelay;
 
 pub(super) const GROUPS: [Group; 2] = [Group::Large, Group::Small];
@@ -194,7 +197,7 @@ impl Group {
 
 /// Lists the fixed links and those that `seed` adds, as pairs of a dialling node and its target.
 /// An odd seed adds the ring of relays.
-pub(super) fn list_links(seed: u64) -> Vec<(Node, Node)> {
+pub(super) fn list_links(seed: u64, has_browsers: bool) -> Vec<(Node, Node)> {
     let mut rng = SeededRng::seed_from_u64(seed);
     let mut links = FIXED_LINKS.to_vec();
     if seed % 2 == 1 {
@@ -202,7 +205,14 @@ pub(super) fn list_links(seed: u64) -> Vec<(Node, Node)> {
     }
     for _ in 0..rng.random_range(0..=RANDOM_LINK_COUNT_MAX) {
         let index = rng.random_range(1..NODES.len());
-        links.push((NODES[index], NODES[rng.random_range(0..index)]));
+        let link = (NODES[index], NODES[rng.random_range(0..index)]);
+        if !has_browsers
+            || !BROWSER_NODES
+                .iter()
+                .any(|node| [link.0, link.1].contains(node))
+        {
+            links.push(link);
+        }
     }
     links.sort_unstable();
     links.dedup();

@@ -67,6 +67,9 @@ pub struct HistoryArguments {
     /// Give every node a wrong wall clock at each start, through this libfaketime library.
     #[arg(long, value_name = "FILE")]
     faketime_library: Option<PathBuf>,
+    /// Run two members' devices in Chromium, through crates/shardfeed-cli/web/tests/history-adapter.js.
+    #[arg(long, value_name = "FILE", conflicts_with = "upgrade_from")]
+    browser_adapter: Option<PathBuf>,
     /// The nodes' log filter.
     #[arg(long, default_value = "info")]
     node_log_filter: String,
@@ -111,12 +114,17 @@ fn create_network(arguments: &HistoryArguments, output_directory: &Path) -> Resu
             .unwrap_or_else(|| output_directory.join("data")),
         output_directory: output_directory.to_owned(),
         faketime_library: arguments.faketime_library.clone(),
+        browser_adapter: arguments.browser_adapter.clone(),
     };
     let mut log_filter = arguments.node_log_filter.clone();
     if arguments.mode == Mode::All {
         log_filter.push_str(",shardfeed_wire=trace");
     }
-    Network::new(paths, &layout::list_links(arguments.seed), log_filter)
+    Network::new(
+        paths,
+        &layout::list_links(arguments.seed, arguments.browser_adapter.is_some()),
+        log_filter,
+    )
 }
 
 fn run_phases(arguments: &HistoryArguments, output_directory: &Path) -> Result<Value> {
@@ -189,7 +197,10 @@ fn check_all_promises(arguments: &HistoryArguments, driver: &mut Driver) -> Resu
     driver.run_round(duration)?;
     driver.changes_membership = false;
     driver.network.kill_nodes(&layout::NODES)?;
-    for node in layout::NODES {
+    for node in layout::NODES
+        .into_iter()
+        .filter(|node| !driver.network.paths.is_browser(*node))
+    {
         driver.network.paths.save_backup(node)?;
     }
     driver.verify_restart()?;

@@ -2,19 +2,20 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::{Ipv4Addr, SocketAddr};
+use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
 use std::process::Command;
 use std::sync::Arc;
 
 use anyhow::{Context, Result, bail};
-use nix::sys::signal::{Signal, kill};
+use nix::sys::signal::{Signal, kill, killpg};
 use nix::unistd::Pid;
 use parking_lot::RwLock;
 use petgraph::unionfind::UnionFind;
 use shardfeed_cli::{Client, LinkState, NodeProcess, Proxy};
 
 use super::calls::get_string;
-use super::layout::{NODES, Node};
+use super::layout::{BROWSER_NODES, NODES, Node};
 use crate::corpus::copy_directory;
 
 /// In the notation of libfaketime.
@@ -27,9 +28,14 @@ pub(super) struct Paths {
     pub data_directory: PathBuf,
     pub output_directory: PathBuf,
     pub faketime_library: Option<PathBuf>,
+    pub browser_adapter: Option<PathBuf>,
 }
 
 impl Paths {
+    pub(super) fn is_browser(&self, node: Node) -> bool {
+        self.browser_adapter.is_some() && BROWSER_NODES.contains(&node)
+    }
+
     pub(super) fn get_node_directory(&self, node: Node) -> PathBuf {
         self.data_directory.join(format!("{node:?}"))
     }
@@ -75,6 +81,8 @@ pub(super) struct Network {
     log_filter: String,
     processes: BTreeMap<Node, NodeProcess>,
     peer_keys: BTreeMap<Node, String>,
+    /// The address of the browser app on each relay, at its last start.
+    app_urls: BTreeMap<Node, String>,
     attached: BTreeSet<Node>,
     paused: BTreeSet<Node>,
     links: Vec<Link>,
@@ -99,6 +107,7 @@ impl Network {
             log_filter,
             processes: BTreeMap::new(),
             peer_keys: BTreeMap::new(),
+            app_urls: BTreeMap::new(),
             attached: BTreeSet::new(),
             paused: BTreeSet::new(),
             links: links.iter().map(create_link).collect::<Result<_>>()?,
@@ -118,6 +127,37 @@ impl Network {
 
     /// Starts `node`. Its links stay disconnected until [`Self::attach_node`].
     pub(super) fn start_node(&mut self, node: Node, extra_arguments: &[String]) -> Result<()> {
+        let process = match &self.paths.browser_adapter {
+            Some(adapter) if self.paths.is_browser(node) => self.spawn_browser(node, adapter)?,
+            _ => self.spawn_native_node(node, extra_arguments)?,
+        };
+        self.clients.write().insert(node, process.client().clone());
+        self.processes.insert(node, process);
+        Ok(())
+    }
+
+    /// The adapter leads a process group, which holds the browser too.
+    fn spawn_browser(&self, node: Node, adapter: &Path) -> Result<NodeProcess> {
+        let link = self
+            .links
+            .iter()
+            .find(|link| link.dialler == node)
+            .context("a browser needs a relay")?;
+        let arguments = [
+            format!("--peer={}", link.proxy.address()),
+            format!("--app-url={}", self.app_urls[&link.target]),
+        ];
+        let mut command = Command::new(adapter);
+        command.process_group(0);
+        let (directory, log_path) = (
+            self.paths.get_node_directory(node),
+            self.paths.get_log_path(node),
+        );
+        NodeProcess::spawn_command(command, &directory, arguments, &log_path)
+            .with_context(|| format!("cannot start {node:?} with {adapter:?}"))
+    }
+
+    fn spawn_native_node(&mut self, node: Node, extra_arguments: &[String]) -> Result<NodeProcess> {
         let mut arguments = [
             "--no-discovery",
             "--listen=127.0.0.1:0",
@@ -128,6 +168,8 @@ impl Network {
         .to_vec();
         arguments.push(format!("--log-filter={}", self.log_filter));
         arguments.extend(node.is_relay().then(|| "--relay".to_owned()));
+        let serves_browsers = node.is_relay() && self.paths.browser_adapter.is_some();
+        arguments.extend(serves_browsers.then(|| "--web-listen=127.0.0.1:0".to_owned()));
         arguments.extend_from_slice(extra_arguments);
         // Explicit keys override pins of proxy ports that an earlier run used for other nodes.
         // A phone is dialled without one, because a restore changes its key.
@@ -159,15 +201,24 @@ impl Network {
         )
         .with_context(|| format!("cannot start {node:?} with {:?}", paths.executable))?;
         let client = process.client();
-        for link in self.links.iter().filter(|link| link.target == node) {
-            link.proxy.set_target(client.endpoint().listen.parse()?);
+        let status = client.get("/v1/status")?;
+        if serves_browsers {
+            let url = get_string(&status, "browser_app_url")
+                .context("the executable lacks the browser app")?;
+            self.app_urls.insert(node, url);
         }
-        let address = get_string(&client.get("/v1/status")?, "peer_address")?;
+        for link in self.links.iter().filter(|link| link.target == node) {
+            let address = if paths.is_browser(link.dialler) {
+                self.app_urls[&node].trim_start_matches("http://")
+            } else {
+                &client.endpoint().listen
+            };
+            link.proxy.set_target(address.parse()?);
+        }
+        let address = get_string(&status, "peer_address")?;
         let (key, _) = address.split_once('@').context("peer_address has no key")?;
         self.peer_keys.insert(node, key.to_owned());
-        self.clients.write().insert(node, client.clone());
-        self.processes.insert(node, process);
-        Ok(())
+        Ok(process)
     }
 
     /// Starts and kills each relay, so that relays can pin those that start after them.
@@ -268,7 +319,12 @@ impl Network {
 
     fn send_signal(&self, node: Node, signal: Signal) -> Result<()> {
         if let Some(process) = self.processes.get(&node) {
-            kill(Pid::from_raw(process.id().try_into()?), signal)?;
+            let id = Pid::from_raw(process.id().try_into()?);
+            if self.paths.is_browser(node) {
+                killpg(id, signal)?
+            } else {
+                kill(id, signal)?
+            }
         }
         Ok(())
     }

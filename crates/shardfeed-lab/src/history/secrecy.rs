@@ -96,13 +96,19 @@ pub(super) fn check_secrecy(
     for node in NODES {
         let received = scanner.scan_log(&paths.get_log_path(node))?;
         let stored = scanner.scan_directory(&paths.get_node_directory(node))?;
+        // A browser does not trace its links.
+        let expected_on_links = if paths.is_browser(node) {
+            &[]
+        } else {
+            &EXPECTED_ON_LINKS[..]
+        };
         for &group in manifest.groups.keys() {
             violations.extend(check_findings(
                 node,
                 group,
                 &received,
                 "links",
-                &EXPECTED_ON_LINKS,
+                expected_on_links,
             ));
             violations.extend(check_findings(
                 node,
