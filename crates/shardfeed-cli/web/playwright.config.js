@@ -17,6 +17,11 @@ export default defineConfig({
   expect: { timeout: 90_000 },
   workers: "50%",
   fullyParallel: true,
+  projects: [
+    { name: "native-host" },
+    // The same screens, with each member that dials a peer running inside the browser.
+    { name: "browser-host", testMatch: /(groups|media|timeline)\.spec/ },
+  ],
   reporter: "list",
   use: {
     launchOptions: {

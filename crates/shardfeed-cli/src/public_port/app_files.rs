@@ -23,6 +23,9 @@ const APP_SCRIPT_TAG: &str = r#"<script type="module" src="/app/js/main.js"></sc
 const HOST_TAGS: &str = r#"<link rel="manifest" href="/host/manifest.webmanifest" />
     <link rel="apple-touch-icon" href="/host/icon.png" />
     <link rel="stylesheet" href="/host/notices.css" />
+    <link rel="modulepreload" href="/host/client.js" />
+    <link rel="modulepreload" href="/host/channels.js" />
+    <link rel="modulepreload" href="/host/notices.js" />
     <script type="module" src="/host/boot.js"></script>"#;
 /// A service worker controls only the paths below its own.
 const SERVICE_WORKER_PATH: &str = "/service-worker.js";
@@ -85,10 +88,17 @@ fn assemble_release() -> Option<Release> {
         .map(String::as_str)
         .filter(|path| *path != SERVICE_WORKER_PATH);
     let cached_paths = Vec::from_iter(cached_paths).join(" ");
+    // Without these, each level of imports would wait for the one above it.
+    let modules = sources
+        .keys()
+        .filter(|path| path.starts_with("/app/js/") && path.ends_with(".js"));
+    let host_tags = modules.fold(HOST_TAGS.to_owned(), |tags, path| {
+        format!("{tags}\n    <link rel=\"modulepreload\" href=\"{path}\" />")
+    });
     let files = sources.into_iter().map(|(path, file)| {
         let get_text = || String::from_utf8_lossy(&file.data);
         let content = match path.as_str() {
-            "/" => get_text().replace(APP_SCRIPT_TAG, HOST_TAGS).into(),
+            "/" => get_text().replace(APP_SCRIPT_TAG, &host_tags).into(),
             SERVICE_WORKER_PATH | "/host/channels.js" => get_text()
                 .replace("%VERSION%", &version)
                 .replace("%PATHS%", &cached_paths)

@@ -7,6 +7,7 @@ import { mkdtemp, readFile, rm } from "node:fs/promises";
 import { tmpdir } from "node:os";
 import { join } from "node:path";
 import { test as baseTest, expect } from "@playwright/test";
+import { BrowserDevice, findFreePort, ShapedProxy } from "./browser-device.js";
 
 export { expect };
 
@@ -35,6 +36,8 @@ export class TestNode {
   userId = "";
   /** How far the wall clock of the next start is ahead. */
   clockOffsetSeconds = 0;
+  /** The port on which the node serves browser devices, or 0. */
+  webPort = 0;
   stop = async () => {};
 
   /**
@@ -57,6 +60,7 @@ export class TestNode {
       "--exit-on-stdin-close",
       "--log-filter=warn",
       ...addresses,
+      ...(this.webPort ? [`--web-listen=127.0.0.1:${this.webPort}`] : []),
       ...this.options,
     ];
     const child = spawn(EXECUTABLE, ["run", "--data-dir", this.dataDirectory, ...options], {
@@ -152,6 +156,35 @@ export class TestNode {
   }
 }
 
+/** A device inside Chromium. Stopping it cuts its network, so that its pages stay open. */
+class BrowserNode extends TestNode {
+  /**
+   * @param {string} profileDirectory
+   * @param {TestNode} peer Serves the app.
+   */
+  constructor(profileDirectory, peer) {
+    super(profileDirectory, []);
+    this.proxy = new ShapedProxy(peer.webPort);
+    this.device = new BrowserDevice(profileDirectory, "");
+    this.stop = () => this.proxy.stop();
+  }
+
+  async start() {
+    await this.proxy.start();
+    if (this.userId) return;
+    this.device.url = this.endpoint.url = `http://127.0.0.1:${this.proxy.port}`;
+    await this.device.start({ viewport: PHONE_VIEWPORT });
+    await this.device.page.locator(".host-notice button").click();
+    await this.device.waitUntilInstalled();
+    this.userId = this.device.userId;
+  }
+
+  /** @type {TestNode["callApi"]} */
+  callApi(method, path, body) {
+    return this.device.callApi(method, path, body);
+  }
+}
+
 class Cluster {
   /** @type {TestNode[]} */
   nodes = [];
@@ -163,8 +196,10 @@ class Cluster {
   /**
    * @param {import("@playwright/test").Browser} browser
    * @param {string} directory
+   * @param {boolean} hasBrowserHost Whether a member that dials a peer runs inside the browser.
    */
-  constructor(browser, directory) {
+  constructor(browser, directory, hasBrowserHost) {
+    this.hasBrowserHost = hasBrowserHost;
     this.browser = browser;
     this.directory = directory;
   }
@@ -172,6 +207,15 @@ class Cluster {
   /** @param {string[]} options Further options of `shardfeed run`. */
   async startNode(...options) {
     const node = new TestNode(join(this.directory, String(this.nodes.length)), options);
+    this.nodes.push(node);
+    if (this.hasBrowserHost) node.webPort = await findFreePort();
+    await node.start();
+    return node;
+  }
+
+  /** @param {TestNode} peer */
+  async startBrowserNode(peer) {
+    const node = new BrowserNode(join(this.directory, String(this.nodes.length)), peer);
     this.nodes.push(node);
     await node.start();
     return node;
@@ -183,7 +227,10 @@ class Cluster {
    * @param {TestNode[]} peers
    */
   async startMember(name, ...peers) {
-    const node = await this.startNode(...peers.map((peer) => `--peer=${peer.endpoint.listen}`));
+    const node =
+      this.hasBrowserHost && peers.length === 1
+        ? await this.startBrowserNode(peers[0])
+        : await this.startNode(...peers.map((peer) => `--peer=${peer.endpoint.listen}`));
     await node.publishEntry("profile", { name });
     await node.callApi("DELETE", "/v1/recovery-phrase");
     await node.callApi("PUT", "/v1/default-mirrors", { mirror_ids: [] });
@@ -192,15 +239,18 @@ class Cluster {
 
   /** @param {TestNode} node */
   async openApp(node, locale = "en-GB") {
-    const context = await this.browser.newContext({
-      locale,
-      viewport: PHONE_VIEWPORT,
-      baseURL: node.endpoint.url,
-    });
+    const context =
+      node instanceof BrowserNode
+        ? node.device.context
+        : await this.browser.newContext({
+            locale,
+            viewport: PHONE_VIEWPORT,
+            baseURL: node.endpoint.url,
+          });
     const page = await context.newPage();
     this.pages.push(page);
     page.on("pageerror", (error) => this.pageErrors.push(error));
-    await page.goto(`/#token=${node.endpoint.token}`);
+    await page.goto(node instanceof BrowserNode ? "/" : `/#token=${node.endpoint.token}`);
     await page.locator("main").waitFor();
     return page;
   }
@@ -208,10 +258,15 @@ class Cluster {
 
 /** @type {import("@playwright/test").Fixtures<{cluster: Cluster}, {}, {}, import("@playwright/test").PlaywrightWorkerArgs>} */
 const fixtures = {
-  async cluster({ browser }, use) {
-    const cluster = new Cluster(browser, await mkdtemp(join(tmpdir(), "shardfeed-web-")));
+  async cluster({ browser }, use, { project }) {
+    const cluster = new Cluster(
+      browser,
+      await mkdtemp(join(tmpdir(), "shardfeed-web-")),
+      project.name === "browser-host",
+    );
     await use(cluster);
     await Promise.all(cluster.pages.map((page) => page.context().close()));
+    for (const node of cluster.nodes) if (node instanceof BrowserNode) await node.device.stop();
     await Promise.all(cluster.nodes.map((node) => node.stop()));
     await rm(cluster.directory, { recursive: true });
     expect(cluster.pageErrors).toEqual([]);

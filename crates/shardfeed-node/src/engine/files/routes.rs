@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use rand::RngExt;
-use shardfeed_core::{GroupId, PeerKey, Secret, Topic};
+use shardfeed_core::{GroupId, PeerKey, Secret, Subscription, Topic};
 use shardfeed_sync::files::{FileRouter, RouteId, Scope};
 use shardfeed_sync::link::Protocol;
 use shardfeed_sync::{LinkId, PeerInfo, Priority, TokenBucket};
@@ -145,9 +145,10 @@ impl Engine {
             .channels
             .get_content(self.router.find_scope_channel(scope)?)?
         {
-            Content::Topic(subscription) if let Topic::Group(group_id) = subscription.topic => {
-                Some(group_id)
-            }
+            Content::Topic(Subscription {
+                topic: Topic::Group(group_id),
+                ..
+            }) => Some(*group_id),
             _ => None,
         }
     }
