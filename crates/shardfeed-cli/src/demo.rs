@@ -261,9 +261,7 @@ impl Cluster {
             Some(url) => println!(
                 "\nOr start a new device inside the browser, on the east relay:\n\n    {url}"
             ),
-            None => println!(
-                "\nThis build lacks the browser app. To add it, run scripts/install-browser-tools and build with --release."
-            ),
+            None => println!("\nNote: {}.", crate::public_port::MISSING_APP_MESSAGE),
         }
         println!("\nOr use another terminal:\n");
         let executable = env::current_exe()?;

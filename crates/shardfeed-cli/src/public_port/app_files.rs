@@ -29,7 +29,7 @@ const HOST_TAGS: &str = r#"<link rel="manifest" href="/host/manifest.webmanifest
     <script type="module" src="/host/boot.js"></script>"#;
 /// A service worker controls only the paths below its own.
 const SERVICE_WORKER_PATH: &str = "/service-worker.js";
-const MISSING_APP_MESSAGE: &str = "this build of shardfeed lacks the browser app; \
+pub(crate) const MISSING_APP_MESSAGE: &str = "this build of shardfeed lacks the browser app; \
     run scripts/install-browser-tools and build it again with --release";
 
 struct AppFile {

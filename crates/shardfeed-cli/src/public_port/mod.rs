@@ -16,6 +16,7 @@ use hyper_util::service::TowerToHyperService;
 use shardfeed_node::runtime::{BoxedStream, TcpTransport, Transport};
 use tokio::task::{AbortHandle, JoinSet};
 
+pub(crate) use self::app_files::MISSING_APP_MESSAGE;
 use self::links::{LinkListener, RemoteAddress};
 use self::tls::Certificates;
 use crate::daemon::Config;
@@ -24,7 +25,7 @@ use crate::daemon::Config;
 const DEFAULT_PROXIED_ADDRESS: &str = "127.0.0.1:7657";
 /// The time for a TLS handshake, and for the head of each request.
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(10);
-/// The life of a connection that does not become a link. The app takes 13 minutes at 16 kbit/s.
+/// The life of a connection that does not become a link. The app takes 16 minutes at 16 kbit/s.
 const CONNECTION_TIMEOUT: Duration = Duration::from_secs(1200);
 /// Beyond this many such connections, the oldest of the address that has the most is closed.
 const MAX_CONNECTION_COUNT: usize = 1024;

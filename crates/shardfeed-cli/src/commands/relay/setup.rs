@@ -15,7 +15,7 @@ use crate::{
     Client,
     commands::{context::Context, output::format_qr_code},
     daemon::{Config, ConfigFile, DEFAULT_LISTEN_ADDRESS, create_data_directory, resolve_wildcard},
-    public_port::PublicPort,
+    public_port::{MISSING_APP_MESSAGE, PublicPort},
 };
 
 const UNIT_NAME: &str = "shardfeed-relay.service";
@@ -50,6 +50,9 @@ pub(super) fn set_up_relay(context: &Context, overrides: Config) -> Result<()> {
 
     let address = format!("{key}@{public_address}");
     let phone_text = match &web_url {
+        Some(_) if shardfeed_web::list_files().is_none() => {
+            format!("Warning: {MISSING_APP_MESSAGE}.")
+        }
         Some(url) => format!(
             "Members scan this code with a phone's camera to start the app.\n\n{}\n{url}",
             format_qr_code(url)?

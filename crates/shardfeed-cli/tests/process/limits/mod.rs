@@ -4,6 +4,7 @@ mod api;
 mod links;
 mod raw_peer;
 mod requests;
+mod web_port;
 
 use std::fs;
 
