@@ -223,6 +223,8 @@ impl UplinkWindow {
             // doubles while there is no sign of a queue.
             let ratio = (round_trip_time + config.target_turn_delay)
                 .div_duration_f64(round_trip_time + delay);
+            // Without probes during the turn, the window was mostly unused and its delay is the link's own.
+            let has_queue = has_queue && self.next_probe_at > turn.sent_at;
             if has_queue && ratio < 1.0 {
                 self.queue_seen_until = now + QUEUE_MEMORY;
             }

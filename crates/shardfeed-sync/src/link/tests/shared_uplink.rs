@@ -31,6 +31,8 @@ struct Star {
     service_order: VecDeque<usize>,
     /// Bytes in transit, by arrival time, whether the relay receives them, and device index.
     arrivals: BTreeMap<(Instant, bool, usize), Vec<u8>>,
+    /// The links with a lower id have backlog.
+    backlogged_link_count: u64,
     stall_count: usize,
     bulk_bytes: usize,
     interactive_bytes: usize,
@@ -59,6 +61,7 @@ impl Star {
             uplink_idle_at: Instant::ZERO,
             service_order: VecDeque::new(),
             arrivals: BTreeMap::new(),
+            backlogged_link_count: u64::MAX,
             stall_count: 0,
             bulk_bytes: 0,
             interactive_bytes: 0,
@@ -146,6 +149,7 @@ impl Star {
                     }
                     segments.extend(bytes.chunks(SEGMENT_BYTES).map(Vec::from));
                 }
+                EgressEvent::Turn(link, _) if link.0 >= self.backlogged_link_count => {}
                 EgressEvent::Turn(link, producer) => {
                     self.relay.charge_turn(link, producer, BULK_MESSAGE_BYTES);
                     self.relay.request_turn(link, Producer::Session);
@@ -303,4 +307,18 @@ fn four_thousand_links_fill_50_mbit_and_leave_room_for_live_messages() {
         "latency is {latency:?}"
     );
     assert_eq!(star.stall_count, 0);
+}
+
+#[test]
+fn slow_links_on_a_quiet_uplink_do_not_delay_its_next_ramp_up() {
+    let mut star = Star::start(6_250_000, 8_000);
+    star.backlogged_link_count = 2;
+    star.run_for(Duration::from_secs(120));
+    (star.access_bytes_per_second, star.backlogged_link_count) =
+        (FAST_ACCESS_BYTES_PER_SECOND, u64::MAX);
+    (0..DEVICE_COUNT as u64)
+        .for_each(|link| star.relay.request_turn(LinkId(link), Producer::Session));
+    star.run_for(Duration::from_secs(1));
+    let utilization = star.run_for(Duration::from_secs(1));
+    assert!(utilization > 0.8, "utilization is {utilization}");
 }
