@@ -261,6 +261,9 @@ impl Engine {
             .handle_link_up(now, link, &peer, saved_state.as_deref());
         self.files.handle_link_up(link, &peer);
         self.app.has_reached_peer = true;
+        if peer.kind == LinkKind::Uplink {
+            self.app.handle_relay_connected();
+        }
         if peer.kind == LinkKind::Lan {
             self.app.handle_new_neighbour();
         }

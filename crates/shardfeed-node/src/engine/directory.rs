@@ -1,4 +1,4 @@
-//! Carries searches for people between a device and its relays.
+//! Carries notices and searches for people between a device and its relays.
 
 use std::time::Duration;
 
@@ -7,7 +7,7 @@ use shardfeed_core::codec::{decode_value, encode_value};
 use shardfeed_sync::link::Protocol;
 use shardfeed_sync::{LinkId, LinkKind, Priority};
 
-use super::Engine;
+use super::{Engine, log_failure};
 use crate::Result;
 use crate::app::social::DirectoryMessage;
 
@@ -39,15 +39,33 @@ impl Engine {
     /// whether there is one. [`App::search_people`](crate::App::search_people) lists the answers.
     pub fn query_directory(&mut self, text: &str) -> Result<bool> {
         let query = self.app.start_directory_query(text)?;
-        let mut links = Vec::from_iter(self.connections.by_link.keys().copied());
-        links.retain(|link| self.is_uplink(*link));
+        let links = self.list_uplinks();
         for &link in &links {
             self.send_directory_message(link, &query);
         }
         Ok(!links.is_empty())
     }
 
-    pub(super) fn is_uplink(&self, link: LinkId) -> bool {
+    /// Hands the next waiting notices to a relay.
+    pub(super) fn send_notices(&mut self) {
+        if !self.app.has_notice_batch() {
+            return;
+        }
+        match self.list_uplinks().last() {
+            Some(&link) => {
+                let notices = DirectoryMessage::Notices(self.app.take_notice_batch());
+                self.send_directory_message(link, &notices);
+            }
+            None => self.app.abandon_notice_batches(),
+        }
+    }
+
+    fn list_uplinks(&self) -> Vec<LinkId> {
+        let links = self.connections.by_link.keys().copied();
+        links.filter(|link| self.is_uplink(*link)).collect()
+    }
+
+    fn is_uplink(&self, link: LinkId) -> bool {
         self.connections
             .get_peer(link)
             .is_some_and(|peer| peer.kind == LinkKind::Uplink)
@@ -78,6 +96,20 @@ impl Engine {
                 {
                     self.send_directory_message(link, &DirectoryMessage::Query(query));
                 }
+            }
+            Ok(DirectoryMessage::Notices(notices)) if self.app.config.is_relay => {
+                match self.app.store_notices(&notices) {
+                    Ok(receipts) => {
+                        self.send_directory_message(link, &DirectoryMessage::Receipts(receipts))
+                    }
+                    Err(error) => tracing::warn!(%error, "cannot store notices"),
+                }
+            }
+            Ok(DirectoryMessage::Receipts(receipts)) if self.is_uplink(link) => {
+                log_failure(
+                    "record receipts of notices",
+                    self.app.accept_receipts(&receipts),
+                );
             }
             Ok(_) => self.reject_link(link, &"unexpected directory message"),
             Err(error) => self.reject_link(link, &error),

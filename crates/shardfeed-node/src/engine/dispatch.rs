@@ -105,10 +105,7 @@ impl Engine {
             ReplicatorEvent::ClaimReleased { session, topic } => {
                 self.release_claim(topic, convert_session(session))
             }
-            ReplicatorEvent::TopicSynced { topic, session } => {
-                if matches!(session, SessionId::Link(link) if self.is_uplink(link)) {
-                    self.app.handle_relay_synced(topic);
-                }
+            ReplicatorEvent::TopicSynced { topic, .. } => {
                 self.set_urgent(self.channels.subscribed.get(&topic).copied(), false);
                 log_failure(
                     "process a synced topic",

@@ -24,6 +24,7 @@ impl Engine {
     }
 
     pub(super) fn transmit_messages(&mut self) {
+        self.send_notices();
         let (mut forwarder, mut storer) = self.split();
         while let Some(link) = forwarder.deferred.session_turns.pop_first() {
             forwarder.queue_bulk_messages(link, Source::Session(&mut storer));

@@ -304,3 +304,43 @@ fn the_relay_finds_profiles_that_the_device_does_not_hold() {
             .includes_relay
     );
 }
+
+#[test]
+fn a_follow_downloads_nothing_of_the_recipients_inbox() {
+    let mut village = Village::new();
+    let (author, _, _) = village.create_post(["Earlier"; 100]);
+    let (follower, author_id) = (village.add_user("Lan"), village.get_user_id(author));
+    village.settle();
+    let count_bytes = |village: &Village| {
+        village
+            .network
+            .get_engine(follower)
+            .get_traffic()
+            .bytes_received
+    };
+    let initial_bytes = count_bytes(&village);
+    village.call(follower, |app| app.follow_user(author_id, None));
+    village.settle();
+    assert_eq!(
+        village.list_notifications(author)[0],
+        (Follow, "Lan".into())
+    );
+    let received_bytes = count_bytes(&village) - initial_bytes;
+    assert!(
+        received_bytes < 5_000,
+        "the follow cost {received_bytes} bytes"
+    );
+}
+
+#[test]
+fn a_reply_reaches_a_neighbour_whom_the_relay_refuses() {
+    let mut village = Village::new();
+    let (author, post_id, [lan]) = village.create_post(["Lan"]);
+    let author_id = village.get_user_id(author);
+    village.call(village.relay, |app| app.block_user(author_id));
+    village.network.disconnect(author, village.relay);
+    village.network.connect(author, lan);
+    village.reply(lan, post_id, "reply");
+    village.settle();
+    assert_eq!(village.list_notifications(author)[0], (Reply, "Lan".into()));
+}

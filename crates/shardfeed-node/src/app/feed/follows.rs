@@ -14,7 +14,6 @@ use crate::{App, Error, Event, Reason, Result};
 pub const MAX_FOLLOW_COUNT: usize = 10_000;
 /// The most purposes that one follow names. The longest such list fits a router subscription.
 pub const MAX_FOLLOW_PURPOSE_COUNT: usize = 120;
-const NAMESPACE: &str = "follows";
 
 /// A followed user.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, utoipa::ToSchema)]
@@ -49,8 +48,7 @@ impl App {
             return Err(Reason::UserBlocked
                 .to_error(format!("user {user_id} is blocked; unblock the user first")));
         }
-        if self.feed.follows.len() >= MAX_FOLLOW_COUNT && !self.feed.follows.contains_key(&user_id)
-        {
+        if self.feed.follows.iter().len() >= MAX_FOLLOW_COUNT && !self.is_followed(&user_id) {
             return Err(Error::LimitExceeded(format!(
                 "the limit of {MAX_FOLLOW_COUNT} follows is reached"
             )));
@@ -110,21 +108,11 @@ impl App {
         if self.feed.follows.get(&user_id) == selection.as_ref() {
             return Ok(());
         }
-        let previous = match selection {
-            Some(selection) => {
-                self.store
-                    .put_value(NAMESPACE, &user_id.0, &(user_id, &selection))?;
-                self.feed.follows.insert(user_id, selection)
-            }
-            None => {
-                self.store.delete_value(NAMESPACE, &user_id.0)?;
-                self.feed.follows.remove(&user_id)
-            }
-        };
+        let was_followed = self.feed.follows.set(&mut self.store, user_id, selection)?;
         if !self.is_followed(&user_id) || self.follows_all_purposes(&user_id) {
             self.remove_contact(user_id)?;
         }
-        if previous.is_some() {
+        if was_followed {
             self.purge_user(user_id)?;
         }
         self.update_user_subscription(user_id);
@@ -134,27 +122,21 @@ impl App {
 
     /// Sets whether the root head of `user_id` is replicated even if the user is not followed.
     pub(crate) fn set_root_interest(&mut self, user_id: UserId, is_interested: bool) {
-        let interests = &mut self.feed.root_interests;
-        let has_changed = if is_interested {
-            interests.insert(user_id)
-        } else {
-            interests.remove(&user_id)
-        };
-        if has_changed && !self.feed.follows.contains_key(&user_id) {
+        if self.feed.follows.set_root_interest(user_id, is_interested) {
             self.update_user_subscription(user_id);
         }
     }
 
     pub(super) fn load_follows(&mut self) -> Result<()> {
-        for (_, (user_id, selection)) in self.store.list_values(NAMESPACE, &[])? {
-            self.feed.follows.insert(user_id, selection);
+        self.feed.follows.load_follows(&self.store)?;
+        for user_id in Vec::from_iter(self.feed.follows.iter().map(|(user_id, _)| *user_id)) {
             self.update_user_subscription(user_id);
         }
         Ok(())
     }
 
     pub(crate) fn is_followed(&self, user_id: &UserId) -> bool {
-        self.feed.follows.contains_key(user_id)
+        self.feed.follows.get(user_id).is_some()
     }
 
     pub(crate) fn follows_all_purposes(&self, user_id: &UserId) -> bool {
@@ -168,30 +150,16 @@ impl App {
                 Some(Selection::Purposes(purposes)) if purposes.contains(POSTS_PURPOSE))
     }
 
-    /// Unites what the follow, the root interest and `contact_selection` need of `user_id`.
-    fn get_user_selection(
-        &self,
-        user_id: &UserId,
-        contact_selection: Option<Selection>,
-    ) -> Option<Selection> {
-        let has_root_interest = self.feed.root_interests.contains(user_id);
-        match (self.feed.follows.get(user_id), contact_selection) {
-            (Some(Selection::Purposes(followed)), Some(Selection::Purposes(purposes))) => {
-                Some(Selection::Purposes(followed | &purposes))
-            }
-            (Some(selection), _) => Some(selection.clone()),
-            (None, selection) => selection
-                .or_else(|| has_root_interest.then(|| Selection::Purposes(BTreeSet::new()))),
-        }
-    }
-
     /// Deletes the public logs of `user_id` that nothing needs any more.
     pub(crate) fn purge_user(&mut self, user_id: UserId) -> Result<()> {
         if user_id == self.get_user_id() || self.config.is_relay {
             return Ok(());
         }
         let contact = self.social.get_contact_selection(&user_id);
-        let selection = self.get_user_selection(&user_id, contact.map(|(selection, _)| selection));
+        let selection = self
+            .feed
+            .follows
+            .compute_selection(&user_id, contact.map(|(selection, _)| selection));
         self.update_user_subscription(user_id);
         self.purge_unselected(Topic::User(user_id), selection.as_ref())
     }
@@ -205,13 +173,19 @@ impl App {
         let contact = self.social.get_contact_selection(&user_id);
         let contact_selection =
             contact.and_then(|(selection, is_subscribed)| is_subscribed.then_some(selection));
-        self.push_action(match self.get_user_selection(&user_id, contact_selection) {
-            Some(selection) => Action::Subscribe {
-                subscription: Subscription { topic, selection },
-                key: None,
+        self.push_action(
+            match self
+                .feed
+                .follows
+                .compute_selection(&user_id, contact_selection)
+            {
+                Some(selection) => Action::Subscribe {
+                    subscription: Subscription { topic, selection },
+                    key: None,
+                },
+                None => Action::Unsubscribe(topic),
             },
-            None => Action::Unsubscribe(topic),
-        });
+        );
     }
 }
 

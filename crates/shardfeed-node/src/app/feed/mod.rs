@@ -5,6 +5,7 @@ mod branches;
 mod closing;
 mod content;
 mod entries;
+mod follow_table;
 mod follows;
 mod indexer;
 mod late_entries;
@@ -23,10 +24,10 @@ mod terms;
 mod timeline;
 mod unread;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 
 use shardfeed_core::replica::TopicChange;
-use shardfeed_core::{Instant, Selection, Topic, UserId};
+use shardfeed_core::{Instant, Topic};
 
 pub use self::append::PublishedEntry;
 pub use self::branches::{BranchEntry, BranchEntryList};
@@ -58,9 +59,7 @@ pub const PROFILE_PURPOSE: &str = "profile";
 /// The feed module's state in memory.
 #[derive(Default)]
 pub(crate) struct Feed {
-    follows: BTreeMap<UserId, Selection>,
-    /// Users whose root head another module needs.
-    root_interests: BTreeSet<UserId>,
+    follows: follow_table::FollowTable,
     unconfirmed: receipts::UnconfirmedWrites,
     /// The time of the first change since the last slice of indexing.
     indexing_pending_since: Option<Instant>,

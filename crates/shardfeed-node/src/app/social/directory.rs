@@ -55,6 +55,10 @@ pub(crate) enum DirectoryMessage {
         /// False while the relay's index lacks some users. The device then asks again.
         is_complete: bool,
     },
+    /// Envelopes for the relay to add to inboxes.
+    Notices(Vec<super::notice::Notice>),
+    /// The recipients and receipts of the envelopes that the relay holds now.
+    Receipts(Vec<(UserId, shardfeed_core::Hash)>),
 }
 
 struct IndexedProfile {

@@ -5,6 +5,7 @@
 //! and blocked like any other entry. `docs/protocol/notices.md` has the formats and limits.
 
 mod contacts;
+mod delivery;
 mod directory;
 mod notice;
 mod notifications;
@@ -74,12 +75,9 @@ impl App {
         self.social = Social {
             contacts: Contacts::load(&self.store)?,
             notifications: Notifications::load(&self.store)?,
-            outbox: Outbox::load(&self.store)?,
+            outbox: Outbox::load(&self.store, self.now)?,
             ..Social::default()
         };
-        for recipient in self.social.outbox.list_recipients() {
-            self.update_inbox_subscription(recipient);
-        }
         Ok(())
     }
 
@@ -118,15 +116,7 @@ impl App {
         Ok(())
     }
 
-    /// A relay that this device dials holds the same data of `topic`.
-    pub(crate) fn handle_relay_synced(&mut self, topic: Topic) {
-        if let Topic::Inbox(user_id) = topic {
-            self.social.outbox.handle_relay_synced(&user_id, self.now);
-            self.schedule_social_timer();
-        }
-    }
-
-    /// Ends the subscriptions that expired or exceed a limit, and starts those of new contacts.
+    /// Ends the subscriptions that expired or exceed a limit, and starts those that are due.
     pub(super) fn review_social_limits(&mut self) -> Result<()> {
         let changes = self
             .social
@@ -141,7 +131,7 @@ impl App {
         let mut user_ids = self
             .social
             .outbox
-            .release_envelopes(&mut self.store, self.now)?;
+            .start_due_replication(&mut self.store, self.now)?;
         user_ids.extend(self.social.threads.close_expired(self.now));
         for user_id in user_ids {
             self.update_inbox_subscription(user_id);
@@ -183,7 +173,7 @@ impl App {
         }
         let topic = Topic::Inbox(user_id);
         let is_needed = self.social.inbox_interests.contains(&user_id)
-            || self.social.outbox.has_envelopes(&user_id)
+            || self.social.outbox.replicates_inbox(&user_id)
             || self.social.threads.contains_author(&user_id);
         self.push_action(if is_needed {
             Action::Subscribe {
@@ -336,24 +326,6 @@ impl App {
             .outbox
             .set_unsealed_follow(&mut self.store, recipient, false)?;
         self.send_notice(recipient, envelope)
-    }
-
-    /// Keeps `envelope` in the inbox of `recipient` until a relay holds it.
-    pub(crate) fn send_notice(&mut self, recipient: UserId, envelope: Vec<u8>) -> Result<()> {
-        if self.config.is_relay {
-            return Ok(self
-                .store
-                .insert_envelope(&recipient, &envelope)
-                .map(drop)?);
-        }
-        let was_subscribed = self.social.outbox.has_envelopes(&recipient);
-        self.social
-            .outbox
-            .insert_envelope(&mut self.store, recipient, envelope)?;
-        if !was_subscribed {
-            self.update_inbox_subscription(recipient);
-        }
-        Ok(())
     }
 }
 

@@ -12,6 +12,18 @@ const HINT_TAG: u8 = 0x80;
 const FOLLOW_TAG: u8 = 0x81;
 const DAY_MS: u64 = 86_400_000;
 
+/// An envelope on its way to an inbox.
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct Notice {
+    pub(super) recipient: UserId,
+    pub(super) envelope: Vec<u8>,
+}
+
+/// Computes what a relay returns for an envelope that it holds.
+pub(super) fn compute_receipt(envelope: &[u8]) -> Hash {
+    compute_hash("shardfeed v1 notice receipt", &[envelope])
+}
+
 /// The start of the id of a thread's first post.
 pub(super) type ThreadTag = [u8; 8];
 

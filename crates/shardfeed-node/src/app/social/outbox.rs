@@ -1,22 +1,29 @@
-//! The notices that this device has not yet handed to a relay.
+//! The notices that no relay has confirmed yet.
+//!
+//! A notice is handed to a relay in one message. Only without one does the device replicate the
+//! recipient's inbox, which costs the download of up to 256 envelopes.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use shardfeed_core::{Instant, UserId};
+use shardfeed_core::{Hash, Instant, UserId};
 use shardfeed_store::Store;
 
+use super::notice::{Notice, compute_receipt};
 use crate::Result;
 
 const NAMESPACE: &str = "notice outbox/v1";
-/// Each recipient costs a subscription. Above this, the oldest is dropped.
+/// Each recipient may cost a subscription. Above this, the oldest is dropped.
 const MAX_RECIPIENTS: usize = 512;
 const MAX_ENVELOPES_PER_RECIPIENT: usize = 64;
+/// A message to a relay ends with the notice that reaches this count or size.
+pub(super) const MAX_BATCH_COUNT: usize = 32;
+const BATCH_BYTES: usize = 8 << 10;
 /// How often evicted envelopes are inserted again. It ends a competition for a full inbox.
 const MAX_REPEATS: u32 = 8;
-/// A recipient stays subscribed this long after a relay's sync, which may predate the last envelope.
-const LINGER_DURATION: Duration = Duration::from_secs(30);
+/// How long a relay has to confirm a notice.
+const RECEIPT_TIMEOUT: Duration = Duration::from_secs(10);
 
 #[derive(Default, Serialize, Deserialize)]
 struct Pending {
@@ -26,53 +33,45 @@ struct Pending {
     /// Whether a follow notice waits for the recipient's device keys or for this device's link.
     has_unsealed_follow: bool,
     repeat_count: u32,
+    /// When the device starts to replicate the inbox. It is `None` from then on.
     #[serde(skip)]
-    release_time: Option<Instant>,
+    replication_time: Option<Instant>,
 }
 
 #[derive(Default)]
 pub(super) struct Outbox {
     by_recipient: BTreeMap<UserId, Pending>,
+    /// The notices that were not sent over the current link to a relay.
+    unsent: VecDeque<Notice>,
+    /// Until when the last message waits for its receipts.
+    receipt_deadline: Option<Instant>,
 }
 
 impl Outbox {
-    pub(super) fn load(store: &Store) -> Result<Self> {
+    pub(super) fn load(store: &Store, now: Instant) -> Result<Self> {
         let values = store.list_values(NAMESPACE, &[])?;
-        Ok(Self {
+        let mut outbox = Self {
             by_recipient: values.into_iter().map(|(_, value)| value).collect(),
-        })
+            ..Self::default()
+        };
+        outbox.set_replication_time(now + RECEIPT_TIMEOUT);
+        Ok(outbox)
     }
 
     pub(super) fn list_recipients(&self) -> Vec<UserId> {
         self.by_recipient.keys().copied().collect()
     }
 
-    pub(super) fn has_envelopes(&self, recipient: &UserId) -> bool {
+    pub(super) fn replicates_inbox(&self, recipient: &UserId) -> bool {
         let pending = self.by_recipient.get(recipient);
-        pending.is_some_and(|pending| !pending.envelopes.is_empty())
+        pending.is_some_and(|pending| {
+            !pending.envelopes.is_empty() && pending.replication_time.is_none()
+        })
     }
 
     pub(super) fn has_unsealed_follow(&self, recipient: &UserId) -> bool {
         let pending = self.by_recipient.get(recipient);
         pending.is_some_and(|pending| pending.has_unsealed_follow)
-    }
-
-    /// Adds `envelope` to the local copy of the inbox of `recipient`, and keeps it there.
-    pub(super) fn insert_envelope(
-        &mut self,
-        store: &mut Store,
-        recipient: UserId,
-        envelope: Vec<u8>,
-    ) -> Result<()> {
-        store.insert_envelope(&recipient, &envelope)?;
-        let sequences = self.by_recipient.values().map(|pending| pending.sequence);
-        let sequence = sequences.max().unwrap_or(0) + 1;
-        self.update_pending(store, recipient, |pending| {
-            pending.envelopes.retain(|other| *other != envelope);
-            pending.envelopes.truncate(MAX_ENVELOPES_PER_RECIPIENT - 1);
-            pending.envelopes.insert(0, envelope);
-            (pending.sequence, pending.repeat_count, pending.release_time) = (sequence, 0, None);
-        })
     }
 
     pub(super) fn set_unsealed_follow(
@@ -86,12 +85,141 @@ impl Outbox {
         })
     }
 
-    /// Inserts again the envelopes that the inbox of `recipient` has evicted.
+    /// Adds `notice`, and returns the recipient whose notices were dropped to make room.
+    pub(super) fn insert(
+        &mut self,
+        store: &mut Store,
+        notice: Notice,
+        now: Instant,
+    ) -> Result<Option<UserId>> {
+        let sequences = self.by_recipient.values().map(|pending| pending.sequence);
+        let sequence = sequences.max().unwrap_or(0) + 1;
+        self.update_pending(store, notice.recipient, |pending| {
+            pending.envelopes.retain(|other| *other != notice.envelope);
+            pending.envelopes.truncate(MAX_ENVELOPES_PER_RECIPIENT - 1);
+            pending.envelopes.insert(0, notice.envelope.clone());
+            (pending.sequence, pending.repeat_count) = (sequence, 0);
+            pending
+                .replication_time
+                .get_or_insert(now + RECEIPT_TIMEOUT);
+        })?;
+        self.unsent.push_back(notice);
+        let mut waiting = Vec::from_iter(&self.by_recipient);
+        waiting.retain(|(_, pending)| !pending.envelopes.is_empty());
+        let oldest = waiting.iter().min_by_key(|(_, pending)| pending.sequence);
+        let dropped = oldest
+            .filter(|_| waiting.len() > MAX_RECIPIENTS)
+            .map(|(recipient, _)| **recipient);
+        if let Some(recipient) = dropped {
+            self.update_pending(store, recipient, |pending| pending.envelopes.clear())?;
+        }
+        Ok(dropped)
+    }
+
+    /// Sends every notice again, and stops replicating inboxes meanwhile.
+    pub(super) fn handle_relay_connected(&mut self, now: Instant) {
+        self.unsent.clear();
+        for (&recipient, pending) in &self.by_recipient {
+            let envelopes = pending.envelopes.iter().rev().cloned();
+            self.unsent.extend(envelopes.map(|envelope| Notice {
+                recipient,
+                envelope,
+            }));
+        }
+        self.receipt_deadline = None;
+        self.set_replication_time(now + RECEIPT_TIMEOUT);
+    }
+
+    pub(super) fn has_batch(&self, now: Instant) -> bool {
+        !self.unsent.is_empty() && self.receipt_deadline.is_none_or(|deadline| deadline <= now)
+    }
+
+    pub(super) fn take_batch(&mut self, now: Instant) -> Vec<Notice> {
+        let (mut batch, mut byte_count) = (Vec::new(), 0);
+        while batch.len() < MAX_BATCH_COUNT
+            && byte_count < BATCH_BYTES
+            && let Some(notice) = self.unsent.pop_front()
+        {
+            byte_count += notice.envelope.len();
+            batch.push(notice);
+        }
+        self.receipt_deadline = Some(now + RECEIPT_TIMEOUT);
+        batch
+    }
+
+    /// No relay is connected, so waiting for a receipt is useless.
+    pub(super) fn abandon_batches(&mut self, now: Instant) {
+        for notice in std::mem::take(&mut self.unsent) {
+            if let Some(pending) = self.by_recipient.get_mut(&notice.recipient) {
+                pending.replication_time = Some(now);
+            }
+        }
+    }
+
+    /// Drops the notices that a relay holds, and returns their recipients. A neighbour's copy would
+    /// not do: it may be another sender, which stops replicating the inbox too.
+    pub(super) fn accept_receipts(
+        &mut self,
+        store: &mut Store,
+        receipts: &[(UserId, Hash)],
+        now: Instant,
+    ) -> Result<Vec<UserId>> {
+        self.receipt_deadline = None;
+        for (recipient, receipt) in receipts {
+            self.update_pending(store, *recipient, |pending| {
+                pending
+                    .envelopes
+                    .retain(|envelope| compute_receipt(envelope) != *receipt);
+            })?;
+        }
+        // A relay that answers gets time for the notices that have not had their turn.
+        for notice in &self.unsent {
+            if let Some(pending) = self.by_recipient.get_mut(&notice.recipient) {
+                pending.replication_time =
+                    pending.replication_time.and(Some(now + RECEIPT_TIMEOUT));
+            }
+        }
+        Ok(receipts.iter().map(|(recipient, _)| *recipient).collect())
+    }
+
+    pub(super) fn poll_timeout(&self) -> Option<Instant> {
+        self.by_recipient
+            .values()
+            .filter_map(|pending| pending.replication_time)
+            .min()
+    }
+
+    /// Adds the unconfirmed envelopes to the local copies of their inboxes, and returns the recipients.
+    pub(super) fn start_due_replication(
+        &mut self,
+        store: &mut Store,
+        now: Instant,
+    ) -> Result<Vec<UserId>> {
+        let mut recipients = Vec::new();
+        for (recipient, pending) in &mut self.by_recipient {
+            if pending
+                .replication_time
+                .take_if(|time| *time <= now)
+                .is_some()
+            {
+                for envelope in pending.envelopes.iter().rev() {
+                    store.insert_envelope(recipient, envelope)?;
+                }
+                recipients.push(*recipient);
+            }
+        }
+        Ok(recipients)
+    }
+
+    /// Inserts again the envelopes that the replicated inbox of `recipient` has evicted.
     pub(super) fn repeat_evicted(&mut self, store: &mut Store, recipient: UserId) -> Result<()> {
-        let Some(pending) = self.by_recipient.get(&recipient) else {
+        if !self.replicates_inbox(&recipient) {
             return Ok(());
-        };
-        let stored = store.list_envelopes(&recipient)?;
+        }
+        let (pending, stored) = (
+            &self.by_recipient[&recipient],
+            store.list_envelopes(&recipient)?,
+        );
         let mut evicted = pending.envelopes.clone();
         evicted.retain(|envelope| stored.iter().all(|(_, other)| other != envelope));
         if evicted.is_empty() || pending.repeat_count >= MAX_REPEATS {
@@ -100,48 +228,13 @@ impl Outbox {
         for envelope in &evicted {
             store.insert_envelope(&recipient, envelope)?;
         }
-        self.update_pending(store, recipient, |pending| {
-            pending.repeat_count += 1;
-            pending.release_time = None;
-        })
+        self.update_pending(store, recipient, |pending| pending.repeat_count += 1)
     }
 
-    /// A relay holds the inbox of `recipient`. A neighbour would not do: it may be another sender,
-    /// which drops its subscription too.
-    pub(super) fn handle_relay_synced(&mut self, recipient: &UserId, now: Instant) {
-        if let Some(pending) = self.by_recipient.get_mut(recipient) {
-            pending.release_time.get_or_insert(now + LINGER_DURATION);
+    fn set_replication_time(&mut self, time: Instant) {
+        for pending in self.by_recipient.values_mut() {
+            pending.replication_time = (!pending.envelopes.is_empty()).then_some(time);
         }
-    }
-
-    pub(super) fn poll_timeout(&self) -> Option<Instant> {
-        self.by_recipient
-            .values()
-            .filter_map(|pending| pending.release_time)
-            .min()
-    }
-
-    /// Drops the envelopes that are delivered or above the limit, and returns their recipients.
-    pub(super) fn release_envelopes(
-        &mut self,
-        store: &mut Store,
-        now: Instant,
-    ) -> Result<Vec<UserId>> {
-        let mut recipients = self.list_recipients();
-        recipients.retain(|recipient| self.has_envelopes(recipient));
-        recipients.sort_by_key(|recipient| self.by_recipient[recipient].sequence);
-        let excess_count = recipients.len().saturating_sub(MAX_RECIPIENTS);
-        let mut released = Vec::new();
-        for (index, recipient) in recipients.into_iter().enumerate() {
-            let release_time = self.by_recipient[&recipient].release_time;
-            if index < excess_count || release_time.is_some_and(|time| time <= now) {
-                self.update_pending(store, recipient, |pending| {
-                    pending.envelopes.clear();
-                })?;
-                released.push(recipient);
-            }
-        }
-        Ok(released)
     }
 
     fn update_pending(
@@ -153,7 +246,7 @@ impl Outbox {
         let mut pending = self.by_recipient.remove(&recipient).unwrap_or_default();
         update(&mut pending);
         if pending.envelopes.is_empty() {
-            pending.release_time = None;
+            pending.replication_time = None;
             if !pending.has_unsealed_follow {
                 return Ok(store.delete_value(NAMESPACE, &recipient.0).map(drop)?);
             }

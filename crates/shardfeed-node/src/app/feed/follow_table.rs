@@ -1,0 +1,82 @@
+//! Whom this device follows, and which logs of a user it therefore needs.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use shardfeed_core::{Selection, UserId};
+use shardfeed_store::Store;
+
+use crate::Result;
+
+const NAMESPACE: &str = "follows";
+
+#[derive(Default)]
+pub(super) struct FollowTable {
+    selections: BTreeMap<UserId, Selection>,
+    /// Users whose root head another module needs.
+    root_interests: BTreeSet<UserId>,
+}
+
+impl FollowTable {
+    pub(super) fn load_follows(&mut self, store: &Store) -> Result<()> {
+        let values = store.list_values(NAMESPACE, &[])?;
+        self.selections = values.into_iter().map(|(_, value)| value).collect();
+        Ok(())
+    }
+
+    pub(super) fn get(&self, user_id: &UserId) -> Option<&Selection> {
+        self.selections.get(user_id)
+    }
+
+    /// Iterates over the follows by user id.
+    pub(super) fn iter(&self) -> impl ExactSizeIterator<Item = (&UserId, &Selection)> {
+        self.selections.iter()
+    }
+
+    /// Sets or removes the follow of `user_id`, and returns whether there was one.
+    pub(super) fn set(
+        &mut self,
+        store: &mut Store,
+        user_id: UserId,
+        selection: Option<Selection>,
+    ) -> Result<bool> {
+        let previous = match selection {
+            Some(selection) => {
+                store.put_value(NAMESPACE, &user_id.0, &(user_id, &selection))?;
+                self.selections.insert(user_id, selection)
+            }
+            None => {
+                store.delete_value(NAMESPACE, &user_id.0)?;
+                self.selections.remove(&user_id)
+            }
+        };
+        Ok(previous.is_some())
+    }
+
+    /// Returns whether the call changes what is needed of `user_id`.
+    pub(super) fn set_root_interest(&mut self, user_id: UserId, is_interested: bool) -> bool {
+        let has_changed = if is_interested {
+            self.root_interests.insert(user_id)
+        } else {
+            self.root_interests.remove(&user_id)
+        };
+        has_changed && !self.selections.contains_key(&user_id)
+    }
+
+    /// Unites what the follow, the root interest and `contact_selection` need of `user_id`.
+    pub(super) fn compute_selection(
+        &self,
+        user_id: &UserId,
+        contact_selection: Option<Selection>,
+    ) -> Option<Selection> {
+        match (self.get(user_id), contact_selection) {
+            (Some(Selection::Purposes(followed)), Some(Selection::Purposes(purposes))) => {
+                Some(Selection::Purposes(followed | &purposes))
+            }
+            (Some(selection), _) => Some(selection.clone()),
+            (None, selection) => selection.or_else(|| {
+                let has_root_interest = self.root_interests.contains(user_id);
+                has_root_interest.then(|| Selection::Purposes(BTreeSet::new()))
+            }),
+        }
+    }
+}

@@ -1,0 +1,88 @@
+//! Handing notices to a relay: the device's side and the relay's.
+
+use shardfeed_core::batch::MAX_ENVELOPE_BYTES;
+use shardfeed_core::{Hash, UserId};
+
+use super::notice::{Notice, compute_receipt};
+use super::outbox::MAX_BATCH_COUNT;
+use crate::{App, Result};
+
+impl App {
+    /// Keeps `envelope` until a relay has it in the inbox of `recipient`.
+    pub(crate) fn send_notice(&mut self, recipient: UserId, envelope: Vec<u8>) -> Result<()> {
+        if self.config.is_relay {
+            return Ok(self
+                .store
+                .insert_envelope(&recipient, &envelope)
+                .map(drop)?);
+        }
+        let notice = Notice {
+            recipient,
+            envelope,
+        };
+        if let Some(dropped) = self
+            .social
+            .outbox
+            .insert(&mut self.store, notice, self.now)?
+        {
+            self.update_inbox_subscription(dropped);
+        }
+        self.schedule_social_timer();
+        Ok(())
+    }
+
+    /// A link to a relay that the user chose came up.
+    pub(crate) fn handle_relay_connected(&mut self) {
+        self.social.outbox.handle_relay_connected(self.now);
+        for recipient in self.social.outbox.list_recipients() {
+            self.update_inbox_subscription(recipient);
+        }
+        self.schedule_social_timer();
+    }
+
+    pub(crate) fn has_notice_batch(&self) -> bool {
+        self.social.outbox.has_batch(self.now)
+    }
+
+    pub(crate) fn take_notice_batch(&mut self) -> Vec<Notice> {
+        self.social.outbox.take_batch(self.now)
+    }
+
+    /// No relay is connected, so the waiting notices travel by replication.
+    pub(crate) fn abandon_notice_batches(&mut self) {
+        self.social.outbox.abandon_batches(self.now);
+        self.schedule_social_timer();
+    }
+
+    /// Adds a device's `notices` to the inboxes that this relay admits, and returns their receipts.
+    pub(crate) fn store_notices(&mut self, notices: &[Notice]) -> Result<Vec<(UserId, Hash)>> {
+        let mut receipts = Vec::new();
+        for Notice {
+            recipient,
+            envelope,
+        } in notices.iter().take(MAX_BATCH_COUNT)
+        {
+            if envelope.len() <= MAX_ENVELOPE_BYTES
+                && self.store.check_admission(recipient, true)?.is_none()
+            {
+                let envelope_id = self.store.insert_envelope(recipient, envelope)?;
+                // An inbox that is full up to its ceiling takes nothing.
+                let stored = self.store.get_envelope(recipient, &envelope_id)?;
+                receipts.extend(stored.map(|_| (*recipient, compute_receipt(envelope))));
+            }
+        }
+        Ok(receipts)
+    }
+
+    pub(crate) fn accept_receipts(&mut self, receipts: &[(UserId, Hash)]) -> Result<()> {
+        let receipts = &receipts[..receipts.len().min(MAX_BATCH_COUNT)];
+        for recipient in self
+            .social
+            .outbox
+            .accept_receipts(&mut self.store, receipts, self.now)?
+        {
+            self.update_inbox_subscription(recipient);
+        }
+        Ok(())
+    }
+}
