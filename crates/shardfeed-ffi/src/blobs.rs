@@ -77,7 +77,8 @@ impl BlobWriter {
 }
 
 fn require_unfinished<T>(writer: Option<T>) -> Result<T> {
-    writer.ok_or_else(|| ShardfeedError::Conflict("the upload is already finished".into()))
+    writer
+        .ok_or_else(|| ShardfeedError::Conflict("the upload is already finished".to_owned().into()))
 }
 
 #[uniffi::export(async_runtime = "tokio")]

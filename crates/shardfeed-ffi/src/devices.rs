@@ -95,6 +95,11 @@ impl Node {
         Ok(self.0.get_recovery_phrase().await?)
     }
 
+    /// Returns the same phrase as Chinese characters. Either form recovers the user.
+    async fn get_chinese_recovery_phrase(&self) -> Result<String> {
+        Ok(self.0.get_recovery_phrase().await?.to_chinese_words())
+    }
+
     /// Erases the recovery phrase from this device.
     async fn confirm_recovery_phrase(&self) -> Result<()> {
         Ok(self.0.confirm_recovery_phrase().await?)

@@ -4,34 +4,48 @@ use shardfeed_node::{Error, ErrorKind};
 
 pub(crate) type Result<T, E = ShardfeedError> = std::result::Result<T, E>;
 
+/// What every error carries.
+#[derive(Debug, uniffi::Record)]
+pub(crate) struct ErrorDetail {
+    /// An explanation in English.
+    text: String,
+    /// A precise and stable cause to translate, such as `phrase_checksum`, if there is one.
+    reason: Option<String>,
+}
+
+impl From<String> for ErrorDetail {
+    fn from(text: String) -> Self {
+        Self { text, reason: None }
+    }
+}
+
 /// An operation failed and stored nothing.
 #[derive(Debug, thiserror::Error, uniffi::Error)]
-#[uniffi(flat_error)]
-#[error("{0}")]
+#[error("{}", .0.text)]
 pub(crate) enum ShardfeedError {
     /// A parameter is malformed.
-    InvalidArgument(String),
+    InvalidArgument(ErrorDetail),
     /// A size or count is above its limit.
-    LimitExceeded(String),
+    LimitExceeded(ErrorDetail),
     /// The object is not on this device.
-    NotFound(String),
+    NotFound(ErrorDetail),
     /// This user or device lacks the authority.
-    Forbidden(String),
+    Forbidden(ErrorDetail),
     /// The operation may succeed after a sync.
-    Conflict(String),
+    Conflict(ErrorDetail),
     /// The disk is full.
-    DiskFull(String),
+    DiskFull(ErrorDetail),
     /// An event stream was read too slowly. Query the state again and keep reading.
-    EventsLost(String),
+    EventsLost(ErrorDetail),
     /// The node has shut down.
-    Stopped(String),
+    Stopped(ErrorDetail),
     /// A storage or socket operation failed.
-    Io(String),
+    Io(ErrorDetail),
 }
 
 impl ShardfeedError {
     pub(crate) fn from_invalid_argument(cause: impl ToString) -> Self {
-        Self::InvalidArgument(cause.to_string())
+        Self::InvalidArgument(cause.to_string().into())
     }
 }
 
@@ -47,6 +61,10 @@ impl From<Error> for ShardfeedError {
             ErrorKind::DiskFull => Self::DiskFull,
             ErrorKind::Internal => Self::Io,
         };
-        variant(error.to_string())
+        let reason = serde_json::json!(error.reason());
+        variant(ErrorDetail {
+            text: error.to_string(),
+            reason: reason.as_str().map(str::to_owned),
+        })
     }
 }

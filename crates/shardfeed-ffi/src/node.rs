@@ -205,7 +205,7 @@ impl EventStream {
             .await
             .map_err(|error| match error {
                 RecvError::Lagged(count) => {
-                    ShardfeedError::EventsLost(format!("{count} events were lost"))
+                    ShardfeedError::EventsLost(format!("{count} events were lost").into())
                 }
                 RecvError::Closed => Error::Stopped.into(),
             })

@@ -6,7 +6,7 @@ use serde_json::value::RawValue;
 use shardfeed_core::{
     BlobId, DeviceId, GroupId, Hash, LogId, PeerKey, UserId, tree::RecoveryPhrase,
 };
-use shardfeed_node::{app::identity::LinkCode, engine::PeerAddress};
+use shardfeed_node::{Error, app::identity::LinkCode, engine::PeerAddress};
 
 use crate::error::ShardfeedError;
 
@@ -57,5 +57,5 @@ uniffi::custom_type!(PurposeSet, Vec<String>, {
 uniffi::custom_type!(RecoveryPhrase, String, {
     remote,
     lower: |phrase| phrase.to_words(),
-    try_lift: |words| Ok(words.parse().map_err(ShardfeedError::from_invalid_argument)?),
+    try_lift: |words| Ok(words.parse().map_err(|error| ShardfeedError::from(Error::from(error)))?),
 });

@@ -113,6 +113,9 @@ class BindingsTest(unittest.IsolatedAsyncioTestCase):
             await node.follow_user("not an id", None)
         with self.assertRaises(errors.InvalidArgument):
             await node.publish_entry(NewEntry(purpose="posts", content="{"))
+        with self.assertRaises(errors.InvalidArgument) as raised:
+            await node.follow_user((await node.get_status()).user_id, None)
+        self.assertEqual(raised.exception[0].reason, "own_user")
         with self.assertRaises(errors.NotFound):
             await node.get_group("ab" * 32)
         await node.shut_down()

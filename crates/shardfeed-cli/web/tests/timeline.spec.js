@@ -27,6 +27,8 @@ test("a one-sided follow by QR code delivers posts, replies, likes and deletions
     await mei.locator("dialog code").innerText(),
   );
   await clickButton(lan, "Search");
+  await expect(lan.getByRole("heading")).toHaveText("Profile");
+  await expect(lan.locator(".card strong")).toHaveText("Mei");
   await clickButton(lan, "Follow");
   await followLinks(lan, "Timeline");
 
@@ -75,8 +77,10 @@ test("a new member finds a neighbour on the relay and reads a thread of stranger
   await clickButton(page, "Search");
   await expect(page.locator(".card strong")).toHaveText(["Yu"]);
   await expect(page.getByRole("button", { name: "Follow" })).toHaveCount(0);
+  await clickButton(page, "Back");
   await page.getByRole("searchbox").fill("梅");
   await clickButton(page, "Search");
+  await expect(page.locator(".card strong")).toHaveText(["阿梅"]);
   await clickButton(page, "Follow");
   await followLinks(page, "Timeline", "Replies");
   await expect(page.locator("article .text")).toHaveText(["Question", "First", "Second"]);

@@ -25,7 +25,8 @@ function waitForRequest(request) {
 }
 
 /**
- * Runs a request on the saved files. Without storage, a draft's files last until the page closes.
+ * Runs a request on the saved files. Without storage it returns `null`, and a draft's files last
+ * until the page closes.
  * @param {(store: IDBObjectStore) => IDBRequest} createRequest
  */
 async function accessSavedFiles(createRequest) {
@@ -40,6 +41,7 @@ async function accessSavedFiles(createRequest) {
     return await waitForRequest(request);
   } catch (error) {
     console.warn("cannot access the files of drafts", error);
+    return null;
   }
 }
 
@@ -81,10 +83,9 @@ class Draft extends EventTarget {
   constructor(scope) {
     super();
     this.scope = scope;
-    accessSavedFiles((store) => store.get(getDraftKey(scope))).then((files = []) => {
-      this.files = [...files, ...this.files];
-      this.#notify();
-    });
+    this.#loadFiles();
+    // Another tab may have changed or sent the draft.
+    document.addEventListener("visibilitychange", () => document.hidden || this.#loadFiles());
     window.addEventListener("storage", () => this.#notify());
   }
 
@@ -178,6 +179,14 @@ class Draft extends EventTarget {
       if (!removal.signal.aborted) throw error;
     }
     return attachments;
+  }
+
+  async #loadFiles() {
+    const previousFiles = this.files;
+    const files = await accessSavedFiles((store) => store.get(getDraftKey(this.scope)));
+    if (files === null || this.sending || this.files !== previousFiles) return;
+    this.files = files ?? [];
+    this.#notify();
   }
 
   /** @param {OutgoingFile[]} files */

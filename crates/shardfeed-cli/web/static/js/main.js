@@ -103,12 +103,12 @@ async function startApp() {
   await refreshStatus();
   await runFirstStart();
   const renderPage = () => render(html`<${App} />`, document.body);
-  markHistoryEntry(false);
+  markHistoryEntry("");
   renderPage();
   startRefreshing(renderPage);
-  window.addEventListener("hashchange", () => {
+  window.addEventListener("hashchange", ({ oldURL }) => {
     for (const dialog of document.querySelectorAll("dialog")) dialog.close();
-    markHistoryEntry();
+    markHistoryEntry(new URL(oldURL).hash || "#/");
     renderPage();
   });
 }

@@ -17,9 +17,17 @@ export function getRoute() {
   return { name, id: readId(id), secondId: readId(secondId) };
 }
 
-/** Marks a new history entry, which tells it apart from one that the user returns to. */
-export function markHistoryEntry(hasPrevious = true) {
-  if (!history.state) history.replaceState({ key: String(Math.random()), hasPrevious }, "");
+/**
+ * Marks a new history entry, which tells it apart from one that the user returns to.
+ * @param {string} previousHash The screen that the user came from; empty at the start.
+ */
+export function markHistoryEntry(previousHash) {
+  if (!history.state) history.replaceState({ key: String(Math.random()), previousHash }, "");
+}
+
+/** Whether the user opened the current screen from one that shows a private chat. */
+export function isOpenedFromChat() {
+  return /^#\/(chats|groups|members|search)/.test(history.state?.previousHash ?? "");
 }
 
 /** A tab has one state. A screen with an id has one per visit, so a chat opens at what is new. */
@@ -46,7 +54,7 @@ export function getViewState(name, initialState) {
 
 /** @param {string} parentHash Where to go if the user arrived here from outside the app. */
 export function goBack(parentHash) {
-  if (history.state?.hasPrevious) history.back();
+  if (history.state?.previousHash) history.back();
   else location.hash = parentHash;
 }
 

@@ -73,11 +73,14 @@ export async function searchPeople(text) {
  * @param {{text: string, result?: PeopleList}} props.state Is updated with each search.
  * @param {() => Promise<PeopleList>} props.fetchInitial
  * @param {(person: Person) => Child} props.renderPerson
+ * @param {(userId: string) => void} [props.handleLink] Handles a link or id instead of listing it.
  */
-export function PeopleSearch({ state, fetchInitial, renderPerson }) {
+export function PeopleSearch({ state, fetchInitial, renderPerson, handleLink }) {
   const [result, setResult] = useState(state.result);
   /** @param {string} text */
   async function runSearch(text) {
+    const userId = findUserId(text);
+    if (userId && handleLink) return handleLink(userId);
     state.text = text;
     const found = await (text ? searchPeople(text) : fetchInitial());
     if (state.text !== text) return;

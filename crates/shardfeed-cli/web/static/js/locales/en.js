@@ -26,6 +26,7 @@ export default {
   browserApp: "App for phones",
   browserAppHint: "Members scan this code to use Shardfeed in their phone’s browser.",
   cancel: "Cancel",
+  cancelRequest: "Withdraw the request",
   chats: "Chats",
   claimPrimary: "Make this the primary device",
   claimPrimaryHint:
@@ -47,7 +48,8 @@ export default {
   declineRequestHint: "{user} will not join this group.",
   delete: "Delete",
   deleteChat: "Delete chat",
-  deleteChatHint: "The chat and its messages are deleted from this device. This cannot be undone.",
+  deleteChatHint:
+    "The chat’s messages are deleted from all of your devices. This cannot be undone.",
   deleteHint: "This is removed from other devices when they next sync. It cannot be undone.",
   demoteAdmin: "Remove as admin",
   demoteAdminHint: "{user} stays in the group as an ordinary member.",
@@ -295,13 +297,15 @@ export default {
   recordVoice: "Record a voice note",
   recoveryPhrase: "Recovery phrase",
   refusal_author_quota:
-    "Your relay’s quota is used up, so new posts may reach only people who are online now. Ask its operator to raise it.",
+    "Your relay refuses some of what this device sends, because a quota is used up. If your posts say “Only on this device”, ask its operator to raise it.",
   refusal_not_admitted:
-    "Your relay does not accept this account, so new posts reach only people who are online now. Send its operator your profile link.",
+    "Your relay refuses some of what this device sends, because it accepts only listed accounts. If your posts say “Only on this device”, send its operator your profile link.",
   refusal_store_full:
     "Your relay is full, so new posts reach only people who are online now. Tell its operator or add another relay.",
   relay: "Relay",
   relayBlockHint: "This relay deletes this person’s public data and refuses it from now on.",
+  relayLimitHint:
+    "At the limit, this relay deletes the oldest entries and files to make room for new ones.",
   relayLink: "The relay’s profile link or ID",
   relayReminder: "You have no relay, so your posts reach only devices nearby.",
   relayShareHint: "A group admin scans or pastes this link to add this relay as a mirror.",

@@ -25,6 +25,7 @@ const messages = {
   browserApp: "手机版入口",
   browserAppHint: "成员扫描此二维码，即可在手机浏览器里使用 Shardfeed。",
   cancel: "取消",
+  cancelRequest: "撤回申请",
   chats: "聊天",
   claimPrimary: "设为主设备",
   claimPrimaryHint: "主设备丢失时使用。之后由本设备关联和吊销其他设备，请随后吊销丢失的设备。",
@@ -44,7 +45,7 @@ const messages = {
   declineRequestHint: "{user} 将不会加入本群。",
   delete: "删除",
   deleteChat: "删除聊天",
-  deleteChatHint: "本设备上的这个聊天及其消息将被删除，无法恢复。",
+  deleteChatHint: "这个聊天的消息将从你的所有设备上删除，无法恢复。",
   deleteHint: "其他设备下次同步时也会删除这条内容。此操作无法撤销。",
   demoteAdmin: "取消管理员",
   demoteAdminHint: "{user} 将作为普通成员留在群里。",
@@ -259,13 +260,14 @@ const messages = {
   recordVoice: "录语音",
   recoveryPhrase: "助记词",
   refusal_author_quota:
-    "中继站分配的额度已用完，新动态可能只有现在在线的人能收到。请联系管理者提高额度。",
+    "中继站的额度已用完，拒收了本设备的部分内容。如果你的动态显示“仅在本设备”，请联系管理者提高额度。",
   refusal_not_admitted:
-    "中继站不接受这个账号，新动态只有现在在线的人能收到。请把你的个人链接发给管理者。",
+    "中继站只接受名单上的账号，拒收了本设备的部分内容。如果你的动态显示“仅在本设备”，请把你的个人链接发给管理者。",
   refusal_store_full:
     "中继站的空间已满，新动态只有现在在线的人能收到。请告知管理者，或另加一个中继站。",
   relay: "中继站",
   relayBlockHint: "本中继站将删除此人的公开数据，并且以后不再接收。",
+  relayLimitHint: "达到上限后，本中继站会删除最早的内容和文件，为新内容腾出空间。",
   relayLink: "中继站的个人链接或 ID",
   relayReminder: "你还没有添加中继站，动态只能传到附近的设备。",
   relayShareHint: "群管理员扫描或粘贴此链接，即可让本中继站代存群消息。",

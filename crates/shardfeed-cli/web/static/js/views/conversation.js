@@ -193,6 +193,10 @@ export function createRemovalCommand({ group_id, state, direct_user_id }) {
 function renderFooter(chat, handleSent) {
   const description = describeInactiveChat(chat);
   if (description) {
+    if (chat.waiting_for === "approval") {
+      const withdraw = () => sendChange("POST", `/v1/groups/${chat.group_id}/leave`);
+      return renderNotice(description, renderButton(translate("cancelRequest"), withdraw));
+    }
     const canDelete = chat.state !== "joining" && !chat.awaits_confirmation;
     return renderNotice(
       description,

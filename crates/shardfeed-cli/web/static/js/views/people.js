@@ -8,7 +8,7 @@ import { Screen } from "../components/screen.js";
 import { PeopleSearch, renderUserLink, searchPeople } from "../components/user.js";
 import { translate } from "../i18n.js";
 import { getViewState } from "../navigation.js";
-import { sendChange, status, useQuery } from "../session.js";
+import { sendChange, useQuery } from "../session.js";
 import { html } from "../ui.js";
 import { fetchUsers } from "../users.js";
 import { createUnblockCommand, showOwnLink } from "./profile.js";
@@ -19,6 +19,11 @@ import { createUnblockCommand, showOwnLink } from "./profile.js";
  */
 export async function fetchUserIds(key) {
   return new Set((await fetchList(`/v1/${key}`, key)).items.map((item) => item.user_id));
+}
+
+/** @param {string} userId */
+function openProfile(userId) {
+  location.hash = `#/users/${userId}`;
 }
 
 export function PeopleView() {
@@ -35,7 +40,7 @@ export function PeopleView() {
     return html`
       <div class="card row" key=${user_id} data-key=${user_id}>
         ${renderUserLink(user_id, name, shares_group ? translate("sharesGroup") : about)}
-        ${follows && user_id !== status.user_id && followButton}
+        ${follows && followButton}
       </div>`;
   };
   return html`
@@ -44,7 +49,7 @@ export function PeopleView() {
         ${renderLink(translate("followingCount", { count: follows?.size ?? 0 }), "#/follows")}
         ${renderButton(translate("myCode"), showOwnLink)}
       </div>
-      <${PeopleSearch} state=${getViewState("people", { text: "" })} fetchInitial=${() => searchPeople("")} renderPerson=${renderPerson} />
+      <${PeopleSearch} state=${getViewState("people", { text: "" })} fetchInitial=${() => searchPeople("")} renderPerson=${renderPerson} handleLink=${openProfile} />
     <//>`;
 }
 

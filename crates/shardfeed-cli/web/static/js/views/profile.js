@@ -9,9 +9,11 @@ import { renderList, useTimeline } from "../components/list.js";
 import { Screen } from "../components/screen.js";
 import { UserText } from "../components/text.js";
 import { renderUserLink } from "../components/user.js";
+import { reportError } from "../errors.js";
 import { translate } from "../i18n.js";
+import { isOpenedFromChat } from "../navigation.js";
 import { sendChange, status, useQuery } from "../session.js";
-import { html, useState } from "../ui.js";
+import { html, useEffect, useState } from "../ui.js";
 import { createFollowLink, fetchProfile } from "../users.js";
 import { openDirectConversation } from "./chats.js";
 import { fetchUserIds } from "./people.js";
@@ -41,8 +43,12 @@ export function createUnblockCommand(userId) {
 /** @param {{id: string}} props */
 export function ProfileView({ id }) {
   const relation = useQuery(async () => {
-    const [follows, blocks] = await Promise.all([fetchUserIds("follows"), fetchUserIds("blocks")]);
-    return { isFollowed: follows.has(id), isBlocked: blocks.has(id) };
+    const [follows, blocks, { name }] = await Promise.all([
+      fetchUserIds("follows"),
+      fetchUserIds("blocks"),
+      fetchProfile(id),
+    ]);
+    return { isFollowed: follows.has(id), isBlocked: blocks.has(id), isUnknown: name === null };
   });
   const posts = useTimeline({ author: id });
   const [isFetching, setFetching] = useState(false);
@@ -57,6 +63,8 @@ export function ProfileView({ id }) {
     !status.is_relay;
   const fetchUser = () =>
     sendJson("POST", `/v1/profiles/${id}/fetch`).then(() => setFetching(true));
+  const fetchesUnasked = canFetch && relation.isUnknown && !isOpenedFromChat();
+  useEffect(() => void (fetchesUnasked && fetchUser().catch(reportError)), [fetchesUnasked]);
   const empty = [
     translate("emptyProfile"),
     canFetch && renderButton(translate("fetchPosts"), fetchUser),

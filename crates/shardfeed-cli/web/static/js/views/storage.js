@@ -20,7 +20,7 @@ function showLimitDialog({ store_bytes_max }) {
     store_bytes_max < UNLIMITED_BYTES ? Math.round(store_bytes_max / MEGABYTE) : "";
   const body = [
     renderField(translate("limitMegabytes"), "megabytes", { inputmode: "numeric", defaultValue }),
-    renderHint(translate("storageLimitHint")),
+    renderHint(translate(status.is_relay ? "relayLimitHint" : "storageLimitHint")),
   ];
   showFormDialog(translate("storageLimit"), translate("save"), body, ({ megabytes }) => {
     const digits = megabytes.normalize("NFKC").replace(/\s|,(?=\d{3}\b)|mb$/gi, "");
