@@ -6,6 +6,7 @@ pub(crate) type Result<T, E = ShardfeedError> = std::result::Result<T, E>;
 
 /// What every error carries.
 #[derive(Debug, uniffi::Record)]
+#[uniffi::export(Debug)]
 pub(crate) struct ErrorDetail {
     /// An explanation in English.
     text: String,

@@ -1,6 +1,6 @@
 /** Starts real `shardfeed` processes and opens their web app in a phone-sized window. */
 
-import { execFileSync, spawn } from "node:child_process";
+import { spawn } from "node:child_process";
 import { once } from "node:events";
 import { existsSync } from "node:fs";
 import { mkdtemp, readFile, rm } from "node:fs/promises";
@@ -23,9 +23,9 @@ export const PHONE_VIEWPORT = { width: 390, height: 780 };
  */
 function createClockEnvironment(offsetSeconds) {
   if (offsetSeconds === 0) return {};
-  const library = execFileSync("faketime", ["-m", "-f", "+0", "printenv", "LD_PRELOAD"]);
   return {
-    LD_PRELOAD: String(library).trim(),
+    // The dynamic linker expands $LIB.
+    LD_PRELOAD: "/usr/$LIB/faketime/libfaketimeMT.so.1",
     FAKETIME: `${offsetSeconds > 0 ? "+" : ""}${offsetSeconds}`,
     FAKETIME_DONT_FAKE_MONOTONIC: "1",
   };

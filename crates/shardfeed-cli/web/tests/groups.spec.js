@@ -214,7 +214,8 @@ test("a chat opens at the first unread message and is read only as far as it was
   await expect(lan.getByRole("separator")).toBeInViewport();
   await meiNode.publishTexts({ group_id }, ["Arriving"]);
   await lanNode.waitForEntries(`group_id=${group_id}`, 66);
-  await expect(badge).toHaveText(/^3\d$/);
+  // Of the 46 unread messages, between 4 and 16 fit on the screen.
+  await expect(badge).toHaveText(/^(3\d|4[0-2])$/);
   await expect(lan.getByRole("separator")).toBeInViewport();
   await clickButton(lan, "↓ Newest");
   await expect(lan.getByText("Arriving")).toBeInViewport();

@@ -98,6 +98,7 @@ interface Profile {
 }
 
 interface Person extends Profile {
+  is_followed?: boolean;
   shares_group?: boolean;
 }
 

@@ -14,6 +14,16 @@ export function openDialog(title, renderBody, className = "") {
     render(null, dialog);
     dialog.remove();
   });
+  // The second click of a double click on the opening button must not activate a button below it.
+  let hasReceivedClick = false;
+  /** @param {MouseEvent} event */
+  const ignoreRepeatedClick = (event) => {
+    hasReceivedClick ||= event.detail <= 1;
+    if (hasReceivedClick) return;
+    event.preventDefault();
+    event.stopPropagation();
+  };
+  dialog.addEventListener("click", ignoreRepeatedClick, { capture: true });
   render(
     html`<div class="stack"><h2 dir="auto">${title}</h2>${renderBody(() => dialog.close())}</div>`,
     dialog,

@@ -1,6 +1,6 @@
 /** Avatars and names. Names are not unique, so the start of the user id is always shown too. */
 
-import { fetchJson } from "../api.js";
+import { fetchJson, sendJson } from "../api.js";
 import { reportError } from "../errors.js";
 import { translate } from "../i18n.js";
 import { html, useEffect, useState } from "../ui.js";
@@ -109,8 +109,11 @@ export function showUserDialog(title, handleUser) {
   });
   openDialog(title, (close) => {
     /** @param {Person} person */
-    const renderPerson = ({ user_id, name, about }) => {
+    const renderPerson = ({ user_id, name, about, is_followed, shares_group }) => {
       const selectUser = async () => {
+        // A name from the relay is not stored. Fetching a fellow member would reveal the relation.
+        if (is_followed === false && !shares_group)
+          await sendJson("POST", `/v1/profiles/${user_id}/fetch`).catch(() => {});
         await handleUser(user_id);
         close();
       };

@@ -164,7 +164,7 @@ export default {
   exportHint:
     "Saves your posts, your chats and the files that you sent as a ZIP file that any browser can read. Anyone who gets the file can read your chats.",
   fetchPosts: "Fetch their public posts",
-  findPeople: "Name, profile link or QR code",
+  findPeople: "Name, link or QR code",
   findPeopleAction: "Find people",
   follow: "Follow",
   followed: "Following",
