@@ -27,6 +27,6 @@ The token has a cost: a download passes through a browser `Blob` before it is sa
   showed "Only on this device" when the test timed out. Multicast had made the digests equal, so no session ran and no
   receipt was produced. An author now opens one circuit to a matching subscriber after a multicast.
 - The screenshots showed "Stored elsewhere" under a picture whose bytes were only on the author's device.
-  Entries with attachments now say "Text stored elsewhere".
+  The label now requires that the attachments are stored elsewhere too.
 - The second click of a double click on "Remove" landed on the confirmation button of the dialog that the
   first had opened. A dialog now ignores it.
