@@ -286,8 +286,9 @@ impl Engine {
                     .filter(|(_, topic)| *topic == entry.topic)
                     .count()
                     >= TOPIC_RETENTION_COUNT_MAX);
-        let has_room = self.app.has_room_for_file(&reference, query.size)?;
-        Ok((copy.read_durable_size().is_some() || (has_room && !is_busy)).then_some(reference))
+        let is_admitted = copy.read_durable_size().is_some()
+            || (!is_busy && self.app.has_room_for_file(&reference, query.size)?);
+        Ok(is_admitted.then_some(reference))
     }
 }
 
