@@ -54,6 +54,9 @@ impl Scan<'_> {
         .map_or(ControlFlow::Continue(()), |item| {
             self.builder.push_item(item)
         })?;
+        if self.entry_id.is_some() && !self.builder.page.items.is_empty() {
+            return ControlFlow::Break(());
+        }
         if self.is_ahead(position) {
             self.position = position;
         }

@@ -74,7 +74,7 @@ impl Default for SessionConfig {
             slow_message_bytes: 16 * 1024,
             fast_message_bytes: 96 * 1024,
             fast_round_trip_time: Duration::from_millis(25),
-            in_order_round_trip_time: Duration::from_millis(4),
+            in_order_round_trip_time: Duration::from_millis(8),
             first_fetch_idle_timeout: Duration::from_secs(4),
             first_fetch_timeout: Duration::from_secs(20),
             maintenance_interval: Duration::from_secs(5),
