@@ -72,7 +72,7 @@ impl Writer {
 }
 
 fn open_store(directory: &Path) -> Result<Store> {
-    let mut store = Store::open(directory, &mut create_rng(0))?;
+    let mut store = Store::open_for_relay(directory, &mut create_rng(0))?;
     store.set_cache_size(RELAY_CACHE_BYTES)?;
     Ok(store)
 }

@@ -74,7 +74,10 @@ fn generate_user(seed: u64) -> User {
 }
 
 fn open_store(directory: &Path) -> Result<Store> {
-    Ok(Store::open(directory, &mut SeededRng::seed_from_u64(0))?)
+    Ok(Store::open_for_relay(
+        directory,
+        &mut SeededRng::seed_from_u64(0),
+    )?)
 }
 
 fn fill_store(directory: &Path, users: &[User]) -> Result<()> {

@@ -14,7 +14,7 @@ impl Store {
     /// with SQLite. The host must keep every other store out of it. A damaged store is not rebuilt.
     pub fn open_hosted(rng: &mut SeededRng) -> Result<Self, StoreError> {
         let database = Database::new(Connection::open(DATABASE_FILE_NAME)?, None);
-        let mut store = Self::initialize(database, &[], rng.next_u64())?;
+        let mut store = Self::initialize(database, crate::open::PAGE_BYTES, &[], rng.next_u64())?;
         // Opening has committed, which also synced whatever a killed host left in the WAL.
         store.blobs = BlobStore::new(DatabaseStorage::new(BLOB_DATABASE_NAME));
         Ok(store)

@@ -19,7 +19,9 @@ pub(crate) const CHECKED_ON_OPEN_BYTES_MAX: u64 = 8 << 20;
 pub(crate) const SCHEMA: &str = concat!(include_str!("schema.sql"), include_str!("indexes.sql"));
 pub(crate) const SCHEMA_VERSION: u32 = 2;
 /// The page size of a new database. A live entry changes seven pages, and each is written whole.
-const PAGE_BYTES: u64 = 2048;
+pub(crate) const PAGE_BYTES: u64 = 2048;
+/// A relay commits many entries at once, for which larger pages take fewer system calls.
+const RELAY_PAGE_BYTES: u64 = 4096;
 
 const PRAGMAS: &str = "
     PRAGMA journal_mode = WAL;
@@ -36,11 +38,25 @@ impl Store {
     ///
     /// A damaged database is moved to the subdirectory `damaged-N` and rebuilt.
     pub fn open(directory: &Path, rng: &mut SeededRng) -> Result<Self, StoreError> {
-        Self::open_or_rebuild(Arc::new(LockedDirectory::acquire(directory)?), rng)
+        Self::open_or_rebuild(
+            Arc::new(LockedDirectory::acquire(directory)?),
+            PAGE_BYTES,
+            rng,
+        )
+    }
+
+    /// Like [`Store::open`], but lays out a new database for a relay's large imports.
+    pub fn open_for_relay(directory: &Path, rng: &mut SeededRng) -> Result<Self, StoreError> {
+        Self::open_or_rebuild(
+            Arc::new(LockedDirectory::acquire(directory)?),
+            RELAY_PAGE_BYTES,
+            rng,
+        )
     }
 
     pub(crate) fn open_database_file(
         directory: &Path,
+        page_bytes: u64,
         rng: &mut SeededRng,
     ) -> Result<Self, StoreError> {
         let path = directory.join(DATABASE_FILE_NAME);
@@ -65,13 +81,14 @@ impl Store {
             Connection::open(&path)?,
             Some(directory.join(DAMAGED_DIRECTORY_NAME)),
         );
-        Self::initialize(database, &file_identity, rng.next_u64())
+        Self::initialize(database, page_bytes, &file_identity, rng.next_u64())
     }
 
     /// Creates an empty store in memory, for tests and simulation.
     pub fn open_in_memory(rng: &mut SeededRng) -> Result<Self, StoreError> {
         Self::initialize(
             Database::new(Connection::open_in_memory()?, None),
+            PAGE_BYTES,
             &[],
             rng.next_u64(),
         )
@@ -114,11 +131,12 @@ impl Store {
 
     pub(crate) fn initialize(
         database: Database,
+        page_bytes: u64,
         file_identity: &[u8],
         new_incarnation: u64,
     ) -> Result<Self, StoreError> {
         let mut store = Self::from_database(database);
-        configure_connection(&store.database)?;
+        configure_connection(&store.database, page_bytes)?;
         store.page_bytes = read_page_size(&store.database.connection)?;
         store.set_wal_size(0)?;
         store.migrate_schema()?;
@@ -231,7 +249,7 @@ fn read_page_size(connection: &Connection) -> Result<u64, StoreError> {
     Ok(connection.query_row("PRAGMA page_size", [], |row| row.get(0))?)
 }
 
-fn configure_connection(database: &Database) -> Result<(), StoreError> {
+fn configure_connection(database: &Database, page_bytes: u64) -> Result<(), StoreError> {
     // Exclusive locking keeps the WAL index on the heap, which saves a file descriptor and the
     // lock calls of each transaction.
     database
@@ -240,7 +258,7 @@ fn configure_connection(database: &Database) -> Result<(), StoreError> {
     // This pragma writes, and an existing database must be checked first.
     if database.query_value("PRAGMA page_count", [])? == Some(0) {
         database.connection.execute_batch(&format!(
-            "PRAGMA page_size = {PAGE_BYTES}; PRAGMA auto_vacuum = INCREMENTAL"
+            "PRAGMA page_size = {page_bytes}; PRAGMA auto_vacuum = INCREMENTAL"
         ))?;
     }
     // Otherwise SQLite compiles some cached statements again whenever a parameter is bound.

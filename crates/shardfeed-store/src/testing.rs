@@ -77,7 +77,12 @@ impl Store {
         let mut connection = Connection::open_in_memory()?;
         connection.pragma_update(None::<&str>, "page_size", self.page_bytes)?;
         self.copy_database(&mut connection)?;
-        Self::initialize(Database::new(connection, None), &[], self.incarnation)
+        Self::initialize(
+            Database::new(connection, None),
+            self.page_bytes,
+            &[],
+            self.incarnation,
+        )
     }
 
     fn copy_database(&self, destination: &mut Connection) -> Result<(), StoreError> {

@@ -243,8 +243,9 @@ impl Corpus {
 
     /// Creates a store with the history of `node` and no identity, so that it can be copied.
     fn load_history(&self, node: NodeIndex, directory: &Path) -> anyhow::Result<()> {
-        let (plan, mut store) = (&self.author.plan, open_store(directory)?);
+        let plan = &self.author.plan;
         let planned = plan.topology.get_node(node);
+        let mut store = open_store(directory, planned.role == Role::Relay)?;
         if planned.role != Role::Relay {
             self.get_tree(planned.member)?.insert_root(&mut store)?;
             self.get_tree(planned.member)?
@@ -349,7 +350,7 @@ impl Corpus {
         };
         let mut engine = Engine::open(
             config,
-            open_store(directory)?,
+            open_store(directory, false)?,
             SeededRng::from_rng(&mut rand::rng()),
             clock,
         )?;
@@ -369,8 +370,14 @@ fn group_equal_stores<'a>(
     })
 }
 
-fn open_store(directory: &Path) -> anyhow::Result<Store> {
-    let mut store = Store::open(directory, &mut SeededRng::from_rng(&mut rand::rng()))?;
+/// `is_relay` matters only for a new store.
+fn open_store(directory: &Path, is_relay: bool) -> anyhow::Result<Store> {
+    let open = if is_relay {
+        Store::open_for_relay
+    } else {
+        Store::open
+    };
+    let mut store = open(directory, &mut SeededRng::from_rng(&mut rand::rng()))?;
     store.enable_bulk_load()?;
     Ok(store)
 }

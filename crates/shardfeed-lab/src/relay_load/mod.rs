@@ -110,7 +110,7 @@ fn generate_stores(
 }
 
 fn open_store(directory: &Path) -> anyhow::Result<Store> {
-    let mut store = Store::open(directory, &mut derive_rng(0, "store", &[]))?;
+    let mut store = Store::open_for_relay(directory, &mut derive_rng(0, "store", &[]))?;
     store.set_cache_size(CACHE_SIZE_BYTES)?;
     Ok(store)
 }

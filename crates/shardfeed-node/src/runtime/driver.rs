@@ -45,7 +45,12 @@ impl Driver {
     ) -> Result<(Box<Self>, Node, CallQueue)> {
         let is_relay = config.engine.app.is_relay;
         let mut rng = SeededRng::from_system();
-        let mut store = Store::open(&config.data_directory, &mut rng)?;
+        let open_store = if is_relay {
+            Store::open_for_relay
+        } else {
+            Store::open
+        };
+        let mut store = open_store(&config.data_directory, &mut rng)?;
         if let Some(size_bytes) = config
             .cache_size_bytes
             .or(is_relay.then_some(RELAY_CACHE_SIZE_BYTES))

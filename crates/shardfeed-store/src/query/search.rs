@@ -120,14 +120,15 @@ impl Store {
     ) -> Result<EntryPage, StoreError> {
         let mut scan = create_scan(filter, EntryRange::new(Order::NewestFirst, 1));
         scan.entry_id = Some(*entry_id);
-        self.scan_index(&mut scan, &[build_id_condition(entry_id)])?;
+        scan.position = after.map_or(self.counters.position + 1, |cursor| cursor.position);
+        let position = scan.position.saturating_sub(LOOKUP_POSITION_COUNT);
+        self.scan_unindexed_entries(&mut scan, position)?;
         if scan.builder.page.items.is_empty() {
-            scan.position = after.map_or(self.counters.position + 1, |cursor| cursor.position);
-            let position = scan.position.saturating_sub(LOOKUP_POSITION_COUNT);
-            self.scan_unindexed_entries(&mut scan, position)?;
-            let is_incomplete =
-                scan.builder.page.items.is_empty() && position > self.counters.search_position;
-            scan.builder.page.next = is_incomplete.then_some(EntryCursor {
+            scan.position = self.counters.position + 1;
+            self.scan_index(&mut scan, &[build_id_condition(entry_id)])?;
+        }
+        if scan.builder.page.items.is_empty() && position > self.counters.search_position {
+            scan.builder.page.next = Some(EntryCursor {
                 position: position + 1,
                 ..EntryCursor::default()
             });

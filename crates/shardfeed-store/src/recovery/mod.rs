@@ -45,7 +45,7 @@ impl Store {
                 .unwrap_or(2048);
             self.database = Database::new(Connection::open_in_memory()?, None);
             let blobs = self.blobs.clone();
-            *self = Self::open_or_rebuild(directory, rng)?;
+            *self = Self::open_or_rebuild(directory, self.page_bytes, rng)?;
             self.blobs = blobs;
             self.set_cache_size(cache_size.unsigned_abs() * 1024)?;
         }
@@ -54,16 +54,17 @@ impl Store {
 
     pub(crate) fn open_or_rebuild(
         directory: Arc<LockedDirectory>,
+        page_bytes: u64,
         rng: &mut SeededRng,
     ) -> Result<Self, StoreError> {
-        let mut store = match Self::open_intact(&directory.path, rng) {
+        let mut store = match Self::open_intact(&directory.path, page_bytes, rng) {
             Err(StoreError::Damaged(reason)) => {
                 tracing::error!(reason, "the store is damaged; rebuilding it");
                 // The rebuilt database is another file.
                 if let Ok(mut file) = directory.database_file.lock() {
                     *file = None;
                 }
-                Self::rebuild(&directory.path, rng)?
+                Self::rebuild(&directory.path, page_bytes, rng)?
             }
             result => result?,
         };
@@ -72,7 +73,11 @@ impl Store {
         Ok(store)
     }
 
-    fn open_intact(directory: &Path, rng: &mut SeededRng) -> Result<Self, StoreError> {
+    fn open_intact(
+        directory: &Path,
+        page_bytes: u64,
+        rng: &mut SeededRng,
+    ) -> Result<Self, StoreError> {
         if directory.join(DAMAGED_DIRECTORY_NAME).exists() {
             return Err(StoreError::Damaged(
                 "an earlier read failed its check".into(),
@@ -85,7 +90,7 @@ impl Store {
                 "{DATABASE_FILE_NAME} is missing or empty"
             )));
         }
-        Self::open_database_file(directory, rng).map_err(|error| match &error {
+        Self::open_database_file(directory, page_bytes, rng).map_err(|error| match &error {
             // The statements are fixed, so a generic SQL error means a damaged header or schema.
             StoreError::Database(cause)
                 if matches!(**cause, rusqlite::Error::SqlInputError { .. })
@@ -99,12 +104,12 @@ impl Store {
         })
     }
 
-    fn rebuild(directory: &Path, rng: &mut SeededRng) -> Result<Self, StoreError> {
+    fn rebuild(directory: &Path, page_bytes: u64, rng: &mut SeededRng) -> Result<Self, StoreError> {
         let damaged_directory = directory.join(DAMAGED_DIRECTORY_NAME);
         move_database(directory, &damaged_directory)?;
         let mut damaged = Self::open_damaged(&damaged_directory.join(DATABASE_FILE_NAME))?;
         let values = damaged.salvage_values(directory)?;
-        let mut store = Self::open_database_file(directory, rng)?;
+        let mut store = Self::open_database_file(directory, page_bytes, rng)?;
         for ((namespace, key), value) in values {
             store.put_encoded_value(&namespace, &key, &value)?;
         }
