@@ -37,6 +37,8 @@ of its time in mutexes and the scheduler. The flag is now in `.cargo/config.toml
 
 ## Search
 
+This section and the next but one describe store version 1; [history.md](history.md) has the index that replaced FTS5.
+
 The trigram tokenizer of FTS5 cannot find a Chinese word of one or two characters, and a word
 segmenter needs a dictionary and misses names. The node emits its own n-grams into a contentless
 FTS5 table and confirms each candidate with a substring test. Entry ids, replies and likes are terms
