@@ -2,7 +2,9 @@
 
 use shardfeed_core::codec::write_varint;
 use shardfeed_core::{Instant, Secret};
-use shardfeed_sync::link::{EgressEvent, EgressScheduler, Link, LinkConfig, LinkEvent, Protocol, RelayChoice};
+use shardfeed_sync::link::{
+    EgressEvent, EgressScheduler, Link, LinkConfig, LinkEvent, Protocol, RelayChoice,
+};
 use shardfeed_sync::{LinkId, MAX_MESSAGE_BYTES, Priority, Role};
 
 use crate::Seeds;
@@ -22,8 +24,8 @@ impl LinkEnd {
             static_secret: Secret::generate(rng),
             is_relay: false,
             expected_key: None,
-relay_choice: RelayChoice::Any,
-transport: Default::default(),
+            relay_choice: RelayChoice::Any,
+            transport: Default::default(),
         };
         let mut link = Link::new(Instant::ZERO, &config, rng).unwrap();
         link.send_message(Priority::Control, Protocol::Session, vec![0; 40])

@@ -42,7 +42,7 @@ pub const WIRE_VERSION: u8 = 3;
 /// A link that sent nothing for this long sends an empty record.
 pub const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(10);
 /// A link that received data sends a record within this time.
-pub const REPLY_DELAY: Duration = Duration::from_secs(1);
+pub const REPLY_DELAY: Duration = Duration::from_millis(1250);
 /// A link that received nothing for this long is dead.
 pub const IDLE_TIMEOUT: Duration = Duration::from_secs(24);
 /// The handshake must complete within this time.
