@@ -16,6 +16,8 @@ use super::table::{Metric, Table, Target};
 
 const DEVICE_COUNT: usize = 100;
 const GROUPS_PER_DEVICE: usize = 300;
+/// This many devices create their groups at a time.
+const CONCURRENT_FOUNDER_COUNT: usize = 10;
 const MESSAGES_PER_GROUP: usize = 3;
 /// Longer than the delays after which a node saves peer states and retries a repair.
 const SETTLING_TIME: Duration = Duration::from_secs(60);
@@ -84,18 +86,19 @@ pub(super) fn measure_mirror(arguments: &BenchArguments, table: &mut Table) -> R
     invitee.disconnect_peers()?;
 
     let start = Instant::now();
-    founders.par_iter().try_for_each(|founder| {
-        let rng = &mut rand::make_rng::<SeededRng>();
-        (0..GROUPS_PER_DEVICE).try_for_each(|index| {
-            let partner_id = (index % 10 != 0).then(|| json!(UserKeys::generate(rng).user_id()));
-            create_chat(founder, partner_id).map(drop)
-        })
-    })?;
     let group_id = create_chat(&founders[0], Some(get_user_id(&invitee)?))?;
-    for founder in &founders {
-        wait_until("the mirror has stored every message", || {
-            let groups = founder.get_client().list_all("/v1/groups", "groups")?;
-            Ok(groups.iter().all(|group| group["waiting_for"].is_null()))
+    for batch in founders.chunks(CONCURRENT_FOUNDER_COUNT) {
+        batch.par_iter().try_for_each(|founder| {
+            let rng = &mut rand::make_rng::<SeededRng>();
+            for index in 0..GROUPS_PER_DEVICE {
+                let partner_id =
+                    (index % 10 != 0).then(|| json!(UserKeys::generate(rng).user_id()));
+                create_chat(founder, partner_id)?;
+            }
+            wait_until("the mirror has stored every message", || {
+                let groups = founder.get_client().list_all("/v1/groups", "groups")?;
+                Ok(groups.iter().all(|group| group["waiting_for"].is_null()))
+            })
         })?;
     }
     let group_count = device_count * GROUPS_PER_DEVICE;

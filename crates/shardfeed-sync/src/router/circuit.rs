@@ -277,6 +277,10 @@ impl Router {
             let neighbour = self.get_neighbour_mut(leg.link);
             neighbour.circuits.remove(&leg.number);
             neighbour.local_circuit_count -= usize::from(ends_locally(&circuit.sides));
+            if neighbour.direct_circuits.remove(&id) && !neighbour.queued_direct_channels.is_empty()
+            {
+                self.direct_ready_links.insert(leg.link);
+            }
         }
         if let Some((channel, pairing)) = circuit.repair {
             if let Some(link) = pairing.target.and_then(|port| port.as_link()) {

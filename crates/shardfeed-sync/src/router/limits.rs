@@ -34,6 +34,9 @@ pub(super) const MAX_CIRCUITS_PER_LINK: usize = 256;
 pub(super) const MAX_CIRCUITS_PER_UPLINK: usize = 8192;
 /// The same limit for any other parent. Its circuits leave room on the links of pinned relays below.
 pub(super) const MAX_CIRCUITS_PER_UNTRUSTED_PARENT: usize = 4096;
+/// The most direct circuits that this node has open to one neighbour. Further ones are queued,
+/// because a mirror that opens one per group at once finishes none before its timeout.
+pub(super) const MAX_DIRECT_CIRCUITS_PER_LINK: usize = 8;
 /// The rate at which a neighbour other than the parent or a pinned relay may open circuits.
 pub(super) const OPENS_PER_SECOND: u64 = 64;
 /// The circuit bytes queued over all links. Above it, the circuits of the link with the most are reset.

@@ -73,6 +73,8 @@ pub struct Router {
     neighbours: BTreeMap<LinkId, Neighbour>,
     /// The links that have had a shared channel.
     sharing_links: BTreeSet<LinkId>,
+    /// The links on which a direct circuit has ended while others were queued.
+    direct_ready_links: BTreeSet<LinkId>,
     topology: Topology,
     uplink: Option<Uplink>,
     channels: ChannelTable,
@@ -109,6 +111,7 @@ impl Router {
             now: Instant::ZERO,
             neighbours: BTreeMap::new(),
             sharing_links: BTreeSet::new(),
+            direct_ready_links: BTreeSet::new(),
             topology,
             uplink: None,
             channels: ChannelTable::default(),
@@ -257,6 +260,9 @@ impl Router {
             self.outbox.send_control(link, &Frame::Topology(frame));
         }
         self.evaluate_channels();
+        while let Some(link) = self.direct_ready_links.pop_first() {
+            self.open_queued_direct_circuits(link);
+        }
         self.flush_local_ends();
         self.flush_uplink();
         self.outbox.poll_ready()

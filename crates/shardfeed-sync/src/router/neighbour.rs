@@ -36,6 +36,10 @@ pub(super) struct Neighbour {
     pub(super) circuits: BTreeMap<CircuitNumber, CircuitId>,
     /// How many of `circuits` end at this node.
     pub(super) local_circuit_count: usize,
+    /// The direct circuits that this node opened.
+    pub(super) direct_circuits: BTreeSet<CircuitId>,
+    /// The channels whose direct circuit waits for one of `direct_circuits` to end.
+    pub(super) queued_direct_channels: BTreeSet<ChannelId>,
     /// How many of `circuits` repair a port of this link.
     pub(super) repair_count: usize,
     pub(super) connected_at: Instant,
@@ -62,6 +66,8 @@ impl Neighbour {
             shared_channels: BTreeSet::new(),
             circuits: BTreeMap::new(),
             local_circuit_count: 0,
+            direct_circuits: BTreeSet::new(),
+            queued_direct_channels: BTreeSet::new(),
             repair_count: 0,
             connected_at: now,
             active_at: now,

@@ -5,7 +5,7 @@ use shardfeed_core::Instant;
 use super::channel::{Pairing, PortId};
 use super::circuit::{Leg, Repair, Side};
 use super::keys::{ChannelName, Tag};
-use super::limits::{MAX_CIRCUITS_PER_UPLINK, MAX_HOP_COUNT};
+use super::limits::{MAX_CIRCUITS_PER_UPLINK, MAX_DIRECT_CIRCUITS_PER_LINK, MAX_HOP_COUNT};
 use super::local_end::Purpose;
 use super::wire::{Alias, CircuitNumber, Destination, Frame, OpenRequest, Signal};
 use super::{ChannelId, Router, RouterError};
@@ -16,20 +16,33 @@ impl Router {
     /// Opens a circuit to the neighbour on `link`, which also subscribes to the private `channel`.
     pub fn open_direct_circuit(&mut self, now: Instant, link: LinkId, channel: ChannelId) {
         self.now = now;
-        let (Some(neighbour), Some(state)) =
-            (self.neighbours.get(&link), self.channels.get(channel))
-        else {
-            return;
-        };
-        let (ChannelName::Private(tag), Some(key)) = (&state.name, state.get_key()) else {
-            return;
-        };
-        let destination = Destination::Neighbour {
-            tag: *tag,
-            token: key.compute_direct_token(&neighbour.binding),
-        };
-        if neighbour.circuits.len() < MAX_CIRCUITS_PER_UPLINK {
-            self.open_local_circuit(link, Purpose::Channel(channel), destination);
+        if let Some(neighbour) = self.neighbours.get_mut(&link) {
+            neighbour.queued_direct_channels.insert(channel);
+            self.open_queued_direct_circuits(link);
+        }
+    }
+
+    pub(super) fn open_queued_direct_circuits(&mut self, link: LinkId) {
+        while let Some(neighbour) = self.neighbours.get_mut(&link)
+            && neighbour.direct_circuits.len() < MAX_DIRECT_CIRCUITS_PER_LINK
+            && let Some(channel) = neighbour.queued_direct_channels.pop_first()
+        {
+            let Some(state) = self.channels.get(channel) else {
+                continue;
+            };
+            let (ChannelName::Private(tag), Some(key)) = (&state.name, state.get_key()) else {
+                continue;
+            };
+            let destination = Destination::Neighbour {
+                tag: *tag,
+                token: key.compute_direct_token(&neighbour.binding),
+            };
+            if neighbour.circuits.len() < MAX_CIRCUITS_PER_UPLINK
+                && let Some(id) =
+                    self.open_local_circuit(link, Purpose::Channel(channel), destination)
+            {
+                self.get_neighbour_mut(link).direct_circuits.insert(id);
+            }
         }
     }
 

@@ -4,6 +4,7 @@ use super::network::{Network, NodeIndex};
 use super::node::Behaviour;
 use super::seconds;
 use crate::router::DeltaFormat;
+use crate::router::limits::MAX_DIRECT_CIRCUITS_PER_LINK;
 
 fn create_star(member_count: usize) -> (Network, NodeIndex, Vec<NodeIndex>) {
     let mut network = Network::new(1);
@@ -251,6 +252,27 @@ fn a_direct_circuit_opens_only_between_holders_of_the_key() {
         (1, 0)
     );
     assert_eq!(network.nodes[opener].router.get_status().circuit_count, 0);
+}
+
+#[test]
+fn direct_circuits_above_the_limit_are_queued() {
+    let mut network = Network::new(1);
+    let [opener, member] = [(); 2].map(|()| network.add_phone(&[]));
+    let link = network.connect_nodes(member, opener);
+    let groups = (0..).take(3 * MAX_DIRECT_CIRCUITS_PER_LINK);
+    for group in groups.clone() {
+        network.add_entries(member, group, &[]);
+        network.add_entries(opener, group, &[1]);
+        let node = &mut network.nodes[opener];
+        node.router
+            .open_direct_circuit(network.now, link, node.channels[&group]);
+    }
+    assert_eq!(
+        network.nodes[opener].router.get_status().circuit_count,
+        MAX_DIRECT_CIRCUITS_PER_LINK
+    );
+    network.run_for(seconds(1));
+    assert!(groups.into_iter().all(|group| network.is_converged(group)));
 }
 
 #[test]

@@ -57,6 +57,12 @@ pub(super) struct Requests {
     receipt_deadlines: BTreeMap<GroupId, Instant>,
 }
 
+impl Requests {
+    fn get_contact_mut(&mut self, mirror_id: UserId) -> &mut Contact {
+        self.contacts.entry(mirror_id).or_default()
+    }
+}
+
 impl App {
     pub(super) fn start_mirror_requests(&mut self) -> Result<()> {
         for (_, (mirror_id, group_id)) in self.store.list_values(NAMESPACE, &[])? {
@@ -121,13 +127,7 @@ impl App {
     }
 
     fn ask_mirror(&mut self, group_id: GroupId, mirror_id: UserId) {
-        let contact = self
-            .groups
-            .mirrors
-            .requests
-            .contacts
-            .entry(mirror_id)
-            .or_default();
+        let contact = self.groups.mirrors.requests.get_contact_mut(mirror_id);
         contact.unanswered_ids.insert(group_id);
         if contact.deadline.is_none() && !contact.is_unreachable {
             contact.deadline = Some(self.now + ANSWER_TIMEOUT);
@@ -200,13 +200,7 @@ impl App {
         decisions: impl Iterator<Item = (GroupId, Decision)>,
     ) -> Result<()> {
         for (group_id, decision) in decisions {
-            let contact = self
-                .groups
-                .mirrors
-                .requests
-                .contacts
-                .entry(mirror_id)
-                .or_default();
+            let contact = self.groups.mirrors.requests.get_contact_mut(mirror_id);
             contact.unanswered_ids.remove(&group_id);
             contact.answers.insert(group_id, (decision, self.now));
             let name = [mirror_id.0, group_id.0];
