@@ -23,7 +23,21 @@ The options were compared by argument. Only the chosen ones were built.
 Key packages travel in the session that hands over a new sync key. A mirror cannot fetch an epoch's messages before that, so
 its receipt covers the key without a second kind of receipt.
 
+## 30,000 groups
+
+Single runs of `shardfeed-lab bench mirror` at a load average of 90 to 160, so the times are upper bounds.
+
+| Workload | Change | Result |
+|---|---|---|
+| 3,000 groups | | 280 groups/s, 103 MiB, restart to first message 1.9 s |
+| 30,000 at once | | Timeout. Finding a service's channel by a linear search took 77% of the relay's processor time. |
+| The same | An index by key | Timeout at 1.07 GiB. A third of the time went to estimating the memory of open circuits. |
+| The same | At most 8 direct circuits per link | Timeout |
+| 30,000, from 10 devices at a time | The same | 82 groups/s, 632 MiB, restart to first message 5.7 s, 13 kB/h per idle device |
+
 ## Left open
+
+The router also repairs every new control channel, up to 128 per link. That probably causes the remaining overload, but was not tested.
 
 A device whose root was on no relay when its user was invited has no envelope. It gets the secrets of the invitation, and
 later ones when a member next comes online.
