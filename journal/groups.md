@@ -103,3 +103,14 @@ An attacker who keeps flooding still blocks it, because an envelope must not ide
 | The start of the most active log, every announcement, then the history (`4127044`) | 3 seeds | 1.75 to 1.76 s | 3.29 to 3.30 s |
 
 The three runs were stopped at 31 s, before the history had arrived. Over loopback with one message per member, one run of `shardfeed-lab bench join` took 0.21 s and 371 kB.
+
+## Names and direct chats
+
+| Where a member's name travels | Outcome |
+|---|---|
+| The public profile | Subscribing to 267 profiles shows the roster to the relay. |
+| The membership log | A second log per member, and every join recomputes every roster. A mirror reads it unless it is sealed. |
+| A sealed entry in the message log, which joining announces anyway | Chosen. It takes a sequence number, like a tombstone. |
+
+Two users who write first have no shared secret from which to derive one group: a device holds neither user key, and may not know the other's devices.
+Reposting one side's messages into the other group would change their ids and duplicate them across devices. Both groups therefore stay, and queries merge them.

@@ -199,7 +199,6 @@ impl App {
         })?;
         self.review_group(group_id)?;
         if self.get_record(group_id)?.state == GroupState::Member {
-            self.groups.requested_joins.remove(&group_id);
             self.push_action(Action::PrioritizeTopic(Topic::Group(group_id)));
             self.announce_message_log(group_id)?;
             self.announce_name(group_id, NameUpdate::OnJoin)?;

@@ -30,7 +30,6 @@ impl App {
             GroupState::Invited | GroupState::Joining => {}
         }
         self.update_record(group_id, |record| record.state = GroupState::Joining)?;
-        self.groups.requested_joins.insert(group_id);
         self.share_group(group_id)?;
         self.review_group(group_id)?;
         self.push_action(Action::PrioritizeService(Service::GroupControl(group_id)));

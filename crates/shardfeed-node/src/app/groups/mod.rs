@@ -79,8 +79,6 @@ pub(crate) struct Groups {
     deadlines: BTreeMap<GroupId, Instant>,
     /// The groups whose postponed departure has a timeout running.
     delivering_ids: BTreeSet<GroupId>,
-    /// The unfinished joins that the user requested on this device since it started.
-    requested_joins: BTreeSet<GroupId>,
 }
 
 impl App {

@@ -33,6 +33,7 @@ impl App {
         if !self.groups.registry.contains(&group_id) {
             return Ok(());
         }
+        self.start_delivery_timeout(group_id);
         let has_left = self.get_record(group_id)?.state == GroupState::Left;
         let mut needs_review = false;
         for change in heads {
