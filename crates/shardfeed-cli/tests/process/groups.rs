@@ -377,3 +377,77 @@ fn default_mirror_accepts_by_itself_and_stores_no_name() {
         assert!(!String::from_utf8_lossy(&bytes).contains("sluice"));
     }
 }
+
+#[test]
+fn admin_runs_a_group_from_the_command_line() {
+    let relay = TestNode::start_relay(&[]);
+    let [admin, member] = start_devices(&relay);
+    let (group, member_id) = (Group::create(&admin, &[]), member.get_user_id());
+    let run_command = |node: &TestNode, name: &str, arguments: &[&str]| {
+        node.run_text_command(&[&["group", name, &group.id], arguments].concat())
+    };
+    member.post(
+        "/v1/entries",
+        json!({"purpose": "profile", "content": {"name": "茶农"}}),
+    );
+    member.run_text_command(&["group", "join", &run_command(&admin, "link", &[])]);
+    assert_eq!(group.get_view(&member)["waiting_for"], "approval");
+    wait_until("the request arrives", || {
+        run_command(&admin, "requests", &[]).contains("茶农")
+    });
+    assert_eq!(
+        admin.get(&group.get_path("/requests"))["requests"][0]["user_id"],
+        member_id
+    );
+    run_command(&admin, "invite", &[&member_id]);
+    member.wait_for_group_state(&group.id, "member");
+
+    let entry_id = get_string(&member.send_message(&group.id, "spam"), "entry_id");
+    group.wait_for_texts(&admin, &["spam"]);
+    let chat = admin.get("/v1/chats")["chats"][0].take();
+    assert_eq!(chat["last_message"]["author_name"], "茶农");
+    assert_eq!(chat["first_unread_entry_id"], entry_id);
+    admin.run_text_command(&["mark-read", &group.id, "--through", &entry_id]);
+    assert_eq!(
+        admin.get(&format!("/v1/chats/{}", group.id))["unread_count"],
+        0
+    );
+    for target in [["--entry", &entry_id], ["--author", &member_id]] {
+        run_command(&admin, "hide", &target);
+        group.wait_for_texts(&member, &[]);
+        assert!(run_command(&member, "hidden", &[]).contains(target[1]));
+        run_command(&admin, "unhide", &target);
+        group.wait_for_texts(&member, &["spam"]);
+    }
+
+    group.appoint_admin(&admin, &member);
+    run_command(&admin, "remove-admin", &[&member_id]);
+    run_command(&admin, "lift-suspensions", &[&member_id]);
+    assert_eq!(
+        admin.get(&group.get_path("/undecided"))["members"],
+        json!([])
+    );
+    run_command(
+        &admin,
+        "update",
+        &["--name", "Harvest", "--only-admins-post", "true"],
+    );
+    wait_until("the settings arrive", || {
+        let view = group.get_view(&member);
+        view["name"] == "Harvest" && view["can_post"] == false
+    });
+    assert_refused(member.client().delete(&group.get_path("")), 409);
+    run_command(&admin, "exclude", &[&member_id]);
+    let events = admin.list_all(&group.get_path("/events"), "events");
+    let kinds: BTreeSet<_> = events
+        .iter()
+        .map(|event| get_string(event, "kind"))
+        .collect();
+    assert_eq!(
+        Vec::from_iter(kinds),
+        ["appointed", "demoted", "joined", "removed", "renamed"]
+    );
+    member.wait_for_group_state(&group.id, "excluded");
+    run_command(&member, "delete", &[]);
+    assert_eq!(member.get("/v1/chats")["chats"], json!([]));
+}
