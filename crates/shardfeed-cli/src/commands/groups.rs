@@ -305,7 +305,13 @@ pub(super) fn run_command(context: &Context, command: Command) -> Result<()> {
         }
         Command::Hidden { group_id } => {
             let hidden = client.get(&format!("/v1/groups/{group_id}/hidden"))?;
-            context.print_response(&hidden, &format_fields(&hidden))
+            let lines = [("entry", "entry_ids"), ("author", "authors")]
+                .into_iter()
+                .flat_map(|(label, key)| {
+                    let ids = hidden[key].as_array().into_iter().flatten();
+                    ids.filter_map(move |id| Some(format!("{label} {}", id.as_str()?)))
+                });
+            context.print_response(&hidden, &Vec::from_iter(lines).join("\n"))
         }
         Command::AddAdmin(Membership { group_id, user_id }) => {
             let response = client.put(

@@ -167,8 +167,8 @@ impl History<'_> {
         late
     }
 
-    /// Replays with the restrictions among `late` in force. Their own cut-offs void no removal, and
-    /// nothing that the removers of their authors had seen.
+    /// Replays with the restrictions among `late` in force. Their own cut-offs void no concurrent
+    /// removal, and nothing that the removers of their authors had seen.
     fn replay_with(&self, late: &LateOperations) -> Replay {
         let Resolution {
             replay: strict,
@@ -181,7 +181,8 @@ impl History<'_> {
             strict.is_valid[index] && operation.change.get_removed_user().is_some()
                 || late.contains_key(&index) && is_restriction(operation)
         };
-        let (mut void, mut ancestors) = (void.clone(), BTreeMap::new());
+        let (mut void, mut informed, mut ancestors) =
+            (void.clone(), BTreeSet::<usize>::new(), BTreeMap::new());
         let mut unapplied: BTreeSet<_> = cuts
             .keys()
             .filter(|removal| !strict.is_valid[**removal])
@@ -189,7 +190,7 @@ impl History<'_> {
         loop {
             let replay =
                 Replay::run_with_rulings(self.descriptor, self.operations, |index| match index {
-                    _ if is_forced(index) => Ruling::Forced,
+                    _ if is_forced(index) && !informed.contains(&index) => Ruling::Forced,
                     _ if void.contains(&index) => Ruling::Void,
                     _ => Ruling::Checked,
                 });
@@ -207,6 +208,11 @@ impl History<'_> {
                         .or_insert_with(|| self.graph.collect_ancestors(self.operations[removal]));
                     cut.retain(|index| !seen.contains(&self.operations[*index].source.id));
                 }
+                let descendants = collect_descendants(&self.operations[*restriction..]);
+                informed.extend(
+                    cut.iter()
+                        .filter(|index| descendants.contains(&self.operations[**index].source.id)),
+                );
                 void.extend(cut);
             }
         }

@@ -97,7 +97,7 @@ impl App {
         self.feed.unconfirmed.positions.contains_key(topic)
     }
 
-    pub(super) fn clear_unconfirmed(&mut self, topic: Topic) -> Result<()> {
+    pub(crate) fn clear_unconfirmed(&mut self, topic: Topic) -> Result<()> {
         if self.feed.unconfirmed.positions.remove(&topic).is_some() {
             self.store.delete_value(NAMESPACE, &encode_value(&topic))?;
         }

@@ -36,7 +36,7 @@ pub(super) struct ControlSession {
     /// Whether the peer holds the key of any epoch that this side holds. `None` before its proofs.
     shares_epoch: Option<bool>,
     has_sent_hello: bool,
-    peer: Option<Author>,
+    pub(super) peer: Option<Author>,
     /// The peer's hello, until this side has given its verdict.
     pub(super) unanswered_hello: Option<Box<Hello>>,
     received_batches: Vec<Vec<u8>>,
@@ -156,9 +156,10 @@ impl App {
         if !session.has_peer_verdict || self.get_record(group_id).is_err() {
             return Ok(());
         }
-        if session.is_handover_complete {
-            self.finish_handover(group_id)?;
-        }
+        self.review_handover(
+            &session,
+            matches!(session.peer_refusal, Some(Verdict::Removed(_))),
+        )?;
         if let Some(refusal) = &session.peer_refusal {
             self.apply_refusal(group_id, refusal)?;
         }

@@ -1,7 +1,7 @@
-//! Delivers the messages that a device had not sent when its user left.
+//! Delivers the messages and operations that a device had not sent when its user left.
 //!
-//! A leaver has no data channel. It keeps its own message log, without showing it, and offers it in
-//! control sessions until a device of another member holds all of it.
+//! A leaver has no data channel. It keeps its own message log, without showing it, and keeps the
+//! control channel open until a device of another member holds all that it wrote.
 
 use shardfeed_core::group::{Author, Standing, Visibility};
 use shardfeed_core::replica::{LogRequest, Origin, Replica};
@@ -18,8 +18,10 @@ impl App {
     /// Deletes the messages of a group that the user left, except this device's unsent ones.
     pub(super) fn purge_messages(&mut self, group_id: GroupId) -> Result<()> {
         let topic = Topic::Group(group_id);
-        if self.has_other_member(group_id)?
-            && self.has_unconfirmed_writes(&topic)
+        if !self.has_other_member(group_id)? {
+            self.clear_unconfirmed(topic)?;
+        }
+        if self.has_unconfirmed_writes(&topic)
             && let Some(mut unsent) = self.find_unsent_log(group_id)?
         {
             for log in self.store.list_logs_of_kind(&topic, LogKind::Group)? {
@@ -38,6 +40,12 @@ impl App {
             .roster
             .iter_members()
             .any(|(membership, _)| membership.user_id != user_id))
+    }
+
+    /// Whether the user has left and no member has confirmed all that this device wrote.
+    pub(super) fn is_handing_over(&self, group_id: GroupId) -> Result<bool> {
+        Ok(self.get_record(group_id)?.state == GroupState::Left
+            && self.has_unconfirmed_writes(&Topic::Group(group_id)))
     }
 
     /// Returns this device's message log if the user has left and it awaits delivery.
@@ -156,12 +164,33 @@ impl App {
         })
     }
 
-    /// Deletes the unsent messages, which another member now holds.
-    pub(super) fn finish_handover(&mut self, group_id: GroupId) -> Result<()> {
-        if let Some(log) = self.find_unsent_log(group_id)? {
-            self.purge_unselected(log.topic, Some(&Selection::Membership))?;
-            self.update_group_channels(group_id)?;
+    /// Deletes the messages that `session` has shown another member to hold, and ends the handover
+    /// once such a member has answered with the notice of the departure.
+    pub(super) fn review_handover(
+        &mut self,
+        session: &ControlSession,
+        has_notice: bool,
+    ) -> Result<()> {
+        let (group_id, topic) = (session.group_id, Topic::Group(session.group_id));
+        if !self.is_handing_over(group_id)? {
+            return Ok(());
         }
-        Ok(())
+        if session.is_handover_complete {
+            self.purge_unselected(topic, Some(&Selection::Membership))?;
+        }
+        // Only a member that lacks no operation answers anonymously.
+        let is_member = match session.peer {
+            Some(peer) => {
+                matches!(
+                    self.get_peer_standing(group_id, &peer)?,
+                    Standing::Active(..)
+                ) && peer.membership.user_id != self.get_user_id()
+            }
+            None => true,
+        };
+        if has_notice && is_member && self.find_unsent_log(group_id)?.is_none() {
+            self.clear_unconfirmed(topic)?;
+        }
+        self.update_group_channels(group_id)
     }
 }

@@ -142,9 +142,8 @@ impl App {
     pub(super) fn update_group_channels(&mut self, group_id: GroupId) -> Result<()> {
         let record = self.get_record(group_id)?;
         let service = Service::GroupControl(group_id);
-        let needs_control = record.is_active()
-            || record.is_checking_removal
-            || self.find_unsent_log(group_id)?.is_some();
+        let needs_control =
+            record.is_active() || record.is_checking_removal || self.is_handing_over(group_id)?;
         let mut actions = vec![if needs_control && self.is_device_linked() {
             Action::SetService {
                 service,

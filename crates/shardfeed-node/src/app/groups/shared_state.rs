@@ -449,13 +449,10 @@ impl App {
             Ok(_) => {}
             Err(_) => _ = self.insert_record(GroupRecord::new(descriptor, state, membership))?,
         }
-        // One more control session delivers an exclusion that only this device holds.
-        let has_unsent_operations = state == GroupState::Left
-            && self.has_unconfirmed_writes(&shardfeed_core::Topic::Group(group_id));
         self.update_record(group_id, |record| {
             (record.state, record.membership, record.role) = (state, membership, role);
             record.invitation = invitation;
-            (record.remover, record.is_checking_removal) = (None, has_unsent_operations);
+            (record.remover, record.is_checking_removal) = (None, false);
             record.has_synced = false;
         })?;
         self.review_group(group_id)?;
