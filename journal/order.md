@@ -24,6 +24,7 @@ Rows of store version 1 keep their order. Sorting them again would have moved an
 
 No signed value relates two authors' posts, so the limit at the arrival time stays. It used to be final: a reader whose clock was a year behind buried everything that
 arrived meanwhile. A log with an entry more than 10 minutes from its signed time is now marked, and sorted again after the clock jumps or the log grows.
-Finding such logs by a scan would cost a relay one row per log at each start, so those that a fast local clock put in the future are found on the page that shows them.
+Logs that a fast local clock put in the future were at first found on the page that showed them. The history checker then saw an oldest-first list omit 14 posts,
+which moved behind its cursor between two pages. One scan of the log rows, after a start or after the clock is set back, now precedes the first page.
 
 A post whose author's clock was behind stays at its signed time. A reader cannot tell it from a delayed one.

@@ -144,17 +144,15 @@ impl History<'_> {
             .collect::<Vec<_>>()
         {
             let cut = &cuts[&removal];
-            // An author that knew of its own removal did not race with it.
+            // An author that knew of the removal did not race with it.
             let informed = collect_descendants(&self.operations[removal..]);
-            late.retain(|index, _| {
-                !(cut.contains(index) && informed.contains(&self.operations[*index].source.id))
-            });
             let trial = replay_without(&|index| cut.contains(&index));
-            for (&index, removals) in &mut late {
+            late.retain(|&index, removals| {
                 let is_voided =
                     cut.contains(&index) || lenient.is_valid[index] && !trial.is_valid[index];
                 removals.extend(is_voided.then_some(removal));
-            }
+                !(is_voided && informed.contains(&self.operations[index].source.id))
+            });
         }
         late.retain(|index, removals| {
             let target = self.operations[*index].change.get_removed_user();

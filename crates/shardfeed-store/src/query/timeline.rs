@@ -121,18 +121,9 @@ impl Store {
         filter: &EntryFilter,
         range: EntryRange,
     ) -> Result<EntryPage, StoreError> {
-        let page = self.read_page(filter, range)?;
-        if range.after.is_none() && self.correct_order_times(&page)? {
-            return self.read_page(filter, range);
+        if range.after.is_none() {
+            self.correct_order_times()?;
         }
-        Ok(page)
-    }
-
-    fn read_page(
-        &mut self,
-        filter: &EntryFilter,
-        range: EntryRange,
-    ) -> Result<EntryPage, StoreError> {
         let start = range.get_start();
         let after = (start.order_ms, start.rank, start.position);
         let sources = match self.list_merged_logs(filter)? {

@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use shardfeed_core::log::{PLAUSIBLE_CLOCK_MS_MIN, PayloadHeader};
 
-use super::{EntryPage, IndexedLog};
+use super::IndexedLog;
 use crate::database::INTEGER_MAX;
 use crate::{LogKey, LogKind, LogRow, Store, StoreError};
 
@@ -16,7 +16,7 @@ use crate::{LogKey, LogKind, LogRow, Store, StoreError};
 const NAMESPACE: &str = "volatile/displaced_entries";
 /// A smaller difference between two clocks is not corrected.
 const TOLERANCE_MS: u64 = 10 * 60 * 1000;
-/// If more authors than this on one page are in the future, this device's clock is the wrong one.
+/// If more authors than this are in the future, this device's clock is the wrong one.
 const FUTURE_AUTHOR_COUNT_MAX: usize = 3;
 /// A list stops correcting further logs after this many entries. The next list continues.
 const CORRECTED_ENTRY_COUNT_MAX: usize = 20_000;
@@ -29,6 +29,8 @@ pub(crate) struct WallClock {
     start_ms: u64,
     /// The marked logs from this key on were not examined since they or the clock changed.
     unreviewed_key: Option<LogKey>,
+    /// Whether the logs were searched for future entries since the clock was last set back.
+    has_searched_future: bool,
 }
 
 struct DatedEntry {
@@ -46,6 +48,10 @@ impl Store {
         if clock.now_ms.abs_diff(wall_clock_ms) > TOLERANCE_MS {
             (clock.start_ms, clock.unreviewed_key) = (wall_clock_ms, Some(LogKey(0)));
         }
+        // An unset clock limits no order time.
+        clock.has_searched_future &= (PLAUSIBLE_CLOCK_MS_MIN
+            ..=wall_clock_ms.saturating_add(TOLERANCE_MS))
+            .contains(&clock.now_ms);
         clock.now_ms = wall_clock_ms;
     }
 
@@ -58,32 +64,49 @@ impl Store {
         signed_ms: u64,
     ) -> Result<(), StoreError> {
         if log.kind == LogKind::Public && order_ms.abs_diff(signed_ms) > TOLERANCE_MS {
-            let key = log.key.0.to_be_bytes();
-            let marked: Option<(LogKey, u64)> = self.get_value(NAMESPACE, &key)?;
-            if marked.is_none_or(|(_, first_sequence)| sequence < first_sequence) {
-                self.put_value(NAMESPACE, &key, &(log.key, sequence))?;
-            }
-            let unreviewed_key = &mut self.wall_clock.unreviewed_key;
-            *unreviewed_key = Some(unreviewed_key.map_or(log.key, |key| key.min(log.key)));
+            self.mark_log(log.key, sequence)?;
         }
         Ok(())
     }
 
-    /// Sorts the marked logs again, and those with an entry of `page` in the future. Returns whether
-    /// an entry moved.
-    pub(super) fn correct_order_times(&mut self, page: &EntryPage) -> Result<bool, StoreError> {
+    fn mark_log(&mut self, log: LogKey, sequence: u64) -> Result<(), StoreError> {
+        let key = log.0.to_be_bytes();
+        let marked: Option<(LogKey, u64)> = self.get_value(NAMESPACE, &key)?;
+        if marked.is_none_or(|(_, first_sequence)| sequence < first_sequence) {
+            self.put_value(NAMESPACE, &key, &(log, sequence))?;
+        }
+        let unreviewed_key = &mut self.wall_clock.unreviewed_key;
+        *unreviewed_key = Some(unreviewed_key.map_or(log, |key| key.min(log)));
+        Ok(())
+    }
+
+    /// Marks the public logs that are ordered in the future, which happens only before the clock is
+    /// set back.
+    fn mark_future_logs(&mut self) -> Result<(), StoreError> {
+        let logs: Vec<(i64, i64, u64)> = self.database.query_rows(
+            "SELECT key, author, sequence FROM logs WHERE kind = ? AND activity_ms > ?",
+            (LogKind::Public as u8, self.wall_clock.now_ms + TOLERANCE_MS),
+            |row| Ok(row.try_into()?),
+        )?;
+        if BTreeSet::from_iter(logs.iter().map(|log| log.1)).len() <= FUTURE_AUTHOR_COUNT_MAX {
+            for (key, _, sequence) in logs {
+                self.mark_log(LogKey(key), sequence)?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Sorts the marked logs again. It must precede the first page of a list.
+    pub(super) fn correct_order_times(&mut self) -> Result<(), StoreError> {
         let now_ms = self.wall_clock.now_ms;
         if !(PLAUSIBLE_CLOCK_MS_MIN..INTEGER_MAX / 2).contains(&now_ms) || self.is_disk_full() {
-            return Ok(false);
+            return Ok(());
         }
-        let future = page.items.iter().filter(|item| {
-            item.log.kind == LogKind::Public && item.cursor.order_ms > now_ms + TOLERANCE_MS
-        });
-        let authors: BTreeSet<_> = future.clone().map(|item| item.log.author).collect();
+        let has_other_writes = self.has_uncommitted_writes();
+        if !std::mem::replace(&mut self.wall_clock.has_searched_future, true) {
+            self.mark_future_logs()?;
+        }
         let mut logs = BTreeMap::new();
-        if authors.len() <= FUTURE_AUTHOR_COUNT_MAX {
-            logs.extend(future.map(|item| (item.log.key, item.entry.sequence)));
-        }
         if let Some(first_key) = self.wall_clock.unreviewed_key.take() {
             let marks = self.list_values::<(LogKey, u64)>(NAMESPACE, &[])?;
             logs.extend(
@@ -93,8 +116,7 @@ impl Store {
                     .filter(|(key, _)| *key >= first_key),
             );
         }
-        let has_other_writes = self.has_uncommitted_writes();
-        let (mut entry_count, mut has_moved) = (0, false);
+        let mut entry_count = 0;
         for (key, first_sequence) in logs {
             if entry_count > CORRECTED_ENTRY_COUNT_MAX {
                 self.wall_clock.unreviewed_key = Some(key);
@@ -107,7 +129,7 @@ impl Store {
                 Some(log) => {
                     let (previous_ms, entries) = self.list_dated_entries(&log, first_sequence)?;
                     entry_count += entries.len();
-                    has_moved |= self.sort_entries(&log, previous_ms, &entries)?;
+                    self.sort_entries(&log, previous_ms, &entries)?;
                 }
                 None => _ = self.delete_value(NAMESPACE, &key.0.to_be_bytes())?,
             }
@@ -115,7 +137,7 @@ impl Store {
         if !has_other_writes && self.has_uncommitted_writes() {
             self.commit_index_updates()?;
         }
-        Ok(has_moved)
+        Ok(())
     }
 
     /// Raises the activity of each message log to the signed clock of its last message. Store
@@ -174,7 +196,7 @@ impl Store {
         log: &LogRow,
         mut previous_ms: u64,
         entries: &[DatedEntry],
-    ) -> Result<bool, StoreError> {
+    ) -> Result<(), StoreError> {
         let WallClock {
             now_ms, start_ms, ..
         } = self.wall_clock;
@@ -240,6 +262,6 @@ impl Store {
                 None => _ = self.delete_value(NAMESPACE, &key)?,
             }
         }
-        Ok(has_moved)
+        Ok(())
     }
 }

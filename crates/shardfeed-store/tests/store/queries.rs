@@ -104,6 +104,27 @@ fn entry_in_the_future_displaces_neither_itself_nor_its_successors() {
 }
 
 #[test]
+fn correction_between_pages_omits_no_entry() {
+    const NOW_MS: u64 = 1_800_000_000_000;
+    let mut store = create_store();
+    let mut skewed = insert_log(&mut store, 0, AUTHOR, "posts");
+    let mut accurate = insert_log(&mut store, 1, OTHER_AUTHOR, "posts");
+    store.set_wall_clock(NOW_MS + YEAR_MS);
+    append_entry(&mut store, &mut skewed, NOW_MS + YEAR_MS);
+    for time in NOW_MS..NOW_MS + 4 {
+        store.set_wall_clock(time);
+        append_entry(&mut store, &mut accurate, time);
+    }
+    let filter = EntryFilter::default();
+    let mut range = EntryRange::new(Order::OldestFirst, 3);
+    range.after = store.list_entries(&filter, range).unwrap().next;
+    store
+        .list_entries(&filter, EntryRange::new(Order::NewestFirst, 1))
+        .unwrap();
+    assert_eq!(list_all_pages(&mut store, &filter, range).len(), 2);
+}
+
+#[test]
 fn entries_that_arrive_between_pages_cause_no_gap() {
     let mut store = create_store();
     let mut early = insert_log(&mut store, 0, AUTHOR, "posts");
