@@ -179,8 +179,18 @@ impl History<'_> {
             strict.is_valid[index] && operation.change.get_removed_user().is_some()
                 || late.contains_key(&index) && is_restriction(operation)
         };
-        let (mut void, mut informed, mut ancestors) =
-            (void.clone(), BTreeSet::<usize>::new(), BTreeMap::new());
+        // What the target of a restriction does in knowledge of it is not forced.
+        let mut informed = BTreeSet::new();
+        for &restriction in late.keys() {
+            if let Some(user_id) = self.operations[restriction].change.get_removed_user() {
+                let descendants = collect_descendants(&self.operations[restriction..]);
+                informed.extend((restriction + 1..self.operations.len()).filter(|&index| {
+                    let source = &self.operations[index].source;
+                    source.author.membership.user_id == user_id && descendants.contains(&source.id)
+                }));
+            }
+        }
+        let (mut void, mut ancestors) = (void.clone(), BTreeMap::new());
         let mut unapplied: BTreeSet<_> = cuts
             .keys()
             .filter(|removal| !strict.is_valid[**removal])
@@ -206,11 +216,6 @@ impl History<'_> {
                         .or_insert_with(|| self.graph.collect_ancestors(self.operations[removal]));
                     cut.retain(|index| !seen.contains(&self.operations[*index].source.id));
                 }
-                let descendants = collect_descendants(&self.operations[*restriction..]);
-                informed.extend(
-                    cut.iter()
-                        .filter(|index| descendants.contains(&self.operations[**index].source.id)),
-                );
                 void.extend(cut);
             }
         }
