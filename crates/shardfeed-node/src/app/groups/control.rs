@@ -161,7 +161,7 @@ impl App {
             matches!(session.peer_refusal, Some(Verdict::Removed(_))),
         )?;
         if let Some(refusal) = &session.peer_refusal {
-            self.apply_refusal(group_id, refusal)?;
+            self.apply_refusal(group_id, refusal, session.peer)?;
         }
         self.finish_removal_check(group_id, session.peer_refusal.is_none())
     }
@@ -415,7 +415,9 @@ impl App {
         let standing = self.get_peer_standing(session.group_id, &peer)?;
         // Operations that this device lacks may put the peer on the roster.
         if matches!(standing, Standing::Active(..))
-            || session.shares_epoch == Some(true) && self.has_unknown_head(session, &hello)?
+            || session.shares_epoch == Some(true)
+                && (self.has_unknown_head(session, &hello)?
+                    || self.load_ledger(session.group_id)?.is_unconfirmed(&peer))
         {
             self.send_hello(session)?;
         }

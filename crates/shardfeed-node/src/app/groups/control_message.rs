@@ -73,6 +73,9 @@ pub(super) enum Verdict {
     Refused,
     /// The device that invited the peer, or one of its inviters, was revoked.
     InviterRevoked(Box<DeviceCertificate>),
+    /// The peer's addition is void for a reason that has no proof, such as a demotion. It counts
+    /// only from an admin.
+    Unconfirmed,
 }
 
 impl ControlMessage {

@@ -100,7 +100,12 @@ impl App {
             }
             _ => {
                 let inviters = list_inviters(session.group_id, &ledger, additions, peer, &hello);
-                self.build_refusal(session.group_id, &ledger, peer, &inviters)?
+                match self.build_refusal(session.group_id, &ledger, peer, &inviters)? {
+                    Verdict::Refused if merged_ledger.unwrap_or(&ledger).is_unconfirmed(peer) => {
+                        Verdict::Unconfirmed
+                    }
+                    refusal => refusal,
+                }
             }
         };
         session.has_refusal |= !matches!(verdict, Verdict::Accepted(_));

@@ -35,6 +35,13 @@ impl Ledger {
             .any(|operation| operation.source.author.membership == membership)
     }
 
+    /// Whether the addition of `author` is void and awaits an admin.
+    pub(super) fn is_unconfirmed(&self, author: &Author) -> bool {
+        self.roster
+            .iter_void_additions()
+            .any(|addition| addition.membership == author.membership)
+    }
+
     fn iter_departures(&self) -> impl Iterator<Item = &VerifiedOperation> {
         self.roster
             .iter_valid_operations(&self.graph)

@@ -76,8 +76,14 @@ impl App {
     }
 
     /// Ends this user's membership if `refusal` proves its removal, or that of a direct or indirect
-    /// inviter whose invitation no held operation shows to have survived.
-    pub(super) fn apply_refusal(&mut self, group_id: GroupId, refusal: &Verdict) -> Result<()> {
+    /// inviter whose invitation no held operation shows to have survived. `peer` is its
+    /// sender, unless that stayed anonymous.
+    pub(super) fn apply_refusal(
+        &mut self,
+        group_id: GroupId,
+        refusal: &Verdict,
+        peer: Option<Author>,
+    ) -> Result<()> {
         let ledger = self.load_ledger(group_id)?;
         let Ledger { roster, graph, .. } = &*ledger;
         let record = self.get_record(group_id)?;
@@ -117,6 +123,12 @@ impl App {
                                 != Visibility::Visible)
                 };
                 (None, inviters.find(is_revoked))
+            }
+            Verdict::Unconfirmed => {
+                let is_admin = |peer: &Author| {
+                    roster.may_hold_keys(peer) && roster.can_exclude(&peer.membership, &membership)
+                };
+                (None, peer.filter(is_admin))
             }
             _ => (None, None),
         };

@@ -106,3 +106,20 @@ fn demotion_keeps_the_member_and_the_group_keeps_an_admin() {
             .is_err()
     );
 }
+
+#[test]
+fn mirror_added_during_a_demotion_waits_for_confirmation() {
+    let mut fixture = Fixture::new(4);
+    let admin = fixture.add_admin(RIGHT_RELAY);
+    fixture.start_partition();
+    fixture.call_with_user(FOUNDER, App::demote_admin, admin);
+    fixture.call_with_user(admin, App::add_mirror, RIGHT_RELAY);
+    fixture.wait_for_state(RIGHT_RELAY, GroupState::Member);
+    fixture.end_partition();
+    fixture.assert_agreement(&[FOUNDER, admin]);
+    assert_eq!(fixture.get_view(FOUNDER).unwrap().undecided_count, 1);
+    assert_ne!(
+        fixture.get_view(RIGHT_RELAY).map(|view| view.state),
+        Some(GroupState::Member)
+    );
+}
