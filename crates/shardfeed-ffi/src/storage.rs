@@ -25,6 +25,7 @@ struct StorageLimits {
 struct StorageStatus {
     used_bytes: u64,
     disk_full: bool,
+    evicted_until: Option<u64>,
     store_bytes_max: u64,
     author_bytes_max: u64,
     author_log_count_max: u64,

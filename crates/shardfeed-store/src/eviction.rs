@@ -59,6 +59,11 @@ impl Store {
         Ok(self.get_used_bytes()? + self.get_blobs().get_used_bytes())
     }
 
+    /// Returns the time of the newest evicted entry, unless none was evicted under this budget.
+    pub fn get_eviction_horizon(&self) -> Option<u64> {
+        Some(self.counters.horizon_ms).filter(|horizon_ms| *horizon_ms > 0)
+    }
+
     /// Whether the budget is exceeded although nothing more can be evicted.
     pub(crate) fn is_eviction_exhausted(&self) -> bool {
         self.eviction.exhausted_bytes.is_some()

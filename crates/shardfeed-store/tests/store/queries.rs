@@ -254,6 +254,50 @@ fn term_index_matches_all_words_and_forgets_erased_entries() {
 }
 
 #[test]
+fn postings_of_an_erased_entry_leave_the_files() {
+    let directory = tempfile::tempdir().unwrap();
+    let mut store = Store::open(directory.path(), &mut create_rng(1)).unwrap();
+    let mut log = insert_log(&mut store, 0, AUTHOR, "posts");
+    (0..2).for_each(|time| append_entry(&mut store, &mut log, time));
+    index_texts(&mut store, |sequence| {
+        ('一'..)
+            .take(if sequence == 1 { 2_000 } else { 0 })
+            .collect()
+    });
+    store.commit().unwrap();
+    drop(store);
+    let connection =
+        rusqlite::Connection::open(directory.path().join(shardfeed_store::DATABASE_FILE_NAME))
+            .unwrap();
+    let rows: Vec<Vec<u8>> = (connection
+        .prepare("SELECT value FROM postings WHERE length(value) > 16")
+        .unwrap())
+    .query_map([], |row| row.get(0))
+    .and_then(Iterator::collect)
+    .unwrap();
+    drop(connection);
+    let count_rows_on_disk = || {
+        let files = directory
+            .path()
+            .read_dir()
+            .unwrap()
+            .filter_map(|file| std::fs::read(file.unwrap().path()).ok());
+        let content = files.collect::<Vec<_>>().concat();
+        (rows
+            .iter()
+            .filter(|row| content.windows(16).any(|window| window == &row[..16])))
+        .count()
+    };
+    assert_eq!(count_rows_on_disk(), 64);
+
+    let mut store = Store::open(directory.path(), &mut create_rng(2)).unwrap();
+    store.erase_payload(&log, 1, &[]).unwrap();
+    store.commit().unwrap();
+    finish_maintenance(&mut store);
+    assert_eq!(count_rows_on_disk(), 0);
+}
+
+#[test]
 fn candidates_span_chunks_and_the_backlog_in_both_orders() {
     let mut store = create_store();
     let mut log = insert_log(&mut store, 0, AUTHOR, "posts");

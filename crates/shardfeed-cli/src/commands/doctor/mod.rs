@@ -134,6 +134,17 @@ fn check_node(client: &Client, status: &Value) -> Result<Vec<Finding>> {
             "Free space. The node resumes by itself.",
         ));
     }
+    let storage = client.get("/v1/storage")?;
+    if !storage["evicted_until"].is_null() {
+        findings.push(Finding::warning(
+            "evicting",
+            format!(
+                "The store has reached store_bytes_max ({}), so the oldest entries of other users are deleted here.",
+                storage["store_bytes_max"]
+            ),
+            "To keep more history, raise it with `shardfeed storage limit --store-bytes-max SIZE`.",
+        ));
+    }
     if status["is_linked"] == false {
         findings.push(Finding::error(
             "device_not_linked",

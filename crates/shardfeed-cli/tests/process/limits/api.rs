@@ -147,6 +147,8 @@ fn free_identities_do_not_displace_the_entries_of_admitted_users() {
             "used_bytes is {used_bytes}"
         );
     }
+    let findings = relay.run_command(&["doctor"]).stdout;
+    assert!(String::from_utf8_lossy(&findings).contains("oldest entries"));
     member.publish_post(texts[2]);
     relay.wait_for_texts("purpose=posts", &texts);
 }

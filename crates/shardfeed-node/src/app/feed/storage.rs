@@ -46,6 +46,9 @@ pub struct StorageStatus {
     pub used_bytes: u64,
     /// Whether the last write failed for lack of disk space.
     pub disk_full: bool,
+    /// The time of the newest entry that the budget has evicted, in milliseconds since the Unix
+    /// epoch. It is null if none was evicted since the budget was last raised.
+    pub evicted_until: Option<u64>,
     /// The value in effect; see `StorageLimits`.
     pub store_bytes_max: u64,
     /// The value in effect.
@@ -131,6 +134,7 @@ impl App {
         Ok(StorageStatus {
             used_bytes: self.store.get_used_bytes()? + self.store.get_blobs().get_used_bytes(),
             disk_full: self.store.is_disk_full(),
+            evicted_until: self.store.get_eviction_horizon(),
             store_bytes_max: policy.store_bytes_max,
             author_bytes_max: policy.author_bytes_max,
             author_log_count_max: policy.author_log_count_max,

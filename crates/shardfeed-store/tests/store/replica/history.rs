@@ -246,7 +246,7 @@ fn deletion_applies_to_history_from_a_source_that_missed_it() {
 }
 
 proptest! {
-    #![proptest_config(ProptestConfig { cases: 64, rng_seed: prop::test_runner::RngSeed::Fixed(1), ..ProptestConfig::default() })]
+    #![proptest_config(ProptestConfig { cases: 200, rng_seed: prop::test_runner::RngSeed::Fixed(1), ..ProptestConfig::default() })]
 
     /// The fork lies before, at or inside the ranges that the stores hold.
     #[test]
@@ -266,9 +266,11 @@ proptest! {
             if let Ok([receiver, sender]) = stores.get_disjoint_mut([receiver, sender]) {
                 pull_history(receiver, sender, &subscription, batch_count);
                 receiver.check_integrity()?;
-                let log = receiver.get_log(&subscription.topic, &log_id)?;
-                let texts = log.map_or_else(Vec::new, |log| read_texts(receiver, &log, u64::MAX));
-                let has_label = |label| texts.iter().any(|text| text.starts_with(label));
+                // Rows below the held range may be of another branch, but are not shown.
+                let shown = receiver.list_entries(&EntryFilter::default(), EntryRange::new(Order::OldestFirst, 1_000))?;
+                let has_label = |label: &str| {
+                    shown.items.iter().any(|item| String::from_utf8_lossy(&item.entry.payload).contains(label))
+                };
                 prop_assert!(!(has_label("original") && has_label("copy")));
             }
         }
