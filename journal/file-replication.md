@@ -40,3 +40,12 @@ Simulated link with a 600 ms round trip, files of 200 kB, time against the bandw
 The first version counted the quick answers for 41-byte headers as evidence of a fast link. The window
 reached 14 blocks, or 230 s, routes expired at the relay with their responses still queued, and those
 blocks were fetched again.
+
+## Cost of the move into the engine
+
+A public file of 512 MiB through a relay on loopback, release 0.1.0 and the new code alternately, three runs each on a
+loaded machine: the fetch took 7.3-9.0 s and 5.8-7.4 s, the upload 1.0 s and 1.2-1.3 s. An upload now opens its file for each
+block, because the storage interface has no handles.
+
+A relay first refused files once other users' took half of its budget. That would have ended all photo storage within
+weeks, so it now evicts the least recently used.
