@@ -119,13 +119,13 @@ fn write_minimized_script(
         let error = run_script(script, skipped_checks).err();
         error.filter(|error| find_check(error) == check)
     };
+    // The whole script comes first, because minimizing can take minutes.
+    let path = directory.join(format!("{}.ron", script.seed));
+    write_file(&path, script.format_text()?.as_bytes())?;
     let script = script.minimize(|script| find_error(script).is_some());
     let error = find_error(&script).context("the failure does not repeat")?;
     let text = format!("// {error:#}\n{}", script.format_text()?);
-    write_file(
-        &directory.join(format!("{}.ron", script.seed)),
-        text.as_bytes(),
-    )
+    write_file(&path, text.as_bytes())
 }
 
 fn print_summary(mut outcomes: Vec<&Outcome>) {

@@ -84,8 +84,12 @@ impl Simulation<'_> {
             let remaining = (start + DELIVERY_BOUND) - self.network.get_elapsed_time();
             self.network.run_for(interval.min(remaining));
             self.review_devices()?;
-            self.check_running_nodes()?;
+            self.check_changed_nodes()?;
             let elapsed = self.network.get_elapsed_time() - start;
+            if elapsed < DELIVERY_BOUND && self.check_convergence().is_err() {
+                continue;
+            }
+            self.check_running_nodes()?;
             match self.check_convergence() {
                 Err(_) if elapsed < DELIVERY_BOUND => {}
                 result => return result.map(|()| elapsed),

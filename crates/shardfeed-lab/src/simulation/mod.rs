@@ -214,7 +214,7 @@ impl Simulation<'_> {
             Step::Wait(duration_ms) => {
                 self.network.run_for(Duration::from_millis(duration_ms));
                 self.heal_faults(self.network.get_elapsed_time())?;
-                self.check_running_nodes()
+                self.check_changed_nodes()
             }
             Step::Converge => self.converge_nodes().map(drop),
         }

@@ -28,6 +28,17 @@ impl Simulation<'_> {
             .try_for_each(|node| self.check_safety(node))
     }
 
+    /// Checks the nodes that have emitted an event since the last call.
+    pub(super) fn check_changed_nodes(&mut self) -> Result<()> {
+        for node in self.list_running_nodes() {
+            let has_changed = !self.network.take_events(self.get_index(node)).is_empty();
+            if has_changed && !self.model.nodes[&node].is_impaired {
+                self.check_safety(node)?;
+            }
+        }
+        Ok(())
+    }
+
     pub(super) fn check_safety(&mut self, node: NodeId) -> Result<()> {
         self.check_devices(node)?;
         self.check_rosters(node)?;
