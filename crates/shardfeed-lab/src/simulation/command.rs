@@ -14,15 +14,8 @@ use crate::report::write_file;
 /// Further failures of one check are not minimized.
 const MINIMIZED_COUNT_PER_CHECK: usize = 4;
 
-/// What only `--strict` runs.
-const PENDING_FAULTS: [FaultKind; 3] = [
-    FaultKind::Crowd,
-    FaultKind::RosterChange,
-    FaultKind::DeviceChange,
-];
-
 /// The arguments of `shardfeed-lab simulate`.
-#[derive(Debug, Clone, clap::Args)]
+#[derive(Debug, clap::Args)]
 pub struct SimulateArguments {
     /// The first seed. Replay one with RUST_LOG=info to see its operations and faults.
     #[arg(long, default_value_t = 0)]
@@ -36,9 +29,6 @@ pub struct SimulateArguments {
     /// Checks to leave out, separated by commas, to see what else a failing run breaks.
     #[arg(long, value_enum, value_delimiter = ',', ignore_case = true)]
     pub skip: Vec<Check>,
-    /// Also run the faults that the product does not pass yet.
-    #[arg(long)]
-    pub strict: bool,
     /// Write the shortest failing script of the first failures of each check to this directory.
     #[arg(long, value_name = "DIR")]
     pub minimize: Option<PathBuf>,
@@ -49,12 +39,6 @@ pub struct SimulateArguments {
 
 /// Runs the seeds or scripts in parallel and prints each failure.
 pub fn run_simulations(arguments: &SimulateArguments) -> Result<()> {
-    let mut arguments = arguments.clone();
-    if !arguments.strict {
-        arguments
-            .faults
-            .retain(|kind| !PENDING_FAULTS.contains(kind));
-    }
     let failure_counts = Mutex::new(BTreeMap::<Option<Check>, usize>::new());
     let report_result = |name: String, script: Script, result: Result<Outcome>| {
         let error = match result {

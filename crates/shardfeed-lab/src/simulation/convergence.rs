@@ -18,6 +18,7 @@ impl Simulation<'_> {
     /// Heals all faults and returns the time until the nodes agree.
     pub(super) fn converge_nodes(&mut self) -> Result<Duration> {
         self.heal_faults(Duration::MAX)?;
+        self.accept_reinstalled_relays();
         self.connect_components();
         for node in self.list_running_nodes() {
             let user = self.model.nodes[&node].user;

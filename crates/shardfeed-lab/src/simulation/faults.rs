@@ -319,6 +319,7 @@ impl Simulation<'_> {
                 let status = self.network.call(index, |app| app.get_storage_status())?;
                 self.set_budget(node, status.used_bytes / 10 * 9)?;
                 self.model.get_node_mut(node).has_lost_data = true;
+                self.model.has_evictions = true;
                 Some(Recovery::RaiseBudget)
             }
             FaultKind::Lie => {
@@ -399,6 +400,7 @@ impl Simulation<'_> {
         (state.linker, state.is_doubtful) = (None, false);
         if phrase.is_none() {
             state.user = unused_user.expect("a script has few users");
+            self.model.reinstalled_relays.insert(node);
             return self.register_user(node, None);
         }
         self.write_before_sync(node)

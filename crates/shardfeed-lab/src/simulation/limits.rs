@@ -25,6 +25,13 @@ macro_rules! list_limits {
 pub(super) const LIMITS: &[Limit] = list_limits! {
     step.max_input_bytes: 1..=65_536,
     step.quantum_bytes: 64..=4096,
+    session.max_push_log_count: 1..=64,
+    session.pull_window_bytes: 16_384..=1 << 20,
+    session.upload_window_bytes: 16_384..=1 << 20,
+    session.max_circuit_pull_count: 2..=6,
+    session.first_message_bytes: 1024..=4096,
+    session.slow_message_bytes: 4096..=16_384,
+    session.fast_message_bytes: 4096..=98_304,
     repair.max_held_bytes: 16_384..=1 << 20,
     repair.max_unoffered_bytes: 0..=2048,
     repair.merge_threshold: 2..=4,

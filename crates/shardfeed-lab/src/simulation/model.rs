@@ -22,8 +22,12 @@ pub(super) struct Model {
     /// In the order of writing.
     pub(super) entries: Vec<EntryModel>,
     pub(super) entry_indexes: BTreeMap<Hash, EntryIndex>,
+    /// The wiped relays whose new key their users have not accepted yet.
+    pub(super) reinstalled_relays: BTreeSet<NodeId>,
     /// Whether a node has altered messages, and may so have confirmed what it did not store.
     pub(super) has_liar: bool,
+    /// Whether a node has had a storage budget.
+    pub(super) has_evictions: bool,
 }
 
 pub(super) type EntryIndex = usize;

@@ -162,6 +162,10 @@ impl Simulation<'_> {
         {
             return;
         }
+        // A device declares public topics only to a relay that its user has added.
+        if self.model.nodes[&dialler].is_relay && !self.model.nodes[&listener].is_relay {
+            return self.add_edge(listener, dialler, delay, bytes_per_second);
+        }
         let conditions = PathConditions {
             delay,
             jitter: delay / 2,
@@ -171,6 +175,18 @@ impl Simulation<'_> {
         self.network.set_conditions(from, to, conditions);
         self.network.connect(from, to);
         self.model.edges.push((dialler, listener));
+    }
+
+    /// Adds each relay again whose key has changed, as its users must.
+    pub(super) fn accept_reinstalled_relays(&mut self) {
+        let relays = std::mem::take(&mut self.model.reinstalled_relays);
+        for (dialler, listener) in self.model.edges.clone() {
+            if relays.contains(&listener) {
+                let (dialler, listener) = (self.get_index(dialler), self.get_index(listener));
+                self.network.disconnect(dialler, listener);
+                self.network.connect(dialler, listener);
+            }
+        }
     }
 
     /// Links every component of the honest nodes to the first node.

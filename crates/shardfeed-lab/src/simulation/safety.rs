@@ -176,18 +176,21 @@ impl Simulation<'_> {
         for &index in shown.difference(previous) {
             self.check_audience(node, &self.model.entries[index])?;
         }
-        for entry in previous
-            .difference(&shown)
-            .map(|&index| &self.model.entries[index])
-        {
+        for &index in previous.difference(&shown) {
+            let entry = &self.model.entries[index];
             let has_left = matches!(entry.feed, Feed::Group(group) if self.model.groups[&group]
                 .has_change(self.model.nodes[&node].user, ChangeKind::Departure));
             let is_evictable =
                 self.has_budget(node) && entry.author.user != self.model.nodes[&node].user;
+            // A node takes the newer range of a source that has evicted what lies between.
+            let is_before_gap = self.model.has_evictions
+                && (shown.range(index..))
+                    .any(|&later| self.model.entries[later].receipt.log_id == entry.receipt.log_id);
             require!(
                 self,
                 Withdrawal,
                 is_evictable
+                    || is_before_gap
                     || entry.is_deleted()
                     || has_left
                     || self.model.users[&entry.author.user].may_fork,

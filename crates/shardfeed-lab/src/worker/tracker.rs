@@ -197,8 +197,7 @@ impl Tracker {
                 .get_written(now_s)
                 .len()
                 .saturating_sub(RECENT_ENTRY_COUNT);
-            let history_length = self.get_written(plan.history_end_s).len().min(recent_start);
-            for expected in &mut self.expected[..history_length] {
+            for expected in &mut self.expected[..recent_start] {
                 if expected.requirement == Requirement::Required && !expected.is_shown {
                     expected.requirement = Requirement::Optional;
                 }
