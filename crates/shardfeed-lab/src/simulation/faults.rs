@@ -326,15 +326,13 @@ impl Simulation<'_> {
                 self.model.has_liar = true;
                 Some(self.start_misbehaviour(node, Misbehaviour::Corrupt)?)
             }
-            FaultKind::Stall => {
-                self.model.get_node_mut(node).has_stalled = true;
-                Some(self.start_misbehaviour(node, Misbehaviour::Stall)?)
-            }
+            FaultKind::Stall => Some(self.start_misbehaviour(node, Misbehaviour::Stall)?),
             FaultKind::Replay => Some(self.start_misbehaviour(node, Misbehaviour::Replay)?),
         })
     }
 
     fn start_misbehaviour(&mut self, node: NodeId, misbehaviour: Misbehaviour) -> Result<Recovery> {
+        self.model.get_node_mut(node).has_misbehaved = true;
         let filter = misbehaviour.create_filter(SeededRng::from_rng(&mut self.rng));
         self.network.call_engine(self.get_index(node), |engine| {
             engine.set_message_filter(Some(filter));

@@ -51,8 +51,8 @@ pub(super) struct NodeModel {
     /// Whether the link may never be made or may be void, so that nothing is expected of the node.
     pub(super) is_doubtful: bool,
     pub(super) is_impaired: bool,
-    /// Whether it has dropped messages that it believes to have sent.
-    pub(super) has_stalled: bool,
+    /// Whether it has sent other messages than it believes, so that its own marks may be wrong.
+    pub(super) has_misbehaved: bool,
     pub(super) has_lost_data: bool,
     pub(super) view: NodeView,
 }

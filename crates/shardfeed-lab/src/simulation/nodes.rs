@@ -126,7 +126,7 @@ impl Simulation<'_> {
             linker: None,
             is_doubtful: false,
             is_impaired: false,
-            has_stalled: false,
+            has_misbehaved: false,
             has_lost_data: false,
             view: NodeView::default(),
         };

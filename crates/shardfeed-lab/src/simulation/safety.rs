@@ -310,7 +310,7 @@ impl Simulation<'_> {
                 StoredElsewhere,
                 !entry.stored_on.is_empty()
                     || self.model.has_liar
-                    || self.model.nodes[&node].has_stalled
+                    || self.model.nodes[&node].has_misbehaved
                     || self.model.users[&entry.author.user].may_fork,
                 "node {node} marks {entry} as stored elsewhere, and no other node has stored it"
             );
