@@ -70,3 +70,16 @@ Only logs of bounded length would lower the bound itself.
 
 With seed 3, a live message that missed its multicast waited 156 s for the end of the history. Since `0479040`, a long
 response takes up grown logs every 20 s.
+
+## Order across topics
+
+With a month of history, the 20 newest entries took 387 s. Each group has its own source, so no sender can order all topics.
+
+| Option | Outcome |
+|---|---|
+| Each response starts with its 20 newest logs | Needed, but by calculation that is 3 to 9 MB for 40 groups. |
+| Older public logs use only spare capacity for 30 s | Removed. It did not order groups among themselves. |
+| Send history at the link's lowest priority | Not built. A response's batches would overtake each other. |
+| The device surveys every topic, pulls the 20 newest logs of all, and holds back the rest | Chosen. In a simulation with 30 users and 20 groups at 1 Mbit/s, the first page takes 4.2 s instead of 18.7 s. |
+| End a held circuit, and let the router try again | Dropped. The router's rounds grow fourfold and then pause for 40 s. |
+| Let a new device's groups come as shared deltas | 9.5 s in the same simulation, because a delta carries a whole group. With circuits it is 4.1 s. |
