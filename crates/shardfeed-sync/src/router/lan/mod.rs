@@ -53,13 +53,17 @@ pub struct ClaimConfig {
     pub answer_timeout: Duration,
     /// The bounds of the time for which a phone waits for other holders.
     pub min_wait: Duration,
-    /// See `min_wait`. A granted claim also ends after this time.
+    /// See `min_wait`. The wait continues while the phone's own fetches occupy its link.
     pub max_wait: Duration,
+    /// The wait grows in proportion if the phone's own fetches take longer than this.
+    pub idle_fetch_duration: Duration,
+    /// How long a granted claim stays in the window.
+    pub window_timeout: Duration,
     /// The rate that is expected of a holder.
     pub min_bytes_per_second: u64,
     /// After this many holders, a phone that still lacks data fetches for itself.
     pub max_round_count: usize,
-    /// How long a holder can be found.
+    /// How long a holder can be found. A fetch may take half of it.
     pub lifetime: Duration,
 }
 
@@ -67,15 +71,17 @@ impl Default for ClaimConfig {
     fn default() -> Self {
         Self {
             min_window_bytes: 4 * 1024,
-            initial_window_bytes: 12 * 1024,
+            initial_window_bytes: 8 * 1024,
             max_window_bytes: 64 * 1024,
             target_fetch_duration: Duration::from_millis(1_500),
             answer_timeout: Duration::from_secs(1),
             min_wait: Duration::from_secs(3),
-            max_wait: Duration::from_secs(30),
+            max_wait: Duration::from_secs(40),
+            idle_fetch_duration: Duration::from_millis(400),
+            window_timeout: Duration::from_secs(15),
             min_bytes_per_second: 32 * 1024,
             max_round_count: 4,
-            lifetime: Duration::from_secs(90),
+            lifetime: Duration::from_secs(180),
         }
     }
 }
@@ -384,6 +390,9 @@ impl Router {
                         .own
                         .set_state(self.now, channel, ClaimState::Queued, None)
                 }
+                ClaimState::Granted if claim.is_paced => {
+                    self.lan.own.leave_window(self.now, channel)
+                }
                 ClaimState::Delivered | ClaimState::Granted => self.end_claim(channel),
                 _ => self.review_wait(channel),
             }
@@ -541,14 +550,12 @@ impl Router {
     /// Continues or ends the wait for another holder.
     fn review_wait(&mut self, channel: ChannelId) {
         let (now, config) = (self.now, self.lan.config);
-        let (wait_deadline, has_room) = (
-            self.lan.own.compute_wait_deadline(now, channel),
-            self.lan.own.has_room(channel),
-        );
+        let wait_deadline = self.lan.own.compute_wait_deadline(now, channel);
+        let is_link_busy = self.lan.own.is_link_busy(now, channel);
         let Some(claim) = self.lan.own.get_claim_mut(channel) else {
             return;
         };
-        if now >= wait_deadline && has_room {
+        if now >= wait_deadline && !is_link_busy {
             tracing::debug!(token = ?claim.token, state = ?claim.get_state(), "claim timed out");
             return self.grant_claim(channel);
         }
@@ -578,12 +585,20 @@ impl Router {
     }
 
     fn grant_claim(&mut self, channel: ChannelId) {
-        let (now, timeout) = (self.now, self.lan.config.max_wait);
+        let (now, timeout) = (self.now, self.lan.config.window_timeout);
+        let is_paced = (self.lan.own.get_claim_mut(channel)).is_some_and(|claim| claim.is_paced);
+        let timeout = if is_paced {
+            timeout
+        } else {
+            self.lan.config.lifetime / 2
+        };
         let claimants = (self.lan.own.get_claim_mut(channel))
             .map_or_else(Vec::new, |claim| claim.claimants.clone());
         if claimants.is_empty() {
             // The circuit that follows the deferral must not wait again.
-            self.lan.generations.insert(channel, (None, now + timeout));
+            self.lan
+                .generations
+                .insert(channel, (None, now + self.lan.config.max_wait));
             return self.end_claim(channel);
         }
         self.lan

@@ -84,7 +84,7 @@ pub(super) struct OwnClaims {
     /// It may name claims that are no longer queued.
     queue: VecDeque<ChannelId>,
     deadlines: BTreeSet<(Instant, ChannelId)>,
-    /// The granted claims, by their start.
+    /// The granted claims in the window, by their start.
     grants: BTreeSet<(Instant, ChannelId)>,
     window_bytes: usize,
     open_bytes: usize,
@@ -117,7 +117,7 @@ impl OwnClaims {
     pub(super) fn remove_claim(&mut self, now: Instant, channel: ChannelId) -> Option<OwnClaim> {
         self.detach_claim(channel);
         let claim = self.claims.remove(&channel)?;
-        if claim.state == ClaimState::Granted {
+        if claim.state == ClaimState::Granted && claim.is_paced {
             self.record_fetch(now - claim.started_at, claim.count_window_bytes());
         }
         Some(claim)
@@ -144,13 +144,13 @@ impl OwnClaims {
             ClaimState::Sent if claim.round_count == 1 => claim.started_at = now,
             ClaimState::Granted => {
                 claim.started_at = now;
-                self.grants.insert((now, channel));
+                self.grants.extend(claim.is_paced.then_some((now, channel)));
             }
             _ => {}
         }
     }
 
-    pub(super) fn has_room(&self, channel: ChannelId) -> bool {
+    fn has_room(&self, channel: ChannelId) -> bool {
         self.open_bytes < self.window_bytes
             || self
                 .claims
@@ -183,16 +183,47 @@ impl OwnClaims {
         let Some(claim) = self.claims.get(&channel) else {
             return now;
         };
-        let oldest_grant_age = self
-            .grants
-            .first()
-            .map_or(Duration::ZERO, |(time, _)| now - *time);
         let transfer_time = Duration::from_millis(
             claim.byte_count as u64 * 1000 / self.config.min_bytes_per_second.max(1),
         );
-        let timeout =
-            self.config.min_wait + transfer_time + 4 * self.fetch_duration.max(oldest_grant_age);
-        claim.started_at + timeout.min(self.config.max_wait)
+        let fetch_duration = self.fetch_duration.max(self.get_oldest_grant_age(now));
+        let slowdown = fetch_duration
+            .div_duration_f64(self.config.idle_fetch_duration)
+            .clamp(1.0, 1_000.0);
+        claim.started_at
+            + (self.config.min_wait + transfer_time)
+                .mul_f64(slowdown)
+                .min(self.config.max_wait)
+    }
+
+    /// Whether this phone's own link has no capacity for a second copy of `channel`.
+    pub(super) fn is_link_busy(&self, now: Instant, channel: ChannelId) -> bool {
+        let is_paced = self
+            .claims
+            .get(&channel)
+            .is_some_and(|claim| claim.is_paced);
+        !self.has_room(channel)
+            || (is_paced && self.get_oldest_grant_age(now) >= self.config.target_fetch_duration)
+    }
+
+    /// Takes a long fetch out of the window, so that one that never ends does not hold up the others.
+    pub(super) fn leave_window(&mut self, now: Instant, channel: ChannelId) {
+        let Some(claim) = self.claims.get(&channel) else {
+            return;
+        };
+        let (started_at, byte_count) = (claim.started_at, claim.byte_count);
+        self.detach_claim(channel);
+        self.record_fetch(now - started_at, byte_count);
+        let deadline = started_at + self.config.lifetime / 2;
+        self.deadlines.insert((deadline, channel));
+        (self.claims.entry(channel))
+            .and_modify(|claim| (claim.is_paced, claim.deadline) = (false, Some(deadline)));
+    }
+
+    fn get_oldest_grant_age(&self, now: Instant) -> Duration {
+        self.grants
+            .first()
+            .map_or(Duration::ZERO, |(time, _)| now - *time)
     }
 
     pub(super) fn poll_timeout(&self) -> Option<Instant> {
