@@ -74,16 +74,18 @@ pub(super) struct FirstFetch {
     /// When the fetch ends if no further limited pull starts, and when it ends in any case.
     idle_deadline: Instant,
     deadline: Instant,
+    /// The fetch does not end before this time, because the own user's root is still arriving.
+    min_deadline: Instant,
     held_pulls: Vec<(SessionId, Topic)>,
 }
 
 impl FirstFetch {
     pub(super) fn poll_timeout(&self) -> Instant {
-        if self.open_pull_count > 0 {
-            self.deadline
-        } else {
-            self.deadline.min(self.idle_deadline)
-        }
+        let deadline = match self.open_pull_count {
+            0 => self.deadline.min(self.idle_deadline),
+            _ => self.deadline,
+        };
+        deadline.max(self.min_deadline)
     }
 
     pub(super) fn record_times(&mut self, topic: Topic, times: &[u64]) {
@@ -169,6 +171,19 @@ impl NodeState {
             fetch.idle_deadline = self.now + timeout;
             let time_ms = fetch.topics.entry(topic).or_default();
             *time_ms *= u64::from(limit.is_survey);
+        }
+    }
+
+    /// A device opens its groups only once it has its user's root, which may be long.
+    pub(super) fn extend_first_fetch(&mut self, subscription: &Subscription) {
+        if let Some(fetch) = &mut self.first_fetch
+            && matches!(
+                (subscription.topic, &subscription.selection),
+                (Topic::User(_), Selection::Complete)
+            )
+        {
+            fetch.min_deadline = self.now + self.tuning.first_fetch_idle_timeout;
+            fetch.deadline = self.now + self.tuning.first_fetch_timeout;
         }
     }
 

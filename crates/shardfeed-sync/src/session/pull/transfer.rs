@@ -367,6 +367,7 @@ impl Session {
             let stored_bytes =
                 batch.len() as u64 * outcome.stored_count as u64 / record_count as u64;
             node.record_progress(self.id, self.kind, stored_bytes);
+            node.extend_first_fetch(&shared.subscription);
             if pull.class == PullClass::Interactive {
                 node.live_topics.insert(shared.subscription.topic);
             }
