@@ -65,6 +65,25 @@ stay below a twelfth of the outage, and at least 2 s, instead of reaching 8 s af
 A relay that was reinstalled and an impostor at its address look the same, and refilling from members shows whom they follow. Both demands
 can be met only if the relay has a sibling. A lone relay that was added without its key is still accepted.
 
+## Relays that the user did not add
+
+Sessions treat them as LAN neighbours, but a public declaration also names its topic. Withholding declarations from every such relay broke P4
+twice: for devices whose only path is a relay that dials them, and for phones that a stranger came between as the tree's root. So only a
+device that has a relay withholds them, and it counts the link as a bridge. Hashed topic names would close the rest; they were not built.
+
+## Results
+
+Single runs of `relay-loss.toml` with 8 relays on four 8-core machines, with the router's shared deltas. The p99 of catch-up:
+
+| Fault at 6 s | p99 |
+|---|--:|
+| None | 8.9 s |
+| One relay down for 90 s | 12.7 s |
+| The same without LAN links; the uplinks were 96% full in the second second, and the remaining one stayed full | 21.0 s |
+| Both relays down for 30 s | 42.7 s |
+
+A profile of a relay in the run without LAN links was flat: signature checks led with 5%, and the scheduler took 1%.
+
 ## The generator
 
 Fast key erasure with reseeding was planned. Reading each value from the operating system leaves no state at all, and a node draws few

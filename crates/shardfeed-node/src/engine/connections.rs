@@ -257,8 +257,13 @@ impl Engine {
             .load_peer_state(&peer.key, PeerStateKind::Router)
             .ok()
             .flatten();
+        // A device without a relay depends on whoever forwards for it, so to its router a relay is any neighbour.
+        let forwarder = PeerInfo {
+            is_relay: peer.is_relay && (peer.kind != LinkKind::Lan || self.has_chosen_relay),
+            ..peer.clone()
+        };
         self.router
-            .handle_link_up(now, link, &peer, saved_state.as_deref());
+            .handle_link_up(now, link, &forwarder, saved_state.as_deref());
         self.files.handle_link_up(link, &peer);
         self.app.has_reached_peer = true;
         if peer.kind == LinkKind::Uplink {
@@ -277,7 +282,7 @@ impl Engine {
         {
             self.postpone_replaced_dials(&address);
         }
-        self.are_peers_modified |= peer.kind.is_peer_relay();
+        self.are_peers_modified |= peer.kind.is_peer_relay() || peer.role == Role::Initiator;
         self.outputs.push_back(Output::Event(Event::Peers));
     }
 

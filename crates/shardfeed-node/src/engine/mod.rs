@@ -132,6 +132,8 @@ pub struct Engine {
     peers: BTreeMap<String, Peer>,
     /// Whether failover and the relay info must be brought up to date.
     are_peers_modified: bool,
+    /// Whether a peer that the user added is a relay, or may be one.
+    has_chosen_relay: bool,
     dial_config: DialConfig,
     session_config: SessionConfig,
     relay_info_config: RelayInfoConfig,
@@ -178,6 +180,7 @@ impl Engine {
             connections,
             peers: BTreeMap::new(),
             are_peers_modified: true,
+            has_chosen_relay: false,
             dial_config: config.dial,
             session_config: config.session,
             relay_info_config: config.relay_info,

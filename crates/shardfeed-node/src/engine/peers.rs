@@ -149,6 +149,7 @@ impl Engine {
         loop {
             if std::mem::take(&mut self.are_peers_modified) {
                 self.update_failover();
+                self.update_relay_choice();
                 self.publish_relay_info();
             }
             let is_due = |peer| {
@@ -239,6 +240,36 @@ impl Engine {
         }
         self.are_peers_modified = true;
         Some(peer)
+    }
+
+    /// Closes the links to other relays when the user gains or loses a relay, because the router treats
+    /// them differently from then on.
+    fn update_relay_choice(&mut self) {
+        let is_possible_relay = |peer: &Peer| {
+            let is_uplink = |link| {
+                self.connections
+                    .get_peer(link)
+                    .is_some_and(|info| info.kind == LinkKind::Uplink)
+            };
+            peer.relay_info.is_some()
+                || peer.current_key.is_none() && self.find_peer_link(peer).is_none()
+                || peer.get_link().is_some_and(is_uplink)
+        };
+        let has_chosen_relay = self
+            .peers
+            .values()
+            .any(|peer| peer.source.is_chosen_by_user() && is_possible_relay(peer));
+        if std::mem::replace(&mut self.has_chosen_relay, has_chosen_relay) != has_chosen_relay {
+            for link in self.connections.list_links() {
+                if self
+                    .connections
+                    .get_peer(link)
+                    .is_some_and(|info| info.kind == LinkKind::Lan && info.is_relay)
+                {
+                    self.close_link(link, &"the user's relays changed");
+                }
+            }
+        }
     }
 
     /// A slow dial first makes the peer count as failing, and later times out. A link has its own timers.

@@ -360,3 +360,30 @@ fn a_relay_that_the_user_did_not_add_learns_neither_the_owner_nor_the_follows() 
         assert_eq!(valley.count_posts(stranger), initial_count);
     }
 }
+
+#[test]
+fn a_relay_that_the_users_did_not_add_cannot_come_between_their_phones() {
+    for seed in 0..10 {
+        let mut valley = Valley::new(seed, 1);
+        let [middle, reader] = [(); 2].map(|()| valley.network.add_device());
+        let stranger = valley.network.add_relay();
+        let user_id = valley
+            .network
+            .call(valley.author, |app| Ok(app.get_user_id()))
+            .unwrap();
+        valley
+            .network
+            .call(reader, |app| app.follow_user(user_id, None))
+            .unwrap();
+        valley.network.connect(middle, valley.relays[0]);
+        for phone in [valley.author, reader] {
+            valley.network.connect(phone, valley.relays[0]);
+            valley.network.connect(middle, phone);
+            valley.network.connect(stranger, phone);
+        }
+        valley.network.stop_node(valley.relays[0]);
+        valley.network.run_for(seconds(20));
+        assert!(valley.is_post_delivered(reader, seconds(10)), "seed {seed}");
+        assert_eq!(valley.count_posts(stranger), 0);
+    }
+}

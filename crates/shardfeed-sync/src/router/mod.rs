@@ -166,6 +166,9 @@ impl Router {
         self.outbox.add_link(link);
         self.saves.add_link(now, link);
         self.topology.add_link(now, link, peer.kind);
+        if neighbour.is_unchosen_relay {
+            self.topology.mark_bridge(link);
+        }
         self.neighbours.insert(link, neighbour);
         self.send_join_requests(link);
         self.add_lan_link(link);

@@ -18,7 +18,7 @@ use crate::{CircuitId, LinkKind, PeerInfo, Role, TokenBucket};
 
 pub(super) struct Neighbour {
     pub(super) kind: LinkKind,
-    /// Whether it claims to be a relay, but the user of this device has not chosen it.
+    /// Whether it claims to be a relay, but the user of this device has chosen another.
     pub(super) is_unchosen_relay: bool,
     /// The round-trip time without queueing.
     pub(super) round_trip_time: Duration,

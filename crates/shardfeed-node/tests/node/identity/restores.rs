@@ -115,7 +115,7 @@ fn shard_fork_is_flagged_and_loses_no_entry() {
 }
 
 #[test]
-fn wiped_or_rolled_back_node_refills_also_if_the_relay_dials_too() {
+fn wiped_or_rolled_back_node_refills_whichever_side_dials() {
     for (node, is_wiped) in [
         (RELAY, true),
         (RELAY, false),
@@ -125,6 +125,7 @@ fn wiped_or_rolled_back_node_refills_also_if_the_relay_dials_too() {
         for relay_dials in [false, true] {
             let mut fixture = Fixture::new(5);
             for device in [PRIMARY, FOLLOWER].into_iter().filter(|_| relay_dials) {
+                fixture.network.disconnect(device, RELAY);
                 fixture.network.connect(RELAY, device);
             }
             fixture.publish_post(PRIMARY, "a");

@@ -91,6 +91,12 @@ impl Topology {
         self.island.add_edge(now, link, kind.into());
     }
 
+    /// Makes devices that can reach each other attach to the neighbour on `link` by one link at most, so
+    /// that it does not come between them.
+    pub(super) fn mark_bridge(&mut self, link: LinkId) {
+        self.tree.mark_bridge(link);
+    }
+
     pub(super) fn remove_link(&mut self, now: Instant, link: LinkId) {
         self.tree.remove_edge(now, link);
         self.island.remove_edge(now, link);

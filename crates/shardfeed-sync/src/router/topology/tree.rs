@@ -41,6 +41,8 @@ struct Edge {
     kind: EdgeKind,
     sent_route: Option<Route>,
     is_stalled: bool,
+    /// Whether it counts as a bridge whatever other parents this node could have.
+    is_bridge: bool,
     accepts_vouching: bool,
 }
 
@@ -176,6 +178,7 @@ impl Tree {
                 kind,
                 sent_route: None,
                 is_stalled: false,
+                is_bridge: false,
                 accepts_vouching: false,
             },
         );
@@ -201,6 +204,12 @@ impl Tree {
             edge.kind = kind;
             self.deadline = Some(now);
         }
+    }
+
+    pub(super) fn mark_bridge(&mut self, link: LinkId) {
+        self.edges
+            .entry(link)
+            .and_modify(|edge| edge.is_bridge = true);
     }
 
     pub(super) fn set_stalled(&mut self, now: Instant, link: LinkId, is_stalled: bool) {
@@ -342,7 +351,10 @@ impl Tree {
 
     fn evaluate_offer(&self, link: LinkId, offer: &Route) -> Candidate {
         let Edge {
-            kind, is_stalled, ..
+            kind,
+            is_stalled,
+            is_bridge,
+            ..
         } = self.edges[&link];
         // A bridge is a worse kind of parent than this node could have.
         let best_kind = if self.is_relay {
@@ -350,7 +362,7 @@ impl Tree {
         } else {
             self.relay_edges.first().map(|(kind, _)| *kind)
         };
-        let is_bridge = best_kind.is_some_and(|best_kind| kind > best_kind);
+        let is_bridge = is_bridge || best_kind.is_some_and(|best_kind| kind > best_kind);
         let edge_cost = kind as u64
             + u64::from(is_stalled) * STALLED_EDGE_COST
             + u64::from(is_bridge) * self.bridge_cost
