@@ -20,6 +20,8 @@ const PROFILE_PURPOSE: &str = "profile";
 const SAMPLE_COUNT: u64 = 256;
 /// The number of logs that one slice examines.
 const SLICE_LOG_COUNT: usize = 256;
+/// A commit runs at most one slice for each this many arrivals in it.
+const POSITIONS_PER_SLICE: u64 = 64;
 /// The payload size at which a slice ends early.
 const SLICE_BYTES: u64 = 4 << 20;
 /// How long the entries that the user scrolled back to are evicted last.
@@ -112,11 +114,16 @@ impl Store {
                 .counters
                 .position
                 .saturating_sub(self.committed_position);
-            for _ in 0..=position_count / (SLICE_ENTRY_COUNT / 2) {
+            // Where logs are short, a slice evicts few entries, and several are needed.
+            let entry_count_min = self.counters.entry_count.saturating_sub(2 * position_count);
+            for _ in 0..=position_count / POSITIONS_PER_SLICE {
                 if !self.evict_slice()? {
                     break;
                 }
                 self.needs_maintenance = true;
+                if self.counters.entry_count < entry_count_min {
+                    break;
+                }
             }
         }
         Ok(())
