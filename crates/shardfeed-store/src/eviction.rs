@@ -246,6 +246,8 @@ impl Store {
         // Half the excess at most, so that an error of the estimate does not favour the last logs.
         let index =
             (times.len() as u128 * u128::from(excess_bytes) / u128::from(2 * used_bytes)) as usize;
+        // Each sweep reads every log, so it should not evict too little either.
+        let index = index.max(times.len() / 50);
         sweep.limit_ms = times.get(index).copied().unwrap_or(u64::MAX);
         Ok(sweep)
     }
