@@ -8,7 +8,7 @@ bytes divided by the rate. Half of the floor allows 195 MB, signatures and proto
 
 ## Bounds
 
-At `aebb704`, `cargo run --release -p shardfeed-lab --example sharing_bound -- scenarios/valley-rejoin-1k.toml` computes the content
+At `aebb704`, The example `sharing_bound` (aebb704) computed the content
 that must cross the relays. Signatures, headers and certificates add about 37%.
 
 | Sharing | Content |
@@ -91,3 +91,31 @@ groups and 1,875 kbit/s. The floor is 247 s. With `lan_peers = 2`, the devices o
 The first runs with 300 devices took 1.04 x the floor, with 100 s of idle uplinks at the start. A profile of all
 processes pointed at search indexing. The cause was the lab's check on relays, which searched every topic for each
 changed root head (6ac3f43).
+
+## One mechanism for all topics
+
+Claims existed twice: in sessions between adjacent subscribers, and as a flood for groups. A flood costs every link of a village two frames per
+claim, and a circuit per member. That is too much for the thousands of public topics of a village, most of them under 1 kB.
+
+| Option | Outcome |
+|---|---|
+| Flood public claims too | Not built: by calculation over a million frames per village. |
+| The relay chooses who fetches | Not built. A member's devices use different relays. |
+| Claims travel up a tree of the LAN, and the holder replies along their paths | Chosen. A claim costs one path, and needs no rank or delay. |
+| A token for each pair of states | Not built. A member with an unsent message has a state of its own, and a group's weight would leak. Tokens count generations instead. |
+| The holder keeps the batches that it received | Not built. It exports its changes on request, whichever way they arrived. |
+
+| Fault | Change | Result |
+|---|---|---|
+| A village returns as many small trees. With 150 devices, 292 public topics got 601 grants. After a change of parent, a claim could wait for its own grant; 16 timed out. | `Held` tells a new parent of the holders, and a waiting phone accepts a grant. | 499 grants for 286 topics and no timeout; p99 3.9 to 1.8 s. The rest are fetched before the trees have joined. |
+| Under congestion a phone gets about 2 kB/s, so a large group's holder needed longer than the 30 s limit. | The wait grows in proportion to the phone's own fetches, and continues while its link is busy. | See the table. |
+
+`valley-rejoin-1k`, single runs on four 8-core machines, with a bound of 48.7 s. Other commits lie between them.
+
+| Waiting | p99 | From relays | Group deltas | Circuits | Public | Timeouts |
+|---|--:|--:|--:|--:|--:|--:|
+| At most 30 s | 94.1 s | 143.8 MB | 86.7 MB | 13.3 MB | 30.2 MB | 2,045 |
+| While the link is busy | 83.5 s | 125.8 MB | 75.5 MB | 9.7 MB | 29.0 MB | 449 |
+
+The uplinks are full for the whole rejoin, so what remains is bytes. A third of the 38,000 grants fall in the first 10 s, while the trees are still joining;
+how many of those are second copies was not counted. Devices receive 1.2 GB over all links, three times the content, because a reply crosses about six links.
