@@ -81,6 +81,7 @@ Single runs of `relay-loss.toml` with 8 relays on four 8-core machines, with the
 | One relay down for 90 s | 12.7 s |
 | The same without LAN links; the uplinks were 96% full in the second second, and the remaining one stayed full | 21.0 s |
 | Both relays down for 30 s | 42.7 s |
+| A fifth of the devices flap for 30 s, from 4 s on; ten joins had all announcements after 9.1 s | 14.0 s |
 
 A profile of a relay in the run without LAN links was flat: signature checks led with 5%, and the scheduler took 1%.
 
