@@ -97,7 +97,8 @@ impl Fixture {
         let (author, group_id) = network.call(primary, |app| {
             let group_id = app.create_group(NewGroup {
                 name: "灌溉".into(),
-                members_can_invite: true, mirror_ids: None,
+                members_can_invite: true,
+                mirror_ids: None,
             })?;
             publish_post(app, "Rice harvest 水稻收割")?;
             publish_text(app, Audience::Group(group_id), "first message")?;

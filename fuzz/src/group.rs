@@ -189,6 +189,7 @@ pub(crate) fn create_envelope_seeds() -> Seeds {
         invitation: Invitation {
             descriptor: DESCRIPTOR.clone(),
             attestation,
+            preview: Default::default(),
         },
         keys: vec![EpochKey::generate(rng)],
     };

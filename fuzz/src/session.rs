@@ -46,6 +46,7 @@ impl<'a> SessionEnd<'a> {
                 local_key: keys[side],
                 is_relay: is_relay[side],
             },
+            Default::default(),
             create_rng(side as u64),
         );
         for (byte, subscription) in (0..4).zip(subscriptions) {
