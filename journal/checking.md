@@ -153,3 +153,56 @@ Release 0.1.0 passed 240 power losses on 20 machines (257,849 acknowledged entri
 
 At `6ad6993`, 16 history runs (1,163 faults, 53,815 acknowledged entries, slowest delivery 31.6 s) and 3,000 simulation seeds passed.
 At `44297e2`, `valley-rejoin-1k` with seed 2 had a p99 of 98.6 s and joins of 5.2 s and 9.6 s.
+
+## Membership and device changes racing the faults
+
+A model that wrote none of the product's changes since `aebb704` derived the checks from the promises, not from the code.
+All runs were on a shared 32-core virtual machine at load averages of 50 to 160.
+
+| Promise | Checked by |
+|---|---|
+| P1: nothing acknowledged or shown is lost; `stored_elsewhere` is true | Both. Neither checks that the mark covers attachments. |
+| A removal withdraws nothing, and all members show what a remaining one had accepted | Both |
+| No removed user or device returns; no device is revoked unless it was named | Both |
+| P2: no gap, no merged branch, forks flagged | Both; budgets and pushed runs only in the simulation |
+| A chat has one causal order, whatever the clocks say | Both |
+| P3: outsiders get nothing; a mirror reads no text, file or name; a removed party gets nothing more | History checker, scenarios; the simulation on what nodes show |
+| P4: 60 s on any path, also beside peers that stall, crawl or flood | Both; those peers only in the simulation |
+
+Two deliberate failures show that the checks can fail. Without the comparison of the previous hash in `attach_run`, 19 of
+500 seeds and `run_that_continues_another_branch.ron` fail: a step now offers a run without comparing hashes, and each
+entry must follow the one that its author had written. Release `aebb704` fails the history checker with a withdrawn entry.
+Before the new router, 19 of 40 seeds with a crowd of faulty peers failed, some of them through an error of the model; with it,
+none of 24 did.
+
+### History checker
+
+| Build | Seeds | Faults | Acknowledged entries | Result |
+|---|---|--:|--:|---|
+| Shortly before `510f886` | 11, wrong clocks | | | A paged list omitted 14 stored posts. They were dated a day ahead, and were sorted again behind the cursor once the clock was right. |
+| `510f886` | 13, 14 | 167 | 11,807 | No violation; slowest delivery 9.3 s |
+| `44b1c03` | 21, 22; 24 with wrong clocks | 277 | 20,317 | No violation; slowest delivery 11.6 s |
+| `44b1c03` | 23, wrong clocks | | | No violation up to the fork check, which could not run because the node noticed the rollback |
+
+One further run ended when a relay got SIGHUP. The checker had been started in the background by a shell that then exited,
+and the kernel sends that signal to an orphaned process group with a stopped member. This may also explain the two
+exits above. `setsid` avoids it.
+
+### Simulation
+
+At `44b1c03`, 30 of the seeds 0 to 1,999 failed. The others had 19,123 faults, 3,180 removals and 327,900 entries.
+
+| Check | Failed | Minimized cases |
+|---|--:|---|
+| Secrecy | 2 | 1906: a user revokes a device and then joins a group by code. The revoked device joins with the same code and reads new messages. |
+| Delivery | 11 | 68: after a budget is raised, a post behind a forwarder does not arrive in 60 s. 439: a recovered device behind phones does not get its user's posts. Also a leaver's message that went to a member who had left too. |
+| A read failed | 5 | On a full disk, a read that follows a failed commit returns `disk_full`. |
+| Roster | 4 | |
+| Removal | 3 | 1809: a newly linked device shows a message that an excluded member wrote after the exclusion. |
+| Stored elsewhere | 3 | In an earlier sweep, a restored device got its own message back from a relay's memory and marked it as stored. |
+| Withdrawal | 1 | 1326: with a budget on the mirror, a deletion makes a member stop showing the next message. |
+| Devices | 1 | |
+
+The cases without a description were not examined, and some may be errors of the model. The model accepts two behaviours that the
+promises do not: a node hides older entries until a gap left by a peer's eviction is filled, and a relay that the
+device's user did not add is no path for it. With relays that dial devices, 127 of 600 seeds failed at `686f0bf`.

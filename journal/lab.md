@@ -162,3 +162,18 @@ single runs of the nodes of `aebb704` on a shared machine gave:
 
 A year of `aged-valley` would be 22 million entries, most of which no running phone subscribes to. `aged-village` keeps a
 phone's 300 follows, 40 groups and 6,000 entries a day with a tenth of the members.
+
+## Sleeping phones and years of history
+
+Single runs at `686f0bf` on a saturated host. `sleeping-phones` was cut to 150 devices, 6 relays and 320 s of sleep, which gave 156 wakes.
+
+| `mirror_share` | Wake p50 | p99 | Missed | Overhead per wake | Undelivered at the end | In direct chats |
+|---|--:|--:|--:|--:|--:|--:|
+| 1 | 1.0 s | 86 s | 11 | 19.5 kB | 36.7% | 0% |
+| 0 | 7.6 s | 268 s | 40 | 18.0 kB | 37.8% | 75% |
+
+The misses were not traced. The undelivered share is mostly what was written after a device's last wake. Stand-ins never sleep, so
+only direct chats show what a mirror adds, and this run has few of their messages.
+
+`aged-village` with a year of history took 87 s to set up. Its rejoin had a p99 of 4.7 s against a bound of 3.3 s, and its join
+had all announcements after 5.6 s. The new phone still lacked 12 of its 20 newest entries after 140 s. Five years were not run.
