@@ -17,6 +17,8 @@ use super::{Result, SessionId};
 
 /// One page of a timeline has entries of at most this many logs.
 pub(super) const RECENT_LOG_COUNT: usize = 20;
+/// The logs that a new device pulls first. The margin is for entries that are written meanwhile or not shown.
+const FIRST_LOG_COUNT: usize = 30;
 /// A device with fewer empty topics fetches them in the ordinary way.
 const MIN_EMPTY_TOPIC_COUNT: usize = 8;
 
@@ -96,7 +98,7 @@ impl FirstFetch {
         {
             self.newest_times.extend(times.iter().copied().map(Reverse));
         }
-        while self.newest_times.len() > RECENT_LOG_COUNT {
+        while self.newest_times.len() > FIRST_LOG_COUNT {
             self.newest_times.pop();
         }
     }
@@ -109,7 +111,7 @@ impl FirstFetch {
         let oldest = self
             .newest_times
             .peek()
-            .filter(|_| self.newest_times.len() == RECENT_LOG_COUNT);
+            .filter(|_| self.newest_times.len() == FIRST_LOG_COUNT);
         oldest.map_or(1, |time_ms| time_ms.0)
     }
 }
