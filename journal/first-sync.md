@@ -83,3 +83,17 @@ With a month of history, the 20 newest entries took 387 s. Each group has its ow
 | The device surveys every topic, pulls the 20 newest logs of all, and holds back the rest | Chosen. In a simulation with 30 users and 20 groups at 1 Mbit/s, the first page takes 4.2 s instead of 18.7 s. |
 | End a held circuit, and let the router try again | Dropped. The router's rounds grow fourfold and then pause for 40 s. |
 | Let a new device's groups come as shared deltas | 9.5 s in the same simulation, because a delta carries a whole group. With circuits it is 4.1 s. |
+
+Single runs on a saturated machine, for the 20 newest entries:
+
+| Scenario | Change | Time |
+|---|---|--:|
+| `aged-valley` | The survey, with the earlier router | 17.1 s, from 387 s |
+| `aged-village` with 1,500 entries per member, debug build | The order also lasts while the own topic arrives | 26.4 s |
+| The same | The 30 newest logs instead of 20 | 11.9 s |
+
+In a trace of `aged-valley`, the groups opened only after 10 s, which the user's own topic took. In `aged-village`, one public entry of the page came with the
+history; entries written during the fetch had probably displaced its log from the 20. The groups' control sessions take about 4 s of the link.
+
+A live entry of a log that the device lacks still waits behind the buffered history of its group's circuit, which shares the link with 40 others. With a year of
+history that took 28 s at the median. Pulling the history of only a few groups at a time was not tried.
