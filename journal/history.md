@@ -69,8 +69,13 @@ pages, 0.79 with 4 KiB and 0.79 with the previous release (five alternating runs
 Version 2 rewrites no entry. A store of 150,000 entries from the previous release started in 1.9 s, listed the same entries in the same order, and
 shrank from 67 to 41 MB with its new indexes. While it then deleted a group of 75,000 messages, the slowest status call took 61 ms.
 
+The first sweeps halved the remaining excess each time, and every sweep reads all logs: evicting 156,000 of 1,590,000 entries from 240,000 logs took
+64,036 slices and 219 s, and the same at 15,000,000 entries did not finish in 5 minutes. With at least 2% of the entries per sweep, and 4 KiB pages, it takes
+5,535 slices and 76 s. The large store was not run again.
+
 ## Not solved
 
+- **Long eviction slices.** In that run p99 was 76 ms, but the longest slice with its commit took 2.8 s, on a disk shared with other builds. It was not traced.
 - **Bytes per entry.** With 36 Chinese characters per post, a phone stores about 250 B beyond the content; it was about 415 B. The target is 200 B.
   The entry's row takes about 75 B, of which the hash is 32, the search index about 80 B, and the two other indexes about 45 B. The rest is unused space in pages.
 - **Linking and revoking a device.** In a simulated network with 40 shared groups, the other member's traffic is 189 kB the first time and 1.31 MB the

@@ -15,6 +15,8 @@ use crate::{LogKind, LogRow, NewLog, Scope, Store, StoreError};
 
 /// The number of invitations, and that of notices, that an inbox keeps.
 pub const MAX_INBOX_ENVELOPES: usize = 256;
+/// A larger envelope counts as an invitation, so that a full inbox stays below 4 MiB.
+const MAX_NOTICE_BYTES: usize = 4 << 10;
 
 /// The priority follows the clock in steps of an hour, so it reveals little about the sender.
 const PRIORITY_STEP_MS: u64 = 3_600_000;
@@ -24,10 +26,11 @@ fn compute_envelope_id(recipient: &UserId, sealed: &[u8]) -> LogId {
     LogId(compute_hash("shardfeed v1 envelope id", &[&recipient.0, sealed]).0)
 }
 
-/// A notice starts with a byte of at least 0x80. Its head has the zero hash.
+/// A notice starts with a byte of at least 0x80 and has at most [`MAX_NOTICE_BYTES`]. Its head has the zero hash.
 fn build_envelope_head(recipient: &UserId, envelope: &Envelope) -> Head {
     let head = build_empty_head(compute_envelope_id(recipient, &envelope.sealed));
-    let is_notice = envelope.sealed.first().is_some_and(|byte| *byte >= 0x80);
+    let is_notice = envelope.sealed.first().is_some_and(|byte| *byte >= 0x80)
+        && envelope.sealed.len() <= MAX_NOTICE_BYTES;
     Head {
         sequence: envelope.priority,
         hash: if is_notice {
