@@ -182,6 +182,7 @@ none of 24 did.
 | Shortly before `510f886` | 11, wrong clocks | | | A paged list omitted 14 stored posts. They were dated a day ahead, and were sorted again behind the cursor once the clock was right. |
 | `510f886` | 13, 14 | 167 | 11,807 | No violation; slowest delivery 9.3 s |
 | `44b1c03` | 21, 22; 24 with wrong clocks | 277 | 20,317 | No violation; slowest delivery 11.6 s |
+| `ed984d9` | 31, 32 | 187 | 13,924 | No violation; slowest delivery 6.5 s |
 | `44b1c03` | 23, wrong clocks | | | No violation up to the fork check, which could not run because the node noticed the rollback |
 
 One further run ended when a relay got SIGHUP. The checker had been started in the background by a shell that then exited,
@@ -194,7 +195,7 @@ At `44b1c03`, 30 of the seeds 0 to 1,999 failed. The others had 19,123 faults, 3
 
 | Check | Failed | Minimized cases |
 |---|--:|---|
-| Secrecy | 2 | 1906: a user revokes a device and then joins a group by code. The revoked device joins with the same code and reads new messages. |
+| Secrecy | 2 | 1906: a user revokes a device and then joins a group by code. The revoked device joins with the same code and reads new messages. Fixed: a join now copies the user's revocations; `join_after_a_revocation.ron`. |
 | Delivery | 11 | 68: after a budget is raised, a post behind a forwarder does not arrive in 60 s. 439: a recovered device behind phones does not get its user's posts. Also a leaver's message that went to a member who had left too. |
 | A read failed | 5 | On a full disk, a read that follows a failed commit returns `disk_full`. |
 | Roster | 4 | |
@@ -203,6 +204,6 @@ At `44b1c03`, 30 of the seeds 0 to 1,999 failed. The others had 19,123 faults, 3
 | Withdrawal | 1 | 1326: with a budget on the mirror, a deletion makes a member stop showing the next message. |
 | Devices | 1 | |
 
-The cases without a description were not examined, and some may be errors of the model. The model accepts two behaviours that the
+At `ed984d9`, seeds 135 and 168 of the first 200 failed. The cases without a description were not examined, and some may be errors of the model. The model accepts two behaviours that the
 promises do not: a node hides older entries until a gap left by a peer's eviction is filled, and a relay that the
 device's user did not add is no path for it. With relays that dial devices, 127 of 600 seeds failed at `686f0bf`.

@@ -30,6 +30,7 @@ impl App {
             GroupState::Invited | GroupState::Joining => {}
         }
         self.update_record(group_id, |record| record.state = GroupState::Joining)?;
+        self.bar_revoked_devices(group_id)?;
         self.share_group(group_id)?;
         self.review_group(group_id)?;
         self.push_action(Action::PrioritizeService(Service::GroupControl(group_id)));

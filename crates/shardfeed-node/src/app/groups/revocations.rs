@@ -18,6 +18,7 @@ use super::ledger::{Ledger, is_leaf};
 use super::record::GroupRecord;
 use crate::Result;
 use crate::app::App;
+use crate::app::identity::DeviceState;
 
 /// The devices that were revoked on this device, which therefore names their cut-offs.
 const REVOKED_NAMESPACE: &str = "group revocations/v1";
@@ -39,6 +40,18 @@ impl App {
         // The devices also know the control secrets of groups that the user may join later.
         let group_ids = self.groups.registry.list_ids();
         self.bar_devices(&group_ids, device_ids)
+    }
+
+    /// Bars the user's revoked devices from a group that this device joins, because an invite code
+    /// admits any device of its invitee.
+    pub(super) fn bar_revoked_devices(&mut self, group_id: GroupId) -> Result<()> {
+        let devices = self.list_devices()?.into_iter();
+        let revoked =
+            devices.filter(|device| device.state == DeviceState::Revoked && !device.is_local);
+        self.bar_devices(
+            &[group_id],
+            &Vec::from_iter(revoked.map(|device| device.device_id)),
+        )
     }
 
     /// Copies the removals of the user's `device_ids` into each of `group_ids`, now or on joining it.
