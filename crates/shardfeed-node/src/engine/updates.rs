@@ -308,8 +308,12 @@ impl Engine {
             } else {
                 0
             };
-            if kind == UpdateKind::Preview && !is_stored {
-                subscriber.is_urgent = true;
+            if kind == UpdateKind::Preview
+                && !is_stored
+                && !std::mem::replace(&mut subscriber.is_urgent, true)
+            {
+                self.handle_offer(channel, PART_BYTES);
+                self.router.expedite_claim(channel);
                 self.report_demand(channel);
             }
         }
@@ -320,9 +324,11 @@ impl Engine {
             && subscriber.fetch == Fetch::Idle
         {
             subscriber.fetch = Fetch::Claiming;
-            let topic = subscriber.topic;
-            self.report_demand(channel);
+            let (topic, is_urgent) = (subscriber.topic, subscriber.is_urgent);
             self.request_claim(topic, Claimant::Offer, byte_count);
+            if is_urgent {
+                self.router.expedite_claim(channel);
+            }
         }
     }
 
@@ -416,10 +422,9 @@ impl Engine {
     fn report_demand(&mut self, channel: ChannelId) {
         let subscriber = &self.subscribers.by_channel[&channel];
         let demand = match subscriber.fetch {
-            Fetch::Claiming => Demand::OnOffer,
+            Fetch::Idle | Fetch::Claiming => Demand::OnOffer,
             Fetch::ClaimingJoin => Demand::Deferred,
-            _ if subscriber.is_urgent => Demand::Urgent,
-            Fetch::Idle => Demand::OnOffer,
+            Fetch::Demanded if subscriber.is_urgent => Demand::Urgent,
             Fetch::Demanded => Demand::Ready,
         };
         self.router.set_demand(self.app.now, channel, demand);

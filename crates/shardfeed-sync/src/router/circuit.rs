@@ -14,6 +14,8 @@ use super::wire::{CircuitNumber, Frame, OpenRequest, Signal};
 use super::{ChannelId, CloseReason, Router, RouterEvent};
 use crate::{CircuitId, LinkId};
 
+/// This many initial bytes of every circuit are interactive, so a queue is not mistaken for a stall.
+pub(super) const INITIAL_INTERACTIVE_BYTES: usize = 400;
 const SWEEP_INTERVAL: Duration = Duration::from_secs(5);
 /// A circuit without any traffic for this time is reset.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(45);
@@ -25,6 +27,8 @@ pub(super) struct Leg {
     /// Sent together with the first signal.
     pub(super) unsent_request: Option<OpenRequest>,
     pub(super) is_urgent: bool,
+    /// How many more bytes need no turn. It never grows, which preserves their order.
+    pub(super) initial_bytes: usize,
 }
 
 pub(super) enum Side {
@@ -215,6 +219,13 @@ impl Router {
             uplink.schedule_flush(self.now);
         }
         let frame = encode_value(&Frame::Circuit { number, signal });
+        if let Some(remaining_bytes) = leg.initial_bytes.checked_sub(frame.len()) {
+            leg.initial_bytes = remaining_bytes;
+            self.outbox
+                .send_encoded(link, crate::Priority::Interactive, frame);
+            return true;
+        }
+        leg.initial_bytes = 0;
         let class = if is_urgent {
             Class::Urgent
         } else {

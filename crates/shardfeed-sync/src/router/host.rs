@@ -170,6 +170,9 @@ impl Host for ChannelHost<'_> {
             connected_at: neighbour.connected_at,
             round_trip_time: neighbour.round_trip_time,
             active_at: neighbour.active_at,
+            is_congested: port
+                .as_link()
+                .is_some_and(|link| self.outbox.has_streams(link)),
             has_repair_capacity: neighbour.repair_count < limit,
         }
     }

@@ -159,8 +159,12 @@ impl Outbox {
     }
 
     pub(super) fn send_frame(&mut self, link: LinkId, priority: Priority, frame: &Frame<'_>) {
+        self.send_encoded(link, priority, encode_value(frame));
+    }
+
+    pub(super) fn send_encoded(&mut self, link: LinkId, priority: Priority, frame: Vec<u8>) {
         if let Some(queues) = self.links.get_mut(&link) {
-            queues.append_frame(priority, encode_value(frame));
+            queues.append_frame(priority, frame);
             self.ready_links.insert(link);
         }
     }
@@ -210,6 +214,12 @@ impl Outbox {
         queues.turns.activate(class, Flow::Circuit(number));
         self.ready_links.insert(link);
         stream.byte_count
+    }
+
+    pub(super) fn has_streams(&self, link: LinkId) -> bool {
+        self.links
+            .get(&link)
+            .is_some_and(|queues| queues.stream_bytes > 0)
     }
 
     pub(super) fn has_stream(&self, link: LinkId, number: CircuitNumber) -> bool {

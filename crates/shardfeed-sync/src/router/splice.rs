@@ -3,7 +3,7 @@
 use shardfeed_core::Instant;
 
 use super::channel::{Pairing, PortId};
-use super::circuit::{Leg, Repair, Side};
+use super::circuit::{INITIAL_INTERACTIVE_BYTES, Leg, Repair, Side};
 use super::keys::{ChannelName, Tag};
 use super::limits::{MAX_CIRCUITS_PER_UPLINK, MAX_DIRECT_CIRCUITS_PER_LINK, MAX_HOP_COUNT};
 use super::local_end::Purpose;
@@ -171,6 +171,7 @@ impl Router {
                     number,
                     unsent_request: None,
                     is_urgent: request.is_urgent,
+                    initial_bytes: INITIAL_INTERACTIVE_BYTES,
                 };
                 self.insert_circuit(
                     [Side::Link(leg), side],
@@ -300,6 +301,7 @@ impl Router {
             number,
             unsent_request: Some(request),
             is_urgent: request.is_urgent,
+            initial_bytes: INITIAL_INTERACTIVE_BYTES,
         })
     }
 }

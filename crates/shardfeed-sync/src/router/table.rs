@@ -13,7 +13,7 @@ use super::local::LocalSubscription;
 use crate::LinkId;
 
 /// An evaluation visits every port, so the changes of a large channel share one.
-const EVALUATION_INTERVAL_PER_PORT: Duration = Duration::from_micros(50);
+const EVALUATION_INTERVAL_PER_PORT: Duration = Duration::from_micros(500);
 
 pub(super) struct ChannelEntry {
     pub(super) name: ChannelName,

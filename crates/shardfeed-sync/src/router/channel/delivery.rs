@@ -1,10 +1,13 @@
 //! Sending updates and deltas to the ports.
 
+use shardfeed_core::Instant;
+
 use super::delta::Progress;
 use super::log::HeldUpdate;
 use super::message::{DeltaFormat, Demand, ParentMessage, Update, UpdateKind};
 use super::port::{Delivery, Port, PortId, PortKind};
 use super::{Channel, Host};
+use crate::router::RepairConfig;
 use crate::router::limits::MAX_HOP_COUNT;
 use crate::router::outbox::Class;
 use crate::{LinkId, Priority};
@@ -13,6 +16,11 @@ use crate::{LinkId, Priority};
 pub(super) const TURN_BYTES: usize = 8 * 1024;
 /// A port with at least this weight gets its backlog before others, because many wait for it.
 const MIN_SHARED_WEIGHT: u8 = 4;
+
+/// A burst of updates has ended after a pause of its duration divided by this.
+const BURST_PAUSE_DIVISOR: u32 = 3;
+/// With this many ports, one gets each update without an offer, so that it can merge them.
+const MIN_COLLECTING_PORT_COUNT: usize = 16;
 
 /// Whether an update from `source` may go to `target`; if so, counts it. `None` is the parent.
 pub(super) fn admit_update(
@@ -57,6 +65,7 @@ impl Channel {
             }
         }
         if update.kind == UpdateKind::Backlog {
+            self.backlog_added_at = host.get_time();
             return;
         }
         let update = Update {
@@ -97,6 +106,7 @@ impl Channel {
     /// Requests a turn for each port that lacks something which is here, and confirms those that do not.
     pub(super) fn start_deliveries(&mut self, host: &mut impl Host) {
         let (now, newest) = (host.get_time(), self.log.get_version());
+        let (is_gathering, collector) = (self.is_gathering(host), self.select_collector(host));
         for index in 0..self.ports.len() {
             let port = &self.ports[index];
             if port.version == Some(newest) {
@@ -117,6 +127,12 @@ impl Channel {
                     },
                     _,
                 ) => is_urgent && !was_urgent,
+                (Delivery::Offered | Delivery::Postponed, Demand::OnOffer)
+                    if collector == Some(port.id) =>
+                {
+                    true
+                }
+                (Delivery::Postponed, Demand::OnOffer) => !is_gathering,
                 (_, Demand::Deferred) | (Delivery::Offered, Demand::OnOffer) => {
                     port.id == PortId::Local
                 }
@@ -125,9 +141,12 @@ impl Channel {
             if !needs_turn || self.count_pending_bytes(port).is_none() {
                 continue;
             }
-            let class = self.select_class(port);
+            let (class, was_late) = (
+                self.select_class(port),
+                port.delivery == Delivery::Postponed,
+            );
             self.ports[index].delivery = Delivery::Queued {
-                since: now,
+                since: if was_late { Instant::ZERO } else { now },
                 is_urgent,
             };
             match self.ports[index].id {
@@ -135,6 +154,50 @@ impl Channel {
                 PortId::Local => while self.send_backlog(index, Priority::Control, host) {},
             }
         }
+    }
+
+    /// Whether updates keep arriving. A LAN that fetched them now would have to fetch again, and would
+    /// reach a digest that no other relay knows.
+    fn compute_gathering_end(&self, config: &RepairConfig) -> Option<Instant> {
+        let (oldest, newest) = (self.log.get_oldest_time()?, self.backlog_added_at);
+        let limit = oldest + config.max_stall_extension;
+        let pause = (newest - oldest) / BURST_PAUSE_DIVISOR;
+        Some(if self.parent.has_more() {
+            limit
+        } else {
+            limit.min(newest + pause)
+        })
+    }
+
+    pub(super) fn is_gathering(&self, host: &mut impl Host) -> bool {
+        (self.compute_gathering_end(host.get_config()))
+            .is_some_and(|deadline| !host.has_passed(deadline))
+    }
+
+    /// Returns the port that gets the updates without an offer, if no port has them yet. That is worth
+    /// a second copy on one LAN if many ports wait, or if the updates would otherwise expire.
+    fn select_collector(&self, host: &mut impl Host) -> Option<PortId> {
+        let oldest = self
+            .log
+            .get_oldest_time()
+            .filter(|_| self.head.version < self.log.get_version())?;
+        let deadline = oldest + host.get_config().hold_timeout * 3 / 4;
+        if self.ports.len() < MIN_COLLECTING_PORT_COUNT && !host.has_passed(deadline) {
+            return None;
+        }
+        let ports = self.ports.iter().filter(|port| {
+            port.is_reliable()
+                && port.kind == PortKind::Device
+                && port.report.demand != Demand::Deferred
+        });
+        ports
+            .max_by_key(|port| {
+                (
+                    port.version,
+                    port.shuffle(u64::from_le_bytes(port.first_base)),
+                )
+            })
+            .map(|port| port.id)
     }
 
     fn select_class(&self, port: &Port) -> Class {
@@ -186,16 +249,19 @@ impl Channel {
         if is_urgent != (class == Class::Urgent) {
             return;
         }
-        let (byte_count, config) = (self.count_pending_bytes(port), host.get_config());
+        let (byte_count, config) = (self.count_pending_bytes(port), *host.get_config());
         let needs_offer = port.report.demand == Demand::OnOffer
             && port.report.format != DeltaFormat::Unsupported
             && port.delta_position.is_none()
             && host.is_relay()
             && byte_count > Some(0)
             && (byte_count > Some(config.max_unoffered_bytes)
-                || host.get_time() - since > config.max_unoffered_delay);
+                || host.get_time() - since > config.max_unoffered_delay)
+            && self.select_collector(host) != Some(port.id);
         if port.report.demand == Demand::Deferred {
             self.ports[index].delivery = Delivery::Unconfirmed;
+        } else if needs_offer && self.is_gathering(host) {
+            self.ports[index].delivery = Delivery::Postponed;
         } else if needs_offer {
             let offer = ParentMessage::Offer(byte_count.unwrap_or(0) as u32);
             host.send_to_port(port.id, port.alias, class.get_priority(), offer);

@@ -46,20 +46,13 @@ impl Delta {
                     && port.report.format >= self.request.format
                     && port.is_reliable()
                     && port.version < Some(self.version)
-                    && (port.version.is_none() || port.is_at_base())
+                    && (port.version.is_none() || port.is_at_base)
             }
         }
     }
 
     pub(super) fn count_bytes(&self) -> usize {
         self.byte_count
-    }
-}
-
-impl Port {
-    /// Whether the port has been given nothing since it was at its base.
-    fn is_at_base(&self) -> bool {
-        self.is_acknowledged() && self.report.digest == self.report.base
     }
 }
 
@@ -185,7 +178,9 @@ impl Channel {
                 }
             }
         }
-        self.request_merged_delta(host);
+        if !self.is_gathering(host) {
+            self.request_merged_delta(host);
+        }
     }
 
     /// Removes the deltas that have failed or expired, or that nobody needs.
@@ -259,8 +254,11 @@ impl Channel {
             return;
         };
         let mut waiting = self.ports.iter().filter(|port| {
-            port.version.is_some_and(|version| version <= limit)
-                && port.is_at_base()
+            let delta_version = self.deltas.find_for_port(port).map(|delta| delta.version);
+            delta_version
+                .or(port.version)
+                .is_some_and(|version| version <= limit)
+                && (port.is_at_base || port.version.is_none())
                 && port.is_reliable()
                 && port.report.format == DeltaFormat::Packed
         });

@@ -43,7 +43,8 @@ impl Channel {
                 continue;
             }
             let of_digest = self.log.find_version(port.report.digest);
-            let known = of_digest.max(self.log.find_version(port.report.base));
+            let of_base = self.log.find_version(port.report.base);
+            let known = of_digest.max(of_base);
             port.version = port.version.filter(|version| *version >= floor);
             port.acknowledged_version = port
                 .acknowledged_version
@@ -57,6 +58,9 @@ impl Channel {
                 repair
                     .version
                     .get_or_insert(*port.version.get_or_insert(newest));
+                if repair.is_for_history && of_digest >= repair.version {
+                    port.standing = Standing::Following;
+                }
             }
             // A port holds the updates that it sent.
             let is_own = |source| source == Some(port.id);
@@ -69,6 +73,7 @@ impl Channel {
             if port.is_acknowledged() {
                 port.acknowledged_version = port.version;
             }
+            port.is_at_base = port.version == of_base;
             if port.version.is_some() {
                 port.delta_failure_count = 0;
             }

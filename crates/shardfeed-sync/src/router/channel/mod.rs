@@ -47,6 +47,8 @@ pub(super) struct LinkActivity {
     pub(super) round_trip_time: Duration,
     /// When it last carried part of a delta or a circuit's record.
     pub(super) active_at: Instant,
+    /// Whether records of circuits wait for it at this node.
+    pub(super) is_congested: bool,
     /// Whether it may be the target of another repair.
     pub(super) has_repair_capacity: bool,
 }
@@ -107,6 +109,7 @@ pub(super) struct Channel {
     last_inserted_at: Instant,
     /// How many circuits from elsewhere have asked for any subscriber.
     retry_count: u32,
+    backlog_added_at: Instant,
     head: Head,
     log: UpdateLog,
     deltas: Deltas,

@@ -41,6 +41,8 @@ pub(super) enum Delivery {
     Idle,
     /// They wait for the link's turn.
     Queued { since: Instant, is_urgent: bool },
+    /// They are offered once no more arrive.
+    Postponed,
     /// They wait for the port's demand.
     Offered,
     /// Everything that was held has been sent, or the offer has lapsed.
@@ -75,6 +77,8 @@ pub(super) struct Port {
     pub(super) counted_at: Instant,
     /// Whether a backlog is unacknowledged, which a live update could overtake.
     pub(super) has_backlog_in_flight: bool,
+    /// Whether the port's version is that of its base, so that a delta would repeat nothing.
+    pub(super) is_at_base: bool,
     pub(super) delivery: Delivery,
     /// The id of the delta that the port is receiving, and the index of its next part.
     pub(super) delta_position: Option<(u8, u16)>,
@@ -107,6 +111,7 @@ impl Port {
             update_count: 0,
             counted_at: now,
             has_backlog_in_flight: false,
+            is_at_base: false,
             delivery: Delivery::Idle,
             delta_position: None,
             delta_failure_count: 0,

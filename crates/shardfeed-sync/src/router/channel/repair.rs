@@ -18,7 +18,7 @@ const ROUND_GROWTH: u32 = 4;
 /// A port that serves this many circuits is avoided for one stall timeout. Repaired ports take over.
 const MAX_PARTNER_COUNT: u16 = 2;
 /// After this many rounds, the digest of a port is taken to be as valid as any other.
-const PERSISTENT_ROUND: u8 = 3;
+const PERSISTENT_ROUND: u8 = 4;
 /// How often a repair that waits for capacity is reconsidered, and the pause between urgent rounds.
 const RECHECK_INTERVAL: Duration = Duration::from_millis(250);
 
@@ -36,6 +36,8 @@ pub(in crate::router) struct Pairing {
 pub(super) struct Repair {
     /// The circuits must bring the port to this version. Updates bring the rest.
     pub(super) version: Option<Version>,
+    /// Whether the port had no version, so that any digest with one ends the repair.
+    pub(super) is_for_history: bool,
     /// The number of rounds that have ended.
     round: u8,
     /// When the current round started, or the last one ended.
@@ -70,6 +72,7 @@ impl Port {
             self.delta_position = None;
             self.standing = Standing::Repairing(Box::new(Repair {
                 version: None,
+                is_for_history: self.version.is_none(),
                 round: 0,
                 changed_at: now,
                 circuit_count: 0,
@@ -103,13 +106,8 @@ impl Channel {
             if port.kind == PortKind::Shared {
                 continue;
             }
-            // A pinned relay acknowledges once one of its own subscribers has been served.
-            let timeout = config.max_stall_extension
-                + if port.is_forwarder() {
-                    config.hold_timeout
-                } else {
-                    Duration::ZERO
-                };
+            // A forwarder acknowledges once one of its own subscribers has been served.
+            let timeout = config.hold_timeout * (1 + u32::from(port.is_forwarder()));
             if !port.is_acknowledged() && host.has_passed(port.counted_at + timeout) {
                 port.update_count = port.report.update_count;
                 port.start_repair(now, "it does not acknowledge");
@@ -136,6 +134,7 @@ impl Channel {
     fn is_round_due(&mut self, index: usize, host: &mut impl Host) -> bool {
         let (now, config) = (host.get_time(), *host.get_config());
         let port = &mut self.ports[index];
+        let awaits_updates = port.version < Some(self.log.get_version()) || !port.is_acknowledged();
         let Standing::Repairing(repair) = &mut port.standing else {
             return false;
         };
@@ -145,7 +144,8 @@ impl Channel {
             let deadline = (repair.changed_at.max(activity.active_at) + timeout)
                 .min(repair.changed_at + config.max_stall_extension);
             // The circuits stay open, in case their paths are merely slow.
-            let is_stalled = host.has_passed(deadline);
+            let is_stalled = host.has_passed(deadline)
+                && (!activity.is_congested || host.has_passed(now + config.stall_timeout));
             if is_stalled {
                 repair.end_round(now);
             }
@@ -157,6 +157,7 @@ impl Channel {
                 _ if repair.tried_count.is_none() && self.last_inserted_at <= repair.listed_at => {
                     config.retry_interval
                 }
+                _ if awaits_updates => config.max_stall_extension,
                 Demand::Urgent => RECHECK_INTERVAL,
                 _ => config.divergence_timeout,
             };
@@ -232,7 +233,7 @@ impl Channel {
             }
             candidates.sort_unstable();
             let count = match tried_count {
-                Some(_) => ROUND_GROWTH.saturating_pow(round.into()),
+                Some(_) => ROUND_GROWTH.saturating_pow((round - 1).into()),
                 None => candidates
                     .iter()
                     .filter(|(is_tried, ..)| !is_tried)

@@ -140,6 +140,18 @@ impl Router {
         self.flush_claims();
     }
 
+    /// Lets a requested claim pass the ones that wait for the window, because a user waits for it.
+    pub fn expedite_claim(&mut self, channel: ChannelId) {
+        let claim = self.lan.own.get_claim_mut(channel);
+        if let Some(claim) = claim.filter(|claim| claim.get_state() == ClaimState::Queued) {
+            claim.is_paced = false;
+            self.lan
+                .own
+                .set_state(self.now, channel, ClaimState::Queued, None);
+            self.flush_claims();
+        }
+    }
+
     /// Withdraws a request, or ends its fetch once the data has been imported.
     pub fn release_claim(&mut self, now: Instant, channel: ChannelId, claimant: Claimant) {
         self.now = now;
