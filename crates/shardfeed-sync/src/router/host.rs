@@ -7,6 +7,7 @@ use shardfeed_core::{Instant, SeededRng};
 use super::channel::{
     Channel, ChildMessage, Declaration, Host, LinkActivity, Pairing, ParentMessage, PortId,
 };
+use super::circuit::Circuits;
 use super::keys::ChannelKey;
 use super::limits::MAX_QUEUED_BYTES;
 use super::meter::ForwardingMeter;
@@ -29,6 +30,7 @@ pub(super) struct ChannelHost<'a> {
     neighbours: &'a BTreeMap<LinkId, Neighbour>,
     /// `None` also for a public channel that is not declared.
     uplink: Option<&'a Uplink>,
+    circuits: &'a Circuits,
     outbox: &'a mut Outbox,
     meter: &'a mut ForwardingMeter,
     events: &'a mut VecDeque<RouterEvent>,
@@ -76,6 +78,7 @@ impl Router {
             uplink: (self.uplink.as_ref()).filter(|uplink| {
                 entry.name.as_subscription().is_none() || uplink.get_alias(id).is_some()
             }),
+            circuits: &self.circuits,
             outbox: &mut self.outbox,
             meter: &mut self.meter,
             events: &mut self.events,
@@ -151,12 +154,16 @@ impl Host for ChannelHost<'_> {
     }
 
     fn get_activity(&self, port: PortId) -> LinkActivity {
-        let Some(neighbour) = port.as_link().and_then(|link| self.neighbours.get(&link)) else {
+        let Some((link, neighbour)) = port
+            .as_link()
+            .and_then(|link| Some((link, self.neighbours.get(&link)?)))
+        else {
             return LinkActivity {
                 has_repair_capacity: true,
                 ..LinkActivity::default()
             };
         };
+        let circuits = self.circuits.get_link(link);
         let factor = if neighbour.is_trusted() {
             BACKHAUL_REPAIR_FACTOR
         } else {
@@ -169,11 +176,9 @@ impl Host for ChannelHost<'_> {
         LinkActivity {
             connected_at: neighbour.connected_at,
             round_trip_time: neighbour.round_trip_time,
-            active_at: neighbour.active_at,
-            is_congested: port
-                .as_link()
-                .is_some_and(|link| self.outbox.has_streams(link)),
-            has_repair_capacity: neighbour.repair_count < limit,
+            active_at: neighbour.active_at.max(circuits.active_at),
+            is_congested: self.outbox.has_streams(link),
+            has_repair_capacity: circuits.repair_count < limit,
         }
     }
 

@@ -54,7 +54,7 @@ impl Router {
             entry.local = None;
             entry.state.remove_port(PortId::Local);
             self.local_channel_count -= 1;
-            self.reset_channel_circuits(channel);
+            self.run_circuits(|circuits, io| circuits.reset_channel_circuits(io, channel));
             for link in self.sharing_links.clone() {
                 self.set_shared(now, link, channel, false);
             }

@@ -1,7 +1,6 @@
 //! Estimates of the memory that the router holds for a neighbour.
 
 use super::Router;
-use super::circuit::Side;
 use crate::{CircuitId, LinkId, MemoryUsage};
 
 /// An alias and a port.
@@ -23,25 +22,15 @@ impl Router {
             return MemoryUsage::default();
         };
         let alias_count = neighbour.aliases.len();
-        let mut usage = MemoryUsage {
+        let usage = MemoryUsage {
             exclusive_bytes: self.outbox.count_link_bytes(link)
                 + alias_count * ALIAS_BYTES
-                + neighbour.circuits.len() * 2 * SIDE_BYTES
+                + self.circuits.get_link(link).count_circuits() * 2 * SIDE_BYTES
                 + neighbour.channel_charge.saturating_sub(alias_count) * SELECTION_UNIT_BYTES,
             shared_item_count: alias_count,
         };
-        if neighbour.local_circuit_count == 0 {
-            return usage;
-        }
-        for id in neighbour.circuits.values() {
-            for side in &self.circuits[id].sides {
-                if let Side::Local(end) = side {
-                    usage = usage
-                        + end.endpoint.get_buffered_bytes().into()
-                        + estimate_owner_memory(*id);
-                }
-            }
-        }
-        usage
+        (self.circuits.iter_local_ends(link)).fold(usage, |usage, (id, buffered_bytes)| {
+            usage + buffered_bytes.into() + estimate_owner_memory(id)
+        })
     }
 }

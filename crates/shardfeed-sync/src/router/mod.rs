@@ -8,14 +8,12 @@
 mod channel;
 mod circuit;
 mod config;
-mod endpoint;
 mod host;
 mod interest;
 mod keys;
 mod lan;
 mod limits;
 mod local;
-mod local_end;
 mod lookup;
 mod memory;
 mod meter;
@@ -40,9 +38,9 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use shardfeed_core::{Instant, SeededRng, Subscription};
 
-use crate::{CircuitId, LinkId, PeerInfo, Priority};
+use crate::{LinkId, PeerInfo, Priority};
 pub use channel::{DeltaFormat, Demand, UpdateKind};
-use circuit::Circuit;
+use circuit::Circuits;
 pub use config::RepairConfig;
 pub use lan::{ClaimConfig, ClaimEvent, ClaimRequest, Claimant, MAX_SHARED_BYTES, SharedChanges};
 pub use limits::{MAX_DELTA_BYTES, MAX_UPDATE_BYTES};
@@ -73,8 +71,8 @@ pub struct Router {
     neighbours: BTreeMap<LinkId, Neighbour>,
     /// The links that have had a shared channel.
     sharing_links: BTreeSet<LinkId>,
-    /// The links on which a direct circuit has ended while others were queued.
-    direct_ready_links: BTreeSet<LinkId>,
+    /// The links that may have queued direct circuits.
+    direct_queue_links: BTreeSet<LinkId>,
     topology: Topology,
     uplink: Option<Uplink>,
     channels: ChannelTable,
@@ -85,19 +83,12 @@ pub struct Router {
     unmatched: BTreeSet<Subscription>,
     refusals: refusal::Refusals,
     lan: lan::LanSharing,
-    circuits: BTreeMap<CircuitId, Circuit>,
-    next_circuit_id: u64,
-    /// The ephemeral keys of the circuits whose handshake this node started.
-    opening_keys: BTreeSet<endpoint::EphemeralKey>,
-    /// Circuits whose local end may have something to send.
-    unflushed_circuits: BTreeSet<CircuitId>,
-    sweep_at: Option<Instant>,
+    circuits: Circuits,
     tunnel: Tunnel,
     meter: ForwardingMeter,
     saves: SaveSchedule,
     outbox: Outbox,
     events: VecDeque<RouterEvent>,
-    counters: RouterStatus,
 }
 
 impl Router {
@@ -111,7 +102,7 @@ impl Router {
             now: Instant::ZERO,
             neighbours: BTreeMap::new(),
             sharing_links: BTreeSet::new(),
-            direct_ready_links: BTreeSet::new(),
+            direct_queue_links: BTreeSet::new(),
             topology,
             uplink: None,
             channels: ChannelTable::default(),
@@ -120,17 +111,12 @@ impl Router {
             unmatched: BTreeSet::new(),
             refusals: refusal::Refusals::default(),
             lan,
-            circuits: BTreeMap::new(),
-            next_circuit_id: 0,
-            opening_keys: BTreeSet::new(),
-            unflushed_circuits: BTreeSet::new(),
-            sweep_at: None,
+            circuits: Circuits::default(),
             tunnel: Tunnel::Unneeded,
             meter: ForwardingMeter::default(),
             saves: SaveSchedule::default(),
             outbox: Outbox::default(),
             events: VecDeque::new(),
-            counters: RouterStatus::default(),
         }
     }
 
@@ -145,11 +131,10 @@ impl Router {
             parent: self.get_uplink_link(),
             tree_depth: self.topology.get_depth(),
             channel_count: self.channels.count_channels(),
-            circuit_count: self.circuits.len(),
+            circuit_count: self.circuits.count_circuits(),
             held_bytes: self.channels.count_held_bytes(),
             queued_bytes: self.outbox.get_bulk_bytes(),
             forwarded_bytes: self.meter.forwarded_bytes,
-            ..self.counters
         }
     }
 
@@ -164,6 +149,7 @@ impl Router {
         self.now = now;
         let neighbour = Neighbour::new(now, peer, SavedTables::decode(saved_state));
         self.outbox.add_link(link);
+        self.circuits.add_link(link, peer.role);
         self.saves.add_link(now, link);
         self.topology.add_link(now, link, peer.kind);
         if neighbour.is_unchosen_relay {
@@ -177,22 +163,14 @@ impl Router {
     /// Removes a link and returns the state to save for its peer.
     pub fn handle_link_down(&mut self, now: Instant, link: LinkId) -> Option<Vec<u8>> {
         self.now = now;
-        let circuits: Vec<CircuitId> = self
-            .neighbours
-            .get(&link)?
-            .circuits
-            .values()
-            .copied()
-            .collect();
+        self.neighbours.get(&link)?;
         let state = self.encode_peer_state(link);
         self.outbox.remove_link(link);
         if self.get_uplink_link() == Some(link) {
             self.attach_uplink(None);
         }
         self.remove_all_aliases(link);
-        for circuit in circuits {
-            self.reset_circuit(circuit, None);
-        }
+        self.run_circuits(|circuits, io| circuits.remove_link(io, link));
         self.remove_lan_link(link);
         self.remove_link_refusals(link);
 
@@ -231,9 +209,7 @@ impl Router {
         if self.is_due(self.tunnel.poll_timeout()) {
             self.open_tunnel();
         }
-        if self.is_due(self.sweep_at) {
-            self.sweep_circuits();
-        }
+        self.run_circuits(Circuits::sweep_circuits);
         self.match_changed_channels();
 
         self.run_lan_timers();
@@ -247,7 +223,7 @@ impl Router {
         let deadlines = [
             self.topology.poll_timeout(),
             self.tunnel.poll_timeout(),
-            self.sweep_at,
+            self.circuits.poll_timeout(),
             self.unmatched.first().map(|_| self.now),
             self.lan.poll_timeout(),
             self.channels.poll_timeout(),
@@ -263,10 +239,10 @@ impl Router {
             self.outbox.send_control(link, &Frame::Topology(frame));
         }
         self.evaluate_channels();
-        while let Some(link) = self.direct_ready_links.pop_first() {
+        for link in std::mem::take(&mut self.direct_queue_links) {
             self.open_queued_direct_circuits(link);
         }
-        self.flush_local_ends();
+        self.run_circuits(Circuits::flush_local_ends);
         self.flush_uplink();
         self.outbox.poll_ready()
     }
@@ -340,7 +316,9 @@ impl Router {
                 is_active,
             } => self.handle_join_request(link, subscription, is_active),
             Frame::Open { number, request } => self.handle_open(link, number, request)?,
-            Frame::Circuit { number, signal } => self.handle_signal(link, number, signal),
+            Frame::Circuit { number, signal } => {
+                self.run_circuits(|circuits, io| circuits.handle_signal(io, link, number, signal))
+            }
         }
         Ok(())
     }
@@ -353,7 +331,7 @@ impl Router {
         if let Some((link, nonce)) = probe {
             self.open_local_circuit(
                 link,
-                local_end::Purpose::Probe,
+                circuit::Purpose::Probe,
                 wire::Destination::Root { nonce },
             );
         }

@@ -1,18 +1,108 @@
-//! Opening circuits: splicing two ports, and extending a neighbour's circuit to its destination.
+//! Connects circuits to the rest of the router: where a new one leads, and what its end causes.
 
 use shardfeed_core::Instant;
 
 use super::channel::{Pairing, PortId};
-use super::circuit::{INITIAL_INTERACTIVE_BYTES, Leg, Repair, Side};
-use super::keys::{ChannelName, Tag};
+use super::circuit::{CircuitIo, CircuitNotice, Circuits, Purpose, Repair, Side};
+use super::keys::{ChannelKey, ChannelName, Tag};
 use super::limits::{MAX_CIRCUITS_PER_UPLINK, MAX_DIRECT_CIRCUITS_PER_LINK, MAX_HOP_COUNT};
-use super::local_end::Purpose;
 use super::wire::{Alias, CircuitNumber, Destination, Frame, OpenRequest, Signal};
-use super::{ChannelId, Router, RouterError};
+use super::{ChannelId, CloseReason, Router, RouterError};
 use crate::{CircuitId, LinkId};
 use rand::RngExt;
 
 impl Router {
+    /// Queues a message of at most [`MAX_MESSAGE_BYTES`](crate::MAX_MESSAGE_BYTES), also if the
+    /// circuit is not writable.
+    pub fn send_circuit(&mut self, now: Instant, circuit: CircuitId, bytes: &[u8]) {
+        self.now = now;
+        self.circuits.queue_message(circuit, bytes);
+    }
+
+    /// Whether the circuit has room for bulk data.
+    pub fn is_circuit_writable(&self, circuit: CircuitId) -> bool {
+        self.circuits.is_writable(circuit)
+    }
+
+    /// Closes a circuit. Events that are already queued may still name it.
+    pub fn close_circuit(&mut self, now: Instant, circuit: CircuitId, reason: CloseReason) {
+        self.now = now;
+        self.run_circuits(|circuits, io| circuits.close_circuit(io, circuit, reason));
+    }
+
+    /// Applies `operation` to the circuits, and acts on their notices.
+    pub(super) fn run_circuits<T>(
+        &mut self,
+        operation: impl FnOnce(&mut Circuits, &mut CircuitIo<'_>) -> T,
+    ) -> T {
+        let mut io = CircuitIo {
+            now: self.now,
+            outbox: &mut self.outbox,
+            meter: &mut self.meter,
+            events: &mut self.events,
+        };
+        let result = operation(&mut self.circuits, &mut io);
+        while let Some(notice) = self.circuits.poll_notice() {
+            match notice {
+                CircuitNotice::Removed {
+                    id,
+                    repair,
+                    is_finished,
+                } => {
+                    if let Some((channel, pairing)) = repair {
+                        self.channels
+                            .end_circuit(self.now, channel, pairing, is_finished);
+                    }
+                    self.handle_tunnel_removed(id);
+                    self.handle_lan_circuit_removed(id, is_finished);
+                }
+                // The splicing node judges a repair by the digests that it has when the circuit ends.
+                CircuitNotice::Finishing(link) => {
+                    if let Some(uplink) = self.uplink.as_mut().filter(|uplink| uplink.link == link)
+                    {
+                        uplink.schedule_flush(self.now);
+                    }
+                }
+                CircuitNotice::ProbeAnswered(answer) => {
+                    self.topology.handle_probe_answer(self.now, &answer)
+                }
+            }
+        }
+        result
+    }
+
+    pub(super) fn insert_circuit(
+        &mut self,
+        sides: [Side; 2],
+        repair: Option<Repair>,
+        is_tunnel: bool,
+    ) -> CircuitId {
+        self.run_circuits(|circuits, io| circuits.insert_circuit(io, sides, repair, is_tunnel))
+    }
+
+    pub(super) fn create_local_side(
+        &mut self,
+        purpose: Purpose,
+        starts_handshake: bool,
+    ) -> Option<Side> {
+        let key = match purpose {
+            Purpose::Channel(id) => self.channels.get_key(id)?.derive_circuit_key(),
+            _ => ChannelKey::from_public_name(&[]).derive_circuit_key(),
+        };
+        let payload = match purpose {
+            Purpose::Channel(_) | Purpose::Probe => Vec::new(),
+            Purpose::Tunnel => self.config.local_key.0.to_vec(),
+            Purpose::ProbeAnswer(nonce) => self.topology.sign_probe(&nonce),
+        };
+        Some(Side::create_end(
+            purpose,
+            &key,
+            starts_handshake,
+            payload,
+            &mut self.rng,
+        ))
+    }
+
     /// Opens a circuit to the neighbour on `link`, which also subscribes to the private `channel`.
     pub fn open_direct_circuit(&mut self, now: Instant, link: LinkId, channel: ChannelId) {
         self.now = now;
@@ -23,6 +113,13 @@ impl Router {
     }
 
     pub(super) fn open_queued_direct_circuits(&mut self, link: LinkId) {
+        let Some(neighbour) = self.neighbours.get_mut(&link) else {
+            return;
+        };
+        (neighbour.direct_circuits).retain(|id| self.circuits.is_open(*id));
+        if !neighbour.queued_direct_channels.is_empty() {
+            self.direct_queue_links.insert(link);
+        }
         while let Some(neighbour) = self.neighbours.get_mut(&link)
             && neighbour.direct_circuits.len() < MAX_DIRECT_CIRCUITS_PER_LINK
             && let Some(channel) = neighbour.queued_direct_channels.pop_first()
@@ -37,11 +134,11 @@ impl Router {
                 tag: *tag,
                 token: key.compute_direct_token(&neighbour.binding),
             };
-            if neighbour.circuits.len() < MAX_CIRCUITS_PER_UPLINK
+            if self.circuits.get_link(link).count_circuits() < MAX_CIRCUITS_PER_UPLINK
                 && let Some(id) =
                     self.open_local_circuit(link, Purpose::Channel(channel), destination)
             {
-                self.get_neighbour_mut(link).direct_circuits.insert(id);
+                self.get_neighbour_mut(link).direct_circuits.push(id);
             }
         }
     }
@@ -55,7 +152,7 @@ impl Router {
     ) -> Option<CircuitId> {
         let is_tunnel = purpose == Purpose::Tunnel;
         let local_side = self.create_local_side(purpose, true)?;
-        let link_side = self.create_link_side(
+        let link_side = self.circuits.create_link_side(
             link,
             OpenRequest {
                 destination,
@@ -72,7 +169,7 @@ impl Router {
         let parent = self
             .get_uplink_link()
             .filter(|parent| *parent != link && self.meter.get_blocked_until(self.now).is_none())?;
-        Some(self.create_link_side(
+        Some(self.circuits.create_link_side(
             parent,
             OpenRequest {
                 hop_count: request.hop_count + 1,
@@ -125,14 +222,13 @@ impl Router {
         request: OpenRequest,
     ) -> Result<(), RouterError> {
         let (now, is_parent) = (self.now, self.get_uplink_link() == Some(link));
-        let neighbour = self.get_neighbour_mut(link);
-        if number % 2 == neighbour.next_circuit_number % 2
-            || neighbour.circuits.contains_key(&number)
-        {
+        let circuits = self.circuits.get_link(link);
+        if !circuits.is_free_number(number) {
             return Err(RouterError::InvalidCircuitNumber(number));
         }
-        let is_within_limits =
-            neighbour.admit_circuit(now, is_parent) && request.hop_count < MAX_HOP_COUNT;
+        let is_within_limits = (self.neighbours.get_mut(&link))
+            .is_some_and(|neighbour| neighbour.admit_circuit(now, circuits, is_parent))
+            && request.hop_count < MAX_HOP_COUNT;
         let next_request = OpenRequest {
             hop_count: request.hop_count.saturating_add(1),
             ..request
@@ -166,15 +262,8 @@ impl Router {
         };
         match next_hop {
             Some((side, repair)) => {
-                let leg = Leg {
-                    link,
-                    number,
-                    unsent_request: None,
-                    is_urgent: request.is_urgent,
-                    initial_bytes: INITIAL_INTERACTIVE_BYTES,
-                };
                 self.insert_circuit(
-                    [Side::Link(leg), side],
+                    [Side::accept_leg(link, number, request), side],
                     repair,
                     request.destination == Destination::NearestRelay,
                 );
@@ -283,25 +372,12 @@ impl Router {
                 )
             }
         };
-        Some(self.create_link_side(
+        Some(self.circuits.create_link_side(
             link,
             OpenRequest {
                 destination,
                 ..request
             },
         ))
-    }
-
-    pub(super) fn create_link_side(&mut self, link: LinkId, request: OpenRequest) -> Side {
-        let neighbour = self.get_neighbour_mut(link);
-        let number = neighbour.next_circuit_number;
-        neighbour.next_circuit_number += 2;
-        Side::Link(Leg {
-            link,
-            number,
-            unsent_request: Some(request),
-            is_urgent: request.is_urgent,
-            initial_bytes: INITIAL_INTERACTIVE_BYTES,
-        })
     }
 }

@@ -9,8 +9,7 @@ use shardfeed_core::crypto::compute_hash;
 use shardfeed_core::{Hash, Instant, PeerKey};
 
 use super::Router;
-use super::circuit::Side;
-use super::local_end::Purpose;
+use super::circuit::{Purpose, Side};
 use super::wire::{Destination, OpenRequest};
 use crate::{CircuitId, LinkId, PeerInfo, Role};
 
@@ -60,13 +59,7 @@ pub(super) fn describe_tunnel_peer(
 impl Router {
     /// Resets the tunnels that ran over the previous uplink, and plans this node's own.
     pub(super) fn reroute_tunnels(&mut self) {
-        let outgoing = self
-            .circuits
-            .iter()
-            .filter(|(_, circuit)| circuit.is_tunnel && matches!(circuit.sides[1], Side::Link(_)));
-        for id in outgoing.map(|(id, _)| *id).collect::<Vec<_>>() {
-            self.reset_circuit(id, None);
-        }
+        self.run_circuits(|circuits, io| circuits.reset_outgoing_tunnels(io));
         let is_needed = self.config.is_relay
             && self
                 .get_uplink_link()
@@ -87,12 +80,7 @@ impl Router {
 
     /// Returns the next side of a tunnel that arrives on `link`.
     pub(super) fn extend_tunnel(&mut self, link: LinkId, request: OpenRequest) -> Option<Side> {
-        let tunnel_count = self.neighbours[&link]
-            .circuits
-            .values()
-            .filter(|id| self.circuits[id].is_tunnel)
-            .count();
-        if tunnel_count >= MAX_TUNNELS_PER_LINK {
+        if self.circuits.get_link(link).tunnel_count >= MAX_TUNNELS_PER_LINK {
             return None;
         }
         if self.config.is_relay {

@@ -186,8 +186,4 @@ pub struct RouterStatus {
     pub queued_bytes: usize,
     /// The bytes forwarded on behalf of other nodes so far.
     pub forwarded_bytes: u64,
-    /// The circuits of repairs that have ended so far.
-    pub repair_count: u64,
-    /// How many of those were reset.
-    pub failed_repair_count: u64,
 }

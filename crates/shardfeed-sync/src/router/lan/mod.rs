@@ -24,11 +24,10 @@ use self::table::{ClaimTable, MAX_CLAIM_COUNT, Port};
 pub(super) use self::tree::LanRoute;
 use self::tree::LanTree;
 pub use self::types::{ClaimConfig, ClaimEvent, ClaimRequest, Claimant, SharedChanges};
-use super::circuit::Side;
+use super::circuit::{Purpose, Side};
 use super::limits::{
     LAN_CLAIM_BURST, LAN_CLAIMS_PER_SECOND, MAX_QUEUED_REPLY_BYTES, REPLY_BYTES_PER_CLAIM,
 };
-use super::local_end::Purpose;
 use super::outbox::Class;
 use super::wire::{CircuitNumber, Destination, Frame, OpenRequest};
 use super::{ChannelId, Router, RouterEvent};
@@ -200,7 +199,7 @@ impl Router {
                 starts_handshake: false,
                 is_urgent: false,
             };
-            let link_side = self.create_link_side(link, request);
+            let link_side = self.circuits.create_link_side(link, request);
             let circuit = self.insert_circuit([local_side, link_side], None, false);
             self.lan.circuits.insert(circuit, channel);
         } else {
@@ -275,7 +274,7 @@ impl Router {
             );
         };
         (next_link != link && self.meter.get_blocked_until(self.now).is_none()).then(|| {
-            self.create_link_side(
+            self.circuits.create_link_side(
                 next_link,
                 OpenRequest {
                     hop_count: request.hop_count + 1,

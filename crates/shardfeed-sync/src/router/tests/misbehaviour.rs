@@ -11,10 +11,10 @@ use super::node::{Behaviour, create_spec};
 use super::seconds;
 use crate::LinkId;
 use crate::router::channel::{ChildMessage, Update};
-use crate::router::endpoint::{MAX_RECORD_BYTES, WINDOW_BYTES};
+use crate::router::circuit::Purpose;
+use crate::router::circuit::endpoint::{MAX_RECORD_BYTES, WINDOW_BYTES};
 use crate::router::keys::{ChannelKey, ChannelName, Possession, Tag};
 use crate::router::limits::{MAX_CHANNELS_PER_LINK, MAX_CIRCUITS_PER_LINK, UPDATE_BURST_BYTES};
-use crate::router::local_end::Purpose;
 use crate::router::wire::{Destination, Frame, OpenRequest, Signal};
 use crate::router::{Router, RouterError, UpdateKind};
 

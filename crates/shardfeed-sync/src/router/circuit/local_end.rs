@@ -1,27 +1,26 @@
-//! Circuits that end at this node, as the router's owner sees them.
+//! Circuits that end at this node.
 
-use shardfeed_core::Instant;
+use shardfeed_core::{Secret, SeededRng};
 
-use super::circuit::{Circuit, Side};
 use super::endpoint::{Endpoint, EphemeralKey, Received};
-use super::keys::ChannelKey;
-use super::topology::Nonce;
-use super::tunnel::describe_tunnel_peer;
-use super::wire::Signal;
-use super::{ChannelId, CloseReason, Router, RouterEvent};
-use crate::{CircuitId, Role};
+use super::{Circuit, CircuitIo, CircuitNotice, Circuits, Side};
+use crate::router::topology::Nonce;
+use crate::router::tunnel::describe_tunnel_peer;
+use crate::router::wire::Signal;
+use crate::router::{ChannelId, CloseReason, RouterEvent};
+use crate::{CircuitId, LinkId, Role};
 
 /// Who uses a circuit that ends at this node.
 #[derive(Clone, Copy, PartialEq, Eq)]
-pub(super) enum Purpose {
+pub(in crate::router) enum Purpose {
     Channel(ChannelId),
     Tunnel,
     Probe,
     ProbeAnswer(Nonce),
 }
 
-pub(super) struct LocalEnd {
-    pub(super) endpoint: Endpoint,
+pub(in crate::router) struct LocalEnd {
+    endpoint: Endpoint,
     /// Set if this end starts the handshake.
     pub(super) opening_key: Option<EphemeralKey>,
     purpose: Purpose,
@@ -29,6 +28,32 @@ pub(super) struct LocalEnd {
     /// Whether the owner has closed the circuit or been told that it is closed.
     is_closed: bool,
     has_sent_finish: bool,
+}
+
+impl Side {
+    /// Returns a side that ends at this node and sends `payload` in its handshake message.
+    pub(in crate::router) fn create_end(
+        purpose: Purpose,
+        key: &Secret,
+        starts_handshake: bool,
+        payload: Vec<u8>,
+        rng: &mut SeededRng,
+    ) -> Self {
+        let endpoint = Endpoint::new(key, starts_handshake, payload, rng);
+        Self::Local(Box::new(LocalEnd {
+            opening_key: endpoint.get_unsent_key(),
+            endpoint,
+            purpose,
+            // The end that answers the handshake completes it first, so it opens the session.
+            role: if starts_handshake {
+                Role::Responder
+            } else {
+                Role::Initiator
+            },
+            is_closed: false,
+            has_sent_finish: false,
+        }))
+    }
 }
 
 impl LocalEnd {
@@ -57,11 +82,8 @@ impl Circuit {
     }
 }
 
-impl Router {
-    /// Queues a message of at most [`MAX_MESSAGE_BYTES`](crate::MAX_MESSAGE_BYTES), also if the
-    /// circuit is not writable.
-    pub fn send_circuit(&mut self, now: Instant, circuit: CircuitId, bytes: &[u8]) {
-        self.now = now;
+impl Circuits {
+    pub(in crate::router) fn queue_message(&mut self, circuit: CircuitId, bytes: &[u8]) {
         if let Some((_, end)) = self
             .circuits
             .get_mut(&circuit)
@@ -73,16 +95,18 @@ impl Router {
         }
     }
 
-    /// Whether the circuit has room for bulk data.
-    pub fn is_circuit_writable(&self, circuit: CircuitId) -> bool {
+    pub(in crate::router) fn is_writable(&self, circuit: CircuitId) -> bool {
         self.circuits.get(&circuit).is_some_and(|circuit| {
             circuit.has_local_end(|end| !end.is_closed && end.endpoint.is_writable())
         })
     }
 
-    /// Closes a circuit. Events that are already queued may still name it.
-    pub fn close_circuit(&mut self, now: Instant, circuit: CircuitId, reason: CloseReason) {
-        self.now = now;
+    pub(in crate::router) fn close_circuit(
+        &mut self,
+        io: &mut CircuitIo<'_>,
+        circuit: CircuitId,
+        reason: CloseReason,
+    ) {
         let Some((side_index, end)) = self
             .circuits
             .get_mut(&circuit)
@@ -93,52 +117,48 @@ impl Router {
         end.is_closed = true;
         match reason {
             CloseReason::Finished => drop(self.unflushed_circuits.insert(circuit)),
-            CloseReason::Failed => self.reset_circuit(circuit, Some(side_index)),
+            CloseReason::Failed => self.reset_circuit(io, circuit, Some(side_index)),
         }
     }
 
     /// Resets the circuits of a local subscription, except those that are being closed gracefully.
-    pub(super) fn reset_channel_circuits(&mut self, channel: ChannelId) {
-        let circuits = self.circuits.iter().filter(|(_, circuit)| {
+    pub(in crate::router) fn reset_channel_circuits(
+        &mut self,
+        io: &mut CircuitIo<'_>,
+        channel: ChannelId,
+    ) {
+        self.reset_circuits(io, |circuit| {
             circuit.has_local_end(|end| end.purpose == Purpose::Channel(channel) && !end.is_closed)
         });
-        for id in circuits.map(|(id, _)| *id).collect::<Vec<_>>() {
-            self.reset_circuit(id, None);
-        }
     }
 
-    pub(super) fn create_local_side(
-        &mut self,
-        purpose: Purpose,
-        starts_handshake: bool,
-    ) -> Option<Side> {
-        let key = match purpose {
-            Purpose::Channel(id) => self.channels.get_key(id)?.derive_circuit_key(),
-            _ => ChannelKey::from_public_name(&[]).derive_circuit_key(),
-        };
-        let handshake_payload = match purpose {
-            Purpose::Channel(_) | Purpose::Probe => Vec::new(),
-            Purpose::Tunnel => self.config.local_key.0.to_vec(),
-            Purpose::ProbeAnswer(nonce) => self.topology.sign_probe(&nonce),
-        };
-        let endpoint = Endpoint::new(&key, starts_handshake, handshake_payload, &mut self.rng);
-        Some(Side::Local(Box::new(LocalEnd {
-            opening_key: endpoint.get_unsent_key(),
-            endpoint,
-            purpose,
-            // The end that answers the handshake completes it first, so it opens the session.
-            role: if starts_handshake {
-                Role::Responder
-            } else {
-                Role::Initiator
-            },
-            is_closed: false,
-            has_sent_finish: false,
-        })))
+    /// Iterates over the circuits of `link` that end at this node, each with the bytes in its buffers.
+    pub(in crate::router) fn iter_local_ends(
+        &self,
+        link: LinkId,
+    ) -> impl Iterator<Item = (CircuitId, usize)> {
+        let circuits = Some(&self.links[&link]).filter(|circuits| circuits.local_count > 0);
+        let ids = circuits
+            .into_iter()
+            .flat_map(|circuits| circuits.ids.values());
+        ids.flat_map(|id| {
+            self.circuits[id]
+                .sides
+                .iter()
+                .filter_map(|side| match side {
+                    Side::Local(end) => Some((*id, end.endpoint.get_buffered_bytes())),
+                    Side::Link(_) => None,
+                })
+        })
     }
 
     /// Hands a signal to the local end. Returns false if the signal is invalid.
-    pub(super) fn deliver_signal(&mut self, circuit: CircuitId, signal: Signal<'_>) -> bool {
+    pub(super) fn deliver_signal(
+        &mut self,
+        io: &mut CircuitIo<'_>,
+        circuit: CircuitId,
+        signal: Signal<'_>,
+    ) -> bool {
         let Some((_, end)) = self
             .circuits
             .get_mut(&circuit)
@@ -164,26 +184,25 @@ impl Router {
                     handshake_hash,
                     payload,
                 }) => match end.purpose {
-                    Purpose::Channel(channel) => {
-                        self.events.push_back(RouterEvent::CircuitOpened {
-                            circuit,
-                            channel,
-                            role: end.role,
-                            handshake_hash,
-                        })
-                    }
-                    Purpose::Tunnel => self.events.push_back(RouterEvent::TunnelOpened {
+                    Purpose::Channel(channel) => io.events.push_back(RouterEvent::CircuitOpened {
+                        circuit,
+                        channel,
+                        role: end.role,
+                        handshake_hash,
+                    }),
+                    Purpose::Tunnel => io.events.push_back(RouterEvent::TunnelOpened {
                         circuit,
                         peer: describe_tunnel_peer(&payload, end.role, handshake_hash),
                     }),
                     Purpose::Probe => {
                         end.is_closed = true;
-                        self.topology.handle_probe_answer(self.now, &payload);
+                        self.notices
+                            .push_back(CircuitNotice::ProbeAnswered(payload));
                     }
                     Purpose::ProbeAnswer(_) => end.is_closed = true,
                 },
                 Ok(Received::Messages(_)) if end.is_closed => {}
-                Ok(Received::Messages(messages)) => self.events.extend(
+                Ok(Received::Messages(messages)) => io.events.extend(
                     messages
                         .into_iter()
                         .map(|bytes| RouterEvent::CircuitMessage { circuit, bytes }),
@@ -197,14 +216,14 @@ impl Router {
                 let was_writable = end.endpoint.is_writable();
                 end.endpoint.handle_credit();
                 if !was_writable && end.endpoint.is_writable() && !end.is_closed {
-                    self.events
+                    io.events
                         .push_back(RouterEvent::CircuitWritable { circuit });
                 }
             }
             Signal::Finish if end.endpoint.is_established() => {
                 end.endpoint.discard_unsent();
                 if !std::mem::replace(&mut end.is_closed, true) {
-                    self.events.push_back(RouterEvent::CircuitClosed {
+                    io.events.push_back(RouterEvent::CircuitClosed {
                         circuit,
                         reason: CloseReason::Finished,
                     });
@@ -218,7 +237,7 @@ impl Router {
     }
 
     /// Seals and queues what the local ends have to send.
-    pub(super) fn flush_local_ends(&mut self) {
+    pub(in crate::router) fn flush_local_ends(&mut self, io: &mut CircuitIo<'_>) {
         while let Some(id) = self.unflushed_circuits.pop_first() {
             while let Some((side_index, end)) = self
                 .circuits
@@ -226,14 +245,14 @@ impl Router {
                 .and_then(Circuit::get_local_end_mut)
             {
                 if let Some(record) = end.endpoint.poll_record() {
-                    self.pass_signal(id, side_index, Signal::Data(&record));
+                    self.pass_signal(io, id, side_index, Signal::Data(&record));
                 } else if end.is_closed && end.endpoint.is_flushed() {
                     if !std::mem::replace(&mut end.has_sent_finish, true) {
-                        self.pass_signal(id, side_index, Signal::Finish);
+                        self.pass_signal(io, id, side_index, Signal::Finish);
                     }
                     break;
                 } else if end.endpoint.poll_credit() {
-                    self.pass_signal(id, side_index, Signal::Credit);
+                    self.pass_signal(io, id, side_index, Signal::Credit);
                 } else {
                     break;
                 }

@@ -10,11 +10,11 @@ use crate::MAX_MESSAGE_BYTES;
 use crate::noise::{TAG_BYTES, create_builder};
 
 /// An end stops sending when this many bytes are not yet credited.
-pub(super) const WINDOW_BYTES: usize = 64 * 1024;
+pub(in crate::router) const WINDOW_BYTES: usize = 64 * 1024;
 /// The bytes that one credit signal acknowledges.
 pub(super) const CREDIT_BYTES: usize = 16 * 1024;
 /// The largest Noise message on a circuit.
-pub(super) const MAX_RECORD_BYTES: usize = 8 * 1024;
+pub(in crate::router) const MAX_RECORD_BYTES: usize = 8 * 1024;
 const PROLOGUE: &[u8] = b"shardfeed circuit 1";
 const EPHEMERAL_KEY_BYTES: usize = 32;
 
