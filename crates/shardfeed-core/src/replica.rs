@@ -80,6 +80,11 @@ pub enum Origin {
     Multicast(u64),
 }
 
+impl Origin {
+    /// A delta or a LAN neighbour's changes, which come from no session. No circuit has this id.
+    pub const BACKLOG: Self = Self::Circuit(u64::MAX);
+}
+
 /// What one commit made durable in one topic from one origin.
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub struct TopicChange {

@@ -11,9 +11,6 @@ use super::Engine;
 use super::channels::Content;
 use super::updates::export_batches;
 
-/// Deltas and a holder's changes are backlog from no session, and no circuit has this id.
-pub(super) const BACKLOG_ORIGIN: Origin = Origin::Circuit(u64::MAX);
-
 pub(super) fn convert_session(session: SessionId) -> Claimant {
     match session {
         SessionId::Link(link) => Claimant::Link(link),
@@ -123,7 +120,7 @@ fn import_changes(
     let mut is_refused = false;
     for batch in &changes.batches {
         is_refused |= replica
-            .import_batch(subscription, batch, BACKLOG_ORIGIN)?
+            .import_batch(subscription, batch, Origin::BACKLOG)?
             .refused_count
             > 0;
     }

@@ -14,7 +14,6 @@ use shardfeed_sync::{LinkId, TokenBucket};
 
 use super::channels::Content;
 use super::checkpoints::Checkpoints;
-use super::claims::BACKLOG_ORIGIN;
 use super::{Engine, log_failure};
 
 /// A change of more logs than this is not sent live.
@@ -281,7 +280,7 @@ impl Engine {
         };
         tracing::trace!(target: "shardfeed_wire", bytes = %data_encoding::HEXLOWER.encode_display(batch), "update received");
         let (origin, counter) = match kind {
-            UpdateKind::Backlog => (BACKLOG_ORIGIN, &mut self.traffic.delta_bytes_received),
+            UpdateKind::Backlog => (Origin::BACKLOG, &mut self.traffic.delta_bytes_received),
             _ => (
                 Origin::Multicast(link.map_or(u64::MAX, |link| link.0)),
                 &mut self.traffic.multicast_bytes_received,

@@ -45,7 +45,7 @@ impl App {
     }
 
     /// Records that the changes of `topic` after `previous_position` were written here.
-    pub(super) fn record_local_write(
+    pub(crate) fn record_local_write(
         &mut self,
         topic: Topic,
         previous_position: u64,

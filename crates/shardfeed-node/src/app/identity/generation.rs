@@ -33,6 +33,7 @@ impl App {
         );
         self.identity.record.generation = self.rng.next_u64();
         self.identity.written_logs.clear();
+        self.identity.is_rolled_back = true;
         self.save_identity()
     }
 
@@ -54,8 +55,31 @@ impl App {
         } else if may_hold_own_logs {
             for head in &change.heads {
                 if self.is_written_here(topic, head)? {
-                    return self.start_generation();
+                    self.start_generation()?;
+                    break;
                 }
+            }
+            self.review_returned_entries(change)?;
+        }
+        Ok(())
+    }
+
+    /// A forwarder may return a group's entries that this device sent before it was rolled back.
+    /// That does not show that any node stores them.
+    fn review_returned_entries(&mut self, change: &TopicChange) -> Result<()> {
+        let is_forwarded = matches!(change.origin, Origin::Multicast(_) | Origin::BACKLOG);
+        if self.identity.is_rolled_back && is_forwarded && matches!(change.topic, Topic::Group(_)) {
+            let own_logs = self
+                .store
+                .list_author_logs(&change.topic, &self.get_user_id())?;
+            let is_own = |head: &HeadChange| {
+                own_logs
+                    .iter()
+                    .any(|log| log.head.log_id == head.head.log_id)
+            };
+            if change.heads.iter().any(is_own) {
+                self.clear_unconfirmed(change.topic)?;
+                self.record_local_write(change.topic, 0)?;
             }
         }
         Ok(())

@@ -112,8 +112,15 @@ impl Channel {
             if port.version == Some(newest) {
                 let is_confirmed =
                     port.delivery == Delivery::Idle && port.report.base == port.report.digest;
-                if !is_confirmed && port.is_acknowledged() && !port.is_repairing() {
-                    self.confirm_port(index, Priority::Control, host);
+                let is_due = port.is_acknowledged() || port.delivery == Delivery::Unconfirmed;
+                if !is_confirmed && is_due && !port.is_repairing() {
+                    // It must not overtake the backlog.
+                    let priority = if port.is_acknowledged() {
+                        Priority::Control
+                    } else {
+                        Priority::CatchUp
+                    };
+                    self.confirm_port(index, priority, host);
                 }
                 continue;
             }
@@ -162,11 +169,7 @@ impl Channel {
         let (oldest, newest) = (self.log.get_oldest_time()?, self.backlog_added_at);
         let limit = oldest + config.max_stall_extension;
         let pause = (newest - oldest) / BURST_PAUSE_DIVISOR;
-        Some(if self.parent.has_more() {
-            limit
-        } else {
-            limit.min(newest + pause)
-        })
+        Some(limit.min(newest + pause))
     }
 
     pub(super) fn is_gathering(&self, host: &mut impl Host) -> bool {

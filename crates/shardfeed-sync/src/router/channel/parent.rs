@@ -49,10 +49,6 @@ impl Parent {
         }
     }
 
-    pub(super) fn has_more(&self) -> bool {
-        self.supply == Supply::Pending
-    }
-
     /// Starts over from the `founder`'s state. No port holds the updates after `head_version`.
     pub(super) fn restart(&mut self, head_version: Version, founder: Report) {
         self.report.loss_parity ^= head_version < self.counted_version;
