@@ -49,7 +49,7 @@ pub(crate) struct Identity {
     /// The position of the user's topic at the last check of a pending recovery or restore.
     recovery_position: Option<u64>,
     written_logs: generation::WrittenLogs,
-    /// Whether a rollback has been detected since the start.
+    /// Whether the store is known to have been rolled back or restored, until the next start.
     is_rolled_back: bool,
     /// The handshake hash of each pairing circuit that has not carried a message yet.
     pairing_circuits: BTreeMap<CircuitId, Hash>,
@@ -65,7 +65,7 @@ impl Identity {
             certificate: None,
             recovery_position: None,
             written_logs: BTreeMap::new(),
-            is_rolled_back: false,
+            is_rolled_back: record.is_catching_up,
             pairing_circuits: BTreeMap::new(),
             record,
         })

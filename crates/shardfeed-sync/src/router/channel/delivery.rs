@@ -34,6 +34,20 @@ pub(super) fn admit_update(
             || host.admit_forwarded_bytes(sealed.len()))
 }
 
+fn select_class(port: &Port, first_receiver: Option<PortId>) -> Class {
+    if port.is_urgent() {
+        Class::Urgent
+    } else if port.report.weight >= MIN_SHARED_WEIGHT
+        || first_receiver == Some(port.id)
+        // A LAN waits for this copy.
+        || port.delivery == Delivery::Offered
+    {
+        Class::Shared
+    } else {
+        Class::Backlog
+    }
+}
+
 impl Channel {
     /// Adds an update from `source` to the log, and passes it on at once if it is live.
     pub(super) fn forward_update(
@@ -107,6 +121,7 @@ impl Channel {
     pub(super) fn start_deliveries(&mut self, host: &mut impl Host) {
         let (now, newest) = (host.get_time(), self.log.get_version());
         let (is_gathering, collector) = (self.is_gathering(host), self.select_collector(host));
+        let first_receiver = self.select_first_receiver();
         for index in 0..self.ports.len() {
             let port = &self.ports[index];
             if port.version == Some(newest) {
@@ -149,7 +164,7 @@ impl Channel {
                 continue;
             }
             let (class, was_late) = (
-                self.select_class(port),
+                select_class(port, first_receiver),
                 port.delivery == Delivery::Postponed,
             );
             self.ports[index].delivery = Delivery::Queued {
@@ -188,29 +203,23 @@ impl Channel {
         if self.ports.len() < MIN_COLLECTING_PORT_COUNT && !host.has_passed(deadline) {
             return None;
         }
+        self.select_first_receiver()
+    }
+
+    /// Returns the port to serve first, if no port has the updates yet. Once it has them, it can
+    /// replace those that expire.
+    fn select_first_receiver(&self) -> Option<PortId> {
+        if self.head.version >= self.log.get_version() {
+            return None;
+        }
         let ports = self.ports.iter().filter(|port| {
             port.is_reliable()
                 && port.kind == PortKind::Device
                 && port.report.demand != Demand::Deferred
         });
-        ports
-            .max_by_key(|port| {
-                (
-                    port.version,
-                    port.shuffle(u64::from_le_bytes(port.first_base)),
-                )
-            })
-            .map(|port| port.id)
-    }
-
-    fn select_class(&self, port: &Port) -> Class {
-        let is_first_copy = self.head.version < self.log.get_version();
-        match port.is_urgent() {
-            true => Class::Urgent,
-            false if port.report.weight >= MIN_SHARED_WEIGHT => Class::Shared,
-            false if is_first_copy && !port.is_forwarder() => Class::Shared,
-            false => Class::Backlog,
-        }
+        let seed = u64::from_le_bytes(self.head.digest);
+        let port = ports.max_by_key(|port| (port.version, port.shuffle(seed)))?;
+        Some(port.id)
     }
 
     /// Returns about how many bytes could be sent to `port` now, or `None` if it must wait for a delta.

@@ -10,11 +10,11 @@ use super::{Channel, Head, Host};
 
 impl Channel {
     pub(super) fn update_head(&mut self, host: &mut impl Host) {
-        self.infer_versions();
+        self.infer_versions(host.get_time());
         let is_founded = |port: &Port| port.is_reliable() && port.version.is_some();
         if !self.ports.iter().any(is_founded) {
             self.select_founder(host.get_time());
-            self.infer_versions();
+            self.infer_versions(host.get_time());
         }
         self.elect_head();
         if let Some(index) = self.compare_with_head(host) {
@@ -28,12 +28,12 @@ impl Channel {
                 }
             }
             self.set_head(index, self.log.get_version());
-            self.infer_versions();
+            self.infer_versions(host.get_time());
         }
     }
 
     /// Gives each port the newest version that its digest or its base is known to include.
-    fn infer_versions(&mut self) {
+    fn infer_versions(&mut self, now: Instant) {
         let (floor, newest) = (self.log.get_floor(), self.log.get_version());
         for port in &mut self.ports {
             if port.version == Some(newest)
@@ -45,7 +45,10 @@ impl Channel {
             let of_digest = self.log.find_version(port.report.digest);
             let of_base = self.log.find_version(port.report.base);
             let known = of_digest.max(of_base);
-            port.version = port.version.filter(|version| *version >= floor);
+            if port.version.take_if(|version| *version < floor).is_some() {
+                // The wait for a delta starts now.
+                port.counted_at = now;
+            }
             port.acknowledged_version = port
                 .acknowledged_version
                 .filter(|version| *version >= floor)
@@ -171,7 +174,7 @@ impl Channel {
                     _ => is_unanimous || holder_count > 1,
                 };
                 if is_in_step {
-                    port.standing = Standing::Following;
+                    (port.standing, port.has_lost_update) = (Standing::Following, false);
                 }
                 continue;
             }

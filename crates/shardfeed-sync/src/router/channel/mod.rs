@@ -241,7 +241,7 @@ impl Channel {
             }
         }
         if previous.loss_parity != report.loss_parity {
-            port.start_repair(now, "it lost an update");
+            port.handle_loss(now);
         }
         self.record_acknowledgement(index);
     }

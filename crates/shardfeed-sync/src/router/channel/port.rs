@@ -84,6 +84,8 @@ pub(super) struct Port {
     pub(super) delta_position: Option<(u8, u16)>,
     /// How many deltas for the port have failed since it last had a version.
     pub(super) delta_failure_count: u8,
+    /// Whether the port has lost an update since it last held the head.
+    pub(super) has_lost_update: bool,
     /// The circuits in which the port serves another one.
     pub(super) partner_count: u16,
     /// The channel's retry count when a retry last led to the port.
@@ -115,6 +117,7 @@ impl Port {
             delivery: Delivery::Idle,
             delta_position: None,
             delta_failure_count: 0,
+            has_lost_update: false,
             partner_count: 0,
             retry_index: 0,
             inserted_at: now,
@@ -143,6 +146,18 @@ impl Port {
     /// Whether the port has subscribers of its own to serve.
     pub(super) fn is_forwarder(&self) -> bool {
         self.kind == PortKind::Backhaul || self.report.weight > 0
+    }
+
+    /// A loaded forwarder loses updates that expire. Circuits would add to its load, so it gets one
+    /// more delta first.
+    pub(super) fn handle_loss(&mut self, now: Instant) {
+        let is_repeated = std::mem::replace(&mut self.has_lost_update, true);
+        if is_repeated || self.kind != PortKind::Backhaul || self.is_repairing() {
+            return self.start_repair(now, "it lost an update");
+        }
+        (self.version, self.acknowledged_version) = (None, None);
+        (self.delta_position, self.counted_at) = (None, now);
+        self.standing = Standing::Following;
     }
 
     pub(super) fn count_update(&mut self, now: Instant) {
