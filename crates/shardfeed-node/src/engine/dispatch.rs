@@ -105,8 +105,12 @@ impl Engine {
             ReplicatorEvent::ClaimReleased { session, topic } => {
                 self.release_claim(topic, convert_session(session))
             }
-            ReplicatorEvent::TopicSynced { topic, .. } => {
-                self.set_urgent(self.channels.subscribed.get(&topic).copied(), false);
+            ReplicatorEvent::TopicSynced { topic, session } => {
+                // A neighbour on the LAN may be another joiner, which lacks the history too.
+                let is_remote = matches!(session, SessionId::Circuit(circuit) if !self.router.is_lan_circuit(circuit));
+                let channel = (self.channels.subscribed.get(&topic).copied())
+                    .filter(|channel| is_remote || !self.subscribers.is_fetching(*channel));
+                self.set_urgent(channel, false);
                 log_failure(
                     "process a synced topic",
                     self.app.handle_topic_synced(topic),

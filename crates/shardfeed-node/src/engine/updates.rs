@@ -86,6 +86,11 @@ impl Default for Subscribers {
 }
 
 impl Subscribers {
+    /// Whether the channel's offer or history has been claimed and not yet confirmed.
+    pub(super) fn is_fetching(&self, channel: ChannelId) -> bool {
+        (self.by_channel.get(&channel)).is_some_and(|subscriber| subscriber.fetch != Fetch::Idle)
+    }
+
     pub(super) fn poll_timeout(&self) -> Option<Instant> {
         self.save_at
     }
