@@ -196,6 +196,23 @@ fn a_forwarder_holds_nothing_for_longer_than_the_hold_timeout() {
 }
 
 #[test]
+fn a_delta_that_expires_at_a_relay_is_sent_again() {
+    let (mut network, relay, _) = create_valley(1, 100);
+    let member = network.add_member(&[relay], &[0]);
+    while count_deltas(&network) == 0 {
+        network.run_for(seconds(1) / 1000);
+    }
+    for (is_deferred, duration) in [(true, seconds(65)), (false, seconds(5))] {
+        let node = &mut network.nodes[member];
+        node.router
+            .set_deferred(network.now, node.channels[&0], is_deferred);
+        network.run_for(duration);
+        assert_eq!(network.is_converged(0), !is_deferred);
+    }
+    assert_eq!((count_deltas(&network), network.count_circuits()), (2, 0));
+}
+
+#[test]
 fn two_honest_members_meet_whatever_the_others_do() {
     for seed in 0..12 {
         let rng = &mut SeededRng::seed_from_u64(seed);
