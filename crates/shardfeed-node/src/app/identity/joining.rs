@@ -1,5 +1,8 @@
 //! Replacing this device's user by another.
 
+use std::collections::BTreeSet;
+
+use shardfeed_core::Topic;
 use shardfeed_store::{LogFilter, LogKind};
 
 use super::{IdentityRecord, IdentitySource};
@@ -31,7 +34,22 @@ impl App {
                 self.get_user_id()
             )));
         }
-        for (topic, _) in self.store.read_changed_topics(0)? {
+        // The logs of a device that is not linked are withheld, and do not change their topics.
+        let user_id = self.get_user_id();
+        let mut topics = BTreeSet::from([Topic::User(user_id), Topic::PrivateShards(user_id)]);
+        topics.extend(
+            self.store
+                .list_stored_groups()?
+                .into_iter()
+                .map(Topic::Group),
+        );
+        topics.extend(
+            self.store
+                .read_changed_topics(0)?
+                .into_iter()
+                .map(|(topic, _)| topic),
+        );
+        for topic in topics {
             self.purge_topic(topic)?;
         }
         self.store
