@@ -79,6 +79,8 @@ pub struct Store {
     /// While history is requested again, the logs whose start a source lacked, with their first sequence.
     history_retry: Option<std::collections::BTreeMap<LogKey, u64>>,
     older_ranges: Vec<(LogKey, std::ops::RangeInclusive<u64>)>,
+    /// For each log, its head and the time when a range beyond a gap after that head was first offered.
+    gap_offers: std::collections::BTreeMap<LogKey, (u64, u64)>,
     eviction: eviction::Eviction,
     /// The arrival position at the last commit.
     committed_position: u64,

@@ -225,6 +225,7 @@ impl Store {
             has_unavailable_history: true,
             history_retry: None,
             older_ranges: Vec::new(),
+            gap_offers: Default::default(),
             eviction: Default::default(),
             committed_position: 0,
             new_forks: Vec::new(),

@@ -25,6 +25,8 @@ use crate::{EntryFilter, LogKey, LogRow, RecordOwner, ScopeFilter, Store, StoreE
 
 /// The bytes of a log id by which a history request names a log.
 pub(super) const REQUEST_PREFIX_BYTES: usize = 4;
+/// How long other members get to supply the entries that one source of a group has evicted.
+const GAP_DELAY_MS: u64 = 60_000;
 const ANCHOR_PREFIX: &[u8] = b"anchor";
 /// The number of logs whose older entries one step of scrolling back requests.
 const SCROLLED_LOG_COUNT_MAX: usize = 32;
@@ -171,6 +173,20 @@ impl Store {
             || !self.is_evictable(log)
     }
 
+    /// Whether a gap after the head of `log` may be accepted. In a group another member usually has
+    /// the missing entries, so the first offer of a gap only starts a delay.
+    fn is_gap_overdue(&mut self, log: &LogRow) -> bool {
+        if log.get_group_id().is_none() {
+            return true;
+        }
+        let offer = (log.head.sequence, self.wall_clock.now_ms);
+        let first_offer = self.gap_offers.entry(log.key).or_insert(offer);
+        if first_offer.0 != offer.0 {
+            *first_offer = offer;
+        }
+        offer.1.abs_diff(first_offer.1) >= GAP_DELAY_MS
+    }
+
     /// Starts a new held range at `run`, which lies beyond the head of `log`, if `predecessors`
     /// allows it. Only a sender that lacks the entries in between can hide those that are shown.
     pub(super) fn start_range(
@@ -184,7 +200,7 @@ impl Store {
         let is_allowed = match predecessors {
             Predecessors::Held => false,
             Predecessors::Pending => log.head.sequence == 0 && !self.is_ordered_topic(&log.topic),
-            Predecessors::Unavailable => true,
+            Predecessors::Unavailable => log.head.sequence == 0 || self.is_gap_overdue(log),
         };
         if !is_allowed || !log.has_application_entries() {
             return Ok(());
