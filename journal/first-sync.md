@@ -97,3 +97,6 @@ history; entries written during the fetch had probably displaced its log from th
 
 A live entry of a log that the device lacks still waits behind the buffered history of its group's circuit, which shares the link with 40 others. With a year of
 history that took 28 s at the median. Pulling the history of only a few groups at a time was not tried.
+
+Those 40 circuits each delivered too little for a lock's review, so the router's further circuits pulled the same history. In 160 s of `aged-village` the devices
+got 2,574 duplicate records and stored 11,408. With a lock that lasts while the device's link is busy, they got 37 and stored 17,669.

@@ -1,7 +1,8 @@
 //! Lets one session at a time pull a topic, so that each entry is fetched about once.
 //!
 //! A lock is not trusted. At each review its holder must have delivered new data; otherwise the lock is
-//! ignored until the next review.
+//! ignored until the next review. Less is expected while other sessions fill a device's link, because a
+//! second pull would then only fetch a second copy.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -18,6 +19,10 @@ struct Lock {
     provider: (SessionId, u64),
     review_at: Instant,
     review_count: u32,
+    /// The consecutive reviews without any new data.
+    idle_review_count: u32,
+    /// The stored bytes of all sessions at the start of the interval.
+    total_bytes: u64,
     is_ignored: bool,
 }
 
@@ -26,6 +31,7 @@ pub(super) struct TopicLocks {
     locks: BTreeMap<Topic, Lock>,
     reviews: BTreeSet<(Instant, Topic)>,
     stored_bytes: BTreeMap<SessionId, u64>,
+    total_bytes: u64,
     wakeups: Vec<(SessionId, Topic)>,
 }
 
@@ -51,6 +57,8 @@ impl TopicLocks {
                 provider,
                 review_at,
                 review_count: 0,
+                idle_review_count: 0,
+                total_bytes: self.total_bytes,
                 is_ignored: false,
             }
         });
@@ -84,6 +92,7 @@ impl TopicLocks {
 
     pub(super) fn record_progress(&mut self, session: SessionId, stored_bytes: u64) {
         *self.stored_bytes.entry(session).or_default() += stored_bytes;
+        self.total_bytes += stored_bytes;
     }
 
     /// Drops the progress record of a session whose locks have been released.
@@ -100,7 +109,7 @@ impl TopicLocks {
         self.reviews.first().map(|(review_at, _)| *review_at)
     }
 
-    pub(super) fn handle_timeout(&mut self, now: Instant, config: &SessionConfig) {
+    pub(super) fn handle_timeout(&mut self, now: Instant, config: &SessionConfig, is_relay: bool) {
         while self
             .poll_timeout()
             .is_some_and(|review_at| review_at <= now)
@@ -121,6 +130,16 @@ impl TopicLocks {
                 } else {
                     config.min_review_bytes
                 };
+            let total_bytes =
+                self.total_bytes - std::mem::replace(&mut lock.total_bytes, self.total_bytes);
+            let is_link_busy = !is_relay && total_bytes >= config.min_review_bytes / 2;
+            lock.idle_review_count = if new_bytes == 0 {
+                lock.idle_review_count.saturating_add(1)
+            } else {
+                0
+            };
+            lock.is_ignored &=
+                !is_link_busy || lock.idle_review_count > config.lenient_review_count;
             lock.review_count = lock.review_count.saturating_add(1);
             lock.review_at = now + config.lock_review_interval;
             self.reviews.insert((lock.review_at, topic));
@@ -129,5 +148,41 @@ impl TopicLocks {
                     .extend(lock.waiters.iter().map(|waiter| (*waiter, topic)));
             }
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use shardfeed_core::UserId;
+
+    use super::*;
+    use crate::CircuitId;
+
+    /// Returns the number of reviews after which a waiting session is woken, if that is at most 20.
+    fn count_reviews(holder_bytes: u64, other_bytes: u64, is_relay: bool) -> Option<u32> {
+        let (config, topic) = (SessionConfig::default(), Topic::User(UserId([1; 32])));
+        let [holder, waiter, other] = [0, 1, 2].map(|id| SessionId::Circuit(CircuitId(id)));
+        let mut locks = TopicLocks::default();
+        locks.acquire_lock(topic, holder, Instant::ZERO + config.lock_review_interval);
+        assert!(locks.wait_if_locked(&topic, waiter));
+        (1..=20).find(|review| {
+            locks.record_progress(holder, holder_bytes);
+            locks.record_progress(other, other_bytes);
+            locks.handle_timeout(
+                Instant::ZERO + config.lock_review_interval * *review,
+                &config,
+                is_relay,
+            );
+            !locks.take_wakeups().is_empty()
+        })
+    }
+
+    #[test]
+    fn a_slow_holder_keeps_its_lock_only_while_the_link_of_a_device_is_busy() {
+        assert_eq!(count_reviews(10_000, 500_000, false), None);
+        assert_eq!(count_reviews(10_000, 500_000, true), Some(4));
+        assert_eq!(count_reviews(10_000, 0, false), Some(4));
+        assert_eq!(count_reviews(0, 500_000, false), Some(4));
+        assert_eq!(count_reviews(0, 0, false), Some(1));
     }
 }

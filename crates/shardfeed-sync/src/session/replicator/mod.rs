@@ -207,7 +207,9 @@ impl Replicator {
     /// Runs the timers that are due at `now`.
     pub fn handle_timeout(&mut self, now: Instant, replica: &mut dyn Replica) {
         self.node.now = now;
-        self.node.locks.handle_timeout(now, &self.node.tuning);
+        self.node
+            .locks
+            .handle_timeout(now, &self.node.tuning, self.node.config.is_relay);
         if let Some(fetch) = self
             .node
             .first_fetch

@@ -222,6 +222,9 @@ impl Transfer {
             replica.omit_refused(&mut added, &self.options.refusals)?;
         }
         if is_live {
+            // The export would otherwise announce a new log and postpone its entries.
+            let history = &mut export.history;
+            history.recent_log_count = history.recent_log_count.saturating_sub(added.pending.len());
             export.pending =
                 VecDeque::from_iter(added.pending.into_iter().chain(export.pending.drain(..)));
             self.options.is_interactive = true;
