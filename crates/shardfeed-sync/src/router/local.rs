@@ -168,7 +168,14 @@ impl Router {
         self.modify_report(now, channel, |report| {
             report.update_count = report.update_count.wrapping_add(1)
         });
-        if !is_stored && let Some(entry) = self.channels.get_mut(channel) {
+        if !is_stored {
+            self.report_loss(now, channel);
+        }
+    }
+
+    /// Requests a repair, because this node has not stored data that it was sent.
+    pub(super) fn report_loss(&mut self, now: Instant, channel: ChannelId) {
+        if let Some(entry) = self.channels.get_mut(channel) {
             let parity = entry
                 .state
                 .get_report(PortId::Local)

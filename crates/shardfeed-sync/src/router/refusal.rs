@@ -53,7 +53,14 @@ impl Refusals {
 
 impl Router {
     /// Records whether this node refuses to store `topic`, or the neighbour on `link` if that is given.
+    /// The end of this node's refusal restarts the repairs of the topic's channels.
     pub fn set_refused(&mut self, link: Option<LinkId>, topic: Topic, is_refused: bool) {
+        if link.is_none() && !is_refused {
+            let channels = Vec::from_iter(self.channels.iter_topic(topic).map(|(id, _)| id));
+            for id in channels {
+                self.report_loss(self.now, id);
+            }
+        }
         let refusals = &mut self.refusals;
         let has_changed = match link {
             None if !self.config.is_relay => false,

@@ -242,6 +242,15 @@ impl Channel {
         }
         if previous.loss_parity != report.loss_parity {
             port.handle_loss(now);
+            // Without updates, a loss means that earlier circuits were refused. The port counts as
+            // new, here and at every ancestor, because any of them may have paired it.
+            if report.format == DeltaFormat::Unsupported {
+                if let Standing::Repairing(repair) = &mut port.standing {
+                    repair.retry_partners();
+                }
+                (port.inserted_at, self.last_inserted_at) = (now, now);
+                self.parent.report_loss();
+            }
         }
         self.record_acknowledgement(index);
     }

@@ -65,6 +65,11 @@ impl Parent {
         }
     }
 
+    /// Tells the parent that a subscriber needs a repair.
+    pub(super) fn report_loss(&mut self) {
+        self.report.loss_parity ^= true;
+    }
+
     fn count_update(&mut self, version: Version) {
         self.update_count = self.update_count.wrapping_add(1);
         self.counted_version = self.counted_version.max(version);
