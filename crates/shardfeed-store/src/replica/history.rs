@@ -338,6 +338,8 @@ impl Store {
             if let Some(mut log) = (self.get_log_by_key(key)?)
                 .filter(|log| log.wants_history && log.first_sequence == first_sequence)
             {
+                // A call of `retry_history` since the request has skipped this log and cleared the flag.
+                self.has_unavailable_history = true;
                 self.set_wants_history(&mut log, false, Origin::Bundle)?;
             }
         }
