@@ -314,7 +314,7 @@ impl Engine {
         let result = self.split().1.commit_writes();
         self.handle_commit_result(result)?;
         // An action may have caused a write; then transmission waits for the next commit.
-        if !self.app.store.has_uncommitted_writes() {
+        if !self.needs_commit() {
             self.transmit_messages();
         }
         Ok(())

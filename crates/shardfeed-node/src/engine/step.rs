@@ -80,9 +80,7 @@ impl Engine {
         self.dispatch_events();
         self.commit_and_transmit()?;
         // The operations are durable now, so later failures are not theirs.
-        while (self.dispatch_events()
-            || self.app.has_actions()
-            || self.app.store.has_uncommitted_writes())
+        while (self.dispatch_events() || self.app.has_actions() || self.needs_commit())
             && self.commit_and_transmit().is_ok()
         {}
         Ok(())
@@ -167,11 +165,13 @@ impl Engine {
     /// The calls since the last step need the result of that step's commit, and a stale application
     /// must not review imported changes.
     fn can_commit_early(&self) -> bool {
-        let store = &self.app.store;
-        self.app.config.is_relay
-            && !store.has_uncommitted_writes()
-            && !store.has_failed_statement()
-            && self.reload_at.is_none()
+        self.app.config.is_relay && !self.needs_commit() && self.reload_at.is_none()
+    }
+
+    /// Whether a write or the failure of one is pending. Until a commit consumes a failure, it
+    /// fails every call, also a read.
+    pub(super) fn needs_commit(&self) -> bool {
+        self.app.store.has_uncommitted_writes() || self.app.store.has_failed_statement()
     }
 
     fn handle_storer_outcome(&mut self) {
