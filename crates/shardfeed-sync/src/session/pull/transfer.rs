@@ -461,6 +461,7 @@ impl Session {
             unproductive_head_count,
             has_unlinked_records,
             has_refused_records,
+            omitted_author_count,
             is_local_changed,
             is_cancelled,
             recency,
@@ -480,7 +481,10 @@ impl Session {
             self.complete_pull(node, replica, shared);
             return Ok(());
         }
-        if is_cancelled || recency.is_some() {
+        // The response omits an author that the policy has admitted since the request.
+        let is_refusal_outdated = omitted_author_count > 0
+            && node.refusals.refresh_topic(replica, topic, None)?.len() < omitted_author_count;
+        if is_cancelled || recency.is_some() || is_refusal_outdated {
             self.requeue_pull(node, shared);
             return Ok(());
         }
