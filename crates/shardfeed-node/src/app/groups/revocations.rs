@@ -186,10 +186,14 @@ impl App {
                 .into_iter()
                 .map(|(group_id, _)| group_id),
         );
+        // A device can hold a group's keys before its first log in that group arrives here.
+        let certificates = self.store.list_device_certificates(&user_id)?;
+        let certified_ids = Vec::from_iter(certificates.iter().map(|certificate| certificate.proof().device_id()));
         for group_id in group_ids {
             if self.get_record(group_id).is_ok_and(GroupRecord::is_active) {
                 let mut device_ids = self.list_joined_devices(group_id, user_id)?;
                 device_ids.extend(self.list_offered_devices(group_id, user_id));
+                device_ids.extend(&certified_ids);
                 self.check_revocations(group_id, user_id, &device_ids)?;
             }
         }
@@ -206,6 +210,9 @@ impl App {
                 record.device_id == device_id && matches!(record.status, DeviceStatus::Confirmed(_))
             })
         };
+        // Any device of the user can hold a group's keys before its first log in that group arrives here.
+        let mut device_ids = Vec::from_iter(writers.iter().map(|writer| writer.proof().device_id()));
+        device_ids.extend(self.list_devices()?.iter().map(|device| device.device_id));
         for group_id in self.groups.registry.list_ids() {
             let is_resumed = is_confirmed(self.get_device_id());
             let is_changed = self.update_record(group_id, |record| {
@@ -225,15 +232,6 @@ impl App {
             if !self.get_record(group_id)?.is_active() {
                 continue;
             }
-            // A device announces a log when it joins a group, but it is in its own user's from the start.
-            let device_ids: Vec<_> = if self.is_own_devices_group(group_id) {
-                writers
-                    .iter()
-                    .map(|writer| writer.proof().device_id())
-                    .collect()
-            } else {
-                self.list_joined_devices(group_id, user_id)?
-            };
             self.check_revocations(group_id, user_id, &device_ids)?;
             if self.get_record(group_id)?.state == GroupState::Member {
                 self.confirm_own_device(group_id)?;
