@@ -207,3 +207,15 @@ At `44b1c03`, 30 of the seeds 0 to 1,999 failed. The others had 19,123 faults, 3
 At `ed984d9`, seeds 135 and 168 of the first 200 failed. The cases without a description were not examined, and some may be errors of the model. The model accepts two behaviours that the
 promises do not: a node hides older entries until a gap left by a peer's eviction is filled, and a relay that the
 device's user did not add is no path for it. With relays that dial devices, 127 of 600 seeds failed at `686f0bf`.
+
+Five of those seeds were examined later.
+
+| Seed | Cause | Outcome |
+|---|---|---|
+| 1799, Secrecy | A member stopped using an epoch only for revoked devices whose logs it held in the group. A new device has the keys earlier. | Fixed: every device with a known certificate counts; `revocation_of_a_device_without_known_logs.ron` |
+| 1809, Removal | Model error: a new device may accept a message before it learns of its author's exclusion, as a wiped one may. | Model corrected; `new_device_meets_an_excluded_member.ron` |
+| 507, Removal | Model error: a node that showed a void departure counted as a holder of an exclusion of the same user. | Model corrected; `void_departure_before_an_exclusion.ron` |
+| 271, Roster; 442, Removal | In 271, millions of claim signals circulate among the phones at control priority and delay other frames by up to 30 s. 442 has similar delays. | Open |
+
+Those delays also keep routes to a vanished root in circulation. Remembering feasibility distances for 120 s instead of 8 s
+ended that in both seeds, but both still failed, so the change was dropped.

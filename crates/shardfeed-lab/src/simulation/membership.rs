@@ -265,6 +265,10 @@ impl Model {
                     && (change.is_removal() || change.kind == ChangeKind::Demotion)
             })
         };
+        // A departure that a revocation voids also removes the user from a roster for a while, so
+        // that roster does not show whether the node holds another device's removal.
+        let is_ambiguous = (group.list_changes(user))
+            .any(|change| change.kind == ChangeKind::Departure && change.is_past_cutoff);
         let is_effective = |(position, change): (usize, &Change)| {
             let is_opposed = match change.kind {
                 ChangeKind::Exclusion => {
@@ -277,10 +281,9 @@ impl Model {
             };
             change.target == user
                 && !is_opposed
-                && change
-                    .holders
-                    .iter()
-                    .any(|&node| self.is_steady(index, node))
+                && change.holders.iter().any(|&node| {
+                    self.is_steady(index, node) && (!is_ambiguous || node == change.actor.node)
+                })
                 && self.has_secure_authority(group, position)
         };
         !group.is_readmitted(user) && group.changes.iter().enumerate().any(is_effective)

@@ -173,6 +173,18 @@ impl Model {
         self.remove_holder(node);
     }
 
+    /// Records that a new device of `user` knows of no exclusion, so it may accept what others wrote
+    /// after theirs.
+    pub(super) fn add_uninformed_device(&mut self, user: UserIndex) {
+        for entry in &mut self.entries {
+            if let Feed::Group(group) = entry.feed {
+                let group = &self.groups[&group];
+                let is_invited = user == group.founder || group.invite_codes.contains_key(&user);
+                entry.is_void &= entry.author.user == user || !is_invited;
+            }
+        }
+    }
+
     /// Expects nothing more of the devices whose link is made or not made by a selected device.
     pub(super) fn doubt_links(&mut self, is_selected: impl Fn(DeviceId) -> bool) {
         for node in self.nodes.values_mut() {

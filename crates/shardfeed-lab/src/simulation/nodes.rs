@@ -131,6 +131,7 @@ impl Simulation<'_> {
             view: NodeView::default(),
         };
         self.model.nodes.insert(node, state);
+        self.model.add_uninformed_device(user);
         Ok(())
     }
 

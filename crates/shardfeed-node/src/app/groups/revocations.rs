@@ -188,7 +188,11 @@ impl App {
         );
         // A device can hold a group's keys before its first log in that group arrives here.
         let certificates = self.store.list_device_certificates(&user_id)?;
-        let certified_ids = Vec::from_iter(certificates.iter().map(|certificate| certificate.proof().device_id()));
+        let certified_ids = Vec::from_iter(
+            certificates
+                .iter()
+                .map(|certificate| certificate.proof().device_id()),
+        );
         for group_id in group_ids {
             if self.get_record(group_id).is_ok_and(GroupRecord::is_active) {
                 let mut device_ids = self.list_joined_devices(group_id, user_id)?;
@@ -211,7 +215,8 @@ impl App {
             })
         };
         // Any device of the user can hold a group's keys before its first log in that group arrives here.
-        let mut device_ids = Vec::from_iter(writers.iter().map(|writer| writer.proof().device_id()));
+        let mut device_ids =
+            Vec::from_iter(writers.iter().map(|writer| writer.proof().device_id()));
         device_ids.extend(self.list_devices()?.iter().map(|device| device.device_id));
         for group_id in self.groups.registry.list_ids() {
             let is_resumed = is_confirmed(self.get_device_id());
