@@ -96,6 +96,8 @@ impl LinkQueues {
 pub(super) struct Outbox {
     links: BTreeMap<LinkId, LinkQueues>,
     ready_links: BTreeSet<LinkId>,
+    /// The links on which a flow waits for its turn.
+    backlogged_links: BTreeSet<LinkId>,
     bulk_bytes: usize,
 }
 
@@ -113,6 +115,7 @@ impl Outbox {
 
     pub(super) fn remove_link(&mut self, link: LinkId) {
         self.ready_links.remove(&link);
+        self.backlogged_links.remove(&link);
         self.bulk_bytes -= self
             .links
             .remove(&link)
@@ -174,6 +177,7 @@ impl Outbox {
             && !queues.turns.contains(class, Flow::Channel(channel))
         {
             queues.turns.activate(class, Flow::Channel(channel));
+            self.backlogged_links.insert(link);
             self.ready_links.insert(link);
         }
     }
@@ -212,14 +216,17 @@ impl Outbox {
         self.bulk_bytes += frame.len();
         stream.frames.push_back(frame);
         queues.turns.activate(class, Flow::Circuit(number));
+        self.backlogged_links.insert(link);
         self.ready_links.insert(link);
         stream.byte_count
     }
 
-    pub(super) fn has_streams(&self, link: LinkId) -> bool {
-        self.links
-            .get(&link)
-            .is_some_and(|queues| queues.stream_bytes > 0)
+    pub(super) fn is_backlogged(&self, link: LinkId) -> bool {
+        self.backlogged_links.contains(&link)
+    }
+
+    pub(super) fn count_backlogged_links(&self) -> usize {
+        self.backlogged_links.len()
     }
 
     pub(super) fn has_stream(&self, link: LinkId, number: CircuitNumber) -> bool {
@@ -267,6 +274,9 @@ impl Outbox {
                     self.bulk_bytes -= queues.run_stream_turn(class, number).unwrap_or(0);
                 }
                 None => {
+                    if queues.turns.is_empty() {
+                        self.backlogged_links.remove(&link);
+                    }
                     let (priority, _) = next?;
                     return Some(Output::Message(
                         priority,

@@ -47,7 +47,7 @@ pub(super) struct LinkActivity {
     pub(super) round_trip_time: Duration,
     /// When it last carried part of a delta or a circuit's record.
     pub(super) active_at: Instant,
-    /// Whether records of circuits wait for it at this node.
+    /// Whether a backlog or records of circuits wait for it at this node.
     pub(super) is_congested: bool,
     /// Whether it may be the target of another repair.
     pub(super) has_repair_capacity: bool,

@@ -139,10 +139,17 @@ impl Channel {
             return false;
         };
         let activity = host.get_activity(port.id);
+        let has_capacity = activity.has_repair_capacity
+            || port.report.demand == Demand::Urgent && repair.round == 0;
         let is_due = if repair.circuit_count > 0 {
             let timeout = config.stall_timeout + 4 * activity.round_trip_time;
-            let deadline = (repair.changed_at.max(activity.active_at) + timeout)
-                .min(repair.changed_at + config.max_stall_extension);
+            let deadline = if port.kind == PortKind::Backhaul && port.has_lost_update {
+                // That relay is saturated, and more circuits would add to its load.
+                repair.changed_at + config.retry_interval
+            } else {
+                (repair.changed_at.max(activity.active_at) + timeout)
+                    .min(repair.changed_at + config.max_stall_extension)
+            };
             // The circuits stay open, in case their paths are merely slow.
             let is_stalled = host.has_passed(deadline)
                 && (!activity.is_congested || host.has_passed(now + config.stall_timeout));
@@ -163,7 +170,7 @@ impl Channel {
             };
             host.has_passed(repair.changed_at + pause)
         };
-        is_due && (activity.has_repair_capacity || host.has_passed(now + RECHECK_INTERVAL))
+        is_due && (has_capacity || host.has_passed(now + RECHECK_INTERVAL))
     }
 
     /// Pairs the port with its next partners, and returns whether there are any.
