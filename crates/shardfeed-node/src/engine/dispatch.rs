@@ -8,6 +8,7 @@ use super::channels::Content;
 use super::claims::convert_session;
 use super::{Engine, log_failure};
 use crate::app::CircuitInput;
+use crate::app::Service;
 
 impl Engine {
     /// Handles all pending events and returns whether there was any.
@@ -227,7 +228,10 @@ impl Engine {
         self.channels.awaiting_writable.remove(&circuit);
         match service {
             Some(service) => {
-                self.set_urgent(channel.filter(|_| reason == CloseReason::Finished), false);
+                // The other end may have been a joiner too.
+                let is_done = reason == CloseReason::Finished
+                    && !matches!(service, Service::GroupControl(group_id) if self.app.is_joining(group_id));
+                self.set_urgent(channel.filter(|_| is_done), false);
                 log_failure(
                     "close a service circuit",
                     self.app

@@ -139,6 +139,11 @@ impl App {
         Ok(())
     }
 
+    pub(crate) fn is_joining(&self, group_id: GroupId) -> bool {
+        self.get_record(group_id)
+            .is_ok_and(|record| record.state == GroupState::Joining)
+    }
+
     pub(super) fn awaits_first_sync(&self, group_id: GroupId) -> bool {
         self.get_record(group_id)
             .is_ok_and(|record| !record.has_synced)
