@@ -164,7 +164,8 @@ export class BrowserDevice {
         if (/** @type {NodeJS.ErrnoException} */ (error).code !== "ESRCH") throw error;
       }
     }
-    await this.stop();
+    // The context may have closed with its process.
+    await this.stop().catch(() => {});
   }
 
   stop() {
