@@ -215,7 +215,7 @@ Five of those seeds were examined later.
 | 1799, Secrecy | A member stopped using an epoch only for revoked devices whose logs it held in the group. A new device has the keys earlier. | Fixed: every device with a known certificate counts; `revocation_of_a_device_without_known_logs.ron` |
 | 1809, Removal | Model error: a new device may accept a message before it learns of its author's exclusion, as a wiped one may. | Model corrected; `new_device_meets_an_excluded_member.ron` |
 | 507, Removal | Model error: a node that showed a void departure counted as a holder of an exclusion of the same user. | Model corrected; `void_departure_before_an_exclusion.ron` |
-| 271, Roster; 442, Removal | In 271, millions of claim signals circulate among the phones at control priority and delay other frames by up to 30 s. 442 has similar delays. | Open |
+| 271, Roster; 442, Removal | In 271, millions of claim signals circulate among the phones at control priority and delay other frames by up to 30 s. 442 has similar delays. | Each change of parent in the LAN tree repeated `Held` for every claim. It now goes once to each parent, and 442 passes (`claim_signals_while_a_lan_tree_changes.ron`). 271 then failed on delivery. |
 
 Those delays also keep routes to a vanished root in circulation. Remembering feasibility distances for 120 s instead of 8 s
-ended that in both seeds, but both still failed, so the change was dropped.
+ended that in both seeds, but 271 failed with it too, so it was dropped. Without it, 499 of the seeds 0 to 499 pass.

@@ -53,6 +53,9 @@ struct Entry {
     waiters: Vec<Port>,
     /// Whether a `Reply` is due from the holder's direction.
     is_requested: bool,
+    /// The parents that got `Held`. Repeating it at each change of parent floods a tree that counts to
+    /// its maximum depth, which delays the routes that would end the count.
+    announced_links: Vec<LinkId>,
     expiry: Instant,
 }
 
@@ -125,6 +128,7 @@ impl ClaimTable {
                     holder: None,
                     waiters: vec![source],
                     is_requested: false,
+                    announced_links: Vec::new(),
                     expiry,
                 };
                 self.entries.insert(token, entry);
@@ -139,6 +143,7 @@ impl ClaimTable {
                     holder: Some(source),
                     waiters: Vec::new(),
                     is_requested: false,
+                    announced_links: Vec::new(),
                     expiry,
                 };
                 self.entries.insert(token, entry);
@@ -195,7 +200,11 @@ impl ClaimTable {
     }
 
     fn announce_holder(&mut self, token: Token, holder: Port) {
-        if self.parent.is_some() && self.parent != holder {
+        if let Some(parent) = self.parent.filter(|parent| Some(*parent) != holder)
+            && let Some(entry) = self.entries.get_mut(&token)
+            && !entry.announced_links.contains(&parent)
+        {
+            entry.announced_links.push(parent);
             self.output
                 .push_back((self.parent, token, ClaimSignal::Held));
         }
