@@ -472,7 +472,7 @@ impl Router {
         let is_circuit = |claimant: &Claimant| matches!(claimant, Claimant::Circuit(_));
         let circuit_deadline = claim.get_start_time() + config.answer_timeout;
         let mut deadline = if now < wait_deadline {
-            wait_deadline
+            wait_deadline.min(now + config.min_wait)
         } else {
             now + config.answer_timeout
         };

@@ -90,6 +90,8 @@ pub(super) struct OwnClaims {
     open_bytes: usize,
     /// The smoothed duration of this phone's own fetches. Those of the others take about as long.
     fetch_duration: Duration,
+    /// When `fetch_duration` was last updated.
+    fetched_at: Instant,
 }
 
 impl OwnClaims {
@@ -103,6 +105,7 @@ impl OwnClaims {
             window_bytes: config.initial_window_bytes,
             open_bytes: 0,
             fetch_duration: Duration::ZERO,
+            fetched_at: Instant::ZERO,
         }
     }
 
@@ -118,7 +121,7 @@ impl OwnClaims {
         self.detach_claim(channel);
         let claim = self.claims.remove(&channel)?;
         if claim.state == ClaimState::Granted && claim.is_paced {
-            self.record_fetch(now - claim.started_at, claim.count_window_bytes());
+            self.record_fetch(now, claim.started_at, claim.count_window_bytes());
         }
         Some(claim)
     }
@@ -190,10 +193,14 @@ impl OwnClaims {
         let slowdown = fetch_duration
             .div_duration_f64(self.config.idle_fetch_duration)
             .clamp(1.0, 1_000.0);
-        claim.started_at
-            + (self.config.min_wait + transfer_time)
-                .mul_f64(slowdown)
-                .min(self.config.max_wait)
+        let idle_wait = self.config.min_wait + transfer_time;
+        let deadline = claim.started_at + idle_wait.mul_f64(slowdown).min(self.config.max_wait);
+        if self.grants.is_empty() {
+            // An old measurement says nothing about the relay's load.
+            deadline.min(claim.started_at.max(self.fetched_at + fetch_duration) + idle_wait)
+        } else {
+            deadline
+        }
     }
 
     /// Whether this phone's own link has no capacity for a second copy of `channel`.
@@ -213,7 +220,7 @@ impl OwnClaims {
         };
         let (started_at, byte_count) = (claim.started_at, claim.byte_count);
         self.detach_claim(channel);
-        self.record_fetch(now - started_at, byte_count);
+        self.record_fetch(now, started_at, byte_count);
         let deadline = started_at + self.config.lifetime / 2;
         self.deadlines.insert((deadline, channel));
         (self.claims.entry(channel))
@@ -236,7 +243,9 @@ impl OwnClaims {
     }
 
     /// A phone with a slow link keeps few claims, so the others take more of the work.
-    fn record_fetch(&mut self, duration: Duration, byte_count: usize) {
+    fn record_fetch(&mut self, now: Instant, started_at: Instant, byte_count: usize) {
+        let duration = now - started_at;
+        self.fetched_at = now;
         self.fetch_duration = (self.fetch_duration * 3 + duration) / 4;
         let window_bytes = if duration < self.config.target_fetch_duration {
             self.window_bytes.saturating_add(byte_count)
