@@ -182,10 +182,15 @@ impl Simulation<'_> {
                 .has_change(self.model.nodes[&node].user, ChangeKind::Departure));
             let is_evictable =
                 self.has_budget(node) && entry.author.user != self.model.nodes[&node].user;
+            let topic = match entry.feed {
+                Feed::Group(group) => Topic::Group(self.model.groups[&group].group_id),
+                _ => Topic::User(self.model.users[&entry.author.user].user_id),
+            };
             // A node takes the newer range of a source that has evicted what lies between.
             let is_before_gap = self.model.has_evictions
-                && (shown.range(index..))
-                    .any(|&later| self.model.entries[later].receipt.log_id == entry.receipt.log_id);
+                && (self.network.get_store(self.get_index(node)))
+                    .get_log(&topic, &entry.receipt.log_id)?
+                    .is_some_and(|log| log.first_sequence > entry.receipt.sequence);
             require!(
                 self,
                 Withdrawal,
