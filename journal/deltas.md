@@ -48,7 +48,7 @@ A rejoin that lasts longer than the 60 s for which a forwarder may hold data los
 | The same without that change | 1,000 | p99 92.4 s; 156 MB |
 | Without it, and with `Held` sent once per parent | 8,000 | p99 122.0 s; 1,097 MB; 537 MiB; the slowest join took 111 s |
 | The same | 1,000 | p99 92.0 s |
-| 1,024 open circuits also count as saturation (removed) | 1,000, no LAN | No gain after 317 s |
+| 1,024 open circuits also count as saturation (removed) | 1,000, no LAN | No gain after 497 s |
 
 Without a LAN a device gets 1.5 kB/s, so a large group's delta cannot arrive before it expires, and the port is repaired. The partner's link was
 backlogged too, so each round seemed stalled and the next had four times as many circuits. Rounds now wait for a backlogged link, and a saturated relay
