@@ -3,7 +3,7 @@
 use shardfeed_core::codec::write_varint;
 use shardfeed_core::{Instant, Secret};
 use shardfeed_sync::link::{
-    EgressEvent, EgressScheduler, Link, LinkConfig, LinkEvent, Protocol, RelayChoice,
+    EgressEvent, EgressScheduler, Link, LinkConfig, LinkEvent, Protocol, RelayChoice, Release,
 };
 use shardfeed_sync::{LinkId, MAX_MESSAGE_BYTES, Priority, Role};
 
@@ -25,6 +25,7 @@ impl LinkEnd {
             is_relay: false,
             expected_key: None,
             relay_choice: RelayChoice::Any,
+            release: Release::CURRENT,
             transport: Default::default(),
         };
         let mut link = Link::new(Instant::ZERO, &config, rng).unwrap();

@@ -5,7 +5,7 @@ use std::fmt::Display;
 
 use shardfeed_core::replica::{PeerStateKind, Replica};
 use shardfeed_core::{Instant, PeerKey, SeededRng, UserId};
-use shardfeed_sync::link::{Link, LinkConfig, RelayChoice};
+use shardfeed_sync::link::{Link, LinkConfig, RelayChoice, Release};
 use shardfeed_sync::session::SessionId;
 use shardfeed_sync::{LinkId, LinkKind, PeerInfo, Role};
 
@@ -222,6 +222,7 @@ impl Forwarder<'_> {
             is_relay: self.is_relay,
             expected_key,
             relay_choice,
+            release: Release::CURRENT,
             transport: self.links.get_config().clone(),
         };
         match Link::new(self.now, &config, &mut self.connections.rng) {

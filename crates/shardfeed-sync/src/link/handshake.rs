@@ -2,11 +2,13 @@
 
 use shardfeed_core::{Hash, Instant, PeerKey, SeededRng};
 
-use super::{LinkConfig, LinkError, RelayChoice, WIRE_VERSION};
+use super::{LinkConfig, LinkError, RelayChoice, Release, WIRE_VERSION};
 use crate::{LinkKind, PeerInfo, Role, noise};
 
-/// The first message has no payload; the others carry one byte of flags.
-const MESSAGE_LENGTHS: [usize; 3] = [32, 97, 65];
+/// One byte of flags, and the sender's release.
+const PAYLOAD_BYTES: usize = 1 + Release::ENCODED_BYTES;
+/// The first message has no payload.
+const MESSAGE_LENGTHS: [usize; 3] = [32, 96 + PAYLOAD_BYTES, 64 + PAYLOAD_BYTES];
 const RELAY_FLAG: u8 = 1;
 /// The initiator, a device, uses the responder as its relay.
 const UPLINK_FLAG: u8 = 2;
@@ -15,6 +17,7 @@ pub(super) struct Handshake {
     noise: snow::HandshakeState,
     role: Role,
     flags: u8,
+    release: Release,
     expected_key: Option<PeerKey>,
     relay_choice: RelayChoice,
     is_version_checked: bool,
@@ -40,6 +43,7 @@ impl Handshake {
             },
             role: config.role,
             flags: if config.is_relay { RELAY_FLAG } else { 0 },
+            release: config.release,
             expected_key: config.expected_key,
             relay_choice: config.relay_choice.clone(),
             is_version_checked: false,
@@ -59,7 +63,7 @@ impl Handshake {
         now: Instant,
         unread: &mut &[u8],
         output: &mut Vec<u8>,
-    ) -> Result<Option<PeerInfo>, LinkError> {
+    ) -> Result<Option<(PeerInfo, Release)>, LinkError> {
         if !self.is_version_checked {
             match unread.split_off_first() {
                 None => return Ok(None),
@@ -68,18 +72,17 @@ impl Handshake {
             }
         }
         while let Some(message) = unread.split_off(..MESSAGE_LENGTHS[self.message_index]) {
-            let mut peer_flags = [0];
-            self.noise.read_message(message, &mut peer_flags)?;
+            let mut payload = [0; PAYLOAD_BYTES];
+            self.noise.read_message(message, &mut payload)?;
+            let [peer_flags, peer_release @ ..] = payload;
             self.message_index += 1;
             let round_trip_time = now - self.last_sent_at;
             // The initiator checks the pin before it reveals its own key.
             let key = self.check_peer_key()?;
             let [is_relay, is_peer_relay] =
-                [self.flags, peer_flags[0]].map(|flags| flags & RELAY_FLAG != 0);
+                [self.flags, peer_flags].map(|flags| flags & RELAY_FLAG != 0);
             let is_chosen = match (self.role, &self.relay_choice) {
-                (Role::Responder, _) => {
-                    is_relay && key.is_some() && peer_flags[0] & UPLINK_FLAG != 0
-                }
+                (Role::Responder, _) => is_relay && key.is_some() && peer_flags & UPLINK_FLAG != 0,
                 (Role::Initiator, _) if is_relay || !is_peer_relay => false,
                 (Role::Initiator, RelayChoice::Any) => true,
                 (Role::Initiator, RelayChoice::Keys(keys)) => {
@@ -87,14 +90,12 @@ impl Handshake {
                 }
             };
             if !self.noise.is_handshake_finished() {
-                self.write_message(
-                    now,
-                    &[self.flags | (u8::from(is_chosen) * UPLINK_FLAG)],
-                    output,
-                )?;
+                let mut payload = vec![self.flags | (u8::from(is_chosen) * UPLINK_FLAG)];
+                self.release.encode(&mut payload);
+                self.write_message(now, &payload, output)?;
             }
             if let Some(key) = key {
-                return Ok(Some(PeerInfo {
+                let peer = PeerInfo {
                     key,
                     role: self.role,
                     handshake_hash: Hash(blake3::hash(self.noise.get_handshake_hash()).into()),
@@ -106,7 +107,8 @@ impl Handshake {
                     is_relay: is_peer_relay,
                     is_pinned: self.expected_key.is_some(),
                     round_trip_time,
-                }));
+                };
+                return Ok(Some((peer, Release::decode(peer_release))));
             }
         }
         Ok(None)

@@ -11,6 +11,7 @@ mod frame;
 mod handshake;
 mod lanes;
 mod liveness;
+mod release;
 #[cfg(test)]
 mod tests;
 mod transfer;
@@ -33,12 +34,13 @@ use self::handshake::Handshake;
 use self::lanes::{Reassembler, SendLanes};
 pub use self::liveness::BacklogGuard;
 use self::liveness::{Liveness, Signal};
+pub use self::release::{Features, Release, Version};
 use self::window::SendWindow;
 use crate::noise::TAG_BYTES;
 use crate::{PeerInfo, Priority, Role};
 
 /// The version of the wire format, sent in the clear as the first byte in each direction.
-pub const WIRE_VERSION: u8 = 3;
+pub const WIRE_VERSION: u8 = 4;
 /// A link that sent nothing for this long sends an empty record.
 pub const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(10);
 /// A link that received data sends a record within this time.
@@ -68,6 +70,8 @@ pub struct LinkConfig {
     pub static_secret: Secret,
     /// Whether this node is a relay.
     pub is_relay: bool,
+    /// The release that this node announces.
+    pub release: Release,
     /// The key that the peer must have.
     pub expected_key: Option<PeerKey>,
     /// Which responders this node, if it is a device, uses as its relay.
@@ -107,6 +111,7 @@ enum State {
 /// timers. After any error, close the stream and drop the link.
 pub struct Link {
     state: State,
+    peer_release: Option<Release>,
     input: Vec<u8>,
     handshake_output: Vec<u8>,
     events: VecDeque<LinkEvent>,
@@ -130,6 +135,7 @@ impl Link {
         let handshake = Handshake::start(now, config, rng, &mut handshake_output)?;
         Ok(Self {
             state: State::Handshaking(Box::new(handshake)),
+            peer_release: None,
             input: Vec::new(),
             handshake_output,
             events: VecDeque::new(),
@@ -177,14 +183,30 @@ impl Link {
         self.events.pop_front()
     }
 
-    /// Queues a message. Messages of one priority arrive in order.
+    /// Queues a message. Messages of one priority arrive in order. A message of an optional protocol
+    /// is dropped unless the peer announced it.
     pub fn send_message(
         &mut self,
         priority: Priority,
         protocol: Protocol,
         message: Vec<u8>,
     ) -> Result<(), LinkError> {
+        if !self.get_peer_features().allows_protocol(protocol) {
+            return Ok(());
+        }
         self.lanes.push_message(priority, protocol, message)
+    }
+
+    /// Returns the optional frames that the peer accepts. There are none during the handshake.
+    pub fn get_peer_features(&self) -> Features {
+        self.peer_release
+            .map(|release| release.features)
+            .unwrap_or_default()
+    }
+
+    /// Returns the peer's version, once the handshake is complete.
+    pub fn get_peer_version(&self) -> Option<Version> {
+        self.peer_release.map(|release| release.version)
     }
 
     /// Returns the number of unsent message bytes of `priority`.
@@ -304,12 +326,14 @@ impl Link {
         let State::Handshaking(handshake) = &mut self.state else {
             return Ok(());
         };
-        let Some(peer) = handshake.advance(now, unread, &mut self.handshake_output)? else {
+        let Some((peer, release)) = handshake.advance(now, unread, &mut self.handshake_output)?
+        else {
             return Ok(());
         };
         if let State::Handshaking(handshake) = std::mem::replace(&mut self.state, State::Failed) {
             self.state = State::Established(handshake.into_transport()?);
         }
+        self.peer_release = Some(release);
         self.window = SendWindow::new(peer.round_trip_time, &self.config);
         self.liveness = Liveness::new(now, peer.round_trip_time, &self.config);
         self.events.push_back(LinkEvent::Established(peer));

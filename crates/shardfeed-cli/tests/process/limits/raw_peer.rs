@@ -6,7 +6,9 @@ use std::net::TcpStream;
 use rand::SeedableRng;
 use shardfeed_core::codec::{Reader, write_varint};
 use shardfeed_core::{Instant, Secret, SeededRng};
-use shardfeed_sync::link::{EgressEvent, EgressScheduler, Link, LinkConfig, Protocol, RelayChoice};
+use shardfeed_sync::link::{
+    EgressEvent, EgressScheduler, Link, LinkConfig, Protocol, RelayChoice, Release,
+};
 use shardfeed_sync::{LinkId, Priority, Role};
 
 use crate::harness::{TestNode, WAIT_TIMEOUT};
@@ -40,6 +42,7 @@ impl RawPeer {
             is_relay,
             expected_key: None,
             relay_choice: RelayChoice::Any,
+            release: Release::CURRENT,
             transport: Default::default(),
         };
         let mut peer = Self {

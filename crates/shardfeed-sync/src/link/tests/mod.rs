@@ -1,4 +1,5 @@
 mod liveness;
+mod release;
 mod shared_uplink;
 
 use proptest::prelude::*;
@@ -22,6 +23,7 @@ fn create_link_with(role: Role, modify_config: impl FnOnce(&mut LinkConfig)) -> 
         is_relay: role == Role::Responder,
         expected_key: None,
         relay_choice: RelayChoice::Any,
+        release: Release::CURRENT,
         transport: Arc::default(),
     };
     modify_config(&mut config);
@@ -140,7 +142,7 @@ fn handshake_authenticates_both_ends() {
     };
     assert_eq!(responder.handshake_hash, initiator.handshake_hash);
     assert!(responder.is_relay && !initiator.is_relay);
-    assert_eq!(pair.wire_bytes, 196);
+    assert_eq!(pair.wire_bytes, 210);
 
     assert_eq!(
         Pair::new(Some(responder.key), None).exchange_bytes(),
