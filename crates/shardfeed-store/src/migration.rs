@@ -1,9 +1,9 @@
-//! The migration from schema version 1.
+//! The migrations from schema versions 1 and 2.
 //!
-//! Entries, logs and keys stay in their tables. One transaction adds the new columns and tables and
-//! sets the version. Further ones delete the old indexes and build the timeline, so the WAL stays
-//! small. The table `timeline_v1` exists until the last of them, so an interrupted migration
-//! continues at the next start. The term index is then built in the background.
+//! One transaction for each version changes the tables and sets the version. After version 1,
+//! further ones delete the old indexes and build the timeline, so the WAL stays small. The table
+//! `timeline_v1` exists until the last of them, so an interrupted migration continues at the next
+//! start. The term index is then built in the background.
 
 use rusqlite::Connection;
 
@@ -70,12 +70,42 @@ impl Progress {
 impl Store {
     /// Starts or continues the migration. It does nothing to a new or current database.
     pub(crate) fn migrate_schema(&mut self) -> Result<(), StoreError> {
-        let sql = "SELECT 1 FROM sqlite_schema WHERE name = 'timeline_v1'";
         match self.database.query_value("PRAGMA user_version", [])? {
-            Some(1) => self.start_migration()?,
-            Some(SCHEMA_VERSION) if self.database.query_value(sql, [])? == Some(true) => {}
+            Some(version @ (1 | 2)) => {
+                self.check_before_migration()?;
+                tracing::info!("migrating the store to version {SCHEMA_VERSION}");
+                if version == 1 {
+                    self.migrate_to_version_2()?;
+                }
+                self.migrate_to_version_3()?;
+            }
+            Some(SCHEMA_VERSION) => {}
             _ => return Ok(()),
         }
+        let sql = "SELECT 1 FROM sqlite_schema WHERE name = 'timeline_v1'";
+        if self.database.query_value(sql, [])? == Some(true) {
+            self.replace_version_1_indexes()?;
+        }
+        Ok(())
+    }
+
+    fn migrate_to_version_2(&mut self) -> Result<(), StoreError> {
+        let new_tables = include_str!("indexes.sql");
+        self.execute_script(&format!(
+            "{ADD_COLUMNS} {new_tables} PRAGMA user_version = 2;"
+        ))
+    }
+
+    fn migrate_to_version_3(&mut self) -> Result<(), StoreError> {
+        self.database.begin_transaction()?;
+        let connection = &self.database.connection;
+        connection.execute_batch(include_str!("migration_3.sql"))?;
+        connection.execute_batch("PRAGMA user_version = 3")?;
+        self.reload_state()?;
+        self.commit().map(drop)
+    }
+
+    fn replace_version_1_indexes(&mut self) -> Result<(), StoreError> {
         self.reload_state()?;
         self.raise_group_activity()?;
         self.commit()?;
@@ -102,17 +132,13 @@ impl Store {
     }
 
     /// A damaged file must not be modified before it is salvaged.
-    fn start_migration(&mut self) -> Result<(), StoreError> {
+    fn check_before_migration(&mut self) -> Result<(), StoreError> {
         self.check_position()?;
         self.check_values()?;
         if self.get_used_bytes()? <= CHECKED_ON_OPEN_BYTES_MAX {
             self.check_pages()?;
         }
-        tracing::info!("migrating the store to version {SCHEMA_VERSION}");
-        let new_tables = include_str!("indexes.sql");
-        self.execute_script(&format!(
-            "{ADD_COLUMNS} {new_tables} PRAGMA user_version = {SCHEMA_VERSION};"
-        ))
+        Ok(())
     }
 
     /// Repeats `delete_sql` until it deletes no more rows of `table`.

@@ -1,0 +1,1 @@
+-- Turns the tables of schema version 2 into those of schema.sql. A new column comes last in both.
