@@ -1,5 +1,7 @@
 //! What the application asks of the network, and what the network reports back.
 
+use std::time::Duration;
+
 use shardfeed_core::{GroupId, Hash, Secret, Subscription, Topic, UserId};
 use shardfeed_sync::{CircuitId, Role};
 
@@ -28,6 +30,11 @@ pub(crate) enum Action {
     Unsubscribe(Topic),
     /// Requests again the data that the storage policy refused.
     RetryRefused,
+    /// Asks the neighbours for a receipt, and after `delay` a remote subscriber.
+    RequestReceipt {
+        topic: Topic,
+        delay: Duration,
+    },
     /// Adds a service or updates its digest.
     SetService {
         service: Service,

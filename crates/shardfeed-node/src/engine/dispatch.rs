@@ -97,7 +97,12 @@ impl Engine {
                 link,
                 topic,
                 is_refused,
-            } => self.router.set_refused(Some(link), topic, is_refused),
+            } => {
+                self.router.set_refused(Some(link), topic, is_refused);
+                if is_refused {
+                    log_failure("reset receipts", self.app.reset_receipts(topic));
+                }
+            }
             ReplicatorEvent::ClaimRequested {
                 session,
                 topic,
@@ -186,7 +191,10 @@ impl Engine {
                 kind,
                 batch,
             } => self.import_update(channel, link, kind, &batch),
-            RouterEvent::InStep { channel } => self.handle_in_step(channel),
+            RouterEvent::InStep { channel } => {
+                self.handle_in_step(channel);
+                self.retry_receipt_renewal(channel);
+            }
             RouterEvent::Offer {
                 channel,
                 byte_count,

@@ -6,7 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use shardfeed_core::Instant;
+use shardfeed_core::{Instant, Topic};
 use shardfeed_sync::router::ChannelId;
 
 use super::Engine;
@@ -54,6 +54,22 @@ impl Receipts {
 }
 
 impl Engine {
+    pub(super) fn renew_receipt(&mut self, topic: Topic, delay: Duration) {
+        self.replicator.advertise_topic(topic);
+        if let Some(&channel) = self.channels.subscribed.get(&topic) {
+            self.receipts.request_receipt(self.app.now + delay, channel);
+        }
+    }
+
+    /// Subscribers with equal digests get no circuit, so a node that returns has to ask again.
+    pub(super) fn retry_receipt_renewal(&mut self, channel: ChannelId) {
+        if let Some(Content::Topic(subscription)) = self.channels.get_content(channel)
+            && !self.receipts.attempts.contains_key(&channel)
+        {
+            self.app.renew_receipt(subscription.topic);
+        }
+    }
+
     pub(super) fn open_receipt_circuits(&mut self) {
         let now = self.app.now;
         while let Some((channel, attempt_count)) = self.receipts.pop_due(now) {

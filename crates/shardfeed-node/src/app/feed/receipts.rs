@@ -1,16 +1,29 @@
-//! Tracks which entries written here are not yet stored on any peer.
+//! Tracks which entries written here are not known to be stored on any peer.
+//!
+//! A receipt does not name its sender. When any holder of a topic may have dropped it, all receipts
+//! for that topic are therefore discarded and a new one is requested.
 
 use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
+use std::time::Duration;
 
-use shardfeed_core::Topic;
+use rand::RngExt;
 use shardfeed_core::codec::encode_value;
-use shardfeed_store::ContentEntry;
+use shardfeed_core::{GroupId, Hash, Topic};
+use shardfeed_store::{ContentEntry, LogKind};
 
 use crate::app::Action;
 use crate::{App, Event, Result};
 
 const NAMESPACE: &str = "volatile/unconfirmed";
+/// Maps a group to the digest of the removals that its receipts follow.
+const REMOVALS_NAMESPACE: &str = "volatile/receipt removals";
+/// The first unconfirmed position after a reset. No entry has it.
+const RESET_POSITION: u64 = 0;
+/// Every member of a group needs a new receipt after a removal. Each waits a random time of up to
+/// this much per member.
+const RENEWAL_JITTER_PER_MEMBER: Duration = Duration::from_millis(100);
+const RENEWAL_JITTER_MAX: Duration = Duration::from_secs(30);
 
 /// The local writes that no peer has confirmed.
 #[derive(Default)]
@@ -84,6 +97,64 @@ impl App {
         self.set_unconfirmed(topic, position.saturating_add(1)..=*positions.end())?;
         self.push_action(Action::Emit(Event::Stored));
         Ok(())
+    }
+
+    /// Clears `stored_elsewhere` for this user's entries of `topic`, because a node that confirmed
+    /// them may have dropped them, and requests a new receipt.
+    pub(crate) fn reset_receipts(&mut self, topic: Topic) -> Result<()> {
+        let logs = self.store.list_author_logs(&topic, &self.get_user_id())?;
+        let positions = logs
+            .iter()
+            .filter(|log| matches!(log.kind, LogKind::Public | LogKind::Group))
+            .filter(|log| log.head.sequence > 0)
+            .map(|log| log.position);
+        let Some(last_position) = positions.max() else {
+            return Ok(());
+        };
+        let previous = self.feed.unconfirmed.positions.get(&topic);
+        let last_position = previous.map_or(last_position, |range| last_position.max(*range.end()));
+        if previous != Some(&(RESET_POSITION..=last_position)) {
+            self.set_unconfirmed(topic, RESET_POSITION..=last_position)?;
+            self.push_action(Action::Emit(Event::Stored));
+            self.renew_receipt(topic);
+        }
+        Ok(())
+    }
+
+    /// Resets the group's receipts if `removal_digest` shows that a member, a mirror or a device
+    /// was removed since the last call.
+    pub(crate) fn reset_receipts_after_removal(
+        &mut self,
+        group_id: GroupId,
+        removal_digest: Hash,
+    ) -> Result<()> {
+        let previous = self.store.get_value(REMOVALS_NAMESPACE, &group_id.0)?;
+        if removal_digest == previous.unwrap_or_default() {
+            return Ok(());
+        }
+        self.store
+            .put_value(REMOVALS_NAMESPACE, &group_id.0, &removal_digest)?;
+        if self.get_own_devices_group_id() == Some(group_id) {
+            self.reset_receipts(Topic::User(self.get_user_id()))?;
+        }
+        self.reset_receipts(Topic::Group(group_id))
+    }
+
+    /// Requests a receipt for `topic` if none has arrived since [`Self::reset_receipts`].
+    pub(crate) fn renew_receipt(&mut self, topic: Topic) {
+        let positions = self.feed.unconfirmed.positions.get(&topic);
+        if positions.is_none_or(|positions| *positions.start() != RESET_POSITION) {
+            return;
+        }
+        let member_count = match topic {
+            Topic::Group(group_id) => self.count_group_members(group_id),
+            _ => 1,
+        };
+        let jitter_limit = RENEWAL_JITTER_PER_MEMBER * member_count as u32;
+        let delay = jitter_limit
+            .min(RENEWAL_JITTER_MAX)
+            .mul_f64(self.rng.random());
+        self.push_action(Action::RequestReceipt { topic, delay });
     }
 
     pub(super) fn is_stored_elsewhere(&self, item: &ContentEntry) -> bool {

@@ -160,6 +160,10 @@ impl App {
             &session,
             matches!(session.peer_refusal, Some(Verdict::Removed(_))),
         )?;
+        if !session.has_refusal {
+            // The peer may have just returned, with a data digest that causes no circuit.
+            self.renew_receipt(shardfeed_core::Topic::Group(group_id));
+        }
         if let Some(refusal) = &session.peer_refusal {
             self.apply_refusal(group_id, refusal, session.peer)?;
         }

@@ -15,6 +15,32 @@ use super::control_verdict::BATCH_TARGET_BYTES;
 use crate::{App, Error, Result};
 
 impl App {
+    /// Discards the receipts of a party that was removed, and renews them in the next epoch.
+    pub(super) fn review_receipts(
+        &mut self,
+        group_id: GroupId,
+        ledger: &super::ledger::Ledger,
+        previous_epoch: Option<shardfeed_core::group::EpochId>,
+    ) -> Result<()> {
+        let record = self.get_record(group_id)?;
+        if record
+            .require_role(shardfeed_core::group::Role::Member)
+            .is_err()
+        {
+            return Ok(());
+        }
+        if record.current_epoch != previous_epoch {
+            self.renew_receipt(Topic::Group(group_id));
+        }
+        self.reset_receipts_after_removal(group_id, ledger.roster.get_removal_digest())
+    }
+
+    /// Counts the users on the roster, mirrors included.
+    pub(crate) fn count_group_members(&self, group_id: GroupId) -> usize {
+        self.get_record(group_id)
+            .map_or(0, |record| record.member_count)
+    }
+
     /// Deletes the messages of a group that the user left, except this device's unsent ones.
     pub(super) fn purge_messages(&mut self, group_id: GroupId) -> Result<()> {
         let topic = Topic::Group(group_id);

@@ -89,6 +89,7 @@ impl App {
         let standing = ledger
             .roster
             .get_device_standing(&self.get_user_id(), &self.get_device_id());
+        let previous_epoch = self.get_record(group_id)?.current_epoch;
 
         let (state, is_readmitted) = self.update_record(group_id, |record| {
             let previous = record.membership;
@@ -112,6 +113,7 @@ impl App {
             self.review_hosted_group(group_id)?;
         }
         self.update_group_channels(group_id)?;
+        self.review_receipts(group_id, &ledger, previous_epoch)?;
         self.review_offers(group_id, &ledger)?;
         if self.review_postponed_departure(group_id)? {
             return Ok(());

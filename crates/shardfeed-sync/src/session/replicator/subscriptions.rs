@@ -61,6 +61,20 @@ impl Replicator {
         }
     }
 
+    /// Advertises `topic` again. Each peer that holds all of it causes a
+    /// [`ReplicatorEvent::PeerStored`].
+    pub fn advertise_topic(&mut self, topic: Topic) {
+        for (id, target) in self.list_sessions(topic) {
+            if let Some(session) = self.sessions.get_mut(&id)
+                && session.kind != SessionKind::Circuit
+                && !session.opening.is_awaiting_hello()
+            {
+                session.advertisements.queue_topic(target, false);
+                self.ready.insert(id);
+            }
+        }
+    }
+
     /// Sets the digest that is compared with each neighbour that also holds `key`.
     pub fn set_service(&mut self, now: Instant, key: Secret, digest: Hash) {
         self.node.now = now;
