@@ -1,6 +1,7 @@
 //! Which entries name which files in `attachments`, who else stores them, and which files no entry
 //! needs any more.
 
+mod copy;
 mod quota;
 mod reference;
 mod release;
@@ -10,6 +11,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use shardfeed_core::{GroupId, Hash, Instant, Topic};
 
+pub(crate) use self::copy::LocalCopy;
 pub use self::quota::MAX_REPLICA_BYTES;
 pub(crate) use self::reference::{EntryAddress, Keeper, Reference};
 use self::release::Release;

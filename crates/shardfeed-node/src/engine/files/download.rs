@@ -9,8 +9,8 @@ use shardfeed_core::{BlobId, Instant, UserId};
 use shardfeed_sync::LinkId;
 use shardfeed_sync::files::{MAX_WINDOW, RouteId};
 
-use super::copy::LocalCopy;
 use super::message::{Audience, Codec};
+use crate::app::attachments::LocalCopy;
 
 /// How long a search lasts.
 pub(super) const SEARCH_TIMEOUT: Duration = Duration::from_secs(7);

@@ -13,9 +13,9 @@ use shardfeed_store::BlobArea;
 use shardfeed_sync::LinkId;
 use shardfeed_sync::files::{MAX_WINDOW, RouteEvent, RouteId, Scope};
 
-use super::copy::LocalCopy;
 use super::download::{Download, Holder, OwnRoute, SEARCH_TIMEOUT, Source};
 use super::message::{Audience, Query};
+use crate::app::attachments::LocalCopy;
 use crate::engine::Engine;
 use crate::{Error, Reason, Result};
 

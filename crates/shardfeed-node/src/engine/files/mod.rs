@@ -1,6 +1,5 @@
 //! Fetching, serving, replicating and deleting files, as a part of the engine's step.
 
-mod copy;
 mod download;
 mod downloads;
 mod message;

@@ -5,11 +5,10 @@ use shardfeed_core::{BlobId, Topic};
 use shardfeed_store::BlobArea;
 use shardfeed_sync::files::{RouteEvent, RouteId, Scope};
 
-use super::copy::LocalCopy;
 use super::download::Source;
 use super::message::{Audience, Codec, KeepQuery, KeepTarget, Query};
 use crate::Result;
-use crate::app::attachments::{EntryAddress, Keeper, Reference};
+use crate::app::attachments::{EntryAddress, Keeper, LocalCopy, Reference};
 use crate::engine::{Engine, log_failure};
 
 /// The most files that are fetched for keeping at one time, for one topic and in all.

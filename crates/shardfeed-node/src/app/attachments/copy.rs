@@ -6,7 +6,7 @@ use shardfeed_core::blob::{BlobSeal, BlobVerifier, Block, InvalidBlock};
 use shardfeed_core::{BlobId, GroupId};
 use shardfeed_store::{BlobArea, BlobPath, BlobStore, StoreError};
 
-pub(super) struct LocalCopy {
+pub(crate) struct LocalCopy {
     store: Arc<BlobStore>,
     blob_id: BlobId,
     verifier: BlobVerifier,
@@ -18,7 +18,7 @@ pub(super) struct LocalCopy {
 
 impl LocalCopy {
     /// A private file verifies only if `group_id` is its group, so no other route can obtain it.
-    pub(super) fn new(store: Arc<BlobStore>, blob_id: BlobId, group_id: Option<GroupId>) -> Self {
+    pub(crate) fn new(store: Arc<BlobStore>, blob_id: BlobId, group_id: Option<GroupId>) -> Self {
         let group_id = group_id.filter(|group_id| blob_id.is_in_group(*group_id));
         Self {
             store,
@@ -30,7 +30,7 @@ impl LocalCopy {
     }
 
     /// Opens a mirror's sealed copy.
-    pub(super) fn for_alias(store: Arc<BlobStore>, alias: BlobId, group_id: GroupId) -> Self {
+    pub(crate) fn for_alias(store: Arc<BlobStore>, alias: BlobId, group_id: GroupId) -> Self {
         let blob_id = BlobId::for_sealed_copy(group_id, alias);
         Self {
             verifier: BlobVerifier::for_sealed_copy(blob_id),
@@ -39,24 +39,24 @@ impl LocalCopy {
     }
 
     /// Collects every block that is read or inserted from now on, for [`Self::persist`].
-    pub(super) fn into_retained(self) -> Self {
+    pub(crate) fn into_retained(self) -> Self {
         Self {
             is_retained: true,
             ..self
         }
     }
 
-    pub(super) fn get_blob_id(&self) -> BlobId {
+    pub(crate) fn get_blob_id(&self) -> BlobId {
         self.blob_id
     }
 
     /// Returns the size of the file once its header is verified.
-    pub(super) fn get_size(&self) -> Option<u64> {
+    pub(crate) fn get_size(&self) -> Option<u64> {
         self.verifier.size()
     }
 
     /// Returns the size of the file if this node has a complete, durable copy.
-    pub(super) fn read_durable_size(&mut self) -> Option<u64> {
+    pub(crate) fn read_durable_size(&mut self) -> Option<u64> {
         let mut areas = [BlobArea::Own, BlobArea::Replica].into_iter();
         areas.find_map(|area| self.read_from_area(area, Block::Header))?;
         self.get_size()
@@ -64,7 +64,7 @@ impl LocalCopy {
 
     /// Whether this node has the file's last block. Transfers run forward, so it then very likely
     /// has all of them.
-    pub(super) fn has_last_block(&mut self) -> bool {
+    pub(crate) fn has_last_block(&mut self) -> bool {
         (self.get_size().is_some() || self.read_block(Block::Header).is_ok())
             && self
                 .verifier
@@ -73,13 +73,13 @@ impl LocalCopy {
     }
 
     /// Returns `block`, or else the highest of it and its ancestors that is missing or damaged.
-    pub(super) fn read_block(&mut self, block: Block) -> Result<Vec<u8>, Block> {
+    pub(crate) fn read_block(&mut self, block: Block) -> Result<Vec<u8>, Block> {
         self.load_ancestors(block)?;
         self.read_single_block(block).ok_or(block)
     }
 
     /// Verifies the ancestors of `block` from disk. The error is the highest one that is missing.
-    pub(super) fn load_ancestors(&mut self, block: Block) -> Result<(), Block> {
+    pub(crate) fn load_ancestors(&mut self, block: Block) -> Result<(), Block> {
         while let Some(ancestor) = self.verifier.find_unverified_ancestor(block) {
             self.read_single_block(ancestor).ok_or(ancestor)?;
         }
@@ -87,7 +87,7 @@ impl LocalCopy {
     }
 
     /// Seals or unseals the bytes of `block`.
-    pub(super) fn apply_seal(&self, seal: &BlobSeal, block: Block, bytes: &mut [u8]) {
+    pub(crate) fn apply_seal(&self, seal: &BlobSeal, block: Block, bytes: &mut [u8]) {
         if let Some(range) = self.verifier.locate_block(block) {
             seal.apply_keystream(range.start, bytes);
         }
@@ -95,7 +95,7 @@ impl LocalCopy {
 
     /// Verifies a block from a peer and stores it. A file that fits neither the cache nor the disk
     /// is streamed without being cached.
-    pub(super) fn insert_block(&mut self, block: Block, bytes: &[u8]) -> Result<(), InvalidBlock> {
+    pub(crate) fn insert_block(&mut self, block: Block, bytes: &[u8]) -> Result<(), InvalidBlock> {
         let offset = self.verifier.verify_block(block, bytes)?.start;
         if self.is_retained {
             self.retain_bytes(offset, bytes);
@@ -110,12 +110,12 @@ impl LocalCopy {
     }
 
     /// Fails if a block of a retained copy could not be written.
-    pub(super) fn check_writes(&self) -> Result<(), StoreError> {
+    pub(crate) fn check_writes(&self) -> Result<(), StoreError> {
         self.write_error.clone().map_or(Ok(()), Err)
     }
 
     /// Makes a retained copy durable in `area`, after all of its blocks were read or inserted.
-    pub(super) fn persist(&self, area: BlobArea) -> Result<(), StoreError> {
+    pub(crate) fn persist(&self, area: BlobArea) -> Result<(), StoreError> {
         self.check_writes()?;
         self.store
             .persist_file(self.get_path(BlobArea::Partial), self.get_path(area))
