@@ -4,10 +4,23 @@ use serde::{Deserialize, Serialize};
 
 use super::{EpochKey, Membership, Role};
 use crate::codec::encode_value;
+use crate::crypto::compute_hash;
 use crate::{GroupId, Secret, SeededRng, UserId};
 
 /// The longest group name, in UTF-8 bytes.
 pub const MAX_GROUP_NAME_BYTES: usize = 256;
+/// Ends every [`IdFormat::Verifiable`] id, so that none can be passed off as [`IdFormat::Keyed`].
+const VERIFIABLE_ID_SUFFIX: [u8; 5] = [0x9d, 0x41, 0xc7, 0x2e, 0xb6];
+
+/// How a group id is computed.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+enum IdFormat {
+    /// From the control secret, which a mirror lacks. The groups of a user's own devices and those
+    /// created before release 0.3.0 have it.
+    Keyed,
+    /// From the values in a mirror's form.
+    Verifiable,
+}
 
 /// What a group is for, which decides who may add members.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
@@ -38,6 +51,8 @@ pub struct GroupDescriptor {
     pub name: String,
     /// In a mirror's form, the group id and the announcement key, which it cannot derive.
     derived_values: Option<(GroupId, Secret)>,
+    /// Unused in a mirror's form, whose group id shows its format.
+    id_format: IdFormat,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -48,7 +63,7 @@ struct EncodedDescriptor {
     name: String,
 }
 
-/// A [`GroupKind`], with a further variant that marks a mirror's form.
+/// A [`GroupKind`], with further variants that mark a mirror's form and [`IdFormat::Verifiable`].
 #[derive(Serialize, Deserialize)]
 enum EncodedKind {
     AdminsInvite,
@@ -56,12 +71,16 @@ enum EncodedKind {
     Direct(UserId),
     OwnDevices,
     MirrorForm(GroupKind, (GroupId, Secret)),
+    Verifiable(GroupKind),
 }
 
 impl From<GroupDescriptor> for EncodedDescriptor {
     fn from(descriptor: GroupDescriptor) -> Self {
         let kind = match (descriptor.kind, descriptor.derived_values) {
             (kind, Some(values)) => EncodedKind::MirrorForm(kind, values),
+            (kind, None) if descriptor.id_format == IdFormat::Verifiable => {
+                EncodedKind::Verifiable(kind)
+            }
             (GroupKind::AdminsInvite, _) => EncodedKind::AdminsInvite,
             (GroupKind::MembersInvite, _) => EncodedKind::MembersInvite,
             (GroupKind::Direct(partner), _) => EncodedKind::Direct(partner),
@@ -78,14 +97,20 @@ impl From<GroupDescriptor> for EncodedDescriptor {
 
 impl From<EncodedDescriptor> for GroupDescriptor {
     fn from(encoded: EncodedDescriptor) -> Self {
+        let id_format = match encoded.kind {
+            EncodedKind::Verifiable(_) => IdFormat::Verifiable,
+            _ => IdFormat::Keyed,
+        };
         let (kind, derived_values) = match encoded.kind {
             EncodedKind::AdminsInvite => (GroupKind::AdminsInvite, None),
             EncodedKind::MembersInvite => (GroupKind::MembersInvite, None),
             EncodedKind::Direct(partner) => (GroupKind::Direct(partner), None),
             EncodedKind::OwnDevices => (GroupKind::OwnDevices, None),
             EncodedKind::MirrorForm(kind, values) => (kind, Some(values)),
+            EncodedKind::Verifiable(kind) => (kind, None),
         };
         Self {
+            id_format,
             derived_values,
             ..Self::new(encoded.control_secret, encoded.founder, kind, encoded.name)
         }
@@ -93,7 +118,7 @@ impl From<EncodedDescriptor> for GroupDescriptor {
 }
 
 impl GroupDescriptor {
-    /// Describes the group with these parameters.
+    /// Describes the group with these parameters and an id that a mirror cannot verify.
     pub fn new(control_secret: Secret, founder: UserId, kind: GroupKind, name: String) -> Self {
         Self {
             control_secret,
@@ -101,12 +126,16 @@ impl GroupDescriptor {
             kind,
             name,
             derived_values: None,
+            id_format: IdFormat::Keyed,
         }
     }
 
     /// Describes a new group with a random control secret.
     pub fn generate(founder: UserId, kind: GroupKind, name: String, rng: &mut SeededRng) -> Self {
-        Self::new(Secret::generate(rng), founder, kind, name)
+        Self {
+            id_format: IdFormat::Verifiable,
+            ..Self::new(Secret::generate(rng), founder, kind, name)
+        }
     }
 
     /// Describes the group of `user_id`'s devices, each of which holds `account_secret`.
@@ -133,18 +162,39 @@ impl GroupDescriptor {
         }
     }
 
-    /// Whether this is a result of [`Self::to_mirror_form`], whose group id authenticates nothing.
+    /// Whether this is a result of [`Self::to_mirror_form`].
     pub fn is_mirror_form(&self) -> bool {
         self.derived_values.is_some()
     }
 
-    /// Computes the group id, which authenticates every field.
+    /// Computes the group id. It authenticates every field, except in the mirror's form of a group
+    /// that [`Self::generate`] did not create.
     pub fn compute_group_id(&self) -> GroupId {
-        if let Some((group_id, _)) = self.derived_values {
-            return group_id;
+        match (&self.derived_values, self.id_format) {
+            (Some((group_id, _)), _) if !group_id.0.ends_with(&VERIFIABLE_ID_SUFFIX) => *group_id,
+            (None, IdFormat::Keyed) => GroupId(self.compute_parameter_digest()),
+            _ => {
+                let (control_key, announcement_key) =
+                    (self.derive_control_key(), self.derive_announcement_key());
+                let parameters = encode_value(&(self.founder, self.kind));
+                let mut bytes = compute_hash(
+                    "shardfeed v1 verifiable group id",
+                    &[
+                        control_key.as_bytes(),
+                        announcement_key.as_bytes(),
+                        &parameters,
+                    ],
+                )
+                .0;
+                bytes[32 - VERIFIABLE_ID_SUFFIX.len()..].copy_from_slice(&VERIFIABLE_ID_SUFFIX);
+                GroupId(bytes)
+            }
         }
+    }
+
+    fn compute_parameter_digest(&self) -> [u8; 32] {
         let parameters = encode_value(&(self.founder, self.kind, &self.name));
-        GroupId(self.control_secret.compute_mac("group id", &parameters).0)
+        self.control_secret.compute_mac("group id", &parameters).0
     }
 
     /// Whether a member in `inviter_role` may add `membership` in `role`.
@@ -168,7 +218,7 @@ impl GroupDescriptor {
             Some(_) => self.control_secret.clone(),
             None => self
                 .control_secret
-                .derive_secret("group control key", &self.compute_group_id().0),
+                .derive_secret("group control key", &self.compute_parameter_digest()),
         }
     }
 
@@ -190,7 +240,7 @@ impl GroupDescriptor {
             Some((_, announcement_key)) => announcement_key.clone(),
             None => self
                 .control_secret
-                .derive_secret("group announcement key", &self.compute_group_id().0),
+                .derive_secret("group announcement key", &self.compute_parameter_digest()),
         }
     }
 
@@ -203,5 +253,33 @@ impl GroupDescriptor {
                     .derive_secret("own devices initial epoch", &[]),
             )
         })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use rand::SeedableRng;
+
+    use super::*;
+    use crate::codec::decode_value;
+
+    #[test]
+    fn mirror_form_with_any_other_value_has_another_group_id() {
+        let rng = &mut SeededRng::seed_from_u64(1);
+        let descriptor =
+            GroupDescriptor::generate(UserId([1; 32]), GroupKind::AdminsInvite, "a".into(), rng);
+        let group_id = descriptor.compute_group_id();
+        for form in [descriptor.clone(), descriptor.to_mirror_form()] {
+            let decoded: GroupDescriptor = decode_value(&encode_value(&form)).unwrap();
+            assert_eq!((decoded.compute_group_id(), decoded), (group_id, form));
+        }
+        let mut forgeries = [(); 4].map(|()| descriptor.to_mirror_form());
+        forgeries[0].founder = UserId([2; 32]);
+        forgeries[1].kind = GroupKind::MembersInvite;
+        forgeries[2].control_secret = Secret::generate(rng);
+        forgeries[3].derived_values = Some((group_id, Secret::generate(rng)));
+        for forgery in forgeries {
+            assert_ne!(forgery.to_mirror_form().compute_group_id(), group_id);
+        }
     }
 }
