@@ -181,6 +181,13 @@ pub struct ImportOutcome {
     pub refused_author: Option<UserId>,
 }
 
+impl ImportOutcome {
+    /// Returns the duplicate records' share of a batch of `batch_bytes`.
+    pub fn estimate_repeated_bytes(&self, batch_bytes: usize) -> usize {
+        batch_bytes * self.duplicate_count / (self.duplicate_count + self.stored_count).max(1)
+    }
+}
+
 /// Why a node's storage policy refuses an author's data.
 #[derive(
     Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, serde::Serialize, serde::Deserialize,

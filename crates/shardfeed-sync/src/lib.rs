@@ -6,6 +6,7 @@
 
 #![forbid(unsafe_code)]
 
+mod byte_causes;
 pub mod files;
 pub mod link;
 mod memory;
@@ -17,6 +18,7 @@ pub mod session;
 mod token_bucket;
 mod types;
 
+pub use byte_causes::{ByteCause, BytesByCause};
 pub use memory::MemoryUsage;
 pub use scheduler::Scheduler;
 pub use token_bucket::TokenBucket;

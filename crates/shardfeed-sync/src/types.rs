@@ -70,6 +70,11 @@ impl LinkKind {
         matches!(self, Self::Uplink | Self::Mesh | Self::Backhaul)
     }
 
+    /// Whether the link joins a device and its relay.
+    pub fn is_access(self) -> bool {
+        matches!(self, Self::Uplink | Self::Downlink)
+    }
+
     /// Whether the peer is a relay that this node's user or operator chose.
     pub fn is_trusted(self) -> bool {
         matches!(self, Self::Uplink | Self::Backhaul)

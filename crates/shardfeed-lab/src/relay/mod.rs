@@ -10,10 +10,12 @@ use std::sync::{Arc, mpsc};
 use std::time::Duration;
 
 use anyhow::Context;
+use parking_lot::Mutex;
 use serde::Serialize;
 use serde_json::value::{RawValue, to_raw_value};
 use shardfeed_node::app::identity::IdentitySource;
 use shardfeed_node::engine::PeerAddress;
+use shardfeed_node::runtime::Load;
 use shardfeed_node::{App, Node, NodeConfig};
 use tracing::Instrument;
 
@@ -43,17 +45,18 @@ pub fn run_relay() -> anyhow::Result<()> {
             .iter()
             .try_for_each(|output| write_line(&mut std::io::stdout(), &output))
     });
-    send_sample(&outputs)?;
-    let samples = outputs.clone();
+    let load = Arc::new(Mutex::new(Load::default()));
+    send_sample(&outputs, &load)?;
+    let (samples, sampled_load) = (outputs.clone(), load.clone());
     std::thread::spawn(move || {
-        while send_sample(&samples).is_ok() {
+        while send_sample(&samples, &sampled_load).is_ok() {
             std::thread::sleep(SAMPLE_INTERVAL);
         }
     });
     let runtime = build_node_runtime(1, 0)?;
     let span = tracing::error_span!("node", index = config.node);
     let (node, listen_address) =
-        runtime.block_on(start_node(config, outputs.clone()).instrument(span))?;
+        runtime.block_on(start_node(config, outputs.clone(), load).instrument(span))?;
     for line in std::io::stdin().lines() {
         let request = serde_json::from_str(&line?)?;
         let result = runtime.block_on(handle_request(&node, listen_address, request));
@@ -63,9 +66,11 @@ pub fn run_relay() -> anyhow::Result<()> {
     Ok(())
 }
 
-fn send_sample(outputs: &mpsc::SyncSender<Output>) -> anyhow::Result<()> {
+fn send_sample(outputs: &mpsc::SyncSender<Output>, load: &Mutex<Load>) -> anyhow::Result<()> {
+    let load = *load.lock();
     Ok(outputs.send(Output::Notification(Notification::Sample {
         usage: read_process_usage()?,
+        load,
         warning_counts: take_warning_counts(),
     }))?)
 }
@@ -73,6 +78,7 @@ fn send_sample(outputs: &mpsc::SyncSender<Output>) -> anyhow::Result<()> {
 async fn start_node(
     relay: RelayConfig,
     outputs: mpsc::SyncSender<Output>,
+    load: Arc<Mutex<Load>>,
 ) -> anyhow::Result<(Node, SocketAddr)> {
     let listener = LoopbackListener::bind().await?;
     let listen_address = listener.get_address();
@@ -91,6 +97,7 @@ async fn start_node(
         listener,
         proxy_address: relay.proxy_address,
     }));
+    config.load_observer = Some(Arc::new(move |totals| *load.lock() = totals));
     config.commit_observer = Some(Arc::new(move |changes| {
         let commit = Notification::Commit {
             unix_ms: read_unix_ms(),

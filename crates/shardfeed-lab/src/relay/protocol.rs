@@ -63,6 +63,7 @@ pub(crate) enum Notification {
     /// Sent before the node starts and then periodically, with the warnings since the last one.
     Sample {
         usage: ProcessUsage,
+        load: shardfeed_node::runtime::Load,
         warning_counts: BTreeMap<String, u64>,
     },
 }

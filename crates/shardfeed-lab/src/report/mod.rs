@@ -1,5 +1,6 @@
 //! Joins the records of all hosts into one check and one report.
 
+mod causes;
 mod checks;
 mod fault_window;
 mod histogram;

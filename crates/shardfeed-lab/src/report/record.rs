@@ -226,6 +226,8 @@ pub struct Record {
     pub conditional_missing: BTreeMap<(EntryIndex, NodeIndex), NodeIndex>,
     /// TCP payload bytes received in each second.
     pub received_bytes: BTreeMap<(Receiver, LinkClass), Vec<u64>>,
+    /// The nodes' own division of the bytes on access links.
+    pub causes: super::causes::CauseRecord,
     /// Sums of the nodes' own traffic counters, by role.
     pub counters: RoleCounts,
     /// The warnings that the nodes logged.
@@ -276,6 +278,7 @@ impl Record {
         for (key, series) in other.received_bytes {
             add_series(self.received_bytes.entry(key).or_default(), 0, &series);
         }
+        self.causes.merge(other.causes);
         self.counters.merge(other.counters);
         self.warnings.merge(other.warnings);
         self.checked_entry_count += other.checked_entry_count;

@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use serde::Serialize;
+use shardfeed_sync::ByteCause;
 
 use super::histogram::{compute_percentile, round_seconds};
 use super::{CatchUpRecord, Check, Histogram, Receiver, Record, Violations};
@@ -47,8 +48,12 @@ pub struct RejoinReport {
     pub wire_bytes: u64,
     /// Bytes that the devices received from relays.
     pub relay_bytes: u64,
+    /// The same by cause.
+    pub relay_bytes_by_cause: BTreeMap<ByteCause, u64>,
     /// Bytes that the relays of the devices' valleys received on access links.
     pub upstream_bytes: u64,
+    /// The same by cause.
+    pub upstream_bytes_by_cause: BTreeMap<ByteCause, u64>,
     /// Bytes that those relays received from other relays.
     pub backhaul_bytes: u64,
     /// Per-second values from time 0 on.
@@ -166,7 +171,11 @@ pub(super) fn summarize_rejoin(
             groups_received_at_s: clamp_time(device.groups_received_at_s.unwrap_or(stop_s)),
         });
     }
-    let series = collect_series(plan, event, record, &devices, &times);
+    let valleys: BTreeSet<u32> = devices
+        .iter()
+        .map(|device| plan.topology.get_node(device.node).valley)
+        .collect();
+    let series = collect_series(plan, event, record, &valleys, &times);
     let durations = || {
         times
             .iter()
@@ -199,6 +208,13 @@ pub(super) fn summarize_rejoin(
         useful_bytes: devices.iter().map(|device| device.useful_bytes).sum(),
         wire_bytes: relay_bytes + series.lan_bytes.iter().sum::<u64>(),
         relay_bytes,
+        relay_bytes_by_cause: (record.causes).divide_bytes(&series.relay_bytes, |receiver| {
+            receiver == Receiver::Rejoin(event)
+        }),
+        upstream_bytes_by_cause: record.causes.divide_bytes(
+            &series.upstream_bytes,
+            |receiver| matches!(receiver, Receiver::Relay(valley) if valleys.contains(&valley)),
+        ),
         upstream_bytes: series.upstream_bytes.iter().sum(),
         backhaul_bytes: series.backhaul_bytes.iter().sum(),
         series,
@@ -209,13 +225,9 @@ fn collect_series(
     plan: &Plan,
     event: usize,
     record: &Record,
-    devices: &[&CatchUpRecord],
+    valleys: &BTreeSet<u32>,
     times: &[DeviceTimes],
 ) -> RejoinSeries {
-    let valleys: BTreeSet<u32> = devices
-        .iter()
-        .map(|device| plan.topology.get_node(device.node).valley)
-        .collect();
     let second_count = times
         .iter()
         .map(DeviceTimes::get_finish_s)

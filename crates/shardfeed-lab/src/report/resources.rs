@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
+use shardfeed_node::runtime::Load;
 
 use super::Record;
 use super::record::add_series;
@@ -11,6 +12,21 @@ use crate::resource_usage::ProcessUsage;
 
 /// A host counts as saturated in a second in which its cores are at least this busy.
 const SATURATED_PERCENT: u8 = 95;
+/// A link or a thread is a limit in a second in which this share of it is used.
+const LIMITING_SHARE: f64 = 0.9;
+
+/// Counts the seconds in which `series` is close to `capacity`.
+fn count_limited_seconds(series: &[u64], capacity: Option<f64>) -> usize {
+    let threshold = capacity.unwrap_or(f64::INFINITY) * LIMITING_SHARE;
+    series
+        .iter()
+        .filter(|&&value| value as f64 >= threshold)
+        .count()
+}
+
+fn convert_to_bytes_per_second(kbit_s: Option<f64>) -> Option<f64> {
+    kbit_s.map(|rate| rate * 125.0)
+}
 
 /// The samples of one relay's process, across its restarts.
 #[derive(Debug, Clone, Default, Serialize, Deserialize)]
@@ -20,9 +36,32 @@ pub struct RelayRecord {
     /// By second of the run.
     cpu_ms: Vec<u64>,
     rss_mib: Vec<u64>,
+    forwarder_ms: Vec<u64>,
+    storer_ms: Vec<u64>,
 }
 
 impl RelayRecord {
+    /// Adds the work of the relay's threads between the totals `earlier` and `load`.
+    pub(crate) fn add_load(&mut self, time_s: f64, load: Load, earlier: Load) {
+        for (series, duration) in [
+            (
+                &mut self.forwarder_ms,
+                load.forwarder_duration - earlier.forwarder_duration,
+            ),
+            (
+                &mut self.storer_ms,
+                load.storer_duration - earlier.storer_duration,
+            ),
+        ] {
+            // A long step is spread over the seconds that it took.
+            let start_s = (time_s - duration.as_secs_f64()).max(0.0);
+            for second in start_s as usize..time_s.ceil() as usize {
+                let overlap_s = time_s.min(second as f64 + 1.0) - start_s.max(second as f64);
+                add_series(series, second, &[(overlap_s * 1000.0) as u64]);
+            }
+        }
+    }
+
     /// Adds the `usage` at `time_s`, with the `cpu_ms` used since the previous sample.
     pub(crate) fn add_sample(&mut self, time_s: f64, usage: ProcessUsage, cpu_ms: u64) {
         self.baseline_rss_bytes.get_or_insert(usage.rss_bytes);
@@ -51,6 +90,18 @@ pub struct RelayReport {
     pub peak_rss_bytes: u64,
     /// User and system time from time 0 on.
     pub cpu_s: f64,
+    /// The seconds in which its uplink toward the devices was at least 90% used.
+    pub uplink_limited_s: usize,
+    /// The same for the thread that forwards.
+    pub forwarder_limited_s: usize,
+    /// The same for its store.
+    pub storer_limited_s: usize,
+    /// In a valley with a rejoin, the busy time of the thread that forwards in each second.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub forwarder_ms_series: Option<Vec<u64>>,
+    /// The same for its store.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub storer_ms_series: Option<Vec<u64>>,
     /// In a valley with a rejoin, the CPU time in each second.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub cpu_ms_series: Option<Vec<u64>>,
@@ -72,6 +123,14 @@ pub(super) fn summarize_relays(plan: &Plan, record: &Record) -> Vec<RelayReport>
             baseline_rss_bytes: relay.baseline_rss_bytes.unwrap_or(0),
             peak_rss_bytes: relay.peak_rss_bytes,
             cpu_s: relay.cpu_ms.iter().sum::<u64>() as f64 / 1000.0,
+            uplink_limited_s: count_limited_seconds(
+                record.uplink_bytes.get(&node).map_or(&[], Vec::as_slice),
+                convert_to_bytes_per_second(plan.scenario.links.relay_uplink_kbit_s),
+            ),
+            forwarder_limited_s: count_limited_seconds(&relay.forwarder_ms, Some(1000.0)),
+            storer_limited_s: count_limited_seconds(&relay.storer_ms, Some(1000.0)),
+            forwarder_ms_series: has_series.then(|| relay.forwarder_ms.clone()),
+            storer_ms_series: has_series.then(|| relay.storer_ms.clone()),
             cpu_ms_series: has_series.then(|| relay.cpu_ms.clone()),
             rss_mib_series: has_series.then(|| relay.rss_mib.clone()),
             uplink_bytes_series: has_series
@@ -92,6 +151,8 @@ pub struct BackhaulReport {
     pub total_bytes: u64,
     /// Bytes received in the busiest second.
     pub peak_bytes: u64,
+    /// The seconds in which the link was at least 90% used.
+    pub limited_s: usize,
     /// If the receiver's valley has a rejoin, the bytes received in each second.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub series: Option<Vec<u64>>,
@@ -106,6 +167,10 @@ pub(super) fn summarize_backhaul(plan: &Plan, record: &Record) -> Vec<BackhaulRe
             receiver,
             total_bytes: series.iter().sum(),
             peak_bytes: series.iter().copied().max().unwrap_or(0),
+            limited_s: count_limited_seconds(
+                series,
+                convert_to_bytes_per_second(plan.scenario.links.backhaul.kbit_s),
+            ),
             series: plan.starts_behind(receiver).then(|| series.clone()),
         });
     links.collect()

@@ -4,7 +4,9 @@ use std::path::PathBuf;
 use std::sync::Arc;
 
 use anyhow::Context;
+use parking_lot::Mutex;
 use shardfeed_node::app::identity::IdentitySource;
+use shardfeed_node::runtime::Load;
 use shardfeed_node::runtime::Transport;
 use shardfeed_node::{Node, NodeConfig};
 use tokio_util::task::AbortOnDropHandle;
@@ -22,6 +24,17 @@ use crate::relay::{
 };
 use crate::report::Check;
 use crate::run::timeline::read_unix_ms;
+
+/// Records what `node` received on access links between the totals `earlier` and `load`.
+fn record_causes(worker: &super::Worker, node: crate::plan::NodeIndex, load: Load, earlier: Load) {
+    if load.access_bytes != earlier.access_bytes {
+        worker.record.lock().causes.add_changes(
+            super::network::classify_receiver(&worker.plan, node),
+            worker.clock.read_time_s(),
+            load.access_bytes.iter_changes(earlier.access_bytes),
+        );
+    }
+}
 
 impl NodeRunner {
     pub(super) fn get_directory(&self) -> PathBuf {
@@ -73,6 +86,12 @@ impl NodeRunner {
         config.engine.peers = list_peers(&worker, self.index);
         config.transport = Some(self.create_transport());
         config.wall_clock_offset_ms = self.compute_wall_clock_offset_ms();
+        let (observed_worker, node) = (worker.clone(), self.index);
+        let previous_load = Mutex::new(Load::default());
+        config.load_observer = Some(Arc::new(move |load| {
+            let earlier = std::mem::replace(&mut *previous_load.lock(), load);
+            record_causes(&observed_worker, node, load, earlier);
+        }));
         if self.is_checked() {
             config.commit_observer = Some(Arc::new(move |changes| {
                 commits
@@ -128,7 +147,7 @@ impl NodeRunner {
         let mut commit_log = has_commit_log
             .then(|| CommitLog::open(&self.get_directory()))
             .transpose()?;
-        let mut previous_cpu_ms = 0;
+        let (mut previous_cpu_ms, mut previous_load) = (0, Load::default());
         Ok(move |notification| {
             let log_result = match notification {
                 Notification::Commit { unix_ms, ranges } => {
@@ -141,17 +160,18 @@ impl NodeRunner {
                 Notification::Sample { .. } if worker.clock.is_stopped() => None,
                 Notification::Sample {
                     usage,
+                    load,
                     warning_counts,
                 } => {
+                    let earlier = std::mem::replace(&mut previous_load, load);
+                    record_causes(&worker, node, load, earlier);
                     let cpu_ms =
                         usage.cpu_ms - std::mem::replace(&mut previous_cpu_ms, usage.cpu_ms);
                     let (time_s, mut record) = (worker.clock.read_time_s(), worker.record.lock());
                     record.warnings.add_counts(Role::Relay, warning_counts);
-                    record
-                        .relays
-                        .entry(node)
-                        .or_default()
-                        .add_sample(time_s, usage, cpu_ms);
+                    let relay = record.relays.entry(node).or_default();
+                    relay.add_sample(time_s, usage, cpu_ms);
+                    relay.add_load(time_s, load, earlier);
                     drop(record);
                     commit_log.as_ref().map(CommitLog::sync_data)
                 }

@@ -229,7 +229,7 @@ fn select_profile(plan: &Plan, local: NodeIndex, remote: NodeIndex) -> LinkProfi
     }
 }
 
-fn classify_receiver(plan: &Plan, node: NodeIndex) -> Receiver {
+pub(super) fn classify_receiver(plan: &Plan, node: NodeIndex) -> Receiver {
     let planned = plan.topology.get_node(node);
     match planned.role {
         Role::Device => plan

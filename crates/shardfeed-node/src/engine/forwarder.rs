@@ -171,7 +171,16 @@ impl Forwarder<'_> {
                 Protocol::Directory => {
                     self.push_notice(link, LinkNotice::DirectoryMessage(message))
                 }
-                Protocol::File => self.push_notice(link, LinkNotice::FileMessage(message)),
+                Protocol::File => {
+                    if self
+                        .connections
+                        .get_peer(link)
+                        .is_some_and(|peer| peer.kind.is_access())
+                    {
+                        self.traffic.access_file_bytes_received += message.len() as u64;
+                    }
+                    self.push_notice(link, LinkNotice::FileMessage(message))
+                }
             }
         }
         messages

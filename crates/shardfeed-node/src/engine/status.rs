@@ -59,6 +59,8 @@ pub struct TrafficCounters {
     pub session_bytes_received: u64,
     /// Message bytes received by the router, whether forwarded or delivered.
     pub router_bytes_received: u64,
+    /// Message bytes of file transfers that a device received from its relay, or a relay from its devices.
+    pub access_file_bytes_received: u64,
     /// Plaintext bytes that circuits delivered to this node.
     pub circuit_bytes_received: u64,
     /// Plaintext bytes that multicast delivered to this node.
@@ -101,6 +103,14 @@ impl Engine {
             sync: self.replicator.get_counters(),
             ..self.traffic
         }
+    }
+
+    /// Returns the bytes that a device has received from its relays, or a relay from its devices.
+    pub fn get_access_bytes(&self) -> shardfeed_sync::BytesByCause {
+        let mut bytes = self.router.get_access_bytes() + self.replicator.get_access_bytes();
+        let file_bytes = self.traffic.access_file_bytes_received as usize;
+        bytes.add_bytes(shardfeed_sync::ByteCause::Files, file_bytes);
+        bytes
     }
 
     /// Lists the dialled peers by address, then the incoming connections.

@@ -299,6 +299,10 @@ impl Engine {
             .as_ref()
             .is_ok_and(|outcome| outcome.unlinked_count == 0)
             && !batch.is_empty();
+        if let (Ok(outcome), UpdateKind::Backlog) = (&outcome, kind) {
+            self.router
+                .count_repeated_bytes(outcome.estimate_repeated_bytes(batch.len()));
+        }
         self.traffic.duplicate_update_record_count +=
             outcome.map_or(0, |outcome| outcome.duplicate_count as u64);
         if kind != UpdateKind::Preview {

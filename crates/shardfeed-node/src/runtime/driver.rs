@@ -14,7 +14,7 @@ use super::clock::SystemClock;
 use super::connection::{accept_streams, dial_stream};
 use super::discovery::Discovery;
 use super::streams::Streams;
-use super::{CommitObserver, NodeConfig, Transport};
+use super::{CommitObserver, Load, LoadObserver, NodeConfig, Transport};
 use crate::engine::{Engine, Forwarder, Output, Storer};
 use crate::handle::{CallBatch, CallQueue, run_blocking};
 use crate::{Event, Node, Result};
@@ -35,6 +35,8 @@ pub(super) struct Driver {
     step_started_at: tokio::time::Instant,
     events: broadcast::Sender<Event>,
     commit_observer: Option<CommitObserver>,
+    load: Load,
+    load_observer: Option<LoadObserver>,
 }
 
 impl Driver {
@@ -71,6 +73,8 @@ impl Driver {
             extra_listener: config.extra_listener,
             events: calls.get_event_sender(),
             commit_observer: config.commit_observer,
+            load: Load::default(),
+            load_observer: config.load_observer,
         });
         Ok((driver, node, calls))
     }
@@ -139,9 +143,12 @@ impl Driver {
         if let Some(addresses) = self.streams.discovered.take() {
             self.engine.set_discovered_peers(addresses);
         }
-        if let Some((forwarder, storer)) = self.engine.start_step() {
-            store_while_forwarding(forwarder, storer, &mut self.streams, self.clock);
-        }
+        let idle_duration =
+            self.engine
+                .start_step()
+                .map_or(Duration::ZERO, |(forwarder, storer)| {
+                    store_while_forwarding(forwarder, storer, &mut self.streams, self.clock)
+                });
         self.engine.set_clock(self.clock.read_clock());
         let mut result = self.engine.finish_step();
         if !is_running {
@@ -151,6 +158,13 @@ impl Driver {
             self.handle_output(output);
         }
         replies.send_replies(&result);
+        if let Some(observer) = &self.load_observer {
+            let duration = self.step_started_at.elapsed();
+            self.load.access_bytes = self.engine.get_access_bytes();
+            self.load.storer_duration += duration;
+            self.load.forwarder_duration += duration.saturating_sub(idle_duration);
+            observer(self.load);
+        }
         is_running
     }
 
@@ -181,13 +195,14 @@ impl Driver {
 }
 
 /// Imports and commits on a scoped thread, so that forwarded traffic never waits for the disk.
+/// Returns how long this thread was idle.
 fn store_while_forwarding(
     mut forwarder: Forwarder<'_>,
     storer: Storer<'_>,
     streams: &mut Streams,
     clock: SystemClock,
-) {
-    let span = tracing::Span::current();
+) -> Duration {
+    let (span, mut idle_duration) = (tracing::Span::current(), Duration::ZERO);
     std::thread::scope(|scope| {
         let (running, completion) = std::sync::mpsc::channel::<()>();
         scope.spawn(move || {
@@ -199,10 +214,13 @@ fn store_while_forwarding(
             while let Some((link, bytes)) = forwarder.poll_transmit() {
                 streams.transmit_bytes(&mut forwarder, link, bytes);
             }
-            if completion.recv_timeout(BUSY_STEP_INTERVAL) != Err(RecvTimeoutError::Timeout) {
-                return;
+            let idle_at = clock.read_time();
+            let result = completion.recv_timeout(BUSY_STEP_INTERVAL);
+            idle_duration += clock.read_time() - idle_at;
+            if result != Err(RecvTimeoutError::Timeout) {
+                return idle_duration;
             }
             streams.collect_input(&mut forwarder);
         }
-    });
+    })
 }

@@ -12,9 +12,11 @@ mod write_queue;
 
 use std::path::PathBuf;
 use std::sync::Arc;
+use std::time::Duration;
 
 use shardfeed_core::replica::TopicChange;
 pub use shardfeed_store::DEFAULT_BLOB_CACHE_BYTES;
+use shardfeed_sync::BytesByCause;
 use tracing::Instrument;
 
 use self::discovery::Discovery;
@@ -26,6 +28,20 @@ use crate::{Error, Node, Result};
 
 /// Receives every commit's changes, on the thread that ran the commit.
 pub type CommitObserver = Arc<dyn Fn(&[TopicChange]) + Send + Sync>;
+
+/// Receives the node's totals after every step.
+pub type LoadObserver = Arc<dyn Fn(Load) + Send + Sync>;
+
+/// The work of a node since its start.
+#[derive(Debug, Clone, Copy, Default, serde::Serialize, serde::Deserialize)]
+pub struct Load {
+    /// What a device has received from its relays, or a relay from its devices.
+    pub access_bytes: BytesByCause,
+    /// The time for which the thread that forwards was occupied.
+    pub forwarder_duration: Duration,
+    /// The time for which the store was occupied, on either thread.
+    pub storer_duration: Duration,
+}
 
 /// The settings of a [`Node`].
 #[derive(Clone)]
@@ -49,6 +65,8 @@ pub struct NodeConfig {
     pub blob_cache_bytes: u64,
     /// Unlike events, the observer misses nothing, and the node waits for it.
     pub commit_observer: Option<CommitObserver>,
+    /// The node waits for it, too.
+    pub load_observer: Option<LoadObserver>,
     /// Added to the system time in timestamps.
     pub wall_clock_offset_ms: i64,
 }
@@ -66,6 +84,7 @@ impl NodeConfig {
             cache_size_bytes: None,
             blob_cache_bytes: DEFAULT_BLOB_CACHE_BYTES,
             commit_observer: None,
+            load_observer: None,
             wall_clock_offset_ms: 0,
         }
     }

@@ -38,7 +38,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use shardfeed_core::{Instant, SeededRng, Subscription};
 
-use crate::{LinkId, PeerInfo, Priority};
+use crate::{BytesByCause, LinkId, PeerInfo, Priority};
 pub use channel::{DeltaFormat, Demand, UpdateKind};
 use circuit::Circuits;
 pub use config::RepairConfig;
@@ -86,6 +86,7 @@ pub struct Router {
     circuits: Circuits,
     tunnel: Tunnel,
     meter: ForwardingMeter,
+    access_bytes: BytesByCause,
     saves: SaveSchedule,
     outbox: Outbox,
     events: VecDeque<RouterEvent>,
@@ -114,6 +115,7 @@ impl Router {
             circuits: Circuits::default(),
             tunnel: Tunnel::Unneeded,
             meter: ForwardingMeter::default(),
+            access_bytes: BytesByCause::default(),
             saves: SaveSchedule::default(),
             outbox: Outbox::default(),
             events: VecDeque::new(),
@@ -136,6 +138,17 @@ impl Router {
             queued_bytes: self.outbox.get_bulk_bytes(),
             forwarded_bytes: self.meter.forwarded_bytes,
         }
+    }
+
+    /// Returns the bytes received between a device and its relay.
+    pub fn get_access_bytes(&self) -> BytesByCause {
+        self.access_bytes
+    }
+
+    /// Records that `byte_count` bytes of a backlog update were already stored.
+    pub fn count_repeated_bytes(&mut self, byte_count: usize) {
+        self.access_bytes
+            .mark_repeated(crate::ByteCause::Deltas, byte_count);
     }
 
     /// Adds a link. `saved_state` is the last state returned for this peer.
@@ -194,8 +207,14 @@ impl Router {
         mut bytes: &[u8],
     ) -> Result<(), RouterError> {
         self.now = now;
-        while !bytes.is_empty() && self.neighbours.contains_key(&link) {
+        while !bytes.is_empty()
+            && let Some(neighbour) = self.neighbours.get(&link)
+        {
             let (frame, remaining) = Frame::decode(bytes)?;
+            if neighbour.kind.is_access() {
+                self.access_bytes
+                    .add_bytes(frame.get_cause(), bytes.len() - remaining.len());
+            }
             self.handle_frame(link, frame)?;
             bytes = remaining;
         }

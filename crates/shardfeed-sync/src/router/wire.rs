@@ -4,11 +4,12 @@ use serde::{Deserialize, Serialize};
 use shardfeed_core::codec::DecodeError;
 use shardfeed_core::{Hash, Selection, Subscription};
 
-use super::channel::{ChildMessage, Digest, ParentMessage};
+use super::channel::{ChildMessage, Digest, ParentMessage, UpdateKind};
 use super::keys::{Possession, Tag};
 use super::lan::{ClaimSignal, LanRoute, Token};
 use super::limits::MAX_CHANNELS_PER_FRAME;
 use super::topology::{Nonce, TopologyFrame};
+use crate::ByteCause;
 
 /// The short name that a child gives a channel on the link to its parent.
 pub(super) type Alias = u32;
@@ -136,6 +137,28 @@ pub(super) struct OpenRequest {
 }
 
 impl<'a> Frame<'a> {
+    pub(super) fn get_cause(&self) -> ByteCause {
+        match self {
+            Self::Up {
+                message: ChildMessage::Update(update),
+                ..
+            }
+            | Self::Down {
+                message: ParentMessage::Update(update),
+                ..
+            } => match update.kind {
+                UpdateKind::Backlog => ByteCause::Deltas,
+                UpdateKind::Live | UpdateKind::Preview => ByteCause::Pushes,
+            },
+            Self::Up {
+                message: ChildMessage::DeltaPart { .. },
+                ..
+            } => ByteCause::Deltas,
+            Self::Open { .. } | Self::Circuit { .. } => ByteCause::Circuits,
+            _ => ByteCause::RouterControl,
+        }
+    }
+
     /// Decodes the first frame of `input` and returns it with the remaining bytes.
     pub(super) fn decode(input: &'a [u8]) -> Result<(Self, &'a [u8]), DecodeError> {
         let (frame, remaining) =

@@ -13,6 +13,7 @@ use shardfeed_core::{Topic, UserId};
 use super::fragment::BatchPrefix;
 use super::recency::{RECENT_LOG_COUNT, RecencyLimit};
 use super::table::{Answer, Offer, SlotId};
+use crate::ByteCause;
 use crate::MAX_MESSAGE_BYTES;
 use crate::reconcile::{Summary, read_integer, write_integer};
 
@@ -142,6 +143,15 @@ pub(super) enum TopicFrame<'a> {
 }
 
 impl<'a> Frame<'a> {
+    pub(super) fn get_cause(&self) -> ByteCause {
+        use TopicFrame::{Batch, Done, Fragment, Push};
+        match self {
+            Self::Topic(_, Push { .. }) => ByteCause::Pushes,
+            Self::Topic(_, Batch(_) | Done { .. } | Fragment { .. }) => ByteCause::Pulls,
+            _ => ByteCause::SessionControl,
+        }
+    }
+
     pub(super) fn encode(&self, output: &mut Vec<u8>) {
         match self {
             Self::Hello { table_digest } => {

@@ -17,6 +17,7 @@ use super::response_cache::ResponseCache;
 use super::state::SessionKind;
 use super::table::Tag;
 use super::{ReplicatorConfig, ReplicatorEvent, SessionConfig, SessionId, SyncCounters};
+use crate::BytesByCause;
 
 #[derive(PartialEq)]
 pub(super) struct LocalTopic {
@@ -62,6 +63,7 @@ pub(super) struct NodeState {
     pub(super) live_topics: BTreeSet<Topic>,
     pub(super) events: VecDeque<ReplicatorEvent>,
     pub(super) counters: SyncCounters,
+    pub(super) access_bytes: BytesByCause,
 }
 
 impl NodeState {
@@ -89,6 +91,7 @@ impl NodeState {
             live_topics: BTreeSet::new(),
             events: VecDeque::new(),
             counters: SyncCounters::default(),
+            access_bytes: BytesByCause::default(),
         }
     }
 

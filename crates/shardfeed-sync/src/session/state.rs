@@ -41,6 +41,10 @@ pub(super) enum SessionKind {
 }
 
 impl SessionKind {
+    pub(super) fn is_access(self) -> bool {
+        matches!(self, Self::Uplink | Self::Downlink)
+    }
+
     pub(super) fn is_peer_relay(self) -> bool {
         matches!(self, Self::Uplink | Self::Mesh)
     }
@@ -266,7 +270,10 @@ impl Session {
             .is_some_and(|peer| peer.kind.is_trusted());
         let mut initial_row_count = None;
         while !reader.is_empty() {
-            match Frame::decode(&mut reader)? {
+            let unread_bytes = reader.clone().read_remaining().len();
+            let frame = Frame::decode(&mut reader)?;
+            let cause = frame.get_cause();
+            match frame {
                 Frame::Hello { table_digest } => self.handle_hello(node, replica, table_digest)?,
                 _ if self.opening.is_awaiting_hello() => {
                     return Err(SessionError::ProtocolViolation(
@@ -286,6 +293,10 @@ impl Session {
                 Frame::Topic(target, frame) => {
                     self.handle_topic_frame(node, replica, target, frame, &mut reader)?
                 }
+            }
+            if self.kind.is_access() {
+                let byte_count = unread_bytes - reader.clone().read_remaining().len();
+                node.access_bytes.add_bytes(cause, byte_count);
             }
             check_limit(
                 "unread reply bytes",

@@ -420,6 +420,11 @@ impl Session {
         outcome: ImportOutcome,
     ) {
         tracing::debug!(session = ?self.id, kind = ?self.kind, topic = ?shared.subscription.topic, batch_bytes = batch.len(), ?outcome, "imported a batch");
+        if self.kind.is_access() && self.pulls.is_active(&shared.subscription.topic) {
+            let byte_count = outcome.estimate_repeated_bytes(batch.len());
+            node.access_bytes
+                .mark_repeated(crate::ByteCause::Pulls, byte_count);
+        }
         let counters = &mut node.counters;
         match self.kind {
             SessionKind::Lan | SessionKind::Downlink => {

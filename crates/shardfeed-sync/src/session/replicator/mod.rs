@@ -341,6 +341,11 @@ impl Replicator {
         self.node.index.count_topics()
     }
 
+    /// Returns the bytes received between a device and its relay.
+    pub fn get_access_bytes(&self) -> crate::BytesByCause {
+        self.node.access_bytes
+    }
+
     /// Returns the totals of all sessions so far.
     pub fn get_counters(&self) -> SyncCounters {
         self.node.counters
