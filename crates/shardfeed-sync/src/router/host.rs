@@ -9,7 +9,6 @@ use super::channel::{
 };
 use super::circuit::Circuits;
 use super::keys::ChannelKey;
-use super::limits::MAX_QUEUED_BYTES;
 use super::meter::ForwardingMeter;
 use super::neighbour::Neighbour;
 use super::outbox::{Class, Outbox};
@@ -20,10 +19,6 @@ use crate::{LinkId, Priority};
 
 /// A pinned relay acts for many devices, so it may be the target of this many times more repairs.
 const BACKHAUL_REPAIR_FACTOR: usize = 16;
-/// With this many links waiting for their turns, this node's capacity is the bottleneck.
-const MIN_SATURATING_LINK_COUNT: usize = 64;
-/// The repairs of one link at that load. More would only share its bytes until all time out.
-const MAX_SATURATED_LINK_REPAIRS: usize = 2;
 
 pub(super) struct ChannelHost<'a> {
     id: ChannelId,
@@ -173,12 +168,7 @@ impl Host for ChannelHost<'_> {
         } else {
             1
         };
-        let is_saturated = self.outbox.count_backlogged_links() >= MIN_SATURATING_LINK_COUNT
-            || self.outbox.get_bulk_bytes() > MAX_QUEUED_BYTES / 2;
-        let limit = match is_saturated {
-            true => factor * MAX_SATURATED_LINK_REPAIRS,
-            false => factor * self.config.repair.max_link_repairs,
-        };
+        let limit = factor * self.config.repair.max_link_repairs;
         LinkActivity {
             connected_at: neighbour.connected_at,
             round_trip_time: neighbour.round_trip_time,

@@ -225,10 +225,6 @@ impl Outbox {
         self.backlogged_links.contains(&link)
     }
 
-    pub(super) fn count_backlogged_links(&self) -> usize {
-        self.backlogged_links.len()
-    }
-
     pub(super) fn has_stream(&self, link: LinkId, number: CircuitNumber) -> bool {
         (self.links.get(&link)).is_some_and(|queues| queues.streams.contains_key(&number))
     }

@@ -71,6 +71,9 @@ struct Circuit {
     uncredited_bytes: [usize; 2],
     is_finished: [bool; 2],
     active_at: Instant,
+    /// Until when the circuit counts against its target's limit of repairs. A stalled partner would
+    /// otherwise keep the target from trying another.
+    counted_until: Option<Instant>,
 }
 
 impl Circuit {
@@ -110,7 +113,7 @@ impl Circuit {
 pub(super) struct LinkCircuits {
     ids: BTreeMap<CircuitNumber, CircuitId>,
     next_number: CircuitNumber,
-    /// How many the neighbour opened, end at this node, are tunnels, and repair a port of the link.
+    /// How many the neighbour opened, end at this node, are tunnels, and have just begun to repair a port of the link.
     pub(super) accepted_count: usize,
     local_count: usize,
     pub(super) tunnel_count: usize,
@@ -137,6 +140,7 @@ impl LinkCircuits {
     fn count_circuit(&mut self, circuit: &Circuit, leg: &Leg, sign: isize) {
         let target = circuit
             .repair
+            .filter(|_| circuit.counted_until.is_some())
             .and_then(|(_, pairing)| pairing.target?.as_link());
         let is_accepted = self.is_neighbours_number(leg.number);
         for (count, applies) in [
@@ -304,6 +308,7 @@ impl Circuits {
             uncredited_bytes: [0; 2],
             is_finished: [false; 2],
             active_at: io.now,
+            counted_until: repair.map(|_| io.now + SWEEP_INTERVAL / 2),
         };
         for leg in circuit.iter_legs() {
             self.get_link_mut(leg.link).count_circuit(&circuit, leg, 1);
@@ -499,6 +504,17 @@ impl Circuits {
             .filter(|(_, circuit)| !circuit.is_tunnel)
         {
             self.sweep_at = Some(io.now + SWEEP_INTERVAL);
+            if circuit
+                .counted_until
+                .take_if(|deadline| *deadline <= io.now)
+                .is_some()
+                && let Some(link) = circuit
+                    .repair
+                    .and_then(|(_, pairing)| pairing.target?.as_link())
+                && let Some(circuits) = self.links.get_mut(&link)
+            {
+                circuits.repair_count -= 1;
+            }
             // Waiting for this node's own link is not the partner's fault.
             if circuit
                 .iter_legs()

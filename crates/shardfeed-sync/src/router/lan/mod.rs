@@ -76,7 +76,9 @@ impl LanSharing {
     }
 
     pub(super) fn poll_timeout(&self) -> Option<Instant> {
-        self.own.poll_timeout()
+        (self.own.poll_timeout().into_iter())
+            .chain(self.tree.poll_timeout())
+            .min()
     }
 
     pub(super) fn has_neighbours(&self) -> bool {
@@ -156,9 +158,7 @@ impl Router {
         self.now = now;
         if let Some(claim) = self.lan.own.get_claim_mut(channel) {
             claim.claimants.retain(|other| *other != claimant);
-            if claim.claimants.is_empty()
-                && (!claim.is_deferring || claim.get_state() == ClaimState::Granted)
-            {
+            if claim.claimants.is_empty() && !claim.is_deferring {
                 self.end_claim(channel);
             }
         }
@@ -291,6 +291,9 @@ impl Router {
     }
 
     pub(super) fn run_lan_timers(&mut self) {
+        if self.is_due(self.lan.tree.poll_timeout()) {
+            self.update_lan_tree();
+        }
         while let Some(channel) = self.lan.own.pop_due(self.now)
             && let Some(claim) = self.lan.own.get_claim_mut(channel)
         {
@@ -312,7 +315,7 @@ impl Router {
 
     fn update_lan_tree(&mut self) {
         let is_forwarding = self.meter.get_blocked_until(self.now).is_none();
-        for (link, route) in self.lan.tree.update_routes(is_forwarding) {
+        for (link, route) in self.lan.tree.update_routes(self.now, is_forwarding) {
             self.outbox.send_control(link, &Frame::LanRoute(route));
         }
         self.lan.table.set_parent(self.lan.tree.get_parent());
@@ -514,6 +517,11 @@ impl Router {
         self.lan
             .own
             .set_state(now, channel, ClaimState::Granted, Some(now + timeout));
+        // The parent sends nothing to a port that defers.
+        let claim = self.lan.own.get_claim_mut(channel);
+        if claim.is_some_and(|claim| std::mem::take(&mut claim.is_deferring)) {
+            self.set_deferred(now, channel, false);
+        }
         for claimant in claimants {
             self.answer_claimant(channel, claimant, true);
         }

@@ -6,10 +6,14 @@
 use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
+use shardfeed_core::Instant;
 
-use crate::LinkId;
+use crate::{LinkId, TokenBucket};
 
 const MAX_DEPTH: u8 = 32;
+/// Changes of a route multiply in every cycle of the LAN unless their rate is limited.
+const ROUTE_CHANGES_PER_SECOND: u64 = 20;
+const ROUTE_CHANGE_BURST: u64 = 16;
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(in crate::router) struct LanRoute {
@@ -27,6 +31,9 @@ pub(super) struct LanTree {
     local_id: u64,
     edges: BTreeMap<LinkId, Edge>,
     parent: Option<LinkId>,
+    change_tokens: TokenBucket,
+    /// When the routes that the rate limit holds back are sent.
+    update_at: Option<Instant>,
 }
 
 impl LanTree {
@@ -35,7 +42,14 @@ impl LanTree {
             local_id,
             edges: BTreeMap::new(),
             parent: None,
+            change_tokens: TokenBucket::new(ROUTE_CHANGES_PER_SECOND, ROUTE_CHANGE_BURST),
+            update_at: None,
         }
+    }
+
+    /// Returns when [`Self::update_routes`] must be called again.
+    pub(super) fn poll_timeout(&self) -> Option<Instant> {
+        self.update_at
     }
 
     pub(super) fn is_empty(&self) -> bool {
@@ -57,12 +71,21 @@ impl LanTree {
 
     /// Chooses the parent and returns the routes to send. The parent gets none, nor does any neighbour of
     /// a phone without `is_forwarding` that is not the root.
-    pub(super) fn update_routes(&mut self, is_forwarding: bool) -> Vec<(LinkId, Option<LanRoute>)> {
+    pub(super) fn update_routes(
+        &mut self,
+        now: Instant,
+        is_forwarding: bool,
+    ) -> Vec<(LinkId, Option<LanRoute>)> {
         let best = (self.edges.iter())
             .filter_map(|(link, edge)| Some((edge.received?, Some(*link) != self.parent, *link)))
             .filter(|(route, ..)| route.root_id < self.local_id && route.depth < MAX_DEPTH)
             .min();
         self.parent = best.map(|(.., link)| link);
+        let tokens = &mut self.change_tokens;
+        self.update_at = (!tokens.has_tokens(now)).then(|| tokens.get_refill_deadline());
+        if self.update_at.is_some() {
+            return Vec::new();
+        }
         let route = match best {
             Some((route, ..)) => is_forwarding.then_some(LanRoute {
                 depth: route.depth + 1,
@@ -77,6 +100,8 @@ impl LanTree {
             let route = route.filter(|_| Some(*link) != self.parent);
             (std::mem::replace(&mut edge.sent, route) != route).then_some((*link, route))
         });
-        changes.collect()
+        let changes = Vec::from_iter(changes);
+        tokens.consume_tokens(now, (!changes.is_empty()).into());
+        changes
     }
 }
