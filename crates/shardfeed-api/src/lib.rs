@@ -16,6 +16,7 @@ mod group_links;
 mod groups;
 mod json_limits;
 mod metrics;
+mod mirrors;
 mod moderation;
 mod peers;
 mod qr_codes;
@@ -99,6 +100,7 @@ fn create_api() -> ApiRouter {
         .merge(chats::create_router())
         .merge(moderation::create_router())
         .merge(metrics::create_router())
+        .merge(mirrors::create_router())
         .merge(peers::create_router())
         .merge(social::create_router())
         .merge(status::create_router())

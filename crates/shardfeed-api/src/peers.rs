@@ -36,7 +36,7 @@ struct PeerList {
 #[derive(Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 struct PeerRequest {
-    /// `HOST:PORT`, or `KEY@HOST:PORT` to require that key.
+    /// `HOST:PORT`, `KEY@HOST:PORT` to require that key, or the URL of a relay's app.
     address: String,
 }
 
@@ -60,7 +60,11 @@ async fn add_peer(
     State(state): State<ApiState>,
     Json(request): Json<PeerRequest>,
 ) -> ApiResult<Empty> {
-    let peer: PeerAddress = request.address.parse()?;
+    let code = request.address.parse()?;
+    let peer = state
+        .node
+        .call_engine(move |engine| Ok(engine.resolve_peer_code(&code)))
+        .await?;
     match &state.peer_configuration {
         Some(file) if file.replace_peer(&peer)? => state.node.reset_configured_peer(peer).await?,
         _ => state.node.add_peer(peer).await?,

@@ -3,7 +3,7 @@
 use crate::routing::routes;
 use axum::extract::State;
 use serde::Serialize;
-use shardfeed_node::api::Status;
+use shardfeed_node::{api::Status, engine::PeerCode};
 use utoipa::ToSchema;
 
 use super::{ApiResult, ApiRouter, ApiState, Json};
@@ -20,14 +20,22 @@ struct StatusResponse {
     peer_address: Option<String>,
     /// Where this relay serves the app that runs a device in a browser.
     browser_app_url: Option<String>,
+    /// `peer_address`, joined with `browser_app_url` if there is one. Any device can add it as a peer.
+    peer_code: Option<String>,
 }
 
 /// Get this node's ids, counts and peers.
 #[utoipa::path(get, path = "/v1/status", tag = "node", responses((status = OK, body = StatusResponse)))]
 async fn get_status(State(state): State<ApiState>) -> ApiResult<StatusResponse> {
+    let peer_address = (state.peer_address_source)();
+    let peer_code = match (&state.browser_app_url, &peer_address) {
+        (Some(app_url), Some(address)) => Some(PeerCode::format_url(app_url, address)),
+        _ => peer_address.clone(),
+    };
     Ok(Json(StatusResponse {
         status: state.node.get_status().await?,
-        peer_address: (state.peer_address_source)(),
+        peer_address,
+        peer_code,
         browser_app_url: state.browser_app_url,
     }))
 }

@@ -7,6 +7,7 @@ mod devices;
 mod error;
 mod feed;
 mod groups;
+mod mirrors;
 mod node;
 mod scalars;
 mod social;

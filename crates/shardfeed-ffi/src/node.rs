@@ -5,7 +5,10 @@ use shardfeed_node::{
     Error, Event, NodeConfig,
     api::Status,
     app::identity::{IdentitySource, LinkCode},
-    engine::{PeerAddress, PeerErrorCode, PeerSource, PeerStatus, RefusedTopics},
+    engine::{
+        IncompatibleHosts, PeerAddress, PeerErrorCode, PeerSource, PeerStatus, RefusedTopics,
+        UpgradeSide,
+    },
 };
 use tokio::sync::{
     Mutex,
@@ -56,7 +59,21 @@ struct Status {
     log_count: u64,
     store_bytes: u64,
     disk_full: bool,
+    version: String,
+    incompatible_hosts: IncompatibleHosts,
     peers: Vec<PeerStatus>,
+}
+
+#[uniffi::remote(Record)]
+struct IncompatibleHosts {
+    older_count: u64,
+    newer_count: u64,
+}
+
+#[uniffi::remote(Enum)]
+enum UpgradeSide {
+    Peer,
+    ThisNode,
 }
 
 #[uniffi::remote(Record)]
@@ -74,6 +91,8 @@ struct PeerStatus {
     round_trip_ms: Option<u64>,
     last_error: Option<String>,
     last_error_code: Option<PeerErrorCode>,
+    version: Option<String>,
+    must_upgrade: Option<UpgradeSide>,
     refused_by_peer: RefusedTopics,
     refused_from_peer: RefusedTopics,
 }

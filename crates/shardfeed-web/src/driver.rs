@@ -8,7 +8,9 @@ use js_sys::Promise;
 use shardfeed_api::ApiState;
 use shardfeed_core::{Instant, SeededRng};
 use shardfeed_node::Node;
-use shardfeed_node::engine::{Clock, Engine, EngineConfig, Input, LinkId, Output};
+use shardfeed_node::engine::{
+    AddressKind, Clock, DialConfig, Engine, EngineConfig, Input, LinkId, Output,
+};
 use shardfeed_node::handle::{CallBatch, CallQueue};
 use shardfeed_store::Store;
 use sqlite_wasm_vfs::sahpool::{self, OpfsSAHPoolCfg};
@@ -69,6 +71,10 @@ pub async fn start_device(host: Host, relay_address: String) -> Result<Device, J
     store.get_blobs().set_cache_quota(FILE_CACHE_BYTES);
     let config = EngineConfig {
         peers: vec![relay_address.parse()?],
+        dial: DialConfig {
+            address_kind: AddressKind::Web,
+            ..DialConfig::default()
+        },
         ..EngineConfig::default()
     };
     let mut engine = Engine::open(config, store, rng, read_clock())?;

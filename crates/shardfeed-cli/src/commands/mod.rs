@@ -10,6 +10,7 @@ mod entries;
 mod export;
 mod follows;
 mod groups;
+mod mirrors;
 mod node;
 mod output;
 mod relay;
@@ -66,6 +67,9 @@ enum Command {
     /// Create, join and manage private groups
     #[command(subcommand)]
     Group(groups::Command),
+    /// Choose and replace the relays that hold your chats
+    #[command(subcommand)]
+    Mirror(mirrors::Command),
     /// Add, fetch and delete files
     #[command(subcommand)]
     Blob(blobs::Command),
@@ -135,6 +139,7 @@ fn run_command(arguments: Arguments) -> Result<()> {
         Command::RecoveryPhrase(arguments) => devices::run_phrase_command(&context, &arguments),
         Command::Blob(command) => blobs::run_command(&context, command),
         Command::Group(command) => groups::run_command(&context, command),
+        Command::Mirror(command) => mirrors::run_command(&context, command),
         Command::Node(command) => node::run_command(&context, command),
         Command::Storage(command) => storage::run_command(&context, command),
         Command::Bundle(command) => bundles::run_command(&context, command),

@@ -13,10 +13,11 @@ use super::{
 };
 use crate::{Client, Method};
 
-const PEER_COLUMNS: [&str; 7] = [
+const PEER_COLUMNS: [&str; 8] = [
     "address",
     "connected",
     "synced",
+    "version",
     "bytes_sent",
     "bytes_received",
     "refusals",
@@ -46,8 +47,8 @@ pub(super) enum PeerCommand {
     List(PageArguments),
     /// Dial a peer from now on, and reset its pinned key
     Add {
-        /// HOST:PORT or KEY@HOST:PORT
-        address: PeerAddress,
+        /// HOST:PORT, KEY@HOST:PORT or the URL of a relay's app
+        address: String,
     },
     /// Stop dialling a peer
     Remove {
@@ -78,8 +79,8 @@ pub(super) fn run_command(context: &Context, command: Command) -> Result<()> {
             context.print_list("/v1/peers", page, "peers", format_peers)
         }
         Command::Peer(PeerCommand::Add { address }) => {
-            let response = client.post("/v1/peers", &json!({"address": address.to_string()}))?;
-            context.print_response(&response, &format!("Dialling {address}"))
+            let response = client.post("/v1/peers", &json!({"address": address}))?;
+            context.print_response(&response, &format!("Dialling {}", address.trim()))
         }
         Command::Peer(PeerCommand::Remove { address }) => {
             let segment: String =

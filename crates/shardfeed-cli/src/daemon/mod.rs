@@ -85,6 +85,8 @@ pub(crate) async fn run_node(data_directory: &Path, arguments: RunArguments) -> 
     }
     let public_port = PublicPort::bind(&config).await?;
     node_config.extra_listener = public_port.as_ref().map(PublicPort::get_link_listener);
+    node_config.engine.relay_info.web_address =
+        public_port.as_ref().and_then(PublicPort::get_link_address);
     create_data_directory(data_directory)?;
     // The node locks the directory, so a second process fails here without touching api.json.
     let node = Node::start(node_config).await?;

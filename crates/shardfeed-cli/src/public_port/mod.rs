@@ -13,6 +13,7 @@ use anyhow::{Context, Result, ensure};
 use axum::{Extension, Router, routing::get};
 use hyper_util::rt::{TokioIo, TokioTimer};
 use hyper_util::service::TowerToHyperService;
+use shardfeed_node::engine::{AddressKind, PeerCode};
 use shardfeed_node::runtime::{BoxedStream, TcpTransport, Transport};
 use tokio::task::{AbortHandle, JoinSet};
 
@@ -109,6 +110,12 @@ impl PublicPort {
     /// Returns the address that members open, or `None` if this build lacks the app.
     pub(crate) fn get_app_url(&self) -> Option<String> {
         shardfeed_web::list_files().map(|_| self.url.clone())
+    }
+
+    /// Returns the `host:port` that browsers dial.
+    pub(crate) fn get_link_address(&self) -> Option<String> {
+        let code: PeerCode = self.url.parse().ok()?;
+        code.get_address(AddressKind::Web).map(Into::into)
     }
 
     /// Returns the source of the links, for the node.

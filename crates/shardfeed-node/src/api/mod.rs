@@ -9,6 +9,7 @@ mod devices;
 mod export;
 mod feed;
 mod groups;
+mod mirrors;
 mod photo;
 mod social;
 mod storage;
@@ -19,8 +20,9 @@ use shardfeed_core::{DeviceId, UserId};
 
 pub use self::blobs::{BlobReader, BlobWriter, StoredBlob};
 pub use self::export::ReadableExport;
+pub use self::mirrors::{MirrorChangeFailure, MirrorChangeReport};
 use crate::app::identity::DeviceState;
-use crate::engine::{PeerAddress, PeerSource, PeerStatus};
+use crate::engine::{IncompatibleHosts, PeerAddress, PeerSource, PeerStatus};
 use crate::{Error, Node, Result};
 
 /// A node's identity, size and peers.
@@ -49,6 +51,10 @@ pub struct Status {
     pub store_bytes: u64,
     /// Whether the last write failed for lack of disk space.
     pub disk_full: bool,
+    /// The release that this node runs.
+    pub version: String,
+    /// The nodes that dial this one with an incompatible release.
+    pub incompatible_hosts: IncompatibleHosts,
     /// The dialled peers, then the incoming connections.
     pub peers: Vec<PeerStatus>,
 }
@@ -67,6 +73,7 @@ impl Node {
     pub async fn get_status(&self) -> Result<Status> {
         self.call_engine(|engine| {
             let peers = engine.list_peers();
+            let incompatible_hosts = engine.count_incompatible_hosts();
             engine.call(|app| {
                 let storage = app.get_storage_status()?;
                 let is_suspended = app.get_local_device_state() == Some(DeviceState::Suspended);
@@ -81,6 +88,8 @@ impl Node {
                     log_count: app.store.count_logs(),
                     store_bytes: storage.used_bytes,
                     disk_full: storage.disk_full,
+                    version: env!("CARGO_PKG_VERSION").into(),
+                    incompatible_hosts,
                     peers,
                 })
             })

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::fmt::Display;
 
 use shardfeed_core::replica::{PeerStateKind, Replica};
-use shardfeed_core::{Instant, PeerKey, SeededRng, UserId};
+use shardfeed_core::{Instant, PeerKey, SeededRng};
 use shardfeed_sync::link::{Link, LinkConfig, RelayChoice, Release};
 use shardfeed_sync::session::SessionId;
 use shardfeed_sync::{LinkId, LinkKind, PeerInfo, Role};
@@ -12,7 +12,8 @@ use shardfeed_sync::{LinkId, LinkKind, PeerInfo, Role};
 use super::failure::{LinkFailure, PeerErrorCode};
 use super::forwarder::LinkNotice;
 use super::peer::DialState;
-use super::{Engine, Forwarder, Output, PeerSource, log_failure};
+use super::relay_info::RelayInfo;
+use super::{Engine, Forwarder, Output, PeerSource, UpgradeSide, log_failure};
 use crate::Event;
 
 /// The largest number of connections of a relay.
@@ -33,8 +34,8 @@ pub(super) struct Connection {
     pub(super) role: Role,
     /// Set on a dialled link until its stream is open.
     requirements: Option<DialRequirements>,
-    /// The user id that the peer, a relay, gave.
-    pub(super) user_id: Option<UserId>,
+    /// What the peer, a relay, last sent about itself.
+    pub(super) relay_info: Option<Box<RelayInfo>>,
     /// The peer and the time of the handshake, once it is complete.
     pub(super) established: Option<(PeerInfo, Instant)>,
     pub(super) is_synced: bool,
@@ -126,10 +127,10 @@ impl Connections {
             .is_some_and(|connection| connection.requirements.is_none())
     }
 
-    pub(super) fn set_user_id(&mut self, link: LinkId, user_id: UserId) {
+    pub(super) fn set_relay_info(&mut self, link: LinkId, relay_info: RelayInfo) {
         self.by_link
             .entry(link)
-            .and_modify(|connection| connection.user_id = Some(user_id));
+            .and_modify(|connection| connection.relay_info = Some(relay_info.into()));
     }
 
     pub(super) fn allocate_link(&mut self) -> LinkId {
@@ -150,7 +151,7 @@ impl Connections {
                 address,
                 role,
                 requirements,
-                user_id: None,
+                relay_info: None,
                 established: None,
                 is_synced: false,
                 directory_limiter: Default::default(),
@@ -319,10 +320,12 @@ impl Engine {
         } else {
             return;
         };
-        self.close_link(
-            if keeps_new_link { other_link } else { link },
-            &"the peer is connected by another link",
-        );
+        let closed_link = if keeps_new_link { other_link } else { link };
+        let address = self.connections.by_link[&closed_link].address.clone();
+        self.close_link(closed_link, &"the peer is connected by another link");
+        if let Some(dialled) = self.peers.get_mut(&address) {
+            dialled.is_duplicate = !is_stalled;
+        }
     }
 
     /// Dials a sibling while a relay's link is stalled.
@@ -344,8 +347,11 @@ impl Engine {
 
     pub(super) fn reject_link_with(&mut self, link: LinkId, failure: LinkFailure) {
         if let Some(connection) = self.connections.by_link.get(&link) {
-            tracing::warn!(address = connection.address, reason = %failure.message, "disconnecting peer");
-            self.traffic.rejected_link_count += 1;
+            let peer = self.peers.get(&connection.address);
+            if peer.is_none_or(|peer| peer.must_upgrade.is_none()) {
+                tracing::warn!(address = connection.address, reason = %failure.message, "disconnecting peer");
+            }
+            self.traffic.rejected_link_count += u64::from(failure.wire_version.is_none());
             self.fail_link(link, failure);
         }
     }
@@ -391,6 +397,14 @@ impl Engine {
         self.session_inputs.remove_link(link);
         let now = self.app.now;
         self.connections.remove_incoming(link, &connection.address);
+        let refused_version = self
+            .links
+            .get_link(link)
+            .and_then(Link::get_refused_version);
+        if let Some(version) = refused_version {
+            self.refused_hosts
+                .insert_host(now, parse_host(&connection.address), version);
+        }
         self.links.remove_link(link);
         self.outputs.push_back(Output::Close(link));
         let (key, lifetime) = connection
@@ -414,6 +428,13 @@ impl Engine {
             let is_own_link = peer.get_link() == Some(link);
             if is_own_link || peer.state == DialState::Redundant && peer.get_key() == key {
                 peer.last_error = Some((code, failure.message.clone()));
+                peer.is_duplicate = false;
+                peer.must_upgrade = failure
+                    .wire_version
+                    .map(UpgradeSide::from_peer_version)
+                    .or(peer
+                        .must_upgrade
+                        .filter(|_| code == PeerErrorCode::HandshakeFailure));
                 peer.closed_link_bytes.0 += connection.bytes_sent;
                 peer.closed_link_bytes.1 += connection.bytes_received;
                 peer.current_key = failure.actual_key.or(peer.current_key);

@@ -3,11 +3,12 @@
 use std::collections::BTreeMap;
 
 use rand::RngExt;
-use shardfeed_core::PeerKey;
 use shardfeed_core::crypto::compute_hash;
+use shardfeed_core::{Hash, PeerKey};
 use shardfeed_sync::LinkId;
 
 use super::peer::{DialState, Peer};
+use super::relay_info::RelayAddress;
 use super::{Engine, PeerAddress, PeerSource, log_failure};
 
 impl Engine {
@@ -17,7 +18,7 @@ impl Engine {
         let mut replaced = Vec::new();
         for (address, peer) in &self.peers {
             let alternatives = self.list_alternatives(peer);
-            let is_usable = |(_, address): &&(PeerKey, String)| {
+            let is_usable = |RelayAddress { address, .. }: &&RelayAddress| {
                 self.peers
                     .get(address)
                     .is_some_and(|peer| self.is_answering(peer))
@@ -25,12 +26,12 @@ impl Engine {
             let in_use = alternatives
                 .iter()
                 .copied()
-                .filter(|(_, other)| other != address)
+                .filter(|other| other.address != *address)
                 .find(is_usable);
             let selected = match (self.find_answering_link(peer), in_use) {
                 // The sibling stays until the relay has caught up with this device.
                 (Some(link), Some(alternative)) => {
-                    let is_link_owner = self.peers[&alternative.1].get_link() == Some(link);
+                    let is_link_owner = self.peers[&alternative.address].get_link() == Some(link);
                     Vec::from_iter(
                         (is_link_owner || !self.is_link_synced(link)).then_some(alternative),
                     )
@@ -40,7 +41,7 @@ impl Engine {
                     vec![alternative]
                 }
                 (None, None) if peer.is_failing => {
-                    let has_failed = |(_, address): &&(PeerKey, String)| {
+                    let has_failed = |RelayAddress { address, .. }: &&RelayAddress| {
                         self.peers.get(address).is_some_and(|peer| peer.is_failing)
                     };
                     let failed_count = alternatives.iter().copied().take_while(has_failed).count();
@@ -51,7 +52,7 @@ impl Engine {
             needed.extend(
                 selected
                     .into_iter()
-                    .map(|(key, address)| (address.clone(), *key)),
+                    .map(|listed| (listed.address.clone(), listed.key)),
             );
         }
         let unneeded = self.peers.iter().filter(|(address, peer)| {
@@ -82,7 +83,7 @@ impl Engine {
                 && self
                     .list_alternatives(peer)
                     .iter()
-                    .any(|(_, address)| address == sibling_address)
+                    .any(|listed| listed.address == sibling_address)
         };
         let replaced = self
             .peers
@@ -108,7 +109,7 @@ impl Engine {
             .peers
             .values()
             .flat_map(|peer| self.list_alternatives(peer))
-            .map(|(key, _)| *key);
+            .map(|listed| listed.key);
         self.peers
             .values()
             .filter_map(|peer| peer.record.pinned_key)
@@ -118,30 +119,37 @@ impl Engine {
 
     /// Whether `peer` has a sibling that is connected or has not been found unreachable.
     pub(super) fn has_usable_alternative(&self, peer: &Peer) -> bool {
-        self.list_alternatives(peer).iter().any(|(key, address)| {
-            Some(*key) != peer.record.pinned_key
-                && self
-                    .peers
-                    .get(address)
-                    .is_none_or(|sibling| sibling.last_error.is_none())
-        })
+        self.list_alternatives(peer)
+            .iter()
+            .any(|RelayAddress { key, address, .. }| {
+                Some(*key) != peer.record.pinned_key
+                    && self
+                        .peers
+                        .get(address)
+                        .is_none_or(|sibling| sibling.last_error.is_none())
+            })
     }
 
-    /// Lists the relay's own addresses and then, on a device, its siblings. Their order differs between
-    /// devices, so that these spread over the siblings.
-    fn list_alternatives<'a>(&self, peer: &'a Peer) -> Vec<&'a (PeerKey, String)> {
-        let is_sibling = |key: &PeerKey| Some(*key) != peer.record.pinned_key;
+    /// Orders siblings differently on each device, so that devices spread over them.
+    pub(super) fn compute_failover_rank(&self, key: PeerKey) -> Hash {
+        compute_hash("failover order", &[&self.get_peer_key().0, &key.0])
+    }
+
+    /// Lists the addresses that this node can dial: the relay's own and then, on a device, its siblings'.
+    fn list_alternatives<'a>(&self, peer: &'a Peer) -> Vec<&'a RelayAddress> {
+        let is_sibling = |key| Some(key) != peer.record.pinned_key;
         let addresses = peer
             .relay_info
             .iter()
             .flat_map(|relay_info| &relay_info.addresses);
-        let mut alternatives = Vec::from_iter(
-            addresses.filter(|(key, _)| !(self.app.config.is_relay && is_sibling(key))),
-        );
-        alternatives.sort_by_cached_key(|(key, _)| {
+        let mut alternatives = Vec::from_iter(addresses.filter(|listed| {
+            listed.kind == self.dial_config.address_kind
+                && !(self.app.config.is_relay && is_sibling(listed.key))
+        }));
+        alternatives.sort_by_cached_key(|listed| {
             (
-                is_sibling(key),
-                compute_hash("failover order", &[&self.get_peer_key().0, &key.0]),
+                is_sibling(listed.key),
+                self.compute_failover_rank(listed.key),
             )
         });
         alternatives

@@ -5,7 +5,7 @@ use std::io;
 
 use serde::Serialize;
 use shardfeed_core::PeerKey;
-use shardfeed_sync::link::LinkError;
+use shardfeed_sync::link::{LinkError, WIRE_VERSIONS};
 
 /// The cause of a peer's last error, for programs and translations.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, utoipa::ToSchema)]
@@ -36,6 +36,8 @@ pub(super) struct LinkFailure {
     pub(super) message: String,
     /// The key that the peer proved instead of the expected one.
     pub(super) actual_key: Option<PeerKey>,
+    /// The wire version of a peer that runs an incompatible release.
+    pub(super) wire_version: Option<u8>,
 }
 
 impl LinkFailure {
@@ -44,14 +46,14 @@ impl LinkFailure {
             code: None,
             message: reason.to_string(),
             actual_key: None,
+            wire_version: None,
         }
     }
 
     pub(super) fn with_code(code: PeerErrorCode, reason: &dyn Display) -> Self {
         Self {
             code: Some(code),
-            message: reason.to_string(),
-            actual_key: None,
+            ..Self::new(reason)
         }
     }
 }
@@ -71,9 +73,10 @@ impl From<io::Error> for LinkFailure {
 impl From<LinkError> for LinkFailure {
     fn from(error: LinkError) -> Self {
         match error {
-            LinkError::UnsupportedVersion(_) => {
-                Self::with_code(PeerErrorCode::IncompatibleVersion, &error)
-            }
+            LinkError::UnsupportedVersion(version) => Self {
+                wire_version: WIRE_VERSIONS.contains(&version).then_some(version),
+                ..Self::with_code(PeerErrorCode::IncompatibleVersion, &error)
+            },
             LinkError::KeyMismatch { actual, .. } => Self {
                 actual_key: Some(actual),
                 ..Self::with_code(PeerErrorCode::KeyMismatch, &error)

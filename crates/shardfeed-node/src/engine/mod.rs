@@ -17,7 +17,9 @@ mod files;
 mod forwarder;
 mod identity;
 mod input;
+mod known_relays;
 mod memory;
+mod mirror_overview;
 mod peer;
 mod peer_address;
 mod peers;
@@ -30,6 +32,7 @@ mod storer;
 mod transmit;
 mod tunnels;
 mod updates;
+mod versions;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
@@ -57,9 +60,10 @@ pub use self::forwarder::Forwarder;
 pub use self::input::{Input, InputPermit, StepConfig, Stopwatch};
 use self::input::{InputClass, InputQueue};
 pub use self::memory::{DEVICE_MEMORY_BUDGET_BYTES, MAX_LINK_MEMORY_BYTES};
+pub use self::mirror_overview::{MirrorHealth, MirrorOverview, MirrorView, RelayView};
 use self::peer::Peer;
 pub use self::peer::{DialConfig, PeerSource};
-pub use self::peer_address::PeerAddress;
+pub use self::peer_address::{AddressKind, PeerAddress, PeerCode};
 pub use self::peers::MAX_PEERS;
 pub use self::refusals::RefusedTopics;
 pub use self::relay_info::RelayInfoConfig;
@@ -68,6 +72,7 @@ use self::step::Steps;
 pub use self::storer::Storer;
 use self::storer::{SessionInput, StorerOutcome};
 pub use self::transmit::MessageFilter;
+pub use self::versions::{IncompatibleHosts, UpgradeSide};
 use crate::app::AppConfig;
 pub use crate::app::attachments::MAX_REPLICA_BYTES;
 use crate::{App, Event, Result};
@@ -134,6 +139,7 @@ pub struct Engine {
     are_peers_modified: bool,
     /// Whether a peer that the user added is a relay, or may be one.
     has_chosen_relay: bool,
+    refused_hosts: versions::RefusedHosts,
     dial_config: DialConfig,
     session_config: SessionConfig,
     relay_info_config: RelayInfoConfig,
@@ -181,6 +187,7 @@ impl Engine {
             peers: BTreeMap::new(),
             are_peers_modified: true,
             has_chosen_relay: false,
+            refused_hosts: Default::default(),
             dial_config: config.dial,
             session_config: config.session,
             relay_info_config: config.relay_info,

@@ -7,12 +7,14 @@ use serde::{Deserialize, Serialize};
 use shardfeed_core::{Instant, PeerKey, SeededRng};
 use shardfeed_sync::LinkId;
 
-use super::PeerErrorCode;
 use super::relay_info::RelayInfo;
+use super::{AddressKind, PeerErrorCode, UpgradeSide};
 
 /// When a node dials, and when it tries another relay.
 #[derive(Debug, Clone, Copy)]
 pub struct DialConfig {
+    /// The kind of port that the host can dial.
+    pub address_kind: AddressKind,
     /// The first delay after a failure. It doubles with each further one.
     pub min_redial_delay: Duration,
     /// The delay stays below this, or below a twelfth of the outage so far if that is more.
@@ -32,6 +34,7 @@ pub struct DialConfig {
 impl Default for DialConfig {
     fn default() -> Self {
         Self {
+            address_kind: AddressKind::Tcp,
             min_redial_delay: Duration::from_millis(250),
             short_outage_redial_delay: Duration::from_secs(2),
             max_redial_delay: Duration::from_secs(8),
@@ -91,6 +94,10 @@ pub(super) struct Peer {
     pub(super) state: DialState,
     /// Whether a dial failed or was slow, or the link stalled, since the peer last answered.
     pub(super) is_failing: bool,
+    /// Whether the address answered, and its link was closed in favour of another to the same node.
+    pub(super) is_duplicate: bool,
+    /// Set if the peer sent another wire version since it last completed a handshake.
+    pub(super) must_upgrade: Option<UpgradeSide>,
     pub(super) last_error: Option<(PeerErrorCode, String)>,
     /// Bytes sent and received on links that have closed.
     pub(super) closed_link_bytes: (u64, u64),
@@ -107,6 +114,8 @@ impl Peer {
             current_key: None,
             state: DialState::Waiting(now),
             is_failing: false,
+            is_duplicate: false,
+            must_upgrade: None,
             last_error: None,
             closed_link_bytes: (0, 0),
             redial_delay: Duration::ZERO,

@@ -1,13 +1,30 @@
-//! The text form of a peer's address.
+//! The text forms of a peer's address.
 
 use std::fmt;
+use std::num::NonZeroU16;
 use std::str::FromStr;
 
+use serde::{Deserialize, Serialize};
 use shardfeed_core::PeerKey;
 
-use crate::{Error, Result};
+use crate::{Error, Reason, Result};
 
-/// A peer's `host:port`, or `KEY@host:port` to require its key.
+/// The TCP port on which a node accepts peers by default.
+const DEFAULT_TCP_PORT: u16 = 7655;
+const HTTPS_PORT: u16 = 443;
+const URL_SCHEMES: [(&str, u16); 2] = [("https://", HTTPS_PORT), ("http://", 80)];
+
+/// Which of a relay's ports an address names.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum AddressKind {
+    /// The port for links over TCP.
+    #[default]
+    Tcp,
+    /// The web port, which takes links over WebSockets. A browser can dial no other.
+    Web,
+}
+
+/// A peer's `host:port`, or `KEY@host:port` to require its key. It is parsed from any [`PeerCode`].
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub struct PeerAddress {
     /// The key that the peer must prove. Without it, the first key seen is pinned.
@@ -16,41 +33,104 @@ pub struct PeerAddress {
     pub address: String,
 }
 
-impl FromStr for PeerAddress {
+/// What a user enters to add a peer: `[KEY@]host:port`, the URL of a relay's app, or `URL/#peer=KEY@host:port`.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct PeerCode {
+    pub(super) key: Option<PeerKey>,
+    /// One address, or one of each kind.
+    pub(super) addresses: Vec<(AddressKind, String)>,
+}
+
+impl PeerCode {
+    /// Returns the code that opens a relay's app, and with which any device can add that relay.
+    pub fn format_url(app_url: &str, peer_address: &str) -> String {
+        format!("{app_url}/#peer={peer_address}")
+    }
+
+    /// Returns the address of `kind`, if the code has one.
+    pub fn get_address(&self, kind: AddressKind) -> Option<&str> {
+        let mut addresses = self.addresses.iter();
+        addresses.find_map(|(listed_kind, address)| (*listed_kind == kind).then_some(&**address))
+    }
+
+    /// Returns the address of `kind`. Without one, it assumes the default port on the same host.
+    pub(super) fn select_address(&self, kind: AddressKind) -> PeerAddress {
+        let derive_address = || {
+            let other = &self.addresses[0].1;
+            match (kind, split_address(other)) {
+                (AddressKind::Tcp, Some((host, _))) => format!("{host}:{DEFAULT_TCP_PORT}"),
+                (AddressKind::Web, Some((host, DEFAULT_TCP_PORT))) => {
+                    format!("{host}:{HTTPS_PORT}")
+                }
+                // A browser's user may enter the web port as `host:port`.
+                _ => other.clone(),
+            }
+        };
+        PeerAddress {
+            key: self.key,
+            address: self
+                .get_address(kind)
+                .map_or_else(derive_address, Into::into),
+        }
+    }
+}
+
+/// Returns the host and port if `address` is a valid `host:port`.
+pub(super) fn split_address(address: &str) -> Option<(&str, u16)> {
+    let (host, port) = address.rsplit_once(':')?;
+    let is_valid_host = (1..=255).contains(&host.len())
+        && host
+            .bytes()
+            .all(|byte| byte.is_ascii_alphanumeric() || b".-_:[]%".contains(&byte));
+    is_valid_host.then_some((host, port.parse::<NonZeroU16>().ok()?.get()))
+}
+
+impl FromStr for PeerCode {
     type Err = Error;
 
     fn from_str(text: &str) -> Result<Self> {
         let describe = |cause: &dyn fmt::Display| {
-            crate::Reason::InvalidAddress
-                .to_error(format!("invalid peer address {text:?}: {cause}"))
+            Reason::InvalidAddress.to_error(format!("invalid peer address {text:?}: {cause}"))
         };
         let code = shardfeed_core::normalize_code(text);
-        let (key, address) = match code.split_once('@') {
-            Some((key, address)) => (
-                Some(key.parse().map_err(|error| describe(&error))?),
-                address,
-            ),
-            None => (None, code.as_str()),
-        };
-        let is_valid_host = |host: &str| {
-            (1..=255).contains(&host.len())
-                && host
-                    .bytes()
-                    .all(|byte| byte.is_ascii_alphanumeric() || b".-_:[]%".contains(&byte))
-        };
-        match address.rsplit_once(':') {
-            Some((host, port))
-                if is_valid_host(host) && port.parse::<std::num::NonZeroU16>().is_ok() =>
-            {
-                Ok(Self {
-                    key,
-                    address: address.to_owned(),
-                })
+        let (mut key, mut addresses, mut tcp_part) = (None, Vec::new(), Some(code.as_str()));
+        for (scheme, default_port) in URL_SCHEMES {
+            if let Some(rest) = code.strip_prefix(scheme) {
+                let authority = rest.split(['/', '#', '?']).next().unwrap_or(rest);
+                let has_port = authority.contains(':') && !authority.ends_with(']');
+                let port = if has_port {
+                    String::new()
+                } else {
+                    format!(":{default_port}")
+                };
+                addresses.push((AddressKind::Web, format!("{authority}{port}")));
+                tcp_part = rest.split_once("#peer=").map(|(_, part)| part);
             }
-            _ => Err(describe(
-                &"expected HOST:PORT or KEY@HOST:PORT in ASCII, with a port from 1 to 65535",
-            )),
         }
+        if let Some(mut address) = tcp_part {
+            if let Some((key_text, rest)) = address.split_once('@') {
+                key = Some(key_text.parse().map_err(|error| describe(&error))?);
+                address = rest;
+            }
+            addresses.push((AddressKind::Tcp, address.to_owned()));
+        }
+        if addresses
+            .iter()
+            .any(|(_, address)| split_address(address).is_none())
+        {
+            return Err(describe(
+                &"expected HOST:PORT, KEY@HOST:PORT or a relay's URL in ASCII, with a port from 1 to 65535",
+            ));
+        }
+        Ok(Self { key, addresses })
+    }
+}
+
+impl FromStr for PeerAddress {
+    type Err = Error;
+
+    fn from_str(text: &str) -> Result<Self> {
+        Ok(text.parse::<PeerCode>()?.select_address(AddressKind::Tcp))
     }
 }
 
@@ -59,6 +139,56 @@ impl fmt::Display for PeerAddress {
         match self.key {
             Some(key) => write!(formatter, "{key}@{}", self.address),
             None => formatter.write_str(&self.address),
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn every_code_gives_an_address_of_each_kind() {
+        let key = PeerKey([0xab; 32]);
+        let url = PeerCode::format_url("https://a.example:8443", &format!("{key}@[::1]:9"));
+        for (text, expected_key, expected_addresses) in [
+            (url.to_uppercase(), Some(key), ["[::1]:9", "a.example:8443"]),
+            (
+                format!("{key}@a.example:7655"),
+                Some(key),
+                ["a.example:7655", "a.example:443"],
+            ),
+            (
+                "ｈｔｔｐｓ://a。example/#/chats\n".into(),
+                None,
+                ["a.example:7655", "a.example:443"],
+            ),
+            ("http://[::1]".into(), None, ["[::1]:7655", "[::1]:80"]),
+            ("a.example:8443".into(), None, ["a.example:8443"; 2]),
+        ] {
+            let code: PeerCode = text.parse().unwrap();
+            let addresses =
+                [AddressKind::Tcp, AddressKind::Web].map(|kind| code.select_address(kind).address);
+            assert_eq!(
+                (code.key, addresses),
+                (expected_key, expected_addresses.map(String::from))
+            );
+        }
+    }
+
+    #[test]
+    fn malformed_codes_are_refused() {
+        for text in [
+            "",
+            "a.example",
+            "a:0",
+            "https://",
+            "https://a:99999",
+            "https://user@a",
+            "https://a/#peer=",
+            "ftp://a:1",
+        ] {
+            assert!(text.parse::<PeerCode>().is_err(), "{text}");
         }
     }
 }

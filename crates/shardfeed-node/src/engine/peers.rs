@@ -8,7 +8,7 @@ use shardfeed_sync::{LinkId, LinkKind};
 
 use super::connections::DialRequirements;
 use super::peer::{DialState, Peer, PeerRecord};
-use super::relay_info::RELAY_INFO_NAMESPACE;
+use super::relay_info::RelayInfo;
 use super::{Engine, Output, PeerAddress, PeerSource, log_failure};
 use crate::{Error, Result};
 
@@ -53,10 +53,13 @@ impl Engine {
                     .put_value(NAMESPACE, address.as_bytes(), &peer.record)?;
             }
             if let Some(key) = peer.record.pinned_key {
-                peer.relay_info = self.app.store.get_value(RELAY_INFO_NAMESPACE, &key.0)?;
+                peer.relay_info = RelayInfo::load(&self.app.store, key)?;
             }
         }
         self.peers.insert(address, peer);
+        if let Some(key) = key.filter(|_| source.is_chosen_by_user()) {
+            self.reapply_relay_info(key);
+        }
         self.are_peers_modified = true;
         Ok(())
     }
@@ -73,7 +76,7 @@ impl Engine {
                 .pinned_key
                 .filter(|key| !self.is_key_pinned(*key))
             {
-                self.app.store.delete_value(RELAY_INFO_NAMESPACE, &key.0)?;
+                RelayInfo::delete(&mut self.app.store, key)?;
             }
         }
         Ok(())
@@ -151,6 +154,7 @@ impl Engine {
                 self.update_failover();
                 self.update_relay_choice();
                 self.publish_relay_info();
+                log_failure("save the known relays", self.save_known_relays());
             }
             let is_due = |peer| {
                 self.get_dial_deadline(peer)
@@ -168,7 +172,7 @@ impl Engine {
                     continue;
                 }
                 DialState::Dialling(..) => (is_failing, self.are_peers_modified) = (true, true),
-                _ if self.find_peer_link(peer).is_some() => state = DialState::Redundant,
+                _ if self.find_listed_link(peer).is_some() => state = DialState::Redundant,
                 _ => {
                     let link = self
                         .connections
@@ -197,6 +201,29 @@ impl Engine {
         })
     }
 
+    /// Like [`find_peer_link`](Self::find_peer_link), but the link of another listed address counts only
+    /// if this address has answered too.
+    pub(super) fn find_listed_link(&self, peer: &Peer) -> Option<LinkId> {
+        let link = self.find_peer_link(peer)?;
+        let is_dialler = |other: &Peer| other.get_link() == Some(link);
+        let has_answered =
+            is_dialler(peer) || peer.is_duplicate || peer.source == PeerSource::Discovered;
+        let mut listed_peers = self
+            .peers
+            .values()
+            .filter(|other| self.is_peer_listed(other));
+        (has_answered || !listed_peers.any(is_dialler)).then_some(link)
+    }
+
+    /// The other address of a relay that has moved is listed as that relay.
+    pub(super) fn is_peer_listed(&self, peer: &Peer) -> bool {
+        peer.source != PeerSource::Failover
+            || !self.peers.values().any(|other| {
+                other.source.is_chosen_by_user()
+                    && other.record.pinned_key == peer.record.pinned_key
+            })
+    }
+
     /// Pins `key` on first use.
     pub(super) fn record_dial_success(&mut self, address: &str, link: LinkId, key: PeerKey) {
         let Some(peer) = self
@@ -207,7 +234,7 @@ impl Engine {
             return;
         };
         (peer.state, peer.current_key) = (DialState::Established(link), Some(key));
-        (peer.last_error, peer.is_failing) = (None, false);
+        (peer.last_error, peer.must_upgrade, peer.is_failing) = (None, None, false);
         if peer.has_key_changed() {
             tracing::warn!(address, %key, "peer key differs from the pinned key; treating the peer as unpinned");
         } else if peer.record.pinned_key.is_none() && peer.source.is_chosen_by_user() {
@@ -224,6 +251,7 @@ impl Engine {
                     .store
                     .put_value(NAMESPACE, address.as_bytes(), &peer.record),
             );
+            self.reapply_relay_info(key);
         }
     }
 

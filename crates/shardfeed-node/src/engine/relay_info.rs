@@ -6,30 +6,43 @@
 use serde::{Deserialize, Serialize};
 use shardfeed_core::codec::{DecodeError, decode_value, encode_value};
 use shardfeed_core::{PeerKey, UserId};
+use shardfeed_store::Store;
 use shardfeed_sync::link::Protocol;
 use shardfeed_sync::{LinkId, LinkKind, Priority};
 
-use super::{Engine, PeerAddress, log_failure};
+use super::peer_address::split_address;
+use super::{AddressKind, Engine, PeerAddress, PeerCode, log_failure};
+use crate::Result;
 
 /// Relay infos by the key of their relay.
-pub(super) const RELAY_INFO_NAMESPACE: &str = "relay info";
+const NAMESPACE: &str = "relay info/v2";
+/// The same in release 0.2.0: a user id, and pairs of a key and a TCP address.
+const LEGACY_NAMESPACE: &str = "relay info";
 /// The largest number of addresses in a relay info.
-const MAX_ADDRESS_COUNT: usize = 16;
+const MAX_ADDRESS_COUNT: usize = 32;
+
+/// One port of a relay.
+#[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) struct RelayAddress {
+    pub(super) key: PeerKey,
+    /// `None` for a sibling that the sender has not reached.
+    pub(super) user_id: Option<UserId>,
+    pub(super) kind: AddressKind,
+    /// `host:port`.
+    pub(super) address: String,
+}
 
 #[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) struct RelayInfo {
     pub(super) user_id: UserId,
-    /// Keys with a `host:port`: first the relay's own, then those of its siblings.
-    pub(super) addresses: Vec<(PeerKey, String)>,
+    /// First the relay's own, then those of its siblings.
+    pub(super) addresses: Vec<RelayAddress>,
 }
 
 impl RelayInfo {
     fn decode(message: &[u8]) -> Result<Self, DecodeError> {
         let relay_info: Self = decode_value(message)?;
-        let is_valid = |(_, text): &(PeerKey, String)| {
-            text.parse::<PeerAddress>()
-                .is_ok_and(|parsed| parsed.address == *text)
-        };
+        let is_valid = |listed: &RelayAddress| split_address(&listed.address).is_some();
         if relay_info.addresses.len() > MAX_ADDRESS_COUNT
             || !relay_info.addresses.iter().all(is_valid)
         {
@@ -38,10 +51,38 @@ impl RelayInfo {
         Ok(relay_info)
     }
 
-    fn iter_addresses(&self, key: PeerKey) -> impl Iterator<Item = &(PeerKey, String)> {
+    pub(super) fn load(store: &Store, key: PeerKey) -> Result<Option<Self>> {
+        if let Some(relay_info) = store.get_value(NAMESPACE, &key.0)? {
+            return Ok(Some(relay_info));
+        }
+        let legacy: Option<(UserId, Vec<_>)> = store.get_value(LEGACY_NAMESPACE, &key.0)?;
+        let convert_address = |(key, address)| RelayAddress {
+            key,
+            user_id: None,
+            kind: AddressKind::Tcp,
+            address,
+        };
+        Ok(legacy.map(|(user_id, addresses)| Self {
+            user_id,
+            addresses: addresses.into_iter().map(convert_address).collect(),
+        }))
+    }
+
+    pub(super) fn delete(store: &mut Store, key: PeerKey) -> Result<()> {
+        for namespace in [NAMESPACE, LEGACY_NAMESPACE] {
+            store.delete_value(namespace, &key.0)?;
+        }
+        Ok(())
+    }
+
+    pub(super) fn iter_addresses(&self, key: PeerKey) -> impl Iterator<Item = &RelayAddress> {
         self.addresses
             .iter()
-            .filter(move |(listed_key, _)| *listed_key == key)
+            .filter(move |listed| listed.key == key)
+    }
+
+    fn lists_key(&self, key: PeerKey) -> bool {
+        self.iter_addresses(key).next().is_some()
     }
 }
 
@@ -50,11 +91,38 @@ impl RelayInfo {
 pub struct RelayInfoConfig {
     /// The `host:port` at which the relay can be reached, or will be after a move.
     pub public_addresses: Vec<String>,
+    /// The `host:port` at which browsers reach its web port.
+    pub web_address: Option<String>,
     /// The relays that its members use while it is down. By default, the pinned relays that it dials.
     pub siblings: Option<Vec<(PeerKey, String)>>,
 }
 
 impl Engine {
+    /// Returns the address of `code` that this node can dial. If the code lacks one, the infos of this
+    /// node's relays may have it.
+    pub fn resolve_peer_code(&self, code: &PeerCode) -> PeerAddress {
+        let kind = self.dial_config.address_kind;
+        let mut peer = code.select_address(kind);
+        if code.get_address(kind).is_none() {
+            let relay_infos = self
+                .peers
+                .values()
+                .filter_map(|peer| peer.relay_info.as_ref());
+            let mut known = relay_infos.flat_map(|relay_info| &relay_info.addresses);
+            let is_named =
+                |listed: &&RelayAddress| code.get_address(listed.kind) == Some(&listed.address);
+            let key = code
+                .key
+                .or(known.clone().find(is_named).map(|listed| listed.key));
+            if let Some(listed) =
+                known.find(|listed| Some(listed.key) == key && listed.kind == kind)
+            {
+                peer.address = listed.address.clone();
+            }
+        }
+        peer
+    }
+
     /// Sends this relay's info on every link if it has changed.
     pub(super) fn publish_relay_info(&mut self) {
         if !self.app.config.is_relay {
@@ -87,10 +155,13 @@ impl Engine {
     }
 
     pub(super) fn handle_relay_info(&mut self, link: LinkId, message: &[u8]) {
-        let relay_info = match RelayInfo::decode(message) {
-            Ok(relay_info) => relay_info,
-            Err(error) => return self.reject_link(link, &error),
-        };
+        match RelayInfo::decode(message) {
+            Ok(relay_info) => self.apply_relay_info(link, relay_info),
+            Err(error) => self.reject_link(link, &error),
+        }
+    }
+
+    fn apply_relay_info(&mut self, link: LinkId, relay_info: RelayInfo) {
         let Some(sender) = self
             .connections
             .get_peer(link)
@@ -99,7 +170,6 @@ impl Engine {
         else {
             return;
         };
-        self.connections.set_user_id(link, relay_info.user_id);
         let mut replaced = Vec::new();
         for (address, peer) in self
             .peers
@@ -112,19 +182,17 @@ impl Engine {
             let updated = match &peer.relay_info {
                 _ if key == sender => relay_info.clone(),
                 // A sibling knows where the relay has moved, or which key has replaced it.
-                Some(known) if known.iter_addresses(sender).next().is_some() => {
+                Some(known) if known.lists_key(sender) => {
                     let mut updated = known.clone();
-                    if relay_info.iter_addresses(key).next().is_some() {
-                        updated
-                            .addresses
-                            .retain(|(listed_key, _)| *listed_key != key);
+                    if relay_info.lists_key(key) {
+                        updated.addresses.retain(|listed| listed.key != key);
                         updated
                             .addresses
                             .splice(..0, relay_info.iter_addresses(key).cloned());
                     } else if peer.has_key_changed() && !peer.record.is_key_required {
                         let successor = peer
                             .current_key
-                            .filter(|current| relay_info.iter_addresses(*current).next().is_some());
+                            .filter(|current| relay_info.lists_key(*current));
                         replaced.extend(successor.map(|successor| (address.clone(), successor)));
                     }
                     updated
@@ -134,45 +202,83 @@ impl Engine {
             if peer.relay_info.as_ref() != Some(&updated) {
                 log_failure(
                     "save a relay info",
-                    self.app
-                        .store
-                        .put_value(RELAY_INFO_NAMESPACE, &key.0, &updated),
+                    self.app.store.put_value(NAMESPACE, &key.0, &updated),
                 );
                 peer.relay_info = Some(updated);
                 self.are_peers_modified = true;
             }
         }
+        self.connections.set_relay_info(link, relay_info);
         for (address, key) in replaced {
             self.pin_key(&address, key);
         }
     }
 
+    /// Applies the info that the relay with `key` sent before that key was pinned.
+    pub(super) fn reapply_relay_info(&mut self, key: PeerKey) {
+        let received = self.connections.find_links(key).find_map(|link| {
+            Some((
+                link,
+                self.connections.by_link.get(&link)?.relay_info.clone()?,
+            ))
+        });
+        if let Some((link, relay_info)) = received {
+            self.apply_relay_info(link, *relay_info);
+        }
+    }
+
     fn compile_relay_info(&self) -> RelayInfo {
-        let own_key = self.get_peer_key();
-        let mut addresses = Vec::from_iter(
-            self.relay_info_config
-                .public_addresses
+        let (config, user_id) = (&self.relay_info_config, self.app.get_user_id());
+        let tcp_addresses = config
+            .public_addresses
+            .iter()
+            .map(|address| (AddressKind::Tcp, address));
+        let web_address = config
+            .web_address
+            .iter()
+            .map(|address| (AddressKind::Web, address));
+        let mut addresses = Vec::from_iter(tcp_addresses.chain(web_address).map(
+            |(kind, address)| RelayAddress {
+                key: self.get_peer_key(),
+                user_id: Some(user_id),
+                kind,
+                address: address.clone(),
+            },
+        ));
+        let list_pinned_relays = || {
+            let relays = self
+                .peers
                 .iter()
-                .map(|address| (own_key, address.clone())),
-        );
-        if let Some(siblings) = &self.relay_info_config.siblings {
-            addresses.extend(siblings.iter().cloned());
-        } else {
-            for (address, peer) in &self.peers {
-                if let (Some(key), Some(relay_info)) = (peer.record.pinned_key, &peer.relay_info) {
-                    let announced = Vec::from_iter(relay_info.iter_addresses(key).cloned());
-                    addresses.extend(if announced.is_empty() {
-                        vec![(key, address.clone())]
-                    } else {
-                        announced
-                    });
-                }
+                .filter(|(_, peer)| peer.relay_info.is_some());
+            Vec::from_iter(
+                relays
+                    .filter_map(|(address, peer)| Some((peer.record.pinned_key?, address.clone()))),
+            )
+        };
+        for (key, address) in config.siblings.clone().unwrap_or_else(list_pinned_relays) {
+            let relay_info = self
+                .peers
+                .get(&address)
+                .and_then(|peer| peer.relay_info.as_ref());
+            let announced = Vec::from_iter(
+                relay_info
+                    .iter()
+                    .flat_map(|relay_info| relay_info.iter_addresses(key)),
+            );
+            if announced
+                .iter()
+                .all(|listed| listed.kind != AddressKind::Tcp)
+            {
+                addresses.push(RelayAddress {
+                    key,
+                    user_id: relay_info.map(|relay_info| relay_info.user_id),
+                    kind: AddressKind::Tcp,
+                    address,
+                });
             }
+            addresses.extend(announced.into_iter().cloned());
         }
         addresses.truncate(MAX_ADDRESS_COUNT);
-        RelayInfo {
-            user_id: self.app.get_user_id(),
-            addresses,
-        }
+        RelayInfo { user_id, addresses }
     }
 }

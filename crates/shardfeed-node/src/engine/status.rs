@@ -8,7 +8,7 @@ use shardfeed_sync::session::SyncCounters;
 use shardfeed_sync::{LinkId, LinkKind};
 
 use super::peer::Peer;
-use super::{Engine, Output, PeerErrorCode, PeerSource, RefusedTopics};
+use super::{Engine, Output, PeerErrorCode, PeerSource, RefusedTopics, UpgradeSide};
 use crate::Event;
 
 /// A peer that this node dials, or that is connected to it.
@@ -42,6 +42,10 @@ pub struct PeerStatus {
     pub last_error: Option<String>,
     /// The cause of `last_error`.
     pub last_error_code: Option<PeerErrorCode>,
+    /// The release that the peer runs, while it is connected.
+    pub version: Option<String>,
+    /// Which side must upgrade, if the peer runs an incompatible release.
+    pub must_upgrade: Option<UpgradeSide>,
     /// The topics that the peer refuses to store.
     pub refused_by_peer: RefusedTopics,
     /// The peer's topics that this node refuses to store.
@@ -118,16 +122,10 @@ impl Engine {
         let mut listed_links = BTreeSet::new();
         let mut statuses = Vec::new();
         for (address, peer) in &self.peers {
-            let link = self.find_peer_link(peer).or(peer.get_link());
-            // The other address of a relay that has moved is listed as that relay.
-            if peer.source == PeerSource::Failover
-                && self.peers.values().any(|other| {
-                    other.source.is_chosen_by_user()
-                        && other.record.pinned_key == peer.record.pinned_key
-                })
-            {
+            if !self.is_peer_listed(peer) {
                 continue;
             }
+            let link = self.find_listed_link(peer).or(peer.get_link());
             listed_links.extend(link);
             statuses.push(self.describe_peer(address, Some(peer), link));
         }
@@ -205,8 +203,9 @@ impl Engine {
             address: address.into(),
             connected: established_link.is_some(),
             user_id: connection
-                .and_then(|connection| connection.user_id)
-                .or_else(|| Some(peer?.relay_info.as_ref()?.user_id)),
+                .and_then(|connection| connection.relay_info.as_deref())
+                .or_else(|| peer?.relay_info.as_ref())
+                .map(|relay_info| relay_info.user_id),
             synced: established_link.is_some_and(|link| self.is_link_synced(link)),
             bytes_sent: closed_sent + connection.map_or(0, |connection| connection.bytes_sent),
             bytes_received: closed_received
@@ -220,6 +219,11 @@ impl Engine {
                 .map(|link| link.get_round_trip_time().as_millis() as u64),
             last_error,
             last_error_code,
+            version: established_link
+                .and_then(|link| Some(self.links.get_link(link)?.get_peer_version()?.to_string())),
+            must_upgrade: peer
+                .and_then(|peer| peer.must_upgrade)
+                .filter(|_| info.is_none()),
         }
     }
 }

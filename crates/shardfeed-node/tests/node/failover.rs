@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use serde_json::json;
 use shardfeed_node::app::feed::{Audience, NewEntry};
-use shardfeed_node::engine::{PeerErrorCode, PeerSource, PeerStatus};
+use shardfeed_node::engine::{AddressKind, PeerErrorCode, PeerSource, PeerStatus};
 use shardfeed_node::testing::{Network, NodeIndex, PathConditions, format_address};
 
 fn seconds(count: u64) -> Duration {
@@ -386,4 +386,64 @@ fn a_relay_that_the_users_did_not_add_cannot_come_between_their_phones() {
         assert!(valley.is_post_delivered(reader, seconds(10)), "seed {seed}");
         assert_eq!(valley.count_posts(stranger), 0);
     }
+}
+
+#[test]
+fn a_browser_fails_over_to_the_web_port_of_a_sibling_and_resolves_its_tcp_code() {
+    let mut valley = Valley::new(1, 3);
+    let [own, _, sibling] = valley.relays[..] else {
+        unreachable!()
+    };
+    let (network, browser) = (&mut valley.network, valley.author);
+    let stores = [sibling, browser].map(|node| (node, network.stop_node(node)));
+    network.get_config_mut(sibling).relay_info.web_address = Some("web:8443".into());
+    network.get_config_mut(browser).dial.address_kind = AddressKind::Web;
+    network.move_node(sibling, "web:8443");
+    for (node, store) in stores {
+        network.start_node(node, store).unwrap();
+    }
+    network.run_for(seconds(10));
+    let key = network.get_engine(sibling).get_peer_key();
+    let code = format!("{key}@{}", format_address(sibling))
+        .parse()
+        .unwrap();
+    assert_eq!(
+        network
+            .get_engine(browser)
+            .resolve_peer_code(&code)
+            .to_string(),
+        format!("{key}@web:8443")
+    );
+
+    network.stop_node(own);
+    assert!(valley.is_post_delivered(sibling, seconds(4)));
+    let addresses = Vec::from_iter(valley.list_peers().into_iter().map(|peer| peer.address));
+    assert_eq!(addresses, [&format_address(own), "web:8443"]);
+}
+
+#[test]
+fn a_dead_address_is_not_connected_beside_a_live_one_with_the_same_key() {
+    let mut valley = Valley::new(1, 1);
+    let (relay, author) = (valley.relays[0], valley.author);
+    let key = valley.network.get_engine(relay).get_peer_key();
+    let address = format!("{key}@wan:1").parse().unwrap();
+    valley
+        .network
+        .call_engine(author, |engine| engine.add_peer(address, PeerSource::Saved))
+        .unwrap();
+    let list_states = |valley: &mut Valley| {
+        valley.network.run_for(seconds(30));
+        Vec::from_iter(
+            valley
+                .list_peers()
+                .iter()
+                .map(|peer| (peer.connected, peer.last_error.is_some())),
+        )
+    };
+    assert_eq!(list_states(&mut valley), [(true, false), (false, true)]);
+
+    let store = valley.network.stop_node(relay);
+    valley.network.move_node(relay, "wan:1");
+    valley.network.start_node(relay, store).unwrap();
+    assert_eq!(list_states(&mut valley), [(false, true), (true, false)]);
 }

@@ -2,7 +2,7 @@
 
 use shardfeed_core::{Hash, Instant, PeerKey, SeededRng};
 
-use super::{LinkConfig, LinkError, RelayChoice, Release, WIRE_VERSION};
+use super::{LinkConfig, LinkError, RelayChoice, Release, WIRE_VERSION, WIRE_VERSIONS};
 use crate::{LinkKind, PeerInfo, Role, noise};
 
 /// One byte of flags, and the sender's release.
@@ -20,7 +20,7 @@ pub(super) struct Handshake {
     release: Release,
     expected_key: Option<PeerKey>,
     relay_choice: RelayChoice,
-    is_version_checked: bool,
+    peer_wire_version: Option<u8>,
     message_index: usize,
     last_sent_at: Instant,
 }
@@ -46,7 +46,7 @@ impl Handshake {
             release: config.release,
             expected_key: config.expected_key,
             relay_choice: config.relay_choice.clone(),
-            is_version_checked: false,
+            peer_wire_version: None,
             message_index: 0,
             last_sent_at: now,
         };
@@ -64,12 +64,18 @@ impl Handshake {
         unread: &mut &[u8],
         output: &mut Vec<u8>,
     ) -> Result<Option<(PeerInfo, Release)>, LinkError> {
-        if !self.is_version_checked {
-            match unread.split_off_first() {
-                None => return Ok(None),
-                Some(&WIRE_VERSION) => self.is_version_checked = true,
-                Some(&version) => return Err(LinkError::UnsupportedVersion(version)),
+        self.peer_wire_version = self
+            .peer_wire_version
+            .or_else(|| unread.split_off_first().copied());
+        match self.peer_wire_version {
+            None => return Ok(None),
+            Some(WIRE_VERSION) => {}
+            // The initiator closes the stream. Closing it here could discard this end's version unsent.
+            Some(version) if self.role == Role::Responder && WIRE_VERSIONS.contains(&version) => {
+                *unread = &[];
+                return Ok(None);
             }
+            Some(version) => return Err(LinkError::UnsupportedVersion(version)),
         }
         while let Some(message) = unread.split_off(..MESSAGE_LENGTHS[self.message_index]) {
             let mut payload = [0; PAYLOAD_BYTES];
@@ -112,6 +118,11 @@ impl Handshake {
             }
         }
         Ok(None)
+    }
+
+    pub(super) fn get_refused_version(&self) -> Option<u8> {
+        self.peer_wire_version
+            .filter(|version| *version != WIRE_VERSION)
     }
 
     pub(super) fn into_transport(self) -> Result<snow::TransportState, LinkError> {

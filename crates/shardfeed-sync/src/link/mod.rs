@@ -41,6 +41,8 @@ use crate::{PeerInfo, Priority, Role};
 
 /// The version of the wire format, sent in the clear as the first byte in each direction.
 pub const WIRE_VERSION: u8 = 4;
+/// The versions of all past and future releases. No TLS record or HTTP message starts with one.
+pub const WIRE_VERSIONS: std::ops::RangeInclusive<u8> = 1..=19;
 /// A link that sent nothing for this long sends an empty record.
 pub const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(10);
 /// A link that received data sends a record within this time.
@@ -202,6 +204,14 @@ impl Link {
         self.peer_release
             .map(|release| release.features)
             .unwrap_or_default()
+    }
+
+    /// Returns the wire version of an initiator that runs an incompatible release.
+    pub fn get_refused_version(&self) -> Option<u8> {
+        match &self.state {
+            State::Handshaking(handshake) => handshake.get_refused_version(),
+            _ => None,
+        }
     }
 
     /// Returns the peer's version, once the handshake is complete.

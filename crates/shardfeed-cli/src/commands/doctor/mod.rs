@@ -1,5 +1,6 @@
 //! `shardfeed doctor`: checks a node and says what to do about each problem.
 
+mod mirrors;
 mod peers;
 mod refusals;
 
@@ -112,15 +113,30 @@ fn collect_findings(data_directory: &Path) -> Result<Vec<Finding>> {
             return Ok(findings);
         }
     };
+    if status["version"] != env!("CARGO_PKG_VERSION") {
+        findings.push(Finding::error(
+            "restart_required",
+            format!(
+                "The node runs release {}, but this program is release {}.",
+                status["version"].as_str().unwrap_or("0.2.0 or older"),
+                env!("CARGO_PKG_VERSION")
+            ),
+            "Restart the node with this program: `sudo systemctl restart shardfeed-relay` for a relay.",
+        ));
+        return Ok(findings);
+    }
     findings.push(Finding::ok(
         "running",
         format!(
-            "The node is running and accepts peers on {}.",
+            "The node is running release {} and accepts peers on {}.",
+            env!("CARGO_PKG_VERSION"),
             client.endpoint().listen
         ),
     ));
     findings.extend(check_node(&client, &status)?);
     findings.extend(peers::check_peers(&client)?);
+    findings.extend(peers::check_incompatible_hosts(&status)?);
+    findings.extend(mirrors::check_mirrors(&client, &status)?);
     findings.extend(check_subscriptions(&client, &status)?);
     Ok(findings)
 }

@@ -9,7 +9,7 @@ use std::{
 
 use anyhow::Result;
 use serde::Deserialize;
-use shardfeed_node::engine::RefusedTopics;
+use shardfeed_node::engine::{IncompatibleHosts, RefusedTopics, UpgradeSide};
 
 use super::{
     Finding,
@@ -30,7 +30,11 @@ struct Peer {
     synced: bool,
     bytes_sent: u64,
     bytes_received: u64,
+    key: Option<String>,
     key_changed: bool,
+    user_id: Option<String>,
+    must_upgrade: Option<UpgradeSide>,
+    last_error_code: Option<String>,
     source: Option<String>,
     last_error: Option<String>,
     refused_by_peer: RefusedTopics,
@@ -88,7 +92,9 @@ pub(super) fn check_peers(client: &Client) -> Result<Vec<Finding>> {
     thread::scope(|scope| {
         let mut probes = Vec::new();
         for peer in others {
-            if peer.connected {
+            if let Some(finding) = check_identity(peer) {
+                findings.push(finding);
+            } else if peer.connected {
                 let earlier = earlier_peers
                     .iter()
                     .find(|earlier| earlier.address == peer.address);
@@ -111,20 +117,84 @@ pub(super) fn check_peers(client: &Client) -> Result<Vec<Finding>> {
     Ok(findings)
 }
 
+/// Reports the nodes that dial this one with another wire version.
+pub(super) fn check_incompatible_hosts(status: &serde_json::Value) -> Result<Vec<Finding>> {
+    let IncompatibleHosts {
+        older_count,
+        newer_count,
+    } = IncompatibleHosts::deserialize(&status["incompatible_hosts"])?;
+    let counts = [
+        (older_count, UpgradeSide::Peer),
+        (newer_count, UpgradeSide::ThisNode),
+    ];
+    let findings = counts
+        .into_iter()
+        .filter(|(count, _)| *count > 0)
+        .map(|(count, side)| {
+            let (code, age, advice) = describe_upgrade(side);
+            let message = format!(
+                "Hosts with {age} release that could not connect in the last 10 minutes: {count}."
+            );
+            Finding::warning(code, message, advice)
+        });
+    Ok(findings.collect())
+}
+
+/// Returns the finding's code, the age of the peer's release, and the advice.
+fn describe_upgrade(side: UpgradeSide) -> (&'static str, &'static str, &'static str) {
+    match side {
+        UpgradeSide::Peer => (
+            "peer_must_upgrade",
+            "an older",
+            concat!(
+                "The other side must upgrade to release ",
+                env!("CARGO_PKG_VERSION"),
+                ". It keeps its data and syncs afterwards."
+            ),
+        ),
+        UpgradeSide::ThisNode => (
+            "node_must_upgrade",
+            "a newer",
+            "Upgrade this node. It keeps its data and syncs afterwards.",
+        ),
+    }
+}
+
+/// Reports a dialled peer that has another wire version or another key.
+fn check_identity(peer: &Peer) -> Option<Finding> {
+    let address = &peer.address;
+    if let Some(side) = peer.must_upgrade {
+        let (code, age, advice) = describe_upgrade(side);
+        let message = format!("{address} runs {age} release, which cannot sync with this one.");
+        return Some(Finding::error(code, message, advice));
+    }
+    // Without a user id, the pinned key has never answered and may be mistyped.
+    let is_refused =
+        peer.user_id.is_some() && peer.last_error_code.as_deref() == Some("key_mismatch");
+    let key = peer
+        .key
+        .as_ref()
+        .filter(|_| peer.key_changed && (peer.connected || is_refused))?;
+    let create_finding = if is_refused {
+        Finding::error
+    } else {
+        Finding::warning
+    };
+    Some(create_finding(
+        "key_changed",
+        format!(
+            "{address} presents a different key than the pinned one, so it is not trusted as a relay."
+        ),
+        format!(
+            "If its operator reinstalled or replaced it, accept the new key with `shardfeed peer add {key}@{address}`."
+        ),
+    ))
+}
+
 fn check_connected_peer(peer: &Peer, earlier_byte_count: u64) -> Finding {
     let address = &peer.address;
     let byte_count = peer.get_byte_count().saturating_sub(earlier_byte_count);
-    if peer.key_changed {
-        Finding::warning(
-            "key_changed",
-            format!(
-                "{address} presents a different key than on first use, so it is not trusted as a relay."
-            ),
-            format!(
-                "If its operator reinstalled it, accept the new key with `shardfeed peer add {address}`."
-            ),
-        )
-    } else if let Some(finding) = check_refusing_peer(address, peer.refused_by_peer) {
+    if let Some(finding) = check_refusing_peer(address, peer.refused_by_peer) {
         finding
     } else if peer.synced {
         Finding::ok("peer_synced", format!("{address} is connected and synced."))

@@ -55,7 +55,9 @@ pub use self::decisions::{HiddenMessages, UndecidedKind, UndecidedMember};
 pub use self::direct::PartnerState;
 pub use self::events::{GroupEvent, GroupEventKind};
 pub use self::links::Requester;
-pub use self::mirrors::{DefaultMirrors, MAX_MIRRORS, MirrorConfig, MirrorPolicy, MirrorState};
+pub use self::mirrors::{
+    DefaultMirrors, MAX_MIRRORS, MirrorChange, MirrorConfig, MirrorPolicy, MirrorState,
+};
 pub(crate) use self::names::NameUpdate;
 pub use self::record::GroupState;
 pub use self::settings::GroupUpdate;

@@ -16,6 +16,7 @@ mod lan_sharing;
 mod late;
 mod links;
 mod membership;
+mod mirror_replacement;
 mod mirrors;
 mod new_device;
 mod order;

@@ -297,7 +297,7 @@ fn keepalives_sustain_an_idle_link_and_silence_ends_it() {
         pair.now = pair.ends[0].poll_timeout().unwrap();
         pair.exchange_bytes().unwrap();
     }
-    assert_eq!(pair.wire_bytes, 196 + 2 * 360 * 18);
+    assert_eq!(pair.wire_bytes, 210 + 2 * 360 * 18);
     pair.now = pair.now + IDLE_TIMEOUT;
     assert_eq!(pair.take_output(0), Err(LinkError::IdleTimeout));
 }

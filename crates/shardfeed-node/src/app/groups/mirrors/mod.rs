@@ -7,12 +7,14 @@ mod choice;
 mod hosting;
 mod key_packages;
 mod protocol;
+mod replacement;
 mod requests;
 
 pub use self::choice::{DefaultMirrors, MAX_MIRRORS};
 pub(super) use self::hosting::MAX_MIRRORED_GROUPS;
 pub use self::hosting::{MirrorConfig, MirrorPolicy};
 pub(super) use self::key_packages::KeyPackage;
+pub use self::replacement::MirrorChange;
 pub use self::requests::MirrorState;
 use crate::{App, Result};
 

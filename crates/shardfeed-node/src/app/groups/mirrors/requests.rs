@@ -111,6 +111,20 @@ impl App {
         })
     }
 
+    /// Like [`Self::probe_mirror`], but returns only whether the mirror answers. It is `None` while a
+    /// request is pending.
+    pub(super) fn probe_reachability(
+        &mut self,
+        group_id: GroupId,
+        mirror_id: UserId,
+    ) -> Result<Option<bool>> {
+        if self.probe_mirror(group_id, mirror_id)? == MirrorState::Unreachable {
+            return Ok(Some(false));
+        }
+        let contact = self.groups.mirrors.requests.get_contact_mut(mirror_id);
+        Ok((!contact.unanswered_ids.contains(&group_id)).then_some(true))
+    }
+
     /// Called when this device writes a message in the group.
     pub(in crate::app::groups) fn expect_mirror_receipt(
         &mut self,

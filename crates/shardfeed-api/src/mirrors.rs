@@ -1,0 +1,68 @@
+//! The mirrors of all of a user's chats.
+
+use crate::routing::routes;
+use axum::extract::State;
+use serde::Deserialize;
+use shardfeed_core::{GroupId, UserId};
+use shardfeed_node::{Node, api::MirrorChangeReport, engine::MirrorOverview};
+use utoipa::ToSchema;
+
+use super::{ApiResult, ApiRouter, Json};
+
+pub(super) fn create_router() -> ApiRouter {
+    ApiRouter::new()
+        .routes(routes!(get_mirror_overview))
+        .routes(routes!(replace_mirror))
+        .routes(routes!(apply_default_mirrors))
+}
+
+#[derive(Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+struct ReplaceMirrorRequest {
+    /// The mirror to remove.
+    #[schema(value_type = String)]
+    old_user_id: UserId,
+    /// The mirror to add wherever the other was.
+    #[schema(value_type = String)]
+    new_user_id: UserId,
+}
+
+#[derive(Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+struct ApplyDefaultRequest {
+    /// Without it, all groups that the user administers.
+    #[serde(default)]
+    #[schema(value_type = Option<Vec<String>>)]
+    group_ids: Option<Vec<GroupId>>,
+}
+
+/// Get the mirrors of this user's chats, with a suggested default and replacements.
+///
+/// The call asks each mirror that is not a neighbour whether it is up, at most every 15 s.
+#[utoipa::path(get, path = "/v1/mirrors", tag = "groups", responses((status = OK, body = MirrorOverview)))]
+async fn get_mirror_overview(State(node): State<Node>) -> ApiResult<MirrorOverview> {
+    Ok(Json(node.get_mirror_overview().await?))
+}
+
+/// Replace a mirror in this user's default and in every group that the user administers.
+///
+/// Each group starts an epoch, and its members fill the new mirror. Repeating the call is safe.
+#[utoipa::path(post, path = "/v1/mirrors/replace", tag = "groups",
+    request_body = ReplaceMirrorRequest, responses((status = OK, body = MirrorChangeReport)))]
+async fn replace_mirror(
+    State(node): State<Node>,
+    Json(request): Json<ReplaceMirrorRequest>,
+) -> ApiResult<MirrorChangeReport> {
+    let report = node.replace_mirror(request.old_user_id, request.new_user_id);
+    Ok(Json(report.await?))
+}
+
+/// Give the default mirrors to existing chats that have no mirror.
+#[utoipa::path(post, path = "/v1/mirrors/apply-default", tag = "groups",
+    request_body = ApplyDefaultRequest, responses((status = OK, body = MirrorChangeReport)))]
+async fn apply_default_mirrors(
+    State(node): State<Node>,
+    Json(request): Json<ApplyDefaultRequest>,
+) -> ApiResult<MirrorChangeReport> {
+    Ok(Json(node.apply_default_mirrors(request.group_ids).await?))
+}

@@ -1,0 +1,117 @@
+//! The user's relays and their siblings by user id, and which of them has replaced an earlier one.
+
+use std::collections::BTreeSet;
+
+use serde::{Deserialize, Serialize};
+use shardfeed_core::UserId;
+
+use super::Engine;
+use crate::Result;
+
+/// One value: the current relays, then the former ones from the most recent.
+const NAMESPACE: &str = "known relays/v1";
+const MAX_KNOWN_RELAYS: usize = 128;
+
+/// A relay that the user chose, or a sibling of one.
+#[derive(PartialEq, Serialize, Deserialize)]
+pub(super) struct KnownRelay {
+    pub(super) user_id: UserId,
+    /// The address to show to the user.
+    pub(super) address: String,
+    all_addresses: BTreeSet<String>,
+}
+
+pub(super) struct KnownRelays {
+    /// The relays that the user chose, then their siblings in the order of failover.
+    pub(super) current: Vec<KnownRelay>,
+    former: Vec<KnownRelay>,
+}
+
+impl KnownRelays {
+    pub(super) fn find_relay(&self, user_id: UserId) -> Option<&KnownRelay> {
+        let mut relays = self.current.iter().chain(&self.former);
+        relays.find(|relay| relay.user_id == user_id)
+    }
+
+    /// Returns the relay that now has an address of the former relay `user_id`.
+    pub(super) fn find_successor(&self, user_id: UserId) -> Option<&KnownRelay> {
+        let former = self.former.iter().find(|relay| relay.user_id == user_id)?;
+        let mut relays = self.current.iter();
+        relays.find(|relay| !relay.all_addresses.is_disjoint(&former.all_addresses))
+    }
+}
+
+impl Engine {
+    pub(super) fn load_known_relays(&self) -> Result<KnownRelays> {
+        let current = self.list_current_relays();
+        let mut former = self.read_saved_relays()?;
+        former.retain(|saved| current.iter().all(|relay| relay.user_id != saved.user_id));
+        Ok(KnownRelays { current, former })
+    }
+
+    pub(super) fn save_known_relays(&mut self) -> Result<()> {
+        if self.app.config.is_relay {
+            return Ok(());
+        }
+        let KnownRelays { current, former } = self.load_known_relays()?;
+        let relays = Vec::from_iter(current.into_iter().chain(former).take(MAX_KNOWN_RELAYS));
+        if relays != self.read_saved_relays()? {
+            self.app.store.put_value(NAMESPACE, &[], &relays)?;
+        }
+        Ok(())
+    }
+
+    fn read_saved_relays(&self) -> Result<Vec<KnownRelay>> {
+        Ok(self
+            .app
+            .store
+            .get_value(NAMESPACE, &[])?
+            .unwrap_or_default())
+    }
+
+    /// Uses only the infos of pinned keys, so that an impostor at a relay's address is no successor.
+    fn list_current_relays(&self) -> Vec<KnownRelay> {
+        let (mut chosen, mut listed) = (Vec::new(), Vec::new());
+        for (address, peer) in &self.peers {
+            if let Some(relay_info) = &peer.relay_info {
+                chosen.push((relay_info.user_id, address));
+                listed.extend(&relay_info.addresses);
+            }
+        }
+        // A sibling lists a replaced relay until its own operator accepts the new key.
+        let outdated_ids = BTreeSet::from_iter(listed.iter().filter_map(|relay| {
+            let peer = self.peers.get(&relay.address)?;
+            relay.user_id.filter(|user_id| {
+                peer.relay_info
+                    .as_ref()
+                    .is_some_and(|pinned| pinned.user_id != *user_id)
+            })
+        }));
+        listed.sort_by_cached_key(|relay| {
+            (
+                relay.kind != self.dial_config.address_kind,
+                self.compute_failover_rank(relay.key),
+            )
+        });
+        let listed = listed.into_iter().filter_map(|relay| {
+            Some((
+                relay
+                    .user_id
+                    .filter(|user_id| !outdated_ids.contains(user_id))?,
+                &relay.address,
+            ))
+        });
+        let mut relays: Vec<KnownRelay> = Vec::new();
+        for (user_id, address) in chosen.into_iter().chain(listed) {
+            match relays.iter_mut().find(|relay| relay.user_id == user_id) {
+                Some(relay) => relay.all_addresses.extend([address.clone()]),
+                None => relays.push(KnownRelay {
+                    user_id,
+                    address: address.clone(),
+                    all_addresses: [address.clone()].into(),
+                }),
+            }
+        }
+        relays
+    }
+}
