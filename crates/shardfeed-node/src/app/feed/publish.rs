@@ -13,7 +13,7 @@ use super::PROFILE_PURPOSE;
 use super::PublishedEntry;
 use super::content::parse_content;
 use crate::app::groups::NameUpdate;
-use crate::{App, Error, Result};
+use crate::{App, Error, Reason, Result};
 
 /// The most entries in one call of [`App::publish_entries`].
 pub const MAX_BATCH_ENTRY_COUNT: usize = 1_000;
@@ -167,6 +167,15 @@ impl App {
         if item.log.author != self.get_user_id() {
             return Err(Error::Forbidden(format!(
                 "entry {entry_id} was written by another user"
+            )));
+        }
+        self.require_active_device()?;
+        // Peers accept an erased entry only with a tombstone that they can verify.
+        if !self.is_device_linked()
+            && self.store.describe_leaf(&item.log)?.shard.device_id != self.get_device_id()
+        {
+            return Err(Reason::NotSynced.to_error(format!(
+                "entry {entry_id} was written by another device, and this device is not linked yet"
             )));
         }
         let spec = match item.log.get_group_id() {
