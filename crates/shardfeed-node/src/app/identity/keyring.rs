@@ -17,6 +17,7 @@ use shardfeed_core::tree::{DeviceRecord, KEYRING_PURPOSE, LeafSpec, UserKeys};
 use shardfeed_store::{IDENTITY_NAMESPACE, LogKind, LogRow, Scope};
 use zeroize::Zeroizing;
 
+use super::IdentitySource;
 use crate::app::groups::Settings;
 use crate::{App, Result};
 
@@ -175,6 +176,14 @@ impl App {
     }
 
     pub(super) fn handle_keyring_synced(&mut self) -> Result<()> {
+        // A peer now holds the root, so anyone can seal an invitation to this device. The keys of a
+        // provisioned device are kept by whoever generated them.
+        if self.is_device_linked()
+            && !self.config.is_relay
+            && !matches!(self.config.identity, IdentitySource::Provisioned(_))
+        {
+            self.save_decryption_key()?;
+        }
         match &mut self.identity.record.keyring_access {
             Some(access) if !access.has_synced => access.has_synced = true,
             _ => return Ok(()),

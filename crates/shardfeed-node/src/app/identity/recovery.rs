@@ -65,6 +65,7 @@ impl App {
             return Ok(());
         };
         self.replace_primary(&UserKeys::from_phrase(&phrase))?;
+        self.save_decryption_key()?;
         tracing::info!("recovery is complete; this device is the primary");
         self.save_identity()
     }
