@@ -41,17 +41,22 @@ pub struct Resumption {
 
 impl Resumption {
     pub(super) fn verify(proof: DeviceCertificate) -> Result<Self, OperationError> {
-        let certifier = Certifier::from(&proof);
-        let certificate = proof.verify()?;
-        let authority = certificate.authority();
-        match certificate.record().map(|record| &record.status) {
-            Some(DeviceStatus::Confirmed(number)) => Ok(Self {
-                user_id: authority.user_id,
-                device_id: authority.device_id,
-                delegation: certifier.delegation.min(*number),
+        let resumption = Self::from_certificate(&proof);
+        proof.verify()?;
+        resumption.ok_or(OperationError::DeviceNotConfirmed)
+    }
+
+    /// Returns `None` unless `certificate` shows a confirmed device. It checks no signature.
+    pub(super) fn from_certificate(certificate: &DeviceCertificate) -> Option<Self> {
+        let (certifier, record) = (Certifier::from(certificate), certificate.proof.record()?);
+        match record.status {
+            DeviceStatus::Confirmed(number) => Some(Self {
+                user_id: certificate.root_entry.user_id,
+                device_id: record.device_id,
+                delegation: certifier.delegation.min(number),
                 certifier,
             }),
-            _ => Err(OperationError::DeviceNotConfirmed),
+            _ => None,
         }
     }
 }
@@ -125,11 +130,15 @@ impl Confirmations {
     pub(super) fn is_resumed(&self, revocation: &Revocation) -> bool {
         let target = (revocation.user_id, revocation.device_id);
         let mut resumptions = self.resumptions.get(&target).into_iter().flatten();
+        resumptions.any(|resumption| self.ends_suspension(resumption, revocation))
+    }
+
+    /// Whether `revocation` is a suspension that `resumption` ends.
+    pub(super) fn ends_suspension(&self, resumption: &Resumption, revocation: &Revocation) -> bool {
         revocation.is_suspension
-            && resumptions.any(|resumption| {
-                resumption.delegation >= revocation.certifier.delegation
-                    && self.is_trusted(target.0, resumption.certifier, u32::MAX)
-            })
+            && resumption.device_id == revocation.device_id
+            && resumption.delegation >= revocation.certifier.delegation
+            && self.is_trusted(resumption.user_id, resumption.certifier, u32::MAX)
     }
 
     /// Whether the device of `author` outlasts a revocation of another one under `delegation`.

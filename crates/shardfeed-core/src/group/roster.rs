@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use super::confirmation::Confirmations;
+use super::confirmation::{Confirmations, Resumption};
 use super::replay::{FIRST_OPERATION_RANK, Grant};
 use super::resolve::resolve_operations;
 use super::suspension::apply_late_operations;
@@ -12,6 +12,7 @@ use super::{
 };
 use crate::codec::encode_value;
 use crate::crypto::compute_hash;
+use crate::tree::DeviceCertificate;
 use crate::{DeviceId, Hash, LogId, UserId};
 
 /// What the roster says about a device.
@@ -297,6 +298,14 @@ impl Roster {
     pub fn iter_revocations(&self, user_id: &UserId) -> impl Iterator<Item = &Revocation> {
         let revocations = self.revocations.get(user_id).into_iter().flatten();
         revocations.filter(|revocation| !self.confirmations.is_resumed(revocation))
+    }
+
+    /// Whether a `ResumeDevice` with `certificate` would end a suspension that is in force.
+    pub fn is_resumed_by(&self, certificate: &DeviceCertificate) -> bool {
+        Resumption::from_certificate(certificate).is_some_and(|resumption| {
+            self.iter_revocations(&certificate.root_entry.user_id)
+                .any(|revocation| self.confirmations.ends_suspension(&resumption, revocation))
+        })
     }
 
     /// Whether the device of `author` was removed, or may have been linked by a revoked primary.

@@ -144,14 +144,17 @@ impl History<'_> {
             .collect::<Vec<_>>()
         {
             let cut = &cuts[&removal];
-            // An author that knew of the removal did not race with it.
+            // An author that knew of the removal did not race with it. The predecessors of a
+            // recorded invitation show only what its recorder knew.
             let informed = collect_descendants(&self.operations[removal..]);
             let trial = replay_without(&|index| cut.contains(&index));
             late.retain(|&index, removals| {
                 let is_voided =
                     cut.contains(&index) || lenient.is_valid[index] && !trial.is_valid[index];
                 removals.extend(is_voided.then_some(removal));
-                !(is_voided && informed.contains(&self.operations[index].source.id))
+                let operation = self.operations[index];
+                !(is_voided && informed.contains(&operation.source.id))
+                    || matches!(operation.change, Change::Admit { .. })
             });
         }
         late.retain(|index, removals| {

@@ -11,6 +11,9 @@ use super::{GroupState, NameUpdate};
 use crate::Result;
 use crate::app::{Action, App};
 
+/// The most bytes of membership entries that are kept from a non-member for a void addition.
+const MAX_VOID_ADDITION_BYTES: usize = 64 << 10;
+
 /// What a peer sent in a session, up to its verdict.
 pub(super) struct Transfer {
     pub(super) origin: Origin,
@@ -22,7 +25,8 @@ pub(super) struct Transfer {
 }
 
 impl App {
-    /// Records the peer's invitation if the inviter's own operation has not arrived.
+    /// Records the peer's invitation if the inviter's own operation has not arrived. If the inviter
+    /// was removed meanwhile, the record is a void addition on which an admin decides.
     pub(super) fn admit_invitee(
         &mut self,
         group_id: GroupId,
@@ -35,26 +39,31 @@ impl App {
             && membership == ledger.roster.get_next_membership(&membership.user_id)
             && self.get_record(group_id)?.state == GroupState::Member
             && let Ok(inviter) = attestation.verify_signer(&group_id)
-            && let Standing::Active(inviter_membership, inviter_role) =
-                self.get_peer_standing(group_id, &inviter)?
-            && inviter_membership == inviter.membership
-            && !attestation.is_signer_barred(&ledger.roster)
             && let Ok(certificate) = attestation.proof.certificate.clone().verify()
-            && !self.store.is_certificate_void(&certificate)?
+            && let Some(inviter_role) = ledger.roster.get_role(&inviter.membership)
             && self.get_record(group_id)?.descriptor.allows_addition(
                 inviter_role,
                 &membership,
                 role,
             )
         {
-            self.append_operation(
-                group_id,
-                OperationBody::Attest {
-                    attestation,
-                    cut_offs: Vec::new(),
-                },
-            )?;
-            self.review_group(group_id)?;
+            let has_authority = self.get_peer_standing(group_id, &inviter)?
+                == Standing::Active(inviter.membership, inviter_role)
+                && !attestation.is_signer_barred(&ledger.roster)
+                && !self.store.is_certificate_void(&certificate)?;
+            let body = OperationBody::Attest {
+                attestation,
+                cut_offs: Vec::new(),
+            };
+            if has_authority
+                || !ledger.is_unconfirmed(peer)
+                    && self
+                        .preview_operation(group_id, body.clone())?
+                        .has_new_void_addition(&ledger)
+            {
+                self.append_operation(group_id, body)?;
+                self.review_group(group_id)?;
+            }
         }
         Ok(())
     }
@@ -102,8 +111,10 @@ impl App {
     }
 
     /// Imports the `batches` and `keys` that `peer` sent. From a peer that is on the roster neither
-    /// before nor afterwards, only batches that remove a member are kept, so that a holder of the
-    /// control key cannot fill the group with logs. Returns the ledger with `batches`, kept or not.
+    /// before nor afterwards, only batches that remove a member or name a new void addition are
+    /// kept, so that a holder of the control key cannot fill the group with logs.
+    ///
+    /// Returns the ledger with `batches`, kept or not.
     pub(super) fn apply_transfer(
         &mut self,
         group_id: GroupId,
@@ -138,10 +149,12 @@ impl App {
                     .iter_suspensions()
                     .any(|suspension| suspension.membership.user_id == user_id)
             };
+            let is_small = batches.iter().map(Vec::len).sum::<usize>() <= MAX_VOID_ADDITION_BYTES;
             let is_kept = |(is_member, ledger): &(bool, Arc<Ledger>)| {
                 was_member
                     || (*is_member
                         || is_handover
+                        || is_small && ledger.has_new_void_addition(&previous)
                         || count_members(ledger) < count_members(&previous))
                         && (*is_member || !is_suspended(ledger))
                         && !ledger.has_backdated_departure(&previous)

@@ -413,6 +413,7 @@ impl App {
                 certifier.device_id
             )));
         }
+        self.resume_device(session.group_id, &hello.proof.certificate)?;
         if let Some(invitation) = hello.invitation.clone() {
             self.admit_invitee(session.group_id, &peer, invitation)?;
         }

@@ -20,6 +20,10 @@ use crate::app::App;
 /// large for an entry.
 pub(super) const MAX_CUT_OFFS: usize = 1024;
 
+/// A removed member can sign any number of invitations. No more are taken from non-members while
+/// this many await an admin.
+const MAX_VOID_ADDITIONS: usize = 64;
+
 /// The operations of a group, and the roster computed from them.
 pub(super) struct Ledger {
     /// The fingerprint of the membership logs that `graph` was read from.
@@ -40,6 +44,15 @@ impl Ledger {
         self.roster
             .iter_void_additions()
             .any(|addition| addition.membership == author.membership)
+    }
+
+    /// Whether more invitees await an admin than in `previous`, and at most [`MAX_VOID_ADDITIONS`].
+    pub(super) fn has_new_void_addition(&self, previous: &Self) -> bool {
+        let count_invitees = |ledger: &Self| {
+            let additions = ledger.roster.iter_void_additions();
+            BTreeSet::from_iter(additions.map(|addition| addition.membership)).len()
+        };
+        (count_invitees(previous) + 1..=MAX_VOID_ADDITIONS).contains(&count_invitees(self))
     }
 
     fn iter_departures(&self) -> impl Iterator<Item = &VerifiedOperation> {
@@ -172,6 +185,34 @@ impl App {
     pub(in crate::app) fn is_former_admission(&self, group_id: GroupId, admission: u32) -> bool {
         self.get_record(group_id)
             .is_ok_and(|record| admission < record.membership.admission)
+    }
+
+    /// Returns the ledger that [`Self::append_operation`] would produce, without writing anything.
+    pub(super) fn preview_operation(
+        &mut self,
+        group_id: GroupId,
+        body: OperationBody,
+    ) -> Result<Ledger> {
+        let ledger = self.load_ledger(group_id)?;
+        let source = OperationSource {
+            id: Hash::default(),
+            author: self.get_own_author(group_id)?,
+            log_id: Default::default(),
+            sequence: 1,
+            is_on_branch: false,
+            header: PayloadHeader::new(EntryKind::Content, self.wall_clock_ms, 0),
+        };
+        let predecessors = ledger.roster.get_frontier().to_vec();
+        let bytes = Operation { predecessors, body }.encode();
+        let mut graph = ledger.graph.clone();
+        if let Ok(operation) = VerifiedOperation::verify(&group_id, source, &bytes) {
+            graph.insert(operation);
+        }
+        Ok(Ledger {
+            fingerprint: Hash::default(),
+            roster: Roster::compute(&self.get_record(group_id)?.descriptor, &graph),
+            graph,
+        })
     }
 
     /// Appends an operation that follows every held one. The caller reviews the group afterwards.

@@ -4,7 +4,7 @@
 //! learns of it from the root stops using the current epoch, and copies it only if the revoking
 //! device's operation does not arrive in time.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 
 use shardfeed_core::group::{Author, Change, OperationBody, Role, Standing};
 use shardfeed_core::replica::HeadChange;
@@ -88,7 +88,6 @@ impl App {
     pub(super) fn review_revocations(&mut self, group_id: GroupId, ledger: &Ledger) -> Result<()> {
         self.review_root_watches(group_id, ledger)?;
         self.restore_root_removals(ledger)?;
-        self.resume_confirmed_devices(group_id)?;
         self.copy_urgent_revocations(group_id)
     }
 
@@ -127,29 +126,44 @@ impl App {
         Ok(())
     }
 
-    /// Ends the roster's suspensions of the devices that the user has confirmed since.
+    /// Ends the roster's suspensions of the devices that the user has confirmed since: all of them
+    /// on the primary, and otherwise that of this device.
     fn resume_confirmed_devices(&mut self, group_id: GroupId) -> Result<()> {
         let (user_id, ledger) = (self.get_user_id(), self.load_ledger(group_id)?);
-        let mut certificates = BTreeMap::new();
         for suspension in ledger.roster.iter_revocations(&user_id) {
             if suspension.is_suspension
-                && self.is_primary()
+                && (self.is_primary() || suspension.device_id == self.get_device_id())
                 && let Some(certificate) =
                     self.store.certify_device(&user_id, suspension.device_id)?
-                && let Some(DeviceStatus::Confirmed(number)) =
-                    certificate.record().map(|record| &record.status)
-                && *number >= suspension.certifier.delegation
-                && let certificate = DeviceCertificate::from(&certificate)
-                && ledger
-                    .roster
-                    .is_certifier_trusted(user_id, (&certificate).into())
             {
-                certificates.insert(suspension.device_id, certificate);
+                self.resume_device(group_id, &DeviceCertificate::from(&certificate))?;
             }
         }
-        certificates.into_values().try_for_each(|certificate| {
-            self.append_operation(group_id, OperationBody::ResumeDevice(Box::new(certificate)))
-        })
+        Ok(())
+    }
+
+    /// Appends the verified `certificate` if it ends a suspension on the roster. Any member can, so
+    /// a confirmed device does not wait for its primary.
+    pub(super) fn resume_device(
+        &mut self,
+        group_id: GroupId,
+        certificate: &DeviceCertificate,
+    ) -> Result<()> {
+        let (user_id, device_id) = (
+            certificate.root_entry.user_id,
+            certificate.proof.device_id(),
+        );
+        if self.get_record(group_id)?.state == GroupState::Member
+            && self
+                .load_ledger(group_id)?
+                .roster
+                .is_resumed_by(certificate)
+            && !self.is_device_removed(&user_id, &device_id)?
+        {
+            let body = OperationBody::ResumeDevice(Box::new(certificate.clone()));
+            self.append_operation(group_id, body)?;
+        }
+        Ok(())
     }
 
     pub(super) fn list_active_group_ids(&self) -> Vec<GroupId> {
@@ -240,7 +254,6 @@ impl App {
             self.check_revocations(group_id, user_id, &device_ids)?;
             if self.get_record(group_id)?.state == GroupState::Member {
                 self.confirm_own_device(group_id)?;
-                self.resume_confirmed_devices(group_id)?;
                 self.review_changed_roster(group_id)?;
             }
             self.update_group_channels(group_id)?;
@@ -326,8 +339,10 @@ impl App {
             .is_some_and(|certificate| certificate.is_removed()))
     }
 
-    /// Appends this device's certificate if the roster bars the device for lack of one.
+    /// Appends this device's certificate if the roster bars the device for lack of one, or for a
+    /// suspension that has ended.
     pub(super) fn confirm_own_device(&mut self, group_id: GroupId) -> Result<()> {
+        self.resume_confirmed_devices(group_id)?;
         let (author, ledger) = (self.get_own_author(group_id)?, self.load_ledger(group_id)?);
         let (user_id, roster) = (author.membership.user_id, &ledger.roster);
         if roster.is_device_barred(&author)

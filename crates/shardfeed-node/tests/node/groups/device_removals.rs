@@ -109,3 +109,78 @@ fn suspended_device_reads_nothing_until_it_is_confirmed() {
         fixture.wait_for_texts(node, &["before", "after", "confirmed"]);
     }
 }
+
+/// Replaces the founder's device by a recovered one, which suspends the offline `phone`. Returns
+/// the recovered device.
+fn suspend_by_recovery(fixture: &mut Fixture, phone: NodeIndex) -> NodeIndex {
+    fixture.network.run_for(DELIVERY_TIMEOUT);
+    let phrase = fixture.call(FOUNDER, |app, _| app.get_recovery_phrase());
+    for node in [FOUNDER, phone] {
+        fixture.network.disconnect(node, LEFT_RELAY);
+    }
+    let recovered = fixture.add_device(LEFT_RELAY, IdentitySource::Recover(phrase));
+    fixture.wait_for_state(recovered, GroupState::Member);
+    revoke_device(fixture, recovered, FOUNDER);
+    fixture.network.run_for(DELIVERY_TIMEOUT);
+    recovered
+}
+
+/// Confirms `phone` while `member` is offline, then stops `primary` and connects the other two.
+fn confirm_and_stop(
+    fixture: &mut Fixture,
+    primary: NodeIndex,
+    phone: NodeIndex,
+    member: NodeIndex,
+) {
+    fixture.network.disconnect(member, LEFT_RELAY);
+    let phone_id = fixture.call(phone, |app, _| Ok(app.get_device_id()));
+    fixture.call(primary, |app, _| app.confirm_device(phone_id));
+    fixture.network.run_for(DELIVERY_TIMEOUT);
+    fixture.network.stop_node(primary);
+    for node in [phone, member] {
+        fixture.network.connect(node, LEFT_RELAY);
+    }
+}
+
+#[test]
+fn confirmed_device_gets_messages_or_its_notice_without_the_primary() {
+    for (is_excluded, sees_suspension) in
+        [(false, false), (false, true), (true, false), (true, true)]
+    {
+        let mut fixture = Fixture::new(6);
+        let admin = fixture.add_device(LEFT_RELAY, IdentitySource::NewUser);
+        replace_group(&mut fixture, admin, FOUNDER);
+        let phone = fixture.link_device(FOUNDER, LEFT_RELAY);
+        let recovered = suspend_by_recovery(&mut fixture, phone);
+        if sees_suspension {
+            fixture.network.connect(phone, LEFT_RELAY);
+            fixture.network.run_for(DELIVERY_TIMEOUT);
+        }
+        if is_excluded {
+            fixture.call_with_user(admin, App::exclude_member, recovered);
+            fixture.wait_for_state(recovered, GroupState::Excluded);
+        }
+        confirm_and_stop(&mut fixture, recovered, phone, admin);
+        fixture.send_message(admin, "after");
+        if is_excluded {
+            fixture.wait_for_state(phone, GroupState::Excluded);
+            assert_eq!(fixture.count_ciphertexts(phone), 0);
+        } else {
+            fixture.wait_for_texts(phone, &["after"]);
+        }
+    }
+}
+
+#[test]
+fn recovered_device_opens_an_invitation_to_a_device_without_settings() {
+    let mut fixture = Fixture::new(7);
+    let lost = fixture.add_device(LEFT_RELAY, IdentitySource::NewUser);
+    let phrase = fixture.call(lost, |app, _| app.get_recovery_phrase());
+    fixture.network.run_for(DELIVERY_TIMEOUT);
+    fixture.network.disconnect(lost, LEFT_RELAY);
+    fixture.call_with_user(FOUNDER, App::invite_member, lost);
+    fixture.network.run_for(DELIVERY_TIMEOUT);
+    fixture.network.stop_node(FOUNDER);
+    let recovered = fixture.add_device(LEFT_RELAY, IdentitySource::Recover(phrase));
+    fixture.wait_for_state(recovered, GroupState::Invited);
+}

@@ -2,6 +2,7 @@
 
 use shardfeed_node::App;
 use shardfeed_node::app::groups::{GroupState, UndecidedKind};
+use shardfeed_node::app::identity::IdentitySource;
 use shardfeed_node::testing::NodeIndex;
 
 use super::devices::revoke_device;
@@ -210,4 +211,33 @@ fn excluded_phone_with_its_own_epoch_gets_its_notice_and_forwards() {
     fixture.wait_for_state(excluded, GroupState::Excluded);
     fixture.wait_for_texts(member, &["after"]);
     assert_eq!(fixture.count_ciphertexts(excluded), 0);
+}
+
+#[test]
+fn void_addition_is_listed_whoever_reports_it() {
+    for (has_joined, is_inviter_first) in [(true, false), (false, true), (false, false)] {
+        let mut fixture = Fixture::new(9);
+        let admin = fixture.add_admin(LEFT_RELAY);
+        let phone = fixture.link_device(admin, RIGHT_RELAY);
+        fixture.start_partition();
+        fixture.call(admin, App::leave_group);
+        let newcomer = fixture.add_device(RIGHT_RELAY, IdentitySource::NewUser);
+        let code = fixture.call_with_user(phone, App::invite_member, newcomer);
+        if !has_joined {
+            fixture.network.disconnect(phone, RIGHT_RELAY);
+        }
+        fixture.call(newcomer, |app, _| app.join_group_by_code(&code));
+        fixture.network.run_for(DELIVERY_TIMEOUT);
+        fixture.network.stop_node(RIGHT_RELAY);
+
+        let reporter = if is_inviter_first { phone } else { newcomer };
+        fixture.network.connect(reporter, LEFT_RELAY);
+        fixture.network.run_for(DELIVERY_TIMEOUT);
+        let expected = [(newcomer, UndecidedKind::Unconfirmed)];
+        assert_undecided(&mut fixture, FOUNDER, &expected);
+
+        fixture.network.connect(newcomer, LEFT_RELAY);
+        fixture.call_with_user(FOUNDER, App::invite_member, newcomer);
+        fixture.assert_agreement(&[FOUNDER, newcomer]);
+    }
 }
