@@ -13,9 +13,9 @@ use std::time::{Duration, Instant};
 use fixtures::{create_entry, create_rng, insert_log};
 use rand::RngExt;
 use shardfeed_core::replica::Origin;
-use shardfeed_core::{SeededRng, Subscription, UserId};
+use shardfeed_core::{SeededRng, Subscription, Topic, UserId};
 use shardfeed_store::testing::UnverifiedWrites;
-use shardfeed_store::{LogKey, LogRow, StoragePolicy, Store, StoreError};
+use shardfeed_store::{EvictedTopic, LogKey, LogRow, Store, StoreError};
 
 const AUTHOR_COUNT: u64 = 60_000;
 const LOGS_PER_AUTHOR: u64 = 4;
@@ -62,7 +62,6 @@ impl Writer {
             );
             store.append_entries(&mut log, &[entry], Origin::Local)?;
             if index % entries_per_commit == 0 || index == entry_count {
-                store.enforce_budget()?;
                 store.commit()?;
                 longest = longest.max(std::mem::replace(&mut start, Instant::now()).elapsed());
             }
@@ -127,15 +126,11 @@ fn measure_store(directory: &Path, writer: &mut Writer) -> Result<()> {
 
 fn measure_eviction(directory: &Path) -> Result<()> {
     let mut store = open_store(directory)?;
-    let store_bytes_max = store.get_used_bytes()? / 100 * 99;
-    store.set_policy(
-        StoragePolicy {
-            store_bytes_max,
-            ..StoragePolicy::RELAY
-        },
-        None,
-    );
     let (start, entry_count, mut times) = (Instant::now(), store.count_entries(), Vec::new());
+    for (user_id, byte_count) in store.list_author_sizes()?.into_iter().step_by(100) {
+        let topic = Topic::User(user_id);
+        store.evict_topic(EvictedTopic { topic, byte_count })?;
+    }
     while store.needs_maintenance() {
         let start = Instant::now();
         store.run_maintenance()?;
@@ -152,7 +147,6 @@ fn measure_eviction(directory: &Path) -> Result<()> {
         times[times.len() * 99 / 100],
         times[times.len() - 1],
     );
-    assert!(store.get_used_bytes()? <= store_bytes_max);
     Ok(())
 }
 

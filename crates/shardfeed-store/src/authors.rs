@@ -41,6 +41,19 @@ impl Store {
         Ok(self.read_author(author)?.unwrap_or_default().usage)
     }
 
+    /// Lists each author who has data here, with the [`AuthorUsage::stored_bytes`].
+    pub fn list_author_sizes(&self) -> Result<Vec<(UserId, u64)>, StoreError> {
+        let sql = "SELECT key, user_id, stored_bytes FROM authors";
+        let mut sizes = self.database.query_rows(sql, [], |row| {
+            let change = self.pending_usage.get(&row.get(0)?);
+            let added_bytes = change.map_or(0, |change| change.stored_bytes);
+            let stored_bytes = row.get::<_, u64>(2)?.saturating_add_signed(added_bytes);
+            Ok((UserId(row.get(1)?), stored_bytes))
+        })?;
+        sizes.retain(|(_, stored_bytes)| *stored_bytes > 0);
+        Ok(sizes)
+    }
+
     pub(crate) fn read_author(&self, author: &UserId) -> Result<Option<AuthorRow>, StoreError> {
         let sql = "SELECT key, stored_bytes, log_count, is_blocked, is_admitted FROM authors
                    WHERE user_id = ?";

@@ -53,7 +53,9 @@ pub use query::{
 };
 pub use records::{KeyValue, RecordOwner};
 pub use recovery::{IDENTITY_NAMESPACE, VOLATILE_NAMESPACE_PREFIX};
-pub use replica::{FetchOrder, ImportError, Insertion, MAX_BRANCHES, MAX_INBOX_ENVELOPES};
+pub use replica::{
+    EvictedTopic, FetchOrder, ImportError, Insertion, MAX_BRANCHES, MAX_INBOX_ENVELOPES,
+};
 pub use transaction::Savepoint;
 
 /// One node's database.
@@ -91,6 +93,7 @@ pub struct Store {
     shrunk_logs: std::collections::BTreeMap<(shardfeed_core::Topic, shardfeed_core::LogId), LogRow>,
     new_forks: Vec<shardfeed_core::LogId>,
     policy: StoragePolicy,
+    budget: policy::BudgetState,
     /// The user whose data `policy` does not limit.
     owner: Option<shardfeed_core::UserId>,
     counters: transaction::Counters,

@@ -1,11 +1,15 @@
 //! The work that a deletion leaves behind, in slices short enough to run between other calls.
 
+use std::ops::ControlFlow;
+
 use crate::query::IndexedLog;
 use crate::topics::decode_topic;
 use crate::{LogKey, LogRow, Store, StoreError};
 
 /// The number of entries that one slice deletes.
 pub(crate) const SLICE_ENTRY_COUNT: u64 = 1_024;
+/// The payload size at which a slice ends early. Deleted pages are overwritten through the WAL.
+const SLICE_PAYLOAD_BYTES: u64 = 2 << 20;
 /// The size of the free pages that one slice returns to the file system.
 const SLICE_FREE_BYTES: u64 = 1 << 20;
 
@@ -15,17 +19,26 @@ impl Store {
         self.needs_maintenance && !self.is_disk_full()
     }
 
-    /// Runs one slice of the first task that has work: deleting the entries of removed logs,
-    /// eviction, removing deleted entries from the term index, or shrinking the file. The commit after the
-    /// last slice empties the WAL.
+    /// Runs one slice of [`Store::free_deleted_data`], or else of shrinking the file. The commit
+    /// after the last slice empties the WAL.
     pub fn run_maintenance(&mut self) -> Result<(), StoreError> {
-        let has_worked = self.delete_removed_entries()?
-            || self.evict_slice()?
-            || self.clean_stale_chunk()?
-            || self.release_free_pages()?;
+        let has_worked = self.free_deleted_data()? || self.release_free_pages()?;
         self.needs_checkpoint |= !has_worked;
         self.needs_maintenance = has_worked;
         Ok(())
+    }
+
+    /// Runs one slice of deleting the entries of removed logs, or else of removing deleted entries
+    /// from the term index. Returns `false` if there was nothing to do.
+    pub fn free_deleted_data(&mut self) -> Result<bool, StoreError> {
+        Ok(self.delete_removed_entries()? || self.clean_stale_chunk()?)
+    }
+
+    /// Returns the number of entries and heads that were written since the last commit.
+    pub fn count_uncommitted_arrivals(&self) -> u64 {
+        self.counters
+            .position
+            .saturating_sub(self.committed_position)
     }
 
     /// Deletes the row of `log` now, and leaves its entries to [`Store::run_maintenance`].
@@ -50,20 +63,29 @@ impl Store {
 
     /// Returns `false` if no log is removed.
     fn delete_removed_entries(&mut self) -> Result<bool, StoreError> {
-        let mut remaining_count = SLICE_ENTRY_COUNT;
+        let (mut remaining_count, mut remaining_bytes) = (SLICE_ENTRY_COUNT, SLICE_PAYLOAD_BYTES);
         while remaining_count > 0
+            && remaining_bytes > 0
             && let Some(log) = self.find_removed_log()?
         {
-            let last_sequence = self.database.query_value(
-                "SELECT sequence FROM entries WHERE log = ? ORDER BY sequence LIMIT 1 OFFSET ?",
-                (log.key.0, remaining_count - 1),
-            )?;
-            let row_count = self.delete_entry_rows(&log, 0..=last_sequence.unwrap_or(u64::MAX))?;
+            let mut last_sequence = None;
+            let sql =
+                "SELECT sequence, length(payload) FROM entries WHERE log = ? ORDER BY sequence";
+            self.database.visit_rows(sql, [log.key.0], |row| {
+                remaining_count -= 1;
+                remaining_bytes = remaining_bytes.saturating_sub(row.get(1)?);
+                if remaining_count > 0 && remaining_bytes > 0 {
+                    return Ok(ControlFlow::Continue(()));
+                }
+                last_sequence = Some(row.get(0)?);
+                Ok(ControlFlow::Break(()))
+            })?;
+            self.delete_entry_rows(&log, 0..=last_sequence.unwrap_or(u64::MAX))?;
             if last_sequence.is_none() {
                 self.database
                     .execute("DELETE FROM removed_logs WHERE key = ?", [log.key.0])?;
             }
-            remaining_count = remaining_count.saturating_sub(row_count as u64 + 1);
+            remaining_count = remaining_count.saturating_sub(1);
         }
         Ok(remaining_count < SLICE_ENTRY_COUNT)
     }

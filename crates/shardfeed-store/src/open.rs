@@ -230,6 +230,7 @@ impl Store {
             committed_position: 0,
             new_forks: Vec::new(),
             policy: Default::default(),
+            budget: Default::default(),
             owner: None,
             counters: Default::default(),
             changes: Vec::new(),

@@ -1,6 +1,8 @@
 //! Which data from peers is stored: the block list, the admission list, quotas and the disk cap.
 
-use shardfeed_core::{DeviceId, UserId};
+use std::collections::HashSet;
+
+use shardfeed_core::{DeviceId, Topic, UserId};
 
 use crate::authors::AuthorRow;
 use crate::{AuthorUsage, Store, StoreError};
@@ -12,7 +14,7 @@ pub const MAX_AUTHOR_COUNT: u64 = 500_000;
 /// Limits on data received from peers. Local writes are not limited.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
 pub struct StoragePolicy {
-    /// The budget for the database and all files. Above it, the oldest entries are evicted.
+    /// The budget for the database and all files. Above it, fetched files and public topics are evicted.
     pub store_bytes_max: u64,
     /// The [`stored_bytes`](crate::AuthorUsage::stored_bytes) at which an author's data is refused.
     pub author_bytes_max: u64,
@@ -86,6 +88,18 @@ pub enum Refusal {
     /// Data that cannot be evicted exceeds `store_bytes_max` by 10%.
     #[error("data that cannot be evicted exceeds store_bytes_max ({0})")]
     StoreBytes(u64),
+    /// The topic was evicted and has not been restored.
+    #[error("the topic was evicted to stay within store_bytes_max ({0})")]
+    Evicted(u64),
+}
+
+/// What the store knows of its budget. It is not saved.
+#[derive(Default)]
+pub(crate) struct BudgetState {
+    /// [`Refusal::Reserved`] or [`Refusal::StoreBytes`] while nothing more can be evicted.
+    refusal: Option<Refusal>,
+    /// Never iterated, so its order cannot reach behaviour.
+    followed_users: HashSet<UserId>,
 }
 
 /// A set of users.
@@ -109,7 +123,6 @@ impl UserList {
 impl Store {
     /// Sets the policy until the store is reopened. The data of `owner` is never refused.
     pub fn set_policy(&mut self, policy: StoragePolicy, owner: Option<UserId>) {
-        self.needs_maintenance |= policy != self.policy;
         self.policy = policy;
         self.owner = owner;
     }
@@ -117,6 +130,44 @@ impl Store {
     /// Returns the current policy.
     pub fn get_policy(&self) -> StoragePolicy {
         self.policy
+    }
+
+    /// Sets whether nothing more can be evicted. Returns whether that, or the usage since the last
+    /// call, changes the result of [`Store::check_budget`].
+    pub fn set_eviction_exhausted(&mut self, is_exhausted: bool) -> Result<bool, StoreError> {
+        let refusal = if !is_exhausted {
+            None
+        } else if self.get_budget_usage()? > self.policy.get_reserve_end() {
+            Some(Refusal::StoreBytes(self.policy.store_bytes_max))
+        } else {
+            Some(Refusal::Reserved(self.policy.store_bytes_max))
+        };
+        Ok(std::mem::replace(&mut self.budget.refusal, refusal) != refusal)
+    }
+
+    /// Returns the space that the budget counts: the database pages in use and all files.
+    pub fn get_budget_usage(&self) -> Result<u64, StoreError> {
+        Ok(self.get_used_bytes()? + self.get_blobs().get_used_bytes())
+    }
+
+    /// Returns a refusal if data that cannot be evicted leaves no space for `user_id`.
+    pub fn check_budget(&self, user_id: &UserId) -> Result<Option<Refusal>, StoreError> {
+        Ok(match self.budget.refusal {
+            Some(Refusal::Reserved(_)) if self.is_admitted(user_id)? => None,
+            refusal => refusal,
+        })
+    }
+
+    /// Records, until the store is reopened, that a device of this relay follows `user_id`. Returns
+    /// whether that is new.
+    pub fn record_follower(&mut self, user_id: UserId) -> bool {
+        let users = &mut self.budget.followed_users;
+        (users.len() as u64) < MAX_AUTHOR_COUNT && users.insert(user_id)
+    }
+
+    /// Whether [`Store::record_follower`] has recorded `user_id`.
+    pub fn has_follower(&self, user_id: &UserId) -> bool {
+        self.budget.followed_users.contains(user_id)
     }
 
     /// Returns the reason to refuse more data of `author`, if there is one. `adds_log` tells
@@ -137,18 +188,12 @@ impl Store {
             is_blocked,
             is_admitted,
         } = row.unwrap_or_default();
-        let used_bytes = match self.is_eviction_exhausted() {
-            true => self.get_budget_usage()?,
-            false => 0,
-        };
         Ok(if is_blocked {
             Some(Refusal::Blocked)
         } else if policy.admitted_only && !is_admitted {
             Some(Refusal::NotAdmitted)
-        } else if used_bytes > policy.get_reserve_end() {
-            Some(Refusal::StoreBytes(policy.store_bytes_max))
-        } else if used_bytes > policy.store_bytes_max && !is_admitted {
-            Some(Refusal::Reserved(policy.store_bytes_max))
+        } else if let Some(refusal) = self.check_budget(author)? {
+            Some(refusal)
         } else if is_new && self.has_reached_author_limit()? {
             Some(Refusal::AuthorCount)
         } else {
@@ -175,6 +220,7 @@ impl Store {
     /// with a revoked device has a second quota that this device cannot use. `device_id` is the signer.
     pub(crate) fn is_within_revocation_reserve(
         &self,
+        topic: &Topic,
         author: &UserId,
         device_id: Option<DeviceId>,
         adds_log: bool,
@@ -185,7 +231,7 @@ impl Store {
             log_count: usage.log_count / 2,
         };
         Ok(matches!(
-            self.check_admission(author, adds_log)?,
+            self.check_topic_policy(topic, author, adds_log)?,
             Some(Refusal::AuthorBytes(_) | Refusal::AuthorLogCount(_))
         ) && self.policy.check_usage(halved_usage, adds_log).is_none()
             && self.is_other_device_revoked(author, device_id)?)
@@ -194,6 +240,13 @@ impl Store {
     /// Whether `user_id` is on the block list.
     pub fn is_blocked(&self, user_id: &UserId) -> Result<bool, StoreError> {
         Ok(self.read_author(user_id)?.is_some_and(|row| row.is_blocked))
+    }
+
+    /// Whether `user_id` is on the admission list.
+    pub fn is_admitted(&self, user_id: &UserId) -> Result<bool, StoreError> {
+        Ok(self
+            .read_author(user_id)?
+            .is_some_and(|row| row.is_admitted))
     }
 
     /// Adds `user_id` to `list` or removes it.

@@ -35,6 +35,8 @@ pub(crate) enum Action {
         topic: Topic,
         delay: Duration,
     },
+    /// Tells the neighbours that the topic is refused, before they offer more of it.
+    AnnounceRefusal(Topic),
     /// Adds a service or updates its digest.
     SetService {
         service: Service,

@@ -131,6 +131,10 @@ impl Engine {
                 } => self.set_service(service, key, digest),
                 Action::RetryRefused => self.replicator.retry_refused(now, &mut self.app.store),
                 Action::RequestReceipt { topic, delay } => self.renew_receipt(topic, delay),
+                Action::AnnounceRefusal(topic) => {
+                    self.replicator
+                        .review_refusal(now, &mut self.app.store, topic)
+                }
                 Action::RemoveService(service) => self.remove_service(service),
                 Action::PrioritizeTopic(topic) => {
                     let channel = self.channels.subscribed.get(&topic).copied();

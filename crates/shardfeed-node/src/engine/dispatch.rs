@@ -90,6 +90,9 @@ impl Engine {
                     self.router.set_shared(now, link, *channel, is_shared);
                 }
             }
+            ReplicatorEvent::Followed(user_id) => {
+                log_failure("record a follower", self.app.handle_follower(user_id))
+            }
             ReplicatorEvent::Refused { topic, is_refused } => {
                 self.router.set_refused(None, topic, is_refused)
             }

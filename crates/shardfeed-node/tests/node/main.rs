@@ -1,5 +1,6 @@
 //! Whole nodes on a simulated network.
 
+mod budget;
 mod failover;
 mod feed;
 mod groups;

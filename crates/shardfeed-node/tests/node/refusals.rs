@@ -10,7 +10,12 @@ use shardfeed_node::testing::{Network, NodeIndex, PathConditions};
 
 const DELIVERY_TIMEOUT: Duration = Duration::from_secs(60);
 
-fn publish_posts(network: &mut Network, node: NodeIndex, post_count: usize, text_bytes: usize) {
+pub(crate) fn publish_posts(
+    network: &mut Network,
+    node: NodeIndex,
+    post_count: usize,
+    text_bytes: usize,
+) {
     let content = json!({"text": "a".repeat(text_bytes)});
     let posts = vec![NewEntry::new(Audience::Public(POSTS_PURPOSE.into()), &content); post_count];
     network
@@ -18,18 +23,22 @@ fn publish_posts(network: &mut Network, node: NodeIndex, post_count: usize, text
         .unwrap();
 }
 
-fn get_user_id(network: &mut Network, node: NodeIndex) -> UserId {
+pub(crate) fn get_user_id(network: &mut Network, node: NodeIndex) -> UserId {
     network.call(node, |app| Ok(app.get_user_id())).unwrap()
 }
 
-fn follow_user(network: &mut Network, follower: NodeIndex, author: NodeIndex) {
+pub(crate) fn follow_user(network: &mut Network, follower: NodeIndex, author: NodeIndex) {
     let author_id = get_user_id(network, author);
     network
         .call(follower, |app| app.follow_user(author_id, None))
         .unwrap();
 }
 
-fn set_limits(network: &mut Network, node: NodeIndex, update: impl FnOnce(&mut StorageLimits)) {
+pub(crate) fn set_limits(
+    network: &mut Network,
+    node: NodeIndex,
+    update: impl FnOnce(&mut StorageLimits),
+) {
     let mut limits = StorageLimits::default();
     update(&mut limits);
     network
@@ -37,7 +46,7 @@ fn set_limits(network: &mut Network, node: NodeIndex, update: impl FnOnce(&mut S
         .unwrap();
 }
 
-fn count_author_bytes(network: &mut Network, node: NodeIndex, author: NodeIndex) -> u64 {
+pub(crate) fn count_author_bytes(network: &mut Network, node: NodeIndex, author: NodeIndex) -> u64 {
     let author_id = get_user_id(network, author);
     network
         .get_store(node)
@@ -47,12 +56,17 @@ fn count_author_bytes(network: &mut Network, node: NodeIndex, author: NodeIndex)
 }
 
 #[track_caller]
-fn wait_for_bytes(network: &mut Network, node: NodeIndex, author: NodeIndex, byte_count: u64) {
+pub(crate) fn wait_for_bytes(
+    network: &mut Network,
+    node: NodeIndex,
+    author: NodeIndex,
+    byte_count: u64,
+) {
     let has_bytes = |network: &mut Network| count_author_bytes(network, node, author) >= byte_count;
     assert!(network.run_until(DELIVERY_TIMEOUT, has_bytes));
 }
 
-fn get_first_peer(network: &Network, node: NodeIndex) -> PeerStatus {
+pub(crate) fn get_first_peer(network: &Network, node: NodeIndex) -> PeerStatus {
     network.get_engine(node).list_peers().remove(0)
 }
 

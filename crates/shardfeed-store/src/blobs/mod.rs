@@ -71,6 +71,8 @@ pub struct BlobStore {
     /// Loaded on first use.
     index: OnceLock<Mutex<Index>>,
     cache_quota_bytes: Mutex<u64>,
+    /// The space for all files. The cache gets what the other areas leave of it.
+    budget_bytes: Mutex<u64>,
 }
 
 #[derive(Default)]
@@ -106,6 +108,7 @@ impl BlobStore {
             storage: Box::new(storage),
             index: OnceLock::new(),
             cache_quota_bytes: Mutex::new(DEFAULT_BLOB_CACHE_BYTES),
+            budget_bytes: Mutex::new(u64::MAX),
         })
     }
 
@@ -117,6 +120,19 @@ impl BlobStore {
     /// Sets the limit on the size of the cache, which the next write to it enforces.
     pub fn set_cache_quota(&self, quota_bytes: u64) {
         *lock_mutex(&self.cache_quota_bytes) = quota_bytes;
+    }
+
+    /// Sets the space for all files, and evicts the cached files that exceed it.
+    pub fn set_budget(&self, budget_bytes: u64) -> Result<(), StoreError> {
+        *lock_mutex(&self.budget_bytes) = budget_bytes;
+        self.evict_cache(self.get_cache_budget())
+    }
+
+    fn get_cache_budget(&self) -> u64 {
+        let index = self.lock_index();
+        let other_bytes =
+            index.area_bytes.values().sum::<u64>() - index.get_area_bytes(BlobArea::Cache);
+        lock_mutex(&self.budget_bytes).saturating_sub(other_bytes)
     }
 
     /// Returns the space that the files of `area` use.
@@ -170,7 +186,7 @@ impl BlobStore {
         let size = self.storage.write_range(path, offset, bytes)?;
         self.lock_index().record_use(path, size);
         if path.0 == BlobArea::Cache {
-            self.evict_cache(self.get_cache_quota())?;
+            self.evict_cache(self.get_cache_quota().min(self.get_cache_budget()))?;
         }
         Ok(())
     }

@@ -215,9 +215,12 @@ impl Importer<'_, '_> {
         adds_log: bool,
     ) -> Result<bool, StoreError> {
         Ok(self.is_admitted(author, adds_log)?
-            || self
-                .store
-                .is_within_revocation_reserve(&author, device_id, adds_log)?)
+            || self.store.is_within_revocation_reserve(
+                &self.batch.topic,
+                &author,
+                device_id,
+                adds_log,
+            )?)
     }
 
     /// Like [`Self::is_admitted`], for entries of the leaf `log`.

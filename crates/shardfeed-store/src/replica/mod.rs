@@ -7,6 +7,7 @@
 mod branches;
 mod cutoffs;
 mod devices;
+mod eviction;
 mod export;
 mod export_history;
 mod export_plan;
@@ -33,6 +34,7 @@ mod verify;
 mod withheld;
 
 pub use branches::MAX_BRANCHES;
+pub use eviction::EvictedTopic;
 pub use history::FetchOrder;
 pub use import::ImportError;
 pub use inbox::MAX_INBOX_ENVELOPES;

@@ -14,13 +14,17 @@ impl From<Refusal> for RefusalReason {
             Refusal::Blocked | Refusal::NotAdmitted => Self::NotAdmitted,
             Refusal::AuthorBytes(_) => Self::AuthorBytes,
             Refusal::AuthorLogCount(_) => Self::AuthorLogCount,
-            Refusal::AuthorCount | Refusal::Reserved(_) | Refusal::StoreBytes(_) => Self::StoreFull,
+            Refusal::AuthorCount
+            | Refusal::Reserved(_)
+            | Refusal::StoreBytes(_)
+            | Refusal::Evicted(_) => Self::StoreFull,
         }
     }
 }
 
 impl Store {
-    pub(super) fn check_topic_policy(
+    /// Like [`Store::check_admission`], for the data of `author` in `topic`.
+    pub fn check_topic_policy(
         &self,
         topic: &Topic,
         author: &UserId,
@@ -28,6 +32,9 @@ impl Store {
     ) -> Result<Option<Refusal>, StoreError> {
         match topic {
             Topic::Group(_) => self.check_quota(author, adds_log),
+            _ if self.is_evicted(topic)? && !self.is_blocked(author)? => {
+                Ok(Some(Refusal::Evicted(self.policy.store_bytes_max)))
+            }
             _ => self.check_admission(author, adds_log),
         }
     }

@@ -51,7 +51,9 @@ fn each_limit_refuses_everyone_but_the_owner() {
         ),
     ] {
         store.set_policy(policy, None);
-        finish_maintenance(&mut store);
+        store
+            .set_eviction_exhausted(used_bytes > policy.store_bytes_max)
+            .unwrap();
         for is_admitted in [true, false] {
             store
                 .set_listed(UserList::Admitted, &AUTHOR, is_admitted)

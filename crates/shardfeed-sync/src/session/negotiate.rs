@@ -387,6 +387,16 @@ impl Session {
                 if self.kind == SessionKind::Downlink && link_count == 1 {
                     node.newly_followed_topics.push(subscription.topic);
                 }
+                // A user's own devices select everything, and an empty selection is only the root.
+                let is_follow = match &subscription.selection {
+                    Selection::Purposes(purposes) => !purposes.is_empty(),
+                    selection => *selection == Selection::AllPurposes,
+                };
+                if let (SessionKind::Downlink, Topic::User(user_id), true) =
+                    (self.kind, subscription.topic, is_follow)
+                {
+                    node.events.push_back(ReplicatorEvent::Followed(user_id));
+                }
                 if node.is_covered_by(&subscription) {
                     node.events.push_back(ReplicatorEvent::Shared {
                         link,

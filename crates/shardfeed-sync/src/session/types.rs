@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use shardfeed_core::codec::DecodeError;
 use shardfeed_core::replica::{Origin, RefusalReason, ReplicaError};
-use shardfeed_core::{PeerKey, Secret, Topic};
+use shardfeed_core::{PeerKey, Secret, Topic, UserId};
 
 use crate::{CircuitId, LinkId};
 
@@ -102,6 +102,8 @@ pub enum ReplicatorEvent {
         /// Whether the session now covers the topic.
         is_shared: bool,
     },
+    /// A device of this relay subscribes to public logs of another user.
+    Followed(UserId),
     /// The storage policy started or stopped refusing data of a topic.
     Refused {
         /// The topic.

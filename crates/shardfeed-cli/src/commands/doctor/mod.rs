@@ -155,10 +155,20 @@ fn check_node(client: &Client, status: &Value) -> Result<Vec<Finding>> {
         findings.push(Finding::warning(
             "evicting",
             format!(
-                "The store has reached store_bytes_max ({}), so the oldest entries of other users are deleted here.",
+                "The store has reached store_bytes_max ({}), so the public entries of some users are not stored here.",
                 storage["store_bytes_max"]
             ),
-            "To keep more history, raise it with `shardfeed storage limit --store-bytes-max SIZE`.",
+            "To store them again, raise it with `shardfeed storage limit --store-bytes-max SIZE`.",
+        ));
+    }
+    if storage["used_bytes"].as_u64() > storage["store_bytes_max"].as_u64() {
+        findings.push(Finding::warning(
+            "over_budget",
+            format!(
+                "used_bytes ({}) exceeds store_bytes_max ({}). This user's own data and the messages of groups are never evicted.",
+                storage["used_bytes"], storage["store_bytes_max"]
+            ),
+            "Raise it with `shardfeed storage limit --store-bytes-max SIZE`, or leave a group.",
         ));
     }
     if status["is_linked"] == false {

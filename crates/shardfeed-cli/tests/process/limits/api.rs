@@ -140,15 +140,13 @@ fn free_identities_do_not_displace_the_entries_of_admitted_users() {
     for _ in 0..4 {
         let stranger = TestNode::start_device(&[&relay]);
         stranger.post("/v1/entries/batch", json!({"entries": vec![&entry; 100]}));
-        stranger.wait_for_sync(1);
-        let used_bytes = relay.get("/v1/storage")["used_bytes"].as_u64().unwrap();
-        assert!(
-            (3_000_000..4_400_000).contains(&used_bytes),
-            "used_bytes is {used_bytes}"
-        );
+        wait_until("the relay evicts the stranger", || {
+            stranger.get("/v1/status")["peers"][0]["refused_by_peer"]["store_full"] == 1
+                && relay.get("/v1/storage")["used_bytes"].as_u64() < Some(1_000_000)
+        });
     }
     let findings = relay.run_command(&["doctor"]).stdout;
-    assert!(String::from_utf8_lossy(&findings).contains("oldest entries"));
+    assert!(String::from_utf8_lossy(&findings).contains("not stored here"));
     member.publish_post(texts[2]);
     relay.wait_for_texts("purpose=posts", &texts);
 }

@@ -1,5 +1,7 @@
 //! The stored index between entries and files.
 
+use std::collections::BTreeMap;
+
 use serde::{Deserialize, Serialize};
 use shardfeed_core::codec::encode_value;
 use shardfeed_core::{BlobId, GroupId, LogId, PeerKey, Topic, UserId};
@@ -206,6 +208,15 @@ impl App {
             Some(topic) => self.list_references(&(is_own, topic)),
             None => self.list_references(&is_own),
         }
+    }
+
+    /// Returns the size of the files that are kept for other users in `topic`, or in each topic.
+    pub(crate) fn measure_kept_files(&self, topic: Option<Topic>) -> Result<BTreeMap<Topic, u64>> {
+        let mut byte_counts = BTreeMap::new();
+        for reference in self.list_topic_references(false, topic)? {
+            *byte_counts.entry(reference.entry.topic).or_default() += reference.kept_bytes;
+        }
+        Ok(byte_counts)
     }
 
     /// `leading_fields` are the first fields of [`Reference::encode_key`].

@@ -33,7 +33,12 @@ impl App {
         Ok(())
     }
 
-    pub(super) fn release_removed_entries(&mut self) -> Result<()> {
+    /// Whether the files of some removed entries are still to be deleted.
+    pub(crate) fn has_pending_releases(&self) -> bool {
+        !self.attachments.releases.is_empty()
+    }
+
+    pub(crate) fn release_removed_entries(&mut self) -> Result<()> {
         for log in self.store.take_shrunk_logs() {
             self.release_log_references(&log)?;
             if let Some(group_id) = log.get_group_id() {

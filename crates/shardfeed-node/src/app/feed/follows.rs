@@ -114,6 +114,8 @@ impl App {
         }
         if was_followed {
             self.purge_user(user_id)?;
+        } else {
+            self.handle_follower(user_id)?;
         }
         self.update_user_subscription(user_id);
         self.push_action(Action::Emit(Event::Follows));
@@ -173,12 +175,21 @@ impl App {
         let contact = self.social.get_contact_selection(&user_id);
         let contact_selection =
             contact.and_then(|(selection, is_subscribed)| is_subscribed.then_some(selection));
+        // A subscriber forwards nothing, so a device without space for the logs selects only the root.
+        let lacks_space = matches!(self.store.is_evicted(&topic), Ok(true))
+            || matches!(self.store.check_budget(&user_id), Ok(Some(_)));
         self.push_action(
             match self
                 .feed
                 .follows
                 .compute_selection(&user_id, contact_selection)
-            {
+                .map(|selection| {
+                    if lacks_space {
+                        Selection::Purposes(BTreeSet::new())
+                    } else {
+                        selection
+                    }
+                }) {
                 Some(selection) => Action::Subscribe {
                     subscription: Subscription { topic, selection },
                     key: None,

@@ -23,8 +23,8 @@ impl App {
             ordered_group_id: self.get_own_devices_group_id(),
         });
         self.review_older_messages()?;
-        self.store.enforce_budget()?;
-        if self.store.needs_maintenance() && !self.has_timer(Timer::Storage) {
+        let is_evicting = self.enforce_budget()?;
+        if (is_evicting || self.store.needs_maintenance()) && !self.has_timer(Timer::Storage) {
             self.set_timer(Timer::Storage, SLICE_INTERVAL);
         }
         if self.store.is_retrying_history() {

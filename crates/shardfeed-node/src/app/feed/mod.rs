@@ -2,6 +2,7 @@
 
 mod append;
 mod branches;
+mod budget;
 mod closing;
 mod content;
 mod entries;
@@ -59,6 +60,7 @@ pub const PROFILE_PURPOSE: &str = "profile";
 /// The feed module's state in memory.
 #[derive(Default)]
 pub(crate) struct Feed {
+    budget: budget::Budget,
     follows: follow_table::FollowTable,
     unconfirmed: receipts::UnconfirmedWrites,
     /// The time of the first change since the last slice of indexing.

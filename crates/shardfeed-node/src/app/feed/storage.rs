@@ -15,8 +15,8 @@ const LIMITS_KEY: &[u8] = b"limits";
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize, utoipa::ToSchema)]
 #[serde(deny_unknown_fields)]
 pub struct StorageLimits {
-    /// The storage budget, for the database and all files. Above it, the oldest entries of other
-    /// users and fetched files are evicted.
+    /// The storage budget, for the database and all files. Above it, fetched files are evicted, and then
+    /// the public logs of other users, each user's as a whole.
     pub store_bytes_max: Option<u64>,
     /// The most bytes stored for one author.
     pub author_bytes_max: Option<u64>,
@@ -47,7 +47,7 @@ pub struct StorageStatus {
     /// Whether the last write failed for lack of disk space.
     pub disk_full: bool,
     /// The time of the newest entry that the budget has evicted, in milliseconds since the Unix
-    /// epoch. It is null if none was evicted since the budget was last raised.
+    /// epoch. It is null if no user is evicted now.
     pub evicted_until: Option<u64>,
     /// The value in effect; see `StorageLimits`.
     pub store_bytes_max: u64,
@@ -118,6 +118,7 @@ impl App {
             self.store
                 .set_listed(UserList::Admitted, user_id, is_admitted)?;
         }
+        self.feed.budget.invalidate_plan();
         self.push_action(Action::RetryRefused);
         Ok(())
     }
@@ -132,7 +133,7 @@ impl App {
     pub fn get_storage_status(&self) -> Result<StorageStatus> {
         let policy = self.store.get_policy();
         Ok(StorageStatus {
-            used_bytes: self.store.get_used_bytes()? + self.store.get_blobs().get_used_bytes(),
+            used_bytes: self.store.get_budget_usage()?,
             disk_full: self.store.is_disk_full(),
             evicted_until: self.store.get_eviction_horizon(),
             store_bytes_max: policy.store_bytes_max,
@@ -142,12 +143,10 @@ impl App {
         })
     }
 
-    /// Changes and saves the limits that are set in `limits`. A lower `store_bytes_max` evicts the
-    /// oldest entries, and a higher one fetches them again.
+    /// Changes and saves the limits that are set in `limits`. A lower `store_bytes_max` evicts
+    /// other users' public logs, and a higher one fetches those again that fit.
     pub fn set_storage_limits(&mut self, limits: StorageLimits) -> Result<StorageStatus> {
-        if limits.store_bytes_max > Some(self.store.get_policy().store_bytes_max) {
-            self.store.reset_horizon()?;
-        }
+        self.feed.budget.invalidate_plan();
         self.store.put_value(
             NAMESPACE,
             LIMITS_KEY,
@@ -156,6 +155,28 @@ impl App {
         self.load_storage_policy()?;
         self.push_action(Action::RetryRefused);
         self.get_storage_status()
+    }
+
+    /// Runs a slice of eviction or restoration, and returns whether more slices are needed.
+    pub(super) fn enforce_budget(&mut self) -> Result<bool> {
+        // A write would fail the commit, and with it the reads of this step.
+        if self.store.is_disk_full() && !self.store.has_uncommitted_writes() {
+            return Ok(false);
+        }
+        let mut budget = std::mem::take(&mut self.feed.budget);
+        let result = budget.enforce_limit(self);
+        self.feed.budget = budget;
+        result.map(|()| self.feed.budget.is_evicting())
+    }
+
+    /// This device, or a device of this relay, follows `user_id`, who is therefore evicted later.
+    pub(crate) fn handle_follower(&mut self, user_id: UserId) -> Result<()> {
+        if (!self.config.is_relay || self.store.record_follower(user_id))
+            && self.store.is_evicted(&Topic::User(user_id))?
+        {
+            self.feed.budget.invalidate_plan();
+        }
+        Ok(())
     }
 
     /// A block deletes the profile, and the block list still has to name the user.
@@ -215,6 +236,9 @@ impl App {
             .get_value(NAMESPACE, LIMITS_KEY)?
             .unwrap_or(default);
         self.store.set_policy(policy, Some(self.get_user_id()));
+        for evicted in self.store.list_evicted_topics()? {
+            self.push_action(Action::AnnounceRefusal(evicted.topic));
+        }
         Ok(())
     }
 

@@ -63,7 +63,10 @@ impl App {
         } in notices.iter().take(MAX_BATCH_COUNT)
         {
             if envelope.len() <= MAX_ENVELOPE_BYTES
-                && self.store.check_admission(recipient, true)?.is_none()
+                && self
+                    .store
+                    .check_topic_policy(&shardfeed_core::Topic::Inbox(*recipient), recipient, true)?
+                    .is_none()
             {
                 let envelope_id = self.store.insert_envelope(recipient, envelope)?;
                 // An inbox that is full up to its ceiling takes nothing.

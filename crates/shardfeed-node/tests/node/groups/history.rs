@@ -130,54 +130,15 @@ fn joiner_learns_the_first_name_at_once_and_a_later_one_with_the_history() {
 }
 
 #[test]
-fn budget_keeps_the_newest_messages_and_scrolling_back_fetches_older_ones() {
-    const BUDGET_BYTES: u64 = 1 << 20;
+fn a_budget_evicts_no_message() {
     let mut fixture = Fixture::new(1);
     let member = fixture.add_member(LEFT_RELAY);
-    let set_budget = |fixture: &mut Fixture, budget_bytes| {
-        let limits = StorageLimits {
-            store_bytes_max: Some(budget_bytes),
-            ..StorageLimits::default()
-        };
-        fixture.call(member, |app, _| app.set_storage_limits(limits));
-    };
-    set_budget(&mut fixture, BUDGET_BYTES);
-    write_history(&mut fixture, 10_000);
-    fixture.network.run_for(DELIVERY_TIMEOUT);
-    let used_bytes = fixture
-        .call(member, |app, _| app.get_storage_status())
-        .used_bytes;
-    assert!(
-        (BUDGET_BYTES * 3 / 4..=BUDGET_BYTES).contains(&used_bytes),
-        "{used_bytes}"
-    );
-    let (oldest, lacks_history) = scroll_back(&mut fixture, member, 10_000);
-    assert!(lacks_history && oldest > 5_000);
-    fixture.network.run_for(Duration::from_secs(10));
-    assert!(scroll_back(&mut fixture, member, 10_000).0 < oldest);
-
-    set_budget(&mut fixture, 100 * BUDGET_BYTES);
-    fixture.network.run_for(DELIVERY_TIMEOUT);
-    assert_eq!(scroll_back(&mut fixture, member, 10_000), (0, false));
-}
-
-#[test]
-fn history_that_the_first_source_evicted_comes_from_a_later_one() {
-    let mut fixture = Fixture::new(1);
-    let admin = fixture.add_admin(LEFT_RELAY);
     let limits = StorageLimits {
-        store_bytes_max: Some(400_000),
+        store_bytes_max: Some(200_000),
         ..StorageLimits::default()
     };
-    fixture.call(admin, |app, _| app.set_storage_limits(limits));
+    fixture.call(member, |app, _| app.set_storage_limits(limits));
     write_history(&mut fixture, 2_000);
     fixture.network.run_for(DELIVERY_TIMEOUT);
-    let founder_store = fixture.network.stop_node(FOUNDER);
-    let joiner = fixture.add_invitee(admin, LEFT_RELAY);
-    measure_delay(&mut fixture, joiner, "1999");
-    fixture.network.run_for(Duration::from_secs(5));
-    assert!(fixture.count_ciphertexts(joiner) < 2_000);
-    fixture.network.start_node(FOUNDER, founder_store).unwrap();
-    fixture.network.run_for(2 * DELIVERY_TIMEOUT);
-    assert_eq!(fixture.count_ciphertexts(joiner), 2_000);
+    assert_eq!(fixture.count_ciphertexts(member), 2_000);
 }

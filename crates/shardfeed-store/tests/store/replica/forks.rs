@@ -153,3 +153,35 @@ fn forked_shard_is_flagged_and_the_logs_of_both_branches_replicate() {
         );
     }
 }
+
+#[test]
+fn eviction_keeps_and_serves_the_proof_of_a_fork() {
+    let mut original = Author::create_user(1);
+    let log_id = original.write_public("posts", &["shared"]);
+    let (subscription, topic) = (original.select_all_purposes(), original.topic());
+    let (mut copy, mut relay, mut follower) =
+        (original.copy_device(), create_store(), create_store());
+    original.write_public("posts", &["a"]);
+    pull_compact(&mut follower, &mut original.store, &subscription);
+    copy.write_public("posts", &["b"]);
+    sync_stores(&mut original.store, &mut copy.store, &subscription);
+    pull_compact(&mut relay, &mut copy.store, &subscription);
+
+    let evicted = shardfeed_store::EvictedTopic {
+        topic,
+        byte_count: 1,
+    };
+    relay.evict_topic(evicted).unwrap();
+    assert_eq!(relay.count_entries(), 0);
+    pull_compact(&mut follower, &mut relay, &subscription);
+    assert_eq!(get_log(&follower, topic, log_id).fork_sequence, Some(2));
+
+    relay.restore_topics(&[topic]).unwrap();
+    sync_stores(&mut relay, &mut copy.store, &subscription);
+    assert_eq!(read_visible_texts(&relay, topic, log_id), ["shared"]);
+    assert_eq!(
+        read_branches(&relay, &get_log(&relay, topic, log_id)),
+        ["a", "b"]
+    );
+    relay.check_integrity().unwrap();
+}

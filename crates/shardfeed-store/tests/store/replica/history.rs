@@ -3,11 +3,11 @@
 use proptest::prelude::*;
 use shardfeed_core::replica::get_fingerprint_weight;
 use shardfeed_core::tree::LeafSpec;
-use shardfeed_store::{EntryFilter, EntryRange, FetchOrder, Order, StoragePolicy};
+use shardfeed_store::{EntryFilter, EntryRange, FetchOrder, Order};
 
 use super::author::Author;
 use super::*;
-use crate::fixtures::{create_store, finish_maintenance};
+use crate::fixtures::create_store;
 
 const SMALL_BATCH_BYTES: usize = 4 << 10;
 
@@ -61,17 +61,6 @@ fn list_shown_sequences(store: &mut Store) -> Vec<u64> {
     let sequences = Vec::from_iter(page.unwrap().items.iter().map(|item| item.entry.sequence));
     assert!(sequences.is_sorted());
     sequences
-}
-
-fn set_budget(store: &mut Store, store_bytes_max: u64) {
-    store.set_policy(
-        StoragePolicy {
-            store_bytes_max,
-            ..StoragePolicy::DEVICE
-        },
-        None,
-    );
-    finish_maintenance(store);
 }
 
 fn are_synced(left: &mut Store, right: &mut Store, subscription: &Subscription) -> bool {
@@ -134,73 +123,6 @@ fn history_in_sequence_order_is_hidden_until_it_reaches_the_newest_entries() {
     import_batches(&mut phone, &subscription, &batches[2..]);
     assert_eq!(list_shown_sequences(&mut phone), Vec::from_iter(1..=100));
     assert!(are_synced(&mut phone, &mut author.store, &subscription));
-}
-
-#[test]
-fn budget_evicts_the_oldest_entries_and_scrolling_back_fetches_them() {
-    let mut author = Author::create_user(1);
-    let profile_id = author.write_public("profile", &["old", "name"]);
-    let log_id = write_posts(&mut author, "post", 400, 10);
-    let (subscription, mut phone) = (author.select_all_purposes(), create_phone());
-    pull_history(&mut phone, &mut author.store, &subscription, usize::MAX);
-    set_budget(&mut phone, 500_000);
-    assert!((400_000..=500_000).contains(&phone.get_budget_usage().unwrap()));
-    assert_eq!(
-        read_visible_texts(&phone, author.topic(), profile_id),
-        ["old", "name"]
-    );
-    assert!(are_synced(&mut phone, &mut author.store, &subscription));
-    phone.check_integrity().unwrap();
-
-    let get_first_sequence =
-        |store: &Store| get_log(store, subscription.topic, log_id).first_sequence;
-    let first_sequence = get_first_sequence(&phone);
-    assert!(phone.request_history(&EntryFilter::default(), 0).unwrap());
-    assert!(!are_synced(&mut phone, &mut author.store, &subscription));
-    pull_history(&mut phone, &mut author.store, &subscription, usize::MAX);
-    assert!((first_sequence - 40..first_sequence).contains(&get_first_sequence(&phone)));
-    assert!(are_synced(&mut phone, &mut author.store, &subscription));
-
-    set_budget(&mut phone, u64::MAX);
-    phone.reset_horizon().unwrap();
-    pull_history(&mut phone, &mut author.store, &subscription, usize::MAX);
-    assert_eq!(get_first_sequence(&phone), 1);
-}
-
-#[test]
-fn own_entries_are_never_evicted() {
-    let mut author = Author::create_user(1);
-    write_posts(&mut author, "post", 100, 10);
-    let policy = StoragePolicy {
-        store_bytes_max: 1,
-        ..StoragePolicy::DEVICE
-    };
-    author.store.set_policy(policy, Some(author.user_id));
-    finish_maintenance(&mut author.store);
-    assert_eq!(author.store.count_entries(), 1_000);
-}
-
-#[test]
-fn source_that_evicted_the_next_entries_still_delivers_the_newest() {
-    let mut author = Author::create_user(1);
-    write_posts(&mut author, "post", 10, 1);
-    let (subscription, mut phone, mut relay) =
-        (author.select_all_purposes(), create_phone(), create_store());
-    pull_compact(&mut phone, &mut author.store, &subscription);
-    write_posts(&mut author, "post", 200, 10);
-    pull_compact(&mut relay, &mut author.store, &subscription);
-    set_budget(&mut relay, 300_000);
-    pull_history(&mut phone, &mut relay, &subscription, usize::MAX);
-    assert_eq!(
-        list_shown_sequences(&mut phone),
-        list_shown_sequences(&mut relay)
-    );
-    assert!(are_synced(&mut phone, &mut relay, &subscription));
-
-    assert!(phone.has_unavailable_history() && phone.retry_history().unwrap());
-    pull_history(&mut phone, &mut author.store, &subscription, usize::MAX);
-    assert_eq!(list_shown_sequences(&mut phone), Vec::from_iter(1..=2_010));
-    phone.check_integrity().unwrap();
 }
 
 #[test]

@@ -1,7 +1,7 @@
 //! Keeps the sessions and the caller informed of what the storage policy refuses.
 
-use shardfeed_core::Instant;
-use shardfeed_core::replica::Replica;
+use shardfeed_core::replica::{RefusalReason, Replica};
+use shardfeed_core::{Instant, Topic};
 
 use super::Replicator;
 use crate::LinkId;
@@ -15,6 +15,19 @@ impl Replicator {
     pub fn retry_refused(&mut self, now: Instant, replica: &mut dyn Replica) {
         self.node.now = now;
         self.review_refusals(replica, usize::MAX);
+    }
+
+    /// Asks the replica whether it refuses `topic`, and tells the neighbours of a change.
+    pub fn review_refusal(&mut self, now: Instant, replica: &mut dyn Replica, topic: Topic) {
+        self.node.now = now;
+        self.refresh_refusal(replica, topic);
+        self.announce_refusals();
+    }
+
+    fn refresh_refusal(&mut self, replica: &mut dyn Replica, topic: Topic) {
+        if let Err(error) = self.node.refusals.refresh_topic(replica, topic, None) {
+            tracing::warn!(%error, "cannot review a refused topic");
+        }
     }
 
     /// Returns the topics that the neighbour on `link` refuses, and then those that this node refuses from it.
@@ -44,12 +57,16 @@ impl Replicator {
         for topic in self.node.refusals.list_due_topics(topic_count) {
             let is_announced =
                 |(id, _): &(SessionId, _)| self.sessions[id].sent_refusals.contains_topic(&topic);
-            if !self.node.topics.contains_key(&topic)
+            // A follower that connects later must learn that this node does not store the topic.
+            let is_evicted = topic.is_public()
+                && self.node.refusals.get_reason(&topic) == Some(RefusalReason::StoreFull);
+            if !is_evicted
+                && !self.node.topics.contains_key(&topic)
                 && !self.list_sessions(topic).iter().any(is_announced)
             {
                 self.node.refusals.remove_topic(topic);
-            } else if let Err(error) = self.node.refusals.refresh_topic(replica, topic, None) {
-                tracing::warn!(%error, "cannot review a refused topic");
+            } else {
+                self.refresh_refusal(replica, topic);
             }
         }
         self.announce_refusals();

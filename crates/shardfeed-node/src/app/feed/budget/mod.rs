@@ -1,0 +1,202 @@
+//! Keeps the store within `store_bytes_max`: evicts fetched files, then whole public topics.
+
+mod plan;
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+
+use shardfeed_core::{Topic, UserId};
+use shardfeed_store::{BlobArea, EvictedTopic, UserList};
+
+use self::plan::{Priority, Usage, select_evictions, select_restorations};
+use crate::app::Action;
+use crate::{App, Result};
+
+/// A commit runs one more slice for each this many arrivals in it, so that imports cannot outrun eviction.
+const POSITIONS_PER_SLICE: u64 = 64;
+
+/// The progress of eviction. Losing it costs only a new plan.
+#[derive(Default)]
+pub(super) struct Budget {
+    phase: Phase,
+    /// The most free space at which evicted topics are not reviewed again, or `None` after a
+    /// change of the limits or priorities.
+    reviewed_free_bytes: Option<u64>,
+    /// The size of the files of evicted topics that wait for their deletion.
+    released_file_bytes: u64,
+}
+
+#[derive(Default)]
+enum Phase {
+    #[default]
+    WithinBudget,
+    /// The budget was exceeded, and the usage has not fallen to the target yet.
+    Evicting(VecDeque<Usage<Topic>>),
+    /// Nothing could be evicted at this usage.
+    Exhausted(u64),
+}
+
+impl Budget {
+    /// Discards the decisions that were based on the previous limits and priorities.
+    pub(super) fn invalidate_plan(&mut self) {
+        (self.phase, self.reviewed_free_bytes) = (Phase::WithinBudget, None);
+    }
+
+    pub(super) fn is_evicting(&self) -> bool {
+        matches!(self.phase, Phase::Evicting(_))
+    }
+
+    /// Runs slices of eviction in proportion to the uncommitted writes.
+    pub(super) fn enforce_limit(&mut self, app: &mut App) -> Result<()> {
+        if !app.has_pending_releases() {
+            self.released_file_bytes = 0;
+        }
+        for _ in 0..=app.store.count_uncommitted_arrivals() / POSITIONS_PER_SLICE {
+            if !self.run_slice(app)? {
+                break;
+            }
+        }
+        let is_exhausted = matches!(self.phase, Phase::Exhausted(_));
+        if app.store.set_eviction_exhausted(is_exhausted)? {
+            app.load_follows()?;
+            app.push_action(Action::RetryRefused);
+        }
+        Ok(())
+    }
+
+    /// Returns `false` if there is nothing more to do.
+    fn run_slice(&mut self, app: &mut App) -> Result<bool> {
+        let budget_bytes = app.store.get_policy().store_bytes_max;
+        let target_bytes = budget_bytes - budget_bytes / 20;
+        let (database_bytes, blobs) = (app.store.get_used_bytes()?, app.store.get_blobs());
+        blobs.set_budget(budget_bytes.saturating_sub(database_bytes))?;
+        let used_bytes = (database_bytes + blobs.get_used_bytes())
+            .saturating_sub(blobs.get_area_bytes(BlobArea::Cache) + self.released_file_bytes);
+        let free_bytes = target_bytes.saturating_sub(used_bytes);
+        match &mut self.phase {
+            Phase::Evicting(planned) => {
+                // Indexes free their pages late, so a plan that ignored them would evict too much.
+                if app.store.free_deleted_data()? {
+                    return Ok(true);
+                }
+                if used_bytes <= target_bytes {
+                    planned.clear();
+                } else if planned.is_empty() {
+                    *planned = plan_evictions(app, used_bytes - target_bytes)?.into();
+                }
+                if let Some(Usage {
+                    owner: topic,
+                    byte_count,
+                    ..
+                }) = planned.pop_front()
+                {
+                    tracing::info!(
+                        ?topic,
+                        byte_count,
+                        "evicted a topic to stay within store_bytes_max"
+                    );
+                    self.released_file_bytes +=
+                        app.measure_kept_files(Some(topic))?.values().sum::<u64>();
+                    app.store.evict_topic(EvictedTopic { topic, byte_count })?;
+                    app.release_removed_entries()?;
+                    app.push_action(Action::AnnounceRefusal(topic));
+                    update_subscription(app, topic);
+                    return Ok(true);
+                }
+                self.reviewed_free_bytes = Some(free_bytes);
+                self.phase = match used_bytes > budget_bytes {
+                    true => Phase::Exhausted(used_bytes),
+                    false => Phase::WithinBudget,
+                };
+            }
+            _ if used_bytes <= budget_bytes => {
+                self.phase = Phase::WithinBudget;
+                self.restore_topics(app, free_bytes, budget_bytes / 100)?;
+            }
+            Phase::Exhausted(planned_bytes)
+                if used_bytes <= *planned_bytes + budget_bytes / 100 => {}
+            _ => {
+                app.evict_replicas()?;
+                self.phase = Phase::Evicting(VecDeque::new());
+                return self.run_slice(app);
+            }
+        }
+        Ok(false)
+    }
+
+    /// Accepts the evicted topics that fit, once `step_bytes` more are free than at the last review.
+    fn restore_topics(&mut self, app: &mut App, free_bytes: u64, step_bytes: u64) -> Result<()> {
+        let reviewed_bytes = self.reviewed_free_bytes.replace(free_bytes);
+        if app.store.get_eviction_horizon().is_none() {
+            return Ok(());
+        }
+        let displaceable_users = match reviewed_bytes {
+            Some(reviewed_bytes) if free_bytes <= reviewed_bytes + step_bytes => {
+                self.reviewed_free_bytes = Some(free_bytes.min(reviewed_bytes));
+                return Ok(());
+            }
+            Some(_) => Vec::new(),
+            None => list_users(app, &app.measure_kept_files(None)?)?,
+        };
+        let get_priority = read_priorities(app)?;
+        let evicted = Vec::from_iter(app.store.list_evicted_topics()?.into_iter().filter_map(
+            move |EvictedTopic { topic, byte_count }| match topic {
+                Topic::User(user_id) | Topic::Inbox(user_id) => Some(Usage {
+                    owner: topic,
+                    priority: get_priority(&user_id),
+                    byte_count,
+                }),
+                _ => None,
+            },
+        ));
+        let topics = select_restorations(evicted, &displaceable_users, free_bytes);
+        app.store.restore_topics(&topics)?;
+        if !topics.is_empty() {
+            topics
+                .into_iter()
+                .for_each(|topic| update_subscription(app, topic));
+            app.push_action(Action::RetryRefused);
+        }
+        Ok(())
+    }
+}
+
+fn update_subscription(app: &mut App, topic: Topic) {
+    if let Topic::User(user_id) = topic {
+        app.update_user_subscription(user_id);
+    }
+}
+
+fn plan_evictions(app: &App, excess_bytes: u64) -> Result<Vec<Usage<Topic>>> {
+    let file_bytes = app.measure_kept_files(None)?;
+    let evicted = app.store.list_evicted_topics()?;
+    let evicted = BTreeSet::from_iter(evicted.iter().map(|evicted| evicted.topic));
+    select_evictions(&list_users(app, &file_bytes)?, excess_bytes, |user_id| {
+        let topics = app.store.measure_public_topics(user_id)?.into_iter();
+        Ok(topics
+            .filter(|(topic, _)| !evicted.contains(topic))
+            .map(|(topic, byte_count)| (topic, byte_count + file_bytes.get(&topic).unwrap_or(&0)))
+            .collect())
+    })
+}
+
+/// Lists the other users who have data here. `file_bytes` has the size of each topic's files.
+fn list_users(app: &App, file_bytes: &BTreeMap<Topic, u64>) -> Result<Vec<Usage<UserId>>> {
+    let get_priority = read_priorities(app)?;
+    let authors = app.store.list_author_sizes()?.into_iter();
+    Ok(authors
+        .filter(|(user_id, _)| *user_id != app.get_user_id())
+        .map(|(user_id, stored_bytes)| Usage {
+            owner: user_id,
+            priority: get_priority(&user_id),
+            byte_count: stored_bytes + file_bytes.get(&Topic::User(user_id)).unwrap_or(&0),
+        })
+        .collect())
+}
+
+fn read_priorities(app: &App) -> Result<impl Fn(&UserId) -> Priority> {
+    let admitted_ids = app.store.list_users(UserList::Admitted)?;
+    Ok(move |user_id: &UserId| Priority {
+        is_admitted: admitted_ids.binary_search(user_id).is_ok(),
+        is_followed: app.is_followed(user_id) || app.store.has_follower(user_id),
+    })
+}

@@ -1,0 +1,118 @@
+//! Evicting a user's public logs or inbox as a whole. The node decides which, and when.
+
+use serde::{Deserialize, Serialize};
+use shardfeed_core::codec::encode_value;
+use shardfeed_core::replica::Origin;
+use shardfeed_core::{Topic, UserId};
+
+use super::build_empty_head;
+use super::markers::Marker;
+use crate::authors::ROW_OVERHEAD_BYTES;
+use crate::{LogKind, LogRow, Store, StoreError};
+
+const NAMESPACE: &str = "volatile/evicted";
+
+/// A public topic that was deleted to free space, and is refused until it is restored.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct EvictedTopic {
+    /// A user's public logs or inbox.
+    pub topic: Topic,
+    /// Its size at the eviction. Its holders may have more.
+    pub byte_count: u64,
+}
+
+impl Store {
+    /// Returns the [`stored_bytes`](crate::AuthorUsage::stored_bytes) that evicting the public logs
+    /// of `user_id` would free, and those that evicting the inbox would.
+    pub fn measure_public_topics(&self, user_id: UserId) -> Result<[(Topic, u64); 2], StoreError> {
+        let author_key = self.find_author_key(&user_id)?;
+        let measure_logs = |condition: &str| {
+            let sql = format!(
+                "SELECT sum(?2 + coalesce((SELECT length(value) FROM certificates WHERE log = logs.key), 0)
+                     + coalesce((SELECT sum(?2 + length(payload)) FROM entries WHERE log = logs.key), 0))
+                 FROM logs WHERE author = ?1 AND {condition}"
+            );
+            (self.database)
+                .query_value::<u64>(&sql, (author_key, ROW_OVERHEAD_BYTES))
+                .map(Option::unwrap_or_default)
+        };
+        let [shard, public, envelope] =
+            [LogKind::Shard, LogKind::Public, LogKind::Envelope].map(|kind| kind as u8);
+        let topic = Topic::User(user_id);
+        // The public logs are usually the larger part, so the rest is measured instead.
+        let log_bytes = match self.list_logs_of_kind(&topic, LogKind::Shard)?.is_empty() {
+            true => 0,
+            false => (self.get_author_usage(&user_id)?.stored_bytes)
+                .saturating_sub(measure_logs(&format!("kind NOT IN ({shard}, {public})"))?),
+        };
+        let inbox_bytes = measure_logs(&format!("kind = {envelope}"))?;
+        Ok([(topic, log_bytes), (Topic::Inbox(user_id), inbox_bytes)])
+    }
+
+    /// Deletes the topic's shards, leaf logs and envelopes, and refuses new ones. The root,
+    /// revocations and fork proofs stay. [`Store::free_deleted_data`] frees the space.
+    pub fn evict_topic(&mut self, evicted: EvictedTopic) -> Result<(), StoreError> {
+        debug_assert!(evicted.topic.is_public());
+        let logs = self.list_topic_logs(&evicted.topic)?;
+        // The proof of a fork is verified with its log's certificate, and the row carries the flag.
+        let has_fork =
+            (logs.iter()).any(|log| log.kind != LogKind::Root && log.fork_sequence.is_some());
+        for mut log in logs {
+            self.counters.horizon_ms = self.counters.horizon_ms.max(log.activity_ms);
+            match log.kind {
+                LogKind::Public if has_fork => self.clear_log(&mut log)?,
+                LogKind::Public => self.delete_log_in_slices(&log)?,
+                LogKind::Shard if !has_fork => self.delete_log_in_slices(&log)?,
+                LogKind::Envelope => self.delete_log(&log)?,
+                LogKind::Marker if matches!(self.read_marker(&log)?, Marker::Branch(_)) => {
+                    self.delete_log(&log)?
+                }
+                _ => {}
+            }
+        }
+        if self.counters.horizon_ms == 0 {
+            self.counters.horizon_ms = self.wall_clock.now_ms.max(1);
+        }
+        self.needs_maintenance = true;
+        self.put_value(NAMESPACE, &encode_value(&evicted.topic), &evicted)
+    }
+
+    /// Accepts the data of the evicted `topics` again.
+    pub fn restore_topics(&mut self, topics: &[Topic]) -> Result<(), StoreError> {
+        for topic in topics {
+            self.delete_value(NAMESPACE, &encode_value(topic))?;
+        }
+        if self.counters.horizon_ms > 0 && self.list_evicted_topics()?.is_empty() {
+            self.database.begin_transaction()?;
+            self.counters.horizon_ms = 0;
+        }
+        Ok(())
+    }
+
+    /// Lists the topics that are evicted now.
+    pub fn list_evicted_topics(&self) -> Result<Vec<EvictedTopic>, StoreError> {
+        let values = self.list_values(NAMESPACE, &[])?;
+        Ok(values.into_iter().map(|(_, evicted)| evicted).collect())
+    }
+
+    /// Returns the time of the newest evicted entry, or `None` if no topic is evicted.
+    pub fn get_eviction_horizon(&self) -> Option<u64> {
+        Some(self.counters.horizon_ms).filter(|horizon_ms| *horizon_ms > 0)
+    }
+
+    /// Whether `topic` is evicted now.
+    pub fn is_evicted(&self, topic: &Topic) -> Result<bool, StoreError> {
+        Ok(self.counters.horizon_ms > 0
+            && (self.get_value::<EvictedTopic>(NAMESPACE, &encode_value(topic))?).is_some())
+    }
+
+    fn clear_log(&mut self, log: &mut LogRow) -> Result<(), StoreError> {
+        self.delete_entries(log, 0..=u64::MAX)?;
+        // The order time of each entry that is fetched again is at least this value.
+        log.activity_ms = 0;
+        let sql = "UPDATE logs SET activity_ms = 0 WHERE key = ?";
+        self.database.execute(sql, [log.key.0])?;
+        let hash = build_empty_head(log.head.log_id).hash;
+        self.set_head(log, 0, hash, Origin::Bundle)
+    }
+}
