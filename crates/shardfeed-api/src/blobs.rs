@@ -31,7 +31,7 @@ struct UploadQuery {
     /// Makes the file private to this group.
     #[param(value_type = Option<String>)]
     group_id: Option<GroupId>,
-    /// Stores a photo byte for byte, with its location and other metadata.
+    /// Stores a photo or video byte for byte, with its location and other metadata.
     #[serde(default)]
     keep_metadata: bool,
 }
@@ -46,7 +46,8 @@ struct UploadResponse {
 
 /// Store a file of up to 1 GiB on this device.
 ///
-/// A photo loses its location and other identifying metadata, and keeps its orientation.
+/// A photo or video loses its location and other identifying metadata. If that is not possible, it
+/// is refused with the reason `photo_metadata`.
 #[utoipa::path(post, path = "/v1/blobs", tag = "blobs", params(UploadQuery),
     request_body(content(("application/octet-stream"))),
     responses((status = OK, body = UploadResponse)))]

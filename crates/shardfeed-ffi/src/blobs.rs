@@ -55,7 +55,8 @@ impl Node {
 
 #[uniffi::export(async_runtime = "tokio")]
 impl BlobWriter {
-    /// Stores a photo byte for byte. By default it loses its location and other metadata.
+    /// Stores a photo or video byte for byte. By default it loses its location and other metadata,
+    /// and `finish` fails if that is not possible.
     async fn keep_metadata(&self) -> Result<()> {
         require_unfinished(self.0.lock().await.as_mut())?.keep_metadata();
         Ok(())

@@ -70,7 +70,7 @@ define_reasons! {
     DeviceRemoved: Forbidden,
     /// No reachable peer holds the file.
     FileUnavailable: NotFound,
-    /// The metadata of the photo cannot be removed.
+    /// The metadata of the photo or video cannot be removed. Ask the user before setting `keep_metadata`.
     PhotoMetadata: InvalidArgument,
     /// The operation needs a user other than this device's own.
     OwnUser: InvalidArgument,

@@ -24,7 +24,7 @@ pub(super) enum Command {
         /// Make the file private to this group [default: public]
         #[arg(long = "group")]
         group_id: Option<GroupId>,
-        /// Store a photo unchanged, with its location and other metadata
+        /// Store a photo or video unchanged, with its location and other metadata
         #[arg(long)]
         keep_metadata: bool,
     },

@@ -273,6 +273,36 @@ fn an_uploaded_photo_loses_its_metadata_by_default() {
 }
 
 #[test]
+fn an_uploaded_video_loses_its_location() {
+    let node = TestNode::start(&[]);
+    let encode_box = |box_type: &[u8], content: &[u8]| {
+        [&(content.len() as u32 + 8).to_be_bytes(), box_type, content].concat()
+    };
+    // The location spans two blocks and two buffers.
+    let media = encode_box(b"mdat", &generate_content(2 * MIB - 30));
+    let [video, expected] = [
+        encode_box(b"udta", b"+27.1234+100.5000/"),
+        encode_box(b"free", &[0; 18]),
+    ]
+    .map(|child| [media.clone(), encode_box(b"moov", &child)].concat());
+    assert_content(open_blob(&node, &upload_blob(&node, "", &video)), &expected);
+}
+
+#[test]
+fn a_file_that_cannot_be_cleaned_needs_keep_metadata() {
+    let node = TestNode::start(&[]);
+    let photo = [b"II*\0", &generate_content(8 * MIB)[..]].concat();
+    let result = node
+        .client()
+        .send(Method::POST, "/v1/blobs", None, &photo[..]);
+    assert!(assert_refused(result.map(|_| json!({})), 400).contains("TIFF"));
+    assert_content(
+        open_blob(&node, &upload_blob(&node, "keep_metadata=true", &photo)),
+        &photo,
+    );
+}
+
+#[test]
 fn subcommands_add_get_and_delete_a_file() {
     let node = TestNode::start(&[]);
     let [input, output] = ["照片.jpg", "copy.jpg"].map(|name| {

@@ -9,18 +9,20 @@ mod devices;
 mod export;
 mod feed;
 mod groups;
+mod media;
 mod mirrors;
-mod photo;
 mod social;
 mod storage;
 mod timeline;
+mod upload;
 
 use serde::Serialize;
 use shardfeed_core::{DeviceId, UserId};
 
-pub use self::blobs::{BlobReader, BlobWriter, StoredBlob};
+pub use self::blobs::BlobReader;
 pub use self::export::ReadableExport;
 pub use self::mirrors::{MirrorChangeFailure, MirrorChangeReport};
+pub use self::upload::{BlobWriter, StoredBlob};
 use crate::app::identity::DeviceState;
 use crate::engine::{IncompatibleHosts, PeerAddress, PeerSource, PeerStatus};
 use crate::{Error, Node, Result};

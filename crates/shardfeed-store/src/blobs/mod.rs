@@ -304,6 +304,25 @@ impl BlobUpload {
         Ok(())
     }
 
+    /// Returns the store that holds the upload.
+    pub fn get_store(&self) -> &Arc<BlobStore> {
+        &self.store
+    }
+
+    /// Returns the number of bytes added.
+    pub fn get_size(&self) -> u64 {
+        self.offset - BlobHasher::DATA_OFFSET
+    }
+
+    /// Reads the added block at `index`, or returns `None` if it is not readable.
+    pub fn read_block(&self, index: u64) -> Option<Vec<u8>> {
+        let block_bytes = shardfeed_core::blob::BLOCK_BYTES as u64;
+        let start = Some(BlobHasher::DATA_OFFSET + index * block_bytes)
+            .filter(|start| *start < self.offset)?;
+        self.store
+            .read_range(self.path, start..self.offset.min(start + block_bytes))
+    }
+
     /// Makes the upload durable as a public file, or as a private file of `group_id`.
     pub fn finish(mut self, group_id: Option<GroupId>) -> Result<BlobId, StoreError> {
         let blob = std::mem::take(&mut self.hasher).finish(group_id);

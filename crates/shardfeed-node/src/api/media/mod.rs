@@ -1,0 +1,101 @@
+//! Removes what identifies the location, time, camera and owner of a photo or video. The picture,
+//! the sound, the colour profile and the orientation stay.
+
+mod edits;
+mod isobmff;
+mod matroska;
+mod photo;
+
+use shardfeed_core::codec::DecodeError;
+
+pub(super) use self::edits::{Edits, Source};
+pub(super) use self::photo::{MAX_PHOTO_BYTES, remove_photo_metadata};
+use crate::{Error, Reason};
+
+/// The first bytes of formats that can hold a location and that no function here cleans.
+const UNSUPPORTED_SIGNATURES: [(&[u8], &str); 13] = [
+    (b"II*\0", "TIFF or raw"),
+    (b"MM\0*", "TIFF or raw"),
+    (b"II+\0", "BigTIFF"),
+    (b"MM\0+", "BigTIFF"),
+    (b"IIRO\x08", "raw"),
+    (b"IIU\0", "raw"),
+    (b"FUJIFILMCCD-RAW", "raw"),
+    (b"\0\0\0\x0cJXL ", "JPEG XL"),
+    (b"\0\0\0\x0cjP  ", "JPEG 2000"),
+    (b"8BPS\0", "Photoshop"),
+    (b"\x30\x26\xb2\x75\x8e\x66\xcf\x11", "ASF"),
+    (b"<?xpacket", "XMP"),
+    (b"<x:xmpmeta", "XMP"),
+];
+
+/// How a file's metadata is removed.
+#[derive(Clone, Copy)]
+pub(super) enum Removal {
+    /// The file is neither a photo nor a video.
+    NotNeeded,
+    /// By [`remove_photo_metadata`].
+    InMemory,
+    /// By the edits that this function lists. They move no byte, so the file's offsets stay valid.
+    InPlace(fn(&mut dyn Source) -> Result<Edits, CleanError>),
+    /// It cannot be removed from a file in the format with this name.
+    Unsupported(&'static str),
+}
+
+/// Why the metadata of a file cannot be removed.
+#[derive(Debug, thiserror::Error)]
+pub(super) enum CleanError {
+    #[error("it is in {0} format")]
+    Format(&'static str),
+    #[error("it has {0}")]
+    Content(&'static str),
+    #[error("it is malformed ({0})")]
+    Malformed(#[from] DecodeError),
+    #[error("it has {0} bytes, above the limit of {MAX_PHOTO_BYTES} for a photo")]
+    TooLarge(u64),
+    #[error("its temporary copy is not readable")]
+    Unreadable,
+}
+
+impl From<CleanError> for Error {
+    fn from(error: CleanError) -> Self {
+        Reason::PhotoMetadata.to_error(format!(
+            "the file may hold a location, which cannot be removed because {error}; \
+             convert it to JPEG or MP4, or set keep_metadata to store it unchanged"
+        ))
+    }
+}
+
+/// Selects the method for a file that starts with `bytes`.
+pub(super) fn select_removal(bytes: &[u8]) -> Removal {
+    let has_bytes = |offset: usize, expected: &[u8]| {
+        (bytes.get(offset..)).is_some_and(|rest| rest.starts_with(expected))
+    };
+    // Each packet starts with 0x47. The zero byte rules out text.
+    let has_packets = |offset: usize, packet_bytes: usize| {
+        (0..5).all(|index| has_bytes(offset + index * packet_bytes, b"\x47"))
+            && bytes[..packet_bytes].contains(&0)
+    };
+    let mut signatures = UNSUPPORTED_SIGNATURES.iter();
+    if photo::is_photo(bytes) {
+        Removal::InMemory
+    } else if has_bytes(4, b"ftypcrx ") {
+        Removal::Unsupported("raw")
+    } else if isobmff::is_container(bytes) {
+        Removal::InPlace(isobmff::list_edits)
+    } else if has_bytes(0, matroska::SIGNATURE) {
+        Removal::InPlace(matroska::list_edits)
+    } else if has_bytes(0, b"RIFF") && has_bytes(8, b"AVI ") {
+        Removal::Unsupported("AVI")
+    } else if has_packets(0, 188) || has_packets(4, 192) {
+        Removal::Unsupported("MPEG-TS")
+    } else if let Some((_, name)) = signatures.find(|(signature, _)| has_bytes(0, signature)) {
+        Removal::Unsupported(name)
+    } else {
+        Removal::NotNeeded
+    }
+}
+
+fn contains_any(bytes: &[u8], patterns: &[&[u8]]) -> bool {
+    (patterns.iter()).any(|pattern| memchr::memmem::find(bytes, pattern).is_some())
+}
