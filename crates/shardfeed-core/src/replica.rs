@@ -4,13 +4,11 @@
 //! The session finds which heads differ; the [`Replica`] encodes, verifies and stores the entries,
 //! certificates and proofs behind them.
 
-use std::collections::{BTreeMap, BTreeSet, BinaryHeap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::error::Error;
+use std::ops::RangeInclusive;
 
 use crate::{DeviceId, Hash, LogId, PeerKey, Subscription, Topic, UserId};
-
-/// The size limit of the result of [`Replica::describe_history`].
-pub const MAX_HISTORY_REQUEST_BYTES: usize = 32 << 10;
 
 /// One element of a topic's replicated state. For one `log_id`, a greater `sequence` supersedes a
 /// smaller one.
@@ -21,7 +19,7 @@ pub const MAX_HISTORY_REQUEST_BYTES: usize = 32 << 10;
 pub struct Head {
     /// The log. Ids are uniformly distributed unless an author grinds them.
     pub log_id: LogId,
-    /// The sequence of the last entry; the first entry has sequence 1.
+    /// The sequence of the last entry. The replica holds every entry from sequence 1 to it.
     pub sequence: u64,
     /// The hash of the last entry.
     pub hash: Hash,
@@ -132,37 +130,55 @@ pub struct Export {
     pub known_certificates: BTreeSet<Hash>,
     /// For the authors of a group's new logs, one log per device that the receiver holds.
     pub base_logs: BTreeMap<UserId, Vec<(DeviceId, LogId)>>,
-    /// The older entries that follow `pending`; see [`Replica::add_history`].
-    pub history: HistoryExport,
+    /// Which logs start with their newest entries.
+    pub excerpts: ExcerptPlan,
 }
 
 impl Export {
     /// Whether the last batch has been encoded.
     pub fn is_complete(&self) -> bool {
-        self.pending.is_empty() && self.history.gaps.is_empty()
+        self.pending.is_empty()
     }
 }
 
-/// The part of an [`Export`] that goes backwards in time.
-#[derive(Debug, Clone, Default)]
-pub struct HistoryExport {
-    /// Whether a long log that the receiver lacks starts with its newest entries.
-    pub is_newest_first: bool,
-    /// The number of a group's new logs that were started ahead of the other announcements.
-    pub recent_log_count: usize,
-    /// The ranges still to send, newest first.
-    pub gaps: BinaryHeap<HistoryGap>,
+/// Whether an [`Export`] sends excerpts: the newest entries of logs of which the receiver lacks many.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub enum ExcerptMode {
+    /// Every log goes in sequence order.
+    Disabled,
+    /// The entries before an excerpt follow the other logs.
+    BeforePrefix,
+    /// The entries before an excerpt are omitted.
+    WithoutPrefix,
 }
 
-/// Entries of a log that precede those that the receiver holds.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-pub struct HistoryGap {
-    /// The order time of the entry at `last_sequence`, in Unix milliseconds.
-    pub activity_ms: u64,
-    /// The log.
-    pub log_id: LogId,
-    /// The last sequence that the receiver lacks.
-    pub last_sequence: u64,
+/// The excerpts of an [`Export`].
+#[derive(Debug, Clone)]
+pub struct ExcerptPlan {
+    /// Whether there are any.
+    pub mode: ExcerptMode,
+    /// How many more logs may get an excerpt, or start before a group's remaining announcements.
+    pub recent_log_count: usize,
+    /// The last excerpt that was sent of each log.
+    pub sent: BTreeMap<LogId, RangeInclusive<u64>>,
+}
+
+impl Default for ExcerptPlan {
+    fn default() -> Self {
+        Self {
+            mode: ExcerptMode::Disabled,
+            recent_log_count: 1,
+            sent: BTreeMap::new(),
+        }
+    }
+}
+
+impl ExcerptPlan {
+    /// Allows excerpts of the next `log_count` logs, and raises the mode to `mode`.
+    pub fn add_logs(&mut self, log_count: usize, mode: ExcerptMode) {
+        self.mode = self.mode.max(mode);
+        self.recent_log_count += log_count;
+    }
 }
 
 /// The result of importing a batch that showed no misbehaviour.
@@ -282,18 +298,9 @@ pub trait Replica {
         explicit: bool,
     ) -> Result<Export, ReplicaError>;
 
-    /// Returns the opaque request that a pull carries to [`Replica::add_history`], at most
-    /// [`MAX_HISTORY_REQUEST_BYTES`]. It names the older entries that this replica lacks and wants.
-    /// While there are any, the fingerprint differs from a complete replica's and has less weight.
-    /// An empty request asks for every log in sequence order.
-    fn describe_history(&mut self, _subscription: &Subscription) -> Result<Vec<u8>, ReplicaError> {
-        Ok(Vec::new())
-    }
-
-    /// Makes a new `export` answer the receiver's `request`: long logs start with their newest
-    /// entries, and older ones follow backwards in time until [`Export::is_complete`].
-    fn add_history(&mut self, _export: &mut Export, _request: &[u8]) -> Result<(), ReplicaError> {
-        Ok(())
+    /// Whether a log of `topic` has an excerpt that its prefix has not reached.
+    fn has_excerpts(&mut self, _topic: &Topic) -> Result<bool, ReplicaError> {
+        Ok(false)
     }
 
     /// Returns the time of the log's newest entry in Unix milliseconds, or 0 if it has none.

@@ -55,6 +55,8 @@ struct EntryQuery {
     group_id: Option<GroupId>,
     #[uniffi(default = None)]
     log_id: Option<LogId>,
+    #[uniffi(default = false)]
+    include_excerpts: bool,
 }
 
 #[uniffi::remote(Record)]
@@ -68,6 +70,7 @@ struct Entry {
     group_id: Option<GroupId>,
     content: JsonObject,
     late: bool,
+    is_excerpt: bool,
 }
 
 #[uniffi::remote(Record)]
@@ -89,6 +92,8 @@ struct TimelineQuery {
     order: Option<EntryOrder>,
     #[uniffi(default = None)]
     from: Option<Hash>,
+    #[uniffi(default = false)]
+    include_excerpts: bool,
 }
 
 #[uniffi::remote(Record)]

@@ -17,16 +17,13 @@ pub(crate) struct LogRange {
     pub(crate) last_sequence: u64,
 }
 
-/// Lists the entries that a commit with `changes` added. Older entries of a log arrive without a
-/// new head, and their range is then the whole log.
+/// Lists the entries that a commit with `changes` added.
 pub(crate) fn list_appended_ranges(changes: &[TopicChange]) -> impl Iterator<Item = LogRange> {
     let ranges = changes.iter().flat_map(|changes| {
         changes.heads.iter().map(|change| LogRange {
             topic: changes.topic,
             log_id: change.head.log_id,
-            previous_sequence: (change.previous_sequence)
-                .filter(|&sequence| sequence != change.head.sequence)
-                .unwrap_or(0),
+            previous_sequence: change.previous_sequence.unwrap_or(0),
             last_sequence: change.head.sequence,
         })
     });

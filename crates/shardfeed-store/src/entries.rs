@@ -3,9 +3,9 @@
 use std::ops::{ControlFlow, RangeInclusive};
 
 use rusqlite::Row;
-use shardfeed_core::Hash;
 use shardfeed_core::log::{EntryKind, MAX_CLOCK, PLAUSIBLE_CLOCK_MS_MIN, PayloadHeader};
 use shardfeed_core::replica::Origin;
+use shardfeed_core::{Hash, Topic};
 
 use crate::authors::ROW_OVERHEAD_BYTES;
 use crate::database::{INTEGER_MAX, compute_checksum, verify_checksum};
@@ -61,48 +61,23 @@ impl Store {
         log: &mut LogRow,
         entries: &[EntryRow<impl AsRef<[u8]>>],
     ) -> Result<usize, StoreError> {
-        self.insert_bounded_entries(log, entries, INTEGER_MAX)
+        self.insert_rows(log, entries, true)
     }
 
-    /// Inserts consecutive `entries` that are not stored and lie below the head, with order times
-    /// between those of their neighbours.
-    pub(crate) fn insert_older_entries(
+    /// Like [`Store::insert_entries`], but no count and no activity time covers the `entries`.
+    pub(crate) fn insert_excerpt_entries(
+        &mut self,
+        log: &LogRow,
+        entries: &[EntryRow<impl AsRef<[u8]>>],
+    ) -> Result<usize, StoreError> {
+        self.insert_rows(&mut log.clone(), entries, false)
+    }
+
+    fn insert_rows(
         &mut self,
         log: &mut LogRow,
         entries: &[EntryRow<impl AsRef<[u8]>>],
-    ) -> Result<(), StoreError> {
-        let bounds = self.database.query_row(
-            "SELECT (SELECT order_ms FROM entries WHERE log = ?1 AND sequence < ?2
-                     AND order_ms IS NOT NULL ORDER BY sequence DESC LIMIT 1),
-                    (SELECT order_ms FROM entries WHERE log = ?1 AND sequence > ?2
-                     AND order_ms IS NOT NULL ORDER BY sequence LIMIT 1)",
-            (log.key.0, entries[0].sequence),
-            |row| Ok(<(Option<u64>, Option<u64>)>::try_from(row)?),
-        )?;
-        let (previous_ms, next_ms) = bounds.unwrap_or_default();
-        let mut older = LogRow {
-            activity_ms: previous_ms.unwrap_or(0),
-            ..log.clone()
-        };
-        self.insert_bounded_entries(&mut older, entries, next_ms.unwrap_or(INTEGER_MAX))?;
-        if older.activity_ms > log.activity_ms {
-            log.activity_ms = older.activity_ms;
-            let sql = "UPDATE logs SET activity_ms = ? WHERE key = ?";
-            self.database.execute(sql, (log.activity_ms, log.key.0))?;
-        }
-        Ok(())
-    }
-
-    /// Whether `time_ms` lies after the wall clock, unless that is unset.
-    pub(crate) fn is_in_future(&self, time_ms: u64) -> bool {
-        (PLAUSIBLE_CLOCK_MS_MIN..time_ms).contains(&self.wall_clock.now_ms)
-    }
-
-    fn insert_bounded_entries(
-        &mut self,
-        log: &mut LogRow,
-        entries: &[EntryRow<impl AsRef<[u8]>>],
-        order_ms_max: u64,
+        is_counted: bool,
     ) -> Result<usize, StoreError> {
         let (mut row_count, mut content_count, mut stored_bytes) = (0, 0, 0);
         for entry in entries {
@@ -111,7 +86,6 @@ impl Store {
                 None
             } else {
                 self.compute_order_time(log, entry.sequence, payload)?
-                    .map(|order_ms| order_ms.min(order_ms_max))
             };
             let position = self.allocate_position();
             let inserted_count = self.database.execute(
@@ -130,7 +104,7 @@ impl Store {
             )?;
             if inserted_count > 0 {
                 row_count += 1;
-                content_count += i64::from(order_ms.is_some());
+                content_count += i64::from(is_counted && order_ms.is_some());
                 stored_bytes += ROW_OVERHEAD_BYTES + payload.len() as i64;
                 log.activity_ms = order_ms.unwrap_or(log.activity_ms);
             }
@@ -168,6 +142,23 @@ impl Store {
         .max(log.activity_ms);
         self.check_order_time(log, sequence, order_ms, header.logical_clock)?;
         Ok(Some(order_ms))
+    }
+
+    /// Whether the entries of `topic` count more than `limit_bytes` against their authors' quotas.
+    pub fn exceeds_size(&self, topic: &Topic, limit_bytes: u64) -> Result<bool, StoreError> {
+        let mut stored_bytes = 0;
+        self.database.visit_rows(
+            "SELECT length(payload) FROM entries WHERE log > ?1 << 32 AND log < (?1 + 1) << 32",
+            [self.find_topic_key(topic)?],
+            |row| {
+                stored_bytes += ROW_OVERHEAD_BYTES as u64 + row.get::<_, u64>(0)?;
+                Ok(match stored_bytes > limit_bytes {
+                    true => ControlFlow::Break(()),
+                    false => ControlFlow::Continue(()),
+                })
+            },
+        )?;
+        Ok(stored_bytes > limit_bytes)
     }
 
     /// Returns the entry of `log` at `sequence`.
@@ -286,7 +277,7 @@ impl Store {
             if let Some(order_ms) = order_ms {
                 self.remove_from_timeline(log, order_ms, sequence, position)?;
                 self.mark_stale_postings(position)?;
-                self.update_topic(&log.topic, -1)?;
+                self.update_topic(&log.topic, -i64::from(sequence <= log.head_sequence))?;
             }
         }
         self.remove_relations(encode_range(log.key, sequences))

@@ -112,14 +112,8 @@ impl Buckets {
 }
 
 impl Store {
-    /// Returns the hash of the subscription's heads and of the history that is still wanted; all
-    /// zeros if it has no heads.
+    /// Returns the hash of the subscription's heads; all zeros if it has none.
     pub fn read_fingerprint(&mut self, subscription: &Subscription) -> Result<Hash, StoreError> {
-        let fingerprint = self.read_head_fingerprint(subscription)?;
-        self.subtract_missing_history(subscription, fingerprint)
-    }
-
-    fn read_head_fingerprint(&mut self, subscription: &Subscription) -> Result<Hash, StoreError> {
         let Some(state) = self.load_topic(&subscription.topic)? else {
             return Ok(Hash::default());
         };

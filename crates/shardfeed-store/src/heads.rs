@@ -172,7 +172,7 @@ impl Store {
         )
     }
 
-    pub(crate) fn select_heads<T>(
+    fn select_heads<T>(
         &self,
         subscription: &Subscription,
         condition: &str,
@@ -181,7 +181,7 @@ impl Store {
     ) -> Result<Vec<T>, StoreError> {
         let filter = ScopeFilter::new(subscription);
         let sql = format!(
-            "SELECT log_id, sequence, hash, checksum, scope, purpose, key, created_position, first_sequence
+            "SELECT log_id, sequence, hash, checksum, scope, purpose, key, created_position
              FROM logs WHERE {condition}"
         );
         let mut heads = Vec::new();

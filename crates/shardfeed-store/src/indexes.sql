@@ -1,8 +1,5 @@
 -- The tables and indexes that schema version 2 adds. The migration from version 1 also runs this file.
 
-CREATE INDEX partial_logs ON logs (key) WHERE first_sequence IS NOT NULL;
-CREATE INDEX incomplete_logs ON logs (key) WHERE wants_history;
-
 -- Deleted rows of logs whose entries are still being deleted.
 CREATE TABLE removed_logs (
     key INTEGER PRIMARY KEY,

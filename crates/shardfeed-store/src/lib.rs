@@ -13,7 +13,6 @@ mod database;
 mod directory;
 mod entries;
 mod error;
-mod eviction;
 mod fingerprint;
 mod heads;
 mod hosted;
@@ -53,9 +52,7 @@ pub use query::{
 };
 pub use records::{KeyValue, RecordOwner};
 pub use recovery::{IDENTITY_NAMESPACE, VOLATILE_NAMESPACE_PREFIX};
-pub use replica::{
-    EvictedTopic, FetchOrder, ImportError, Insertion, MAX_BRANCHES, MAX_INBOX_ENVELOPES,
-};
+pub use replica::{EvictedTopic, ImportError, Insertion, MAX_BRANCHES, MAX_INBOX_ENVELOPES};
 pub use transaction::Savepoint;
 
 /// One node's database.
@@ -75,15 +72,9 @@ pub struct Store {
     /// The WAL length at which a commit runs a checkpoint.
     checkpoint_page_count: u64,
     page_bytes: u64,
-    fetch_order: FetchOrder,
-    /// Whether a source lacked history that is wanted.
-    has_unavailable_history: bool,
-    /// While history is requested again, the logs whose start a source lacked, with their first sequence.
-    history_retry: Option<std::collections::BTreeMap<LogKey, u64>>,
-    older_ranges: Vec<(LogKey, std::ops::RangeInclusive<u64>)>,
-    /// For each log, its head and the time when a range beyond a gap after that head was first offered.
-    gap_offers: std::collections::BTreeMap<LogKey, (u64, u64)>,
-    eviction: eviction::Eviction,
+    /// False only if the table `excerpts` is empty.
+    may_have_excerpts: bool,
+    excerpt_topics: std::collections::BTreeSet<shardfeed_core::Topic>,
     /// The arrival position at the last commit.
     committed_position: u64,
     /// Whether [`Store::run_maintenance`] may have work.

@@ -134,7 +134,7 @@ pub struct LogRow {
     pub key: LogKey,
     /// The topic that the row belongs to.
     pub topic: Topic,
-    /// The current head.
+    /// The current head. Every entry up to it is stored.
     pub head: Head,
     /// What the row stands for.
     pub kind: LogKind,
@@ -151,11 +151,6 @@ pub struct LogRow {
     pub visible_limit: Option<u64>,
     /// The first sequence at which two signed chains are known to differ.
     pub fork_sequence: Option<u64>,
-    /// The first sequence of the gapless range that is held up to the head. It is above 1 while
-    /// older entries have not been fetched, and after their eviction.
-    pub first_sequence: u64,
-    /// Whether the entries before `first_sequence` are being fetched.
-    pub wants_history: bool,
     pub(crate) author_key: i64,
 }
 
@@ -165,8 +160,7 @@ macro_rules! select_log_columns {
         concat!(
             "SELECT log_id, logs.sequence, logs.hash, logs.checksum, scope, purpose, logs.key, kind, \
              logs.position, activity_ms, visible_limit, fork_sequence, author, \
-             visible_limit IS ~visible_limit_check AND fork_sequence IS ~fork_sequence_check \
-             AND first_sequence IS ~first_sequence_check, first_sequence, wants_history",
+             visible_limit IS ~visible_limit_check AND fork_sequence IS ~fork_sequence_check",
             $($rest),+
         )
     };
@@ -189,6 +183,11 @@ impl LogRow {
             .sequence
             .min(common_length)
             .min(self.visible_limit.unwrap_or(u64::MAX))
+    }
+
+    /// Whether entries beyond the head may be shown. A cut-off or a fork hides them.
+    pub fn is_excerpt_visible(&self) -> bool {
+        self.visible_limit.is_none() && self.fork_sequence.is_none()
     }
 
     /// Returns the group of a row in a group's topic.
@@ -214,7 +213,7 @@ impl LogRow {
 }
 
 pub(crate) fn decode_log(row: &Row<'_>) -> Result<LogRow, StoreError> {
-    decode_log_of_topic(row, decode_topic(row, 17)?)
+    decode_log_of_topic(row, decode_topic(row, 15)?)
 }
 
 /// Returns the author of all rows of `topic`. Only a group has several.
@@ -231,7 +230,7 @@ pub(crate) fn get_sole_author(topic: &Topic) -> Option<UserId> {
 pub(crate) fn decode_log_of_topic(row: &Row<'_>, topic: Topic) -> Result<LogRow, StoreError> {
     if !row.get::<_, bool>(13)? {
         return Err(StoreError::Damaged(
-            "a cut-off, fork sequence or first sequence in logs fails its check".into(),
+            "a cut-off or fork sequence in logs fails its check".into(),
         ));
     }
     Ok(LogRow {
@@ -240,13 +239,11 @@ pub(crate) fn decode_log_of_topic(row: &Row<'_>, topic: Topic) -> Result<LogRow,
         key: LogKey(row.get(6)?),
         topic,
         kind: LogKind::from_code(row.get(7)?)?,
-        author: get_sole_author(&topic).map_or_else(|| row.get(16).map(UserId), Ok)?,
+        author: get_sole_author(&topic).map_or_else(|| row.get(14).map(UserId), Ok)?,
         position: row.get(8)?,
         activity_ms: row.get(9)?,
         visible_limit: row.get(10)?,
         fork_sequence: row.get(11)?,
-        first_sequence: row.get::<_, Option<u64>>(14)?.unwrap_or(1),
-        wants_history: row.get(15)?,
         author_key: row.get(12)?,
     })
 }

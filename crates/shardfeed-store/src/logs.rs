@@ -81,8 +81,6 @@ impl Store {
             activity_ms: 0,
             visible_limit: (kind == LogKind::Group).then_some(0),
             fork_sequence: None,
-            first_sequence: 1,
-            wants_history: false,
             author_key,
         };
         let (sequence, hash, checksum) = encode_head(&head);
@@ -277,8 +275,9 @@ impl Store {
         self.delete_log_row(log)
     }
 
-    /// Deletes `log` with its certificate and records, but not its entries.
+    /// Deletes `log` with its certificate, records and excerpts, but not its prefix.
     pub(crate) fn delete_log_row(&mut self, log: &LogRow) -> Result<(), StoreError> {
+        self.delete_excerpts(log)?;
         self.record_shrunk_log(log);
         let certificate_bytes = self.get_certificate(log.key)?.len() as i64;
         for sql in [

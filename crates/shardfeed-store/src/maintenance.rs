@@ -100,6 +100,7 @@ impl Store {
                 author_key: row.get(2)?,
                 feed: row.get(3)?,
                 rank: row.get(4)?,
+                head_sequence: u64::MAX,
             })
         })
     }

@@ -5,6 +5,8 @@
 //! `timeline_v1` exists until the last of them, so an interrupted migration continues at the next
 //! start. The term index is then built in the background.
 
+mod ranges;
+
 use rusqlite::Connection;
 
 use crate::open::{CHECKED_ON_OPEN_BYTES_MAX, SCHEMA_VERSION};
@@ -34,17 +36,11 @@ const SLICE_ENTRY_COUNT: usize = 65_536;
 
 /// Lets the queries of this release read the logs of a damaged database of version 1.
 pub(crate) fn emulate_current_schema(connection: &Connection) -> rusqlite::Result<()> {
-    if connection
-        .prepare("SELECT first_sequence FROM logs")
-        .is_ok()
-    {
+    if connection.prepare("SELECT 1 FROM removed_logs").is_ok() {
         return Ok(());
     }
     connection.execute_batch(
-        "PRAGMA temp_store = MEMORY;
-         CREATE TEMP TABLE removed_logs (key INTEGER PRIMARY KEY);
-         CREATE TEMP VIEW logs AS SELECT *, NULL AS first_sequence, NULL AS first_sequence_check,
-             0 AS wants_history, NULL AS gap_ms FROM main.logs",
+        "PRAGMA temp_store = MEMORY; CREATE TEMP TABLE removed_logs (key INTEGER PRIMARY KEY)",
     )
 }
 
@@ -97,11 +93,17 @@ impl Store {
     }
 
     fn migrate_to_version_3(&mut self) -> Result<(), StoreError> {
+        let partial_logs = self.list_partial_logs()?;
         self.database.begin_transaction()?;
         let connection = &self.database.connection;
         connection.execute_batch(include_str!("migration_3.sql"))?;
         connection.execute_batch("PRAGMA user_version = 3")?;
         self.reload_state()?;
+        for key in partial_logs {
+            if let Some(mut log) = self.get_log_by_key(key)? {
+                self.convert_ranges(&mut log)?;
+            }
+        }
         self.commit().map(drop)
     }
 

@@ -48,11 +48,7 @@ CREATE TABLE logs (
     fork_sequence INTEGER,
     -- The bitwise complements of the two columns above, which detect damage to them.
     visible_limit_check INTEGER,
-    fork_sequence_check INTEGER,
-    first_sequence INTEGER, -- NULL if the log is held from sequence 1
-    first_sequence_check INTEGER,
-    wants_history INTEGER NOT NULL DEFAULT 0,
-    gap_ms INTEGER -- no entry before first_sequence is newer
+    fork_sequence_check INTEGER
 );
 CREATE INDEX logs_by_id ON logs (key >> 32, substr(log_id, 1, 6));
 CREATE INDEX logs_by_author ON logs (author);
@@ -72,6 +68,15 @@ CREATE TABLE entries (
     payload BLOB NOT NULL
 );
 CREATE UNIQUE INDEX entries_by_log ON entries (log, sequence);
+
+-- The first entry of each gapless range of entries beyond the head of a log.
+CREATE TABLE excerpts (
+    log INTEGER NOT NULL,
+    first_sequence INTEGER NOT NULL,
+    previous_hash BLOB NOT NULL,
+    checksum INTEGER NOT NULL,
+    PRIMARY KEY (log, first_sequence)
+) WITHOUT ROWID;
 
 -- owner is authors.key, logs.key or topics.key << 32; the three ranges are disjoint.
 CREATE TABLE records (

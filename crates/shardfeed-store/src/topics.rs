@@ -23,8 +23,6 @@ pub(crate) struct TopicState {
     pub(crate) fingerprints: FingerprintCache,
     /// The result of [`Store::read_latest_activity`], cached until a head changes.
     pub(crate) latest_activity_ms: Option<u64>,
-    /// Whether any log of the topic wants history, if that is known.
-    pub(crate) wants_history: Option<bool>,
 }
 
 impl Store {
@@ -167,7 +165,6 @@ fn decode_state(row: &rusqlite::Row<'_>) -> Result<TopicState, StoreError> {
         position: row.get(1)?,
         fingerprints: Default::default(),
         latest_activity_ms: None,
-        wants_history: None,
     })
 }
 

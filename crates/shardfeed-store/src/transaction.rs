@@ -52,7 +52,6 @@ impl Store {
             return Err(error);
         }
         self.committed_position = self.counters.position;
-        self.older_ranges.clear();
         self.run_pending_checkpoint();
         if self.key_copy == KeyCopyState::IdentityStale {
             self.save_key_copy();
@@ -194,6 +193,8 @@ impl Store {
         self.last_insertion = None;
         self.topic_without_pending_tombstones = None;
         self.pending_usage.clear();
+        self.may_have_excerpts =
+            self.database.query_value("SELECT 1 FROM excerpts", [])? == Some(true);
         let metadata = self.database.query_row(
             "SELECT incarnation, position, entry_count, log_count, timeline_position,
                  search_position, relation_count, horizon_ms FROM metadata",

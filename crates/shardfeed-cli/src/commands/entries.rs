@@ -42,6 +42,9 @@ pub(super) enum Command {
         /// With "arrival", --after takes the last entry id seen and lists all that came since
         #[arg(long, value_parser = ["oldest", "newest", "arrival"])]
         order: Option<String>,
+        /// Also list the newest entries of logs whose older ones have not arrived
+        #[arg(long)]
+        include_excerpts: bool,
         #[command(flatten)]
         page: PageArguments,
     },
@@ -116,11 +119,16 @@ pub(super) fn run_command(context: &Context, command: Command) -> Result<()> {
             purpose,
             log_id,
             order,
+            include_excerpts,
             page,
         } => {
             let parameters = [
                 ("purpose", purpose),
                 ("order", order),
+                (
+                    "include_excerpts",
+                    include_excerpts.then(|| true.to_string()),
+                ),
                 ("log_id", log_id.map(|id| id.to_string())),
             ];
             let path = append_query(&filter.append_query("/v1/entries"), parameters);

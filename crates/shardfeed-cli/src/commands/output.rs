@@ -92,6 +92,9 @@ fn format_entry(entry: &Value) -> String {
     if let Some(branch) = entry["branch"].as_u64() {
         lines[0] += &format!("  fork branch {branch}");
     }
+    if entry["is_excerpt"] == true {
+        lines[0] += "  excerpt";
+    }
     match entry["content"]["text"].as_str() {
         Some(text) => lines.extend(text.lines().map(escape_text)),
         None => lines.push(format_cell(&entry["content"])),

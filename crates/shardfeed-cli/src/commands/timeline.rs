@@ -24,6 +24,9 @@ pub(super) enum Command {
         /// Start at this entry
         #[arg(long, value_name = "ENTRY_ID")]
         from: Option<Hash>,
+        /// Also list the newest entries of logs whose older ones have not arrived
+        #[arg(long)]
+        include_excerpts: bool,
         #[command(flatten)]
         page: PageArguments,
     },
@@ -79,11 +82,16 @@ pub(super) fn run_command(context: &Context, command: Command) -> Result<()> {
             reply_to,
             order,
             from,
+            include_excerpts,
             page,
         } => {
             let parameters = [
                 ("reply_to", reply_to.map(|entry_id| entry_id.to_string())),
                 ("order", order),
+                (
+                    "include_excerpts",
+                    include_excerpts.then(|| true.to_string()),
+                ),
                 ("from", from.map(|entry_id| entry_id.to_string())),
             ];
             let path = append_query(&filter.append_query("/v1/timeline"), parameters);

@@ -3,7 +3,7 @@
 use super::content::ContentReader;
 use super::encode::write_run;
 use super::{
-    BatchRecord, CompactRun, Context, Envelope, HistoryStart, MAX_BATCH_BYTES, MAX_ENVELOPE_BYTES,
+    BatchRecord, CompactRun, Context, Envelope, MAX_BATCH_BYTES, MAX_ENVELOPE_BYTES,
     PREFIX_LENGTHS, RootHistory, SEQUENCE_MODULUS, SequenceHint, tag,
 };
 use crate::codec::{DecodeError, Reader};
@@ -43,17 +43,25 @@ pub fn decode_batch_with_key(
     let mut context = Context::default();
     let mut records = Vec::new();
     while !reader.is_empty() {
-        records.push(read_record(&mut reader, &mut context, content.as_mut())?);
+        match reader.read_u8()? {
+            tag::HISTORY_START => _ = (Hash::decode(&mut reader)?, reader.read_varint()?),
+            tag => records.push(read_record(
+                &mut reader,
+                tag,
+                &mut context,
+                content.as_mut(),
+            )?),
+        }
     }
     Ok(records)
 }
 
 fn read_record(
     reader: &mut Reader<'_>,
+    tag: u8,
     context: &mut Context,
     content: Option<&mut ContentReader>,
 ) -> Result<BatchRecord, DecodeError> {
-    let tag = reader.read_u8()?;
     Ok(match tag {
         tag::ROOT_ENTRY => BatchRecord::RootEntry(Box::new(Record::decode(reader)?)),
         tag::CERTIFICATE | tag::COMPACT_CERTIFICATE => {
@@ -97,10 +105,6 @@ fn read_record(
         tag::PACKED_RUN..=tag::PACKED_RUN_LAST | tag::PACKED_ENTRY.. if content.is_some() => {
             BatchRecord::CompactRun(read_compact_run(reader, tag, content)?)
         }
-        tag::HISTORY_START => BatchRecord::HistoryStart(HistoryStart {
-            log_id: LogId(reader.read_array()?),
-            first_sequence: reader.read_varint()?,
-        }),
         tag::DETACHED_RUN => {
             let previous_hash = Some(Hash::decode(reader)?);
             let run = match reader.read_u8()? {

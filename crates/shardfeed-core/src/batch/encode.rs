@@ -2,7 +2,7 @@
 
 use super::content::ContentWriter;
 use super::{
-    Context, DeltaAnnouncement, Envelope, HistoryStart, InboxCeiling, PREFIX_LENGTHS, RootHistory,
+    Context, DeltaAnnouncement, Envelope, InboxCeiling, PREFIX_LENGTHS, RootHistory,
     SEQUENCE_MODULUS, tag,
 };
 use crate::UserId;
@@ -192,13 +192,6 @@ impl BatchWriter {
     /// Like [`Self::write_packed_run`], with the previous hash, for a receiver that lacks it.
     pub fn write_detached_run(&mut self, run: &Run, prefix_length: usize, author: &UserId) {
         self.write_prefixed_run(run, prefix_length, Some(author), true);
-    }
-
-    /// Appends the statement that the sender has no older entries of a log.
-    pub fn write_history_start(&mut self, start: &HistoryStart) {
-        self.output.push(tag::HISTORY_START);
-        self.output.extend(start.log_id.0);
-        write_varint(&mut self.output, start.first_sequence);
     }
 
     fn write_prefixed_run(

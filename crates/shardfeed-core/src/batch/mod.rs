@@ -26,7 +26,7 @@ use crate::tree::{
     AncestryProof, DeviceCertificate, DeviceProof, ForkProof, RecentHistory, RootEntry,
     ShardDescriptor, ShardEntry,
 };
-use crate::{DeviceId, Hash, LogId, UserId};
+use crate::{DeviceId, Hash, UserId};
 
 /// The largest batch. It leaves room for framing in one message.
 pub const MAX_BATCH_BYTES: usize = 240 * 1024;
@@ -55,6 +55,7 @@ mod tag {
     pub(super) const CONTENT_BLOCK: u8 = 13;
     pub(super) const COMPACT_CERTIFICATE: u8 = 14;
     pub(super) const DELTA_ANNOUNCEMENT: u8 = 15;
+    /// Only bundles of release 0.2.0 have it. It is skipped.
     pub(super) const HISTORY_START: u8 = 0x3c;
     /// It is followed by a previous hash and a compact or packed run.
     pub(super) const DETACHED_RUN: u8 = 0x3d;
@@ -101,8 +102,6 @@ pub enum BatchRecord {
     ExplicitRun(Run),
     /// A run that the receiver completes from its copy of the log.
     CompactRun(CompactRun),
-    /// The sender has no older entries of a log.
-    HistoryStart(HistoryStart),
     /// Stands for a whole batch whose content block is sealed under another epoch's key.
     Unreadable,
 }
@@ -121,15 +120,6 @@ pub enum RootHistory {
         /// Its path in the later entry's history.
         path: AncestryProof,
     },
-}
-
-/// The sender's statement that it neither holds nor fetches the start of a log.
-#[derive(Debug, Clone, Copy, PartialEq, Eq)]
-pub struct HistoryStart {
-    /// The log.
-    pub log_id: LogId,
-    /// The first sequence that the sender holds.
-    pub first_sequence: u64,
 }
 
 /// A sealed message in a user's inbox.

@@ -207,7 +207,7 @@ impl Replica for SnapshotReplica<'_> {
             explicit,
             is_packed: false,
             base_logs: Default::default(),
-            history: Default::default(),
+            excerpts: Default::default(),
             known_certificates: Default::default(),
         })
     }

@@ -182,20 +182,10 @@ impl Simulation<'_> {
                 .has_change(self.model.nodes[&node].user, ChangeKind::Departure));
             let is_evictable =
                 self.has_budget(node) && entry.author.user != self.model.nodes[&node].user;
-            let topic = match entry.feed {
-                Feed::Group(group) => Topic::Group(self.model.groups[&group].group_id),
-                _ => Topic::User(self.model.users[&entry.author.user].user_id),
-            };
-            // A node takes the newer range of a source that has evicted what lies between.
-            let is_before_gap = self.model.has_evictions
-                && (self.network.get_store(self.get_index(node)))
-                    .get_log(&topic, &entry.receipt.log_id)?
-                    .is_some_and(|log| log.first_sequence > entry.receipt.sequence);
             require!(
                 self,
                 Withdrawal,
                 is_evictable
-                    || is_before_gap
                     || entry.is_deleted()
                     || has_left
                     || self.model.users[&entry.author.user].may_fork,

@@ -31,10 +31,6 @@ impl Commits {
             // One commit lists a log once for each origin, in any order.
             let (previous_sequence, commits) = self.get_log(&range);
             *previous_sequence = range.previous_sequence.min(*previous_sequence);
-            // It is unknown which entries a step of history added, so all get its time.
-            if range.previous_sequence == 0 {
-                commits.retain(|&(sequence, _)| sequence > range.last_sequence);
-            }
             let is_covered = commits.last().is_some_and(|&(sequence, commit_time_s)| {
                 commit_time_s == Some(time_s) && sequence >= range.last_sequence
             });
@@ -95,7 +91,10 @@ pub(super) struct Auditor<'a> {
 
 impl Auditor<'_> {
     /// Returns the planned entry that equals `entry` in content, author and target, and its file.
-    fn identify_entry(&self, entry: &ShownEntry) -> Option<(EntryIndex, Option<BlobId>)> {
+    pub(super) fn identify_entry(
+        &self,
+        entry: &ShownEntry,
+    ) -> Option<(EntryIndex, Option<BlobId>)> {
         let Worker { plan, author, .. } = self.worker;
         let identified = plan.identify_content(&entry.content).filter(|&(index, _)| {
             let planned = plan.traffic.get_entry(index);

@@ -124,6 +124,7 @@ impl Join<'_> {
 fn has_message(app: &mut App, group_id: GroupId) -> Result<bool> {
     let query = EntryQuery {
         group_id: Some(group_id),
+        include_excerpts: true,
         ..EntryQuery::default()
     };
     Ok(!app

@@ -7,6 +7,7 @@ use std::time::Duration;
 use anyhow::Context;
 use parking_lot::Mutex;
 use shardfeed_node::Node;
+use shardfeed_node::app::feed::{EntryOrder, EntryQuery, PageRequest};
 use shardfeed_node::app::identity::IdentitySource;
 use tokio::task::JoinSet;
 use tokio::time::Instant;
@@ -24,6 +25,8 @@ use crate::run::timeline::{Progress, Stage};
 
 /// The interval at which committed entries are read back. Their times come from the commits.
 const POLL_INTERVAL: Duration = Duration::from_millis(500);
+/// The number of a refilling device's newest entries that each poll searches for excerpts.
+const POLLED_ENTRY_COUNT: usize = 100;
 /// Time after the end of the traffic for the last entries to pass through a relay.
 const RELAY_READ_DELAY_S: f64 = 2.0;
 /// The progress of a node for which nothing waits.
@@ -288,6 +291,37 @@ impl NodeRunner {
         Ok(())
     }
 
+    /// Tells the tracker of the excerpts among a device's newest entries. No commit reports them.
+    async fn read_excerpts(&mut self) -> anyhow::Result<()> {
+        let query = EntryQuery {
+            order: EntryOrder::Newest,
+            include_excerpts: true,
+            ..EntryQuery::default()
+        };
+        let page = PageRequest {
+            limit: Some(POLLED_ENTRY_COUNT),
+            after: None,
+        };
+        let entries = self
+            .get_local_node()?
+            .list_entries(query, page)
+            .await?
+            .entries;
+        let now_s = self.worker.clock.read_time_s();
+        let excerpts: Vec<_> = self
+            .call_auditor(|auditor| {
+                let excerpts = entries.into_iter().filter(|entry| entry.is_excerpt);
+                Ok(excerpts
+                    .filter_map(|entry| auditor.identify_entry(&entry.into()))
+                    .collect())
+            })
+            .await?;
+        for (entry, _) in excerpts {
+            self.tracker.add_excerpt(entry, now_s);
+        }
+        Ok(())
+    }
+
     /// Whether the node's commits stay unread for now, so that the lab takes no time from a relay's
     /// engine. The run waits for a refill, so one is read as soon as no device is catching up.
     fn defers_reading(&self) -> bool {
@@ -303,6 +337,9 @@ impl NodeRunner {
         if self.node.is_some() {
             if !self.defers_reading() {
                 self.read_commits().await?;
+            }
+            if self.tracker.awaits_excerpts() {
+                self.read_excerpts().await?;
             }
             if !self.unflagged_forks.is_empty() {
                 self.unflagged_forks = &self.unflagged_forks

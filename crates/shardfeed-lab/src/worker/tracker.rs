@@ -2,6 +2,7 @@
 
 mod timing;
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use self::timing::{compute_joined_history_time, compute_transfer_time};
@@ -35,6 +36,10 @@ pub(super) struct Tracker {
     caught_up_at_s: Option<f64>,
     /// The start of a refill in progress.
     refill_start_s: Option<f64>,
+    /// The indexes in `expected` of the newest required entries at the start of the refill.
+    recent_indexes: Vec<usize>,
+    /// When the node first showed an entry in an excerpt, since the start of the refill.
+    excerpt_times_s: BTreeMap<EntryIndex, f32>,
     /// Whether the run is too short for the node's whole history.
     has_partial_history: bool,
     late_deliveries: Vec<LateDelivery>,
@@ -66,6 +71,8 @@ impl Tracker {
             node,
             caught_up_at_s: rejoin.is_none().then_some(START_UP_S),
             refill_start_s: None,
+            recent_indexes: Vec::new(),
+            excerpt_times_s: BTreeMap::new(),
             has_partial_history: false,
             late_deliveries: Vec::new(),
         }
@@ -181,10 +188,56 @@ impl Tracker {
         self.refill_start_s.is_some()
     }
 
+    /// Whether excerpts count for this node: for the recent entries of a refill, and for all if its
+    /// link cannot carry the prefixes before the run ends.
+    pub(super) fn awaits_excerpts(&self) -> bool {
+        self.has_partial_history
+            || self.is_refilling() && self.plan.topology.devices.contains(&self.node)
+    }
+
+    /// Notes that the node shows `entry` in an excerpt at `now_s`.
+    pub(super) fn add_excerpt(&mut self, entry: EntryIndex, now_s: f64) {
+        self.excerpt_times_s.entry(entry).or_insert(now_s as f32);
+        if self.has_partial_history
+            && let Ok(index) =
+                (self.expected).binary_search_by_key(&entry, |expected| expected.entry)
+            && self.expected[index].requirement == Requirement::Required
+        {
+            if let Some(source) = self.plan.traffic.get_entry(entry).source {
+                self.check_deadline(entry, source, now_s);
+            }
+            self.expected[index].requirement = Requirement::Optional;
+        }
+    }
+
+    /// Lists the recent entries of the refill. One that an excerpt showed has arrived at that time.
+    fn list_recent_entries(&self) -> Vec<Expected> {
+        let recent = self
+            .recent_indexes
+            .iter()
+            .map(|&index| self.expected[index]);
+        recent
+            .map(|expected| match self.excerpt_times_s.get(&expected.entry) {
+                Some(&arrival_s) => Expected {
+                    is_shown: true,
+                    arrival_s,
+                    ..expected
+                },
+                None => expected,
+            })
+            .collect()
+    }
+
     /// Starts timing the refill of an empty or old disk. If a device's access link cannot carry the
     /// history before the run ends, only its newest entries stay required.
     pub(super) fn start_refill(&mut self, now_s: f64) {
         self.refill_start_s = Some(now_s);
+        self.excerpt_times_s.clear();
+        self.recent_indexes = (0..self.get_written(now_s).len())
+            .rev()
+            .filter(|&index| self.expected[index].requirement == Requirement::Required)
+            .take(RECENT_ENTRY_COUNT)
+            .collect();
         let plan = self.plan.clone();
         let missing = self.list_missing(now_s, Requirement::Required);
         let transfer_s =
@@ -193,10 +246,7 @@ impl Tracker {
             && now_s + transfer_s > plan.scenario.run.duration_s
         {
             self.has_partial_history = true;
-            let recent_start = self
-                .get_written(now_s)
-                .len()
-                .saturating_sub(RECENT_ENTRY_COUNT);
+            let recent_start = self.recent_indexes.last().copied().unwrap_or(0);
             for expected in &mut self.expected[..recent_start] {
                 if expected.requirement == Requirement::Required && !expected.is_shown {
                     expected.requirement = Requirement::Optional;
@@ -221,21 +271,20 @@ impl Tracker {
         }
         if let Some(start_s) = self.refill_start_s {
             let written = self.get_written(start_s);
-            let newest_first = || {
-                written
+            let required =
+                (written.iter()).filter(|expected| expected.requirement == Requirement::Required);
+            let recent = self.list_recent_entries();
+            if let Some(all_s) = find_last_arrival(required, start_s)
+                && let Some(recent_s) = find_last_arrival(recent.iter(), start_s)
+            {
+                let all_s = all_s.max(recent_s);
+                let arrivals = recent
                     .iter()
-                    .rev()
-                    .filter(|expected| expected.requirement == Requirement::Required)
-            };
-            if let Some(all_s) = find_last_arrival(newest_first(), start_s) {
-                let recent_s = find_last_arrival(newest_first().take(RECENT_ENTRY_COUNT), start_s)
-                    .unwrap_or(all_s);
-                let recent = || newest_first().take(RECENT_ENTRY_COUNT);
-                let arrivals = recent().map(|expected| start_s.max(expected.arrival_s.into()));
+                    .map(|expected| start_s.max(expected.arrival_s.into()));
                 record.refills.push(RefillRecord {
                     node: self.node,
                     first_recent_entry_s: arrivals.fold(recent_s, f64::min) - start_s,
-                    recent_log_bytes: self.count_log_bytes(recent(), written),
+                    recent_log_bytes: self.count_log_bytes(recent.iter(), written),
                     recent_entries_s: recent_s - start_s,
                     all_entries_s: (!self.has_partial_history).then_some(all_s - start_s),
                 });

@@ -83,8 +83,6 @@ pub(crate) enum Timer {
     MirrorHosting,
     Feed,
     Storage,
-    History,
-    HistoryRetryEnd,
     Groups,
     Witnesses,
     Departures,

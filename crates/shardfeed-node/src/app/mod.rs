@@ -176,8 +176,6 @@ impl App {
             Timer::MirrorRequests => self.handle_mirror_requests_timeout(),
             Timer::MirrorHosting => self.handle_hosting_timeout(),
             Timer::Feed => self.handle_feed_timeout(),
-            Timer::History => self.handle_history_timeout(),
-            Timer::HistoryRetryEnd => Ok(self.store.end_history_retry()?),
             Timer::Storage => self.handle_storage_timeout(),
             Timer::Social => self.review_social_limits(),
             Timer::Groups => self.handle_groups_timeout(),

@@ -271,9 +271,6 @@ impl Engine {
         if peer.kind == LinkKind::Uplink {
             self.app.handle_relay_connected();
         }
-        if peer.kind == LinkKind::Lan {
-            self.app.handle_new_neighbour();
-        }
         self.replicator
             .open_link_session(now, &mut self.app.store, link, &peer);
         self.send_relay_info(link);

@@ -222,6 +222,37 @@ fn a_block_removes_replies_and_notifications_and_keeps_the_name() {
 }
 
 #[test]
+fn each_reply_by_a_stranger_whose_history_exceeds_the_allowance_arrives_as_an_excerpt() {
+    let mut village = Village::new();
+    let (author, post_id, [lan]) = village.create_post(["Lan"]);
+    let post = NewEntry::new(
+        Audience::Public(POSTS_PURPOSE.into()),
+        &json!({"text": "x".repeat(1_000)}),
+    );
+    let texts = ["first", "second", "third"];
+    for (post_count, text) in [6_000, 0, 100].into_iter().zip(texts) {
+        for posts in vec![post.clone(); post_count].chunks(1_000) {
+            village.call(lan, |app| app.publish_entries(posts));
+        }
+        village.settle();
+        village.reply(lan, post_id, text);
+        village.settle();
+    }
+    let replies = village.call(author, |app| app.get_thread(post_id)).replies;
+    assert!(replies.iter().all(|reply| reply.entry.is_excerpt));
+    village.settle();
+    assert_eq!(village.list_replies(author, post_id), texts);
+    let query = TimelineQuery {
+        reply_to: Some(post_id),
+        ..TimelineQuery::default()
+    };
+    let timeline = village.call(author, |app| {
+        app.list_timeline(&query, &PageRequest::default())
+    });
+    assert!(timeline.entries.is_empty());
+}
+
+#[test]
 fn a_flood_costs_a_bounded_download_and_leaves_room_for_others() {
     let mut village = Village::new();
     let (author, post_id, [spammer, lan]) = village.create_post(["Spammer", "Lan"]);

@@ -52,6 +52,8 @@ pub struct EntryFilter {
     pub excluded_authors: std::collections::BTreeSet<UserId>,
     /// A group whose entries are left out.
     pub excluded_group_id: Option<GroupId>,
+    /// Whether the entries of excerpts match too.
+    pub include_excerpts: bool,
 }
 
 impl EntryFilter {
@@ -62,6 +64,14 @@ impl EntryFilter {
     /// Returns the group of all matching entries, if there is only one.
     fn get_sole_group_id(&self) -> Option<GroupId> {
         self.group_id.filter(|_| self.merged_group_ids.is_empty())
+    }
+
+    /// Returns the last sequence of `log` that may be listed.
+    fn get_last_sequence(&self, log: &LogRow) -> u64 {
+        match self.include_excerpts && log.is_excerpt_visible() {
+            true => INTEGER_MAX - 1,
+            false => log.get_visible_length(),
+        }
     }
 
     /// Whether the entries of `log` satisfy the conditions.
@@ -187,6 +197,13 @@ pub struct ContentEntry {
     pub cursor: EntryCursor,
 }
 
+impl ContentEntry {
+    /// Whether the entry lies beyond the stored prefix of its log.
+    pub fn is_excerpt(&self) -> bool {
+        self.entry.sequence > self.log.head.sequence && self.log.fork_sequence.is_none()
+    }
+}
+
 /// The columns that [`decode_content`] reads.
 const SELECT_ENTRIES: &str = "
     SELECT sequence, hash, signature, payload, is_erased, checksum, log, order_ms, position
@@ -288,9 +305,7 @@ impl Store {
         sequence: u64,
     ) -> Result<Option<&'a LogRow>, StoreError> {
         let state = self.load_log(cache, key)?.filter(|(log, is_blocked)| {
-            !is_blocked
-                && (log.first_sequence..=log.get_visible_length()).contains(&sequence)
-                && filter.matches_log(log)
+            !is_blocked && sequence <= filter.get_last_sequence(log) && filter.matches_log(log)
         });
         Ok(state.map(|(log, _)| log))
     }

@@ -70,12 +70,7 @@ impl Store {
                             false => ControlFlow::Break(()),
                         });
                     }
-                    start = Some(match self.load_log(cache, key)? {
-                        Some((log, _)) if sequence < log.first_sequence => {
-                            (key.0, log.first_sequence)
-                        }
-                        _ => (key.0 + 1, 0),
-                    });
+                    start = Some((key.0 + 1, 0));
                     Ok(ControlFlow::Break(()))
                 },
             )?;

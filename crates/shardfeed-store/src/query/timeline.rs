@@ -35,6 +35,8 @@ pub(crate) struct IndexedLog {
     pub(crate) feed: i64,
     /// The rank of sequence 0.
     pub(crate) rank: u64,
+    /// The last sequence that the counts cover.
+    pub(crate) head_sequence: u64,
 }
 
 impl From<&LogRow> for IndexedLog {
@@ -46,6 +48,7 @@ impl From<&LogRow> for IndexedLog {
             feed: (log.scope.as_purpose())
                 .map_or(FIRST_GROUP_FEED + (log.key.0 >> 32), compute_purpose_feed),
             rank: compute_rank(&log.head.log_id, 0),
+            head_sequence: log.head.sequence,
         }
     }
 }
@@ -128,7 +131,9 @@ impl Store {
         let after = (start.order_ms, start.rank, start.position);
         let sources = match self.list_merged_logs(filter)? {
             Some(logs) => (logs.iter())
-                .map(|log| self.open_log_source(log, range.order, range.after.map(|_| after)))
+                .map(|log| {
+                    self.open_log_source(log, filter, range.order, range.after.map(|_| after))
+                })
                 .collect::<Result<_, _>>()?,
             None => self.open_feed_sources(filter, range.order, after)?,
         };
@@ -162,7 +167,8 @@ impl Store {
                 let (first_key, end_key) = self.find_key_range(topic)?;
                 self.select_logs(
                     "author = ?1 AND logs.key > ?2 AND logs.key < ?3 AND kind IN (3, 4)
-                         AND logs.sequence > 0 AND (?4 IS NULL OR purpose = ?4) LIMIT +?5",
+                         AND (logs.sequence > 0 OR EXISTS (SELECT 1 FROM excerpts WHERE log = logs.key))
+                         AND (?4 IS NULL OR purpose = ?4) LIMIT +?5",
                     (
                         self.find_author_key(author)?,
                         first_key,
@@ -183,13 +189,11 @@ impl Store {
     fn open_log_source(
         &self,
         log: &LogRow,
+        filter: &EntryFilter,
         order: Order,
         after: Option<SortKey>,
     ) -> Result<Source, StoreError> {
-        let mut sequences = (
-            log.first_sequence,
-            log.get_visible_length().saturating_add(1),
-        );
+        let mut sequences = (1, filter.get_last_sequence(log) + 1);
         let log = IndexedLog::from(log);
         if let Some(after) = after {
             let (mut low, mut high) = sequences;

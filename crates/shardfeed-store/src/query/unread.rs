@@ -115,8 +115,7 @@ impl Store {
         );
         let parameters = (
             log.key.0,
-            log.first_sequence
-                .max(after_sequence.min(INTEGER_MAX - 1) + 1),
+            after_sequence.min(INTEGER_MAX - 1) + 1,
             log.get_visible_length().min(INTEGER_MAX),
         );
         self.database.visit_rows(&sql, parameters, |row| {

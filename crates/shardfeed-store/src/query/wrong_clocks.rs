@@ -169,8 +169,8 @@ impl Store {
         let (mut previous_ms, mut entries) = (0, Vec::new());
         self.database.visit_rows(
             "SELECT sequence, position, order_ms, substr(payload, 1, 20) FROM entries
-             WHERE log = ? AND order_ms IS NOT NULL ORDER BY sequence DESC",
-            [log.key.0],
+             WHERE log = ? AND sequence <= ? AND order_ms IS NOT NULL ORDER BY sequence DESC",
+            (log.key.0, log.head.sequence),
             |row| {
                 let (sequence, position, order_ms, payload): (_, _, _, Vec<u8>) = row.try_into()?;
                 if sequence < first_sequence && order_ms <= self.wall_clock.now_ms + TOLERANCE_MS {

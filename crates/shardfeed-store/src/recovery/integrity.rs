@@ -50,9 +50,9 @@ impl Store {
     fn check_completeness(&self) -> Result<(), StoreError> {
         for (sql, reason) in [
             (
-                "SELECT 1 FROM logs WHERE kind <= 4 AND sequence - ifnull(first_sequence, 1) + 1 !=
+                "SELECT 1 FROM logs WHERE kind <= 4 AND sequence !=
                      (SELECT count(*) FROM entries WHERE log = logs.key
-                      AND entries.sequence BETWEEN ifnull(first_sequence, 1) AND logs.sequence)",
+                      AND entries.sequence BETWEEN 1 AND logs.sequence)",
                 "a log lacks entries",
             ),
             (

@@ -1,17 +1,16 @@
 //! Turning the pending requests of an export into batches.
 
 use std::collections::BTreeSet;
-use std::ops::ControlFlow;
+use std::ops::{ControlFlow, RangeInclusive};
 
 use shardfeed_core::batch::{BatchLength, BatchWriter, DeltaAnnouncement, MAX_BATCH_BYTES};
 use shardfeed_core::log::SIGNATURE_INTERVAL_BYTES;
-use shardfeed_core::replica::{Export, HistoryGap, LogRequest};
+use shardfeed_core::replica::{ExcerptMode, Export, LogRequest};
 use shardfeed_core::tree::{
     DeviceCertificate, ForkProof, MetafeedEntry, Record, RootEntry, ShardEntry, Verified,
 };
 use shardfeed_core::{DeviceId, Hash, LogId, Topic, UserId};
 
-use super::export_history::RECENT_ENTRY_COUNT;
 use super::export_plan::compute_certificate_key;
 use super::markers::Marker;
 use super::root_head::split_rank;
@@ -27,6 +26,11 @@ pub(super) enum Progress {
     BatchFull(u64),
     /// Like `Partial`, but the other requests go first.
     Postponed(u64),
+    /// Like `Postponed`, and the receiver will have `sequences` as an excerpt.
+    Excerpt {
+        remote_sequence: u64,
+        sequences: RangeInclusive<u64>,
+    },
 }
 
 /// The state of one call of [`export_batch`].
@@ -37,8 +41,8 @@ pub(super) struct Exporter<'a> {
     target_bytes: usize,
     /// The logs that have a run in this batch.
     pub(super) written_logs: BTreeSet<LogId>,
-    /// The older entries that the current step left to send.
-    pub(super) new_gap: Option<HistoryGap>,
+    /// Whether this batch has an excerpt.
+    pub(super) has_excerpt: bool,
     /// What the current step added to [`Export::known_certificates`].
     new_keys: Vec<Hash>,
 }
@@ -58,36 +62,35 @@ pub(super) fn export_batch(
         writer,
         target_bytes,
         written_logs: BTreeSet::new(),
-        new_gap: None,
+        has_excerpt: false,
         new_keys: Vec::new(),
     };
     while exporter.get_remaining_bytes() > 0 && !exporter.export.is_complete() {
         let (initial_length, is_first_step) =
             (exporter.writer.get_length(), exporter.writer.is_empty());
         exporter.new_keys.clear();
-        let is_gap_next = exporter.is_gap_next()?;
-        let gap = exporter
-            .export
-            .history
-            .gaps
-            .peek()
-            .copied()
-            .filter(|_| is_gap_next);
-        let progress = match gap {
-            Some(gap) => exporter.export_gap(gap)?,
-            None => exporter.export_request(exporter.export.pending[0])?,
-        };
+        let request = exporter.export.pending[0];
+        let progress = exporter.export_request(request)?;
         if !is_first_step && exporter.writer.len() > MAX_BATCH_BYTES {
             return Ok(Some(exporter.undo_step(initial_length)));
         }
-        let gaps = &mut exporter.export.history.gaps;
-        if is_gap_next && matches!(progress, Progress::Complete) {
-            gaps.pop();
-        }
-        gaps.extend(exporter.new_gap.take());
         match progress {
-            Progress::Complete if is_gap_next => {}
-            _ if is_gap_next => break,
+            Progress::Excerpt {
+                remote_sequence,
+                sequences,
+            } => {
+                let Export {
+                    pending, excerpts, ..
+                } = &mut *exporter.export;
+                pending.pop_front();
+                if excerpts.mode != ExcerptMode::WithoutPrefix {
+                    excerpts.sent.insert(request.log_id, sequences);
+                    pending.push_back(LogRequest {
+                        remote_sequence: Some(remote_sequence),
+                        ..request
+                    });
+                }
+            }
             Progress::Complete => drop(exporter.export.pending.pop_front()),
             Progress::Partial(sequence) => {
                 exporter.export.pending[0].remote_sequence = Some(sequence)
@@ -136,18 +139,11 @@ impl Exporter<'_> {
         let remote_sequence = request.remote_sequence.unwrap_or(0);
         match log.kind {
             LogKind::Root | LogKind::Shard => self.export_metafeed(&log, remote_sequence),
-            LogKind::Group
-                if request.remote_sequence.is_none()
-                    && log.head.sequence > 1
-                    && log.fork_sequence.is_none() =>
-            {
-                self.export_new_group_log(&log)
-            }
             LogKind::Public | LogKind::Group | LogKind::Membership => {
                 if request.remote_sequence.is_none() {
                     self.export_announcement(&log)?;
                 }
-                self.export_leaf(&log, remote_sequence)
+                self.export_leaf(&log, request.remote_sequence)
             }
             LogKind::Marker => self.export_marker(&log, request.remote_sequence),
             LogKind::Envelope => {
@@ -155,27 +151,6 @@ impl Exporter<'_> {
                 Ok(Progress::Complete)
             }
         }
-    }
-
-    /// Sends every announcement of a group before its history. Only the logs that can fill
-    /// the first page start at once, so that a newcomer has something to read.
-    fn export_new_group_log(&mut self, log: &LogRow) -> Result<Progress, StoreError> {
-        self.export_announcement(log)?;
-        let history = &mut self.export.history;
-        if history.recent_log_count
-            >= if history.is_newest_first {
-                RECENT_ENTRY_COUNT
-            } else {
-                1
-            }
-        {
-            return Ok(Progress::Postponed(0));
-        }
-        history.recent_log_count += 1;
-        Ok(match self.export_leaf(log, 0)? {
-            Progress::Partial(sequence) => Progress::Postponed(sequence),
-            progress => progress,
-        })
     }
 
     fn export_marker(

@@ -104,7 +104,7 @@ impl Store {
             is_packed: false,
             known_certificates,
             base_logs,
-            history: Default::default(),
+            excerpts: Default::default(),
         })
     }
 

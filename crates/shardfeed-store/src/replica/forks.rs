@@ -19,12 +19,15 @@ impl Store {
         origin: Origin,
     ) -> Result<Insertion, StoreError> {
         let sequence = proof.sequence();
-        if log.fork_sequence.is_some_and(|known| known <= sequence) {
+        let marker_id = compute_fork_id(&log.head.log_id);
+        if log.fork_sequence.is_some_and(|known| known <= sequence)
+            // An excerpt with another predecessor flags a log without a proof.
+            && self.get_log(&log.topic, &marker_id)?.is_some()
+        {
             return Ok(Insertion::Duplicate);
         }
-        if sequence < log.first_sequence {
-            self.move_range_to_fork(log, proof, origin)?;
-        } else if log.kind != LogKind::Root && log.head.sequence >= sequence {
+        self.delete_excerpts(log)?;
+        if log.kind != LogKind::Root && log.head.sequence >= sequence {
             self.truncate_log(log, sequence, origin)?;
         }
         self.set_fork_sequence(log, Some(sequence))?;
@@ -36,7 +39,7 @@ impl Store {
         // An earlier fork supersedes a later one, so it gets the greater marker sequence.
         let head = Head {
             sequence: MAX_SEQUENCE + 1 - sequence,
-            ..build_empty_head(compute_fork_id(&log.head.log_id))
+            ..build_empty_head(marker_id)
         };
         self.advance_marker(
             MarkerOwner::for_log(log, scope),

@@ -63,11 +63,7 @@ pub(super) fn import_batches(
         .collect::<Result<_, _>>()?;
     let mut states: Vec<_> = batches
         .iter()
-        .zip(&dependencies)
-        .map(|((subscription, _), dependencies)| BatchState {
-            history_starts: (dependencies.history_starts.iter())
-                .map(|start| (start.log_id, start.first_sequence))
-                .collect(),
+        .map(|(subscription, _)| BatchState {
             topic: subscription.topic,
             filter: ScopeFilter::new(subscription),
             origin,
@@ -83,11 +79,6 @@ pub(super) fn import_batches(
         Importer { store, batch }.import_dependencies(dependencies, &mut queues)?;
     }
     import_runs(store, &mut states, runs)?;
-    for (batch, dependencies) in states.iter().zip(&dependencies) {
-        for start in &dependencies.history_starts {
-            store.handle_history_start(&batch.topic, start, origin)?;
-        }
-    }
     Ok(states.iter().map(|batch| batch.outcome).collect())
 }
 
@@ -96,8 +87,6 @@ pub(super) struct BatchState<'a> {
     pub(super) topic: Topic,
     pub(super) filter: ScopeFilter<'a>,
     pub(super) origin: Origin,
-    /// The first sequence of each log of which the sender has no older entries.
-    pub(super) history_starts: BTreeMap<LogId, u64>,
     outcome: ImportOutcome,
     /// The policy's answer for an author and for whether the data adds a log.
     admissions: BTreeMap<(UserId, bool), bool>,

@@ -4,10 +4,9 @@ use std::collections::BTreeSet;
 
 use shardfeed_core::batch::CompactRun;
 use shardfeed_core::log::{MAX_SEQUENCE, Run, verify_runs};
-use shardfeed_core::replica::ReplicaError;
+use shardfeed_core::replica::{Origin, ReplicaError};
 
 use super::Insertion;
-use super::history::Predecessors;
 use super::import::{BatchState, ImportError, Importer};
 use super::leaves::is_leaf;
 use super::parse::ReceivedRun;
@@ -35,23 +34,15 @@ pub(super) fn import_runs(
                 matches!(&run, ReceivedRun::Compact(run) if run.previous_hash.is_some());
             match importer.admit_run(run)? {
                 Ok((log, run)) => {
-                    let predecessors = match importer.batch.history_starts.get(&run.log_id) {
-                        _ if !is_detached => Predecessors::Held,
-                        Some(sequence) if *sequence == run.first_sequence => {
-                            Predecessors::Unavailable
-                        }
-                        _ => Predecessors::Pending,
-                    };
                     queue.push_item((importer.store.read_leaf_key(&log)?, run));
-                    targets.push((batch_index, log, is_explicit, predecessors));
+                    targets.push((batch_index, log, is_explicit, is_detached));
                 }
                 Err(insertion) => importer.count_insertion(insertion),
             }
         }
     }
     let mut changed_logs = BTreeSet::new();
-    for ((batch_index, mut log, is_explicit, predecessors), result) in
-        targets.into_iter().zip(queue)
+    for ((batch_index, mut log, is_explicit, is_detached), result) in targets.into_iter().zip(queue)
     {
         let batch = &mut batches[batch_index];
         let insertion = match result {
@@ -59,7 +50,10 @@ pub(super) fn import_runs(
                 if !changed_logs.insert(log.key) {
                     log = store.get_log_by_key(log.key)?.unwrap_or(log);
                 }
-                store.attach_run(&mut log, &run, predecessors, batch.origin)?
+                // A bundle of release 0.2.0 may continue a detached run with explicit ones.
+                let is_excerpt =
+                    is_detached || batch.origin == Origin::Bundle && store.has_excerpt(&log)?;
+                store.attach_run(&mut log, &run, is_excerpt, batch.origin)?
             }
             Err(error) if is_explicit => return Err(ImportError::from(error).into()),
             // The sender may be on another branch, or mean a log that this store lacks.
@@ -128,7 +122,7 @@ impl Importer<'_, '_> {
             return Ok(Err(Insertion::Unlinked));
         };
         let last_sequence = first_sequence + run.entries.len() as u64 - 1;
-        if first_sequence >= log.first_sequence && last_sequence <= log.head.sequence {
+        if last_sequence <= log.head.sequence {
             let stored = self.store.get_entry(log.key, last_sequence)?;
             if stored.is_some_and(|entry| entry.signature == Some(run.signature.0)) {
                 return Ok(Err(Insertion::Duplicate));

@@ -8,12 +8,12 @@ mod branches;
 mod cutoffs;
 mod devices;
 mod eviction;
+mod excerpts;
 mod export;
-mod export_history;
+mod export_excerpts;
 mod export_plan;
 mod export_runs;
 mod forks;
-mod history;
 mod import;
 mod import_runs;
 mod inbox;
@@ -35,7 +35,6 @@ mod withheld;
 
 pub use branches::MAX_BRANCHES;
 pub use eviction::EvictedTopic;
-pub use history::FetchOrder;
 pub use import::ImportError;
 pub use inbox::MAX_INBOX_ENVELOPES;
 pub(crate) use root_chain::RootStateCache;
@@ -112,10 +111,8 @@ impl Store {
         Ok(match sequence {
             0 => Some(Hash::default()),
             _ if sequence == log.head.sequence => Some(log.head.hash),
-            _ => match self.get_entry(log.key, sequence)? {
-                None if sequence < log.first_sequence => self.read_anchor(log, sequence + 1)?,
-                entry => entry.map(|entry| entry.hash),
-            },
+            _ if sequence > log.head.sequence && log.has_application_entries() => None,
+            _ => self.get_entry(log.key, sequence)?.map(|entry| entry.hash),
         })
     }
 }
@@ -194,12 +191,8 @@ impl Replica for Store {
         Ok(self.plan_export(subscription, requests, explicit)?)
     }
 
-    fn describe_history(&mut self, subscription: &Subscription) -> Result<Vec<u8>, ReplicaError> {
-        Ok(self.encode_history_request(subscription)?)
-    }
-
-    fn add_history(&mut self, export: &mut Export, request: &[u8]) -> Result<(), ReplicaError> {
-        self.plan_history(export, request)
+    fn has_excerpts(&mut self, topic: &Topic) -> Result<bool, ReplicaError> {
+        Ok(self.read_excerpt_activity(topic)?.is_some())
     }
 
     fn export_batch(

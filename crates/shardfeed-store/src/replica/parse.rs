@@ -2,7 +2,7 @@
 
 use shardfeed_core::Topic;
 use shardfeed_core::batch::{
-    BatchRecord, CompactRun, DeltaAnnouncement, Envelope, HistoryStart, InboxCeiling, RootHistory,
+    BatchRecord, CompactRun, DeltaAnnouncement, Envelope, InboxCeiling, RootHistory,
     decode_batch_with_key,
 };
 use shardfeed_core::codec::DecodeError;
@@ -71,7 +71,6 @@ pub(super) struct Dependencies {
     pub(super) tombstones: Vec<Run>,
     pub(super) inbox_ceiling: Option<InboxCeiling>,
     pub(super) envelopes: Vec<Envelope>,
-    pub(super) history_starts: Vec<HistoryStart>,
     /// Whether the store lacks the key of the batch or the base of a delta announcement.
     pub(super) is_unreadable: bool,
 }
@@ -126,7 +125,6 @@ pub(super) fn parse_batch(
             BatchRecord::Tombstone(run) => dependencies.tombstones.push(run),
             BatchRecord::InboxCeiling(ceiling) => dependencies.inbox_ceiling = Some(*ceiling),
             BatchRecord::Envelope(envelope) => dependencies.envelopes.push(envelope),
-            BatchRecord::HistoryStart(start) => dependencies.history_starts.push(start),
             BatchRecord::Unreadable => dependencies.is_unreadable = true,
             BatchRecord::ExplicitRun(run) => runs.push(ReceivedRun::Explicit(run)),
             BatchRecord::CompactRun(run) => runs.push(ReceivedRun::Compact(run)),

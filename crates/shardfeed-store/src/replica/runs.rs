@@ -1,21 +1,20 @@
 //! Attaching verified runs to leaf logs, and reading them back.
 
 use std::borrow::Cow;
-use std::ops::ControlFlow;
+use std::ops::{ControlFlow, RangeInclusive};
 
-use shardfeed_core::Topic;
 use shardfeed_core::crypto::Signature;
 use shardfeed_core::log::{
     MAX_RUN_BYTES, MAX_RUN_ENTRIES, PayloadDigest, Run, RunEntry, VerifiedRun,
 };
 use shardfeed_core::replica::Origin;
 use shardfeed_core::tree::{ForkProof, LeafWitness, Record};
+use shardfeed_core::{Hash, Topic};
 
 use super::Insertion;
-use super::history::Predecessors;
 use super::leaves::is_leaf;
 use super::tombstones::parse_tombstone;
-use crate::{EntryRow, LogKind, LogRow, Store, StoreError};
+use crate::{EntryRow, LogKey, LogKind, LogRow, Store, StoreError};
 
 /// An entry row that borrows its payload from a run.
 pub(super) type RunRow<'a> = EntryRow<Cow<'a, [u8]>>;
@@ -45,6 +44,40 @@ fn into_run_entry(row: EntryRow) -> Result<RunEntry, StoreError> {
     })
 }
 
+/// Returns `None` unless `rows` form a run from `first_sequence`.
+fn build_run(
+    log: &LogRow,
+    first_sequence: u64,
+    previous_hash: Hash,
+    rows: Vec<EntryRow>,
+) -> Result<Option<Run>, StoreError> {
+    let payload_bytes: usize = rows
+        .iter()
+        .filter(|row| !row.is_erased)
+        .map(|row| row.payload.len())
+        .sum();
+    let is_within_limits = rows.len() <= MAX_RUN_ENTRIES && payload_bytes <= MAX_RUN_BYTES;
+    let is_gapless =
+        (rows.iter().zip(first_sequence..)).all(|(row, expected)| row.sequence == expected);
+    let Some(signature) = rows
+        .last()
+        .and_then(|row| row.signature)
+        .filter(|_| is_within_limits && is_gapless)
+    else {
+        return Ok(None);
+    };
+    Ok(Some(Run {
+        log_id: log.head.log_id,
+        first_sequence,
+        previous_hash,
+        entries: rows
+            .into_iter()
+            .map(into_run_entry)
+            .collect::<Result<_, _>>()?,
+        signature: Signature(signature),
+    }))
+}
+
 impl Store {
     /// Adds `run` to its log in `topic`, applies its tombstones and records a fork that it proves.
     pub fn insert_run(
@@ -54,16 +87,17 @@ impl Store {
         origin: Origin,
     ) -> Result<Insertion, StoreError> {
         match self.get_log(topic, &run.log_id)?.filter(is_leaf) {
-            Some(mut log) => self.attach_run(&mut log, run, Predecessors::Held, origin),
+            Some(mut log) => self.attach_run(&mut log, run, false, origin),
             None => Ok(Insertion::Unlinked),
         }
     }
 
+    /// With `is_excerpt`, a `run` that the prefix of `log` does not reach is stored as an excerpt.
     pub(super) fn attach_run(
         &mut self,
         log: &mut LogRow,
         run: &VerifiedRun,
-        predecessors: Predecessors,
+        is_excerpt: bool,
         origin: Origin,
     ) -> Result<Insertion, StoreError> {
         if !self.are_deletions_proven(log, run)? {
@@ -75,8 +109,12 @@ impl Store {
             .is_some_and(|sequence| run.first_sequence > sequence)
         {
             self.insert_branch_entries(log, run.previous_hash, &rows, origin)?
+        } else if is_excerpt && run.first_sequence > log.head.sequence + 1 {
+            self.insert_excerpt(log, run, &rows, origin)?
+        } else if self.find_entry_hash(log, run.first_sequence - 1)? == Some(run.previous_hash) {
+            self.merge_rows(log, run, &rows, origin)?
         } else {
-            self.attach_rows(log, run, &rows, predecessors, origin)?
+            Insertion::Unlinked
         };
         if insertion == Insertion::Stored
             && log.kind == LogKind::Public
@@ -88,34 +126,6 @@ impl Store {
             }
         }
         Ok(insertion)
-    }
-
-    /// Adds the `rows` of a `run` that does not start after a fork.
-    fn attach_rows(
-        &mut self,
-        log: &mut LogRow,
-        run: &VerifiedRun,
-        rows: &[RunRow<'_>],
-        predecessors: Predecessors,
-        origin: Origin,
-    ) -> Result<Insertion, StoreError> {
-        let mut older = None;
-        if run.first_sequence > log.head.sequence + 1 {
-            self.start_range(log, run, rows, predecessors, origin)?;
-        } else if run.first_sequence < log.first_sequence {
-            let insertion = self.insert_older_rows(log, run, rows, origin)?;
-            if run.first_sequence < log.first_sequence {
-                return Ok(insertion);
-            }
-            older = Some(insertion);
-        }
-        if self.find_entry_hash(log, run.first_sequence - 1)? != Some(run.previous_hash) {
-            return Ok(Insertion::Unlinked);
-        }
-        Ok(match self.merge_rows(log, run, rows, origin)? {
-            Insertion::Duplicate => older.unwrap_or(Insertion::Duplicate),
-            insertion => insertion,
-        })
     }
 
     /// Merges the `rows` of a `run` whose predecessor is in the common prefix of `log`.
@@ -135,11 +145,14 @@ impl Store {
                 return Ok(Insertion::Refused);
             };
             self.record_fork(log, &proof, origin)?;
+        } else if self.record_excerpt_conflict(log, run, origin)? {
+            // Also if its stored signatures gave no proof.
+            self.delete_excerpts(log)?;
         }
         let fork_sequence = log.fork_sequence.unwrap_or(u64::MAX);
         let (prefix_rows, branch_rows) =
             new_rows.split_at(new_rows.partition_point(|row| row.sequence < fork_sequence));
-        self.append_entries(log, prefix_rows, origin)?;
+        self.extend_prefix(log, prefix_rows, origin)?;
         let insertion = match branch_rows {
             [] => Insertion::Stored,
             _ => self.insert_branch_entries(log, log.head.hash, branch_rows, origin)?,
@@ -159,7 +172,7 @@ impl Store {
             .first()
             .filter(|first| first.sequence <= log.head.sequence)
         {
-            self.visit_entries(log.key, first.sequence..=u64::MAX, |stored| {
+            self.visit_entries(log.key, first.sequence..=log.head.sequence, |stored| {
                 if rows
                     .get(stored_count)
                     .is_none_or(|row| row.hash != stored.hash)
@@ -179,17 +192,22 @@ impl Store {
         run: &VerifiedRun,
         sequence: u64,
     ) -> Result<Option<ForkProof>, StoreError> {
-        let stored_witness = self
-            .read_run(log, None, sequence, 0)?
-            .map(|stored| LeafWitness {
-                previous_hash: stored.previous_hash,
-                digests: stored
-                    .entries
-                    .iter()
-                    .map(RunEntry::compute_digest)
-                    .collect(),
-                signature: stored.signature,
-            });
+        let stored_run = match self.find_previous_hash(log, sequence)? {
+            Some(previous_hash) if sequence > log.head.sequence => {
+                let rows = self.read_signed_rows(log.key, sequence..=u64::MAX, 0)?;
+                build_run(log, sequence, previous_hash, rows)?
+            }
+            _ => self.read_run(log, None, sequence, 0)?,
+        };
+        let stored_witness = stored_run.map(|stored| LeafWitness {
+            previous_hash: stored.previous_hash,
+            digests: stored
+                .entries
+                .iter()
+                .map(RunEntry::compute_digest)
+                .collect(),
+            signature: stored.signature,
+        });
         let witnesses = stored_witness.zip(LeafWitness::from_run(run, sequence));
         Ok(witnesses
             .map(|witnesses| ForkProof::Leaf(run.log_id, sequence, Box::new(witnesses.into()))))
@@ -210,13 +228,21 @@ impl Store {
         let Some(previous_hash) = self.find_entry_hash(predecessor_log, first_sequence - 1)? else {
             return Ok(None);
         };
-        let mut rows =
-            self.read_signed_rows(branch.unwrap_or(log), first_sequence, target_bytes)?;
+        let chain = branch.unwrap_or(log);
+        let mut rows = self.read_signed_rows(
+            chain.key,
+            first_sequence..=chain.head.sequence,
+            target_bytes,
+        )?;
         if rows.last().is_some_and(|row| row.signature.is_none()) {
             // The common prefix of a forked log ends inside a run, and any branch completes it.
             let mut continuations = Vec::new();
             for branch in self.list_branches(log)? {
-                continuations.push(self.read_signed_rows(&branch, log.head.sequence + 1, 0)?);
+                continuations.push(self.read_signed_rows(
+                    branch.key,
+                    log.head.sequence + 1..=branch.head.sequence,
+                    0,
+                )?);
             }
             rows.extend(
                 continuations
@@ -225,41 +251,19 @@ impl Store {
                     .unwrap_or_default(),
             );
         }
-        let payload_bytes: usize = rows
-            .iter()
-            .filter(|row| !row.is_erased)
-            .map(|row| row.payload.len())
-            .sum();
-        let is_within_limits = rows.len() <= MAX_RUN_ENTRIES && payload_bytes <= MAX_RUN_BYTES;
-        let Some(signature) = rows
-            .last()
-            .and_then(|row| row.signature)
-            .filter(|_| is_within_limits)
-        else {
-            return Ok(None);
-        };
-        Ok(Some(Run {
-            log_id: log.head.log_id,
-            first_sequence,
-            previous_hash,
-            entries: rows
-                .into_iter()
-                .map(into_run_entry)
-                .collect::<Result<_, _>>()?,
-            signature: Signature(signature),
-        }))
+        build_run(log, first_sequence, previous_hash, rows)
     }
 
     /// Reads up to the last signature within `target_bytes`, but at least up to the first one.
     /// A tombstone keeps its own signature, so that its proof stays short.
     fn read_signed_rows(
         &self,
-        log: &LogRow,
-        first_sequence: u64,
+        log: LogKey,
+        sequences: RangeInclusive<u64>,
         target_bytes: usize,
     ) -> Result<Vec<EntryRow>, StoreError> {
         let (mut rows, mut signed_count, mut payload_bytes) = (Vec::new(), 0, 0);
-        self.visit_entries(log.key, first_sequence..=log.head.sequence, |row| {
+        self.visit_entries(log, sequences, |row| {
             payload_bytes += row.payload.len();
             if signed_count > 0 && (payload_bytes > target_bytes || rows.len() >= MAX_RUN_ENTRIES) {
                 return ControlFlow::Break(());

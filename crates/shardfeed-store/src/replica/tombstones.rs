@@ -103,7 +103,7 @@ impl Store {
         Ok(true)
     }
 
-    /// Handles the `rows` of `run` that were just appended to `log`, as tombstones and as targets.
+    /// Handles the `rows` of `run` that were just stored in `log`, as tombstones and as targets.
     pub(super) fn process_tombstones(
         &mut self,
         log: &LogRow,
@@ -126,17 +126,20 @@ impl Store {
             &build_name_prefix(PENDING_PREFIX, log, &log.head.log_id),
         )? {
             let sequence = Tombstone::from_bytes(&bytes)?.sequence;
-            if sequence > log.head.sequence {
+            if sequence > log.head.sequence.max(run.head().sequence) {
                 break;
             }
             self.erase_content(log, sequence)?;
-            self.delete_record(owner, &name)?;
+            // The prefix may bring the payload of an excerpt's entry again.
+            if sequence <= log.head.sequence {
+                self.delete_record(owner, &name)?;
+            }
         }
         Ok(())
     }
 
     /// Applies the stored proofs again that name `sequences` of `log`, whose entries were absent then.
-    pub(super) fn reapply_deletion_proofs(
+    pub(crate) fn reapply_deletion_proofs(
         &mut self,
         log: &LogRow,
         sequences: RangeInclusive<u64>,
@@ -206,7 +209,10 @@ impl Store {
             Some(target) if target.head.sequence >= tombstone.sequence => {
                 self.erase_content(&target, tombstone.sequence)
             }
-            _ => {
+            target => {
+                if let Some(target) = target {
+                    self.erase_content(&target, tombstone.sequence)?;
+                }
                 self.topic_without_pending_tombstones = None;
                 self.put_record(RecordOwner::Topic(log.topic), &name, &tombstone.to_bytes())
             }

@@ -205,7 +205,6 @@ fn changed_unsigned_column_or_missing_row_is_detected() {
         "UPDATE logs SET fork_sequence = 1",
         "UPDATE metadata SET position = 1",
         "UPDATE key_values SET namespace = 'other'",
-        "UPDATE logs SET first_sequence = 2",
         "UPDATE timeline SET feed = 0",
         "DELETE FROM timeline",
         "DELETE FROM postings",

@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use shardfeed_core::codec::{
     DecodeError, Reader, decode_value, encode_value, write_bytes, write_varint,
 };
-use shardfeed_core::replica::{MAX_HISTORY_REQUEST_BYTES, RefusalReason};
+use shardfeed_core::replica::RefusalReason;
 use shardfeed_core::{Topic, UserId};
 
 use super::fragment::BatchPrefix;
@@ -76,8 +76,8 @@ pub(super) struct PullRequest {
     pub(super) digest_hint: u8,
     /// Whether the requester can import packed batches of the group.
     pub(super) has_read_key: bool,
-    /// The result of [`Replica::describe_history`](shardfeed_core::replica::Replica::describe_history).
-    pub(super) history: Vec<u8>,
+    /// Whether long logs start with an excerpt.
+    pub(super) include_excerpts: bool,
     pub(super) options: PullOptions,
     pub(super) basis: PullBasis,
 }
@@ -359,15 +359,16 @@ impl<'a> TopicFrame<'a> {
 impl PullRequest {
     fn encode(&self, output: &mut Vec<u8>) {
         let has_options = self.options != PullOptions::default();
-        let flags = u64::from(has_options) << 1 | u64::from(self.has_read_key);
+        let flags = u64::from(self.include_excerpts) << 2
+            | u64::from(has_options) << 1
+            | u64::from(self.has_read_key);
         output.push(self.digest_hint);
         match &self.basis {
             PullBasis::Cursor { weight_difference } => {
-                write_varint(output, u64::from(*weight_difference) << 2 | flags)
+                write_varint(output, u64::from(*weight_difference) << 3 | flags)
             }
             PullBasis::Summary(summary) => {
-                write_varint(output, (self.history.len() as u64) << 2 | flags);
-                output.extend_from_slice(&self.history);
+                write_varint(output, flags);
                 summary.encode(output);
             }
         }
@@ -378,16 +379,11 @@ impl PullRequest {
 
     fn decode(reader: &mut Reader<'_>, has_summary: bool) -> Result<Self, DecodeError> {
         let (digest_hint, header) = (reader.read_u8()?, reader.read_varint()?);
-        let mut history = Vec::new();
         let basis = if has_summary {
-            if header >> 2 > MAX_HISTORY_REQUEST_BYTES as u64 {
-                return Err(DecodeError::Invalid("history request length"));
-            }
-            history = reader.read_slice((header >> 2) as usize)?.to_vec();
             PullBasis::Summary(Summary::decode(reader)?)
         } else {
             PullBasis::Cursor {
-                weight_difference: convert_u32("weight difference", header >> 2)?,
+                weight_difference: convert_u32("weight difference", header >> 3)?,
             }
         };
         let options = match header & 2 {
@@ -397,7 +393,7 @@ impl PullRequest {
         Ok(Self {
             digest_hint,
             has_read_key: header & 1 != 0,
-            history,
+            include_excerpts: header & 4 != 0,
             options,
             basis,
         })

@@ -52,7 +52,6 @@ impl RecencyLimit {
         export
             .pending
             .truncate(if self.is_survey { 0 } else { retained_count });
-        export.history.gaps.clear();
         Ok(times)
     }
 }

@@ -62,6 +62,7 @@ interface Entry {
   stored_elsewhere: boolean;
   forked: boolean;
   late: boolean;
+  is_excerpt: boolean;
 }
 
 interface PostThread {

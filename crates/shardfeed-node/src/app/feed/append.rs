@@ -77,6 +77,8 @@ impl App {
             .iter()
             .chain(&shard)
             .any(|row| row.fork_sequence.is_some())
+            // An entry after the head would conflict with those that this device signed before.
+            || log.as_ref().map_or(Ok(false), |log| self.store.has_excerpt(log))?
         {
             self.start_generation()?;
             return self.open_log(spec);

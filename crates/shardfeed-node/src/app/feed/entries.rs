@@ -7,7 +7,7 @@ use shardfeed_store::{ContentEntry, EntryFilter};
 
 use super::content::parse_content;
 use super::paging::encode_cursor;
-use super::{EntryOrder, PROFILE_PURPOSE, PageRequest};
+use super::{EntryOrder, PageRequest};
 use crate::{App, Result};
 
 /// Conditions on entries. An entry must satisfy all that are set.
@@ -29,6 +29,9 @@ pub struct EntryQuery {
     #[serde(default)]
     #[param(inline)]
     pub order: EntryOrder,
+    /// Whether to list excerpts too: the newest entries of logs whose older ones have not arrived.
+    #[serde(default)]
+    pub include_excerpts: bool,
 }
 
 /// An application entry.
@@ -59,6 +62,8 @@ pub struct Entry {
     /// Whether the entry lies beyond the cut-off that the removal of its author or device named.
     /// It is shown because it had been accepted before the removal arrived.
     pub late: bool,
+    /// Whether this device lacks earlier entries of the log. The signature is verified.
+    pub is_excerpt: bool,
 }
 
 impl Entry {
@@ -93,10 +98,6 @@ impl App {
         let last_cursor = page.items.last().map(|item| item.cursor).or(range.after);
         let resume =
             is_arrival_order.then(|| encode_cursor(page.next.or(last_cursor).unwrap_or_default()));
-        // A profile is read for every name that is shown, and only its newest entry counts.
-        if filter.purpose.as_deref() != Some(PROFILE_PURPOSE) {
-            self.request_history(&filter, range, page.next)?;
-        }
         let entries = page
             .items
             .iter()
@@ -134,6 +135,7 @@ impl App {
                 group_ids
             }),
             log_id: query.log_id,
+            include_excerpts: query.include_excerpts,
             excluded_authors: Default::default(),
             excluded_group_id: self.get_own_devices_group_id(),
         }
@@ -147,6 +149,9 @@ impl App {
         let Some(plaintext) = self.read_plaintext(item)?.filter(|_| !is_hidden) else {
             return Ok(None);
         };
+        if item.is_excerpt() && self.is_excerpt_restricted(&item.log)? {
+            return Ok(None);
+        }
         Ok(Some(Entry {
             entry_id: item.entry.hash,
             author: item.log.author,
@@ -158,6 +163,7 @@ impl App {
             content: parse_content(&plaintext.content)
                 .or_else(|_| parse_content(b"{}"))?
                 .to_owned(),
+            is_excerpt: item.is_excerpt(),
             late: self.store.is_late(&item.log, item.entry.sequence)?,
         }))
     }

@@ -55,8 +55,7 @@ pub struct Log {
     pub group_id: Option<GroupId>,
     /// The last sequence that is shown: up to a cut-off, and before a fork.
     pub length: u64,
-    /// The first sequence on this device. It is above 1 while older entries are still being
-    /// fetched, and after their eviction.
+    /// Always 1, because a log is held as a prefix.
     pub first_sequence: u64,
     /// Whether the author signed two different chains.
     pub forked: bool,
@@ -160,7 +159,7 @@ fn describe_log(log: &LogRow, closed: bool) -> Option<Log> {
             .map(str::to_owned),
         group_id: log.get_group_id(),
         length: log.get_visible_length(),
-        first_sequence: log.first_sequence,
+        first_sequence: 1,
         forked: log.fork_sequence.is_some(),
         closed,
     })

@@ -71,8 +71,6 @@ pub(crate) struct Feed {
     has_reader: bool,
     /// Whether the term index is being completed.
     is_indexing: bool,
-    /// How often history was requested again since the start or the last new neighbour.
-    history_retry_count: u32,
     /// Whether a timeline was served while the term index was incomplete.
     has_served_stale_counts: bool,
 }
@@ -86,24 +84,35 @@ impl App {
         Ok(())
     }
 
+    fn emit_entries_event(&mut self, topic: Topic) {
+        let (author, group_id) = match topic {
+            Topic::User(author) => (Some(author), None),
+            Topic::Group(group_id) if Some(group_id) != self.get_own_devices_group_id() => {
+                (None, Some(group_id))
+            }
+            _ => return,
+        };
+        let merged_ids = group_id.map(|group_id| self.list_merged_groups(group_id));
+        for group_id in merged_ids.map_or(vec![None], |ids| ids.into_iter().map(Some).collect()) {
+            self.push_action(Action::Emit(Event::Entries { author, group_id }));
+        }
+    }
+
+    /// Reports the excerpts that have arrived, which change no head.
+    fn review_new_excerpts(&mut self) {
+        for topic in self.store.take_excerpt_topics() {
+            self.emit_entries_event(topic);
+            self.schedule_indexing();
+        }
+    }
+
     pub(crate) fn review_feed_changes(&mut self, changes: &[TopicChange]) -> Result<()> {
         for topic in changes
             .iter()
             .map(|change| change.topic)
             .collect::<BTreeSet<_>>()
         {
-            let (author, group_id) = match topic {
-                Topic::User(author) => (Some(author), None),
-                Topic::Group(group_id) if Some(group_id) != self.get_own_devices_group_id() => {
-                    (None, Some(group_id))
-                }
-                _ => continue,
-            };
-            let merged_ids = group_id.map(|group_id| self.list_merged_groups(group_id));
-            for group_id in merged_ids.map_or(vec![None], |ids| ids.into_iter().map(Some).collect())
-            {
-                self.push_action(Action::Emit(Event::Entries { author, group_id }));
-            }
+            self.emit_entries_event(topic);
         }
         self.schedule_indexing();
         for log_id in self.store.take_new_forks() {

@@ -12,13 +12,16 @@ pub(super) struct Reactions {
     /// The newest entries, which the index lacks, with their relations.
     unindexed: Vec<(ContentEntry, Vec<Relation>)>,
     cache: LogCache,
+    /// Whether replies and likes in excerpts are found too.
+    pub(super) include_excerpts: bool,
 }
 
 impl Reactions {
-    pub(super) fn new(app: &mut App) -> Result<Self> {
+    pub(super) fn new(app: &mut App, include_excerpts: bool) -> Result<Self> {
         Ok(Self {
             unindexed: app.prepare_term_query()?,
             cache: LogCache::default(),
+            include_excerpts,
         })
     }
 
@@ -60,7 +63,10 @@ impl Reactions {
         store.read_content_entry(
             related.log,
             related.sequence,
-            &EntryFilter::default(),
+            &EntryFilter {
+                include_excerpts: self.include_excerpts,
+                ..EntryFilter::default()
+            },
             &mut self.cache,
         )
     }

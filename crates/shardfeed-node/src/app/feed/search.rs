@@ -38,7 +38,7 @@ impl App {
         let reactions = range
             .after
             .is_none()
-            .then(|| Reactions::new(self))
+            .then(|| Reactions::new(self, query.include_excerpts))
             .transpose()?;
         let filter = self.create_entry_filter(query);
         let matches = self.scan_entries(
@@ -55,7 +55,8 @@ impl App {
                 ..Timeline::default()
             });
         }
-        let mut reactions = reactions.map_or_else(|| Reactions::new(self), Ok)?;
+        let mut reactions =
+            reactions.map_or_else(|| Reactions::new(self, query.include_excerpts), Ok)?;
         self.annotate_page(&mut reactions, matches)
     }
 }

@@ -38,6 +38,9 @@ pub struct TimelineQuery {
     /// Starts the first page at this entry, which it includes.
     #[param(value_type = Option<String>)]
     pub from: Option<Hash>,
+    /// Whether to list excerpts too: the newest entries of logs whose older ones have not arrived.
+    #[serde(default)]
+    pub include_excerpts: bool,
 }
 
 /// An entry with what an application shows beside it.
@@ -70,8 +73,8 @@ pub struct Timeline {
     pub entries: Vec<TimelineEntry>,
     /// The `after` value of the next page, or null on the last.
     pub next: Option<String>,
-    /// Whether this device may lack older entries that belong on this page, or after it if it is the
-    /// last. They have been requested, and an `entries` event follows when they arrive.
+    /// Whether entries that precede an excerpt may belong on this page, or after it if it is the last.
+    /// An `entries` event follows when they arrive.
     pub lacks_history: bool,
 }
 
@@ -88,7 +91,7 @@ impl App {
             range.after = Some(cursor);
         }
         let filter = self.create_timeline_filter(query);
-        let mut reactions = Reactions::new(self)?;
+        let mut reactions = Reactions::new(self, query.include_excerpts)?;
         let is_home = query.author.is_none() && query.group_id.is_none();
         let page = match query.reply_to {
             Some(entry_id) => {
@@ -103,8 +106,10 @@ impl App {
                 |entry| !is_home || read_reference(&entry.parse_content(), "reply_to").is_none(),
             )?,
         };
-        let lacks_history =
-            query.reply_to.is_none() && self.request_history(&filter, range, page.next)?;
+        let since_ms = page.next.map_or(0, |cursor| cursor.order_ms + 1);
+        let lacks_history = query.reply_to.is_none()
+            && range.order == Order::NewestFirst
+            && self.store.lacks_history(&filter, since_ms)?;
         Ok(Timeline {
             lacks_history,
             ..self.annotate_page(&mut reactions, page)?
@@ -117,6 +122,7 @@ impl App {
         let contacts = self.social.list_contacts();
         EntryFilter {
             author: query.author,
+            include_excerpts: query.include_excerpts,
             excluded_authors: contacts
                 .filter(|user_id| is_home && self.is_only_contact(user_id))
                 .collect(),
@@ -161,7 +167,7 @@ impl App {
             .decode_entry(item)?
             .ok_or_else(|| create_missing_error(item.entry.hash))?;
         let author_name = self.get_profile(entry.author)?.name;
-        let mut reactions = Reactions::new(self)?;
+        let mut reactions = Reactions::new(self, true)?;
         self.annotate_entry(&mut reactions, item, entry, author_name)
     }
 
@@ -181,7 +187,10 @@ impl App {
         entry_id: Hash,
         after: Option<EntryCursor>,
     ) -> Result<ControlFlow<ContentEntry, EntryCursor>> {
-        let filter = self.create_entry_filter(&EntryQuery::default());
+        let filter = self.create_entry_filter(&EntryQuery {
+            include_excerpts: true,
+            ..EntryQuery::default()
+        });
         let EntryPage { mut items, next } = self.store.find_entry(&entry_id, &filter, after)?;
         (items.pop().map(ControlFlow::Break))
             .or(next.map(ControlFlow::Continue))
@@ -272,8 +281,10 @@ impl App {
         entry: Entry,
         author_name: Option<String>,
     ) -> Result<TimelineEntry> {
-        let [likes, posts] = [LIKES_PURPOSE, POSTS_PURPOSE]
-            .map(|purpose| self.create_audience_filter(entry.group_id, purpose));
+        let [likes, posts] = [LIKES_PURPOSE, POSTS_PURPOSE].map(|purpose| EntryFilter {
+            include_excerpts: reactions.include_excerpts,
+            ..self.create_audience_filter(entry.group_id, purpose)
+        });
         let (like_count, own_like_id) = reactions.count_likes(
             &self.store,
             entry.entry_id,

@@ -146,10 +146,11 @@ impl App {
         self.list_merged_groups(group_id)
             .into_iter()
             .try_fold(0, |clock, group_id| {
-                Ok(self
-                    .store
-                    .read_latest_activity(&Topic::Group(group_id))?
-                    .max(clock))
+                let topic = Topic::Group(group_id);
+                let excerpt_clock = self.store.read_excerpt_activity(&topic)?.unwrap_or(0);
+                Ok(clock
+                    .max(excerpt_clock)
+                    .max(self.store.read_latest_activity(&topic)?))
             })
     }
 }

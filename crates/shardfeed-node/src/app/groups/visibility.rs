@@ -2,7 +2,7 @@
 
 use std::ops::{ControlFlow, RangeInclusive};
 
-use shardfeed_core::group::HiddenContent;
+use shardfeed_core::group::{HiddenContent, Role};
 use shardfeed_core::log::{EntryKind, PayloadHeader};
 use shardfeed_core::{GroupId, Topic};
 use shardfeed_store::{LogKind, LogRow};
@@ -63,18 +63,15 @@ impl App {
         Ok(())
     }
 
-    /// Applies the names and settings in the history that arrived after newer messages.
-    pub(crate) fn review_older_messages(&mut self) -> Result<()> {
-        for (key, sequences) in self.store.take_older_ranges() {
-            if let Some(log) = self.store.get_log_by_key(key)?
-                && let Some(group_id) = log.get_group_id()
-                && self.get_record(group_id).is_ok()
-            {
-                let last_sequence = log.get_visible_length().min(*sequences.end());
-                self.apply_entries(group_id, &log, *sequences.start()..=last_sequence)?;
-            }
-        }
-        Ok(())
+    /// Whether a restriction on posting may cut `log` off before its excerpt. Only the prefix shows where.
+    pub(crate) fn is_excerpt_restricted(&mut self, log: &LogRow) -> Result<bool> {
+        let Some(group_id) = log.get_group_id() else {
+            return Ok(false);
+        };
+        let membership = self.get_log_author(log)?.membership;
+        let roster = &self.load_ledger(group_id)?.roster;
+        Ok(roster.get_role(&membership) == Some(Role::Member)
+            && (roster.get_moderation().get_posting_deadline(&membership)).is_some())
     }
 
     /// Applies the names and settings in `sequences` of `log`, up to the first entry that no key

@@ -17,7 +17,11 @@ const MAX_SUBSCRIBED_CONTACTS: usize = 256;
 const MAX_CONTACTS: usize = 4096;
 const MAX_TOTAL_BYTES: u64 = 128 << 20;
 /// What one notice lets its author add to the store.
-const ALLOWANCE_BYTES: u64 = 2 << 20;
+pub(super) const ALLOWANCE_BYTES: u64 = 2 << 20;
+/// What a further notice in the same window adds, which suffices for the excerpts.
+const REPEATED_ALLOWANCE_BYTES: u64 = 48 << 10;
+/// After this much from one contact, it is not subscribed for the rest of the window.
+const MAX_CONTACT_WINDOW_BYTES: u64 = 3 << 20;
 /// After this much from all contacts, none is subscribed for the rest of the window.
 const MAX_WINDOW_BYTES: u64 = 16 << 20;
 const WINDOW_DURATION: Duration = Duration::from_secs(3600);
@@ -38,6 +42,7 @@ pub(super) struct Contacts {
     subscribed: BTreeSet<UserId>,
     window_end: Option<Instant>,
     window_bytes: u64,
+    window_bytes_by_user: BTreeMap<UserId, u64>,
 }
 
 /// The result of [`Contacts::apply_limits`].
@@ -70,13 +75,19 @@ impl Contacts {
         self.by_user.keys().copied()
     }
 
+    fn get_window_bytes(&self, user_id: &UserId) -> u64 {
+        self.window_bytes_by_user.get(user_id).copied().unwrap_or(0)
+    }
+
     /// Makes `user_id` the newest contact and renews its allowance.
     pub(super) fn insert(&mut self, store: &mut Store, user_id: UserId) -> Result<()> {
         let sequences = self.by_user.values().map(|contact| contact.sequence);
         let sequence = sequences.max().unwrap_or(0) + 1;
+        let allowance_bytes = (ALLOWANCE_BYTES.saturating_sub(self.get_window_bytes(&user_id)))
+            .max(REPEATED_ALLOWANCE_BYTES);
         let contact = self.by_user.entry(user_id).or_default();
         contact.measured_bytes = store.get_author_usage(&user_id)?.stored_bytes;
-        (contact.sequence, contact.allowance_bytes) = (sequence, ALLOWANCE_BYTES);
+        (contact.sequence, contact.allowance_bytes) = (sequence, allowance_bytes);
         Ok(store.put_value(NAMESPACE, &user_id.0, &(user_id, &*contact))?)
     }
 
@@ -106,13 +117,14 @@ impl Contacts {
         store.put_value(NAMESPACE, &user_id.0, &(user_id, &*contact))?;
         self.window_end.get_or_insert(now + WINDOW_DURATION);
         self.window_bytes += added_bytes;
+        *self.window_bytes_by_user.entry(user_id).or_default() += added_bytes;
         Ok(true)
     }
 
     /// Returns when suspended subscriptions resume.
     pub(super) fn poll_timeout(&self) -> Option<Instant> {
         self.window_end
-            .filter(|_| self.window_bytes >= MAX_WINDOW_BYTES)
+            .filter(|_| self.window_bytes >= MAX_CONTACT_WINDOW_BYTES)
     }
 
     /// Evicts the largest or oldest contacts above the limits, and selects the subscribed ones.
@@ -123,6 +135,7 @@ impl Contacts {
     ) -> Result<ContactChanges> {
         if self.window_end.take_if(|end| *end <= now).is_some() {
             self.window_bytes = 0;
+            self.window_bytes_by_user.clear();
         }
         let mut changes = ContactChanges::default();
         while let Some(user_id) = self.select_eviction() {
@@ -130,8 +143,11 @@ impl Contacts {
             changes.evicted.push(user_id);
         }
         let mut candidates = Vec::from_iter(&self.by_user);
-        candidates
-            .retain(|(_, contact)| contact.allowance_bytes > 0 && self.poll_timeout().is_none());
+        candidates.retain(|(user_id, contact)| {
+            contact.allowance_bytes > 0
+                && self.window_bytes < MAX_WINDOW_BYTES
+                && self.get_window_bytes(user_id) < MAX_CONTACT_WINDOW_BYTES
+        });
         candidates.sort_unstable_by_key(|(_, contact)| std::cmp::Reverse(contact.sequence));
         candidates.truncate(MAX_SUBSCRIBED_CONTACTS);
         let subscribed = candidates

@@ -289,13 +289,16 @@ impl App {
             }
         }
         let user_id = self.get_user_id();
+        // Long logs use up the allowance of an earlier hint, which ends the subscription.
+        let is_unique = !hints.is_empty()
+            && (self.store).exceeds_size(&Topic::User(user_id), contacts::ALLOWANCE_BYTES / 2)?;
         for (recipient, thread) in hints
             .into_iter()
             .filter(|(recipient, _)| *recipient != user_id)
         {
             self.send_notice(
                 recipient,
-                Hint::new(user_id, thread, self.wall_clock_ms).encode(),
+                Hint::new(user_id, thread, self.wall_clock_ms, is_unique).encode(),
             )?;
         }
         Ok(())

@@ -38,16 +38,22 @@ pub(super) struct Hint {
     pub(super) author: UserId,
     /// `None` for a like.
     pub(super) thread: Option<ThreadTag>,
-    /// Makes the hints of one day equal, so that they take one slot of the inbox.
-    day: u64,
+    /// Equal hints take one slot of the inbox, and only the first has an effect.
+    period: u64,
 }
 
 impl Hint {
-    pub(super) fn new(author: UserId, thread: Option<ThreadTag>, wall_clock_ms: u64) -> Self {
+    /// The hints of one day are equal, unless `is_unique`.
+    pub(super) fn new(
+        author: UserId,
+        thread: Option<ThreadTag>,
+        wall_clock_ms: u64,
+        is_unique: bool,
+    ) -> Self {
         Self {
             author,
             thread,
-            day: wall_clock_ms / DAY_MS,
+            period: wall_clock_ms / if is_unique { 1 } else { DAY_MS },
         }
     }
 

@@ -12,8 +12,8 @@ use crate::app::feed::POSTS_PURPOSE;
 #[derive(Default)]
 pub(super) struct OwnPosts {
     entry_ids: BTreeSet<Hash>,
-    /// The first and last sequence that was read of each log.
-    ranges: BTreeMap<LogId, (u64, u64)>,
+    /// The length of the prefix that was read of each log.
+    lengths: BTreeMap<LogId, u64>,
     /// The arrival position of the user's topic at the last read.
     position: u64,
 }
@@ -31,15 +31,11 @@ impl OwnPosts {
         if std::mem::replace(&mut self.position, position) != position {
             for log in store.list_logs_of_kind(&topic, LogKind::Public)? {
                 if log.scope.as_purpose() == Some(POSTS_PURPOSE) {
-                    let held = (log.first_sequence, log.head.sequence);
-                    let (first, last) =
-                        (self.ranges.insert(log.head.log_id, held)).unwrap_or((1, 0));
-                    for sequences in [held.0..=first - 1, last + 1..=held.1] {
-                        store.visit_entries(log.key, sequences, |row| {
-                            self.entry_ids.insert(row.hash);
-                            ControlFlow::Continue(())
-                        })?;
-                    }
+                    let length = self.lengths.insert(log.head.log_id, log.head.sequence);
+                    store.visit_entries(log.key, length.unwrap_or(0) + 1..=u64::MAX, |row| {
+                        self.entry_ids.insert(row.hash);
+                        ControlFlow::Continue(())
+                    })?;
                 }
             }
         }

@@ -164,6 +164,7 @@ impl App {
         let query = TimelineQuery {
             reply_to: Some(entry_id),
             order: Some(EntryOrder::Oldest),
+            include_excerpts: true,
             ..TimelineQuery::default()
         };
         let page = PageRequest {

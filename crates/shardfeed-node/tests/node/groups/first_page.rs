@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use serde_json::json;
 use shardfeed_core::Topic;
-use shardfeed_node::app::feed::{Audience, NewEntry};
+use shardfeed_node::app::feed::{Audience, EntryOrder, EntryQuery, NewEntry, PageRequest};
 use shardfeed_node::app::groups::NewGroup;
 use shardfeed_node::app::identity::IdentitySource;
 use shardfeed_node::testing::NodeIndex;
@@ -66,16 +66,26 @@ fn the_newest_entries_of_all_topics_precede_the_history_of_any() {
             fixture.network.run_for(Duration::from_millis(50));
         }
     }
-    let mut recent_topics = Vec::new();
-    for (node, topic, audience) in sources.iter().step_by(3) {
+    let mut recent_count = 0;
+    for (node, _, audience) in sources.iter().step_by(3) {
         fixture.network.run_for(Duration::from_secs(1));
         publish_texts(&mut fixture, *node, audience.clone(), 1, "recent");
-        recent_topics.push(*topic);
+        recent_count += 1;
     }
     let device = link_slow_device(&mut fixture);
     let started_at = fixture.network.get_elapsed_time();
-    fixture.wait_for_value(false, |fixture| {
-        count_entries(fixture, device, &recent_topics).contains(&0)
+    let query = EntryQuery {
+        order: EntryOrder::Newest,
+        include_excerpts: true,
+        ..EntryQuery::default()
+    };
+    fixture.wait_for_value(recent_count, |fixture| {
+        let list = fixture.call(device, |app, _| {
+            app.list_entries(&query, &PageRequest::default())
+        });
+        (list.entries.iter())
+            .filter(|entry| entry.parse_content()["text"] == "recent")
+            .count()
     });
     let duration = fixture.network.get_elapsed_time() - started_at;
     assert!(duration < Duration::from_secs(6), "{duration:?}");

@@ -193,9 +193,7 @@ impl Fixture {
                 .get_store()
                 .list_logs_of_kind(&Topic::Group(group_id), LogKind::Group)?)
         });
-        logs.iter()
-            .map(|log| log.head.sequence + 1 - log.first_sequence)
-            .sum()
+        logs.iter().map(|log| log.head.sequence).sum()
     }
 
     pub(super) fn count_logs(&mut self, node: NodeIndex) -> usize {

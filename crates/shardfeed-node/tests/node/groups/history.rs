@@ -1,4 +1,4 @@
-//! Groups with a long history: joins, budgets and scrolling back.
+//! Joining a group with a long history.
 
 use std::time::Duration;
 
@@ -39,6 +39,7 @@ fn read_page(
     fixture.call(node, |app, group_id| {
         let query = TimelineQuery {
             group_id: Some(group_id),
+            include_excerpts: true,
             ..TimelineQuery::default()
         };
         app.list_timeline(
@@ -95,7 +96,9 @@ fn joiner_gets_the_newest_and_live_messages_before_the_history() {
     assert!(measure_delay(&mut fixture, joiner, "9999") < Duration::from_secs(3));
     fixture.send_message(FOUNDER, "10000");
     assert!(measure_delay(&mut fixture, joiner, "10000") < Duration::from_secs(3));
-    assert!(scroll_back(&mut fixture, joiner, 10_001).0 > 5_000);
+    let page = read_page(&mut fixture, joiner, 50, None);
+    assert!(page.lacks_history && page.entries[0].entry.is_excerpt);
+    assert!(fixture.count_ciphertexts(joiner) < 5_000);
     fixture.network.run_for(DELIVERY_TIMEOUT);
     assert_eq!(scroll_back(&mut fixture, joiner, 10_001), (0, false));
 }

@@ -3,9 +3,9 @@
 use std::borrow::Cow;
 use std::collections::BTreeSet;
 
-use shardfeed_core::Topic;
 use shardfeed_core::codec::Reader;
 use shardfeed_core::replica::{ImportOutcome, Replica};
+use shardfeed_core::{Selection, Topic};
 
 use super::queue::{PendingPull, Phase, PullClass};
 use super::{Pulls, estimate_missing_bytes};
@@ -121,17 +121,22 @@ impl Session {
         }
         let prefix =
             (self.pulls.partial_batches.get_mut(&topic)).and_then(PartialBatch::offer_prefix);
+        let is_distant = (self.peer.as_ref())
+            .is_none_or(|peer| peer.round_trip_time > node.tuning.in_order_round_trip_time);
         let (active, pull) = self.pulls.get_active(shared)?;
         active.has_refused_records |= !refusals.is_empty();
         active.omitted_author_count = refusals.len();
-        let history = match basis {
-            PullBasis::Summary(_) if refusals.is_empty() || !topic.is_public() => {
-                replica.describe_history(&shared.subscription)?
-            }
-            _ => Vec::new(),
-        };
+        // A subscription to some purposes may end before the prefix is complete.
+        let is_urgent = matches!(shared.subscription.selection, Selection::Purposes(_))
+            || active.recency.is_some()
+            || is_distant && pull.class == PullClass::Interactive;
+        let include_excerpts = !node.config.is_relay
+            && !active.is_exact
+            && (is_urgent || is_distant && matches!(basis, PullBasis::Summary(_)))
+            // A link that fails often would otherwise carry the same excerpts and nothing else.
+            && (is_urgent && prefix.is_none() || !replica.has_excerpts(&topic)?);
         let request = PullRequest {
-            history,
+            include_excerpts,
             digest_hint: active.expected_digest as u8,
             has_read_key: replica.has_read_key(&topic),
             options: PullOptions {
@@ -308,7 +313,7 @@ impl Session {
             {
                 self.handle_done(node, replica, shared, is_requester_ahead, digest)?;
             } else if outcome.stored_count == 0 {
-                // A storage budget may have ended the need for history.
+                // The prefix may have reached an excerpt from an earlier pull.
                 self.cancel_if_satisfied(replica, shared)?;
             }
         }

@@ -5,7 +5,9 @@ mod transfer;
 use std::collections::{BTreeMap, VecDeque};
 
 use shardfeed_core::Topic;
-use shardfeed_core::replica::{Export, Head, HeadChange, LogRequest, Replica, TopicChange};
+use shardfeed_core::replica::{
+    ExcerptMode, Export, Head, HeadChange, LogRequest, Replica, TopicChange,
+};
 use shardfeed_core::tree::compute_root_id;
 
 use self::transfer::{ResponseClass, Transfer};
@@ -184,7 +186,7 @@ impl Session {
         let PullRequest {
             digest_hint,
             has_read_key,
-            history,
+            include_excerpts,
             options,
             basis,
         } = request;
@@ -251,7 +253,13 @@ impl Session {
                 .charge_request(node.now, export.pending.len());
             replica.omit_refused(&mut export, &transfer.options.refusals)?;
         }
-        replica.add_history(&mut export, &history)?;
+        if include_excerpts {
+            let mode = match transfer.options.recency {
+                Some(_) => ExcerptMode::WithoutPrefix,
+                None => ExcerptMode::BeforePrefix,
+            };
+            export.excerpts.add_logs(RECENT_LOG_COUNT, mode);
+        }
         if let Some(limit) = transfer.options.recency {
             self.request_budget
                 .charge_request(node.now, export.pending.len());
@@ -260,9 +268,6 @@ impl Session {
                 self.outbox
                     .queue_topic_frame(shared.target, TopicFrame::Times(times));
             }
-        } else if let Some(peer) = &self.peer {
-            export.history.is_newest_first &=
-                peer.round_trip_time > node.tuning.in_order_round_trip_time;
         }
         if export.is_complete() {
             self.outbox.queue_frame(&transfer.create_done_frame(&[]));

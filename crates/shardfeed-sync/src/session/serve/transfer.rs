@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
 use shardfeed_core::Topic;
-use shardfeed_core::replica::{Export, HeadChange, LogRequest, Replica};
+use shardfeed_core::replica::{ExcerptMode, Export, HeadChange, LogRequest, Replica};
 
 use crate::session::Result;
 use crate::session::frame::{Digest, Frame, PullOptions, Target, TopicFrame};
@@ -19,7 +19,7 @@ pub(super) enum ResponseClass {
     /// The next batch holds a live entry, or what one waits for.
     Live,
     Backlog,
-    /// A topic that a device fetches for the first time, or entries before those that it holds.
+    /// A topic that a device fetches for the first time, or the entries before an excerpt.
     History,
 }
 
@@ -38,7 +38,7 @@ pub(super) struct Transfer {
     pub(super) read_row_count: usize,
     pub(super) is_requester_ahead: bool,
     digest: Option<Digest>,
-    /// For history, the time of the newest entry of the next batch.
+    /// For history, the priority of the next batch, from the time of its log's newest entry.
     pub(super) activity_ms: Option<u64>,
     /// Whether backlog that arrives during the transfer follows `export`.
     pub(super) is_extensible: bool,
@@ -181,9 +181,6 @@ impl Transfer {
             return Ok(Vec::new());
         };
         let batch = replica.export_batch(export, target_bytes)?;
-        if self.options.recency.is_some() {
-            export.history.gaps.clear();
-        }
         self.update_activity(replica)?;
         Ok(batch.unwrap_or_default())
     }
@@ -222,9 +219,10 @@ impl Transfer {
             replica.omit_refused(&mut added, &self.options.refusals)?;
         }
         if is_live {
-            // The export would otherwise announce a new log and postpone its entries.
-            let history = &mut export.history;
-            history.recent_log_count = history.recent_log_count.saturating_sub(added.pending.len());
+            // The new entries would otherwise follow the history of their logs.
+            export
+                .excerpts
+                .add_logs(added.pending.len(), ExcerptMode::BeforePrefix);
             export.pending =
                 VecDeque::from_iter(added.pending.into_iter().chain(export.pending.drain(..)));
             self.options.is_interactive = true;
@@ -239,11 +237,14 @@ impl Transfer {
             return Ok(());
         };
         let next_activity_ms = match export.pending.front() {
+            // The entries before an excerpt follow the newest ones of all topics, still by recency.
+            Some(request) if export.excerpts.sent.contains_key(&request.log_id) => {
+                replica.get_log_activity(&self.topic, &request.log_id)? / 2
+            }
             Some(request) if self.activity_ms.is_some() => {
                 replica.get_log_activity(&self.topic, &request.log_id)?
             }
-            Some(_) => 0,
-            None => export.history.gaps.peek().map_or(0, |gap| gap.activity_ms),
+            _ => 0,
         };
         // A metafeed has no activity, and keeps that of the logs that wait for it.
         if next_activity_ms > 0 {

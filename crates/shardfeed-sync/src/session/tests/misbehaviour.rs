@@ -98,7 +98,7 @@ fn create_pull_of_everything() -> TopicFrame<'static> {
         .create_summary()
         .unwrap();
     TopicFrame::Pull(PullRequest {
-        history: Vec::new(),
+        include_excerpts: false,
         options: Default::default(),
         digest_hint: 0,
         has_read_key: false,

@@ -220,7 +220,7 @@ impl Replica for ModelReplica {
             explicit,
             is_packed: false,
             base_logs: Default::default(),
-            history: Default::default(),
+            excerpts: Default::default(),
             known_certificates: Default::default(),
         })
     }

@@ -91,6 +91,7 @@ export function renderBody(entry, isExpanded = false) {
   return [
     entry.forked && html`<p class="notice">${translate("forkedEntry")}</p>`,
     entry.late && renderHint(translate(entry.group_id ? "lateMessage" : "latePost")),
+    entry.is_excerpt && renderHint(translate("excerpt")),
     text && html`<${UserText} text=${text} isExpanded=${isExpanded} />`,
     !text && readAttachments(entry).length === 0 && renderHint(translate("unsupportedContent")),
     renderAttachments(entry),

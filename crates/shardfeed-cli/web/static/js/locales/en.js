@@ -153,6 +153,7 @@ export default {
   event_left: "{user} left",
   event_removed: "{author} removed {user}",
   event_renamed: "{author} renamed the group to “{name}”",
+  excerpt: "Preview: some earlier entries by this author are not on this device.",
   excludeHint:
     "{user} keeps what they have received and gets nothing more from members who have learnt of the removal. Their earlier messages stay visible.",
   existingUser: "I already have an account",

@@ -132,6 +132,7 @@ const messages = {
   event_left: "{user} 退出了聊天",
   event_removed: "{author} 移除了 {user}",
   event_renamed: "{author} 将群名称改为“{name}”",
+  excerpt: "预览：这位作者的部分较早内容还不在本设备上。",
   excludeHint:
     "{user} 已收到的内容仍会保留，但得知此事的成员不会再给对方任何新消息。对方以前的消息仍然可见。",
   existingUser: "我已有账号",
