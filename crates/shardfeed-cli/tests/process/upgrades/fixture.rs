@@ -119,18 +119,24 @@ impl Release {
     pub(super) fn extract_all() -> Vec<Self> {
         let releases: Vec<_> = fs::read_dir(get_archive_directory())
             .unwrap()
-            .map(|archive| {
-                let directory = TempDir::new().unwrap();
-                run_tar("-xzf", &archive.unwrap().path(), directory.path());
-                let manifest = fs::read(directory.path().join(MANIFEST_FILE_NAME)).unwrap();
-                Self {
-                    manifest: serde_json::from_slice(&manifest).unwrap(),
-                    directory,
-                }
-            })
+            .map(|archive| Self::extract_archive(&archive.unwrap().path()))
             .collect();
         assert!(!releases.is_empty());
         releases
+    }
+
+    pub(super) fn extract(release_name: &str) -> Self {
+        Self::extract_archive(&get_archive_directory().join(format!("{release_name}.tar.gz")))
+    }
+
+    fn extract_archive(archive_path: &Path) -> Self {
+        let directory = TempDir::new().unwrap();
+        run_tar("-xzf", archive_path, directory.path());
+        let manifest = fs::read(directory.path().join(MANIFEST_FILE_NAME)).unwrap();
+        Self {
+            manifest: serde_json::from_slice(&manifest).unwrap(),
+            directory,
+        }
     }
 
     pub(super) fn get_path(&self, name: &str) -> PathBuf {

@@ -10,7 +10,7 @@
 //! | `invitee` | A user whose invitation waits on the relay |
 //! | `relay` | The relay of all the others |
 
-use std::fs;
+use std::{fs, path::Path};
 
 use serde_json::json;
 use tempfile::TempDir;
@@ -19,17 +19,25 @@ use super::fixture::{
     BUNDLE_FILE_NAME, GROUP_FILE_CONTENT, MANIFEST_FILE_NAME, Manifest, PUBLIC_FILE_CONTENT,
     get_archive_directory, read_responses, run_tar,
 };
-use super::{SYNCED_MESSAGES, SYNCED_POSTS, UNSENT_MESSAGE, UNSENT_POST};
+use super::{SYNCED_MESSAGES, SYNCED_POSTS, UNSENT_MESSAGE, UNSENT_POST, ranges};
 use crate::blobs::{assert_content, open_blob, upload_blob};
 use crate::devices::start_linked_device;
 use crate::harness::{TestNode, copy_directory, get_string, wait_until};
 use crate::restores::{roll_back_directory, take_backup};
 
 /// Restarts `node` without peers.
-fn disconnect_node(node: &mut TestNode) {
+pub(super) fn disconnect_node(node: &mut TestNode) {
     node.stop();
     node.set_arguments(&[]);
     node.restart();
+}
+
+/// Copies the data directory of the stopped `node` to `destination`.
+pub(super) fn archive_directory(node: &TestNode, destination: &Path) {
+    copy_directory(&node.data_directory(), destination);
+    for file_name in ["api.json", "api-token"] {
+        drop(fs::remove_file(destination.join(file_name)));
+    }
 }
 
 /// Makes `follower` and `relay` hold a forked log of another user.
@@ -170,10 +178,10 @@ fn write_release_archive() {
         } else {
             node.stop();
         }
-        copy_directory(&node.data_directory(), &get_path(name));
-        for file_name in ["api.json", "api-token"] {
-            drop(fs::remove_file(get_path(name).join(file_name)));
-        }
+        archive_directory(node, &get_path(name));
+    }
+    if release_name == ranges::RELEASE_NAME {
+        ranges::write_ranges(output_directory.path(), &mut manifest);
     }
     fs::write(get_path(MANIFEST_FILE_NAME), json!(manifest).to_string()).unwrap();
     let archive_path = get_archive_directory().join(format!("{release_name}.tar.gz"));

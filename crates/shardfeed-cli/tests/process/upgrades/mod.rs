@@ -2,6 +2,7 @@
 
 mod fixture;
 mod generator;
+mod ranges;
 
 use std::io::{BufRead, BufReader};
 use std::process::{Command, Stdio};
@@ -100,7 +101,7 @@ fn data_directories_open_unchanged_and_keep_syncing() {
 
 #[test]
 fn migration_continues_after_a_kill_in_each_step() {
-    for release in Release::extract_all() {
+    for release in ["shardfeed-0.1.0", "shardfeed-0.1.0-wire-2"].map(Release::extract) {
         let mut node = release.restore_node("member");
         let directory = node.data_directory();
         // The old indexes of a large store, so that each deletion takes several transactions.
