@@ -86,6 +86,7 @@ struct PeerStatus {
     key: Option<PeerKey>,
     key_changed: bool,
     is_relay: bool,
+    suggested_relay: Option<String>,
     user_id: Option<UserId>,
     source: Option<PeerSource>,
     round_trip_ms: Option<u64>,

@@ -135,7 +135,26 @@ fn format_peers(peers: &[Value]) -> String {
         }
         peer["refusals"] = json!((!refusals.is_empty()).then_some(refusals));
     }
-    format_table(&peers, &PEER_COLUMNS)
+    let mut text = format_table(&peers, &PEER_COLUMNS);
+    for peer in &peers {
+        if let Some(relay) = peer["suggested_relay"].as_str() {
+            let (message, advice) = describe_suggested_relay(&format_cell(&peer["address"]), relay);
+            text += &format!("\n\n{message}\n{advice}");
+        }
+    }
+    text
+}
+
+/// Returns the state of the peer at `address` that has `suggested_relay`, and the advice for it.
+pub(super) fn describe_suggested_relay(address: &str, suggested_relay: &str) -> (String, String) {
+    (
+        format!(
+            "None of your relays is connected. {address} is a relay that you have not added, so it exchanges no posts with this device."
+        ),
+        format!(
+            "If you trust its operator to see whom you follow, run `shardfeed peer add {suggested_relay}`."
+        ),
+    )
 }
 
 fn format_status(status: &Value) -> String {

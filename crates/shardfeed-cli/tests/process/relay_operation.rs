@@ -201,3 +201,23 @@ fn backup_reaches_a_directory_that_the_node_cannot_write() {
     restored.restart();
     assert_eq!(restored.list_texts("purpose=posts"), ["before backup"]);
 }
+
+#[test]
+fn a_device_without_its_relay_is_told_how_to_add_the_one_that_dialled_it() {
+    let stopped_relay = TestNode::new(&[]);
+    let member = TestNode::start(&["--peer", &stopped_relay.address()]);
+    member.publish_post("hello");
+    let mut relay = TestNode::new(&["--peer", &member.address()]);
+    let setup = relay.run_json_command(&["relay", "setup", "--public-address", &relay.address()]);
+    relay.restart();
+
+    wait_for_finding(&member, "relay_not_added");
+    let address = get_string(&setup, "address");
+    let status = String::from_utf8(member.run_command(&["status"]).stdout).unwrap();
+    assert!(
+        status.contains(&format!("`shardfeed peer add {address}`")),
+        "{status}"
+    );
+    member.run_json_command(&["peer", "add", &address]);
+    relay.wait_for_texts("purpose=posts", &["hello"]);
+}

@@ -10,7 +10,7 @@ use shardfeed_core::PeerKey;
 use crate::{Error, Reason, Result};
 
 /// The TCP port on which a node accepts peers by default.
-const DEFAULT_TCP_PORT: u16 = 7655;
+pub(super) const DEFAULT_TCP_PORT: u16 = 7655;
 const HTTPS_PORT: u16 = 443;
 const URL_SCHEMES: [(&str, u16); 2] = [("https://", HTTPS_PORT), ("http://", 80)];
 

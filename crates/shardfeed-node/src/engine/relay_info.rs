@@ -8,7 +8,7 @@ use shardfeed_core::codec::{DecodeError, decode_value, encode_value};
 use shardfeed_core::{PeerKey, UserId};
 use shardfeed_store::Store;
 use shardfeed_sync::link::Protocol;
-use shardfeed_sync::{LinkId, LinkKind, Priority};
+use shardfeed_sync::{LinkId, LinkKind, Priority, Role};
 
 use super::peer_address::split_address;
 use super::{AddressKind, Engine, PeerAddress, PeerCode, log_failure};
@@ -142,7 +142,7 @@ impl Engine {
             && self
                 .connections
                 .get_peer(link)
-                .is_some_and(|peer| peer.kind != LinkKind::Lan)
+                .is_some_and(|peer| peer.kind != LinkKind::Lan || peer.role == Role::Initiator)
             && let Some(state) = self.links.get_link_mut(link)
             && let Err(error) = state.send_message(
                 Priority::CatchUp,
@@ -168,7 +168,8 @@ impl Engine {
             .filter(|peer| peer.kind.is_peer_relay())
             .map(|peer| peer.key)
         else {
-            return;
+            // It is kept only to suggest the sender's address to the user.
+            return self.connections.set_relay_info(link, relay_info);
         };
         let mut replaced = Vec::new();
         for (address, peer) in self

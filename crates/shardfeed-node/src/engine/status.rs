@@ -7,8 +7,10 @@ use shardfeed_core::{PeerKey, UserId};
 use shardfeed_sync::session::SyncCounters;
 use shardfeed_sync::{LinkId, LinkKind};
 
+use super::connections::Connection;
 use super::peer::Peer;
-use super::{Engine, Output, PeerErrorCode, PeerSource, RefusedTopics, UpgradeSide};
+use super::peer_address::{AddressKind, DEFAULT_TCP_PORT, split_address};
+use super::{Engine, Output, PeerAddress, PeerErrorCode, PeerSource, RefusedTopics, UpgradeSide};
 use crate::Event;
 
 /// A peer that this node dials, or that is connected to it.
@@ -18,7 +20,8 @@ pub struct PeerStatus {
     pub address: String,
     /// Whether a link is established and the peer answers.
     pub connected: bool,
-    /// Whether both sides hold the same entries of every topic that they share.
+    /// Whether both sides hold the same entries of every topic that they share. It is false while
+    /// `suggested_relay` is set.
     pub synced: bool,
     /// Stream bytes sent since the node started or the incoming connection opened.
     pub bytes_sent: u64,
@@ -31,6 +34,9 @@ pub struct PeerStatus {
     pub key_changed: bool,
     /// Whether the peer acts as a relay for this node. A device uses only relays that its user added.
     pub is_relay: bool,
+    /// Set if none of the user's relays is connected and this peer is another relay, which exchanges
+    /// no posts with the device: the `KEY@host:port` that adds it. It then learns whom the user follows.
+    pub suggested_relay: Option<String>,
     /// The user id of a relay, by which a group can name it as a mirror.
     #[schema(value_type = Option<String>)]
     pub user_id: Option<UserId>,
@@ -121,13 +127,14 @@ impl Engine {
     pub fn list_peers(&self) -> Vec<PeerStatus> {
         let mut listed_links = BTreeSet::new();
         let mut statuses = Vec::new();
+        let needs_relay = self.are_chosen_relays_unreachable();
         for (address, peer) in &self.peers {
             if !self.is_peer_listed(peer) {
                 continue;
             }
             let link = self.find_listed_link(peer).or(peer.get_link());
             listed_links.extend(link);
-            statuses.push(self.describe_peer(address, Some(peer), link));
+            statuses.push(self.describe_peer(address, Some(peer), link, needs_relay));
         }
         let incoming = self
             .connections
@@ -136,11 +143,9 @@ impl Engine {
             .filter(|(link, connection)| {
                 connection.established.is_some() && !listed_links.contains(link)
             });
-        statuses.extend(
-            incoming.map(|(link, connection)| {
-                self.describe_peer(&connection.address, None, Some(*link))
-            }),
-        );
+        statuses.extend(incoming.map(|(link, connection)| {
+            self.describe_peer(&connection.address, None, Some(*link), needs_relay)
+        }));
         statuses
     }
 
@@ -168,21 +173,42 @@ impl Engine {
         }
     }
 
+    /// Whether this device's user has added relays, and neither they nor their siblings answer.
+    fn are_chosen_relays_unreachable(&self) -> bool {
+        let is_answering_uplink = |&link| {
+            let peer = self.connections.get_peer(link);
+            peer.is_some_and(|peer| peer.kind == LinkKind::Uplink) && self.is_link_answering(link)
+        };
+        self.has_chosen_relay
+            && !self.app.config.is_relay
+            && !self.connections.by_link.keys().any(is_answering_uplink)
+    }
+
+    fn is_link_answering(&self, link: LinkId) -> bool {
+        let state = self.links.get_link(link);
+        state.is_some_and(|state| !state.is_stalled())
+    }
+
     fn describe_peer(
         &self,
         address: &str,
         peer: Option<&Peer>,
         link: Option<LinkId>,
+        needs_relay: bool,
     ) -> PeerStatus {
         let connection = link.and_then(|link| self.connections.by_link.get(&link));
         let info = link.and_then(|link| self.connections.get_peer(link));
-        let established_link = link.filter(|link| {
-            info.is_some()
-                && self
-                    .links
-                    .get_link(*link)
-                    .is_some_and(|state| !state.is_stalled())
-        });
+        let established_link = link.filter(|link| info.is_some() && self.is_link_answering(*link));
+        let suggested_relay = info
+            .filter(|info| needs_relay && info.is_relay && established_link.is_some())
+            .map(|info| {
+                let address = match connection.filter(|_| peer.is_none()) {
+                    Some(incoming) => find_listen_address(incoming, info.key),
+                    None => address.to_owned(),
+                };
+                let key = Some(info.key);
+                PeerAddress { key, address }.to_string()
+            });
         let error = match info {
             None => peer.and_then(|peer| peer.last_error.clone()),
             Some(_) => established_link.is_none().then(|| {
@@ -197,22 +223,26 @@ impl Engine {
         let (refused_by_peer, refused_from_peer) = established_link
             .map(|link| self.count_refusals(link))
             .unwrap_or_default();
+        let is_relay = info.is_some_and(|info| info.kind.is_peer_relay());
         PeerStatus {
             refused_by_peer,
             refused_from_peer,
             address: address.into(),
             connected: established_link.is_some(),
             user_id: connection
+                .filter(|_| is_relay)
                 .and_then(|connection| connection.relay_info.as_deref())
                 .or_else(|| peer?.relay_info.as_ref())
                 .map(|relay_info| relay_info.user_id),
-            synced: established_link.is_some_and(|link| self.is_link_synced(link)),
+            synced: suggested_relay.is_none()
+                && established_link.is_some_and(|link| self.is_link_synced(link)),
+            suggested_relay,
             bytes_sent: closed_sent + connection.map_or(0, |connection| connection.bytes_sent),
             bytes_received: closed_received
                 + connection.map_or(0, |connection| connection.bytes_received),
             key: info.map(|info| info.key).or_else(|| peer?.current_key),
             key_changed: peer.is_some_and(Peer::has_key_changed),
-            is_relay: info.is_some_and(|info| info.kind.is_peer_relay()),
+            is_relay,
             source: peer.map(|peer| peer.source),
             round_trip_ms: established_link
                 .and_then(|link| self.links.get_link(link))
@@ -226,4 +256,15 @@ impl Engine {
                 .filter(|_| info.is_none()),
         }
     }
+}
+
+/// Returns the address that a relay announced on its `incoming` connection, or else the default port
+/// on the source host.
+fn find_listen_address(incoming: &Connection, key: PeerKey) -> String {
+    let mut announced = (incoming.relay_info.iter()).flat_map(|info| info.iter_addresses(key));
+    if let Some(listed) = announced.find(|listed| listed.kind == AddressKind::Tcp) {
+        return listed.address.clone();
+    }
+    let host = split_address(&incoming.address).map_or(&*incoming.address, |(host, _)| host);
+    format!("{host}:{DEFAULT_TCP_PORT}")
 }

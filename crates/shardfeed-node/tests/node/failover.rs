@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use serde_json::json;
 use shardfeed_node::app::feed::{Audience, NewEntry};
-use shardfeed_node::engine::{AddressKind, PeerErrorCode, PeerSource, PeerStatus};
+use shardfeed_node::engine::{AddressKind, Engine, PeerErrorCode, PeerSource, PeerStatus};
 use shardfeed_node::testing::{Network, NodeIndex, PathConditions, format_address};
 
 fn seconds(count: u64) -> Duration {
@@ -446,4 +446,38 @@ fn a_dead_address_is_not_connected_beside_a_live_one_with_the_same_key() {
     valley.network.move_node(relay, "wan:1");
     valley.network.start_node(relay, store).unwrap();
     assert_eq!(list_states(&mut valley), [(false, true), (true, false)]);
+}
+
+#[test]
+fn another_relay_is_suggested_and_not_synced_while_the_users_relay_is_unreachable() {
+    let mut valley = Valley::new(1, 1);
+    let (author, other_relay) = (valley.author, valley.network.add_relay());
+    let address = format_address(other_relay);
+    let discover_relay = |engine: &mut Engine| {
+        engine.set_discovered_peers([address.clone()].into());
+        Ok(())
+    };
+    valley.network.call_engine(author, discover_relay).unwrap();
+    let wait_for_status = |valley: &mut Valley| {
+        valley.network.run_for(seconds(5));
+        let mut peers = valley.list_peers().into_iter();
+        let peer = peers.find(|peer| peer.address == address).unwrap();
+        assert!(peer.connected);
+        (peer.synced, peer.suggested_relay)
+    };
+    assert_eq!(wait_for_status(&mut valley), (true, None));
+
+    valley.network.stop_node(valley.relays[0]);
+    assert!(!valley.is_post_delivered(other_relay, seconds(60)));
+    let key = valley.network.get_engine(other_relay).get_peer_key();
+    let suggestion = format!("{key}@{address}");
+    assert_eq!(
+        wait_for_status(&mut valley),
+        (false, Some(suggestion.clone()))
+    );
+
+    let add_relay = |engine: &mut Engine| engine.add_peer(suggestion.parse()?, PeerSource::Saved);
+    valley.network.call_engine(author, add_relay).unwrap();
+    assert_eq!(wait_for_status(&mut valley), (true, None));
+    assert_eq!(valley.count_posts(other_relay), 1);
 }

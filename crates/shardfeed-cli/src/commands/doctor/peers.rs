@@ -16,6 +16,7 @@ use super::{
     refusals::{check_local_refusals, check_refusing_peer},
 };
 use crate::Client;
+use crate::commands::node::describe_suggested_relay;
 
 const PROBE_TIMEOUT: Duration = Duration::from_secs(5);
 /// How long to watch the byte counters of a peer that is not synced.
@@ -32,6 +33,7 @@ struct Peer {
     bytes_received: u64,
     key: Option<String>,
     key_changed: bool,
+    suggested_relay: Option<String>,
     user_id: Option<String>,
     must_upgrade: Option<UpgradeSide>,
     last_error_code: Option<String>,
@@ -196,6 +198,9 @@ fn check_connected_peer(peer: &Peer, earlier_byte_count: u64) -> Finding {
     let byte_count = peer.get_byte_count().saturating_sub(earlier_byte_count);
     if let Some(finding) = check_refusing_peer(address, peer.refused_by_peer) {
         finding
+    } else if let Some(relay) = &peer.suggested_relay {
+        let (message, advice) = describe_suggested_relay(address, relay);
+        Finding::warning("relay_not_added", message, advice)
     } else if peer.synced {
         Finding::ok("peer_synced", format!("{address} is connected and synced."))
     } else if byte_count >= MIN_PROGRESS_BYTES {

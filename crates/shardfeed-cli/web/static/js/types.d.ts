@@ -18,6 +18,7 @@ interface Peer {
   connected: boolean;
   synced: boolean;
   is_relay: boolean;
+  suggested_relay: string | null;
   key_changed: boolean;
   source: "configured" | "saved" | "discovered" | "failover" | null;
   bytes_sent: number;

@@ -57,6 +57,8 @@ function findWarning() {
   if (status.is_relay) return undefined;
   const deviceState = getDeviceState();
   if (deviceState !== "live") return { key: `deviceWarning_${deviceState}`, href: "#/devices" };
+  if (status.peers.some((peer) => peer.suggested_relay))
+    return { key: "relaySuggestion", href: "#/network" };
   const relays = status.peers.filter((peer) => peer.connected && peer.is_relay);
   const [refusal] = relays.flatMap((peer) => findRefusal(peer.refused_by_peer) ?? []);
   return refusal && { key: `refusal_${refusal}`, href: "#/network" };
@@ -70,6 +72,7 @@ export function getDeviceState() {
 /** @param {Peer} peer */
 export function getPeerState(peer) {
   if (!peer.connected) return "unreachable";
+  if (peer.suggested_relay) return "notAdded";
   return findRefusal(peer.refused_by_peer) ? "refused" : peer.synced ? "synced" : "syncing";
 }
 
@@ -81,6 +84,7 @@ function getSyncState() {
   if (states.length === 0) return "offline";
   if (deviceState === "unlinked") return deviceState;
   if (states.includes("syncing")) return "syncing";
+  if (states.includes("notAdded")) return "noRelay";
   return states.includes("refused") ? "refused" : "synced";
 }
 

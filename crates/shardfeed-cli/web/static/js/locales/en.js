@@ -8,6 +8,7 @@ export default {
   addingFiles: "Adding files",
   addressHint:
     "Another device connects to this one by scanning or pasting this address under “Add a relay or device”.",
+  addThisRelay: "Add this relay",
   admit: "Admit",
   allowPosting: "Let everyone write",
   allowPostingHint: "Every member can write in this group again.",
@@ -314,6 +315,10 @@ export default {
   relayStepHint:
     "A relay carries your posts and chats beyond the devices near you. Scan the QR code or enter the address that your village’s volunteer gave you.",
   relayStepTitle: "Connect to your relay",
+  relaySuggestion:
+    "Your relay is not connected. Another relay is, but it exchanges posts with you only if you add it.",
+  relaySuggestionHint:
+    "You have not added this relay, so it exchanges no posts with you. If you add it, its operator can see whom you follow.",
   remove: "Remove",
   removeMirrorHint:
     "{user} gets no further messages. Without a mirror, messages travel only while two members are online together.",
@@ -382,6 +387,8 @@ export default {
   summaryLike: "[Like]",
   summaryPicture: "[Picture]",
   summaryVoice: "[Voice note]",
+  sync_noRelay: "No relay",
+  sync_notAdded: "Not added",
   syncProgress: "Syncing: {count} new",
   sync_offline: "Offline",
   sync_refused: "Refused",

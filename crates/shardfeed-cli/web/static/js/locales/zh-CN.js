@@ -10,6 +10,7 @@ const messages = {
   addPeer: "添加中继站或设备",
   addingFiles: "正在添加文件",
   addressHint: "其他设备在“添加中继站或设备”中扫描或粘贴此地址，即可连接到本机。",
+  addThisRelay: "添加此中继站",
   admit: "同意加入",
   allowPosting: "允许所有人发言",
   allowPostingHint: "所有成员都可以重新在本群发言。",
@@ -276,6 +277,9 @@ const messages = {
   relayStepHint:
     "中继站能把你的动态和聊天传到更远的地方。请扫描村里志愿者给你的二维码，或输入地址。",
   relayStepTitle: "连接中继站",
+  relaySuggestion: "你的中继站未连接。已连上另一个中继站，添加后才能通过它收发动态。",
+  relaySuggestionHint:
+    "你尚未添加此中继站，因此无法通过它收发动态。添加后，其管理者能看到你关注了谁。",
   remove: "移除",
   removeMirrorHint:
     "{user} 将不再收到新消息。没有代存中继站时，只有两位成员同时在线，消息才能送达。",
@@ -340,6 +344,8 @@ const messages = {
   summaryLike: "[点赞]",
   summaryPicture: "[图片]",
   summaryVoice: "[语音]",
+  sync_noRelay: "无中继站",
+  sync_notAdded: "未添加",
   syncProgress: "同步中：新增 {count} 条",
   sync_offline: "离线",
   sync_refused: "被拒收",

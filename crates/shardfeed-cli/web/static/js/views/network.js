@@ -96,6 +96,7 @@ function renderPeer(peer) {
     consequence: translate("removePeerHint", { address }),
     action: () => sendChange("DELETE", `/v1/peers/${encodeURIComponent(address)}`),
   };
+  const addRelay = () => sendChange("POST", "/v1/peers", { address: peer.suggested_relay });
   const acceptKey = () => sendChange("POST", "/v1/peers", { address });
   return html`
     <div class="card stack tight">
@@ -108,6 +109,7 @@ function renderPeer(peer) {
       </div>
       ${renderHint((!peer.connected && findTranslation(`peerError_${peer.last_error_code}`)) || traffic)}
       ${refusal && renderNotice(translate(`refusal_${refusal}`))}
+      ${peer.suggested_relay && renderNotice(translate("relaySuggestionHint"), renderButton(translate("addThisRelay"), addRelay))}
       ${peer.key_changed && renderNotice(translate("keyChanged"), renderButton(translate("acceptKey"), acceptKey))}
     </div>`;
 }
