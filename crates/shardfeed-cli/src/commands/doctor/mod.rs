@@ -133,6 +133,15 @@ fn collect_findings(data_directory: &Path) -> Result<Vec<Finding>> {
             client.endpoint().listen
         ),
     ));
+    let has_web_port = Config::read(data_directory, None)
+        .is_ok_and(|config| config.web_url.is_some() || config.web_listen.is_some());
+    if has_web_port && status["browser_app_url"].is_null() {
+        findings.push(Finding::error(
+            "browser_app_missing",
+            "web_url or web_listen is set, but the running node serves no browser app.",
+            "Restart it with a release archive, or with a release build made after scripts/install-browser-tools.",
+        ));
+    }
     findings.extend(check_node(&client, &status)?);
     findings.extend(peers::check_peers(&client)?);
     findings.extend(peers::check_incompatible_hosts(&status)?);
