@@ -9,11 +9,13 @@ use shardfeed_core::BlobId;
 use super::{BlobArea, BlobPath, BlobStorage, lock_mutex};
 use crate::StoreError;
 
+/// A commit does not flush, which would cost tens of milliseconds for every block of a file.
 const SCHEMA: &str = "
     PRAGMA locking_mode = EXCLUSIVE;
+    PRAGMA page_size = 16384;
     PRAGMA auto_vacuum = FULL;
-    PRAGMA journal_mode = TRUNCATE;
-    PRAGMA synchronous = FULL;
+    PRAGMA journal_mode = WAL;
+    PRAGMA synchronous = NORMAL;
     PRAGMA secure_delete = ON;
     PRAGMA foreign_keys = ON;
     CREATE TABLE IF NOT EXISTS files (
@@ -70,6 +72,14 @@ impl DatabaseStorage {
         transaction.commit()?;
         Ok(output)
     }
+
+    /// Makes every commit durable, and erases deleted bytes from the write-ahead log.
+    fn flush_commits(&self) -> Result<(), StoreError> {
+        if let Some(connection) = &*lock_mutex(&self.connection) {
+            connection.query_row("PRAGMA wal_checkpoint(TRUNCATE)", [], |_| Ok(()))?;
+        }
+        Ok(())
+    }
 }
 
 fn encode_path((area, blob_id): BlobPath) -> (u8, [u8; 32]) {
@@ -117,13 +127,15 @@ impl BlobStorage for DatabaseStorage {
             let sql = "UPDATE files SET area = ?, blob_id = ? WHERE area = ? AND blob_id = ? RETURNING key";
             let parameters = (destination.0, destination.1, source.0, source.1);
             connection.query_row(sql, parameters, |_| Ok(()))
-        })
+        })?;
+        self.flush_commits()
     }
 
     fn remove_file(&self, path: BlobPath) -> Result<(), StoreError> {
         self.run_transaction(|connection| {
             connection.execute(DELETE_FILE, encode_path(path)).map(drop)
-        })
+        })?;
+        self.flush_commits()
     }
 
     fn list_files(&self, area: BlobArea) -> Result<Vec<(BlobId, u64)>, StoreError> {
