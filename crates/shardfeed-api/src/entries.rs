@@ -2,6 +2,7 @@
 
 use crate::routing::routes;
 use axum::extract::State;
+use axum::http::HeaderMap;
 use serde::{Deserialize, Serialize};
 use shardfeed_core::LogId;
 use shardfeed_node::{
@@ -48,12 +49,19 @@ struct Successor {
 ///
 /// The response is sent once the entry is durable on this device.
 #[utoipa::path(post, path = "/v1/entries", tag = "entries", request_body = NewEntry,
+    params(("Idempotency-Key" = Option<String>, Header,
+        description = "A repetition with the same key and body returns the first result and publishes nothing.")),
     responses((status = OK, body = PublishedEntry)))]
 async fn publish_entry(
     State(node): State<Node>,
+    headers: HeaderMap,
     Json(entry): Json<NewEntry>,
 ) -> ApiResult<PublishedEntry> {
-    Ok(Json(node.publish_entry(entry).await?))
+    let Some(key) = headers.get("idempotency-key").cloned() else {
+        return Ok(Json(node.publish_entry(entry).await?));
+    };
+    let published = node.call(move |app| app.publish_entry_once(key.as_bytes(), &entry));
+    Ok(Json(published.await?))
 }
 
 /// Publish several entries, all or none.

@@ -20,6 +20,8 @@ struct StatusResponse {
     peer_address: Option<String>,
     /// Where this relay serves the app that runs a device in a browser.
     browser_app_url: Option<String>,
+    /// The size of the largest file that a relay or mirror keeps for its sender.
+    replica_bytes_max: u64,
     /// `peer_address`, joined with `browser_app_url` if there is one. Any device can add it as a peer.
     peer_code: Option<String>,
 }
@@ -33,6 +35,7 @@ async fn get_status(State(state): State<ApiState>) -> ApiResult<StatusResponse> 
         _ => peer_address.clone(),
     };
     Ok(Json(StatusResponse {
+        replica_bytes_max: shardfeed_node::engine::MAX_REPLICA_BYTES,
         status: state.node.get_status().await?,
         peer_address,
         peer_code,

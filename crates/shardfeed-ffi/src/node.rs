@@ -53,6 +53,7 @@ struct Status {
     device_id: DeviceId,
     is_linked: bool,
     is_suspended: bool,
+    is_recovering: bool,
     is_removed: bool,
     is_relay: bool,
     entry_count: u64,

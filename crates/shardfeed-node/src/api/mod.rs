@@ -41,6 +41,8 @@ pub struct Status {
     pub is_linked: bool,
     /// Whether this device waits for the user to confirm it on the primary device.
     pub is_suspended: bool,
+    /// Whether this device was given a recovery phrase and waits for a peer that has the account.
+    pub is_recovering: bool,
     /// Whether this device was retired or revoked.
     pub is_removed: bool,
     /// Whether the node is a relay.
@@ -84,6 +86,7 @@ impl Node {
                     device_id: app.get_device_id(),
                     is_linked: app.is_device_linked() || is_suspended,
                     is_suspended,
+                    is_recovering: app.is_recovering(),
                     is_removed: app.get_local_device_state() >= Some(DeviceState::Retired),
                     is_relay: app.config.is_relay,
                     entry_count: app.count_entries()?,

@@ -1,6 +1,6 @@
 //! Appending to this device's logs.
 
-use serde::Serialize;
+use serde::{Deserialize, Serialize};
 use shardfeed_core::log::{EntryKind, LogWriter, PayloadHeader};
 use shardfeed_core::replica::Origin;
 use shardfeed_core::tree::{LeafDescriptor, LeafKind, LeafSpec};
@@ -9,7 +9,7 @@ use shardfeed_core::{Hash, LogId};
 use crate::{App, Error, Result};
 
 /// An entry that this device wrote.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, utoipa::ToSchema)]
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize, utoipa::ToSchema)]
 pub struct PublishedEntry {
     /// The entry's hash.
     #[schema(value_type = String)]

@@ -8,6 +8,7 @@ mod content;
 mod entries;
 mod follow_table;
 mod follows;
+mod idempotency;
 mod indexer;
 mod late_entries;
 mod logs;

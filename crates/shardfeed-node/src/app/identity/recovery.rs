@@ -21,6 +21,11 @@ impl App {
         })
     }
 
+    /// Whether this device started from a phrase and has not fetched the user's root yet.
+    pub fn is_recovering(&self) -> bool {
+        self.identity.record.takeover_phrase.is_some()
+    }
+
     /// Erases the recovery phrase, which the user has written down.
     pub fn confirm_recovery_phrase(&mut self) -> Result<()> {
         self.identity.record.unconfirmed_phrase = None;

@@ -1,0 +1,49 @@
+//! Publishing an entry once, however often a client repeats the call.
+
+use std::collections::VecDeque;
+
+use serde::{Deserialize, Serialize};
+use shardfeed_core::Hash;
+use shardfeed_core::codec::encode_value;
+use shardfeed_core::crypto::compute_hash;
+
+use super::{NewEntry, PublishedEntry};
+use crate::{App, Result};
+
+const NAMESPACE: &str = "volatile/idempotent publications";
+/// How many of the newest publications with a key are remembered.
+const MAX_PUBLICATION_COUNT: usize = 128;
+
+/// The hash of each recent key and entry, with the result. The oldest is first.
+#[derive(Default, Serialize, Deserialize)]
+struct Publications(VecDeque<(Hash, PublishedEntry)>);
+
+impl App {
+    /// Publishes `entry`, unless one of the last 128 calls had the same `idempotency_key` and an equal
+    /// entry. It then returns the result of that call.
+    pub fn publish_entry_once(
+        &mut self,
+        idempotency_key: &[u8],
+        entry: &NewEntry,
+    ) -> Result<PublishedEntry> {
+        let request = (
+            idempotency_key,
+            &entry.purpose,
+            entry.group_id,
+            entry.content.get(),
+        );
+        let digest = compute_hash("shardfeed v1 idempotency key", &[&encode_value(&request)]);
+        let mut publications: Publications =
+            self.store.get_value(NAMESPACE, &[])?.unwrap_or_default();
+        if let Some((_, published)) = publications.0.iter().find(|(other, _)| *other == digest) {
+            return Ok(*published);
+        }
+        let published = self.publish_entry(entry)?;
+        if publications.0.len() >= MAX_PUBLICATION_COUNT {
+            publications.0.pop_front();
+        }
+        publications.0.push_back((digest, published));
+        self.store.put_value(NAMESPACE, &[], &publications)?;
+        Ok(published)
+    }
+}
