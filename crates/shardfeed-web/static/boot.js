@@ -1,7 +1,8 @@
 /** Starts the node in this browser, routes the app's requests to it, and then starts the app. */
 
+import { isIosBrowserTab, waitForAdmission } from "./admission.js";
 import { NodeClient } from "./client.js";
-import { showNotice } from "./notices.js";
+import { showNotice, showProgress } from "./notices.js";
 
 const APP_URL = "/app/js/main.js";
 const WORKER_URL = "/host/worker.js";
@@ -35,9 +36,11 @@ function startNode() {
   const waitingTimer = setTimeout(() => {
     if (!isNodeHere) notice ??= showNotice("waiting");
   }, WAITING_NOTICE_DELAY_MS);
-  const client = new NodeClient(() => {
+  const client = new NodeClient(({ nodeId, downloadShare }) => {
     clearTimeout(waitingTimer);
     notice?.remove();
+    if (downloadShare) showProgress(downloadShare);
+    if (!nodeId) return;
     failureCount = 0;
     installServiceWorker();
   });
@@ -124,7 +127,7 @@ async function applyUpdate() {
 
 async function requestPersistence() {
   if ((await navigator.storage.persist()) || localStorage.getItem(DISMISSED_KEY)) return;
-  const notice = showNotice("not_persistent", {
+  const notice = showNotice(isIosBrowserTab ? "not_persistent_ios" : "not_persistent", {
     handleDismiss: () => localStorage.setItem(DISMISSED_KEY, "true"),
   });
   addEventListener(
@@ -133,12 +136,9 @@ async function requestPersistence() {
   );
 }
 
-if (navigator.locks && navigator.serviceWorker && "getDirectory" in (navigator.storage ?? {})) {
-  await applyUpdate();
-  routeRequests(startNode());
-  document.documentElement.dataset.host = "browser";
-  requestPersistence();
-  import(APP_URL);
-} else {
-  showNotice("unsupported");
-}
+await waitForAdmission();
+await applyUpdate();
+routeRequests(startNode());
+document.documentElement.dataset.host = "browser";
+requestPersistence();
+import(APP_URL);

@@ -10,7 +10,7 @@ const VERSION = "%VERSION%";
 export const NODE_LOCK = "shardfeed.node";
 /** From all pages to that worker. */
 export const REQUEST_CHANNEL = `shardfeed.${VERSION}.requests`;
-/** From that worker to all pages: its id, once it serves requests. */
+/** From that worker to all pages: a `NodeAnnouncement`. */
 export const READY_CHANNEL = `shardfeed.${VERSION}.ready`;
 
 /**

@@ -10,6 +10,14 @@ import { formatPageName, READY_CHANNEL, REQUEST_CHANNEL } from "./channels.js";
  * @property {ReadableStreamDefaultController<Uint8Array>} [body] Set once the head has arrived.
  */
 
+/**
+ * Whether a repetition of the request has no further effect. A file's id is its hash.
+ * @param {RequestMessage} message
+ */
+function isIdempotent({ method, target, headers }) {
+  return method !== "POST" || target.startsWith("/v1/blobs") || headers.includes("idempotency-key");
+}
+
 export class NodeClient {
   #pageId = crypto.randomUUID();
   #requestChannel = new BroadcastChannel(REQUEST_CHANNEL);
@@ -18,15 +26,15 @@ export class NodeClient {
   /** @type {Map<string, PendingRequest>} */
   #requests = new Map();
 
-  /** @param {() => void} handleReady Called whenever a node has started. */
-  constructor(handleReady) {
+  /** @param {(announcement: NodeAnnouncement) => void} handleAnnouncement */
+  constructor(handleAnnouncement) {
     const name = formatPageName(this.#pageId);
     new BroadcastChannel(name).onmessage = ({ data }) => this.#handleResponse(data);
     // The node waits for this lock, and so learns when the page is gone.
     navigator.locks.request(name, () => {
       new BroadcastChannel(READY_CHANNEL).onmessage = ({ data }) => {
-        this.#handleNode(data);
-        handleReady();
+        this.#handleNode(data.nodeId);
+        handleAnnouncement(data);
       };
       this.sendMessage({ type: "hello" });
       return new Promise(() => {});
@@ -75,10 +83,11 @@ export class NodeClient {
   /** @param {string} nodeId */
   #handleNode(nodeId) {
     this.#nodeId = nodeId;
+    if (!nodeId) return;
     for (const [requestId, { message, body }] of this.#requests) {
       if (message.nodeId === nodeId) continue;
       // The previous node may have carried out a write, which must not happen twice.
-      if (body || (message.nodeId && message.method !== "GET")) {
+      if (body || (message.nodeId && !isIdempotent(message))) {
         this.#failRequest(requestId, new TypeError("the node restarted during the request"));
       } else {
         this.sendMessage(Object.assign(message, { nodeId }));

@@ -35,8 +35,16 @@ interface Device {
 
 /** The module that `scripts/build-browser-engine` generates. */
 interface EngineModule {
-  default(): Promise<unknown>;
+  default(options: { module_or_path: Response }): Promise<unknown>;
   startDevice(host: Host, relayAddress: string): Promise<Device>;
+}
+
+/** From the worker that holds the lock to all pages. */
+interface NodeAnnouncement {
+  /** Empty while the node starts. */
+  nodeId: string;
+  /** How much of the engine a slow download has fetched, from 0 to 1. */
+  downloadShare?: number;
 }
 
 interface RequestMessage {

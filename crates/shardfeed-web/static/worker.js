@@ -6,10 +6,20 @@
 import { formatPageName, NODE_LOCK, READY_CHANNEL, REQUEST_CHANNEL } from "./channels.js";
 
 const ENGINE_URL = "./engine.js";
+const ENGINE_BINARY_URL = "./engine_bg.wasm";
+/** The relay replaces this. `Content-Length` is the compressed size, which a script cannot count. */
+const ENGINE_BYTES = Number("%ENGINE_BYTES%");
+const PROGRESS_INTERVAL_MS = 500;
 const BODY_CHUNK_BYTES = 1 << 20;
 /** The largest WebSocket message that a relay accepts. */
 const MAX_MESSAGE_BYTES = 65_536;
 const isSecure = location.protocol === "https:";
+const readyChannel = new BroadcastChannel(READY_CHANNEL);
+
+/** @param {NodeAnnouncement} announcement */
+function announceNode(announcement) {
+  readyChannel.postMessage(announcement);
+}
 
 /**
  * @param {() => Device} getDevice
@@ -133,12 +143,11 @@ function createSignal() {
 /** @param {Device} device */
 function servePages(device) {
   const nodeId = crypto.randomUUID();
-  const readyChannel = new BroadcastChannel(READY_CHANNEL);
   /** @type {Map<string, PageConnection>} */
   const pages = new Map();
   /** @param {MessageEvent<PageMessage>} event */
   new BroadcastChannel(REQUEST_CHANNEL).onmessage = ({ data: message }) => {
-    if (message.type === "hello") readyChannel.postMessage(nodeId);
+    if (message.type === "hello") announceNode({ nodeId });
     if (message.type === "network") device.handleNetworkChange();
     if (message.type === "pull" || message.type === "cancel") {
       for (const page of pages.values()) page.requests.get(message.requestId)?.[message.type]();
@@ -150,14 +159,30 @@ function servePages(device) {
       page.serveRequest(device, message);
     }
   };
-  readyChannel.postMessage(nodeId);
+  announceNode({ nodeId });
+}
+
+/** @param {Response} response */
+async function reportProgress({ body }) {
+  let receivedBytes = 0;
+  let reportTime = performance.now();
+  const counter = new WritableStream({
+    write(chunk) {
+      receivedBytes += chunk.length;
+      if (performance.now() - reportTime < PROGRESS_INTERVAL_MS) return;
+      reportTime = performance.now();
+      announceNode({ nodeId: "", downloadShare: receivedBytes / ENGINE_BYTES });
+    },
+  });
+  await body?.pipeTo(counter);
 }
 
 async function runNode() {
   postMessage({ type: "starting" });
-  /** @type {EngineModule} */
-  const engine = await import(ENGINE_URL);
-  await engine.default();
+  announceNode({ nodeId: "" });
+  /** @type {[EngineModule, Response]} */
+  const [engine, binary] = await Promise.all([import(ENGINE_URL), fetch(ENGINE_BINARY_URL)]);
+  await Promise.all([reportProgress(binary.clone()), engine.default({ module_or_path: binary })]);
   const relayAddress = `${location.hostname}:${location.port || (isSecure ? 443 : 80)}`;
   /** @type {Device} */
   const device = await engine.startDevice(

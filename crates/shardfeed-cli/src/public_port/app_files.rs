@@ -19,14 +19,18 @@ const CONTENT_SECURITY_POLICY: &str = "default-src 'none'; script-src 'self' 'wa
     style-src 'self'; img-src 'self' blob: data:; media-src blob:; connect-src 'self' ws: wss:; \
     manifest-src 'self'; base-uri 'none'; form-action 'none'; frame-ancestors 'none'; \
     require-trusted-types-for 'script'";
-const APP_SCRIPT_TAG: &str = r#"<script type="module" src="/app/js/main.js"></script>"#;
+const APP_SCRIPT_TAG: &str =
+    r#"<script src="/app/js/start.js" data-module="/app/js/main.js"></script>"#;
 const HOST_TAGS: &str = r#"<link rel="manifest" href="/host/manifest.webmanifest" />
     <link rel="apple-touch-icon" href="/host/icon.png" />
     <link rel="stylesheet" href="/host/notices.css" />
+    <script src="/app/js/start.js" data-module="/host/boot.js"></script>
+    <link rel="modulepreload" href="/host/boot.js" />
+    <link rel="modulepreload" href="/host/admission.js" />
     <link rel="modulepreload" href="/host/client.js" />
     <link rel="modulepreload" href="/host/channels.js" />
-    <link rel="modulepreload" href="/host/notices.js" />
-    <script type="module" src="/host/boot.js"></script>"#;
+    <link rel="modulepreload" href="/host/notices.js" />"#;
+const ENGINE_PATH: &str = "/host/engine_bg.wasm";
 /// A service worker controls only the paths below its own.
 const SERVICE_WORKER_PATH: &str = "/service-worker.js";
 pub(crate) const MISSING_APP_MESSAGE: &str = "this build of shardfeed lacks the browser app; \
@@ -89,17 +93,19 @@ fn assemble_release() -> Option<Release> {
         .filter(|path| *path != SERVICE_WORKER_PATH);
     let cached_paths = Vec::from_iter(cached_paths).join(" ");
     // Without these, each level of imports would wait for the one above it.
-    let modules = sources
-        .keys()
-        .filter(|path| path.starts_with("/app/js/") && path.ends_with(".js"));
+    let modules = sources.keys().filter(|path| {
+        path.starts_with("/app/js/") && path.ends_with(".js") && !HOST_TAGS.contains(*path)
+    });
     let host_tags = modules.fold(HOST_TAGS.to_owned(), |tags, path| {
         format!("{tags}\n    <link rel=\"modulepreload\" href=\"{path}\" />")
     });
+    let engine_bytes = sources.get(ENGINE_PATH)?.data.len().to_string();
     let files = sources.into_iter().map(|(path, file)| {
         let get_text = || String::from_utf8_lossy(&file.data);
         let content = match path.as_str() {
             "/" => get_text().replace(APP_SCRIPT_TAG, &host_tags).into(),
-            SERVICE_WORKER_PATH | "/host/channels.js" => get_text()
+            SERVICE_WORKER_PATH | "/host/channels.js" | "/host/worker.js" => get_text()
+                .replace("%ENGINE_BYTES%", &engine_bytes)
                 .replace("%VERSION%", &version)
                 .replace("%PATHS%", &cached_paths)
                 .into(),

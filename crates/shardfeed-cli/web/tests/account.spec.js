@@ -65,7 +65,11 @@ test("a device is linked, renamed and revoked", async ({ cluster }) => {
   await submitComposer(tablet, "From the tablet");
   await expect(tablet.getByRole("article")).toContainText(/Mei.*Stored elsewhere/);
   await expect(tablet.locator(".notice")).toHaveCount(0);
-  await submitDialog(page, "Revoke");
+  await clickButton(page, "Revoke");
+  await expect(page.locator("dialog code")).toHaveText(
+    await page.locator("section code").last().innerText(),
+  );
+  await completeDialog(page);
   await expect(page.getByText("Revoked")).toBeVisible();
   await expect(tablet.locator(".notice")).toContainText("revoked");
   await followLinks(tablet, "Chats");
@@ -234,4 +238,21 @@ test("the export downloads as an archive", async ({ cluster }) => {
     submitDialog(page, "Export my data"),
   ]);
   expect(await readFile(await download.path(), "latin1")).toMatch(/^PK[\s\S]*Exported post/);
+});
+
+test("a recovery asks for a relay and gives no advice about link codes", async ({ cluster }) => {
+  const relay = await cluster.startNode("--relay");
+  const lost = await cluster.startNode("--peer", relay.endpoint.listen);
+  await lost.publishEntry("posts", { text: "From the lost phone" });
+  const { phrase } = await lost.callApi("GET", "/v1/recovery-phrase");
+  const page = await cluster.openApp(await cluster.startNode());
+  await submitDialog(page, "I already have an account", { "Link code or recovery phrase": phrase });
+  await clickButton(page, "Not now");
+  await followLinks(page, "not linked to your account");
+  await expect(page.locator("main .notice")).toContainText("restored from a relay");
+  await page.reload();
+  await page.getByLabel("Address").fill(relay.endpoint.listen);
+  await clickButton(page, "Connect");
+  await followLinks(page, "Timeline");
+  await expect(page.getByRole("article")).toContainText("From the lost phone");
 });

@@ -95,6 +95,15 @@ export function callPageApi(page, method, path, body) {
   );
 }
 
+/** Removes from a page the APIs that iOS 16.4 or Chrome 109 lacks and that code is most likely to use. */
+function removeNewApis() {
+  Reflect.deleteProperty(AbortSignal, "any");
+  Reflect.deleteProperty(Promise, "withResolvers");
+  Reflect.deleteProperty(ReadableStream.prototype, Symbol.asyncIterator);
+  for (const name of ["toSorted", "toReversed", "toSpliced", "with"])
+    Reflect.deleteProperty(Array.prototype, name);
+}
+
 export class BrowserDevice {
   userId = "";
   /** @type {import("@playwright/test").BrowserContext} */
@@ -121,6 +130,7 @@ export class BrowserDevice {
       locale: "en-GB",
       ...options,
     });
+    await this.context.addInitScript(removeNewApis);
   }
 
   /** @param {Parameters<BrowserDevice["launchBrowser"]>[0]} [options] */

@@ -5,7 +5,7 @@ import { once } from "node:events";
 import { createServer, request } from "node:http";
 import { join } from "node:path";
 import { BrowserDevice, callPageApi, findFreePort } from "./browser-device.js";
-import { test as clusterTest, expect } from "./fixtures.js";
+import { clickButton, test as clusterTest, expect } from "./fixtures.js";
 
 const KILL_COUNT = Number(process.env.KILL_COUNT ?? 12);
 const WRITER_COUNT = 4;
@@ -165,6 +165,60 @@ test("tabs share one node and hand it over without a fork", async ({ relay, devi
   await device.page.close();
   device.page = lastTab;
   await checkHistory(device, relay, acknowledged);
+});
+
+test("a send survives the closing of the tab that runs the node", async ({ relay, device }) => {
+  await completeFirstRun(device);
+  const tab = await device.openTab();
+  await tab.getByRole("textbox").fill("Sent during the takeover");
+  const [worker] = device.page.workers();
+  // The node publishes the post, and its response never reaches the page.
+  await worker.evaluate(
+    () => Object.assign(BroadcastChannel.prototype, { postMessage() {} }) && null,
+  );
+  await clickButton(tab, "Post");
+  await waitForTexts(relay, ["Sent during the takeover"]);
+  await device.page.close();
+  device.page = tab;
+  await expect(tab.getByRole("textbox")).toHaveValue("");
+  await expect(tab.locator(".toast")).toHaveCount(0);
+  await waitForTexts(device, ["Sent during the takeover"]);
+});
+
+test("a post whose tab closed before the response is no draft, and is not doubled", async ({
+  relay,
+  device,
+}) => {
+  await completeFirstRun(device);
+  await device.loadApp(device.page);
+  await device.page.getByRole("textbox").fill("Sent while closing");
+  const [worker] = device.page.workers();
+  await worker.evaluate(
+    () => Object.assign(BroadcastChannel.prototype, { postMessage() {} }) && null,
+  );
+  await clickButton(device.page, "Post");
+  await waitForTexts(relay, ["Sent while closing"]);
+  await device.page.close();
+  device.page = await device.openTab();
+  await expect(device.page.getByRole("textbox")).toHaveValue("");
+  await waitForTexts(device, ["Sent while closing"]);
+});
+
+test("a frozen tab passes the event stream on", async ({ device }) => {
+  await completeFirstRun(device);
+  await (await device.loadApp(device.page)).getByRole("textbox").waitFor();
+  const findHolder = () =>
+    device.page.evaluate(
+      async () =>
+        (await navigator.locks.query()).held?.find(({ name }) => name === "shardfeed.events")
+          ?.clientId,
+    );
+  await expect.poll(findHolder).toBeDefined();
+  const firstHolder = await findHolder();
+  const tab = await device.openTab();
+  await expect.poll(findHolder).not.toBe(firstHolder);
+  await tab.evaluate(() => document.dispatchEvent(new Event("freeze")));
+  await expect.poll(findHolder).toBe(firstHolder);
 });
 
 test("the app opens and writes without a network, then catches up", async ({

@@ -362,26 +362,29 @@ export async function submitComposer(page, text, files = []) {
 }
 
 /**
- * Draws a PNG of hills, 720 pixels wide.
+ * Draws a PNG of hills.
  * @param {Page} page
  */
-export async function createPicture(page) {
-  const url = await page.evaluate(() => {
-    const canvas = Object.assign(document.createElement("canvas"), { width: 720, height: 280 });
-    const context = /** @type {CanvasRenderingContext2D} */ (canvas.getContext("2d"));
-    for (let layer = 0; layer < 7; layer++) {
-      context.fillStyle = `hsl(${190 - layer * 14} 35% ${88 - layer * 9}%)`;
-      for (let x = 0; x < canvas.width; x++) {
-        context.fillRect(
-          x,
-          layer && 40 + layer * 34 + 26 * Math.sin(x / (50 + layer * 16) + layer * 2),
-          1,
-          canvas.height,
-        );
+export async function createPicture(page, width = 720, height = 280) {
+  const url = await page.evaluate(
+    (size) => {
+      const canvas = Object.assign(document.createElement("canvas"), size);
+      const context = /** @type {CanvasRenderingContext2D} */ (canvas.getContext("2d"));
+      for (let layer = 0; layer < 7; layer++) {
+        context.fillStyle = `hsl(${190 - layer * 14} 35% ${88 - layer * 9}%)`;
+        for (let x = 0; x < canvas.width; x++) {
+          context.fillRect(
+            x,
+            layer && 40 + layer * 34 + 26 * Math.sin(x / (50 + layer * 16) + layer * 2),
+            1,
+            canvas.height,
+          );
+        }
       }
-    }
-    return canvas.toDataURL();
-  });
+      return canvas.toDataURL();
+    },
+    { width, height },
+  );
   return {
     name: "hills.png",
     mimeType: "image/png",

@@ -252,3 +252,34 @@ test("a delayed message stays unread until the reader has found it", async ({ cl
   await clickButton(mei, "↓ Newest");
   await expect(mei.locator("nav .badge")).toBeHidden();
 });
+
+test("an old invitation is listed above 40 chats", async ({ cluster }) => {
+  const meiNode = await cluster.startMember("Mei");
+  const lanNode = await cluster.startMember("Lan", meiNode);
+  const { group_id } = await meiNode.callApi("POST", "/v1/groups", { name: "Inviting" });
+  await meiNode.callApi("POST", `/v1/groups/${group_id}/members`, { user_id: lanNode.userId });
+  await expect(() => lanNode.callApi("GET", `/v1/groups/${group_id}`)).toPass();
+  for (const name of createTexts("Chat", 40)) await lanNode.createGroup(name);
+  const lan = await cluster.openApp(lanNode);
+  await followLinks(lan, "Chats");
+  await expect(lan.locator(".item").first()).toContainText("Inviting");
+});
+
+test("events are in order, and messages seen just before leaving are read", async ({ cluster }) => {
+  const meiNode = await cluster.startMember("Mei");
+  const lanNode = await cluster.startMember("Lan", meiNode);
+  const group_id = await meiNode.createGroup("Market", lanNode);
+  for (const name of ["First", "Second"])
+    await meiNode.callApi("PATCH", `/v1/groups/${group_id}`, { name });
+  await meiNode.publishTexts({ group_id }, createTexts("New", 25));
+  await lanNode.waitForEntries(`group_id=${group_id}`, 25);
+  const lan = await cluster.openApp(lanNode);
+  await followLinks(lan, "Chats", "Second");
+  await expect(lan.locator(".event", { hasText: "renamed" })).toHaveText([/First/, /Second/]);
+  await lan.locator("main").evaluate(async (main) => {
+    main.scrollTo(0, main.scrollHeight);
+    await new Promise((resolve) => main.addEventListener("scroll", resolve));
+    location.hash = "#/chats";
+  });
+  await expect.poll(() => lanNode.callApi("GET", "/v1/unread")).toMatchObject({ groups: [] });
+});

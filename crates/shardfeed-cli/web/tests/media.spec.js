@@ -156,3 +156,66 @@ test("a draft outlives its screen and the page, and is sent once without a remov
   const [{ content }] = (await node.callApi("GET", "/v1/timeline")).entries;
   expect(content).toMatchObject({ text: "A draft", attachments: [{ name: "hills.png" }] });
 });
+
+test("a picture that was never on the screen opens offline after “Up to date”", async ({
+  cluster,
+}) => {
+  const author = await cluster.startMember("Mei");
+  const reader = await cluster.startMember("Lan", author);
+  const groupId = await author.createGroup("Market", reader);
+  const mei = await cluster.openApp(author);
+  await mei.goto(`/#/groups/${groupId}`);
+  await submitComposer(mei, "Hills", [await createPicture(mei)]);
+  await reader.waitForEntries(`group_id=${groupId}`, 1);
+  const lan = await cluster.openApp(reader);
+  await expect(lan.getByRole("banner")).toContainText("Up to date");
+  await author.stop();
+  await followLinks(lan, "Chats", "Market");
+  await expect(lan.getByAltText("hills.png")).toHaveJSProperty("naturalWidth", 720);
+});
+
+test("a long screenshot keeps its width, and an animation its frames", async ({ cluster }) => {
+  const node = await cluster.startMember("Mei");
+  const page = await cluster.openApp(node);
+  const screenshot = { ...(await createPicture(page, 1080, 9600)), name: "screenshot.png" };
+  // Two frames of 1 x 1 pixel.
+  const frame =
+    "414e4d4626000000000000000000000000000000640000005650384c0d0000002f00000010071011118888fe0700";
+  const header =
+    "524946468000000057454250565038580a00000012000000000000000000414e494d06000000ffffffff0000";
+  const buffer = Buffer.from(header + frame + frame, "hex");
+  await submitComposer(page, "Pictures", [
+    screenshot,
+    { name: "sticker.webp", mimeType: "image/webp", buffer },
+  ]);
+  await expect(page.getByAltText("screenshot")).toHaveJSProperty("naturalWidth", 1080);
+  const [{ content }] = (await node.callApi("GET", "/v1/timeline")).entries;
+  expect(content.attachments[1]).toMatchObject({
+    media_type: "image/webp",
+    size: buffer.length,
+    width: 1,
+  });
+});
+
+test("a file that no relay keeps has a warning, and unplayable audio a download", async ({
+  cluster,
+}) => {
+  const page = await cluster.openApp(await cluster.startMember("Mei"));
+  await page
+    .locator("input[type=file]")
+    .setInputFiles({ name: "video.mp4", mimeType: "video/mp4", buffer: Buffer.alloc(9e6) });
+  await expect(page.locator(".composer .notice")).toContainText(
+    "video.mp4 is larger than the 8.4 MB",
+  );
+  await clickButton(page, "Remove");
+  await submitComposer(page, "Listen", [
+    { name: "voice.webm", mimeType: "audio/webm", buffer: Buffer.from("another codec") },
+  ]);
+  await page.getByRole("button", { name: "voice.webm" }).click();
+  await expect(page.getByText("cannot play this recording")).toBeVisible();
+  const [download] = await Promise.all([
+    page.waitForEvent("download"),
+    page.getByRole("button", { name: "voice.webm" }).click(),
+  ]);
+  expect(await readFile(await download.path(), "utf8")).toBe("another codec");
+});

@@ -187,3 +187,65 @@ test("a forked log is shown with a warning", async ({ cluster }) => {
   await followLinks(page, "View");
   await expect(page.locator("main")).toContainText(/Mei.*from entry 2 on/);
 });
+
+test("a reader at the top stays with the newest post through a catch-up", async ({ cluster }) => {
+  const author = await cluster.startMember("Mei");
+  await author.publishTexts({ purpose: "posts" }, createTexts("Old", 10));
+  const reader = await cluster.startMember("Lan", author);
+  await reader.followUser(author);
+  const page = await cluster.openApp(reader);
+  await expect(page.getByText("Old 9.")).toBeInViewport();
+  await author.publishTexts({ purpose: "posts" }, createTexts("New", 80));
+  await expect(page.getByText("New 79.")).toBeInViewport();
+  await expect(page.locator("main")).toHaveJSProperty("scrollTop", 0);
+});
+
+test("a like fetches only the posts around it, however many are loaded", async ({ cluster }) => {
+  const postCount = Number(process.env.POST_COUNT ?? 300);
+  const node = await cluster.startMember("Mei");
+  const texts = createTexts("Post", postCount);
+  while (texts.length > 0) await node.publishTexts({ purpose: "posts" }, texts.splice(0, 1000));
+  const page = await cluster.openApp(node);
+  await expect(async () => {
+    await page.locator("main").evaluate((main) => main.scrollTo(0, main.scrollHeight));
+    await expect(page.locator("article")).toHaveCount(postCount, { timeout: 50 });
+  }).toPass({ intervals: [20] });
+  /** @type {number[]} */
+  const limits = [];
+  page.on("request", (request) => {
+    const { pathname, searchParams } = new URL(request.url());
+    if (pathname === "/v1/timeline") limits.push(Number(searchParams.get("limit")));
+  });
+  const button = page.locator("article [aria-pressed]").last();
+  const durationMs = await button.evaluate((/** @type {HTMLElement} */ element) => {
+    const startTime = performance.now();
+    element.click();
+    return new Promise((resolve) =>
+      new MutationObserver(() => resolve(performance.now() - startTime)).observe(element, {
+        attributeFilter: ["aria-pressed"],
+      }),
+    );
+  });
+  console.log(`a like among ${postCount} posts took ${Math.round(durationMs)} ms`);
+  expect(Math.max(...limits)).toBe(30);
+
+  const [distant] = (await node.callApi("GET", "/v1/timeline?limit=100")).entries.slice(-1);
+  await node.publishEntry("likes", { target: distant.entry_id });
+  const post = page.locator(`[data-key="${distant.entry_id}"]`);
+  await post.scrollIntoViewIfNeeded();
+  await expect(post.locator("[aria-pressed=true]")).toBeVisible();
+});
+
+test("a direct reply opens on the screen below a long post", async ({ cluster }) => {
+  const node = await cluster.startMember("Mei");
+  const attachments = ["1", "2", "3"].map((digit) => ({
+    blob_id: digit.repeat(64),
+    media_type: "image/png",
+    size: 2e6,
+  }));
+  const post = await node.publishEntry("posts", { text: "line\n".repeat(9), attachments });
+  const reply = await node.publishEntry("posts", { text: "The answer", reply_to: post.entry_id });
+  const page = await cluster.openApp(node);
+  await page.goto(`/#/posts/${reply.entry_id}`);
+  await expect(page.getByText("The answer")).toBeInViewport();
+});

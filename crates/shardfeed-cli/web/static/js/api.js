@@ -2,14 +2,20 @@
  * The client of the node's HTTP API, and the only module that uses the network.
  *
  * A browser opens six connections per host for all tabs together. The event stream takes one and
- * file transfers at most three, so ordinary calls never wait for them.
+ * file transfers at most four, so ordinary calls never wait for them.
  */
+
+import { runInOneTab, runWithLock } from "./locks.js";
 
 const TOKEN_KEY = "shardfeed.token";
 const RECONNECT_DELAY_MS = 2000;
 const MAX_PAGE_SIZE = 1000;
-/** The lock names of the transfers that run unasked, and of those that the user waits for. */
-const TRANSFER_SLOTS = { automatic: ["transfer-0", "transfer-1"], requested: ["transfer-2"] };
+/** The lock names of the transfers of each priority. */
+const TRANSFER_SLOTS = {
+  visible: ["transfer-0", "transfer-1"],
+  requested: ["transfer-2"],
+  prefetched: ["transfer-3"],
+};
 
 /** The node refused a call, or did not answer (code `unreachable`). */
 export class ApiError extends Error {
@@ -37,10 +43,13 @@ export async function importToken() {
  * @param {string} method
  * @param {string} path
  * @param {BodyInit} [body]
- * @param {AbortSignal} [signal]
+ * @param {{signal?: AbortSignal, idempotencyKey?: string}} options
  */
-export async function sendRequest(method, path, body, signal) {
-  const headers = { authorization: `Bearer ${localStorage.getItem(TOKEN_KEY)}` };
+export async function sendRequest(method, path, body, { signal, idempotencyKey } = {}) {
+  const headers = {
+    authorization: `Bearer ${localStorage.getItem(TOKEN_KEY)}`,
+    ...(idempotencyKey && { "idempotency-key": idempotencyKey }),
+  };
   const response = await fetch(path, { method, headers, body, signal }).catch((error) => {
     signal?.throwIfAborted();
     throw new ApiError({ code: "unreachable", message: error.message });
@@ -57,6 +66,23 @@ export async function sendRequest(method, path, body, signal) {
  */
 export async function sendJson(method, path, body) {
   return (await sendRequest(method, path, body && JSON.stringify(body))).json();
+}
+
+/** `crypto.randomUUID` is missing on plain HTTP. */
+export function createRandomId() {
+  return crypto.getRandomValues(new Uint32Array(4)).join("-");
+}
+
+/**
+ * Publishes `entry` once, however often it is sent with the same `idempotencyKey`.
+ * @param {object} entry
+ */
+export async function publishEntry(entry, idempotencyKey = createRandomId()) {
+  const response = await sendRequest("POST", "/v1/entries", JSON.stringify(entry), {
+    idempotencyKey,
+  });
+  // The status has confirmed the entry, also if the node ends before the body.
+  await response.text().catch(() => {});
 }
 
 /** @typedef {Record<string, string | number | boolean | null | undefined>} Parameters */
@@ -103,33 +129,6 @@ export async function fetchList(path, key, parameters = {}, itemCount = Infinity
 }
 
 /**
- * Runs `task` while it holds the first free lock of `names`, which all tabs share. A page on plain
- * HTTP at another address than loopback has no locks.
- * @template Result
- * @param {string[]} names
- * @param {() => Promise<Result>} task
- * @param {AbortSignal} [signal]
- * @returns {Promise<Result>}
- */
-function runWithLock(names, task, signal) {
-  if (!navigator.locks) return task();
-  return new Promise((resolve, reject) => {
-    const waiting = new AbortController();
-    const options = { signal: AbortSignal.any([waiting.signal, signal ?? waiting.signal]) };
-    const runTask = () => {
-      if (waiting.signal.aborted) return undefined;
-      waiting.abort();
-      return task().then(resolve, reject);
-    };
-    for (const name of names) {
-      navigator.locks.request(`shardfeed.${name}`, options, runTask).catch((error) => {
-        if (signal?.aborted) reject(error);
-      });
-    }
-  });
-}
-
-/**
  * @param {Blob} file
  * @param {string | undefined} groupId Makes the file private to this group.
  * @param {AbortSignal} signal
@@ -137,7 +136,7 @@ function runWithLock(names, task, signal) {
  */
 export async function uploadFile(file, groupId, signal) {
   const path = appendQuery("/v1/blobs", { group_id: groupId });
-  return (await sendRequest("POST", path, file, signal)).json();
+  return (await sendRequest("POST", path, file, { signal })).json();
 }
 
 /**
@@ -145,14 +144,18 @@ export async function uploadFile(file, groupId, signal) {
  * @param {string} path
  * @param {object} options
  * @param {string} options.mediaType The type of the returned blob.
- * @param {number} [options.maxBytes] Marks a download that the user did not ask for, and limits it.
+ * @param {keyof typeof TRANSFER_SLOTS} [options.priority]
+ * @param {number} [options.maxBytes]
  * @param {AbortSignal} [options.signal]
  * @param {(share: number) => void} [options.handleProgress]
  * @returns {Promise<Blob | null>} `null` if the file is above `maxBytes`.
  */
-export function downloadFile(path, { mediaType, maxBytes, signal, handleProgress }) {
-  const readFile = async () => {
-    const response = await sendRequest("GET", path, undefined, signal);
+export function downloadFile(
+  path,
+  { mediaType, priority = "requested", maxBytes, signal, handleProgress },
+) {
+  const readFile = async (/** @type {AbortSignal} */ signal) => {
+    const response = await sendRequest("GET", path, undefined, { signal });
     const totalBytes = Number(response.headers.get("content-length"));
     if (maxBytes && totalBytes > maxBytes) return response.body?.cancel().then(() => null) ?? null;
     let receivedBytes = 0;
@@ -169,7 +172,7 @@ export function downloadFile(path, { mediaType, maxBytes, signal, handleProgress
     });
     return blob.slice(0, blob.size, mediaType);
   };
-  return runWithLock(TRANSFER_SLOTS[maxBytes ? "automatic" : "requested"], readFile, signal);
+  return runWithLock(TRANSFER_SLOTS[priority], readFile, signal);
 }
 
 /**
@@ -184,9 +187,11 @@ export function subscribeEvents(handleEvent) {
     channel.postMessage(type);
     handleEvent(type);
   };
-  runWithLock(["events"], async () => {
-    for (;;) {
-      await readEvents(forwardEvent).catch((error) => console.info("event stream ended", error));
+  runInOneTab("events", async (signal) => {
+    while (!signal.aborted) {
+      await readEvents(forwardEvent, signal).catch((error) =>
+        console.info("event stream ended", error),
+      );
       forwardEvent("disconnected");
       await new Promise((resolve) => setTimeout(resolve, RECONNECT_DELAY_MS));
     }
@@ -196,9 +201,10 @@ export function subscribeEvents(handleEvent) {
 /**
  * `EventSource` cannot send the token, hence `fetch`.
  * @param {(type: string) => void} handleEvent
+ * @param {AbortSignal} signal
  */
-async function readEvents(handleEvent) {
-  const { body } = await sendRequest("GET", "/v1/events");
+async function readEvents(handleEvent, signal) {
+  const { body } = await sendRequest("GET", "/v1/events", undefined, { signal });
   if (!body) return;
   const reader = body.pipeThrough(new TextDecoderStream()).getReader();
   let partialLine = "";

@@ -4,6 +4,17 @@ import { translate } from "./i18n.js";
 
 /** The most attachments shown for one entry: 20 files, each with its original. */
 const MAX_ATTACHMENT_COUNT = 40;
+const PICTURE_TYPES = [
+  "image/apng",
+  "image/avif",
+  "image/gif",
+  "image/jpeg",
+  "image/png",
+  "image/webp",
+];
+const AUDIO_TYPES = ["audio/mp4", "audio/mpeg", "audio/ogg", "audio/wav", "audio/webm"];
+/** Larger files are fetched only when the user asks. */
+export const MAX_AUTOMATIC_BYTES = 1_000_000;
 
 /** @param {unknown} value */
 export function readString(value) {
@@ -55,4 +66,22 @@ export function summarizeEntry(entry) {
   const label =
     kind === "image" ? "summaryPicture" : kind === "audio" ? "summaryVoice" : "summaryFile";
   return readString(entry.content.text).slice(0, 200) || (attachment ? translate(label) : "");
+}
+
+/**
+ * @param {Entry} entry
+ * @param {Attachment} attachment
+ */
+export function getFilePath({ author }, { blob_id }) {
+  return `/v1/blobs/${blob_id}?author=${author}`;
+}
+
+/** @param {Attachment | undefined} attachment */
+export function isPicture(attachment) {
+  return !!attachment && PICTURE_TYPES.includes(attachment.media_type) && !attachment.is_original;
+}
+
+/** @param {Attachment} attachment */
+export function isAudio({ media_type }) {
+  return AUDIO_TYPES.includes(media_type);
 }

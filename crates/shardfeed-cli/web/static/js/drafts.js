@@ -1,13 +1,19 @@
 /** Unsent text and files. A draft outlives its screen and the page, and is sent exactly once. */
 
-import { sendJson, uploadFile } from "./api.js";
-import { InputError } from "./errors.js";
-import { resizePicture } from "./media.js";
+import { createRandomId, publishEntry, uploadFile } from "./api.js";
+import { InputError, reportError } from "./errors.js";
+import { createLinkedController } from "./locks.js";
+import { preparePicture } from "./media.js";
 import { status } from "./session.js";
 
 const MAX_FILE_BYTES = 1024 ** 3;
 const MAX_FILE_COUNT = 20;
 const STORE_NAME = "files";
+
+/**
+ * A draft that is being published. It is saved, so that another page can complete it.
+ * @typedef {{entry: object, draftId: string, typedText: string, fileIds: (string | undefined)[]}} Submission
+ */
 
 /** @type {Map<string, Draft>} */
 const drafts = new Map();
@@ -69,6 +75,15 @@ export function getDraft(scope) {
   return draft;
 }
 
+/** Completes the submissions that a closed page left in any draft. */
+export function resumeSubmissions() {
+  const [prefix, suffix] = [getDraftKey(""), ".submission"];
+  for (const key of Object.keys(localStorage)) {
+    if (key.startsWith(prefix) && key.endsWith(suffix))
+      getDraft(key.slice(prefix.length, -suffix.length));
+  }
+}
+
 /** Dispatches `change` after every change. */
 class Draft extends EventTarget {
   /** @type {OutgoingFile[]} */
@@ -83,9 +98,11 @@ class Draft extends EventTarget {
   constructor(scope) {
     super();
     this.scope = scope;
-    this.#loadFiles();
+    this.idKey = getDraftKey(`${scope}.id`);
+    this.submissionKey = getDraftKey(`${scope}.submission`);
+    this.#restore();
     // Another tab may have changed or sent the draft.
-    document.addEventListener("visibilitychange", () => document.hidden || this.#loadFiles());
+    document.addEventListener("visibilitychange", () => document.hidden || this.#restore());
     window.addEventListener("storage", () => this.#notify());
   }
 
@@ -95,6 +112,7 @@ class Draft extends EventTarget {
 
   /** @param {string} text */
   setText(text) {
+    if (text) this.#assignId();
     if (text) localStorage.setItem(getDraftKey(this.scope), text);
     else localStorage.removeItem(getDraftKey(this.scope));
     this.#notify();
@@ -106,7 +124,11 @@ class Draft extends EventTarget {
     if (oversized) throw new InputError("errorFileSize", { name: oversized.file.name });
     if (this.files.length + files.length > MAX_FILE_COUNT)
       throw new InputError("errorFileCount", { count: MAX_FILE_COUNT });
-    return this.#setFiles([...this.files, ...files]);
+    this.#assignId();
+    return this.#setFiles([
+      ...this.files,
+      ...files.map((file) => ({ ...file, id: createRandomId() })),
+    ]);
   }
 
   /** @param {OutgoingFile} file */
@@ -125,7 +147,7 @@ class Draft extends EventTarget {
     if (this.sending) return;
     this.sending = new AbortController();
     const { signal } = this.sending;
-    const typedText = this.text;
+    const [typedText, draftId] = [this.text, this.#assignId()];
     try {
       /** @type {Map<OutgoingFile, object[]>} */
       const uploaded = new Map();
@@ -138,20 +160,54 @@ class Draft extends EventTarget {
       const text = typedText.trim();
       if (!text && attachments.length === 0) return;
       const content = { text, ...(attachments.length > 0 && { attachments }), ...extraContent };
-      await sendJson(
-        "POST",
-        "/v1/entries",
-        groupId ? { group_id: groupId, content } : { purpose: "posts", content },
-      );
-      // What the user typed or chose meanwhile is the start of the next message.
-      this.setText(this.text.startsWith(typedText) ? this.text.slice(typedText.length) : this.text);
-      this.includesOriginals = false;
-      await this.#setFiles(this.files.filter((file) => !uploaded.has(file)));
+      const submission = JSON.stringify({
+        entry: groupId ? { group_id: groupId, content } : { purpose: "posts", content },
+        draftId,
+        typedText,
+        fileIds: [...uploaded.keys()].map((file) => file.id),
+      });
+      localStorage.setItem(this.submissionKey, submission);
+      await this.#completeSubmission(submission);
     } finally {
       this.sending = null;
       this.uploads.clear();
       this.#notify();
     }
+  }
+
+  /**
+   * Returns the id under which the node publishes this draft once. It is saved with the first input,
+   * because a killed browser loses the last writes to local storage.
+   */
+  #assignId() {
+    const draftId = localStorage.getItem(this.idKey) ?? createRandomId();
+    localStorage.setItem(this.idKey, draftId);
+    return draftId;
+  }
+
+  /** @param {string} submission A `Submission` as JSON. */
+  async #completeSubmission(submission) {
+    /** @type {Submission} */
+    const { entry, draftId, typedText, fileIds } = JSON.parse(submission);
+    const isPending = () => localStorage.getItem(this.submissionKey) === submission;
+    try {
+      await publishEntry(entry, draftId);
+      this.includesOriginals = false;
+      await this.#setFiles(this.files.filter((file) => !fileIds.includes(file.id)));
+      if (!isPending()) return;
+      localStorage.removeItem(this.idKey);
+      // What the user typed or chose meanwhile is the start of the next message.
+      this.setText(this.text.startsWith(typedText) ? this.text.slice(typedText.length) : this.text);
+    } finally {
+      if (isPending()) localStorage.removeItem(this.submissionKey);
+    }
+  }
+
+  /** Loads the saved files, and completes the submission of a page that was closed. */
+  async #restore() {
+    await this.#loadFiles();
+    const submission = localStorage.getItem(this.submissionKey);
+    if (submission && !this.sending) await this.#completeSubmission(submission).catch(reportError);
   }
 
   /**
@@ -164,10 +220,9 @@ class Draft extends EventTarget {
     const removal = new AbortController();
     this.uploads.set(source, removal);
     this.#notify();
-    const signal = AbortSignal.any([sendSignal, removal.signal]);
-    const resized = await resizePicture(source.file);
-    const parts = [resized ?? source];
-    if (resized && this.includesOriginals)
+    const { signal } = createLinkedController(sendSignal, removal.signal);
+    const parts = [(await preparePicture(source.file)) ?? source];
+    if (parts[0].file !== source.file && this.includesOriginals)
       parts.push({ file: source.file, details: { is_original: true } });
     const attachments = [];
     try {

@@ -2,6 +2,7 @@
 
 import { ApiError } from "./api.js";
 import { findTranslation, translate } from "./i18n.js";
+import { isAbortError } from "./locks.js";
 
 const TOAST_DURATION_MS = 6000;
 
@@ -31,8 +32,7 @@ export function formatError(error) {
  * @param {unknown} error
  */
 export function reportError(error) {
-  if (!(error instanceof DOMException && error.name === "AbortError"))
-    showToast(formatError(error));
+  if (!isAbortError(error)) showToast(formatError(error));
 }
 
 /** @param {string} text */

@@ -8,8 +8,9 @@ import chinese from "./locales/zh-CN.js";
 const LANGUAGE_KEY = "shardfeed.language";
 const BYTE_UNITS = ["B", "kB", "MB", "GB", "TB"];
 
-const isChinese = (localStorage.getItem(LANGUAGE_KEY) ?? navigator.language).startsWith("zh");
-export const language = isChinese ? "zh-CN" : "en";
+/** `start.js` has selected it. */
+export const language = document.documentElement.lang;
+const isChinese = language === "zh-CN";
 
 /** Switches between English and Simplified Chinese and reloads the page. */
 export function toggleLanguage() {

@@ -2,11 +2,13 @@
 
 import { fetchList, importToken } from "./api.js";
 import { renderIcon } from "./components/icons.js";
+import { resumeSubmissions } from "./drafts.js";
 import { formatError } from "./errors.js";
 import { language, translate } from "./i18n.js";
 import { getRoute, getViewKey, markHistoryEntry } from "./navigation.js";
+import { startPrefetch } from "./prefetch.js";
 import { refreshStatus, startRefreshing, status, useQuery } from "./session.js";
-import { html, render, useEffect } from "./ui.js";
+import { html, renderPage, useEffect } from "./ui.js";
 import { ChatsView } from "./views/chats.js";
 import { ConversationView } from "./views/conversation.js";
 import { DevicesView } from "./views/devices.js";
@@ -100,16 +102,18 @@ function Navigation({ currentTab }) {
 
 async function startApp() {
   await importToken();
+  startPrefetch();
   await refreshStatus();
   await runFirstStart();
-  const renderPage = () => render(html`<${App} />`, document.body);
+  resumeSubmissions();
+  const renderApp = () => renderPage(html`<${App} />`);
   markHistoryEntry("");
-  renderPage();
-  startRefreshing(renderPage);
+  renderApp();
+  startRefreshing(renderApp);
   window.addEventListener("hashchange", ({ oldURL }) => {
     for (const dialog of document.querySelectorAll("dialog")) dialog.close();
     markHistoryEntry(new URL(oldURL).hash || "#/");
-    renderPage();
+    renderApp();
   });
 }
 

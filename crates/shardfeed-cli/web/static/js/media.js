@@ -4,6 +4,16 @@ import { InputError } from "./errors.js";
 
 /** The longer side of a sent picture. */
 const MAX_PICTURE_PIXELS = 1440;
+/** A picture with a greater ratio of sides, such as a screenshot, is limited by its shorter side. */
+const MAX_PHOTO_RATIO = 2;
+const MAX_SHORTER_SIDE_PIXELS = 1080;
+/** With the limit above, this stays within the 4096 x 4096 pixels of a canvas on iOS. */
+const MAX_CANVAS_SIDE_PIXELS = 15_000;
+/** How much of a file's start is searched for the marker of an animation. */
+const HEADER_BYTES = 65_536;
+/** GIF, a PNG with `acTL` before its data, a WebP with the `ANIM` chunk, or an AVIF sequence. */
+const ANIMATION_PATTERN =
+  /^(GIF8|.PNG(?:(?!IDAT).)*acTL|RIFF.{4}WEBPVP8X(?:(?!VP8[ L]).)*ANIM|.{4}ftypavis)/s;
 const JPEG_QUALITY = 0.75;
 /** A screenshot or drawing stays a PNG up to this size. */
 const MAX_PNG_BYTES = 300_000;
@@ -36,40 +46,84 @@ export function drawScaledImage(image, maxPixels, isOpaque = true) {
   const scale = Math.min(1, maxPixels / Math.max(image.width, image.height));
   return drawImage(
     image,
-    Math.ceil(image.width * scale),
-    Math.ceil(image.height * scale),
+    Math.round(image.width * scale) || 1,
+    Math.round(image.height * scale) || 1,
     isOpaque,
   );
 }
 
+/** @param {{width: number, height: number}} size */
+export function isElongated({ width, height }) {
+  return Math.max(width, height) > MAX_PHOTO_RATIO * Math.min(width, height);
+}
+
+/** @param {File} file */
+function isRasterImage({ type }) {
+  return type.startsWith("image/") && !type.includes("svg");
+}
+
+/** @param {File} file */
+async function isAnimation(file) {
+  const header = await file.slice(0, HEADER_BYTES).arrayBuffer();
+  return ANIMATION_PATTERN.test(new TextDecoder("latin1").decode(header));
+}
+
 /**
- * Encodes a picture again at a small size, which also drops its location and other metadata.
+ * Whether `preparePicture` reduces `file` in every browser.
  * @param {File} file
- * @returns {Promise<OutgoingFile | null>} `null` for an animation or a file that is no picture.
  */
-export async function resizePicture(file) {
-  if (!file.type.startsWith("image/") || /gif|svg/.test(file.type)) return null;
+export async function isResizable(file) {
+  return /^image\/(avif|jpeg|png|webp)$/.test(file.type) && !(await isAnimation(file));
+}
+
+/**
+ * Encodes a picture again at a small size, which also drops its location and other metadata. An
+ * animation stays as it is.
+ * @param {File} file
+ * @returns {Promise<OutgoingFile | null>} `null` for a file that is no picture.
+ */
+export async function preparePicture(file) {
+  if (!isRasterImage(file)) return null;
   const image = await createImageBitmap(file).catch(() => null);
   if (!image) return null;
-  const { canvas } = drawScaledImage(image, MAX_PICTURE_PIXELS);
+  try {
+    const { file: encoded, ...size } = (await isAnimation(file))
+      ? { file, width: image.width, height: image.height }
+      : await encodePicture(image, file);
+    return { file: encoded, details: { ...size, preview: encodePreview(image) } };
+  } finally {
+    image.close();
+  }
+}
+
+/**
+ * @param {ImageBitmap} image
+ * @param {File} source
+ */
+async function encodePicture(image, source) {
+  const ratio = Math.max(image.width / image.height, image.height / image.width);
+  const maxPixels = isElongated(image)
+    ? Math.min(MAX_SHORTER_SIDE_PIXELS * ratio, MAX_CANVAS_SIDE_PIXELS)
+    : MAX_PICTURE_PIXELS;
+  const { canvas } = drawScaledImage(image, maxPixels);
   const png =
-    file.type === "image/png" &&
-    (await drawScaledImage(image, MAX_PICTURE_PIXELS, false).canvas.convertToBlob());
-  const isPng = png && png.size <= MAX_PNG_BYTES;
-  const blob = isPng
-    ? png
-    : await canvas.convertToBlob({ type: "image/jpeg", quality: JPEG_QUALITY });
-  const { data } = drawImage(image, PREVIEW_PIXELS, PREVIEW_PIXELS, true).getImageData(
-    0,
-    0,
-    PREVIEW_PIXELS,
-    PREVIEW_PIXELS,
-  );
-  image.close();
-  const name = isPng ? file.name : `${file.name.replace(/\.[^.]*$/, "")}.jpg`;
-  const preview = btoa(String.fromCharCode(...data.filter((_, index) => index % 4 < 3)));
-  const details = { width: canvas.width, height: canvas.height, preview };
-  return { file: new File([blob], name, { type: blob.type }), details };
+    source.type === "image/png" &&
+    (await drawScaledImage(image, maxPixels, false).canvas.convertToBlob());
+  const jpeg = await canvas.convertToBlob({ type: "image/jpeg", quality: JPEG_QUALITY });
+  const blob = png && png.size <= Math.max(MAX_PNG_BYTES, jpeg.size) ? png : jpeg;
+  const name = blob === png ? source.name : `${source.name.replace(/\.[^.]*$/, "")}.jpg`;
+  return {
+    file: new File([blob], name, { type: blob.type }),
+    width: canvas.width,
+    height: canvas.height,
+  };
+}
+
+/** @param {ImageBitmap} image */
+function encodePreview(image) {
+  const context = drawImage(image, PREVIEW_PIXELS, PREVIEW_PIXELS, true);
+  const { data } = context.getImageData(0, 0, PREVIEW_PIXELS, PREVIEW_PIXELS);
+  return btoa(String.fromCharCode(...data.filter((_, index) => index % 4 < 3)));
 }
 
 /**

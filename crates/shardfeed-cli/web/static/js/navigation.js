@@ -97,12 +97,21 @@ export class ScrollKeeper {
   /** Returns the keys of the items that are on the screen. */
   listVisibleKeys() {
     const element = this.#element;
-    if (!element) return new Set();
-    const visible = [...element.querySelectorAll("[data-key]")].filter((item) => {
-      const offset = measureOffset(item, element);
-      return offset + item.clientHeight > 0 && offset < element.clientHeight;
-    });
-    return new Set(visible.map((item) => item.getAttribute("data-key")));
+    if (!element?.isConnected) return new Set();
+    const items = element.querySelectorAll("[data-key]");
+    // A binary search for the first item whose end is below the top of the screen.
+    let start = 0;
+    for (let end = items.length; start < end;) {
+      const middle = (start + end) >> 1;
+      if (measureOffset(items[middle], element) + items[middle].clientHeight > 0) end = middle;
+      else start = middle + 1;
+    }
+    const keys = new Set();
+    for (let index = start; index < items.length; index++) {
+      if (measureOffset(items[index], element) >= element.clientHeight) break;
+      keys.add(items[index].getAttribute("data-key"));
+    }
+    return keys;
   }
 
   restore() {

@@ -12,6 +12,8 @@ const POLL_INTERVAL_MS = 10_000;
 /** The node's latest status. It is loaded before any view is rendered. @type {Status} */
 export let status;
 export let isNodeReachable = true;
+/** Whether the node runs inside this browser. */
+export const isBrowserDevice = document.documentElement.dataset.host === "browser";
 
 /** Dispatches the node's events by their type. */
 export const nodeEvents = new EventTarget();
@@ -19,8 +21,17 @@ export const nodeEvents = new EventTarget();
 /** The reload functions of the mounted queries. @type {Set<() => Promise<void>>} */
 const queries = new Set();
 
+/** Runs after each load of the status, before any view shows it. */
+let handleStatus = async () => {};
+
 export async function refreshStatus() {
   status = await fetchJson("/v1/status");
+  await handleStatus();
+}
+
+/** @param {() => Promise<void>} handler */
+export function setStatusHandler(handler) {
+  handleStatus = handler;
 }
 
 /** @param {() => void} renderPage */
@@ -34,7 +45,7 @@ export function startRefreshing(renderPage) {
   setInterval(() => document.hidden || requestRefresh(), POLL_INTERVAL_MS);
 }
 
-async function refreshQueries() {
+export async function refreshQueries() {
   isNodeReachable = await refreshStatus().then(
     () => true,
     (error) => !(error instanceof ApiError && error.code === "unreachable"),
@@ -46,7 +57,7 @@ let isRefreshing = false;
 let isRefreshRequested = false;
 
 /** Requests during a refresh or the pause after it are merged into one further refresh. */
-async function requestRefresh() {
+export async function requestRefresh() {
   isRefreshRequested = true;
   if (isRefreshing) return;
   isRefreshing = true;

@@ -38,6 +38,8 @@ interface Status {
   is_suspended: boolean;
   is_removed: boolean;
   peer_address: string | null;
+  is_recovering: boolean;
+  replica_bytes_max: number;
   browser_app_url?: string | null;
   peers: Peer[];
 }
@@ -89,6 +91,8 @@ interface Attachment {
 
 /** A file to send, and the fields that its attachment gets. */
 interface OutgoingFile {
+  /** Identifies a file of a draft across pages. */
+  id?: string;
   file: File;
   details?: Partial<Attachment>;
 }

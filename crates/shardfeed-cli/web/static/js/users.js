@@ -2,13 +2,18 @@
 
 import { fetchJson, fetchList } from "./api.js";
 import { InputError } from "./errors.js";
+import { isBrowserDevice, status } from "./session.js";
 
-/** A follow link opens the recipient's own node, which by default serves the app at this origin. */
+/** Where a node on a computer serves the app by default. */
 const DEFAULT_ORIGIN = "http://127.0.0.1:7656";
 
-/** @param {string} userId */
+/**
+ * Returns a link that opens the relay's app if there is one, and else the recipient's own node.
+ * @param {string} userId
+ */
 export function createFollowLink(userId) {
-  return `${DEFAULT_ORIGIN}/#/users/${userId}`;
+  const origin = isBrowserDevice ? location.origin : (status.browser_app_url ?? DEFAULT_ORIGIN);
+  return `${origin}/#/users/${userId}`;
 }
 
 /**

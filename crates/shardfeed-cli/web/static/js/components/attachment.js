@@ -3,21 +3,24 @@
  * image type, an audio type or `application/octet-stream`, whatever type the author declared.
  */
 
-import { appendQuery, downloadFile } from "../api.js";
-import { readAttachments } from "../content.js";
+import { downloadFile } from "../api.js";
+import {
+  getFilePath,
+  isAudio,
+  isPicture,
+  MAX_AUTOMATIC_BYTES,
+  readAttachments,
+} from "../content.js";
 import { reportError } from "../errors.js";
 import { formatBytes, formatDuration, translate } from "../i18n.js";
-import { paintPreview } from "../media.js";
+import { isAbortError } from "../locks.js";
+import { isElongated, paintPreview } from "../media.js";
 import { nodeEvents } from "../session.js";
 import { html, useEffect, useRef, useState } from "../ui.js";
-import { renderButton, renderIconButton } from "./controls.js";
+import { renderButton, renderHint, renderIconButton } from "./controls.js";
 import { openDialog } from "./dialog.js";
 import { renderIcon } from "./icons.js";
 
-const PICTURE_TYPES = ["image/avif", "image/gif", "image/jpeg", "image/png", "image/webp"];
-const AUDIO_TYPES = ["audio/mp4", "audio/mpeg", "audio/ogg", "audio/wav", "audio/webm"];
-/** Larger pictures are fetched only when the user asks. */
-const MAX_AUTOMATIC_BYTES = 1_000_000;
 /** A picture is also tried again whenever a peer connects. */
 const RETRY_INTERVAL_MS = 10_000;
 const SAVED_URL_LIFETIME_MS = 60_000;
@@ -70,7 +73,14 @@ function useDownload(path) {
     const { signal } = controller.current;
     setShare(0);
     try {
-      return await downloadFile(path, { mediaType, maxBytes, signal, handleProgress: setShare });
+      const priority = maxBytes ? "visible" : "requested";
+      return await downloadFile(path, {
+        mediaType,
+        priority,
+        maxBytes,
+        signal,
+        handleProgress: setShare,
+      });
     } finally {
       if (controller.current.signal === signal) setShare(null);
     }
@@ -88,19 +98,15 @@ function useDownload(path) {
 /** @param {Entry} entry */
 export function renderAttachments(entry) {
   const attachments = readAttachments(entry);
-  const getPath = (/** @type {Attachment} */ { blob_id }) =>
-    appendQuery(`/v1/blobs/${blob_id}`, { author: entry.author });
-  const isPicture = (/** @type {Attachment | undefined} */ attachment) =>
-    attachment && PICTURE_TYPES.includes(attachment.media_type) && !attachment.is_original;
   return attachments.map((attachment, index) => {
-    const props = { attachment, path: getPath(attachment) };
+    const props = { attachment, path: getFilePath(entry, attachment) };
     if (attachment.is_original && isPicture(attachments[index - 1])) return null;
-    if (AUDIO_TYPES.includes(attachment.media_type)) return html`<${VoiceNote} ...${props} />`;
+    if (isAudio(attachment)) return html`<${VoiceNote} ...${props} />`;
     if (!isPicture(attachment)) return html`<${FileDownload} ...${props} />`;
     const next = attachments[index + 1];
     const original =
       next?.is_original &&
-      html`<${FileDownload} attachment=${next} path=${getPath(next)} label=${translate("saveOriginal")} />`;
+      html`<${FileDownload} attachment=${next} path=${getFilePath(entry, next)} label=${translate("saveOriginal")} />`;
     return html`<${Picture} ...${props} original=${original} />`;
   });
 }
@@ -124,7 +130,13 @@ function VoiceNote({ attachment, path }) {
   const download = useDownload(path);
   const [isStarted, setStarted] = useState(false);
   const url = cachedUrls.get(attachment.blob_id);
-  if (isStarted && url) return html`<audio controls autoplay src=${url} />`;
+  const [isPlayable, setPlayable] = useState(
+    () => new Audio().canPlayType(attachment.media_type) !== "",
+  );
+  if (!isPlayable)
+    return html`<${FileDownload} attachment=${attachment} path=${path} />${renderHint(translate("unplayableAudio"))}`;
+  if (isStarted && url)
+    return html`<audio controls autoplay src=${url} onError=${() => setPlayable(false)} />`;
   const playNote = async () => {
     const blob = !url && (await download.start(attachment.media_type));
     if (blob) cacheUrl(attachment.blob_id, blob);
@@ -155,8 +167,7 @@ function Picture({ attachment, path, original }) {
       if (blob) cacheUrl(blob_id, blob);
       setState(blob ? "new" : "manual");
     } catch (error) {
-      const isCancelled = error instanceof DOMException && error.name === "AbortError";
-      setState(maxBytes && !isCancelled ? "waiting" : "manual");
+      setState(maxBytes && !isAbortError(error) ? "waiting" : "manual");
       if (!maxBytes) reportError(error);
     }
   }
@@ -194,7 +205,7 @@ function Picture({ attachment, path, original }) {
     openDialog(
       name,
       (close) => html`
-        <div class="viewer" onClick=${(/** @type {{currentTarget: Element}} */ event) => event.currentTarget.classList.toggle("zoomed")}>
+        <div class="viewer ${isElongated(attachment) ? "elongated" : ""}" onClick=${(/** @type {{currentTarget: Element}} */ event) => event.currentTarget.classList.toggle("zoomed")}>
           <img src=${url} alt=${name} />
         </div>
         <div class="row wrap actions">

@@ -3,9 +3,16 @@
 import { getDraft } from "../drafts.js";
 import { reportError } from "../errors.js";
 import { formatBytes, formatDuration, translate } from "../i18n.js";
-import { startRecording } from "../media.js";
-import { html, useEffect, useLayoutEffect, useMemo, useState } from "../ui.js";
-import { FileButton, renderButton, renderCheckbox, renderIconButton } from "./controls.js";
+import { isResizable, startRecording } from "../media.js";
+import { status } from "../session.js";
+import { html, useEffect, useLayoutEffect, useMemo, useRef, useState } from "../ui.js";
+import {
+  FileButton,
+  renderButton,
+  renderCheckbox,
+  renderIconButton,
+  renderNotice,
+} from "./controls.js";
 
 const MAX_VOICE_SECONDS = 300;
 
@@ -36,6 +43,8 @@ export function Composer({
     draft.addEventListener("change", rerender);
     return () => draft.removeEventListener("change", rerender);
   }, [draft]);
+  const textArea = useRef(/** @type {HTMLTextAreaElement | null} */ (null));
+  useLayoutEffect(() => fitHeight(textArea.current), [draft.text, recording]);
 
   /** @param {Event} event */
   function sendDraft(event) {
@@ -73,7 +82,9 @@ export function Composer({
   const isUploading = draft.sending && draft.files.length > 0;
   const toggleOriginals = () => {
     draft.includesOriginals = !draft.includesOriginals;
+    setRevision((revision) => revision + 1);
   };
+
   return html`
     <form class="composer stack" onSubmit=${sendDraft}>
       ${
@@ -83,6 +94,7 @@ export function Composer({
           ${draft.files.map((file) => html`<${ChosenFile} key=${file} file=${file} remove=${() => draft.removeFile(file)} />`)}
         </div>`
       }
+      ${draft.files.map(({ file }) => file.size > status.replica_bytes_max && html`<${SizeWarning} key=${file} file=${file} includesOriginal=${draft.includesOriginals} />`)}
       ${hasPicture && !draft.sending && renderCheckbox(translate("sendOriginals"), { checked: draft.includesOriginals, onChange: toggleOriginals })}
       ${
         isUploading &&
@@ -95,12 +107,33 @@ export function Composer({
       <div class="row align-end tight">
         <${FileButton} icon="attach" label=${translate("attachFile")} multiple handleFiles=${addFiles} />
         ${renderIconButton("microphone", translate("recordVoice"), async () => setRecording({ stop: await startRecording() }))}
-        <textarea rows="1" dir="auto" placeholder=${placeholder} aria-label=${placeholder} value=${draft.text}
+        <textarea ref=${textArea} rows="1" dir="auto" placeholder=${placeholder} aria-label=${placeholder} value=${draft.text}
           onInput=${(/** @type {{currentTarget: HTMLTextAreaElement}} */ event) => draft.setText(event.currentTarget.value)}
           onKeyDown=${handleKey} onPaste=${handlePaste} />
         <button class="primary" disabled=${Boolean(draft.sending)}>${submitLabel}</button>
       </div>
     </form>`;
+}
+
+/**
+ * Says that no relay keeps `file`, unless only a small version of it is sent.
+ * @param {{file: File, includesOriginal: boolean}} props
+ */
+function SizeWarning({ file, includesOriginal }) {
+  const [isResized, setResized] = useState(true);
+  useEffect(() => void isResizable(file).then(setResized, reportError), [file]);
+  const values = { name: file.name, limit: formatBytes(status.replica_bytes_max) };
+  return (includesOriginal || !isResized) && renderNotice(translate("largeFileWarning", values));
+}
+
+/**
+ * Does what `field-sizing: content` does in newer browsers.
+ * @param {HTMLTextAreaElement | null} element
+ */
+function fitHeight(element) {
+  if (!element) return;
+  element.style.height = "";
+  element.style.height = `${element.scrollHeight + element.offsetHeight - element.clientHeight}px`;
 }
 
 /** @param {{file: OutgoingFile, remove: () => unknown}} props */

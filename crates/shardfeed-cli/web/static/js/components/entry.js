@@ -1,8 +1,9 @@
 /** Posts and group messages. */
 
+import { publishEntry } from "../api.js";
 import { readAttachments, readId, readString } from "../content.js";
 import { formatTimestamp, translate } from "../i18n.js";
-import { sendChange, status } from "../session.js";
+import { refreshQueries, sendChange, status } from "../session.js";
 import { html } from "../ui.js";
 import { renderAttachments } from "./attachment.js";
 import { copyText } from "./codes.js";
@@ -31,7 +32,7 @@ export function renderPost(entry, { context, isExpanded } = {}) {
   const toggleLike = () =>
     own_like_id
       ? sendChange("DELETE", `/v1/entries/${own_like_id}`)
-      : sendChange("POST", "/v1/entries", { purpose: "likes", content: { target: entry_id } });
+      : publishEntry({ purpose: "likes", content: { target: entry_id } }).then(refreshQueries);
   return html`
     <article class="card post stack">
       ${renderUserLink(entry.author, entry.author_name, formatTimestamp(entry.timestamp))}

@@ -1,4 +1,4 @@
-/** Paged lists. A refresh reloads the loaded range, so the node's rules decide what is in it. */
+/** Paged lists. A refresh reloads what the user sees, so the node's rules decide what is in it. */
 
 import { fetchList, ignoreNotFound } from "../api.js";
 import { translate } from "../i18n.js";
@@ -42,61 +42,102 @@ export function useList(name, fetchItems) {
 }
 
 /**
- * The range of a timeline around one entry. Entries that arrive extend it and displace none.
+ * A contiguous range of a timeline. A reload fetches one page on each side of one entry, so its cost
+ * does not depend on how much is loaded.
  */
 class TimelineRange {
-  /** @type {Entry[] | undefined} Newest first. */
+  /** @type {Entry[] | undefined} Newest first. An unchanged entry stays the same object. */
   entries;
   hasOlder = false;
   hasNewer = false;
   lacksHistory = false;
-  olderCount = PAGE_SIZE;
-  newerCount = PAGE_SIZE;
+  /** The entry around which the last reload fetched. @type {string | null} */
+  centerId;
+  #lastReload = Promise.resolve();
 
   /**
    * @param {import("../api.js").Parameters} parameters
-   * @param {string | null} anchorId `null` for the newest entry.
+   * @param {string | null} centerId `null` for the newest entry.
    */
-  constructor(parameters, anchorId) {
+  constructor(parameters, centerId) {
     this.parameters = parameters;
-    this.anchorId = anchorId;
+    this.centerId = centerId;
+  }
+
+  /** @param {string | null | undefined} entryId */
+  findIndex(entryId) {
+    return this.entries?.findIndex((entry) => entry.entry_id === entryId) ?? -1;
   }
 
   /**
-   * @param {"newest" | "oldest"} order
-   * @param {number} entryCount
-   * @returns {Promise<Page<Entry> | null>} `null` if the anchor was deleted or hidden.
+   * Reloads around an entry, and adds what has arrived above the range. Reloads run in turn.
+   * @param {() => string | null} selectCenter Returns `null` for the newest entry.
    */
-  #fetchSide(order, entryCount) {
-    const parameters = { ...this.parameters, order, from: this.anchorId };
-    return fetchList("/v1/timeline", "entries", parameters, entryCount).catch(ignoreNotFound);
+  reload(selectCenter) {
+    const reload = this.#lastReload.then(async () => {
+      this.centerId = await this.#fetchAround(selectCenter());
+      if (!this.hasNewer && this.findIndex(this.centerId) >= PAGE_SIZE)
+        await this.#fetchAround(this.entries?.[0].entry_id ?? null);
+    });
+    this.#lastReload = reload.catch(() => {});
+    return reload;
   }
 
-  /** @returns {Promise<TimelineRange>} */
-  async reload() {
-    const { anchorId, entries = [] } = this;
+  /**
+   * @param {string | null} centerId
+   * @returns {Promise<string | null>} The entry used instead, if that one was deleted or hidden.
+   */
+  async #fetchAround(centerId) {
+    /** @type {(order: "newest" | "oldest") => Promise<Page<Entry> | null>} */
+    const fetchSide = (order) =>
+      fetchList(
+        "/v1/timeline",
+        "entries",
+        { ...this.parameters, order, from: centerId },
+        PAGE_SIZE,
+      ).catch(ignoreNotFound);
     const [older, newer] = await Promise.all([
-      this.#fetchSide("newest", this.olderCount + PAGE_SIZE),
-      anchorId ? this.#fetchSide("oldest", this.newerCount) : { items: [], hasMore: false },
+      fetchSide("newest"),
+      centerId ? fetchSide("oldest") : { items: [], hasMore: false },
     ]);
-    if (anchorId !== this.anchorId) return this;
-    if (!older || !newer) {
-      if (!anchorId) return Object.assign(this, { entries: [] });
-      const index = entries.findIndex((entry) => entry.entry_id === anchorId);
-      this.entries = entries.filter((entry) => entry.entry_id !== anchorId);
-      this.anchorId = (this.entries[index] ?? this.entries.at(-1))?.entry_id ?? null;
-      return this.reload();
+    if (older && newer) {
+      const newerEntries = newer.items.filter((entry) => entry.entry_id !== centerId).reverse();
+      this.#mergeEntries([...newerEntries, ...older.items], newer.hasMore, older.hasMore);
+      this.lacksHistory = Boolean(older.lacksHistory);
+      return centerId ?? older.items[0]?.entry_id ?? null;
     }
-    const lastIndex = older.items.findIndex((entry) => entry.entry_id === entries.at(-1)?.entry_id);
-    this.olderCount = Math.max(this.olderCount, lastIndex + 1);
-    this.hasOlder = older.hasMore || older.items.length > this.olderCount;
-    this.hasNewer = newer.hasMore;
-    this.lacksHistory = Boolean(older.lacksHistory);
-    if (!newer.hasMore) this.newerCount = newer.items.length + PAGE_SIZE;
-    const newerEntries = newer.items.filter((entry) => entry.entry_id !== anchorId).reverse();
-    this.entries = [...newerEntries, ...older.items.slice(0, this.olderCount)];
-    this.anchorId ??= this.entries[0]?.entry_id ?? null;
-    return this;
+    const index = this.findIndex(centerId);
+    this.entries = (centerId && this.entries?.filter((entry) => entry.entry_id !== centerId)) || [];
+    return (
+      centerId && this.#fetchAround((this.entries[index] ?? this.entries.at(-1))?.entry_id ?? null)
+    );
+  }
+
+  /**
+   * Replaces a section by `fetched`. What lies beyond an end is kept only if it adjoins that end.
+   * @param {Entry[]} fetched
+   * @param {boolean} hasNewer
+   * @param {boolean} hasOlder
+   */
+  #mergeEntries(fetched, hasNewer, hasOlder) {
+    const { entries = [] } = this;
+    const [first, last] = [fetched[0], fetched.at(-1)].map((entry) =>
+      this.findIndex(entry?.entry_id),
+    );
+    const fetchedIds = new Set(fetched.map((entry) => entry.entry_id));
+    const isOutside = (/** @type {Entry} */ entry) => !fetchedIds.has(entry.entry_id);
+    const before = hasNewer && first >= 0 ? entries.slice(0, first).filter(isOutside) : [];
+    const after = hasOlder && last >= 0 ? entries.slice(last + 1).filter(isOutside) : [];
+    if (before.length === 0) this.hasNewer = hasNewer;
+    if (after.length === 0) this.hasOlder = hasOlder;
+    const previous = new Map(
+      entries.filter((entry) => !isOutside(entry)).map((entry) => [JSON.stringify(entry), entry]),
+    );
+    this.entries = [
+      ...before,
+      ...fetched.map((entry) => previous.get(JSON.stringify(entry)) ?? entry),
+      ...after,
+    ];
   }
 }
 
@@ -113,17 +154,42 @@ export function useTimeline(parameters, anchorId = null) {
   );
   const [revision, setRevision] = useState(0);
   const { range } = state;
-  useQuery(() => range.reload(), [revision]);
-  /** @param {"olderCount" | "newerCount"} count */
-  const extendRange = (count) => () => {
-    range[count] += PAGE_SIZE;
+  const keeper = useMemo(getScrollKeeper, []);
+  /** The end of the range at which the user asked for more. */
+  const requestedId = useRef(/** @type {string | undefined} */ (undefined));
+  const findVisibleId = () => {
+    // A reader at the top of a feed stays with the newest entry. The top of a chat is its oldest.
+    if (keeper.position === "top" && !parameters.group_id && !range.hasNewer) return null;
+    const keys = [...keeper.listVisibleKeys()].filter((key) => range.findIndex(key) >= 0);
+    return keys[keys.length >> 1] ?? range.centerId;
+  };
+  useQuery(() => {
+    const entryId = requestedId.current;
+    requestedId.current = undefined;
+    return range.reload(() => entryId ?? findVisibleId());
+  }, [revision]);
+  /** @param {string | undefined} entryId */
+  const loadAround = (entryId) => {
+    requestedId.current = entryId;
     setRevision((value) => value + 1);
   };
+  useEffect(() => {
+    // Entries far from the last reload may be outdated.
+    const reloadIfMoved = () => {
+      const entryId = findVisibleId();
+      if (Math.abs(range.findIndex(entryId) - range.findIndex(range.centerId)) < PAGE_SIZE / 2)
+        return;
+      range.centerId = entryId;
+      setRevision((value) => value + 1);
+    };
+    document.addEventListener("scroll", reloadIfMoved, true);
+    return () => document.removeEventListener("scroll", reloadIfMoved, true);
+  }, [range]);
   return {
     items: range.entries,
     lacksHistory: range.lacksHistory,
-    loadNext: range.hasOlder ? extendRange("olderCount") : undefined,
-    loadPrevious: range.hasNewer ? extendRange("newerCount") : undefined,
+    loadNext: range.hasOlder ? () => loadAround(range.entries?.at(-1)?.entry_id) : undefined,
+    loadPrevious: range.hasNewer ? () => loadAround(range.entries?.[0]?.entry_id) : undefined,
     moveTo(newAnchorId) {
       state.range = new TimelineRange(parameters, newAnchorId);
       setRevision((value) => value + 1);
@@ -155,12 +221,24 @@ export function renderList(
     next ?? (lacksHistory && html`<p class="event muted">${translate("loadingHistory")}</p>`);
   const rows = items.map(
     (item) =>
-      html`<div key=${getKey(item)} data-key=${getKey(item)} class="item">${renderItem(item)}</div>`,
+      html`<${Row} key=${getKey(item)} itemKey=${getKey(item)} item=${item} renderItem=${renderItem} />`,
   );
   return html`
     ${isReversed ? end : previous}
     <div class=${className}>${isReversed ? rows.reverse() : rows}</div>
     ${isReversed ? previous : end}`;
+}
+
+/**
+ * Renders again only for another item or function, so a function that is passed twice must depend on
+ * nothing but the item.
+ * @param {{itemKey: string, item: unknown, renderItem: (item: unknown) => Child}} props
+ */
+function Row({ itemKey, item, renderItem }) {
+  return useMemo(
+    () => html`<div data-key=${itemKey} class="item">${renderItem(item)}</div>`,
+    [item, renderItem],
+  );
 }
 
 /**

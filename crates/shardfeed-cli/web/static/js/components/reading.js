@@ -1,5 +1,6 @@
 /** Decides which messages of an open chat count as read. */
 
+import { ignoreNotFound } from "../api.js";
 import { reportError } from "../errors.js";
 import { getScrollKeeper, getViewState } from "../navigation.js";
 import { sendChange } from "../session.js";
@@ -16,20 +17,40 @@ const MARK_INTERVAL_MS = 1500;
  */
 export function useReadTracking(chat, { items = [], loadPrevious }) {
   const keeper = useMemo(getScrollKeeper, []);
-  /** `passedIds` holds the messages that have been on the screen or below it. */
-  const state = getViewState("reading", { passedIds: new Set(), isMarking: false });
+  /**
+   * `passedIds` holds the messages that have been on the screen or below it. `unmarkedId` is the last
+   * message that was read since the last mark.
+   */
+  const state = getViewState("reading", { passedIds: new Set(), isMarking: false, unmarkedId: "" });
   const [isAtNewest, setAtNewest] = useState(true);
   const [hasMissedUnread, setMissedUnread] = useState(false);
   const [, setMarkCount] = useState(0);
   const firstUnreadId = chat.first_unread_entry_id;
   keeper.followsEnd = !loadPrevious;
 
-  /** @param {Entry} entry */
-  async function markReadThrough({ entry_id }) {
+  async function sendMark() {
+    const entryId = state.unmarkedId;
+    state.unmarkedId = "";
+    if (entryId)
+      await sendChange("DELETE", `/v1/unread/${chat.group_id}?through=${entryId}`)
+        .catch(ignoreNotFound)
+        .catch(reportError);
+  }
+  useLayoutEffect(() => {
+    document.addEventListener("visibilitychange", sendMark);
+    return () => {
+      document.removeEventListener("visibilitychange", sendMark);
+      sendMark();
+    };
+  }, []);
+
+  /** @param {number} index */
+  async function markReadThrough(index) {
+    if (!items.slice(0, index).some((entry) => entry.entry_id === state.unmarkedId))
+      state.unmarkedId = items[index].entry_id;
+    if (state.isMarking) return;
     state.isMarking = true;
-    await sendChange("DELETE", `/v1/unread/${chat.group_id}?through=${entry_id}`).catch(
-      reportError,
-    );
+    await sendMark();
     await new Promise((resolve) => setTimeout(resolve, MARK_INTERVAL_MS));
     state.isMarking = false;
     setMarkCount((count) => count + 1);
@@ -52,7 +73,7 @@ export function useReadTracking(chat, { items = [], loadPrevious }) {
       items.some((entry) => entry.entry_id === chat.last_message?.entry_id);
     setMissedUnread(Boolean(firstUnreadId) && !isPassed && isListCurrent);
     const isBelow = items.slice(0, newestIndex).some((entry) => entry.entry_id === firstUnreadId);
-    if (isPassed && !isBelow && !state.isMarking) markReadThrough(items[newestIndex]);
+    if (isPassed && !isBelow) markReadThrough(newestIndex);
   }
   useLayoutEffect(reviewPosition);
   return { isAtNewest, hasMissedUnread, reviewPosition };

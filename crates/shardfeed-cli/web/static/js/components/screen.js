@@ -2,6 +2,7 @@
 
 import { translate } from "../i18n.js";
 import { getScrollKeeper, goBack } from "../navigation.js";
+import { countPendingFiles, hasUnscannedEntries } from "../prefetch.js";
 import { isNodeReachable, status } from "../session.js";
 import { html, useLayoutEffect, useMemo, useRef } from "../ui.js";
 import { renderIconButton } from "./controls.js";
@@ -83,8 +84,8 @@ function getSyncState() {
   if (deviceState === "removed" || deviceState === "suspended") return deviceState;
   if (states.length === 0) return "offline";
   if (deviceState === "unlinked") return deviceState;
-  if (states.includes("syncing")) return "syncing";
   if (states.includes("notAdded")) return "noRelay";
+  if (states.includes("syncing") || hasUnscannedEntries) return "syncing";
   return states.includes("refused") ? "refused" : "synced";
 }
 
@@ -94,6 +95,9 @@ function renderSyncIndicator() {
   if (state !== "syncing" || entryCountBeforeSync === undefined)
     entryCountBeforeSync = status.entry_count;
   const count = status.entry_count - entryCountBeforeSync;
+  const fileCount = state === "synced" ? countPendingFiles() : 0;
+  if (fileCount > 0)
+    return html`<a class="tag syncing" href="#/network">${translate("syncFiles", { count: fileCount })}</a>`;
   const label = count > 0 ? translate("syncProgress", { count }) : translate(`sync_${state}`);
   return html`<a class="tag ${state}" href="#/network">${label}</a>`;
 }

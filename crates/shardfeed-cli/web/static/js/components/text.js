@@ -5,8 +5,8 @@ import { html, useState } from "../ui.js";
 
 /** A link ends at white space, at a character outside ASCII, and before closing punctuation. */
 const LINK_PATTERN = /(https?:\/\/[!#-;=?-~]*[\w/#=&%~+-])/i;
-/** A link to a screen of this app on its author's own node. */
-const APP_LINK_PATTERN = /^http:\/\/(?:127\.0\.0\.1|localhost):\d+\/(#\/\w+\/[\w-]+)$/;
+/** A link to a screen of this app at any origin, where the reader would have no account. */
+const APP_LINK_PATTERN = /^https?:\/\/[^/]+\/(#\/(?:users|posts|groups|members)\/[0-9a-f]{64})$/i;
 const MAX_COLLAPSED_CHARACTERS = 400;
 const MAX_COLLAPSED_LINES = 10;
 

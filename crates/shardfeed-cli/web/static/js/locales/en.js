@@ -137,8 +137,7 @@ export default {
   error_phrase_of_other_user:
     "This phrase belongs to another account. Check the words and their order.",
   error_phrase_unknown_word: "One of the words is misspelt. Compare each with your paper copy.",
-  error_phrase_word_count:
-    "A recovery phrase has 12 words, and a link code starts with “link1”. Check that nothing is missing.",
+  error_phrase_word_count: "A recovery phrase has 12 words. Check that none is missing.",
   error_senior_admin:
     "You cannot do this to an admin who was appointed before you. Ask them or the group’s founder.",
   error_too_many_requests: "Shardfeed is busy. Try again in a moment.",
@@ -207,6 +206,8 @@ export default {
     "This entry, and the ones of the same kind that the device wrote before it, are shown to everyone.",
   keyChanged:
     "This address now has another key, so it is not trusted as your relay. Accept it only if its operator reinstalled it.",
+  largeFileWarning:
+    "{name} is larger than the {limit} that a relay keeps. Others can fetch it only while one of your devices is online with Shardfeed open.",
   lateEntries: "Written on a revoked device",
   lateEntriesHint:
     "These had not reached you when you revoked the device. Only people who had already received them see them. Keep those that you wrote yourself.",
@@ -297,6 +298,8 @@ export default {
   qrCode: "QR code",
   receivedSinceStart: "Received since start",
   recordVoice: "Record a voice note",
+  recoveringHint:
+    "Your account is restored from a relay or another of your devices. Add the relay that you used before under Settings, “Network”. If it is connected and nothing arrives, check the phrase and enter it again with “Use another account”.",
   recoveryPhrase: "Recovery phrase",
   refusal_author_quota:
     "Your relay refuses some of what this device sends, because a quota is used up. If your posts say “Only on this device”, ask its operator to raise it.",
@@ -314,6 +317,8 @@ export default {
   relayStatus: "Relay status",
   relayStepHint:
     "A relay carries your posts and chats beyond the devices near you. Scan the QR code or enter the address that your village’s volunteer gave you.",
+  relayStepJoinHint:
+    "This device needs your relay to reach your account. Scan its QR code or enter its address.",
   relayStepTitle: "Connect to your relay",
   relaySuggestion:
     "Your relay is not connected. Another relay is, but it exchanges posts with you only if you add it.",
@@ -389,6 +394,7 @@ export default {
   summaryVoice: "[Voice note]",
   sync_noRelay: "No relay",
   sync_notAdded: "Not added",
+  syncFiles: "Files to fetch: {count}",
   syncProgress: "Syncing: {count} new",
   sync_offline: "Offline",
   sync_refused: "Refused",
@@ -418,6 +424,8 @@ export default {
   unnamedDevice: "Unnamed device",
   unnamedGroup: "Private group",
   unnamedUser: "Unknown name",
+  unplayableAudio:
+    "This browser cannot play this recording. Download it and open it in another app.",
   unreadDivider: "Unread messages",
   unsupportedContent: "This app cannot display this entry.",
   useOtherAccount: "Use another account",
@@ -433,7 +441,9 @@ export default {
     "Some messages have arrived but cannot be opened yet. Their key comes when another member is online.",
   waiting_mirror:
     "Your message is only on this device. It is sent when the mirror or a member is in reach.",
-  welcome: "Posts and private chats that pass from phone to phone, with or without the internet.",
+  welcome: "Posts and private chats that pass from device to device, with or without the internet.",
+  welcomeBrowser:
+    "Posts and private chats, kept on this phone. Read and write without a network; they are exchanged through your relay while this app is open.",
   writeMessage: "Write a message",
   writePost: "Write a post",
   writeReply: "Write a reply",

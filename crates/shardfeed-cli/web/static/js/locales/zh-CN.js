@@ -119,7 +119,7 @@ const messages = {
   error_phrase_checksum: "有字词写错了或顺序不对。请对照纸上抄的顺序。",
   error_phrase_of_other_user: "这是另一个账号的助记词。请核对字词和顺序。",
   error_phrase_unknown_word: "有一个字词写错了。请逐个对照纸上抄的内容。",
-  error_phrase_word_count: "助记词有 12 个字词，关联码以“link1”开头。请检查是否有遗漏。",
+  error_phrase_word_count: "助记词有 12 个字词，请检查是否有遗漏。",
   error_senior_admin: "不能对比你更早的管理员这样做。请联系对方或群的创建者。",
   error_too_many_requests: "Shardfeed 正忙，请稍后再试。",
   error_unauthorized: "此浏览器尚未登录。请运行“shardfeed app”并打开它显示的链接。",
@@ -179,6 +179,8 @@ const messages = {
   keep: "保留",
   keepHint: "这一条，以及该设备在它之前写的同类内容，将对所有人显示。",
   keyChanged: "这个地址的密钥变了，因此暂不作为你的中继站信任。只有确认管理者重装过，才应接受。",
+  largeFileWarning:
+    "{name} 超过了中继站代存的上限（{limit}）。只有你的设备在线并开着 Shardfeed 时，别人才能下载。",
   lateEntries: "已吊销设备上写的内容",
   lateEntriesHint:
     "吊销设备时，这些内容还没有传到你这里。只有当时已收到的人能看到。请保留你自己写的。",
@@ -260,6 +262,8 @@ const messages = {
   qrCode: "二维码",
   receivedSinceStart: "启动以来接收",
   recordVoice: "录语音",
+  recoveringHint:
+    "账号要从中继站或你的其他设备恢复。请在“设置”的“网络”里添加你以前用的中继站。如果已经连上却收不到内容，请核对助记词，再点“改用其他账号”重新输入。",
   recoveryPhrase: "助记词",
   refusal_author_quota:
     "中继站的额度已用完，拒收了本设备的部分内容。如果你的动态显示“仅保存在本机”，请联系管理者提高额度。",
@@ -276,6 +280,7 @@ const messages = {
   relayStatus: "中继站状态",
   relayStepHint:
     "中继站能把你的动态和聊天传到更远的地方。请扫描村里志愿者给你的二维码，或输入地址。",
+  relayStepJoinHint: "本设备要通过中继站才能找到你的账号。请扫描中继站的二维码，或输入地址。",
   relayStepTitle: "连接中继站",
   relaySuggestion: "你的中继站未连接。已连上另一个中继站，添加后才能通过它收发动态。",
   relaySuggestionHint:
@@ -346,6 +351,7 @@ const messages = {
   summaryVoice: "[语音]",
   sync_noRelay: "无中继站",
   sync_notAdded: "未添加",
+  syncFiles: "正在下载：还剩 {count} 个",
   syncProgress: "同步中：新增 {count} 条",
   sync_offline: "离线",
   sync_refused: "被拒收",
@@ -374,6 +380,7 @@ const messages = {
   unnamedDevice: "未命名设备",
   unnamedGroup: "私密群聊",
   unnamedUser: "未知姓名",
+  unplayableAudio: "这个浏览器无法播放这段录音。请下载后用其他应用打开。",
   unreadDivider: "以下为未读消息",
   unsupportedContent: "本应用无法显示这条内容。",
   useOtherAccount: "改用其他账号",
@@ -385,7 +392,9 @@ const messages = {
   waiting_history: "之前的消息还没有传到。连上任一成员或代存中继站后就会收到。",
   waiting_key: "有些消息已收到，但还打不开。其他成员上线后就会取得密钥。",
   waiting_mirror: "你的消息还只在本设备上。连上代存中继站或任一成员后就会发出。",
-  welcome: "动态和私密聊天在手机之间直接传递，没有互联网也能用。",
+  welcome: "动态和私密聊天在设备之间直接传递，没有互联网也能用。",
+  welcomeBrowser:
+    "动态和私密聊天都保存在这部手机上。没有网络也能看、能写；打开本应用并连上中继站时才会收发。",
   writeMessage: "输入消息",
   writePost: "写点什么",
   writeReply: "写回复",

@@ -38,6 +38,7 @@ export async function addTitle(group) {
  */
 export function describeInactiveChat(group) {
   const { state, partner_state, direct_user_id } = group;
+  if (status.is_removed) return translate("deviceWarning_removed");
   if (group.waiting_for === "approval") return translate("waiting_approval");
   if (group.awaits_confirmation) return translate("awaitsConfirmation");
   if (state !== "member") return translate(`group_${state}`);
@@ -75,10 +76,13 @@ export function renderInvitationButtons({ group_id }) {
 /** @param {number} itemCount */
 async function fetchChats(itemCount) {
   /** @type {Page<Chat>} */
-  const page = await fetchList("/v1/chats", "chats", {}, itemCount);
-  const isInvitation = (/** @type {Chat} */ chat) => Number(chat.state === "invited");
-  const chats = page.items.sort((left, right) => isInvitation(right) - isInvitation(left));
-  return { ...page, items: await Promise.all(chats.map(addTitle)) };
+  const { items } = await fetchList("/v1/chats", "chats");
+  const needsAnswer = (/** @type {Chat} */ chat) => Number(chat.state === "invited");
+  items.sort((left, right) => needsAnswer(right) - needsAnswer(left));
+  return {
+    items: await Promise.all(items.slice(0, itemCount).map(addTitle)),
+    hasMore: items.length > itemCount,
+  };
 }
 
 export function ChatsView() {

@@ -17,7 +17,7 @@ import { getDeviceState, Screen } from "../components/screen.js";
 import { formatUser } from "../components/user.js";
 import { findTranslation, translate } from "../i18n.js";
 import { getScrollKeeper, getViewState } from "../navigation.js";
-import { sendChange, useQuery } from "../session.js";
+import { sendChange, status, useQuery } from "../session.js";
 import { html, useEffect, useMemo, useState } from "../ui.js";
 import { fetchProfile } from "../users.js";
 import { addTitle, describeInactiveChat, renderInvitationButtons } from "./chats.js";
@@ -46,7 +46,7 @@ export function ConversationView({ id, secondId }) {
 }
 
 /**
- * Lists the joins, departures and other changes of the group.
+ * Lists the joins, departures and other changes of the group, oldest first.
  * @param {string} groupId
  */
 async function fetchEvents(groupId) {
@@ -54,7 +54,7 @@ async function fetchEvents(groupId) {
   const page = await fetchList(`/v1/groups/${groupId}/events`, "events", {}, MAX_EVENT_COUNT).catch(
     ignoreNotFound,
   );
-  return page?.items ?? [];
+  return page?.items.reverse() ?? [];
 }
 
 /** @param {{event: GroupEvent}} props */
@@ -129,7 +129,7 @@ function Conversation({ chat, targetId }) {
       actions=${renderIconLink("people", translate("members"), `#/members/${group_id}`)}>
       ${renderList(messages, { getKey: getEntryKey, renderItem, empty: !isPending && translate("emptyConversation"), isReversed: true, className: "stack compact" })}
       ${messages.items && !messages.loadPrevious && renderEvents(items[0], undefined)}
-      ${chat.state === "member" && html`<${WaitingNotice} chat=${chat} />`}
+      ${chat.state === "member" && !status.is_removed && !status.is_suspended && html`<${WaitingNotice} chat=${chat} />`}
     <//>`;
 }
 

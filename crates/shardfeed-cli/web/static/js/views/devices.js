@@ -24,7 +24,7 @@ async function joinUser(body) {
   await sendJson("POST", "/v1/devices/join", body);
   // The drafts of the former account must not outlive it.
   await clearDrafts();
-  history.replaceState(null, "", status.peers.some((peer) => peer.connected) ? "#/" : "#/network");
+  history.replaceState(null, "", "#/");
   location.reload();
 }
 
@@ -75,10 +75,11 @@ export function DevicesView() {
   const state = getDeviceState();
   const isPrimary = Boolean(devices?.some((device) => device.is_local && device.is_primary));
   const canClaim = devices && !isPrimary && (state === "live" || state === "suspended");
-  const sorted = devices?.toSorted((left, right) => Number(right.is_local) - Number(left.is_local));
+  const sorted =
+    devices && [...devices].sort((left, right) => Number(right.is_local) - Number(left.is_local));
   return html`
     <${Screen} title=${translate("devices")} parentHash="#/settings">
-      ${state === "unlinked" && renderNotice(translate("unlinkedHint"))}
+      ${state === "unlinked" && renderNotice(translate(status.is_recovering ? "recoveringHint" : "unlinkedHint"))}
       <div class="row wrap">
         ${isPrimary && state === "live" && renderButton(translate("linkDevice"), showLinkDialog, "primary")}
         ${canClaim && renderButton(translate("claimPrimary"), showPrimaryDialog)}
@@ -139,6 +140,7 @@ function renderDevice(
       (other) => other.linked_by === device_id && other.state === "live" && !other.is_local,
     ).length;
     const body = html`
+      <p><strong><bdi>${name || translate("unnamedDevice")}</bdi></strong> <code class="user-id">${device_id.slice(0, 8)}</code></p>
       <p>${translate("revokeHint")}</p>
       ${count > 0 && [renderHint(translate("revokeSuspends", { count })), renderCheckbox(translate("revokeLinked"), { name: "include_linked" })]}`;
     showFormDialog(translate("revoke"), translate("revoke"), body, (values) =>

@@ -48,14 +48,14 @@ export function TimelineView() {
   /** The newest post when the user was last at the top. */
   const seen = getViewState("seen", { entryId: "" });
   const newestId = posts.items?.[0]?.entry_id ?? "";
-  if (!isScrolled) seen.entryId = newestId;
+  if (keeper.position === "top" || keeper.listVisibleKeys().has(newestId)) seen.entryId = newestId;
   const showNewest = () => {
     if (posts.loadPrevious) posts.moveTo(null);
     keeper.scrollTo("top");
   };
   const footer =
     isScrolled &&
-    seen.entryId !== newestId &&
+    (seen.entryId !== newestId || posts.loadPrevious) &&
     renderButton(translate("newPosts"), showNewest, "primary");
   const empty = [translate("emptyTimeline"), renderLink(translate("findPeopleAction"), "#/people")];
   return html`
@@ -75,7 +75,8 @@ export function ThreadView({ id }) {
   const keeper = useMemo(getScrollKeeper, []);
   useQuery(async () => {
     const thread = await fetchJson(`/v1/threads/${id}`);
-    if (!state.thread && thread.ancestors.length > 1) keeper.scrollTo({ key: id, offset: 80 });
+    if (!state.thread?.ancestors.length && thread.ancestors.length > 0)
+      keeper.scrollTo({ key: id, offset: 80 });
     state.thread = thread;
   });
   const { ancestors = [], entry, replies, is_truncated } = state.thread ?? {};

@@ -1,10 +1,11 @@
 /** Screens outside the navigation: the first start, and a page without access to the node. */
 
-import { sendJson } from "../api.js";
+import { publishEntry, sendJson } from "../api.js";
 import { Form, renderButton, renderField, renderHint } from "../components/controls.js";
+import { getDeviceState } from "../components/screen.js";
 import { toggleLanguage, translate } from "../i18n.js";
-import { refreshStatus, status } from "../session.js";
-import { html, render } from "../ui.js";
+import { isBrowserDevice, refreshStatus, status } from "../session.js";
+import { html, renderPage } from "../ui.js";
 import { fetchProfile } from "../users.js";
 import { showJoinDialog } from "./devices.js";
 import { renderAddressField } from "./network.js";
@@ -19,8 +20,8 @@ export function renderStandaloneScreen(content) {
       ${content}
       ${renderButton(translate("otherLanguage"), toggleLanguage, "borderless")}
     </main>`;
-  render(null, document.body);
-  render(screen, document.body);
+  renderPage(null);
+  renderPage(screen);
 }
 
 /**
@@ -32,12 +33,32 @@ function showStep(renderStep) {
   return new Promise((resolve) => renderStandaloneScreen(renderStep(() => resolve())));
 }
 
+async function isNewUser() {
+  return (
+    !status.is_relay &&
+    (await fetchRecoveryPhrase()) !== null &&
+    !(await fetchProfile(status.user_id)).name
+  );
+}
+
+/** Reloads the page if another tab has named, linked or recovered the account, and returns whether it does. */
+async function reloadIfStale() {
+  await refreshStatus();
+  const isStale = !(await isNewUser());
+  if (isStale) location.reload();
+  return isStale;
+}
+
 /** @param {() => void} finish */
 function renderNameStep(finish) {
-  const saveName = (/** @type {object} */ content) =>
-    sendJson("POST", "/v1/entries", { purpose: "profile", content }).then(finish);
+  /** @param {object} content */
+  const saveName = async (content) => {
+    if (await reloadIfStale()) return;
+    await publishEntry({ purpose: "profile", content });
+    finish();
+  };
   return html`
-    <p>${translate("welcome")}</p>
+    <p>${translate(isBrowserDevice ? "welcomeBrowser" : "welcome")}</p>
     <${Form} submitLabel=${translate("continue")} handleSubmit=${saveName}>
       ${renderField(translate("yourName"), "name", { maxlength: 60 })}${renderHint(translate("profileHint"))}
     <//>
@@ -50,21 +71,24 @@ function renderRelayStep(finish) {
   return html`
     <h2>${translate("relayStepTitle")}</h2>
     <${Form} submitLabel=${translate("connect")} handleSubmit=${addRelay} buttons=${renderButton(translate("later"), finish)}>
-      <p>${translate("relayStepHint")}</p>
+      <p>${translate(status.is_linked ? "relayStepHint" : "relayStepJoinHint")}</p>
       ${renderAddressField()}
     <//>`;
 }
 
-/** Asks a new user for a name and a relay, and then opens the recovery phrase. */
+/**
+ * Asks a new user for a name and a relay, and then opens the recovery phrase. A device that is being
+ * linked or recovered is asked only for the relay.
+ */
 export async function runFirstStart() {
-  const isNewUser =
-    !status.is_relay &&
-    (await fetchRecoveryPhrase()) !== null &&
-    !(await fetchProfile(status.user_id)).name;
-  if (!isNewUser) return;
-  await showStep(renderNameStep);
-  if (!status.peers.some((peer) => peer.source === "saved" || peer.source === "configured"))
+  const isNew = await isNewUser();
+  if (isNew) await showStep(renderNameStep);
+  const hasRelay = status.peers.some(
+    (peer) => peer.source === "saved" || peer.source === "configured",
+  );
+  if (!hasRelay && (isNew || getDeviceState() === "unlinked")) {
     await showStep(renderRelayStep);
-  await refreshStatus();
-  history.replaceState(null, "", "#/recovery");
+    await refreshStatus();
+  }
+  if (isNew) history.replaceState(null, "", "#/recovery");
 }
