@@ -61,6 +61,8 @@ pub struct ApiState {
     pub peer_address_source: Arc<dyn Fn() -> Option<String> + Send + Sync>,
     /// The configuration file that lists peers, if the host has one.
     pub peer_configuration: Option<Arc<dyn PeerConfiguration>>,
+    /// The files of the host that a backup includes, each with its name there.
+    pub host_files: Vec<(&'static str, std::path::PathBuf)>,
     /// Where this relay serves the app that runs a device in a browser.
     pub browser_app_url: Option<String>,
     /// Becomes true when the server starts to shut down.

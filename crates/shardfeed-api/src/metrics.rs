@@ -8,13 +8,14 @@ use axum::{
 };
 use prometheus_client::{
     encoding::text::encode,
-    metrics::{counter::ConstCounter, gauge::ConstGauge},
+    metrics::{counter::ConstCounter, gauge::ConstGauge, info::Info},
     registry::Registry,
 };
 use shardfeed_node::{
     Node,
     api::Status,
-    engine::{PeerStatus, TrafficCounters},
+    app::groups::HostingTotals,
+    engine::{PeerStatus, TrafficCounters, UpgradeSide},
 };
 
 use super::{ApiError, ApiRouter};
@@ -35,6 +36,12 @@ async fn get_metrics(State(node): State<Node>) -> Result<impl IntoResponse, ApiE
         &node.get_status().await?,
         node.get_blob_cache_bytes().await?,
     );
+    register_mirror_gauges(
+        &mut registry,
+        node.call(|app| Ok(app.compute_hosting_totals())).await?,
+    );
+    let labels = [("version", env!("CARGO_PKG_VERSION"))];
+    registry.register("build", "The release", Info::new(labels));
     register_counters(&mut registry, &node.get_traffic().await?);
     let mut text = String::new();
     encode(&mut text, &registry)
@@ -87,6 +94,18 @@ fn register_gauges(registry: &mut Registry, status: &Status, file_cache_bytes: u
         "Connected peers with data of users whom this node blocks or does not admit",
         count_peers(|peer| peer.refused_from_peer.not_admitted > 0),
     );
+    add_gauge(
+        "peers_older",
+        "Dialled peers and recent hosts that must upgrade before they can connect",
+        count_peers(|peer| peer.must_upgrade == Some(UpgradeSide::Peer))
+            + status.incompatible_hosts.older_count,
+    );
+    add_gauge(
+        "peers_newer",
+        "Dialled peers and recent hosts that cannot connect until this node upgrades",
+        count_peers(|peer| peer.must_upgrade == Some(UpgradeSide::ThisNode))
+            + status.incompatible_hosts.newer_count,
+    );
     add_gauge("file_cache_bytes", "Fetched files", file_cache_bytes);
     #[cfg(not(target_family = "wasm"))]
     if let Some(memory) = memory_stats::memory_stats() {
@@ -95,6 +114,32 @@ fn register_gauges(registry: &mut Registry, status: &Status, file_cache_bytes: u
             "Resident memory of the process",
             memory.physical_mem as u64,
         );
+    }
+}
+
+fn register_mirror_gauges(registry: &mut Registry, totals: HostingTotals) {
+    let registry = registry.sub_registry_with_prefix("mirror");
+    for (name, help, value) in [
+        ("groups", "Mirrored groups", totals.group_count),
+        (
+            "groups_invited",
+            "Groups that await the operator",
+            totals.invited_count,
+        ),
+        ("bytes", "Size of the mirrored groups", totals.size_bytes),
+        ("quota_bytes", "Quota of one requester", totals.quota_bytes),
+        (
+            "requesters",
+            "Users who asked for a group",
+            totals.requester_count,
+        ),
+        (
+            "requesters_near_quota",
+            "Requesters that use at least nine tenths of the quota",
+            totals.near_quota_count,
+        ),
+    ] {
+        registry.register(name, help, ConstGauge::new(value));
     }
 }
 

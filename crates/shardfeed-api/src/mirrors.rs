@@ -1,19 +1,25 @@
-//! The mirrors of all of a user's chats.
+//! The mirrors of all of a user's chats, and the groups that a node mirrors.
 
 use crate::routing::routes;
 use axum::extract::State;
 use serde::Deserialize;
 use shardfeed_core::{GroupId, UserId};
-use shardfeed_node::{Node, api::MirrorChangeReport, engine::MirrorOverview};
+use shardfeed_node::{
+    Node,
+    api::MirrorChangeReport,
+    app::{feed::PageRequest, groups::HostedGroupList},
+    engine::MirrorOverview,
+};
 use utoipa::ToSchema;
 
-use super::{ApiResult, ApiRouter, Json};
+use super::{ApiResult, ApiRouter, Json, Query};
 
 pub(super) fn create_router() -> ApiRouter {
     ApiRouter::new()
         .routes(routes!(get_mirror_overview))
         .routes(routes!(replace_mirror))
         .routes(routes!(apply_default_mirrors))
+        .routes(routes!(list_hosted_groups))
 }
 
 #[derive(Deserialize, ToSchema)]
@@ -38,7 +44,8 @@ struct ApplyDefaultRequest {
 
 /// Get the mirrors of this user's chats, with a suggested default and replacements.
 ///
-/// The call asks each mirror that is not a neighbour whether it is up, at most every 15 s.
+/// The call asks each mirror that is not a neighbour whether it is up: at most every 30 s if this user
+/// can replace it, and otherwise every 15 minutes.
 #[utoipa::path(get, path = "/v1/mirrors", tag = "groups", responses((status = OK, body = MirrorOverview)))]
 async fn get_mirror_overview(State(node): State<Node>) -> ApiResult<MirrorOverview> {
     Ok(Json(node.get_mirror_overview().await?))
@@ -65,4 +72,14 @@ async fn apply_default_mirrors(
     Json(request): Json<ApplyDefaultRequest>,
 ) -> ApiResult<MirrorChangeReport> {
     Ok(Json(node.apply_default_mirrors(request.group_ids).await?))
+}
+
+/// List the groups that this node mirrors, the largest first, with the user who asked for each.
+#[utoipa::path(get, path = "/v1/mirrors/hosted", tag = "groups", params(PageRequest),
+    responses((status = OK, body = HostedGroupList)))]
+async fn list_hosted_groups(
+    State(node): State<Node>,
+    Query(page): Query<PageRequest>,
+) -> ApiResult<HostedGroupList> {
+    Ok(Json(node.list_hosted_groups(page).await?))
 }

@@ -128,11 +128,11 @@ async fn check_store(State(node): State<Node>) -> ApiResult<Empty> {
     Ok(Json(Empty {}))
 }
 
-/// Copy the store, with this device's keys, while the node runs.
+/// Copy the store, with this device's keys, `config.toml` and the API token, while the node runs.
 #[utoipa::path(post, path = "/v1/backups", tag = "storage", request_body = BackupRequest,
     responses((status = OK, body = BackupResponse)))]
 async fn create_backup(
-    State(node): State<Node>,
+    State(state): State<super::ApiState>,
     Json(BackupRequest { output_directory }): Json<BackupRequest>,
 ) -> ApiResult<BackupResponse> {
     if output_directory.is_relative() {
@@ -141,6 +141,9 @@ async fn create_backup(
         )));
     }
     Ok(Json(BackupResponse {
-        size_bytes: node.create_backup(output_directory).await?,
+        size_bytes: state
+            .node
+            .create_backup_with_files(output_directory, state.host_files)
+            .await?,
     }))
 }

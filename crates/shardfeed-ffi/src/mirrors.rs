@@ -1,7 +1,9 @@
-//! The mirrors of all of a user's chats.
+//! The mirrors of all of a user's chats, and the groups that a node mirrors.
 
 use shardfeed_core::{GroupId, UserId};
 use shardfeed_node::api::{MirrorChangeFailure, MirrorChangeReport};
+use shardfeed_node::app::feed::PageRequest;
+use shardfeed_node::app::groups::{GroupState, HostedGroupList, HostedGroupView, HostingTotals};
 use shardfeed_node::engine::{MirrorHealth, MirrorOverview, MirrorView, RelayView};
 
 use crate::{error::Result, node::Node, scalars::Count};
@@ -52,8 +54,41 @@ struct MirrorChangeReport {
     failures: Vec<MirrorChangeFailure>,
 }
 
+#[uniffi::remote(Record)]
+struct HostedGroupView {
+    group_id: GroupId,
+    state: GroupState,
+    member_count: Count,
+    requester_id: UserId,
+    requester_name: Option<String>,
+    size_bytes: u64,
+    requester_bytes: u64,
+}
+
+#[uniffi::remote(Record)]
+struct HostingTotals {
+    group_count: u64,
+    invited_count: u64,
+    size_bytes: u64,
+    quota_bytes: u64,
+    requester_count: u64,
+    near_quota_count: u64,
+}
+
+#[uniffi::remote(Record)]
+struct HostedGroupList {
+    groups: Vec<HostedGroupView>,
+    next: Option<String>,
+    totals: HostingTotals,
+}
+
 #[uniffi::export(async_runtime = "tokio")]
 impl Node {
+    /// Lists the groups that this node mirrors, the largest first.
+    async fn list_hosted_groups(&self, page: PageRequest) -> Result<HostedGroupList> {
+        Ok(self.0.list_hosted_groups(page).await?)
+    }
+
     /// Describes the mirrors of the user's chats, and suggests a default and replacements.
     async fn get_mirror_overview(&self) -> Result<MirrorOverview> {
         Ok(self.0.get_mirror_overview().await?)

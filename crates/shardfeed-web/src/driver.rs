@@ -88,6 +88,7 @@ pub async fn start_device(host: Host, relay_address: String) -> Result<Device, J
         node: node.clone(),
         peer_address_source: Arc::new(|| None),
         peer_configuration: None,
+        host_files: Vec::new(),
         browser_app_url: None,
         shutdown,
     };

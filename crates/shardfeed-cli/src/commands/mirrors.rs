@@ -1,4 +1,4 @@
-//! Subcommands for the mirrors of all of a user's chats.
+//! Subcommands for the mirrors of all of a user's chats, and the groups that a node mirrors.
 
 use anyhow::{Context as _, Result, ensure};
 use clap::Subcommand;
@@ -6,7 +6,10 @@ use serde_json::{Value, json};
 use shardfeed_core::{GroupId, UserId};
 use shardfeed_node::{api::MirrorChangeReport, engine::MirrorOverview};
 
-use super::{context::Context, output::format_table};
+use super::{
+    context::{Context, PageArguments},
+    output::format_table,
+};
 use crate::Client;
 
 #[derive(Subcommand)]
@@ -27,6 +30,8 @@ pub(super) enum Command {
         /// The user id of the mirror to add [default: the replacement in `mirror list`]
         new_user_id: Option<UserId>,
     },
+    /// List the groups that this node mirrors, the largest first, and who asked for each
+    Hosted(PageArguments),
 }
 
 pub(super) fn run_command(context: &Context, command: Command) -> Result<()> {
@@ -35,6 +40,18 @@ pub(super) fn run_command(context: &Context, command: Command) -> Result<()> {
         Command::List => {
             let overview = fetch_overview(&client)?;
             context.print_response(&json!(overview), &format_overview(&overview))
+        }
+        Command::Hosted(page) => {
+            let columns = [
+                "group_id",
+                "state",
+                "member_count",
+                "size_bytes",
+                "requester_bytes",
+                "requester_id",
+                "requester_name",
+            ];
+            context.print_table("/v1/mirrors/hosted", page, "groups", &columns)
         }
         Command::Allow => {
             let relays = fetch_overview(&client)?.suggested.into_iter();

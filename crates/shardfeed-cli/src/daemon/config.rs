@@ -11,6 +11,7 @@ use clap::{Args, ValueEnum};
 use serde::{Deserialize, Serialize};
 use shardfeed_node::{NodeConfig, app::groups::MirrorPolicy, engine::PeerAddress};
 
+pub(super) const CONFIG_FILE_NAME: &str = "config.toml";
 /// Where a node accepts peers unless `listen` is set.
 pub(crate) const DEFAULT_LISTEN_ADDRESS: &str = "0.0.0.0:7655";
 /// Where a node serves the API unless `api` is set. The web app's follow links name this address.
@@ -90,7 +91,7 @@ fn parse_mirror_policy(text: &str) -> Result<MirrorPolicy> {
 
 impl Config {
     pub(crate) fn get_default_path(data_directory: &Path) -> PathBuf {
-        data_directory.join("config.toml")
+        data_directory.join(CONFIG_FILE_NAME)
     }
 
     /// Reads `explicit_path`, which must exist, or else the optional file in `data_directory`.

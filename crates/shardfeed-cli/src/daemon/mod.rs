@@ -20,6 +20,7 @@ use shardfeed_api::ApiState;
 use shardfeed_node::{Node, app::identity::IdentitySource};
 use tokio::{net::TcpListener, sync::watch};
 
+use self::config::CONFIG_FILE_NAME;
 pub(crate) use self::{
     config::{Config, DEFAULT_API_ADDRESS, DEFAULT_LISTEN_ADDRESS},
     config_file::ConfigFile,
@@ -29,6 +30,8 @@ use crate::{Endpoint, endpoint::write_private_file, public_port::PublicPort, web
 
 /// How long requests in progress may take to finish after a termination signal.
 const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(5);
+const BACKUP_EXPIRY_INTERVAL: Duration = Duration::from_hours(1);
+const TOKEN_FILE_NAME: &str = "api-token";
 const TOKEN_BYTES: usize = 16;
 
 #[derive(Args)]
@@ -92,12 +95,12 @@ pub(crate) async fn run_node(data_directory: &Path, arguments: RunArguments) -> 
     let node = Node::start(node_config).await?;
     let config_path =
         (arguments.config_path.clone()).unwrap_or_else(|| Config::get_default_path(data_directory));
-    let config_file = ConfigFile::new(&config_path);
+    tokio::spawn(expire_upgrade_backups(data_directory.to_owned()));
     let result = serve_api(
         &node,
         data_directory,
         &config,
-        config_file,
+        config_path,
         public_port,
         termination,
     )
@@ -112,7 +115,7 @@ async fn serve_api(
     node: &Node,
     data_directory: &Path,
     config: &Config,
-    config_file: ConfigFile,
+    config_path: PathBuf,
     public_port: Option<PublicPort>,
     termination: impl Future<Output = ()>,
 ) -> Result<()> {
@@ -140,7 +143,11 @@ async fn serve_api(
             let address = public_address.clone().unwrap_or_else(get_local_address);
             Some(format!("{peer_key}@{address}"))
         }),
-        peer_configuration: Some(Arc::new(config_file)),
+        peer_configuration: Some(Arc::new(ConfigFile::new(&config_path))),
+        host_files: vec![
+            (CONFIG_FILE_NAME, config_path),
+            (TOKEN_FILE_NAME, data_directory.join(TOKEN_FILE_NAME)),
+        ],
         browser_app_url: public_port.as_ref().and_then(PublicPort::get_app_url),
         shutdown: shutdown.clone(),
     };
@@ -184,6 +191,17 @@ async fn serve_api(
     result
 }
 
+async fn expire_upgrade_backups(data_directory: PathBuf) {
+    loop {
+        tokio::time::sleep(BACKUP_EXPIRY_INTERVAL).await;
+        if let Err(error) = tokio::task::block_in_place(|| {
+            shardfeed_store::Store::expire_upgrade_backups(&data_directory)
+        }) {
+            tracing::warn!(%error, "cannot delete an expired backup");
+        }
+    }
+}
+
 /// Returns `default_address`, with port 0 if another process uses its port.
 fn select_free_address(default_address: &str) -> Result<String> {
     let mut address: SocketAddr = default_address.parse()?;
@@ -208,7 +226,7 @@ fn format_api_url(mut address: SocketAddr) -> String {
 
 /// Reads or creates the token. It outlives restarts so that browsers and scrapers stay signed in.
 fn load_token(data_directory: &Path) -> Result<String> {
-    let path = data_directory.join("api-token");
+    let path = data_directory.join(TOKEN_FILE_NAME);
     if let Ok(token) = fs::read_to_string(&path)
         && HEXLOWER
             .decode(token.trim().as_bytes())

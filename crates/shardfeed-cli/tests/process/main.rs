@@ -16,6 +16,7 @@ mod groups;
 mod limits;
 mod openapi;
 mod relay_operation;
+mod relay_replacement;
 mod restores;
 mod social;
 mod storage;

@@ -9,7 +9,7 @@ use crate::harness::{TestNode, get_string, wait_until};
 
 /// Waits until doctor reports `code`, and returns whether that run succeeded.
 #[track_caller]
-fn wait_for_finding(node: &TestNode, code: &str) -> bool {
+pub(crate) fn wait_for_finding(node: &TestNode, code: &str) -> bool {
     let mut is_success = false;
     wait_until(&format!("doctor reports {code}"), || {
         let output = node.run_command(&["doctor", "--json"]);

@@ -1,10 +1,11 @@
-//! The mirrors of all of a user's chats.
+//! The mirrors of all of a user's chats, and the groups that a node mirrors.
 
 use serde::{Deserialize, Serialize};
 use shardfeed_core::{GroupId, UserId};
 use utoipa::ToSchema;
 
-use crate::app::groups::MirrorChange;
+use crate::app::feed::PageRequest;
+use crate::app::groups::{HostedGroupList, MirrorChange};
 use crate::engine::MirrorOverview;
 use crate::{Node, Result};
 
@@ -63,6 +64,11 @@ impl Node {
     ) -> Result<MirrorChangeReport> {
         self.change_mirrors(MirrorChange::ApplyDefault, group_ids)
             .await
+    }
+
+    /// Lists the groups that this node mirrors, the largest first.
+    pub async fn list_hosted_groups(&self, page: PageRequest) -> Result<HostedGroupList> {
+        self.call(move |app| app.list_hosted_groups(&page)).await
     }
 
     async fn change_mirrors(

@@ -60,6 +60,17 @@ impl Node {
     /// Copies the store and uploads into `output_directory` while the node keeps running, and returns the
     /// size in bytes. The copy holds this device's keys and works as a data directory.
     pub async fn create_backup(&self, output_directory: PathBuf) -> Result<u64> {
+        self.create_backup_with_files(output_directory, Vec::new())
+            .await
+    }
+
+    /// Like [`create_backup`](Self::create_backup), and also copies those of `host_files` that exist.
+    /// Each has its name in the backup and its path.
+    pub async fn create_backup_with_files(
+        &self,
+        output_directory: PathBuf,
+        host_files: Vec<(&'static str, PathBuf)>,
+    ) -> Result<u64> {
         let data_directory = self
             .call(|app| Ok(app.store.get_directory().map(PathBuf::from)))
             .await?;
@@ -73,7 +84,7 @@ impl Node {
             }
         };
         let copy = run_blocking(move || {
-            Ok(snapshot.write_backup(&output_directory)?
+            Ok(snapshot.write_backup(&output_directory, &host_files)?
                 + copy_durable_blobs(&data_directory, &output_directory)?)
         });
         match copy.await {

@@ -90,6 +90,8 @@ impl Store {
                 "{DATABASE_FILE_NAME} is missing or empty"
             )));
         }
+        #[cfg(not(target_family = "wasm"))]
+        crate::backup::upgrade::back_up_before_migration(directory);
         Self::open_database_file(directory, page_bytes, rng).map_err(|error| match &error {
             // The statements are fixed, so a generic SQL error means a damaged header or schema.
             StoreError::Database(cause)

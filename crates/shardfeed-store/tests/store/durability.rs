@@ -191,7 +191,7 @@ fn backup_holds_the_snapshot_whatever_is_committed_later() {
     store.commit().unwrap();
     drop(store);
 
-    snapshot.write_backup(output_directory.path()).unwrap();
+    snapshot.write_backup(output_directory.path(), &[]).unwrap();
     let backup = Store::open(output_directory.path(), &mut create_rng(2)).unwrap();
     assert_eq!(backup.count_entries(), 1);
 }

@@ -1,9 +1,10 @@
-//! Checks the mirrors of the user's chats.
+//! Checks the mirrors of the user's chats, or the groups that a relay mirrors.
 
 use std::time::Duration;
 
 use anyhow::Result;
 use serde_json::Value;
+use shardfeed_node::app::groups::HostingTotals;
 use shardfeed_node::engine::{MirrorHealth, MirrorView};
 
 use super::{Finding, Severity};
@@ -14,7 +15,7 @@ const PROBE_TIMEOUT: Duration = Duration::from_secs(11);
 
 pub(super) fn check_mirrors(client: &Client, status: &Value) -> Result<Vec<Finding>> {
     if status["is_relay"] == true {
-        return Ok(Vec::new());
+        return check_hosted_groups(client);
     }
     let is_probing = |mirror: &MirrorView| mirror.health == MirrorHealth::Checking;
     poll_until(PROBE_TIMEOUT, || {
@@ -86,4 +87,29 @@ fn check_mirror(mirror: &MirrorView) -> Option<Finding> {
         )),
         MirrorHealth::Available | MirrorHealth::Checking | MirrorHealth::Unknown => None,
     }
+}
+
+fn check_hosted_groups(client: &Client) -> Result<Vec<Finding>> {
+    let totals = client.get("/v1/mirrors/hosted?limit=1")?["totals"].take();
+    let HostingTotals {
+        invited_count,
+        near_quota_count,
+        ..
+    } = serde_json::from_value(totals)?;
+    let mut findings = Vec::new();
+    if invited_count > 0 {
+        findings.push(Finding::warning(
+            "mirror_requests_waiting",
+            format!("Groups that wait for you to accept them as their mirror: {invited_count}."),
+            "`shardfeed mirror hosted` lists them as invited, and `shardfeed group join GROUP_ID` accepts one.",
+        ));
+    }
+    if near_quota_count > 0 {
+        findings.push(Finding::warning(
+            "mirror_quota_near",
+            format!("Users whose mirrored groups take at least nine tenths of their quota: {near_quota_count}."),
+            "`shardfeed mirror hosted` lists the largest groups. `mirror_quota_mib` in config.toml sets the quota.",
+        ));
+    }
+    Ok(findings)
 }

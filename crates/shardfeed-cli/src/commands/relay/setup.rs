@@ -9,7 +9,10 @@ use std::{
 use anyhow::{Context as _, Result, ensure};
 use serde_json::json;
 use shardfeed_core::{PeerKey, UserId};
-use shardfeed_node::{Node, NodeConfig, engine::PeerAddress};
+use shardfeed_node::{
+    Node, NodeConfig,
+    engine::{PeerAddress, PeerCode},
+};
 
 use crate::{
     Client,
@@ -49,7 +52,10 @@ pub(super) fn set_up_relay(context: &Context, overrides: Config) -> Result<()> {
     fs::write(&unit_path, unit).with_context(|| format!("cannot write {unit_path:?}"))?;
 
     let address = format!("{key}@{public_address}");
-    let phone_text = match &web_url {
+    let phone_text = match &web_url
+        .as_ref()
+        .map(|url| PeerCode::format_url(url, &address))
+    {
         Some(_) if shardfeed_web::list_files().is_none() => {
             format!("Warning: {MISSING_APP_MESSAGE}.")
         }

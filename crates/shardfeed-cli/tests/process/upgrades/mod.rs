@@ -1,5 +1,6 @@
 //! Data directories, backups and bundles that earlier releases wrote.
 
+mod backups;
 mod fixture;
 mod generator;
 mod ranges;

@@ -56,7 +56,8 @@ pub use self::direct::PartnerState;
 pub use self::events::{GroupEvent, GroupEventKind};
 pub use self::links::Requester;
 pub use self::mirrors::{
-    DefaultMirrors, MAX_MIRRORS, MirrorChange, MirrorConfig, MirrorPolicy, MirrorState,
+    DefaultMirrors, HostedGroupList, HostedGroupView, HostingTotals, MAX_MIRRORS, MirrorChange,
+    MirrorConfig, MirrorPolicy, MirrorState,
 };
 pub(crate) use self::names::NameUpdate;
 pub use self::record::GroupState;

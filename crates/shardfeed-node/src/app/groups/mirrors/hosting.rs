@@ -72,6 +72,18 @@ pub(super) struct Hosting {
 }
 
 impl App {
+    /// Yields each mirrored group, the user who asked for it, and its charge against that user's quota.
+    pub(super) fn iter_hosted_groups(&self) -> impl Iterator<Item = (GroupId, UserId, u64)> {
+        let groups = self.groups.mirrors.hosting.groups.iter();
+        groups.map(|(group_id, group)| {
+            (
+                *group_id,
+                group.sponsor_id,
+                group.stored_bytes + GROUP_OVERHEAD_BYTES,
+            )
+        })
+    }
+
     /// Makes this node the mirror of a group whose logs were inserted into the store directly. It
     /// keeps only the mirror's form of `descriptor` and `key`, and appends nothing.
     pub fn provision_mirror(

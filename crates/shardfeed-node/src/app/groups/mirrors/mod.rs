@@ -4,6 +4,7 @@
 //! like any invitee, but gets only sync keys. The secrets wait on it in key packages.
 
 mod choice;
+mod hosted_views;
 mod hosting;
 mod key_packages;
 mod protocol;
@@ -11,6 +12,7 @@ mod replacement;
 mod requests;
 
 pub use self::choice::{DefaultMirrors, MAX_MIRRORS};
+pub use self::hosted_views::{HostedGroupList, HostedGroupView, HostingTotals};
 pub(super) use self::hosting::MAX_MIRRORED_GROUPS;
 pub use self::hosting::{MirrorConfig, MirrorPolicy};
 pub(super) use self::key_packages::KeyPackage;

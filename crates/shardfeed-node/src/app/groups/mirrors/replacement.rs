@@ -1,12 +1,18 @@
 //! Changing the mirrors of all chats that a user administers.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use shardfeed_core::group::Role;
 use shardfeed_core::{GroupId, UserId};
 
 use crate::app::groups::GroupState;
 use crate::{App, Error, Result};
+
+/// How long an answer shows that a mirror is up, if the user can replace that mirror.
+const OWN_PROBE_INTERVAL: Duration = Duration::from_secs(30);
+/// The same for the mirrors of other admins, of which a user has dozens. Each probe takes a circuit.
+const OTHER_PROBE_INTERVAL: Duration = Duration::from_secs(900);
 
 /// Where the user has one mirror.
 #[derive(Default)]
@@ -25,8 +31,14 @@ impl MirrorUsage {
         app: &mut App,
         mirror_id: UserId,
     ) -> Result<Option<bool>> {
+        let can_replace = self.is_default || !self.administered_ids.is_empty();
+        let max_age = if can_replace {
+            OWN_PROBE_INTERVAL
+        } else {
+            OTHER_PROBE_INTERVAL
+        };
         self.probed_id.map_or(Ok(None), |group_id| {
-            app.probe_reachability(group_id, mirror_id)
+            app.probe_reachability(group_id, mirror_id, max_age)
         })
     }
 }

@@ -111,13 +111,23 @@ impl App {
         })
     }
 
-    /// Like [`Self::probe_mirror`], but returns only whether the mirror answers. It is `None` while a
-    /// request is pending.
+    /// Returns whether the mirror answers, and asks it unless it did within `max_age`. The result is
+    /// `None` while a request is pending.
     pub(super) fn probe_reachability(
         &mut self,
         group_id: GroupId,
         mirror_id: UserId,
+        max_age: Duration,
     ) -> Result<Option<bool>> {
+        let contact = self.groups.mirrors.requests.get_contact_mut(mirror_id);
+        if !contact.is_unreachable
+            && contact
+                .answers
+                .values()
+                .any(|(_, time)| self.now - *time < max_age)
+        {
+            return Ok(Some(true));
+        }
         if self.probe_mirror(group_id, mirror_id)? == MirrorState::Unreachable {
             return Ok(Some(false));
         }

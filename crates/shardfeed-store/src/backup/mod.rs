@@ -3,9 +3,12 @@
 //! In WAL mode only a checkpoint writes to the database file. A snapshot suspends checkpoints, so
 //! another thread can copy that file while the store keeps committing.
 
+#[cfg(not(target_family = "wasm"))]
+pub(crate) mod upgrade;
+
 use std::fs::File;
 use std::io::{self, Seek};
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::sync::{Arc, PoisonError};
 
 use rusqlite::config::DbConfig;
@@ -25,8 +28,13 @@ pub struct Snapshot {
 
 impl Snapshot {
     /// Durably copies the snapshot into `output_directory`, which then works as a data directory,
-    /// and returns its size in bytes. An existing store is never overwritten.
-    pub fn write_backup(self, output_directory: &Path) -> Result<u64, StoreError> {
+    /// and returns its size in bytes. An existing store is never overwritten. Those of `host_files` that
+    /// exist are copied too, under the given names.
+    pub fn write_backup(
+        self,
+        output_directory: &Path,
+        host_files: &[(&str, PathBuf)],
+    ) -> Result<u64, StoreError> {
         let output_path = output_directory.join(DATABASE_FILE_NAME);
         if output_path.exists() {
             return Err(StoreError::from_io(output_path)(
@@ -34,6 +42,11 @@ impl Snapshot {
             ));
         }
         let _lock = LockedDirectory::acquire(output_directory)?;
+        for (name, path) in host_files.iter().filter(|(_, path)| path.exists()) {
+            replace_file(output_directory, name, |output| {
+                io::copy(&mut File::open(path)?, output)
+            })?;
+        }
         replace_file(output_directory, DATABASE_FILE_NAME, |output| {
             let mut slot =
                 (self.directory.database_file.lock()).unwrap_or_else(PoisonError::into_inner);

@@ -1,0 +1,48 @@
+//! The backup that a node takes before it migrates its store.
+
+use std::fs::{self, File};
+use std::path::{Path, PathBuf};
+use std::time::{Duration, SystemTime};
+
+use super::fixture::{PUBLIC_FILE_CONTENT, Release};
+use crate::blobs::{assert_content, open_blob};
+use crate::harness::{TestNode, copy_directory};
+
+fn find_backup(data_directory: &Path) -> Option<PathBuf> {
+    let mut paths = fs::read_dir(data_directory)
+        .unwrap()
+        .map(|entry| entry.unwrap().path());
+    paths.find(|path| path.to_string_lossy().contains("upgrade-backup-"))
+}
+
+#[test]
+fn migration_leaves_the_earlier_store_and_its_files_for_14_days() {
+    for release in Release::extract_all() {
+        let mut node = release.restore_node("founder");
+        let read_database = |directory: &Path| {
+            ["store.sqlite", "store.sqlite-wal"].map(|name| fs::read(directory.join(name)).ok())
+        };
+        let expected_bytes = read_database(&node.data_directory());
+        node.restart();
+        node.publish_post("after the upgrade");
+        node.restart();
+        let backup = find_backup(&node.data_directory()).unwrap();
+        assert!(read_database(&backup) == expected_bytes);
+
+        let mut restored = TestNode::new(&[]);
+        copy_directory(&backup, &restored.data_directory());
+        restored.restart();
+        assert_content(
+            open_blob(&restored, &release.manifest.public_blob_id),
+            PUBLIC_FILE_CONTENT,
+        );
+
+        let modified_at = SystemTime::now() - Duration::from_hours(15 * 24);
+        File::open(&backup)
+            .unwrap()
+            .set_modified(modified_at)
+            .unwrap();
+        node.restart();
+        assert_eq!(find_backup(&node.data_directory()), None);
+    }
+}

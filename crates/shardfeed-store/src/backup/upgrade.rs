@@ -1,0 +1,171 @@
+//! The copy of a data directory from before a migration, which the earlier release can still open.
+
+use std::fs::{self, File};
+use std::io::{self, Read};
+use std::path::Path;
+use std::time::Duration;
+
+use rusqlite::Connection;
+use rusqlite::config::DbConfig;
+
+use crate::directory::{WAL_FILE_NAME, sync_directory};
+use crate::open::SCHEMA_VERSION;
+use crate::{DATABASE_FILE_NAME, LOCK_FILE_NAME, Store, StoreError};
+
+/// The name of a backup, before its store version.
+const NAME_PREFIX: &str = "upgrade-backup-";
+/// What takes the place of the store version until the backup is complete.
+const PARTIAL_SUFFIX: &str = "partial";
+const COPIED_FILE_NAMES: [&str; 4] = [
+    DATABASE_FILE_NAME,
+    WAL_FILE_NAME,
+    "config.toml",
+    "api-token",
+];
+/// The files in these directories never change, so the backup has hard links to them.
+const LINKED_DIRECTORIES: [&str; 2] = ["blobs/own", "blobs/replicas"];
+/// A backup must leave this much free space, and half the database's size, for the migration.
+const RESERVED_BYTES: u64 = 256 << 20;
+/// A backup still holds the entries that users delete later, so it is not kept for ever.
+const LIFETIME: Duration = Duration::from_hours(14 * 24);
+
+impl Store {
+    /// Deletes the backups in `data_directory` that were made before a migration over 14 days ago.
+    /// Opening a store calls it; a host that runs for weeks calls it again.
+    pub fn expire_upgrade_backups(data_directory: &Path) -> io::Result<()> {
+        for entry in fs::read_dir(data_directory)? {
+            let entry = entry?;
+            let (name, path) = (entry.file_name(), entry.path());
+            let version = name
+                .to_str()
+                .and_then(|name| name.strip_prefix(NAME_PREFIX));
+            // An operator may run the earlier release in the backup itself, which creates its lock file.
+            if version.is_none_or(|text| text.parse::<u32>().is_err())
+                || path.join(LOCK_FILE_NAME).exists()
+            {
+                continue;
+            }
+            if entry
+                .metadata()?
+                .modified()?
+                .elapsed()
+                .is_ok_and(|age| age > LIFETIME)
+            {
+                tracing::info!(?path, "deleting the backup from before the last upgrade");
+                fs::remove_dir_all(path)?;
+            }
+        }
+        Ok(())
+    }
+}
+
+/// Backs up `directory` if its store needs a migration. A failure, such as a lack of space, is only
+/// logged, because the node must still start. No connection to the database may be open.
+pub(crate) fn back_up_before_migration(directory: &Path) {
+    if let Err(error) = Store::expire_upgrade_backups(directory) {
+        tracing::warn!(%error, "cannot delete an expired backup");
+    }
+    let Some(version @ 1..SCHEMA_VERSION) = read_schema_version(directory) else {
+        return;
+    };
+    let [path, partial_path] = [&version.to_string(), PARTIAL_SUFFIX]
+        .map(|suffix| directory.join(format!("{NAME_PREFIX}{suffix}")));
+    drop(fs::remove_dir_all(&partial_path));
+    if path.exists() {
+        return;
+    }
+    let result = write_backup(directory, &partial_path).and_then(|()| {
+        fs::rename(&partial_path, &path).map_err(StoreError::from_io(&path))?;
+        sync_directory(directory)
+    });
+    match result {
+        Ok(()) => tracing::info!(
+            ?path,
+            "backed up store version {version} before migrating it"
+        ),
+        Err(error) => {
+            drop(fs::remove_dir_all(&partial_path));
+            tracing::warn!(%error, "migrating store version {version} without a backup");
+        }
+    }
+}
+
+/// Returns `None` for a missing or damaged database. It modifies no file.
+fn read_schema_version(directory: &Path) -> Option<u32> {
+    let path = directory.join(DATABASE_FILE_NAME);
+    // `user_version` is the last field of these bytes.
+    let mut header = [0; 64];
+    File::open(&path).ok()?.read_exact(&mut header).ok()?;
+    let version = u32::from_be_bytes(*header.last_chunk()?);
+    if version >= SCHEMA_VERSION || !directory.join(WAL_FILE_NAME).exists() {
+        return Some(version);
+    }
+    let connection = Connection::open(path).ok()?;
+    connection
+        .set_db_config(DbConfig::SQLITE_DBCONFIG_NO_CKPT_ON_CLOSE, true)
+        .ok()?;
+    connection
+        .execute_batch("PRAGMA locking_mode = EXCLUSIVE")
+        .ok()?;
+    connection
+        .query_row("PRAGMA user_version", [], |row| row.get(0))
+        .ok()
+}
+
+fn write_backup(directory: &Path, output_directory: &Path) -> Result<(), StoreError> {
+    let sizes = COPIED_FILE_NAMES
+        .map(|name| fs::metadata(directory.join(name)).map_or(0, |metadata| metadata.len()));
+    let copied_bytes: u64 = sizes.iter().sum();
+    let reserved_bytes = RESERVED_BYTES + copied_bytes / 2;
+    let copy_files = || {
+        require_free_space(directory, copied_bytes + reserved_bytes)?;
+        tracing::info!("backing up {copied_bytes} bytes before migrating the store");
+        fs::create_dir(output_directory)?;
+        fs::set_permissions(output_directory, fs::metadata(directory)?.permissions())?;
+        for name in COPIED_FILE_NAMES
+            .into_iter()
+            .filter(|name| directory.join(name).exists())
+        {
+            copy_file(&directory.join(name), &output_directory.join(name))?;
+        }
+        for name in LINKED_DIRECTORIES {
+            link_files(&directory.join(name), &output_directory.join(name))?;
+        }
+        require_free_space(directory, reserved_bytes)
+    };
+    copy_files().map_err(StoreError::from_io(output_directory))?;
+    let mut names = LINKED_DIRECTORIES.into_iter().chain(["blobs", "."]);
+    names.try_for_each(|name| sync_directory(&output_directory.join(name)))
+}
+
+/// Copies the files instead on a file system without hard links.
+fn link_files(source: &Path, destination: &Path) -> io::Result<()> {
+    fs::create_dir_all(destination)?;
+    if source.exists() {
+        for entry in fs::read_dir(source)? {
+            let name = entry?.file_name();
+            let (input_path, output_path) = (source.join(&name), destination.join(&name));
+            fs::hard_link(&input_path, &output_path)
+                .or_else(|_| copy_file(&input_path, &output_path))?;
+        }
+    }
+    Ok(())
+}
+
+fn copy_file(source: &Path, destination: &Path) -> io::Result<()> {
+    fs::copy(source, destination)?;
+    File::options()
+        .read(true)
+        .write(cfg!(windows))
+        .open(destination)?
+        .sync_all()
+}
+
+fn require_free_space(directory: &Path, required_bytes: u64) -> io::Result<()> {
+    match fs4::available_space(directory)? {
+        free_bytes if free_bytes < required_bytes => Err(io::Error::other(format!(
+            "{required_bytes} bytes are needed, and {free_bytes} are free"
+        ))),
+        _ => Ok(()),
+    }
+}
