@@ -375,3 +375,40 @@ fn a_reply_reaches_a_neighbour_whom_the_relay_refuses() {
     village.settle();
     assert_eq!(village.list_notifications(author)[0], (Reply, "Lan".into()));
 }
+
+#[test]
+fn removed_profile_text_is_neither_listed_nor_found() {
+    let mut village = Village::new();
+    let (author, _, [follower]) = village.create_post(["Lin"]);
+    let author_id = village.get_user_id(author);
+    let profiles = EntryQuery {
+        author: Some(author_id),
+        purpose: Some(PROFILE_PURPOSE.into()),
+        ..EntryQuery::default()
+    };
+    let page = PageRequest::default();
+    // `publish_bytes` deletes no earlier profile, like release 0.2.0.
+    village.call(author, |app| {
+        let contents = [r#"{"about":"phone 13800"}"#, r#"{"about":"tea"}"#];
+        app.publish_bytes(&Audience::Public(PROFILE_PURPOSE.into()), &contents)
+    });
+    village.settle();
+    for (text, expected_count) in [("13800", 0), ("tea", 1)] {
+        let found = village.call(follower, |app| {
+            app.search_entries(text, &EntryQuery::default(), &page)
+        });
+        assert_eq!(found.entries.len(), expected_count);
+    }
+
+    let profile_id = village.publish(author, PROFILE_PURPOSE, json!({"name": "Mei"}));
+    village.settle();
+    for node in [author, follower, village.relay] {
+        let entries = village
+            .call(node, |app| app.list_entries(&profiles, &page))
+            .entries;
+        assert_eq!(
+            Vec::from_iter(entries.iter().map(|entry| entry.entry_id)),
+            [profile_id]
+        );
+    }
+}

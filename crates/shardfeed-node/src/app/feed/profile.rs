@@ -1,15 +1,17 @@
 //! Profiles and the names of users.
 
 use serde::{Deserialize, Serialize};
-use shardfeed_core::UserId;
 use shardfeed_core::log::PayloadHeader;
-use shardfeed_store::{EntryFilter, EntryRange, Order, Store};
+use shardfeed_core::{Hash, UserId};
+use shardfeed_store::{ContentEntry, EntryFilter, EntryPage, EntryRange, Order, Store, StoreError};
 
 use super::PROFILE_PURPOSE;
 use crate::{App, Result};
 
 /// A longer profile name is cut, because a timeline repeats it for every entry.
 const NAME_CHARACTERS_MAX: usize = 100;
+/// The most earlier profiles that one change deletes.
+const REPLACED_PROFILE_COUNT_MAX: usize = 100;
 /// Maps a user whose public profile is not stored to the last name that they signed.
 const KNOWN_NAME_NAMESPACE: &str = "known names/v1";
 
@@ -57,23 +59,53 @@ fn clean_name(name: &str) -> String {
     words.join(" ").chars().take(NAME_CHARACTERS_MAX).collect()
 }
 
-/// Reads the newest stored public profile of `user_id`. Its fields are empty if there is none.
-pub(crate) fn read_public_profile(store: &mut Store, user_id: UserId) -> Result<Profile> {
+/// Lists at most `limit` profile entries of `user_id`, the newest first.
+fn list_profile_entries(
+    store: &mut Store,
+    user_id: UserId,
+    limit: usize,
+) -> Result<Vec<ContentEntry>, StoreError> {
     let filter = EntryFilter {
         author: Some(user_id),
         purpose: Some(PROFILE_PURPOSE.into()),
         ..EntryFilter::default()
     };
-    let newest = store.list_entries(&filter, EntryRange::new(Order::NewestFirst, 1))?;
-    let content: serde_json::Value = (newest.items.first())
+    Ok(store
+        .list_entries(&filter, EntryRange::new(Order::NewestFirst, limit))?
+        .items)
+}
+
+fn parse_profile(user_id: UserId, item: Option<&ContentEntry>) -> Profile {
+    let content: serde_json::Value = item
         .and_then(|item| PayloadHeader::split_payload(&item.entry.payload).ok())
         .and_then(|(_, body)| serde_json::from_slice(body).ok())
         .unwrap_or_default();
-    Ok(Profile::new(
+    Profile::new(user_id, content["name"].as_str(), content["about"].as_str())
+}
+
+/// Reads the newest stored public profile of `user_id`. Its fields are empty if there is none.
+pub(crate) fn read_public_profile(store: &mut Store, user_id: UserId) -> Result<Profile> {
+    Ok(parse_profile(
         user_id,
-        content["name"].as_str(),
-        content["about"].as_str(),
+        list_profile_entries(store, user_id, 1)?.first(),
     ))
+}
+
+/// Removes the profiles that a newer one replaced. Their author deletes them, but not those that
+/// release 0.2.0 replaced, nor those of a device that was out of contact.
+pub(super) fn omit_replaced_profiles(
+    store: &mut Store,
+    mut page: EntryPage,
+) -> Result<EntryPage, StoreError> {
+    for item in std::mem::take(&mut page.items) {
+        if item.log.scope.as_purpose() != Some(PROFILE_PURPOSE)
+            || (list_profile_entries(store, item.log.author, 1)?.first())
+                .is_none_or(|newest| newest.entry.hash == item.entry.hash)
+        {
+            page.items.push(item);
+        }
+    }
+    Ok(page)
 }
 
 impl App {
@@ -86,6 +118,23 @@ impl App {
             profile.name = Profile::new(user_id, name.as_deref(), None).name;
         }
         Ok(profile)
+    }
+
+    /// Deletes this user's profiles other than `current_id`, so that peers erase their text.
+    pub(super) fn delete_replaced_profiles(&mut self, current_id: Hash) -> Result<()> {
+        if !self.is_device_linked() {
+            return Ok(());
+        }
+        let user_id = self.get_user_id();
+        for item in list_profile_entries(&mut self.store, user_id, REPLACED_PROFILE_COUNT_MAX + 1)?
+        {
+            if item.entry.hash != current_id
+                && parse_profile(user_id, Some(&item)) != parse_profile(user_id, None)
+            {
+                self.append_tombstone(&item)?;
+            }
+        }
+        Ok(())
     }
 
     /// Remembers a `name` that `user_id` signed, for when their public profile is not stored.

@@ -105,10 +105,10 @@ impl App {
                     .zip(self.publish_bytes(&audience, &contents)?),
             );
         }
-        if entries
-            .iter()
-            .any(|entry| entry.purpose.as_deref().map(str::trim) == Some(PROFILE_PURPOSE))
+        if let Some(index) = (entries.iter())
+            .rposition(|entry| entry.purpose.as_deref().map(str::trim) == Some(PROFILE_PURPOSE))
         {
+            self.delete_replaced_profiles(published[&index].entry_id)?;
             self.announce_name_everywhere()?;
         }
         if entries.len() >= EAGER_INDEXING_ENTRY_COUNT_MIN {

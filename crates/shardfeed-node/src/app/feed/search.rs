@@ -3,6 +3,7 @@
 use serde::Deserialize;
 
 use super::paging::encode_cursor;
+use super::profile::omit_replaced_profiles;
 use super::reactions::Reactions;
 use super::terms::{extract_text, normalize_text};
 use super::{Entry, EntryQuery, PageRequest, Timeline};
@@ -43,7 +44,10 @@ impl App {
         let filter = self.create_entry_filter(query);
         let matches = self.scan_entries(
             range,
-            |store, range| store.list_search_candidates(&words, &filter, range),
+            |store, range| {
+                let candidates = store.list_search_candidates(&words, &filter, range)?;
+                omit_replaced_profiles(store, candidates)
+            },
             |entry| contains_words(entry, &words),
         )?;
         if matches.next.is_some() {
