@@ -78,6 +78,7 @@ impl App {
         };
         app.set_clock(now, wall_clock_ms);
         app.start_modules()?;
+        app.migrate_mirror_descriptors()?;
         Ok(app)
     }
 

@@ -15,6 +15,8 @@ use crate::app::{Action, App};
 use crate::{Event, Result};
 
 const REGISTER_NAMESPACE: &str = "shared state/v1";
+/// The first byte of the key of a [`Setting::Group`].
+const GROUP_SETTING_TAG: u8 = 2;
 const SHARED_STATE_VERSION: u8 = 1;
 /// An entry ends once its registers reach this size.
 const ENTRY_TARGET_BYTES: usize = 24 << 10;
@@ -92,7 +94,7 @@ impl Setting {
         encode_value(&match self {
             Self::Follow(user_id, _) => (0_u8, user_id.0),
             Self::Block(user_id, _) => (1, user_id.0),
-            Self::Group(group) => (2, group.descriptor.compute_group_id().0),
+            Self::Group(group) => (GROUP_SETTING_TAG, group.descriptor.compute_group_id().0),
             Self::DeviceName(device_id, _) => (3, device_id.0),
             Self::UnsharedGroup(group_id, _) => (4, group_id.0),
             Self::DefaultMirrors(_) => (5, [0; 32]),
@@ -248,6 +250,31 @@ impl App {
             if self.is_device_linked() && self.holds_unshared_group(group_id)? {
                 self.publish_registers(vec![Register::for_unshared_group(group_id, true)])?;
             }
+        }
+        Ok(())
+    }
+
+    /// Drops the names and control secrets that release 0.1.0 gave to a mirror.
+    pub(crate) fn migrate_mirror_descriptors(&mut self) -> Result<()> {
+        let outdated = self.groups.registry.iter().filter(|(_, record)| {
+            record.role == Role::Mirror
+                && !record.descriptor.is_mirror_form()
+                && !record.keys.iter().any(|(_, key)| key.can_read())
+        });
+        for descriptor in
+            Vec::from_iter(outdated.map(|(_, record)| record.descriptor.to_mirror_form()))
+        {
+            let group_id = descriptor.compute_group_id();
+            let key = encode_value(&(GROUP_SETTING_TAG, group_id.0));
+            if let Some(mut register) =
+                self.store.get_value::<Register>(REGISTER_NAMESPACE, &key)?
+                && let Setting::Group(group) = &mut register.setting
+            {
+                group.descriptor = descriptor.clone();
+                self.store.put_value(REGISTER_NAMESPACE, &key, &register)?;
+            }
+            self.update_record(group_id, |record| record.descriptor = descriptor)?;
+            self.update_details(group_id, |details| details.name = None)?;
         }
         Ok(())
     }
@@ -462,4 +489,43 @@ impl App {
 
 fn encode_registers(registers: &[Register]) -> Vec<u8> {
     encode_value(&(SHARED_STATE_VERSION, registers))
+}
+
+#[cfg(test)]
+mod tests {
+    use shardfeed_core::Secret;
+    use shardfeed_core::group::GroupKind;
+
+    use super::*;
+    use crate::testing::Network;
+
+    #[test]
+    fn a_mirror_drops_the_name_of_a_whole_descriptor_when_it_starts() {
+        let mut network = Network::new(1);
+        let relay = network.add_relay();
+        let result = network.call(relay, |app| {
+            let secret = Secret::generate(&mut app.rng);
+            let descriptor = GroupDescriptor::new(
+                secret,
+                UserId([1; 32]),
+                GroupKind::AdminsInvite,
+                "growers".into(),
+            );
+            let record =
+                GroupRecord::new(descriptor, GroupState::Joining, app.get_user_id().into());
+            let group_id = app.insert_record(GroupRecord {
+                role: Role::Mirror,
+                ..record
+            })?;
+            app.share_group(group_id).map(|()| group_id)
+        });
+        let group_id = result.unwrap();
+        let store = network.stop_node(relay);
+        network.start_node(relay, store).unwrap();
+        let stored = network.call(relay, |app| {
+            let registers = app.store.list_values::<Register>(REGISTER_NAMESPACE, &[])?;
+            Ok(encode_value(&(app.get_record(group_id)?, registers)))
+        });
+        assert_eq!(memchr::memmem::find(&stored.unwrap(), b"growers"), None);
+    }
 }
