@@ -6,6 +6,7 @@ use std::ops::Range;
 use super::super::photo::reduce_exif;
 use super::{BoxType, CleanError, EDIT_COUNT_MAX, Edits, MediaBox, Result, Source, read_integer};
 
+const EMPTY_XMP: &[u8] = b"<x:xmpmeta xmlns:x='adobe:ns:meta/'/>";
 /// The part of an Exif item in which the orientation is looked for.
 const EXIF_PREFIX_BYTES: u64 = 4096;
 
@@ -42,6 +43,9 @@ pub(super) fn clean_items(
                 for (index, extent) in extents.into_iter().enumerate() {
                     let prefix = match (item_type, index) {
                         (b"Exif", 0) => build_exif_item(&extent, source)?,
+                        (b"mime", 0) if extent.end - extent.start >= EMPTY_XMP.len() as u64 => {
+                            EMPTY_XMP.to_vec()
+                        }
                         _ => Vec::new(),
                     };
                     edits.overwrite_range(extent, &prefix)?;
