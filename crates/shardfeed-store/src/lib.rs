@@ -11,6 +11,7 @@ mod backup;
 mod blobs;
 mod database;
 mod directory;
+mod disk;
 mod entries;
 mod error;
 mod fingerprint;

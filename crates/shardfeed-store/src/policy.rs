@@ -32,7 +32,7 @@ impl StoragePolicy {
         author_log_count_max: 100_000,
         admitted_only: false,
     };
-    /// The default of a relay.
+    /// The default of a relay, whose `store_bytes_max` applies if the size of its disk is unknown.
     pub const RELAY: Self = Self {
         store_bytes_max: 32 << 30,
         author_bytes_max: 1 << 30,

@@ -74,7 +74,9 @@ impl Store {
         }
         self.flush_state()?;
         self.flush_peer_states()?;
-        self.database.commit()
+        self.database.commit()?;
+        self.ensure_disk_reserve();
+        Ok(())
     }
 
     /// Whether the last commit with writes failed for lack of space. Optional writes, such as

@@ -85,3 +85,30 @@ fn a_node_on_a_full_disk_starts_serves_and_recovers() {
     assert_eq!(node.list_texts("purpose=posts"), posts);
     assert_eq!(node.get("/v1/forks")["forks"], json!([]));
 }
+
+#[test]
+#[ignore = "needs a file system of 16 MiB at SHARDFEED_SMALL_DISK"]
+fn a_relay_budget_follows_the_disk_and_can_be_lowered_when_that_is_full() {
+    let disk = tempfile::tempdir_in(std::env::var("SHARDFEED_SMALL_DISK").unwrap()).unwrap();
+    let mut relay = TestNode::new(&["--relay"]);
+    std::os::unix::fs::symlink(disk.path(), relay.data_directory()).unwrap();
+    relay.restart();
+    assert_eq!(relay.get("/v1/storage")["store_bytes_max"], 12 << 20);
+    relay.put("/v1/storage", json!({"store_bytes_max": 1 << 30}));
+    let [author, member] = [(); 2].map(|()| TestNode::start_device(&[&relay]));
+    let entry = json!({"purpose": "archive", "content": {"text": " ".repeat(10_000)}});
+    for _ in 0..20 {
+        author.post("/v1/entries/batch", json!({"entries": vec![&entry; 100]}));
+    }
+    wait_until("the disk is full", || {
+        relay.get("/v1/storage")["disk_full"] == true
+    });
+    fill_disk(&disk.path().join("filler"));
+
+    relay.put("/v1/storage", json!({"store_bytes_max": 2 << 20}));
+    member.publish_post("after");
+    relay.wait_for_texts("purpose=posts", &["after"]);
+    wait_until("the relay evicts the author", || {
+        relay.get("/v1/storage")["used_bytes"].as_u64() <= Some(2 << 20)
+    });
+}

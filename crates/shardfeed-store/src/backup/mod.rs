@@ -91,7 +91,9 @@ impl Store {
 
     /// Sets the size of the WAL at which a commit runs a checkpoint, within fixed bounds.
     pub(crate) fn set_wal_size(&mut self, size_bytes: u64) -> Result<(), StoreError> {
-        let size_bytes = size_bytes.clamp(WAL_BYTES_MIN, WAL_BYTES_MAX);
+        let size_bytes = size_bytes
+            .min(self.get_disk_size().unwrap_or(u64::MAX) / 32)
+            .clamp(WAL_BYTES_MIN, WAL_BYTES_MAX);
         self.checkpoint_page_count = size_bytes / self.page_bytes;
         // The file keeps its blocks, because syncing an overwrite is cheaper than syncing an append.
         // The commit that triggers a checkpoint ends beyond `size_bytes`.

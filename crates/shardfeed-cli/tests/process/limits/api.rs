@@ -88,9 +88,8 @@ fn large_request_bodies_count_against_the_concurrency_limit() {
 }
 
 #[test]
-fn relay_has_a_disk_cap_and_quotas_by_default() {
+fn relay_has_quotas_by_default() {
     let limits = start_capped_relay().get("/v1/storage");
-    assert_eq!(limits["store_bytes_max"], 32_u64 << 30);
     assert_eq!(limits["author_bytes_max"], 1 << 30);
     assert_eq!(limits["author_log_count_max"], 100_000);
 }

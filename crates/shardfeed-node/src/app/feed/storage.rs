@@ -9,7 +9,10 @@ use crate::app::Action;
 use crate::{App, Error, Event, Result};
 
 const NAMESPACE: &str = "storage";
-const LIMITS_KEY: &[u8] = b"limits";
+/// The limits that were set explicitly.
+const LIMITS_KEY: &[u8] = b"explicit limits";
+/// The whole policy, as releases up to 0.2.0 saved it. It takes the place of the defaults.
+const SAVED_POLICY_KEY: &[u8] = b"limits";
 
 /// Limits on data received from peers. In an update, a missing field keeps its value.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize, utoipa::ToSchema)]
@@ -27,6 +30,15 @@ pub struct StorageLimits {
 }
 
 impl StorageLimits {
+    fn merge_with(self, previous: Self) -> Self {
+        Self {
+            store_bytes_max: self.store_bytes_max.or(previous.store_bytes_max),
+            author_bytes_max: self.author_bytes_max.or(previous.author_bytes_max),
+            author_log_count_max: self.author_log_count_max.or(previous.author_log_count_max),
+            admitted_only: self.admitted_only.or(previous.admitted_only),
+        }
+    }
+
     fn apply_to(self, policy: StoragePolicy) -> StoragePolicy {
         StoragePolicy {
             store_bytes_max: self.store_bytes_max.unwrap_or(policy.store_bytes_max),
@@ -147,11 +159,11 @@ impl App {
     /// other users' public logs, and a higher one fetches those again that fit.
     pub fn set_storage_limits(&mut self, limits: StorageLimits) -> Result<StorageStatus> {
         self.feed.budget.invalidate_plan();
-        self.store.put_value(
-            NAMESPACE,
-            LIMITS_KEY,
-            &limits.apply_to(self.store.get_policy()),
-        )?;
+        if limits.store_bytes_max.unwrap_or(u64::MAX) < self.store.get_budget_usage()? {
+            self.store.release_disk_reserve()?;
+        }
+        let limits = limits.merge_with(self.read_explicit_limits()?);
+        self.store.put_value(NAMESPACE, LIMITS_KEY, &limits)?;
         self.load_storage_policy()?;
         self.push_action(Action::RetryRefused);
         self.get_storage_status()
@@ -226,20 +238,31 @@ impl App {
     }
 
     pub(super) fn load_storage_policy(&mut self) -> Result<()> {
-        let default = if self.config.is_relay {
-            StoragePolicy::RELAY
-        } else {
-            StoragePolicy::DEVICE
+        let default = match (self.config.is_relay, self.store.get_disk_size()) {
+            (false, _) => StoragePolicy::DEVICE,
+            (true, None) => StoragePolicy::RELAY,
+            // The rest is for the system, the WAL and the 10% by which admitted users may exceed it.
+            (true, Some(disk_bytes)) => StoragePolicy {
+                store_bytes_max: disk_bytes / 4 * 3,
+                ..StoragePolicy::RELAY
+            },
         };
+        let saved = self.store.get_value(NAMESPACE, SAVED_POLICY_KEY)?;
         let policy = self
-            .store
-            .get_value(NAMESPACE, LIMITS_KEY)?
-            .unwrap_or(default);
+            .read_explicit_limits()?
+            .apply_to(saved.unwrap_or(default));
         self.store.set_policy(policy, Some(self.get_user_id()));
         for evicted in self.store.list_evicted_topics()? {
             self.push_action(Action::AnnounceRefusal(evicted.topic));
         }
         Ok(())
+    }
+
+    fn read_explicit_limits(&self) -> Result<StorageLimits> {
+        Ok(self
+            .store
+            .get_value(NAMESPACE, LIMITS_KEY)?
+            .unwrap_or_default())
     }
 
     fn list_users(

@@ -1,0 +1,76 @@
+//! The size of the disk, and the space that is set aside on it for deleting data.
+//!
+//! A deletion goes through the WAL, which a full disk can neither extend nor move into the database.
+
+use std::io;
+use std::path::Path;
+
+use crate::directory::{open_private_file, remove_file};
+use crate::{Store, StoreError};
+
+const RESERVE_FILE_NAME: &str = "store.reserve";
+/// The reserve is created only once the disk has less free space than this.
+const LOW_SPACE_BYTES: u64 = 1 << 30;
+/// The part of the reserve for the first slices of a deletion. The rest is for a checkpoint.
+const DELETION_BYTES: u64 = 8 << 20;
+
+struct DiskSpace {
+    total_bytes: u64,
+    available_bytes: u64,
+}
+
+impl Store {
+    /// Returns the size of the file system that holds the store, if it is known.
+    pub fn get_disk_size(&self) -> Option<u64> {
+        Some(read_disk_space(self.get_directory()?)?.total_bytes)
+    }
+
+    /// Frees the reserved space, so that data can be deleted from a full disk.
+    pub fn release_disk_reserve(&mut self) -> Result<(), StoreError> {
+        if let Some(directory) = self.get_directory() {
+            remove_file(&directory.join(RESERVE_FILE_NAME))?;
+        }
+        self.needs_checkpoint = true;
+        if !self.has_uncommitted_writes() {
+            self.run_pending_checkpoint();
+        }
+        Ok(())
+    }
+
+    /// Creates the reserve if space is low, and the reserve takes at most half of it.
+    pub(crate) fn ensure_disk_reserve(&self) {
+        let Some((directory, space)) = (self.get_directory())
+            .and_then(|directory| Some((directory, read_disk_space(directory)?)))
+        else {
+            return;
+        };
+        let wal_bytes = self.checkpoint_page_count * self.page_bytes;
+        let reserve_bytes = (wal_bytes + DELETION_BYTES).min(space.total_bytes / 4);
+        if (2 * reserve_bytes..LOW_SPACE_BYTES).contains(&space.available_bytes)
+            && let path = directory.join(RESERVE_FILE_NAME)
+            && !path.exists()
+            && let Err(error) = write_zeros(&path, reserve_bytes)
+        {
+            tracing::warn!(%error, "cannot create {RESERVE_FILE_NAME}");
+        }
+    }
+}
+
+fn write_zeros(path: &Path, byte_count: u64) -> Result<u64, StoreError> {
+    let mut zeros = io::Read::take(io::repeat(0), byte_count);
+    io::copy(&mut zeros, &mut open_private_file(path)?).map_err(StoreError::from_io(path))
+}
+
+#[cfg(not(target_family = "wasm"))]
+fn read_disk_space(directory: &Path) -> Option<DiskSpace> {
+    let statistics = fs4::statvfs(directory).ok()?;
+    (statistics.total_space() > 0).then(|| DiskSpace {
+        total_bytes: statistics.total_space(),
+        available_bytes: statistics.available_space(),
+    })
+}
+
+#[cfg(target_family = "wasm")]
+fn read_disk_space(_: &Path) -> Option<DiskSpace> {
+    None
+}
