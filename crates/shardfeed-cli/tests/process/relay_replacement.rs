@@ -37,7 +37,7 @@ fn doctor_leads_an_admin_through_the_replacement_of_a_mirror() {
     for group_id in &group_ids {
         admin.send_message(group_id, "hello");
     }
-    admin.send_message(&group_ids[7], &"x".repeat(20_000));
+    admin.send_message(&group_ids[7], &"x".repeat(100_000));
     fs::remove_dir_all(relay.data_directory()).unwrap();
     relay.restart();
 
@@ -59,7 +59,7 @@ fn doctor_leads_an_admin_through_the_replacement_of_a_mirror() {
         [&largest["group_id"], &largest["requester_id"]],
         [&group_ids[7], &admin.get_user_id()]
     );
-    assert!(largest["size_bytes"].as_u64() > Some(20_000));
+    assert!(largest["size_bytes"].as_u64() > Some(100_000));
     let metrics = relay.run_json_command(&["metrics"]);
     // The group of the admin's own devices has the default mirror too.
     assert_eq!(metrics["shardfeed_mirror_groups"], 41);
