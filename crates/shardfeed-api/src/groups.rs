@@ -23,6 +23,7 @@ pub(super) fn create_router() -> ApiRouter {
         .routes(routes!(join_group))
         .routes(routes!(decline_invitation))
         .routes(routes!(leave_group))
+        .routes(routes!(discard_group))
         .routes(routes!(list_members, invite_member))
         .routes(routes!(exclude_member))
         .routes(routes!(appoint_admin, demote_admin))
@@ -188,6 +189,8 @@ async fn join_group(
 }
 
 /// Decline an invitation.
+///
+/// Messages from an earlier membership of the same group are deleted, as on leaving.
 #[utoipa::path(post, path = "/v1/groups/{group_id}/decline", tag = "groups",
     params(("group_id" = String, Path)),
     responses((status = OK, body = Empty)))]
@@ -200,11 +203,28 @@ async fn decline_invitation(
 }
 
 /// Leave a group.
+///
+/// The messages are hidden at once. Each device deletes them when a remaining member or a mirror
+/// holds them; until then `waiting_for` is `delivery`.
 #[utoipa::path(post, path = "/v1/groups/{group_id}/leave", tag = "groups",
     params(("group_id" = String, Path)),
     responses((status = OK, body = Empty)))]
 async fn leave_group(State(node): State<Node>, Path(group_id): Path<GroupId>) -> ApiResult<Empty> {
     node.leave_group(group_id).await?;
+    Ok(Json(Empty {}))
+}
+
+/// Delete the messages of a group that the user has left, without waiting for their handover.
+///
+/// Messages and files that no other node holds are lost for the remaining members.
+#[utoipa::path(post, path = "/v1/groups/{group_id}/discard", tag = "groups",
+    params(("group_id" = String, Path)),
+    responses((status = OK, body = Empty)))]
+async fn discard_group(
+    State(node): State<Node>,
+    Path(group_id): Path<GroupId>,
+) -> ApiResult<Empty> {
+    node.discard_group(group_id).await?;
     Ok(Json(Empty {}))
 }
 

@@ -237,6 +237,12 @@ impl Node {
         Ok(self.0.leave_group(group_id).await?)
     }
 
+    /// Deletes this device's messages of a group that the user has left, without waiting for a
+    /// member to take them. Those that no other node holds are lost.
+    async fn discard_group(&self, group_id: GroupId) -> Result<()> {
+        Ok(self.0.discard_group(group_id).await?)
+    }
+
     /// Removes a member or mirror and starts a new epoch.
     async fn exclude_member(&self, group_id: GroupId, user_id: UserId) -> Result<()> {
         Ok(self.0.exclude_member(group_id, user_id).await?)

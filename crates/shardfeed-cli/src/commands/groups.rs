@@ -68,10 +68,12 @@ pub(super) enum Command {
     },
     /// Dismiss a request to join
     Dismiss(Membership),
-    /// Decline an invitation
+    /// Decline an invitation, and delete any messages from an earlier membership of that group
     Decline { group_id: GroupId },
-    /// Leave a group
+    /// Leave a group; your devices delete its messages once a remaining member or mirror has them
     Leave { group_id: GroupId },
+    /// Delete a left group's messages now; those that no other node holds are lost for everyone
+    Discard { group_id: GroupId },
     /// Remove a member or mirror and replace the group's keys
     Exclude(Membership),
     /// Make a member an admin
@@ -269,6 +271,10 @@ pub(super) fn run_command(context: &Context, command: Command) -> Result<()> {
         Command::Leave { group_id } => {
             let response = client.post(&format!("/v1/groups/{group_id}/leave"), &json!({}))?;
             context.print_response(&response, "Left the group")
+        }
+        Command::Discard { group_id } => {
+            let response = client.post(&format!("/v1/groups/{group_id}/discard"), &json!({}))?;
+            context.print_response(&response, "Deleted the group's messages from this device")
         }
         Command::Exclude(Membership { group_id, user_id }) => {
             let response = client.delete(&format!("/v1/groups/{group_id}/members/{user_id}"))?;

@@ -91,6 +91,11 @@ impl Node {
         self.call(move |app| app.leave_group(group_id)).await
     }
 
+    /// Deletes the messages of a group that the user has left, although no member has taken them.
+    pub async fn discard_group(&self, group_id: GroupId) -> Result<()> {
+        self.call(move |app| app.discard_group(group_id)).await
+    }
+
     /// Removes a member or mirror and starts a new epoch.
     pub async fn exclude_member(&self, group_id: GroupId, user_id: UserId) -> Result<()> {
         self.call(move |app| app.exclude_member(group_id, user_id))

@@ -85,6 +85,5 @@ pub(crate) enum Timer {
     Storage,
     Groups,
     Witnesses,
-    Departures,
     Social,
 }

@@ -180,7 +180,6 @@ impl App {
             Timer::Storage => self.handle_storage_timeout(),
             Timer::Social => self.review_social_limits(),
             Timer::Groups => self.handle_groups_timeout(),
-            Timer::Departures => self.handle_departures_timeout(),
             Timer::Witnesses => self.append_pending_witnesses(),
         });
         results.reduce(Result::and).unwrap_or(Ok(()))

@@ -31,7 +31,11 @@ impl LocalCopy {
 
     /// Opens a mirror's sealed copy.
     pub(crate) fn for_alias(store: Arc<BlobStore>, alias: BlobId, group_id: GroupId) -> Self {
-        let blob_id = BlobId::for_sealed_copy(group_id, alias);
+        Self::for_sealed_id(store, BlobId::for_sealed_copy(group_id, alias))
+    }
+
+    /// Opens the sealed copy that a mirror stores as `blob_id`.
+    pub(crate) fn for_sealed_id(store: Arc<BlobStore>, blob_id: BlobId) -> Self {
         Self {
             verifier: BlobVerifier::for_sealed_copy(blob_id),
             ..Self::new(store, blob_id, None)
@@ -115,7 +119,11 @@ impl LocalCopy {
     }
 
     /// Makes a retained copy durable in `area`, after all of its blocks were read or inserted.
-    pub(crate) fn persist(&self, area: BlobArea) -> Result<(), StoreError> {
+    pub(crate) fn persist(&mut self, area: BlobArea) -> Result<(), StoreError> {
+        // A concurrent transfer has moved the shared partial file, so the present one has holes.
+        if self.read_from_area(area, Block::Header).is_some() {
+            return (self.store.remove_files(self.blob_id, &[BlobArea::Partial])).map(drop);
+        }
         self.check_writes()?;
         self.store
             .persist_file(self.get_path(BlobArea::Partial), self.get_path(area))

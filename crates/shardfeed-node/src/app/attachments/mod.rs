@@ -68,13 +68,17 @@ impl App {
     /// Marks this user's references in `topic`, or in all topics, as unreviewed.
     pub(crate) fn review_own_references(&mut self, topic: Option<Topic>) -> Result<()> {
         for mut reference in self.list_topic_references(true, topic)? {
-            // A removed mirror deletes its copies, also if it is added again later.
-            let mirror_ids = reference
-                .entry
-                .get_group_id()
-                .and_then(|group_id| self.list_mirror_ids(group_id).ok());
-            let is_removed = |keeper: &mut Keeper| matches!((keeper, mirror_ids), (Keeper::Mirror(id), Some(mirror_ids)) if !mirror_ids.contains(id));
-            if reference.keepers.extract_if(.., is_removed).count() > 0 {
+            let (keeper_count, mut keepers) = (reference.keepers.len(), Vec::new());
+            for keeper in std::mem::take(&mut reference.keepers) {
+                // A roster is loaded only after it changed, which names the topic.
+                let is_current = match topic {
+                    Some(Topic::Group(group_id)) => self.is_keeper_on_roster(group_id, keeper)?,
+                    _ => true,
+                };
+                keepers.extend(is_current.then_some(keeper));
+            }
+            reference.keepers = keepers;
+            if reference.keepers.len() < keeper_count {
                 self.save_reference(&reference)?;
             }
             self.queue_reference(reference);

@@ -4,8 +4,9 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 use shardfeed_core::codec::encode_value;
+use shardfeed_core::group::Author;
 use shardfeed_core::{BlobId, GroupId, LogId, PeerKey, Topic, UserId};
-use shardfeed_store::{BlobArea, ContentEntry, EntryCursor};
+use shardfeed_store::{ContentEntry, EntryCursor};
 
 use crate::app::Action;
 use crate::{App, Event, Result};
@@ -33,6 +34,8 @@ pub(crate) enum Keeper {
     Device,
     Relay(PeerKey),
     Mirror(UserId),
+    /// A device in the entry's group.
+    Member(Author),
 }
 
 /// One file of one entry.
@@ -104,18 +107,6 @@ impl App {
         Ok(true)
     }
 
-    /// Whether this device has an attachment of its user in `topic` that no other node keeps.
-    pub(crate) fn has_undelivered_files(&self, topic: Topic) -> Result<bool> {
-        let references = self.list_topic_references(true, Some(topic))?;
-        Ok(references.iter().any(|reference| {
-            reference.keepers.is_empty()
-                && self
-                    .store
-                    .get_blobs()
-                    .contains((BlobArea::Own, reference.blob_id))
-        }))
-    }
-
     /// Returns the files that `item` names, or `None` if this device has no key for it.
     pub(crate) fn read_attachments(&self, item: &ContentEntry) -> Result<Option<Vec<BlobId>>> {
         let plaintext = self.read_plaintext(item)?;
@@ -124,8 +115,13 @@ impl App {
 
     /// Returns the entry at `address` if it is shown.
     pub(crate) fn get_shown_entry(&self, address: EntryAddress) -> Result<Option<ContentEntry>> {
-        let log = self.store.get_log(&address.topic, &address.log_id)?;
-        let Some(log) = log.filter(|log| address.sequence <= log.get_visible_length()) else {
+        let item = self.get_stored_entry(address)?;
+        Ok(item.filter(|item| address.sequence <= item.log.get_visible_length()))
+    }
+
+    /// Returns the entry at `address` unless it is missing or deleted.
+    pub(crate) fn get_stored_entry(&self, address: EntryAddress) -> Result<Option<ContentEntry>> {
+        let Some(log) = self.store.get_log(&address.topic, &address.log_id)? else {
             return Ok(None);
         };
         let entry = self.store.get_entry(log.key, address.sequence)?;
@@ -171,9 +167,6 @@ impl App {
             reference.keepers.push(keeper);
             self.save_reference(&reference)?;
             self.push_action(Action::Emit(Event::Stored));
-            if let Some(group_id) = reference.entry.get_group_id() {
-                self.review_postponed_departure(group_id)?;
-            }
         }
         Ok(())
     }

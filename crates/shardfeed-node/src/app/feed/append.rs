@@ -79,6 +79,7 @@ impl App {
             .any(|row| row.fork_sequence.is_some())
             // An entry after the head would conflict with those that this device signed before.
             || log.as_ref().map_or(Ok(false), |log| self.store.has_excerpt(log))?
+            || log.is_none() && self.is_own_log_deleted(&leaf.log_id)?
         {
             self.start_generation()?;
             return self.open_log(spec);

@@ -228,6 +228,9 @@ impl App {
         topic: Topic,
         selection: Option<&Selection>,
     ) -> Result<()> {
+        if let Topic::Group(_) = topic {
+            self.mark_own_logs_deleted(&topic)?;
+        }
         Ok(self.store.remove_unselected(&topic, selection)?)
     }
 

@@ -20,7 +20,7 @@ pub(super) struct Transfer {
     /// Entries of membership logs.
     pub(super) batches: Vec<Vec<u8>>,
     pub(super) keys: Vec<EpochKey>,
-    /// Whether the peer has left and delivers messages, which may need its keys.
+    /// Whether the peer hands over messages, which may need its keys.
     pub(super) is_handover: bool,
 }
 
@@ -153,8 +153,8 @@ impl App {
             let is_kept = |(is_member, ledger): &(bool, Arc<Ledger>)| {
                 was_member
                     || (*is_member
-                        || is_handover
                         || is_small && ledger.has_new_void_addition(&previous)
+                        || is_handover && ledger.has_new_uncut_operation(&previous)
                         || count_members(ledger) < count_members(&previous))
                         && (*is_member || !is_suspended(ledger))
                         && !ledger.has_backdated_departure(&previous)

@@ -118,10 +118,7 @@ impl App {
         self.get_listed_record(group_id)?;
         let group_ids = self.list_merged_groups(group_id);
         for &group_id in &group_ids {
-            if !self.get_record(group_id)?.has_ended()
-                && !self.is_leaving(group_id)
-                && !self.has_partner_left(group_id)
-            {
+            if !self.get_record(group_id)?.has_ended() && !self.has_partner_left(group_id) {
                 return Err(Reason::ChatNotEnded.to_error(format!(
                     "group {group_id} has not ended; leave it or decline the invitation first"
                 )));

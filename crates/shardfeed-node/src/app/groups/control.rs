@@ -9,15 +9,16 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use shardfeed_core::group::{Author, Membership, Role, Standing};
 use shardfeed_core::replica::{Origin, Replica};
 use shardfeed_core::tree::DeviceCertificate;
-use shardfeed_core::{GroupId, Hash};
+use shardfeed_core::{GroupId, Hash, Topic};
 use shardfeed_sync::CircuitId;
 
 use super::GroupState;
 use super::admission::Transfer;
 use super::control_message::{
     BlindedHead, BlindedId, ControlMessage, Hello, Verdict, blind_id, compute_challenge,
-    compute_epoch_proof,
+    compute_epoch_proof, create_protocol_error,
 };
+use super::handover::Handover;
 use super::ledger::get_membership_subscription;
 use super::mirrors::KeyPackage;
 use crate::app::{Action, App, CircuitInput};
@@ -37,6 +38,7 @@ pub(super) struct ControlSession {
     shares_epoch: Option<bool>,
     has_sent_hello: bool,
     pub(super) peer: Option<Author>,
+    pub(super) is_peer_primary: bool,
     /// The peer's hello, until this side has given its verdict.
     pub(super) unanswered_hello: Option<Box<Hello>>,
     received_batches: Vec<Vec<u8>>,
@@ -49,15 +51,10 @@ pub(super) struct ControlSession {
     has_peer_verdict: bool,
     /// The peer's verdict unless it was `Accepted`. Applying it may close the channel, so that waits
     /// until the session ends.
-    peer_refusal: Option<Verdict>,
+    pub(super) peer_refusal: Option<Verdict>,
     has_sent_acknowledgement: bool,
     is_acknowledged: bool,
-    /// Whether this side asked a leaver for its unsent messages.
-    has_requested_messages: bool,
-    received_messages: Vec<Vec<u8>>,
-    /// What the peer holds of this side's unsent messages.
-    pub(super) message_request: Option<Option<u64>>,
-    pub(super) is_handover_complete: bool,
+    pub(super) handover: Handover,
     /// Whether either side refused the other.
     pub(super) has_refusal: bool,
 }
@@ -77,8 +74,16 @@ impl ControlSession {
         self.has_refusal && self.peer.is_some()
     }
 
-    fn is_decided(&self) -> bool {
+    pub(super) fn get_origin(&self) -> Origin {
+        Origin::Circuit(self.circuit.0)
+    }
+
+    pub(super) fn has_both_verdicts(&self) -> bool {
         self.has_peer_verdict && self.unanswered_hello.is_none()
+    }
+
+    fn is_decided(&self) -> bool {
+        self.has_both_verdicts() && !self.handover.is_in_progress()
     }
 
     fn is_complete(&self) -> bool {
@@ -87,10 +92,6 @@ impl ControlSession {
         }
         self.is_decided() && self.outgoing.is_empty()
     }
-}
-
-fn create_protocol_error(reason: impl std::fmt::Display) -> Error {
-    Error::InvalidArgument(format!("invalid group control message: {reason}"))
 }
 
 impl App {
@@ -124,6 +125,9 @@ impl App {
                 session
             }
         };
+        if session.has_both_verdicts() && session.is_writable && session.outgoing.is_empty() {
+            self.poll_handover(&mut session)?;
+        }
         if session.is_decided()
             && session.needs_acknowledgement()
             && !std::mem::replace(&mut session.has_sent_acknowledgement, true)
@@ -156,13 +160,11 @@ impl App {
         if !session.has_peer_verdict || self.get_record(group_id).is_err() {
             return Ok(());
         }
-        self.review_handover(
-            &session,
-            matches!(session.peer_refusal, Some(Verdict::Removed(_))),
-        )?;
+        self.finish_handover(&session)?;
+        self.confirm_departure(&session)?;
         if !session.has_refusal {
             // The peer may have just returned, with a data digest that causes no circuit.
-            self.renew_receipt(shardfeed_core::Topic::Group(group_id));
+            self.renew_receipt(Topic::Group(group_id));
         }
         if let Some(refusal) = &session.peer_refusal {
             self.apply_refusal(group_id, refusal, session.peer)?;
@@ -185,6 +187,7 @@ impl App {
             shares_epoch: None,
             has_sent_hello: false,
             peer: None,
+            is_peer_primary: false,
             unanswered_hello: None,
             received_batches: Vec::new(),
             received_packages: Vec::new(),
@@ -196,10 +199,7 @@ impl App {
             peer_refusal: None,
             has_sent_acknowledgement: false,
             is_acknowledged: false,
-            has_requested_messages: false,
-            received_messages: Vec::new(),
-            message_request: None,
-            is_handover_complete: false,
+            handover: Handover::None,
             has_refusal: false,
         };
         let (record, challenge) = (self.get_record(group_id)?, session.compute_own_challenge());
@@ -218,16 +218,26 @@ impl App {
 
     /// Queues this device's identity, unless it was sent.
     fn send_hello(&mut self, session: &mut ControlSession) -> Result<()> {
+        if session.has_sent_hello {
+            return Ok(());
+        }
+        let heads = self.list_blinded_heads(session)?;
+        self.send_hello_with_heads(session, heads)
+    }
+
+    fn send_hello_with_heads(
+        &mut self,
+        session: &mut ControlSession,
+        heads: Vec<BlindedHead>,
+    ) -> Result<()> {
         if std::mem::replace(&mut session.has_sent_hello, true) {
             return Ok(());
         }
         let proof = self.prove_authority(&session.compute_own_challenge())?;
-        let heads = self.list_blinded_heads(session)?;
-        let unsent_log = self.find_unsent_log(session.group_id)?;
         let available_epochs = self.list_available_epochs(session.group_id)?;
         let record = self.get_record(session.group_id)?;
         let hello = Hello {
-            unsent_log: unsent_log.map(|log| blind_id(&session.handshake_hash, &log.head.log_id.0)),
+            is_handing_over: self.is_handing_over(session.group_id)?,
             proof,
             admission: record.membership.admission,
             invitation: record.invitation.clone(),
@@ -253,11 +263,9 @@ impl App {
         let heads = self
             .store
             .list_heads(&get_membership_subscription(session.group_id))?;
-        let blinded_heads = heads.iter().map(|head| BlindedHead {
-            log_id: blind_id(&session.handshake_hash, &head.log_id.0),
-            sequence: head.sequence,
-            hash: blind_id(&session.handshake_hash, &head.hash.0),
-        });
+        let blinded_heads = heads
+            .iter()
+            .map(|head| BlindedHead::new(&session.handshake_hash, head));
         Ok(blinded_heads.collect())
     }
 
@@ -306,15 +314,8 @@ impl App {
                 session.received_packages.push(package);
                 self.charge_buffer(session, bytes)
             }
-            (ControlMessage::Messages(batch), Some(_))
-                if session.has_requested_messages && !session.has_peer_verdict =>
-            {
-                session.received_messages.push(batch);
-                self.charge_buffer(session, bytes)
-            }
-            (ControlMessage::MessageRequest(held_sequence), Some(_)) => {
-                session.message_request = Some(held_sequence);
-                Ok(())
+            (ControlMessage::Handover(message), Some(peer)) => {
+                self.handle_handover_message(session, &peer, message)
             }
             (ControlMessage::Acknowledged, Some(_)) if session.is_decided() => {
                 session.is_acknowledged = true;
@@ -366,21 +367,22 @@ impl App {
                     .peer
                     .ok_or_else(|| create_protocol_error("keys precede the hello"))?;
                 let batches = std::mem::take(&mut session.received_batches);
-                let origin = Origin::Circuit(session.circuit.0);
-                let messages = std::mem::take(&mut session.received_messages);
+                let is_handover = matches!(session.handover, Handover::Receiving(_));
                 let transfer = Transfer {
-                    origin,
+                    origin: session.get_origin(),
                     batches,
                     keys,
-                    is_handover: !messages.is_empty(),
+                    is_handover,
                 };
                 merged_ledger = Some(self.apply_transfer(session.group_id, &peer, transfer)?);
                 let standing = self.get_peer_standing(session.group_id, &peer)?;
-                if matches!(standing, Standing::Active(..)) || !messages.is_empty() {
+                if matches!(standing, Standing::Active(..))
+                    || is_handover
+                        && self
+                            .load_ledger(session.group_id)?
+                            .has_left(peer.membership)
+                {
                     self.store_key_packages(session.group_id, packages)?;
-                }
-                if !messages.is_empty() {
-                    self.import_handover(session.group_id, &peer, origin, &messages)?;
                 }
             }
             refusal => session.peer_refusal = Some(refusal),
@@ -418,30 +420,28 @@ impl App {
             self.admit_invitee(session.group_id, &peer, invitation)?;
         }
         let standing = self.get_peer_standing(session.group_id, &peer)?;
+        let shares_epoch = session.shares_epoch == Some(true);
+        let is_behind = shares_epoch && self.has_unknown_head(session, &hello)?;
         // Operations that this device lacks may put the peer on the roster.
         if matches!(standing, Standing::Active(..))
-            || session.shares_epoch == Some(true)
-                && (self.has_unknown_head(session, &hello)?
-                    || self.load_ledger(session.group_id)?.is_unconfirmed(&peer))
+            || is_behind
+            || shares_epoch && self.load_ledger(session.group_id)?.is_unconfirmed(&peer)
         {
             self.send_hello(session)?;
         }
-        if let Some(offer) = hello
-            .unsent_log
-            .filter(|_| session.shares_epoch == Some(true))
-            && let Some(request) = self.answer_handover(session, &peer, offer)?
+        if hello.is_handing_over
+            && shares_epoch
+            && let Some(answer) = self.answer_handover(session, &peer, is_behind)?
         {
-            self.send_hello(session)?;
-            session.has_requested_messages = request != Some(u64::MAX);
-            session
-                .outgoing
-                .push_back(ControlMessage::MessageRequest(request));
+            // A removed peer sees only the heads that it named itself.
+            self.send_hello_with_heads(session, hello.heads.clone())?;
+            session.outgoing.push_back(ControlMessage::Handover(answer));
         }
         session.peer = Some(peer);
+        session.is_peer_primary = certifier == peer;
         session.unanswered_hello = Some(hello);
         if session.has_sent_hello && standing == Standing::Unknown
             || self.is_departure_pending(session.group_id)?
-            || self.find_unsent_log(session.group_id)?.is_some()
         {
             session.outgoing.push_back(ControlMessage::Undecided);
             return Ok(());

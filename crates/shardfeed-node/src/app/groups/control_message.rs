@@ -6,10 +6,13 @@ use serde::{Deserialize, Serialize};
 use shardfeed_core::codec::{DecodeError, decode_value, encode_value};
 use shardfeed_core::crypto::compute_hash;
 use shardfeed_core::group::{Attestation, EpochKey, RemovalNotice};
+use shardfeed_core::replica::Head;
 use shardfeed_core::tree::{AuthorityProof, DeviceCertificate};
 use shardfeed_core::{GroupId, Hash};
 
+use super::handover::HandoverMessage;
 use super::mirrors::KeyPackage;
+use crate::Error;
 
 const CONTROL_VERSION: u8 = 1;
 
@@ -17,7 +20,7 @@ const CONTROL_VERSION: u8 = 1;
 pub(super) type BlindedId = [u8; 8];
 
 /// Each side sends `EpochProofs`, optionally `Deferred`, `Hello`, optionally `Undecided`, any number
-/// of `Batch`, and one `Verdict`. A side that refuses its peer may omit `Hello`.
+/// of `Batch`, and one `Verdict`. A side that refuses its peer may omit `Hello`. A handover follows.
 #[derive(Serialize, Deserialize)]
 pub(super) enum ControlMessage {
     /// One [`compute_epoch_proof`] for each key that the sender holds.
@@ -30,10 +33,7 @@ pub(super) enum ControlMessage {
     /// Entries of membership logs.
     Batch(Vec<u8>),
     Verdict(Verdict),
-    /// Answers [`Hello::unsent_log`] with the sequence up to which the sender needs nothing.
-    MessageRequest(Option<u64>),
-    /// Entries of a leaver's message log.
-    Messages(Vec<u8>),
+    Handover(HandoverMessage),
     /// Before a mirror's `Hello`: devices of members that have no log, for which to seal secrets.
     Recipients(Vec<DeviceCertificate>),
     /// Epoch secrets for a mirror to store, or that it stored for the peer.
@@ -52,19 +52,29 @@ pub(super) struct Hello {
     pub(super) heads: Vec<BlindedHead>,
     /// The epochs with a held key, and whether that key decrypts or, on a mirror, is in a package.
     pub(super) epochs: Vec<(BlindedId, bool)>,
-    /// The message log of a leaver, if no member has confirmed all of it.
-    pub(super) unsent_log: Option<BlindedId>,
+    /// Whether the sender is a former member or mirror that has messages to pass on.
+    pub(super) is_handing_over: bool,
 }
 
-/// The head of a membership log.
-#[derive(Serialize, Deserialize)]
+/// The head of a log.
+#[derive(Clone, Serialize, Deserialize)]
 pub(super) struct BlindedHead {
     pub(super) log_id: BlindedId,
     pub(super) sequence: u64,
     pub(super) hash: BlindedId,
 }
 
-/// The sender's last message.
+impl BlindedHead {
+    pub(super) fn new(handshake_hash: &Hash, head: &Head) -> Self {
+        Self {
+            log_id: blind_id(handshake_hash, &head.log_id.0),
+            sequence: head.sequence,
+            hash: blind_id(handshake_hash, &head.hash.0),
+        }
+    }
+}
+
+/// The sender's decision about the peer.
 #[derive(Serialize, Deserialize)]
 pub(super) enum Verdict {
     /// The peer is on the roster. These are the keys that it lacks.
@@ -89,6 +99,10 @@ impl ControlMessage {
             _ => Err(DecodeError::Invalid("control protocol version")),
         }
     }
+}
+
+pub(super) fn create_protocol_error(reason: impl std::fmt::Display) -> Error {
+    Error::InvalidArgument(format!("invalid group control message: {reason}"))
 }
 
 /// Computes the hash by which one side binds its identity to this circuit.

@@ -92,10 +92,6 @@ impl App {
             Standing::Active(_, role) => {
                 self.queue_membership_entries(session, &hello)?;
                 self.queue_key_packages(session, &hello, (peer, role))?;
-                if let Some(held_sequence) = session.message_request {
-                    session.is_handover_complete =
-                        self.queue_unsent_messages(session, held_sequence)?;
-                }
                 Verdict::Accepted(self.list_missing_keys(session, &hello, &ledger.roster, role)?)
             }
             _ => {

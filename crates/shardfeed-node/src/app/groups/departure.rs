@@ -3,90 +3,68 @@
 //! A departure voids the user's operations beyond its cut-offs, and this device may lack those of
 //! the user's other devices. It is therefore appended in the control session that delivers it,
 //! after the peer's membership logs have arrived.
-//!
-//! Files travel only between members. While no other node has an attachment of this user, the device
-//! therefore stays a member, and only shows the group as left.
 
-use std::time::Duration;
-
-use shardfeed_core::group::{Claim, Membership, Role};
+use shardfeed_core::group::{Claim, Membership, Role, Standing};
 use shardfeed_core::{GroupId, Topic};
 
 use super::GroupState;
-use crate::app::Timer;
+use super::control::ControlSession;
+use super::control_message::Verdict;
 use crate::{App, Error, Result};
 
-/// How long a leaver that has reached a member waits for a node to keep its attachments.
-const FILE_DELIVERY_TIMEOUT: Duration = Duration::from_secs(600);
-
 impl App {
-    /// Declines an invitation, which removes this user from the group's roster.
+    /// Declines an invitation, which removes this user from the group's roster. An earlier direct
+    /// conversation with the inviter stays. Messages from an earlier membership of the same group
+    /// are deleted, as on leaving.
     pub fn decline_invitation(&mut self, group_id: GroupId) -> Result<()> {
         if self.get_group(group_id)?.state == GroupState::Member {
             return Err(Error::Conflict(format!(
                 "the invitation to group {group_id} was accepted; leave the group instead"
             )));
         }
-        self.leave_group(group_id)
+        self.leave_merged_groups(group_id, |state| {
+            matches!(state, GroupState::Invited | GroupState::Joining)
+        })
     }
 
-    /// Leaves the group on all of this user's devices and deletes its messages from them. It also
-    /// cancels a request to join.
+    /// Leaves the group on all of this user's devices. Each hides its messages at once, and deletes
+    /// them when a remaining member or a mirror holds them. It also cancels a request to join.
     pub fn leave_group(&mut self, group_id: GroupId) -> Result<()> {
+        self.leave_merged_groups(group_id, |_| true)
+    }
+
+    /// Leaves those groups of the conversation `group_id` whose state `is_selected`.
+    fn leave_merged_groups(
+        &mut self,
+        group_id: GroupId,
+        is_selected: fn(GroupState) -> bool,
+    ) -> Result<()> {
         if self.cancel_join_request(group_id)? {
             return Ok(());
         }
         self.get_listed_record(group_id)?;
-        self.list_merged_groups(group_id)
-            .into_iter()
-            .try_for_each(|group_id| self.leave_single_group(group_id))
+        for group_id in self.list_merged_groups(group_id) {
+            if is_selected(self.get_record(group_id)?.state) {
+                self.leave_single_group(group_id)?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Completes the departures that release 0.2.0 postponed.
+    pub(super) fn finish_postponed_departures(&mut self) -> Result<()> {
+        for group_id in self.groups.registry.list_ids() {
+            if self.get_details(group_id)?.has_postponed_departure
+                && self.require_active_device().is_ok()
+            {
+                self.update_details(group_id, |details| details.has_postponed_departure = false)?;
+                self.leave_single_group(group_id)?;
+            }
+        }
+        Ok(())
     }
 
     pub(super) fn leave_single_group(&mut self, group_id: GroupId) -> Result<()> {
-        if self.must_deliver_files(group_id)? {
-            return self.update_details(group_id, |details| details.is_leaving = true);
-        }
-        self.end_membership(group_id)
-    }
-
-    fn must_deliver_files(&mut self, group_id: GroupId) -> Result<bool> {
-        Ok(self.get_record(group_id)?.state == GroupState::Member
-            && self.has_undelivered_files(Topic::Group(group_id))?
-            && self.has_other_member(group_id)?)
-    }
-
-    /// Whether the user left, and this device is still a member to deliver attachments.
-    pub(super) fn is_leaving(&self, group_id: GroupId) -> bool {
-        self.get_details(group_id)
-            .is_ok_and(|details| details.is_leaving)
-    }
-
-    /// Completes a postponed departure if no attachment is left to deliver. Returns whether it did.
-    pub(crate) fn review_postponed_departure(&mut self, group_id: GroupId) -> Result<bool> {
-        let is_due = self.is_leaving(group_id) && !self.must_deliver_files(group_id)?;
-        if is_due {
-            self.end_membership(group_id)?;
-        }
-        Ok(is_due)
-    }
-
-    /// Starts the timeout of a postponed departure, because a member of the group was reached.
-    pub(super) fn start_delivery_timeout(&mut self, group_id: GroupId) {
-        if self.is_leaving(group_id) && self.groups.delivering_ids.insert(group_id) {
-            self.set_timer(Timer::Departures, FILE_DELIVERY_TIMEOUT);
-        }
-    }
-
-    pub(in crate::app) fn handle_departures_timeout(&mut self) -> Result<()> {
-        let mut group_ids = std::mem::take(&mut self.groups.delivering_ids);
-        group_ids.retain(|group_id| self.is_leaving(*group_id));
-        group_ids
-            .into_iter()
-            .try_for_each(|group_id| self.end_membership(group_id))
-    }
-
-    fn end_membership(&mut self, group_id: GroupId) -> Result<()> {
-        self.update_details(group_id, |details| details.is_leaving = false)?;
         let state = self.get_record(group_id)?.state;
         let author = self.get_own_author(group_id)?;
         self.update_record(group_id, |record| {
@@ -111,6 +89,34 @@ impl App {
                 .load_ledger(group_id)?
                 .roster
                 .is_removed(&author.membership))
+    }
+
+    /// Whether the user has left and no member has confirmed this device's last operations.
+    pub(super) fn is_departure_unconfirmed(&self, group_id: GroupId) -> Result<bool> {
+        Ok(self.get_record(group_id)?.state == GroupState::Left
+            && self.has_unconfirmed_writes(&Topic::Group(group_id)))
+    }
+
+    /// Records that another user's device ended `session` with the notice of the departure.
+    pub(super) fn confirm_departure(&mut self, session: &ControlSession) -> Result<()> {
+        let group_id = session.group_id;
+        if !matches!(session.peer_refusal, Some(Verdict::Removed(_)))
+            || !self.is_departure_unconfirmed(group_id)?
+        {
+            return Ok(());
+        }
+        // Only a member that lacks no operation answers anonymously.
+        if let Some(peer) = session.peer
+            && (peer.membership.user_id == self.get_user_id()
+                || !matches!(
+                    self.get_peer_standing(group_id, &peer)?,
+                    Standing::Active(..)
+                ))
+        {
+            return Ok(());
+        }
+        self.clear_unconfirmed(Topic::Group(group_id))?;
+        self.update_group_channels(group_id)
     }
 
     /// Appends the departure, if one is pending and this device has the authority.

@@ -29,8 +29,8 @@ pub(super) struct GroupDetails {
     pub(super) partner_state: super::PartnerState,
     /// Whether the user removed the ended group from this device's list.
     pub(super) is_deleted: bool,
-    /// Whether the user left and the departure waits for the delivery of attachments.
-    pub(super) is_leaving: bool,
+    /// Whether release 0.2.0 postponed the user's departure to deliver attachments.
+    pub(super) has_postponed_departure: bool,
     /// When this device learned of the group.
     pub(super) created_ms: u64,
     /// The last message if it is dated in the future, and when it was first listed.
@@ -54,7 +54,7 @@ impl App {
         let name = self.find_group_name(group_id, ledger);
         let has_ended = self.get_record(group_id)?.has_ended();
         self.update_details(group_id, |details| {
-            details.is_deleted &= has_ended || details.is_leaving;
+            details.is_deleted &= has_ended || details.has_postponed_departure;
             details.name = name;
             details.mirror_ids = mirrors.map(|(membership, _)| membership.user_id).collect();
             details.link_reset_count = roster.get_moderation().count_link_resets();
@@ -109,8 +109,7 @@ impl App {
 
     /// Returns the messages that an admin hid, or `None` if this user does not read the group.
     pub(crate) fn get_hidden_entries(&self, group_id: GroupId) -> Option<&BTreeSet<Hash>> {
-        let is_reader =
-            self.get_record(group_id).ok()?.role != Role::Mirror && !self.is_leaving(group_id);
+        let is_reader = self.get_record(group_id).ok()?.role != Role::Mirror;
         Some(
             &self
                 .get_details(group_id)
@@ -120,9 +119,9 @@ impl App {
         )
     }
 
-    /// Whether an admin of the group hid the message `entry_id`, or the user is leaving it.
+    /// Whether an admin of the group hid the message `entry_id`.
     pub(crate) fn is_entry_hidden(&self, group_id: GroupId, entry_id: &Hash) -> bool {
         self.get_details(group_id)
-            .is_ok_and(|details| details.is_leaving || details.hidden_entries.contains(entry_id))
+            .is_ok_and(|details| details.hidden_entries.contains(entry_id))
     }
 }

@@ -7,6 +7,7 @@ use shardfeed_core::{BlobId, GroupId, Hash, Secret, Topic};
 use shardfeed_store::{ContentEntry, LogKind};
 
 use super::GroupState;
+use crate::app::attachments::Keeper;
 use crate::{App, Result};
 
 /// The keys of the current epoch under which a group's file messages travel.
@@ -46,6 +47,26 @@ impl App {
     /// Returns a value that changes with the group's roster.
     pub(crate) fn get_roster_fingerprint(&self, group_id: GroupId) -> Option<Hash> {
         Some(self.get_record(group_id).ok()?.membership_fingerprint)
+    }
+
+    /// Returns the name under which this member confirms a file of the group.
+    pub(crate) fn get_own_keeper(&self, group_id: GroupId) -> Keeper {
+        self.get_own_author(group_id)
+            .map_or(Keeper::Device, Keeper::Member)
+    }
+
+    /// A removed keeper deletes its copies, also if it is added again later.
+    pub(crate) fn is_keeper_on_roster(
+        &mut self,
+        group_id: GroupId,
+        keeper: Keeper,
+    ) -> Result<bool> {
+        Ok(match keeper {
+            _ if !self.groups.registry.contains(&group_id) => true,
+            Keeper::Mirror(user_id) => self.list_mirror_ids(group_id)?.contains(&user_id),
+            Keeper::Member(author) => self.load_ledger(group_id)?.roster.may_hold_keys(&author),
+            Keeper::Device | Keeper::Relay(_) => true,
+        })
     }
 
     /// Counts the epochs whose messages this device can read.

@@ -19,9 +19,7 @@ impl App {
     /// reaches any member or mirror.
     pub fn join_group(&mut self, group_id: GroupId) -> Result<()> {
         match self.get_listed_record(group_id)?.state {
-            GroupState::Member => {
-                return self.update_details(group_id, |details| details.is_leaving = false);
-            }
+            GroupState::Member => return Ok(()),
             GroupState::Left | GroupState::Excluded => {
                 return Err(Error::Forbidden(format!(
                     "this user's membership of group {group_id} has ended; joining needs a new invitation"

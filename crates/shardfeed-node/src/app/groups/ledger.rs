@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use shardfeed_core::group::{
     Attestation, Author, Claim, CutOff, Membership, Operation, OperationBody, OperationGraph,
-    OperationSource, Roster, VerifiedOperation,
+    OperationSource, Roster, VerifiedOperation, Visibility,
 };
 use shardfeed_core::log::{EntryKind, PayloadHeader};
 use shardfeed_core::replica::Replica;
@@ -59,6 +59,14 @@ impl Ledger {
         self.roster
             .iter_valid_operations(&self.graph)
             .filter(|operation| operation.is_departure())
+    }
+
+    /// Whether `previous` lacks an operation of a device that was neither excluded nor revoked.
+    pub(super) fn has_new_uncut_operation(&self, previous: &Self) -> bool {
+        self.graph.iter().any(|VerifiedOperation { source, .. }| {
+            previous.graph.get(&source.id).is_none()
+                && self.roster.get_visibility(&source.author, &source.log_id) == Visibility::Visible
+        })
     }
 
     /// Whether a member that had left in `previous` leaves again, and an operation becomes void.

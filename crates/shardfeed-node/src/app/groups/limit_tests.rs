@@ -119,7 +119,7 @@ fn fill_session(
         invitation: None,
         heads: Vec::new(),
         epochs: Vec::new(),
-        unsent_log: None,
+        is_handing_over: false,
     };
     [
         CircuitInput::Opened {

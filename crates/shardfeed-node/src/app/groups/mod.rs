@@ -42,7 +42,7 @@ mod shared_state;
 mod views;
 mod visibility;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 use shardfeed_core::batch::InboxCeiling;
 use shardfeed_core::replica::{Origin, TopicChange};
@@ -80,8 +80,6 @@ pub(crate) struct Groups {
     root_watches: root_watches::RootWatches,
     /// When a member starts an epoch, a former member checks its removal or a group restarts.
     deadlines: BTreeMap<GroupId, Instant>,
-    /// The groups whose postponed departure has a timeout running.
-    delivering_ids: BTreeSet<GroupId>,
 }
 
 impl App {
@@ -103,7 +101,8 @@ impl App {
         self.start_mirrors()?;
         self.start_root_watches()?;
         self.start_join_requests()?;
-        self.start_offers()
+        self.start_offers()?;
+        self.finish_postponed_departures()
     }
 
     /// Reacts to `changes` before they are committed. One topic's failure does not skip the others.
@@ -147,6 +146,12 @@ impl App {
             .is_ok_and(|record| record.state == GroupState::Joining)
     }
 
+    /// Counts the users on the roster, mirrors included.
+    pub(crate) fn count_group_members(&self, group_id: GroupId) -> usize {
+        self.get_record(group_id)
+            .map_or(0, |record| record.member_count)
+    }
+
     pub(super) fn awaits_first_sync(&self, group_id: GroupId) -> bool {
         self.get_record(group_id)
             .is_ok_and(|record| !record.has_synced)
@@ -157,7 +162,6 @@ impl App {
             && self.groups.registry.contains(&group_id)
         {
             self.announce_name(group_id, NameUpdate::IfMissing)?;
-            self.start_delivery_timeout(group_id);
         }
         match topic {
             Topic::Group(group_id) if self.awaits_first_sync(group_id) => {

@@ -132,6 +132,7 @@ impl App {
     /// Forgets a group whose channels are closed.
     pub(super) fn delete_record(&mut self, group_id: GroupId) -> Result<()> {
         self.groups.deadlines.remove(&group_id);
+        self.delete_handover_progress(group_id)?;
         self.emit_group_event(group_id);
         self.groups.registry.remove(&mut self.store, group_id)
     }

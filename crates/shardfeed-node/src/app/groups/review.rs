@@ -5,7 +5,7 @@ use std::time::Duration;
 use rand::RngExt;
 use shardfeed_core::codec::encode_value;
 use shardfeed_core::crypto::compute_hash;
-use shardfeed_core::group::{EpochKey, OperationBody, Role, Standing};
+use shardfeed_core::group::{EpochId, EpochKey, OperationBody, Role, Standing};
 use shardfeed_core::replica::{HeadChange, Replica};
 use shardfeed_core::{DeviceId, GroupId, Hash, Topic};
 use shardfeed_store::LogKind;
@@ -33,8 +33,10 @@ impl App {
         if !self.groups.registry.contains(&group_id) {
             return Ok(());
         }
-        self.start_delivery_timeout(group_id);
-        let has_left = self.get_record(group_id)?.state == GroupState::Left;
+        let has_left = self.is_purge_requested(group_id)?;
+        if has_left {
+            self.review_handover(group_id)?;
+        }
         let mut needs_review = false;
         for change in heads {
             match self
@@ -106,22 +108,19 @@ impl App {
             self.announce_message_log(group_id)?;
         }
         self.summarize_details(group_id, &ledger)?;
-        if state == GroupState::Left {
-            self.purge_messages(group_id)?;
-        }
+        self.review_handover(group_id)?;
         if self.get_record(group_id)?.role == Role::Mirror {
             self.review_hosted_group(group_id)?;
         }
         self.update_group_channels(group_id)?;
         self.review_receipts(group_id, &ledger, previous_epoch)?;
         self.review_offers(group_id, &ledger)?;
-        if self.review_postponed_departure(group_id)? {
-            return Ok(());
-        }
         if state == GroupState::Left {
             return Ok(());
         }
-        self.update_group_visibility(group_id)?;
+        if !self.is_purge_requested(group_id)? {
+            self.update_group_visibility(group_id)?;
+        }
         self.review_direct_group(group_id)?;
         if state != GroupState::Excluded
             && self.cancel_join_request(group_id)?
@@ -140,12 +139,31 @@ impl App {
         self.review_revocations(group_id, &ledger)
     }
 
+    /// Discards the receipts of a party that was removed, and renews them in the next epoch.
+    fn review_receipts(
+        &mut self,
+        group_id: GroupId,
+        ledger: &Ledger,
+        previous_epoch: Option<EpochId>,
+    ) -> Result<()> {
+        let record = self.get_record(group_id)?;
+        if record.require_role(Role::Member).is_err() {
+            return Ok(());
+        }
+        if record.current_epoch != previous_epoch {
+            self.renew_receipt(Topic::Group(group_id));
+        }
+        self.reset_receipts_after_removal(group_id, ledger.roster.get_removal_digest())
+    }
+
     /// Opens, updates or closes the control channel and the data subscription.
     pub(super) fn update_group_channels(&mut self, group_id: GroupId) -> Result<()> {
         let record = self.get_record(group_id)?;
         let service = Service::GroupControl(group_id);
-        let needs_control =
-            record.is_active() || record.is_checking_removal || self.is_handing_over(group_id)?;
+        let needs_verdict = record.is_active()
+            || record.is_checking_removal
+            || self.is_departure_unconfirmed(group_id)?;
+        let needs_control = needs_verdict || self.is_handing_over(group_id)?;
         let mut actions = vec![if needs_control && self.is_device_linked() {
             Action::SetService {
                 service,
@@ -181,7 +199,7 @@ impl App {
         actions
             .into_iter()
             .for_each(|action| self.push_action(action));
-        if !needs_control {
+        if !needs_verdict {
             return self.schedule_removal_check(group_id);
         }
         if needs_epoch && self.is_device_linked() {
@@ -317,7 +335,11 @@ impl GroupRecord {
     /// Devices with equal digests have nothing to exchange on the control channel.
     /// Each non-member needs a verdict of its own, so its digest is unique.
     fn compute_control_digest(&self, device_id: DeviceId) -> Hash {
-        let applicant = (self.state != GroupState::Member).then_some(device_id);
+        let applicant = (self.state != GroupState::Member).then_some((
+            device_id,
+            self.state,
+            self.removal_check_count,
+        ));
         let epoch_ids: Vec<_> = self.keys.iter().map(|(epoch_id, _)| epoch_id).collect();
         compute_hash(
             "shardfeed v1 control digest",

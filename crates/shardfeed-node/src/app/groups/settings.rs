@@ -97,9 +97,6 @@ impl App {
     /// Fails if only admins may post in the group and this user is not one.
     pub(crate) fn require_posting_right(&mut self, group_id: GroupId) -> Result<()> {
         self.review_changed_roster(group_id)?;
-        if self.is_leaving(group_id) {
-            return Err(Reason::LeftGroup.to_error(format!("this user left group {group_id}")));
-        }
         let record = self.get_record(group_id)?;
         record.require_role(Role::Member)?;
         if self.get_details(group_id)?.only_admins_post && record.role != Role::Admin {

@@ -1,6 +1,5 @@
 //! Queries about groups and their members.
 
-use std::borrow::Cow;
 use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
@@ -46,7 +45,8 @@ pub enum WaitingFor {
     Key,
     /// The earlier messages have not arrived.
     History,
-    /// What was written here is stored on no other device.
+    /// What was written here is stored on no other device. After leaving: no remaining member or
+    /// mirror has confirmed the messages, so this device keeps them hidden.
     Delivery,
     /// The issuer of a group link has not answered the request to join.
     Approval,
@@ -135,10 +135,7 @@ impl App {
         if let Some(view) = self.groups.sent_requests.get_view(group_id) {
             return Ok(view);
         }
-        let mut record = Cow::Borrowed(self.get_listed_record(group_id)?);
-        if self.is_leaving(group_id) {
-            record.to_mut().state = GroupState::Left;
-        }
+        let record = self.get_listed_record(group_id)?;
         let (descriptor, details) = (&record.descriptor, self.get_details(group_id)?);
         let direct_user_id = match descriptor.kind {
             GroupKind::Direct(partner) if descriptor.founder == record.membership.user_id => {
@@ -155,7 +152,7 @@ impl App {
             member_count: record.member_count - record.mirror_count,
             mirror_count: details.mirror_ids.len(),
             mirror_ids: details.mirror_ids.clone(),
-            waiting_for: self.find_waiting_reason(group_id, &record),
+            waiting_for: self.find_waiting_reason(group_id, record),
             inviter_name: details.inviter_name.clone(),
             role: has_role.then(|| record.role.into()),
             can_invite: record.state == GroupState::Member
@@ -186,7 +183,9 @@ impl App {
         let is_unsent =
             record.member_count > 1 && self.has_unconfirmed_writes(&Topic::Group(group_id));
         match record.state {
-            GroupState::Left if self.is_leaving(group_id) => Some(WaitingFor::Delivery),
+            GroupState::Left | GroupState::Excluded if self.awaits_purge(group_id) => {
+                Some(WaitingFor::Delivery)
+            }
             GroupState::Joining => Some(WaitingFor::Admission),
             GroupState::Member if lacks_key => Some(WaitingFor::Key),
             GroupState::Member if !record.has_synced => Some(WaitingFor::History),

@@ -13,6 +13,9 @@ use shardfeed_store::{LogKind, LogRow};
 
 use crate::{App, Result};
 
+/// The ids of the group logs that this device wrote and then deleted.
+const DELETED_LOGS_NAMESPACE: &str = "deleted own logs/v1";
+
 /// Caches the shards and logs of the current generation in each topic.
 pub(super) type WrittenLogs = BTreeMap<Topic, BTreeSet<LogId>>;
 
@@ -35,6 +38,26 @@ impl App {
         self.identity.written_logs.clear();
         self.identity.is_rolled_back = true;
         self.save_identity()
+    }
+
+    /// Remembers the logs of `topic` that this device wrote, before they are deleted. Peers keep
+    /// them, so writing one again from its start would fork it.
+    pub(crate) fn mark_own_logs_deleted(&mut self, topic: &Topic) -> Result<()> {
+        for log in self.store.list_author_logs(topic, &self.get_user_id())? {
+            if log.head.sequence > 0 && self.is_in_current_generation(&log)? {
+                self.store
+                    .put_value(DELETED_LOGS_NAMESPACE, &log.head.log_id.0, &())?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Whether [`Self::mark_own_logs_deleted`] has marked `log_id`.
+    pub(crate) fn is_own_log_deleted(&self, log_id: &LogId) -> Result<bool> {
+        let mark = self
+            .store
+            .get_value::<()>(DELETED_LOGS_NAMESPACE, &log_id.0)?;
+        Ok(mark.is_some())
     }
 
     pub(super) fn detect_rollback(&mut self, change: &TopicChange) -> Result<()> {

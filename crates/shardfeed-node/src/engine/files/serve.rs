@@ -240,7 +240,8 @@ impl Engine {
         let keeper = match codec.audience {
             Audience::Mirrors(_) => Keeper::Mirror(self.app.get_user_id()),
             Audience::Public if self.app.config.is_relay => Keeper::Relay(self.get_peer_key()),
-            _ => Keeper::Device,
+            Audience::Members(group_id) => self.app.get_own_keeper(group_id),
+            Audience::Public => Keeper::Device,
         };
         self.files
             .routes

@@ -25,7 +25,8 @@ fn joining_and_leaving_apply_to_every_device() {
     fixture.assert_agreement(&[FOUNDER, first, second]);
     fixture.call(first, App::leave_group);
     fixture.wait_for_state(second, GroupState::Left);
-    assert_eq!(fixture.count_ciphertexts(second), 0);
+    assert!(fixture.list_entries(second).is_empty());
+    fixture.wait_for_value(0, |fixture| fixture.count_ciphertexts(second));
     fixture.assert_agreement(&[FOUNDER]);
     fixture.wait_for_texts(FOUNDER, &["second device"]);
 }

@@ -16,15 +16,15 @@ use shardfeed_store::BlobArea;
 
 use super::fixture::{DELIVERY_TIMEOUT, FOUNDER, Fixture, LEFT_RELAY, RIGHT_RELAY};
 
-const PHOTO_BYTES: usize = 200_000;
+pub(super) const PHOTO_BYTES: usize = 200_000;
 
 #[derive(Clone, Copy, PartialEq)]
-enum Visibility {
+pub(super) enum Visibility {
     Public,
     Group,
 }
 
-struct Attachment {
+pub(super) struct Attachment {
     visibility: Visibility,
     entry_id: Hash,
     blob_id: BlobId,
@@ -33,7 +33,12 @@ struct Attachment {
 
 impl Fixture {
     /// Files of equal `size` are equal.
-    fn attach_file(&mut self, node: NodeIndex, visibility: Visibility, size: usize) -> Attachment {
+    pub(super) fn attach_file(
+        &mut self,
+        node: NodeIndex,
+        visibility: Visibility,
+        size: usize,
+    ) -> Attachment {
         let mut content = vec![0; size];
         SeededRng::seed_from_u64(size as u64).fill_bytes(&mut content);
         let group_id = (visibility == Visibility::Group).then_some(self.group_id);
@@ -73,13 +78,17 @@ impl Fixture {
         node
     }
 
-    fn add_left_mirror(&mut self) {
+    pub(super) fn add_left_mirror(&mut self) {
         self.call_with_user(FOUNDER, App::add_mirror, LEFT_RELAY);
         self.wait_for_state(LEFT_RELAY, GroupState::Member);
     }
 
     /// Returns `None` if `node` does not show the entry.
-    fn read_stored_elsewhere(&mut self, node: NodeIndex, file: &Attachment) -> Option<bool> {
+    pub(super) fn read_stored_elsewhere(
+        &mut self,
+        node: NodeIndex,
+        file: &Attachment,
+    ) -> Option<bool> {
         let timeline = self.call(node, |app, group_id| {
             let group_id = (file.visibility == Visibility::Group).then_some(group_id);
             app.list_timeline(
@@ -98,7 +107,7 @@ impl Fixture {
     }
 
     #[track_caller]
-    fn wait_until_stored(&mut self, node: NodeIndex, file: &Attachment) {
+    pub(super) fn wait_until_stored(&mut self, node: NodeIndex, file: &Attachment) {
         self.wait_for_value(Some(true), |fixture| {
             fixture.read_stored_elsewhere(node, file)
         });
@@ -120,7 +129,7 @@ impl Fixture {
     }
 
     #[track_caller]
-    fn assert_readable(&mut self, node: NodeIndex, file: &Attachment) {
+    pub(super) fn assert_readable(&mut self, node: NodeIndex, file: &Attachment) {
         self.wait_for_value(true, |fixture| {
             fixture.read_stored_elsewhere(node, file).is_some()
         });
@@ -132,13 +141,13 @@ impl Fixture {
     }
 
     #[track_caller]
-    fn wait_until_files_deleted(&mut self, nodes: &[NodeIndex]) {
+    pub(super) fn wait_until_files_deleted(&mut self, nodes: &[NodeIndex]) {
         for node in nodes {
             self.wait_for_value(0, |fixture| fixture.get_file_bytes(*node));
         }
     }
 
-    fn limit_link(&mut self, node: NodeIndex, kbit_per_second: u64) {
+    pub(super) fn limit_link(&mut self, node: NodeIndex, kbit_per_second: u64) {
         let conditions = PathConditions {
             delay: Duration::from_millis(300),
             bytes_per_second: kbit_per_second * 125,

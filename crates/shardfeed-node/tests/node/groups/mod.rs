@@ -10,6 +10,7 @@ mod devices;
 mod files;
 mod first_page;
 mod fixture;
+mod handover;
 mod history;
 mod inboxes;
 mod lan_sharing;

@@ -1,222 +1,294 @@
-//! Delivers the messages and operations that a device had not sent when its user left.
+//! The handover: a former member or mirror passes on what it holds before it deletes anything.
 //!
-//! A leaver has no data channel. It keeps its own message log, without showing it, and keeps the
-//! control channel open until a device of another member holds all that it wrote.
+//! It may hold the only copy of any author's messages, because their authors delete theirs on
+//! leaving. It has no data channel, so it keeps the control channel open and offers its logs and
+//! files there, until a remaining member or a mirror confirms all of them.
 
-use shardfeed_core::group::{Author, Standing, Visibility};
-use shardfeed_core::replica::{LogRequest, Origin, Replica};
-use shardfeed_core::{GroupId, Selection, Topic};
-use shardfeed_store::{LogKind, LogRow};
+mod files;
+mod message;
+mod receiver;
+mod sender;
 
+use serde::{Deserialize, Serialize};
+use shardfeed_core::group::{Author, Role, Roster, Visibility};
+use shardfeed_core::{DeviceId, GroupId, LogId, Selection, Topic, UserId};
+use shardfeed_store::LogKind;
+
+pub(super) use self::message::HandoverMessage;
+use self::receiver::Receiver;
+use self::sender::Sender;
 use super::GroupState;
-use super::control::{ControlSession, MAX_SESSION_BUFFER_BYTES};
-use super::control_message::{BlindedId, ControlMessage, blind_id};
-use super::control_verdict::BATCH_TARGET_BYTES;
-use crate::{App, Error, Result};
+use super::control::ControlSession;
+use super::control_message::{ControlMessage, create_protocol_error};
+use crate::app::identity::DeviceState;
+use crate::{App, Reason, Result};
+
+const PROGRESS_NAMESPACE: &str = "handovers/v1";
+
+/// The durable state of a handover. It is deleted when the device becomes a member again.
+#[derive(Clone, Copy, Default, PartialEq, Serialize, Deserialize)]
+struct Progress {
+    /// Whether the user left. The messages then stay hidden, also after a new invitation.
+    is_purge_requested: bool,
+    is_complete: bool,
+    /// Whether it is complete because every member has left.
+    is_group_empty: bool,
+    /// A linked device that confirmed everything.
+    linked_holder: Option<DeviceId>,
+}
+
+/// The handover in one control session.
+#[derive(Default)]
+pub(super) enum Handover {
+    #[default]
+    None,
+    Sending(Box<Sender>),
+    Receiving(Receiver),
+    /// The peer holds everything up to this position of the group's topic.
+    Confirmed(u64),
+    /// The peer stated that no member remains.
+    GroupEmpty,
+    /// Messages that were in flight are ignored.
+    Ended,
+}
+
+impl Handover {
+    pub(super) fn is_in_progress(&self) -> bool {
+        matches!(self, Self::Sending(_) | Self::Receiving(_))
+    }
+}
+
+/// Returns the last sequence of the message log `log_id` that members show.
+fn find_shown_limit(roster: &Roster, author: &Author, log_id: &LogId) -> u64 {
+    let cut_off = match roster.get_visibility(author, log_id) {
+        Visibility::Visible => u64::MAX,
+        Visibility::Until(cut_off) => cut_off.sequence,
+        Visibility::Hidden => 0,
+    };
+    let witnessed = roster.get_moderation().get_witnessed_prefixes(log_id);
+    let sequences = witnessed.iter().map(|prefix| prefix.sequence);
+    sequences.fold(cut_off, u64::max)
+}
+
+/// Iterates over the users on `roster` that are neither mirrors nor among `leaver_ids`.
+fn iter_remaining_members(roster: &Roster, leaver_ids: &[UserId]) -> impl Iterator<Item = UserId> {
+    roster
+        .iter_members()
+        .filter(|(_, role)| *role != Role::Mirror)
+        .map(|(membership, _)| membership.user_id)
+        .filter(|user_id| !leaver_ids.contains(user_id))
+}
 
 impl App {
-    /// Discards the receipts of a party that was removed, and renews them in the next epoch.
-    pub(super) fn review_receipts(
-        &mut self,
-        group_id: GroupId,
-        ledger: &super::ledger::Ledger,
-        previous_epoch: Option<shardfeed_core::group::EpochId>,
-    ) -> Result<()> {
-        let record = self.get_record(group_id)?;
-        if record
-            .require_role(shardfeed_core::group::Role::Member)
-            .is_err()
-        {
-            return Ok(());
+    /// Deletes this device's messages and files of a group that the user has left, without waiting
+    /// for a member to take them. Those that no other node holds are lost.
+    pub fn discard_group(&mut self, group_id: GroupId) -> Result<()> {
+        self.get_record(group_id)?;
+        let mut group_ids = self.list_merged_groups(group_id);
+        group_ids.retain(|group_id| self.is_purge_requested(*group_id).unwrap_or(false));
+        if group_ids.is_empty() {
+            return Err(Reason::ChatNotEnded.to_error(format!(
+                "this user has not left group {group_id}; leave it first"
+            )));
         }
-        if record.current_epoch != previous_epoch {
-            self.renew_receipt(Topic::Group(group_id));
-        }
-        self.reset_receipts_after_removal(group_id, ledger.roster.get_removal_digest())
-    }
-
-    /// Counts the users on the roster, mirrors included.
-    pub(crate) fn count_group_members(&self, group_id: GroupId) -> usize {
-        self.get_record(group_id)
-            .map_or(0, |record| record.member_count)
-    }
-
-    /// Deletes the messages of a group that the user left, except this device's unsent ones.
-    pub(super) fn purge_messages(&mut self, group_id: GroupId) -> Result<()> {
-        let topic = Topic::Group(group_id);
-        if !self.has_other_member(group_id)? {
-            self.clear_unconfirmed(topic)?;
-        }
-        if self.has_unconfirmed_writes(&topic)
-            && let Some(mut unsent) = self.find_unsent_log(group_id)?
-        {
-            for log in self.store.list_logs_of_kind(&topic, LogKind::Group)? {
-                if log.key != unsent.key {
-                    self.store.delete_log(&log)?;
-                }
-            }
-            return Ok(self.store.set_visible_limit(&mut unsent, Some(0))?);
-        }
-        self.purge_unselected(topic, Some(&Selection::Membership))
-    }
-
-    pub(super) fn has_other_member(&mut self, group_id: GroupId) -> Result<bool> {
-        let (ledger, user_id) = (self.load_ledger(group_id)?, self.get_user_id());
-        Ok(ledger
-            .roster
-            .iter_members()
-            .any(|(membership, _)| membership.user_id != user_id))
-    }
-
-    /// Whether the user has left and no member has confirmed all that this device wrote.
-    pub(super) fn is_handing_over(&self, group_id: GroupId) -> Result<bool> {
-        Ok(self.get_record(group_id)?.state == GroupState::Left
-            && self.has_unconfirmed_writes(&Topic::Group(group_id)))
-    }
-
-    /// Returns this device's message log if the user has left and it awaits delivery.
-    pub(super) fn find_unsent_log(&self, group_id: GroupId) -> Result<Option<LogRow>> {
-        if self.get_record(group_id)?.state != GroupState::Left {
-            return Ok(None);
-        }
-        let log = self.find_message_log(group_id, &self.get_own_author(group_id)?)?;
-        Ok(log.filter(|log| log.head.sequence > 0))
-    }
-
-    /// Returns the newest message log of `author`, which has several only after a restore.
-    fn find_message_log(&self, group_id: GroupId, author: &Author) -> Result<Option<LogRow>> {
-        let mut logs = self
-            .store
-            .list_author_logs(&Topic::Group(group_id), &author.membership.user_id)?;
-        logs.sort_by_key(|log| log.position);
-        while let Some(log) = logs.pop() {
-            if log.kind == LogKind::Group && self.get_log_author(&log)? == *author {
-                return Ok(Some(log));
-            }
-        }
-        Ok(None)
-    }
-
-    /// Returns the [`ControlMessage::MessageRequest`], if any, for a leaver that offers the log with
-    /// the blinded id `offer`. `u64::MAX` declines the offer.
-    pub(super) fn answer_handover(
-        &mut self,
-        session: &ControlSession,
-        peer: &Author,
-        offer: BlindedId,
-    ) -> Result<Option<Option<u64>>> {
-        let group_id = session.group_id;
-        if self.get_record(group_id)?.state != GroupState::Member
-            || peer.membership.user_id == self.get_user_id()
-        {
-            return Ok(None);
-        }
-        let logs = self
-            .store
-            .list_author_logs(&Topic::Group(group_id), &peer.membership.user_id)?;
-        let log = logs
-            .iter()
-            .find(|log| blind_id(&session.handshake_hash, &log.head.log_id.0) == offer);
-        let roster = &self.load_ledger(group_id)?.roster;
-        let is_accepted = match self.get_peer_standing(group_id, peer)? {
-            Standing::Active(..) => true,
-            Standing::Unknown => return Ok(None),
-            Standing::Revoked => false,
-            Standing::Removed(_) => {
-                roster.get_visibility(peer, &Default::default()) == Visibility::Visible
-            }
-        };
-        let held_sequence = match log {
-            Some(log) if is_accepted && log.fork_sequence.is_none() => Some(log.head.sequence),
-            None if is_accepted => None,
-            _ => Some(u64::MAX),
-        };
-        Ok(Some(held_sequence))
-    }
-
-    /// Queues the unsent messages after `held_sequence`, as far as the peer buffers them. Returns
-    /// whether the peer needs none.
-    pub(super) fn queue_unsent_messages(
-        &mut self,
-        session: &mut ControlSession,
-        held_sequence: Option<u64>,
-    ) -> Result<bool> {
-        let unsent = self.find_unsent_log(session.group_id)?;
-        let Some(log) = unsent.filter(|log| Some(log.head.sequence) > held_sequence) else {
-            return Ok(true);
-        };
-        let request = LogRequest {
-            log_id: log.head.log_id,
-            remote_sequence: held_sequence,
-        };
-        let mut export = self
-            .store
-            .start_export(&log.topic.into(), vec![request], true)?;
-        let mut queued_bytes = 0;
-        while queued_bytes < MAX_SESSION_BUFFER_BYTES / 2
-            && let Some(batch) = self.store.export_batch(&mut export, BATCH_TARGET_BYTES)?
-        {
-            queued_bytes += batch.len();
-            session.outgoing.push_back(ControlMessage::Messages(batch));
-        }
-        Ok(false)
-    }
-
-    /// Imports a leaver's `batches`, which may change only logs of its own user.
-    pub(super) fn import_handover(
-        &mut self,
-        group_id: GroupId,
-        peer: &Author,
-        origin: Origin,
-        batches: &[Vec<u8>],
-    ) -> Result<()> {
-        let topic = Topic::Group(group_id);
-        let previous_position = self.store.read_cursor().position;
-        self.store.run_atomically(|store| {
-            for batch in batches {
-                store.import_batch(&topic.into(), batch, origin)?;
-            }
-            let is_foreign = |log: &LogRow| {
-                log.position > previous_position
-                    && (log.author != peer.membership.user_id || log.kind == LogKind::Membership)
-            };
-            match store.list_topic_logs(&topic)?.into_iter().find(is_foreign) {
-                Some(log) => Err(Error::Forbidden(format!(
-                    "a leaver's messages change log {}, which is not its message log",
-                    log.head.log_id
-                ))),
-                None => Ok(()),
-            }
+        group_ids.into_iter().try_for_each(|group_id| {
+            self.update_progress(group_id, |progress| progress.is_complete = true)?;
+            self.review_group(group_id)
         })
     }
 
-    /// Deletes the messages that `session` has shown another member to hold, and ends the handover
-    /// once such a member has answered with the notice of the departure.
-    pub(super) fn review_handover(
+    /// Whether the membership has ended and no remaining holder has confirmed this device's copy.
+    pub(super) fn is_handing_over(&self, group_id: GroupId) -> Result<bool> {
+        Ok(!self.get_record(group_id)?.is_active()
+            && !self.is_own_devices_group(group_id)
+            && !self.read_progress(group_id)?.is_complete
+            && !self
+                .store
+                .list_logs_of_kind(&Topic::Group(group_id), LogKind::Group)?
+                .is_empty())
+    }
+
+    /// Whether the group's messages are deleted after the handover. An excluded user keeps them.
+    pub(super) fn is_purge_requested(&self, group_id: GroupId) -> Result<bool> {
+        let record = self.get_record(group_id)?;
+        Ok(match record.state {
+            GroupState::Member => false,
+            GroupState::Left => true,
+            GroupState::Excluded if record.role == Role::Mirror => true,
+            _ => self.read_progress(group_id)?.is_purge_requested,
+        })
+    }
+
+    /// Whether this device keeps the group's messages only to hand them over.
+    pub(super) fn awaits_purge(&self, group_id: GroupId) -> bool {
+        self.is_purge_requested(group_id).unwrap_or(false)
+            && self.is_handing_over(group_id).unwrap_or(false)
+    }
+
+    /// Hides the messages of a group that the user left, and deletes them after the handover.
+    pub(super) fn review_handover(&mut self, group_id: GroupId) -> Result<()> {
+        let topic = Topic::Group(group_id);
+        match self.get_record(group_id)?.state {
+            GroupState::Member => return self.delete_handover_progress(group_id),
+            GroupState::Joining => return Ok(()),
+            _ => {}
+        }
+        let is_purge_requested = self.is_purge_requested(group_id)?;
+        let is_last_member = self.is_last_member(group_id)?;
+        self.update_progress(group_id, |progress| {
+            progress.is_purge_requested = is_purge_requested;
+            progress.is_complete |= is_last_member;
+        })?;
+        if is_last_member || self.read_progress(group_id)?.is_group_empty {
+            self.clear_unconfirmed(topic)?;
+        }
+        // A removed mirror deletes the whole group, with its record.
+        let record = self.get_record(group_id)?;
+        if !is_purge_requested
+            || (record.state, record.role) == (GroupState::Excluded, Role::Mirror)
+        {
+            return Ok(());
+        }
+        if !self.is_handing_over(group_id)? {
+            return self.purge_unselected(topic, Some(&Selection::Membership));
+        }
+        for mut log in self.store.list_logs_of_kind(&topic, LogKind::Group)? {
+            self.store.set_visible_limit(&mut log, Some(0))?;
+        }
+        Ok(())
+    }
+
+    /// Whether the roster has no other member. Until the departure is appended, another device of
+    /// the user may have added one.
+    fn is_last_member(&mut self, group_id: GroupId) -> Result<bool> {
+        let ledger = self.load_ledger(group_id)?;
+        if iter_remaining_members(&ledger.roster, &[self.get_user_id()])
+            .next()
+            .is_some()
+        {
+            return Ok(false);
+        }
+        let mut devices = self.list_devices()?.into_iter();
+        Ok(!self.is_departure_pending(group_id)?
+            || devices.all(|device| device.is_local || device.state != DeviceState::Live))
+    }
+
+    /// Handles a handover message of the session's `peer`.
+    pub(super) fn handle_handover_message(
         &mut self,
-        session: &ControlSession,
-        has_notice: bool,
+        session: &mut ControlSession,
+        peer: &Author,
+        message: HandoverMessage,
     ) -> Result<()> {
-        let (group_id, topic) = (session.group_id, Topic::Group(session.group_id));
+        let has_verdicts = session.has_both_verdicts();
+        session.handover = match (std::mem::take(&mut session.handover), message) {
+            (Handover::None, HandoverMessage::Ready) => Handover::Sending(Box::default()),
+            (Handover::None, HandoverMessage::GroupEmpty) => Handover::GroupEmpty,
+            (Handover::Sending(sender), message) => sender.handle_message(message)?,
+            (Handover::Ended, _) | (Handover::Receiving(_), HandoverMessage::Cancel) => {
+                Handover::Ended
+            }
+            (Handover::Receiving(mut receiver), message) if has_verdicts => {
+                let answer = receiver.handle_message(self, session, peer, message)?;
+                let is_last = matches!(answer, Some(HandoverMessage::Receipt { .. }));
+                session
+                    .outgoing
+                    .extend(answer.map(ControlMessage::Handover));
+                if is_last {
+                    Handover::Ended
+                } else {
+                    Handover::Receiving(receiver)
+                }
+            }
+            _ => return Err(create_protocol_error("the handover has not started")),
+        };
+        Ok(())
+    }
+
+    /// Queues the sender's next message, if it has one.
+    pub(super) fn poll_handover(&mut self, session: &mut ControlSession) -> Result<()> {
+        session.handover = match std::mem::take(&mut session.handover) {
+            Handover::Sending(mut sender) => {
+                let message = sender.poll_message(self, session)?;
+                let is_cancelled = matches!(message, Some(HandoverMessage::Cancel));
+                session
+                    .outgoing
+                    .extend(message.map(ControlMessage::Handover));
+                if is_cancelled {
+                    Handover::Ended
+                } else {
+                    Handover::Sending(sender)
+                }
+            }
+            other => other,
+        };
+        Ok(())
+    }
+
+    /// Records what the peer of a `session` that has ended confirmed.
+    pub(super) fn finish_handover(&mut self, session: &ControlSession) -> Result<()> {
+        let group_id = session.group_id;
         if !self.is_handing_over(group_id)? {
             return Ok(());
         }
-        if session.is_handover_complete {
-            self.purge_unselected(topic, Some(&Selection::Membership))?;
-        }
-        // Only a member that lacks no operation answers anonymously.
-        let is_member = match session.peer {
-            Some(peer) => {
-                matches!(
-                    self.get_peer_standing(group_id, &peer)?,
-                    Standing::Active(..)
-                ) && peer.membership.user_id != self.get_user_id()
-            }
-            None => true,
+        let Some((peer, role)) = self.find_current_peer(session)? else {
+            return Ok(());
         };
-        if has_notice && is_member && self.find_unsent_log(group_id)?.is_none() {
-            self.clear_unconfirmed(topic)?;
+        let position = self.store.read_topic_position(&Topic::Group(group_id))?;
+        let has_changed = self.update_progress(group_id, |progress| match session.handover {
+            Handover::GroupEmpty => (progress.is_complete, progress.is_group_empty) = (true, true),
+            // A linked device may already be revoked, and then passes nothing on.
+            Handover::Confirmed(confirmed_position) if confirmed_position == position => {
+                progress.is_complete = role == Role::Mirror
+                    || session.is_peer_primary
+                    || *progress.linked_holder.get_or_insert(peer.device_id) != peer.device_id;
+            }
+            _ => {}
+        })?;
+        if has_changed {
+            self.review_group(group_id)?;
         }
-        self.update_group_channels(group_id)
+        Ok(())
+    }
+
+    /// Returns the session's peer and its role, if it is on this device's roster and not barred.
+    fn find_current_peer(&mut self, session: &ControlSession) -> Result<Option<(Author, Role)>> {
+        let Some(peer) = session.peer else {
+            return Ok(None);
+        };
+        let role = self.find_recipient_role(session.group_id, &peer)?;
+        Ok(role.map(|role| (peer, role)))
+    }
+
+    pub(super) fn delete_handover_progress(&mut self, group_id: GroupId) -> Result<()> {
+        self.update_progress(group_id, |progress| *progress = Progress::default())
+            .map(drop)
+    }
+
+    fn read_progress(&self, group_id: GroupId) -> Result<Progress> {
+        let progress = self.store.get_value(PROGRESS_NAMESPACE, &group_id.0)?;
+        Ok(progress.unwrap_or_default())
+    }
+
+    /// Applies `update`, and returns whether the progress changed.
+    fn update_progress(
+        &mut self,
+        group_id: GroupId,
+        update: impl FnOnce(&mut Progress),
+    ) -> Result<bool> {
+        let previous = self.read_progress(group_id)?;
+        let mut progress = previous;
+        update(&mut progress);
+        if progress == previous {
+            return Ok(false);
+        }
+        if progress == Progress::default() {
+            self.store.delete_value(PROGRESS_NAMESPACE, &group_id.0)?;
+        } else {
+            self.store
+                .put_value(PROGRESS_NAMESPACE, &group_id.0, &progress)?;
+        }
+        self.emit_group_event(group_id);
+        Ok(true)
     }
 }

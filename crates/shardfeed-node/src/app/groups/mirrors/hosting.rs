@@ -333,6 +333,7 @@ impl App {
             };
             match record.state {
                 _ if record.role != Role::Mirror => self.release_hosted_group(group_id)?,
+                _ if self.is_handing_over(group_id)? => {}
                 GroupState::Left => self.release_hosted_group(group_id)?,
                 GroupState::Excluded => self.delete_hosted_group(group_id)?,
                 GroupState::Member if record.member_count == record.mirror_count => {

@@ -134,6 +134,20 @@ impl App {
             .map_err(StoreError::from)?)
     }
 
+    /// Lists the epochs whose secrets this mirror stores sealed to a device of `user_id`.
+    pub(in crate::app::groups) fn list_packaged_epochs(
+        &self,
+        group_id: GroupId,
+        user_id: UserId,
+    ) -> Result<BTreeSet<EpochId>> {
+        let name = build_record_name(compute_partition(&user_id));
+        let packages = self.read_key_packages(group_id, &name)?.into_iter();
+        Ok(packages
+            .filter(|package| package.ciphertext.has_recipient(&user_id.0))
+            .flat_map(|package| package.epoch_ids)
+            .collect())
+    }
+
     /// Certifies the live devices of members that have no log in the group, such as those of
     /// invitees. Only a relay holds their roots.
     pub(in crate::app::groups) fn certify_unseen_devices(

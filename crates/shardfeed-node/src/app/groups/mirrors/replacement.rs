@@ -162,7 +162,6 @@ impl App {
         for (group_id, record) in self.groups.registry.iter() {
             if record.state == GroupState::Member
                 && record.role != Role::Mirror
-                && !self.is_leaving(group_id)
                 && self.is_listed(group_id)?
             {
                 chats.push((group_id, record.role));

@@ -1,0 +1,68 @@
+//! The messages of a handover.
+
+use serde::{Deserialize, Serialize};
+use shardfeed_core::blob::Block;
+use shardfeed_core::{BlobId, LogId};
+
+use crate::app::groups::control_message::{BlindedHead, BlindedId};
+
+/// The receiver sends `Ready` or `GroupEmpty` before its verdict. After both verdicts the sender
+/// repeats `Offer`, which `Request` answers, and the requested data. `Finish` and `Receipt` end it.
+#[derive(Serialize, Deserialize)]
+pub(in crate::app::groups) enum HandoverMessage {
+    /// The receiver is a member or a mirror.
+    Ready,
+    /// Every member other than the sender's user has left.
+    GroupEmpty,
+    Offer(Vec<Item>),
+    /// What the receiver lacks of the last offer.
+    Request(Vec<Gap>),
+    /// A batch of the offered log with this index.
+    Entries(usize, Vec<u8>),
+    /// A sealed block of the offered file with this index.
+    Block(usize, Block, Vec<u8>),
+    /// Everything was offered. These are the epochs whose secrets the sender holds.
+    Finish(Vec<BlindedId>),
+    /// The sender does not hand over to this receiver now.
+    Cancel,
+    /// Whether the receiver has committed everything. A negative receipt may come at any time.
+    Receipt {
+        is_complete: bool,
+    },
+}
+
+/// Something that the sender holds.
+#[derive(Serialize, Deserialize)]
+pub(in crate::app::groups) enum Item {
+    Log(BlindedHead),
+    /// A fork proof or a branch of a message log.
+    Marker(BlindedHead),
+    File(OfferedFile),
+}
+
+/// An attachment of the entry at `sequence` of `log_id`.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(in crate::app::groups) struct OfferedFile {
+    pub(super) log_id: LogId,
+    pub(super) sequence: u64,
+    /// The id under which a mirror stores it.
+    pub(super) sealed_id: BlobId,
+    pub(super) size: u64,
+}
+
+/// The part of an offered item that the receiver lacks. It names nothing beyond the offer.
+#[derive(Serialize, Deserialize)]
+pub(in crate::app::groups) struct Gap {
+    pub(super) item_index: usize,
+    pub(super) start: GapStart,
+}
+
+#[derive(Serialize, Deserialize)]
+pub(super) enum GapStart {
+    /// The receiver lacks the log, or holds another branch of it.
+    FirstEntry,
+    /// The receiver's head has this sequence and hash.
+    AfterEntry(u64, BlindedId),
+    /// The receiver holds the file up to this byte.
+    Offset(u64),
+}

@@ -1,0 +1,309 @@
+//! Former members and mirrors pass on what they hold before they delete it.
+
+use std::time::Duration;
+
+use rand::SeedableRng;
+use rand::distr::{Alphanumeric, SampleString};
+use shardfeed_core::SeededRng;
+use shardfeed_node::app::feed::{PageRequest, TimelineQuery};
+use shardfeed_node::app::groups::{GroupState, WaitingFor};
+use shardfeed_node::testing::NodeIndex;
+use shardfeed_node::{App, Error, Reason};
+
+use super::devices::revoke_device;
+use super::files::{PHOTO_BYTES, Visibility};
+use super::fixture::{DELIVERY_TIMEOUT, FOUNDER, Fixture, LEFT_RELAY, RIGHT_RELAY};
+
+impl Fixture {
+    #[track_caller]
+    fn wait_until_purged(&mut self, node: NodeIndex) {
+        self.wait_for_value(0, |fixture| fixture.count_ciphertexts(node));
+    }
+
+    /// Asserts that after the delivery timeout `node` still keeps the messages, and shows none.
+    #[track_caller]
+    fn assert_handing_over(&mut self, node: NodeIndex) {
+        self.network.run_for(DELIVERY_TIMEOUT);
+        assert_ne!(self.count_ciphertexts(node), 0);
+        assert_eq!(self.list_entries(node).len(), 0);
+        assert_eq!(
+            self.get_view(node).unwrap().waiting_for,
+            Some(WaitingFor::Delivery)
+        );
+    }
+
+    fn is_last_message_stored(&mut self, node: NodeIndex) -> bool {
+        let timeline = self.call(node, |app, group_id| {
+            let query = TimelineQuery {
+                group_id: Some(group_id),
+                ..TimelineQuery::default()
+            };
+            app.list_timeline(&query, &PageRequest::default())
+        });
+        timeline.entries[0].stored_elsewhere
+    }
+
+    fn disconnect_founder(&mut self) {
+        self.network.run_for(DELIVERY_TIMEOUT);
+        self.network.disconnect(FOUNDER, LEFT_RELAY);
+    }
+}
+
+#[test]
+fn second_leaver_delivers_the_first_leavers_message_and_photo() {
+    let mut fixture = Fixture::new(1);
+    let [author, holder] = [RIGHT_RELAY; 2].map(|relay| fixture.add_member(relay));
+    fixture.start_partition();
+    let file = fixture.attach_file(author, Visibility::Group, PHOTO_BYTES);
+    fixture.call(author, App::leave_group);
+    fixture.wait_until_purged(author);
+    fixture.call(holder, App::leave_group);
+    let store = fixture.network.crash_node(holder);
+    fixture.network.start_node(holder, store).unwrap();
+    fixture.assert_handing_over(holder);
+    fixture.end_partition();
+    fixture.wait_until_purged(holder);
+    fixture.wait_until_files_deleted(&[author, holder]);
+    fixture.assert_agreement(&[FOUNDER]);
+    fixture.assert_readable(FOUNDER, &file);
+}
+
+#[test]
+fn concurrent_leavers_do_not_count_as_holders() {
+    let mut fixture = Fixture::new(2);
+    let leavers = [RIGHT_RELAY; 2].map(|relay| fixture.add_member(relay));
+    fixture.start_partition();
+    fixture.send_message(leavers[0], "last");
+    fixture.wait_for_texts(leavers[1], &["last"]);
+    for leaver in leavers {
+        fixture.call(leaver, App::leave_group);
+    }
+    for leaver in leavers {
+        fixture.assert_handing_over(leaver);
+    }
+    fixture.end_partition();
+    fixture.wait_for_texts(FOUNDER, &["last"]);
+    for leaver in leavers {
+        fixture.wait_until_purged(leaver);
+    }
+}
+
+#[test]
+fn all_members_purge_after_leaving_concurrently() {
+    for has_mirror in [false, true] {
+        let mut fixture = Fixture::new(3);
+        let leavers = [
+            FOUNDER,
+            fixture.add_member(LEFT_RELAY),
+            fixture.add_member(RIGHT_RELAY),
+        ];
+        if has_mirror {
+            fixture.add_left_mirror();
+        }
+        fixture.send_message(FOUNDER, "last");
+        fixture.network.run_for(DELIVERY_TIMEOUT);
+        for leaver in leavers {
+            fixture.call(leaver, App::leave_group);
+        }
+        for leaver in leavers {
+            fixture.wait_until_purged(leaver);
+        }
+    }
+}
+
+#[test]
+fn own_device_does_not_count_as_a_holder() {
+    let mut fixture = Fixture::new(4);
+    let phone = fixture.add_member(RIGHT_RELAY);
+    let laptop = fixture.link_device(phone, RIGHT_RELAY);
+    fixture.start_partition();
+    let file = fixture.attach_file(phone, Visibility::Group, PHOTO_BYTES);
+    fixture.wait_until_stored(phone, &file);
+    fixture.call(phone, App::leave_group);
+    fixture.assert_handing_over(phone);
+    fixture.network.stop_node(phone);
+    fixture.end_partition();
+    fixture.wait_until_purged(laptop);
+    fixture.assert_readable(FOUNDER, &file);
+}
+
+#[test]
+fn message_outlives_the_revocation_of_the_linked_device_that_took_it() {
+    let mut fixture = Fixture::new(5);
+    let leaver = fixture.add_member(RIGHT_RELAY);
+    let stolen = fixture.link_device(FOUNDER, RIGHT_RELAY);
+    fixture.start_partition();
+    revoke_device(&mut fixture, FOUNDER, stolen);
+    fixture.send_message(leaver, "last");
+    fixture.call(leaver, App::leave_group);
+    fixture.assert_handing_over(leaver);
+    fixture.wait_for_texts(stolen, &["last"]);
+    fixture.end_partition();
+    fixture.wait_for_texts(FOUNDER, &["last"]);
+    fixture.wait_until_purged(leaver);
+}
+
+#[test]
+fn excluded_member_delivers_a_leavers_message_and_none_of_its_own() {
+    let mut fixture = Fixture::new(6);
+    let [leaver, excluded] = [RIGHT_RELAY; 2].map(|relay| fixture.add_member(relay));
+    fixture.start_partition();
+    fixture.call_with_user(FOUNDER, App::exclude_member, excluded);
+    let ciphertext_count = fixture.count_ciphertexts(FOUNDER);
+    fixture.send_message(leaver, "last");
+    fixture.call(leaver, App::leave_group);
+    fixture.wait_until_purged(leaver);
+    fixture.send_message(excluded, "late");
+    fixture.end_partition();
+    fixture.assert_agreement(&[FOUNDER]);
+    fixture.wait_for_texts(FOUNDER, &["last"]);
+    assert_eq!(fixture.count_ciphertexts(FOUNDER), ciphertext_count + 1);
+    fixture.wait_for_texts(excluded, &["last", "late"]);
+}
+
+#[test]
+fn replaced_mirror_delivers_its_only_copy() {
+    let mut fixture = Fixture::new(7);
+    let leaver = fixture.add_member(LEFT_RELAY);
+    fixture.add_left_mirror();
+    fixture.disconnect_founder();
+    let file = fixture.attach_file(leaver, Visibility::Group, PHOTO_BYTES);
+    fixture.call(leaver, App::leave_group);
+    fixture.wait_until_files_deleted(&[leaver]);
+    fixture.call_with_user(FOUNDER, App::exclude_member, LEFT_RELAY);
+    fixture.call_with_user(FOUNDER, App::add_mirror, RIGHT_RELAY);
+    fixture.network.connect(FOUNDER, LEFT_RELAY);
+    fixture.wait_for_value(0, |fixture| fixture.count_logs(LEFT_RELAY));
+    fixture.wait_until_files_deleted(&[LEFT_RELAY]);
+    fixture.assert_readable(FOUNDER, &file);
+}
+
+#[test]
+fn mirror_passes_on_the_key_of_a_leavers_own_epoch() {
+    let mut fixture = Fixture::new(8);
+    let [excluded, member] = [RIGHT_RELAY; 2].map(|relay| fixture.add_member(relay));
+    fixture.add_left_mirror();
+    fixture.start_partition();
+    fixture.disconnect_founder();
+    fixture.call_with_user(FOUNDER, App::exclude_member, excluded);
+    fixture.send_message(FOUNDER, "last");
+    fixture.call(FOUNDER, App::leave_group);
+    fixture.network.connect(FOUNDER, LEFT_RELAY);
+    fixture.wait_until_purged(FOUNDER);
+    fixture.network.stop_node(FOUNDER);
+    fixture.end_partition();
+    fixture.wait_for_texts(member, &["last"]);
+}
+
+#[test]
+fn handover_resumes_after_each_interruption() {
+    let mut fixture = Fixture::new(9);
+    let leaver = fixture.add_member(LEFT_RELAY);
+    fixture.disconnect_founder();
+    let mut rng = SeededRng::seed_from_u64(9);
+    for _ in 0..40 {
+        fixture.send_message(leaver, &Alphanumeric.sample_string(&mut rng, 12_000));
+    }
+    let file = fixture.attach_file(leaver, Visibility::Group, 2 * PHOTO_BYTES);
+    let expected_count = fixture.count_ciphertexts(leaver);
+    fixture.call(leaver, App::leave_group);
+    fixture.network.connect(FOUNDER, LEFT_RELAY);
+    // One connection carries at most 160 kB, less than half of the log or of the file.
+    for _ in 0..20 {
+        fixture.network.disconnect(leaver, LEFT_RELAY);
+        fixture.network.run_for(Duration::from_secs(1));
+        fixture.network.connect(leaver, LEFT_RELAY);
+        fixture.limit_link(leaver, 128);
+        fixture.network.run_for(Duration::from_secs(10));
+    }
+    assert_eq!(fixture.count_ciphertexts(leaver), 0);
+    assert_eq!(fixture.count_ciphertexts(FOUNDER), expected_count);
+    fixture.assert_readable(FOUNDER, &file);
+}
+
+#[test]
+fn discarding_purges_without_a_holder() {
+    let mut fixture = Fixture::new(10);
+    let leaver = fixture.add_member(RIGHT_RELAY);
+    fixture.start_partition();
+    fixture.attach_file(leaver, Visibility::Group, PHOTO_BYTES);
+    let refusal = fixture.try_call(leaver, App::discard_group);
+    assert!(matches!(
+        refusal,
+        Err(Error::Refused(Reason::ChatNotEnded, _))
+    ));
+    fixture.call(leaver, App::leave_group);
+    fixture.call(leaver, App::delete_chat);
+    assert_ne!(fixture.count_ciphertexts(leaver), 0);
+    fixture.call(leaver, App::discard_group);
+    assert_eq!(fixture.count_ciphertexts(leaver), 0);
+    fixture.wait_until_files_deleted(&[leaver]);
+    fixture.end_partition();
+    fixture.assert_agreement(&[FOUNDER]);
+}
+
+#[test]
+fn mirror_that_its_operator_stops_delivers_its_only_copy() {
+    let mut fixture = Fixture::new(11);
+    let author = fixture.add_member(LEFT_RELAY);
+    fixture.add_left_mirror();
+    fixture.disconnect_founder();
+    fixture.send_message(author, "last");
+    fixture.wait_for_value(true, |fixture| fixture.is_last_message_stored(author));
+    fixture.network.stop_node(author);
+    fixture.call(LEFT_RELAY, App::leave_group);
+    fixture.assert_handing_over(LEFT_RELAY);
+    fixture.network.connect(FOUNDER, LEFT_RELAY);
+    fixture.wait_for_texts(FOUNDER, &["last"]);
+    fixture.wait_until_purged(LEFT_RELAY);
+}
+
+#[test]
+fn stored_elsewhere_ends_with_its_holder_and_returns_with_another() {
+    for has_photo in [false, true] {
+        let mut fixture = Fixture::new(12);
+        let [leaver, remaining] = [LEFT_RELAY, RIGHT_RELAY].map(|relay| fixture.add_member(relay));
+        // The remaining member has the text before the partition, and needs nothing after it.
+        fixture.send_message(FOUNDER, "text");
+        fixture.start_partition();
+        if has_photo {
+            fixture.attach_file(FOUNDER, Visibility::Group, PHOTO_BYTES);
+        }
+        fixture.wait_for_value(true, |fixture| fixture.is_last_message_stored(FOUNDER));
+        fixture.call(leaver, App::leave_group);
+        fixture.network.run_for(10 * DELIVERY_TIMEOUT);
+        assert!(!fixture.is_last_message_stored(FOUNDER));
+        fixture.end_partition();
+        fixture.wait_for_value(true, |fixture| fixture.is_last_message_stored(FOUNDER));
+        let blobs = fixture.network.get_store(remaining).get_blobs();
+        assert_eq!(blobs.get_used_bytes() > 0, has_photo);
+    }
+}
+
+#[test]
+fn declining_a_second_direct_invitation_keeps_the_first_conversation() {
+    let mut fixture = Fixture::new(13);
+    let partner = fixture.add_member(LEFT_RELAY);
+    let founder_id = fixture.get_user_id(FOUNDER);
+    let invite_founder = |fixture: &mut Fixture| {
+        fixture.group_id =
+            fixture.call(partner, |app, _| app.create_direct_group(founder_id, None));
+        fixture.group_id
+    };
+    let first_id = invite_founder(&mut fixture);
+    fixture.accept_invitation(FOUNDER);
+    fixture.send_message(partner, "earlier");
+    fixture.call(partner, App::leave_group);
+    fixture.wait_until_purged(partner);
+    invite_founder(&mut fixture);
+    fixture.wait_for_state(FOUNDER, GroupState::Invited);
+    fixture.call(FOUNDER, App::decline_invitation);
+    fixture.network.run_for(DELIVERY_TIMEOUT);
+    let chats = fixture.call(FOUNDER, |app, _| app.list_chats());
+    let chat = chats
+        .iter()
+        .find(|chat| chat.group.direct_user_id.is_some());
+    assert_eq!(chat.unwrap().group.group_id, first_id);
+    fixture.group_id = first_id;
+    fixture.wait_for_texts(FOUNDER, &["earlier"]);
+}
