@@ -9,7 +9,7 @@ import {
   test,
 } from "./fixtures.js";
 
-test("the first start asks for a name, a relay, the phrase and a mirror", async ({ cluster }) => {
+test("the first start asks for a name, a relay, a mirror and the phrase", async ({ cluster }) => {
   const relay = await cluster.startNode("--relay");
   const node = await cluster.startNode();
   const page = await cluster.openApp(node, "zh-CN");
@@ -21,6 +21,7 @@ test("the first start asks for a name, a relay, the phrase and a mirror", async 
   await expect(page.getByRole("alert")).toContainText("这不是中继站地址");
   await page.getByLabel("地址").fill(`${relay.endpoint.listen.replace(":", "：")}。`);
   await clickButton(page, "连接");
+  await clickButton(page, "允许");
   const words = (await node.callApi("GET", "/v1/recovery-phrase?chinese=true")).phrase.split(" ");
   await expect(page.getByRole("listitem")).toHaveText(words);
 
@@ -35,7 +36,6 @@ test("the first start asks for a name, a relay, the phrase and a mirror", async 
     await label.fill(`${words[Number((await label.innerText()).replace(/\D/g, "")) - 1]}。`);
   }
   await clickButton(page, "确认");
-  await clickButton(page, "允许");
   await expect
     .poll(() => node.callApi("GET", "/v1/default-mirrors"))
     .toMatchObject({ mirror_ids: [relay.userId] });

@@ -59,6 +59,7 @@ test("a slow download shows its progress, and the storage notice covers nothing"
   await saveScreenshot("welcome");
   await page.getByLabel("你的名字").fill("阿梅");
   await clickButton(page, "继续");
+  await clickButton(page, "允许");
   await page.getByRole("listitem").first().waitFor();
   await saveScreenshot("storage-notice");
   const [notice, header] = await Promise.all(
@@ -112,6 +113,7 @@ test("a share link names the relay, and another relay's link opens in this app",
   const page = await phone.loadApp(await openPage());
   await page.getByLabel("Your name").fill("Mei");
   await clickButton(page, "Continue");
+  await clickButton(page, "Allow");
   await followLinks(page, "Settings");
   await clickButton(page, "Share link");
   const route = `#/users/${(await phone.callApi("GET", "/v1/status")).user_id}`;

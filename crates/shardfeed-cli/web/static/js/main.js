@@ -12,6 +12,7 @@ import { html, renderPage, useEffect } from "./ui.js";
 import { ChatsView } from "./views/chats.js";
 import { ConversationView } from "./views/conversation.js";
 import { DevicesView } from "./views/devices.js";
+import { HostedGroupsView } from "./views/hosted-groups.js";
 import { MembersView } from "./views/members.js";
 import { NetworkView } from "./views/network.js";
 import { NotificationsView } from "./views/notifications.js";
@@ -30,7 +31,7 @@ const MAX_BADGE_COUNT = 99;
 const ROUTES = new Map(
   Object.entries({
     blocks: [BlocksView, "settings"],
-    chats: [ChatsView, "chats"],
+    chats: [() => html`<${status.is_relay ? HostedGroupsView : ChatsView} />`, "chats"],
     devices: [DevicesView, "settings"],
     follows: [FollowsView, "people"],
     "groups/ID": [ConversationView, "chats"],

@@ -24,6 +24,8 @@ interface Peer {
   bytes_sent: number;
   bytes_received: number;
   last_error_code: string | null;
+  version: string | null;
+  must_upgrade: "peer" | "this_node" | null;
   refused_by_peer: Refusals;
   refused_from_peer: Refusals;
 }
@@ -37,7 +39,10 @@ interface Status {
   is_linked: boolean;
   is_suspended: boolean;
   is_removed: boolean;
+  version: string;
+  incompatible_hosts: { older_count: number; newer_count: number };
   peer_address: string | null;
+  peer_code: string | null;
   is_recovering: boolean;
   replica_bytes_max: number;
   browser_app_url?: string | null;
@@ -172,4 +177,31 @@ interface Device {
   is_local: boolean;
   linked_by: string | null;
   needs_review: boolean;
+}
+
+interface Relay {
+  user_id: string;
+  address: string;
+}
+
+interface Mirror {
+  user_id: string;
+  address: string | null;
+  health: "available" | "checking" | "unknown" | "unreachable" | "replaced";
+  is_default: boolean;
+  administered_count: number;
+  replacement: Relay | null;
+}
+
+interface MirrorOverview {
+  mirrors: Mirror[];
+  suggested: Relay[];
+  unmirrored_group_ids: string[];
+}
+
+interface HostedGroup extends Pick<Group, "group_id" | "state" | "member_count"> {
+  requester_id: string;
+  requester_name: string | null;
+  size_bytes: number;
+  requester_bytes: number;
 }

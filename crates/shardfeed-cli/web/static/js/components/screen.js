@@ -3,7 +3,7 @@
 import { translate } from "../i18n.js";
 import { getScrollKeeper, goBack } from "../navigation.js";
 import { countPendingFiles, hasUnscannedEntries } from "../prefetch.js";
-import { isNodeReachable, status } from "../session.js";
+import { isBrowserDevice, isNodeReachable, status } from "../session.js";
 import { html, useLayoutEffect, useMemo, useRef } from "../ui.js";
 import { renderIconButton } from "./controls.js";
 
@@ -55,6 +55,11 @@ export function findRefusal(refusals) {
  */
 function findWarning() {
   if (status.disk_full) return { key: "error_disk_full", href: "#/storage" };
+  const chosenPeers = status.peers.filter(isChosenPeer);
+  const [side] = chosenPeers.flatMap((peer) => peer.must_upgrade ?? []);
+  if (side) return { key: getUpgradeKey(side), href: "#/network" };
+  if (chosenPeers.some((peer) => peer.key_changed))
+    return { key: "keyChangedWarning", href: "#/network" };
   if (status.is_relay) return undefined;
   const deviceState = getDeviceState();
   if (deviceState !== "live") return { key: `deviceWarning_${deviceState}`, href: "#/devices" };
@@ -63,6 +68,19 @@ function findWarning() {
   const relays = status.peers.filter((peer) => peer.connected && peer.is_relay);
   const [refusal] = relays.flatMap((peer) => findRefusal(peer.refused_by_peer) ?? []);
   return refusal && { key: `refusal_${refusal}`, href: "#/network" };
+}
+
+/** @param {Peer} peer */
+export function isChosenPeer({ source }) {
+  return source === "saved" || source === "configured";
+}
+
+/**
+ * @param {NonNullable<Peer["must_upgrade"]>} side
+ * @returns {import("../i18n.js").MessageKey}
+ */
+export function getUpgradeKey(side) {
+  return side === "this_node" && isBrowserDevice ? "upgrade_browser" : `upgrade_${side}`;
 }
 
 export function getDeviceState() {

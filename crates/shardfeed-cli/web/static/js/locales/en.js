@@ -91,6 +91,7 @@ export default {
   errorInvalidUser: "This is not a profile link. Scan the QR code or paste the whole link.",
   errorMicrophone:
     "The microphone is not available. Allow this page to use it in the browser’s settings.",
+  errorMirrorChange: "Chats that could not be changed: {count}. Change their mirror under Members.",
   errorNoQrCode: "No QR code was found in this picture. Take it again, closer and in good light.",
   errorStorageLimit: "Enter a whole number of megabytes, at least {count}.",
   errorWrongWord: "That is not word {number}. Check what you wrote down.",
@@ -191,6 +192,8 @@ export default {
   hideMessage: "Hide for everyone",
   hideMessageHint:
     "This message is hidden for every member. An admin can show it again under Members.",
+  hostedSize: "Takes {size}. All groups that this person asked for take {total}.",
+  hostingTotals: "Groups: {count}, taking {size}. The groups of one person may take {quota}.",
   invitationMirrors:
     "Held for absent members by the relay {relays}, which sees who is in the chat but cannot read it.",
   invite: "Invite",
@@ -206,6 +209,7 @@ export default {
     "This entry, and the ones of the same kind that the device wrote before it, are shown to everyone.",
   keyChanged:
     "This address now has another key, so it is not trusted as your relay. Accept it only if its operator reinstalled it.",
+  keyChangedWarning: "A relay or device that you added has a new key. Review it.",
   largeFileWarning:
     "{name} is larger than the {limit} that a relay keeps. Others can fetch it only while one of your devices is online with Shardfeed open.",
   lateEntries: "Written on a revoked device",
@@ -232,17 +236,32 @@ export default {
   members: "Members",
   message: "Message",
   messagesPending: "Waiting for messages",
+  mirrorAddSecond: "Also use {relay}",
   mirrorAllow: "Allow",
   mirrorBenefit:
-    "Otherwise a message arrives only while you and another member are online together. The relay {relay} would hold the chats that you start, and the settings of your devices.",
+    "Otherwise a message arrives only while you and another member are online together. The chats that you start, and the settings of your devices, would be held by {relays}.",
   mirrorDecline: "Don’t allow",
   mirrorDisclosure:
     "A relay cannot read messages, files or group names. It does see who is in a chat, and when and how much each person writes.",
   mirrorEnabled: "Chats that you start are held by {relays}.",
+  mirrorExisting: "Hold existing chats too",
+  mirrorExistingHint: "These chats of yours have no mirror. Untick any that no relay should hold.",
+  mirrorKeyChanged:
+    "Another relay now answers at {relay}, and it does not hold your chats. If its operator replaced or reinstalled it, use the new relay for the chats that you administer ({count}).",
+  mirrorMove: "Move my chats",
+  mirrorMoveHint:
+    "Do this if {relay} will not return. {replacement} takes its place in the chats that you administer ({count}), and then sees who is in them. Members’ devices fill it with the earlier messages.",
   mirrorOffHint:
     "Chats that you start from now on get no mirror. Existing chats keep theirs; remove it under Members.",
   mirrorQuestion: "May your relay hold chats while people are away?",
+  mirrorReplaced:
+    "The relay at {relay} was replaced, and the new one does not hold your chats. Use it for the chats that you administer ({count}), so that absent members get messages through it again.",
+  mirrorReplacedAskAdmin:
+    "Another relay now answers at {relay}, and it does not hold this chat. An admin of the chat can choose a new mirror.",
   mirrorSuggestion: "Your relay, {relay}, is filled in.",
+  mirrorUnreachable:
+    "The mirror {relay} does not answer, so absent members get no messages through it.",
+  mirrorUseNew: "Use the new relay",
   mirror_active: "Mirror: holds messages, cannot read them",
   mirror_full: "Mirror: full, holds no new messages. Ask its operator or add another",
   mirror_pending: "Mirror: has not accepted yet",
@@ -309,6 +328,7 @@ export default {
     "Your relay is full, so new posts reach only people who are online now. Tell its operator or add another relay.",
   relay: "Relay",
   relayBlockHint: "This relay deletes this person’s public data and refuses it from now on.",
+  relayConnecting: "Connecting to the relay…",
   relayLimitHint:
     "At the limit, this relay deletes the oldest entries and files to make room for new ones.",
   relayLink: "The relay’s profile link or ID",
@@ -428,7 +448,18 @@ export default {
     "This browser cannot play this recording. Download it and open it in another app.",
   unreadDivider: "Unread messages",
   unsupportedContent: "This app cannot display this entry.",
+  upgradeNewerHosts:
+    "Addresses with a newer version of Shardfeed that recently failed to connect: {count}. Update Shardfeed here to sync with them.",
+  upgradeOlderHosts:
+    "Addresses with an older version of Shardfeed that recently failed to connect: {count}. Their owners must update it.",
+  upgrade_browser:
+    "This app is older than your relay and cannot sync with it. Close all its tabs and open it again to update it.",
+  upgrade_peer:
+    "A relay or device runs an older version of Shardfeed and cannot sync with this one. Its owner must update it.",
+  upgrade_this_node:
+    "A relay or device runs a newer version of Shardfeed. Update Shardfeed here to sync with it.",
   useOtherAccount: "Use another account",
+  version: "Version",
   view: "View",
   viewParent: "Reply in a thread ›",
   voiceNote: "Voice note {duration}",

@@ -60,7 +60,7 @@ export function openDirectConversation(userId) {
   return openGroup("/v1/groups/direct", { user_id: userId });
 }
 
-/** @param {Group} group */
+/** @param {Pick<Group, "group_id">} group */
 export function renderInvitationButtons({ group_id }) {
   const decline = {
     label: translate("decline"),
@@ -89,16 +89,10 @@ export function ChatsView() {
   const chats = useList("chats", fetchChats);
   const list = renderList(chats, {
     getKey: (chat) => chat.group_id,
-    renderItem: (chat) =>
-      chat.state === "invited"
-        ? renderInvitation(chat)
-        : status.is_relay
-          ? renderMirroredGroup(chat)
-          : renderChat(chat),
-    empty: translate(status.is_relay ? "emptyMirroredGroups" : "emptyChats"),
+    renderItem: (chat) => (chat.state === "invited" ? renderInvitation(chat) : renderChat(chat)),
+    empty: translate("emptyChats"),
     className: "stack compact",
   });
-  if (status.is_relay) return html`<${Screen} title=${translate("mirroredGroups")}>${list}<//>`;
   const showCreateDialog = () =>
     showFormDialog(
       translate("newGroup"),
@@ -173,22 +167,5 @@ function renderInvitation(chat) {
       ${inviter && renderUserLink(inviter, inviter_name, detail)}
       ${role !== "mirror" && mirror_ids.length > 0 && renderHint(translate("invitationMirrors", { relays: formatMirrors(mirror_ids) }))}
       <div class="row actions">${renderInvitationButtons(chat)}</div>
-    </section>`;
-}
-
-/** @param {Chat} chat */
-function renderMirroredGroup(chat) {
-  const { group_id, state, inviter, inviter_name, member_count } = chat;
-  const stop = {
-    label: translate("stopMirroring"),
-    consequence: translate("stopMirroringHint"),
-    action: () => sendChange("POST", `/v1/groups/${group_id}/leave`),
-  };
-  const isActive = state === "member" || state === "joining";
-  return html`
-    <section class="card stack">
-      <h2>${translate("unnamedGroup")} ${group_id.slice(0, 8)}</h2>
-      ${inviter && renderUserLink(inviter, inviter_name, isActive ? translate("memberCount", { count: member_count }) : translate("mirroringEnded"))}
-      ${isActive && html`<div class="row actions">${renderCommand(stop, "danger")}</div>`}
     </section>`;
 }

@@ -21,6 +21,7 @@ import { sendChange, status, useQuery } from "../session.js";
 import { html, useEffect, useMemo, useState } from "../ui.js";
 import { fetchProfile } from "../users.js";
 import { addTitle, describeInactiveChat, renderInvitationButtons } from "./chats.js";
+import { ChatMirrorNotices } from "./mirror-repair.js";
 import { showMirrorDialog } from "./mirrors.js";
 
 /** How far below the top of the screen a message is when the chat opens at it. */
@@ -129,7 +130,7 @@ function Conversation({ chat, targetId }) {
       actions=${renderIconLink("people", translate("members"), `#/members/${group_id}`)}>
       ${renderList(messages, { getKey: getEntryKey, renderItem, empty: !isPending && translate("emptyConversation"), isReversed: true, className: "stack compact" })}
       ${messages.items && !messages.loadPrevious && renderEvents(items[0], undefined)}
-      ${chat.state === "member" && !status.is_removed && !status.is_suspended && html`<${WaitingNotice} chat=${chat} />`}
+      ${chat.state === "member" && !status.is_removed && !status.is_suspended && html`<${ChatMirrorNotices} chat=${chat} /><${WaitingNotice} chat=${chat} />`}
     <//>`;
 }
 

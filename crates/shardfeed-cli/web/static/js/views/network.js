@@ -10,7 +10,13 @@ import {
 } from "../components/controls.js";
 import { runCommand, showFormDialog } from "../components/dialog.js";
 import { renderList, useList } from "../components/list.js";
-import { findRefusal, getPeerState, Screen } from "../components/screen.js";
+import {
+  findRefusal,
+  getPeerState,
+  getUpgradeKey,
+  isChosenPeer,
+  Screen,
+} from "../components/screen.js";
 import { renderUserLink } from "../components/user.js";
 import { findTranslation, formatBytes, language, translate } from "../i18n.js";
 import { sendChange, status, useQuery } from "../session.js";
@@ -55,13 +61,15 @@ export function NetworkView() {
     ["entryCount", status.entry_count.toLocaleString(language)],
     ["sentSinceStart", formatBytes(traffic?.sent ?? 0)],
     ["receivedSinceStart", formatBytes(traffic?.received ?? 0)],
+    ["version", status.version],
   ];
+  const { older_count, newer_count } = status.incompatible_hosts;
   const showPeerDialog = () =>
     showFormDialog(translate("addPeer"), translate("connect"), renderAddressField(), (body) =>
       sendChange("POST", "/v1/peers", body),
     );
   const showAddress = () =>
-    showCodeDialog(translate("showAddress"), translate("addressHint"), status.peer_address ?? "");
+    showCodeDialog(translate("showAddress"), translate("addressHint"), status.peer_code ?? "");
   /** @param {{log_id: string, user_id: string, name: string | null, sequence: number}} fork */
   const renderFork = ({ user_id, name, sequence }) =>
     html`<div class="card stack">${renderUserLink(user_id, name)}${renderNotice(translate("forkDetail", { sequence }))}</div>`;
@@ -70,10 +78,12 @@ export function NetworkView() {
       <dl class="card statistics">
         ${statistics.map(([key, value]) => html`<div><dt class="muted">${translate(key)}</dt><dd>${value}</dd></div>`)}
       </dl>
+      ${older_count > 0 && renderNotice(translate("upgradeOlderHosts", { count: older_count }))}
+      ${newer_count > 0 && renderNotice(translate("upgradeNewerHosts", { count: newer_count }))}
       ${status.is_relay && html`<${StorageCard} />`}
       <div class="row wrap">
         ${renderButton(translate("addPeer"), showPeerDialog, "primary")}
-        ${status.browser_app_url && renderButton(translate("browserApp"), () => showCodeDialog(translate("browserApp"), translate("browserAppHint"), status.browser_app_url ?? ""))}
+        ${status.browser_app_url && renderButton(translate("browserApp"), () => showCodeDialog(translate("browserApp"), translate("browserAppHint"), status.peer_code ?? ""))}
         ${status.peer_address && renderButton(translate("showAddress"), showAddress)}
       </div>
       ${renderList(peers, { getKey: (peer) => peer.address, renderItem: renderPeer, empty: translate("emptyPeers") })}
@@ -84,7 +94,7 @@ export function NetworkView() {
 
 /** @param {Peer} peer */
 function renderPeer(peer) {
-  const { address, source } = peer;
+  const { address } = peer;
   const state = getPeerState(peer);
   const refusal = findRefusal(peer.refused_by_peer);
   const traffic = translate("traffic", {
@@ -104,10 +114,11 @@ function renderPeer(peer) {
       <div class="row">
         ${peer.is_relay && html`<span class="tag">${translate("relay")}</span>`}
         <span class="tag ${state}">${translate(`sync_${state}`)}</span>
+        ${peer.version && html`<span class="muted">${peer.version}</span>`}
         <div class="grow" />
-        ${(source === "saved" || source === "configured") && renderIconButton("delete", remove.label, () => runCommand(remove))}
+        ${isChosenPeer(peer) && renderIconButton("delete", remove.label, () => runCommand(remove))}
       </div>
-      ${renderHint((!peer.connected && findTranslation(`peerError_${peer.last_error_code}`)) || traffic)}
+      ${peer.must_upgrade ? renderNotice(translate(getUpgradeKey(peer.must_upgrade))) : renderHint((!peer.connected && findTranslation(`peerError_${peer.last_error_code}`)) || traffic)}
       ${refusal && renderNotice(translate(`refusal_${refusal}`))}
       ${peer.suggested_relay && renderNotice(translate("relaySuggestionHint"), renderButton(translate("addThisRelay"), addRelay))}
       ${peer.key_changed && renderNotice(translate("keyChanged"), renderButton(translate("acceptKey"), acceptKey))}

@@ -2,12 +2,13 @@
 
 import { publishEntry, sendJson } from "../api.js";
 import { Form, renderButton, renderField, renderHint } from "../components/controls.js";
-import { getDeviceState } from "../components/screen.js";
+import { getDeviceState, isChosenPeer } from "../components/screen.js";
 import { toggleLanguage, translate } from "../i18n.js";
 import { isBrowserDevice, refreshStatus, status } from "../session.js";
 import { html, renderPage } from "../ui.js";
 import { fetchProfile } from "../users.js";
 import { showJoinDialog } from "./devices.js";
+import { runMirrorStep } from "./mirrors.js";
 import { renderAddressField } from "./network.js";
 import { fetchRecoveryPhrase } from "./recovery.js";
 
@@ -77,18 +78,19 @@ function renderRelayStep(finish) {
 }
 
 /**
- * Asks a new user for a name and a relay, and then opens the recovery phrase. A device that is being
+ * Asks a new user for a name, a relay and mirrors, and then opens the recovery phrase. A device that is being
  * linked or recovered is asked only for the relay.
  */
 export async function runFirstStart() {
   const isNew = await isNewUser();
   if (isNew) await showStep(renderNameStep);
-  const hasRelay = status.peers.some(
-    (peer) => peer.source === "saved" || peer.source === "configured",
-  );
-  if (!hasRelay && (isNew || getDeviceState() === "unlinked")) {
+  if (!status.peers.some(isChosenPeer) && (isNew || getDeviceState() === "unlinked")) {
     await showStep(renderRelayStep);
     await refreshStatus();
+  }
+  if (isNew && status.peers.some(isChosenPeer)) {
+    renderStandaloneScreen(renderHint(translate("relayConnecting")));
+    await runMirrorStep(showStep);
   }
   if (isNew) history.replaceState(null, "", "#/recovery");
 }

@@ -1,0 +1,138 @@
+/** Prompts that move the user's chats off a mirror that was replaced or does not answer. */
+
+import { fetchJson, sendJson } from "../api.js";
+import { renderButton, renderNotice } from "../components/controls.js";
+import { renderCommand } from "../components/dialog.js";
+import { getDeviceState } from "../components/screen.js";
+import { InputError } from "../errors.js";
+import { translate } from "../i18n.js";
+import { sendChange, status, useQuery } from "../session.js";
+
+const POLL_INTERVAL_MS = 200;
+/** How long to wait for a relay that was just added to say who it is. */
+const RELAY_INFO_TIMEOUT_MS = 5000;
+
+export function canChangeMirrors() {
+  return !status.is_relay && getDeviceState() === "live";
+}
+
+/**
+ * Returns the first truthy result of `selectValue`, or `undefined` after `RELAY_INFO_TIMEOUT_MS`.
+ * @template Value
+ * @param {(overview: MirrorOverview) => Value} selectValue
+ */
+export async function pollMirrors(selectValue) {
+  const deadline = performance.now() + RELAY_INFO_TIMEOUT_MS;
+  while (performance.now() < deadline) {
+    const value = selectValue(await fetchJson("/v1/mirrors"));
+    if (value) return value;
+    await new Promise((resolve) => setTimeout(resolve, POLL_INTERVAL_MS));
+  }
+  return undefined;
+}
+
+/**
+ * Changes the mirrors of many chats, and fails if any chat could not be changed.
+ * @param {string} path
+ * @param {object} body
+ */
+export async function sendMirrorChange(path, body) {
+  const { failures } = await sendChange("POST", path, body);
+  if (failures.length > 0) throw new InputError("errorMirrorChange", { count: failures.length });
+}
+
+/** @param {Mirror} mirror */
+function canReplace(mirror) {
+  return mirror.is_default || mirror.administered_count > 0;
+}
+
+/** @param {Mirror} mirror */
+function replaceMirror({ user_id, replacement }) {
+  return sendMirrorChange("/v1/mirrors/replace", {
+    old_user_id: user_id,
+    new_user_id: replacement?.user_id,
+  });
+}
+
+/**
+ * Accepts the new key at `address` and moves the chats of `mirror` there. If the relay answers too
+ * late for that, the prompt of a replaced mirror follows.
+ * @param {string} address
+ * @param {Mirror} mirror
+ */
+async function adoptRelay(address, { user_id }) {
+  await sendJson("POST", "/v1/peers", { address });
+  const replaced = await pollMirrors(({ mirrors }) =>
+    mirrors.find((mirror) => mirror.user_id === user_id && mirror.health === "replaced"),
+  );
+  if (replaced) await replaceMirror(replaced);
+}
+
+/**
+ * @param {Mirror} mirror
+ * @param {boolean} isAdmin Whether to offer a repair.
+ * @param {boolean} showsOutage Whether to mention a mirror that only does not answer.
+ */
+function renderProblem(mirror, isAdmin, showsOutage) {
+  const { address, health, replacement } = mirror;
+  const values = {
+    relay: address ?? mirror.user_id.slice(0, 8),
+    replacement: replacement?.address ?? "",
+    count: mirror.administered_count,
+  };
+  const changedPeer = status.peers.find((peer) => peer.key_changed && peer.address === address);
+  if (!isAdmin && (changedPeer || health === "replaced")) {
+    return renderNotice(translate("mirrorReplacedAskAdmin", values));
+  }
+  if (changedPeer) {
+    const adopt = () => adoptRelay(changedPeer.address, mirror);
+    return renderNotice(
+      translate("mirrorKeyChanged", values),
+      renderButton(translate("mirrorUseNew"), adopt, "primary"),
+    );
+  }
+  if (health === "replaced") {
+    return renderNotice(
+      translate("mirrorReplaced", values),
+      renderButton(translate("mirrorUseNew"), () => replaceMirror(mirror), "primary"),
+    );
+  }
+  if (health !== "unreachable" || !showsOutage) return null;
+  const move = {
+    label: translate("mirrorMove"),
+    consequence: translate("mirrorMoveHint", values),
+    action: () => replaceMirror(mirror),
+  };
+  return renderNotice(
+    translate("mirrorUnreachable", values),
+    isAdmin && replacement && renderCommand(move),
+  );
+}
+
+/**
+ * @param {MirrorOverview} overview
+ * @param {boolean} isUrgentOnly Omits an outage while another default mirror works, and that of a
+ *   mirror that is not a relay.
+ */
+export function renderMirrorProblems({ mirrors }, isUrgentOnly) {
+  const hasWorkingDefault = mirrors.some(
+    (mirror) => mirror.is_default && mirror.health !== "unreachable",
+  );
+  return mirrors.filter(canReplace).map((mirror) => {
+    const isUrgent = mirror.address !== null && !(mirror.is_default && hasWorkingDefault);
+    return renderProblem(mirror, true, isUrgent || !isUrgentOnly);
+  });
+}
+
+/**
+ * Says so if a mirror of the chat was replaced, or if none answers.
+ * @param {{chat: Group}} props
+ */
+export function ChatMirrorNotices({ chat }) {
+  /** @type {MirrorOverview | undefined} */
+  const overview = useQuery(() => fetchJson("/v1/mirrors"));
+  if (!overview || !canChangeMirrors()) return null;
+  const mirrors = overview.mirrors.filter((mirror) => chat.mirror_ids.includes(mirror.user_id));
+  const isOutage = mirrors.every((mirror) => mirror.health === "unreachable");
+  return mirrors.map((mirror) => renderProblem(mirror, chat.role === "admin", isOutage));
+}
