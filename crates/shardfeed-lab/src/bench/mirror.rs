@@ -18,7 +18,7 @@ const DEVICE_COUNT: usize = 100;
 const GROUPS_PER_DEVICE: usize = 300;
 /// This many devices create their groups at a time.
 const CONCURRENT_FOUNDER_COUNT: usize = 10;
-const MESSAGES_PER_GROUP: usize = 3;
+pub(super) const MESSAGES_PER_GROUP: usize = 3;
 /// Longer than the delays after which a node saves peer states and retries a repair.
 const SETTLING_TIME: Duration = Duration::from_secs(60);
 const IDLE_TIME: Duration = Duration::from_secs(60);
@@ -40,12 +40,12 @@ const RESTART: Metric = Metric::new(
     Target::AtMost(5.0),
 );
 
-fn get_user_id(node: &LoopbackNode) -> Result<Value> {
+pub(super) fn get_user_id(node: &LoopbackNode) -> Result<Value> {
     Ok(node.get_client().get("/v1/status")?["user_id"].take())
 }
 
 /// Creates a chat of `founder` with a few messages. Without `partner_id` it is a named group.
-fn create_chat(founder: &LoopbackNode, partner_id: Option<Value>) -> Result<Value> {
+pub(super) fn create_chat(founder: &LoopbackNode, partner_id: Option<Value>) -> Result<Value> {
     let client = founder.get_client();
     let group_id = match partner_id {
         Some(user_id) => client.post("/v1/groups/direct", &json!({"user_id": user_id}))?,
@@ -60,7 +60,10 @@ fn create_chat(founder: &LoopbackNode, partner_id: Option<Value>) -> Result<Valu
     Ok(group_id)
 }
 
-fn wait_until(description: &str, mut condition: impl FnMut() -> Result<bool>) -> Result<()> {
+pub(super) fn wait_until(
+    description: &str,
+    mut condition: impl FnMut() -> Result<bool>,
+) -> Result<()> {
     poll_until(TIMEOUT, || {
         condition().map(|is_met| is_met.then_some(())).transpose()
     })

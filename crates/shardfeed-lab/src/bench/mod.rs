@@ -8,6 +8,7 @@ mod first_sync;
 mod join;
 mod loopback;
 mod mirror;
+mod mirror_replacement;
 mod peers;
 mod reconnect;
 mod restart;
@@ -66,6 +67,8 @@ enum Case {
     Restart,
     /// A relay mirrors 30,000 groups, idles and restarts.
     Mirror,
+    /// An empty relay replaces the mirror of 1,000 groups.
+    MirrorReplacement,
     /// A join and a new phone over 1 Mbit/s, with a year of history.
     History,
     /// The scenario valley-rejoin-1k.
@@ -89,6 +92,7 @@ impl Case {
             Self::FivePeers => first_sync::measure_five_peers,
             Self::Restart => restart::measure_restart,
             Self::Mirror => mirror::measure_mirror,
+            Self::MirrorReplacement => mirror_replacement::measure_replacement,
             Self::History => return scenarios::measure_history(table),
             Self::Rejoin => return scenarios::measure_rejoin(table),
             Self::RejoinNoLan => return scenarios::measure_rejoin_without_lan(table),
