@@ -24,3 +24,22 @@ The options were compared by argument. Only the chosen ones were built.
 
 A revoked device could also use up its user's quota so that relays refused the revocation. A user with a revoked device now has a second
 quota that this device cannot use.
+
+## Late operations
+
+Only posts were listed at first. With real processes, a late unfollow, deletion or departure stayed in force on the nodes that had seen it before the
+revocation and on no others, while all reported `synced`.
+
+| Operation | Option | Effect |
+|---|---|---|
+| Setting | Recompute the registers from the valid entries | A revocation would undo what the user had done on their own phone and seen on a tablet. Undoing a follow deletes logs. |
+| | Repeat only the registers from late keyring entries | It misses those that arrived through the own-devices group, and needs each register's origin. |
+| | Each device repeats all registers once per revocation (chosen) | One snapshot per device. It also heals devices that had already diverged. |
+| Deletion | Apply it everywhere | A thief erases every post after the revocation. |
+| | Keep erased payloads until no revocation can arrive | That time never comes. |
+| | Undo it by restoring the payload in place | It keeps the id, but needs a new record that can itself be late, and every index would have to take an entry back. |
+| | Undo it by publishing the content again (chosen) | No new format. Replies and likes stay with the old id. |
+| Departure | Always void | A device may have purged the group, and the register of a departure never moves back. |
+| | Final once a live device has it as a setting, otherwise void (chosen) | The devices and the roster agree in all 32 orders of `arrival_order.rs`. |
+
+Keeping a post extends a cut-off, which used to apply the unlisted deletions before it. It is now refused until they are decided.

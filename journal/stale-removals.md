@@ -45,3 +45,20 @@ leaver's control sessions. Files need the data channel, so only a leaver with an
 
 A member closed a refused session as failed, which discards queued messages, as soon as the peer's verdict arrived. If its own verdict was still queued, the peer never
 got it, stayed subscribed, and cut off the members behind it. Each side now acknowledges the other's verdict, and applies a refusal only when the session ends.
+
+## Joining through a removed party
+
+The simulation added a mirror after an exclusion. The excluded member admitted it with an old roster, and the mirror then witnessed 14 messages
+that were written after every member knew of the exclusion. A new member or a new device can do the same.
+
+| Option | Outcome |
+|---|---|
+| Ignore a witness whose addition follows the removal | A new member has shown the messages, so members would disagree. It does not cover new devices. |
+| Join only with the inviter's operations | Nobody could join while the inviter is offline. |
+| The invitation names the removed parties | Chosen. At most 192 bytes of tags. It does not cover a recovered device, or a removal after the invitation. |
+
+## Two primaries
+
+When one of two concurrent primaries revokes the other, the revoked one can have the best root, and members refused every certificate from that root.
+Accepting certificates under an equal delegation would let the revoked device admit others. Extending the revoker's chain until it wins is a race, and
+impossible under a lower delegation. Each device therefore keeps its last certificate from every former primary.

@@ -242,9 +242,10 @@ async fn confirm_device(
     Ok(Json(Empty {}))
 }
 
-/// List the public entries that revoked or suspended devices wrote beyond their cut-offs.
+/// List what revoked or suspended devices wrote beyond their cut-offs.
 ///
-/// Only peers that had accepted such an entry before the revocation show it.
+/// A public entry or deletion has effect only on the peers that had accepted it before the revocation.
+/// A setting is in force on all of the user's devices or on none.
 #[utoipa::path(get, path = "/v1/late-entries", tag = "devices", params(PageRequest), responses((status = OK, body = LateEntryList)))]
 async fn list_late_entries(
     State(node): State<Node>,
@@ -253,7 +254,9 @@ async fn list_late_entries(
     Ok(Json(node.list_late_entries(page).await?))
 }
 
-/// Show late entries, and those before them in their logs, to everyone. Only the primary device can.
+/// Give late entries effect on every peer.
+///
+/// Keeping a public entry also keeps those before it in its log, and only the primary device can.
 #[utoipa::path(post, path = "/v1/late-entries/keep", tag = "devices", request_body = LateEntryIds, responses((status = OK, body = Empty)))]
 async fn keep_late_entries(
     State(node): State<Node>,
@@ -263,7 +266,10 @@ async fn keep_late_entries(
     Ok(Json(Empty {}))
 }
 
-/// Delete late entries on every peer.
+/// Undo late entries on every peer.
+///
+/// A public entry is deleted, the target of a deletion is published again under a new id, and a
+/// setting gets its previous value.
 #[utoipa::path(post, path = "/v1/late-entries/delete", tag = "devices", request_body = LateEntryIds, responses((status = OK, body = Empty)))]
 async fn delete_late_entries(
     State(node): State<Node>,

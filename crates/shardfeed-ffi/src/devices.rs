@@ -2,7 +2,7 @@
 
 use shardfeed_core::{DeviceId, Hash, tree::RecoveryPhrase};
 use shardfeed_node::app::feed::{Entry, LateEntry, LateEntryList, PageRequest};
-use shardfeed_node::app::identity::{DeviceState, DeviceView, LinkCode};
+use shardfeed_node::app::identity::{DeviceState, DeviceView, LateKind, LinkCode};
 
 use crate::{error::Result, node::Node};
 
@@ -25,10 +25,24 @@ struct DeviceView {
     needs_review: bool,
 }
 
+#[uniffi::remote(Enum)]
+enum LateKind {
+    Entry,
+    Deletion,
+    Follow,
+    Unfollow,
+    Block,
+    Unblock,
+    DeviceName,
+    DefaultMirrors,
+    Departure,
+}
+
 #[uniffi::remote(Record)]
 struct LateEntry {
     entry: Entry,
     device_id: DeviceId,
+    kind: LateKind,
 }
 
 #[uniffi::remote(Record)]
@@ -70,17 +84,17 @@ impl Node {
         Ok(self.0.confirm_device(device_id).await?)
     }
 
-    /// Lists the public entries that revoked or suspended devices wrote beyond their cut-offs.
+    /// Lists the entries, deletions and settings that revoked or suspended devices wrote beyond their cut-offs.
     async fn list_late_entries(&self, page: PageRequest) -> Result<LateEntryList> {
         Ok(self.0.list_late_entries(page).await?)
     }
 
-    /// Shows late entries, and those before them in their logs, to everyone.
+    /// Gives late entries effect on every peer, and with a public entry those before it in its log.
     async fn keep_late_entries(&self, entry_ids: Vec<Hash>) -> Result<()> {
         Ok(self.0.keep_late_entries(entry_ids).await?)
     }
 
-    /// Deletes late entries on every peer.
+    /// Undoes late entries on every peer.
     async fn delete_late_entries(&self, entry_ids: Vec<Hash>) -> Result<()> {
         Ok(self.0.delete_late_entries(entry_ids).await?)
     }

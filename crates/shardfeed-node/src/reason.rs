@@ -68,6 +68,8 @@ define_reasons! {
     DeviceSuspended: Forbidden,
     /// This device was retired or revoked.
     DeviceRemoved: Forbidden,
+    /// Keeping a late entry would apply a late deletion before it.
+    LateDeletionUndecided: Conflict,
     /// No reachable peer holds the file.
     FileUnavailable: NotFound,
     /// The metadata of the photo or video cannot be removed. Ask the user before setting `keep_metadata`.

@@ -31,6 +31,14 @@ impl Store {
         Ok(record.map(|bytes| decode_value(&bytes)).transpose()?)
     }
 
+    /// Returns the last sequence of the public `log` that is not late, or `None` without a cut-off.
+    pub fn get_valid_length(&self, log: &LogRow) -> Result<Option<u64>, StoreError> {
+        match log.visible_limit {
+            Some(limit) => Ok(Some(self.get_late_cut_off(log)?.unwrap_or(limit))),
+            None => Ok(None),
+        }
+    }
+
     /// Returns the head sequence of `log` before the open transaction; 0 if the log is new.
     pub fn get_committed_sequence(&self, log: &LogRow) -> u64 {
         let mut changes = self.changes.iter().map(|pending| &pending.change);

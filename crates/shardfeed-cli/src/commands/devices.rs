@@ -76,15 +76,15 @@ pub(super) enum Command {
         /// The device that you recognise
         device_id: DeviceId,
     },
-    /// List the posts that a revocation or suspension did not cover
+    /// List the posts, deletions and settings that a revocation or suspension did not cover
     Late(PageArguments),
-    /// Show late entries, and those before them in their logs, to everyone
+    /// Give late entries effect on every peer, and with a post those before it in its log
     KeepLate {
         /// Ids from `shardfeed device late`
         #[arg(required = true)]
         entry_ids: Vec<Hash>,
     },
-    /// Delete late entries on every peer
+    /// Undo late entries on every peer; the target of a deletion is published again
     DeleteLate {
         /// Ids from `shardfeed device late`
         #[arg(required = true)]
@@ -183,7 +183,7 @@ pub(super) fn run_command(context: &Context, command: Command) -> Result<()> {
             "/v1/late-entries",
             page,
             "entries",
-            &["entry_id", "device_id", "purpose", "content"],
+            &["entry_id", "device_id", "kind", "purpose", "content"],
         ),
         Command::KeepLate { entry_ids } => context.print_response(
             &client.post("/v1/late-entries/keep", &json!({"entry_ids": entry_ids}))?,

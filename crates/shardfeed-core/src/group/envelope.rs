@@ -38,6 +38,10 @@ impl Envelope {
         let mut plaintext = Vec::new();
         write_bytes(&mut plaintext, &encode_value(self));
         write_bytes(&mut plaintext, &encode_value(&self.invitation.preview));
+        write_bytes(
+            &mut plaintext,
+            &encode_value(&self.invitation.removed_parties),
+        );
         plaintext.resize(plaintext.len().next_multiple_of(PADDING_BLOCK_BYTES), 0);
         seal_envelope(ENVELOPE_VERSION, recipient, device_keys, &plaintext, rng)
     }
@@ -52,6 +56,10 @@ impl Envelope {
             .read_bytes("preview", plaintext.len())
             .unwrap_or_default();
         envelope.invitation.preview = decode_value(preview).unwrap_or_default();
+        let parties = reader
+            .read_bytes("removed parties", plaintext.len())
+            .unwrap_or_default();
+        envelope.invitation.removed_parties = decode_value(parties).unwrap_or_default();
         Some(envelope)
     }
 }
@@ -123,6 +131,7 @@ mod tests {
             &claim.compute_challenge(&descriptor.compute_group_id(), 0),
         );
         Invitation {
+            removed_parties: Default::default(),
             descriptor,
             attestation: Attestation {
                 claim,

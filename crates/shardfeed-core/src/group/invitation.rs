@@ -3,7 +3,9 @@
 use data_encoding::BASE32_NOPAD_NOCASE;
 use serde::{Deserialize, Serialize};
 
-use super::{Attestation, GroupDescriptor, GroupKind, MAX_GROUP_NAME_BYTES, Membership, Role};
+use super::{
+    Attestation, GroupDescriptor, GroupKind, MAX_GROUP_NAME_BYTES, Membership, RemovedParties, Role,
+};
 use crate::UserId;
 use crate::codec::{decode_value, encode_value};
 use crate::crypto::compute_hash;
@@ -42,6 +44,9 @@ pub struct Invitation {
     /// It follows the invitation in a code or an envelope. Those of release 0.1.0 have none.
     #[serde(skip)]
     pub preview: InvitationPreview,
+    /// It follows the preview. Invitations of release 0.2.0 have none.
+    #[serde(skip)]
+    pub removed_parties: RemovedParties,
 }
 
 /// What the inviter tells an invitee that has not joined yet. It is not signed.
@@ -67,6 +72,7 @@ impl Invitation {
         let names = [&self.preview.group_name, &self.preview.inviter_name];
         let mut names = names.into_iter().flatten().chain([&self.descriptor.name]);
         let is_well_formed = names.all(|name| name.len() <= MAX_GROUP_NAME_BYTES)
+            && self.removed_parties.is_well_formed()
             && (role == Role::Mirror || !self.descriptor.is_mirror_form())
             && self.descriptor.kind != GroupKind::OwnDevices;
         is_well_formed.then_some((membership, role))
@@ -74,15 +80,24 @@ impl Invitation {
 
     /// Encodes the invitation in lower-case letters and digits.
     pub fn encode_code(&self) -> String {
-        encode_code(CODE_PREFIX, encode_value(&(self, &self.preview)))
+        encode_code(
+            CODE_PREFIX,
+            encode_value(&(self, &self.preview, &self.removed_parties)),
+        )
     }
 
     /// Parses an invite code, ignoring letter case, white space and hyphens.
     pub fn parse_code(text: &str) -> Result<Self, InviteCodeError> {
         let encoded = decode_code(CODE_PREFIX, text)?;
         decode_value(&encoded)
-            .map(|(invitation, preview)| Self {
+            .or_else(|_| {
+                let without_parties = decode_value(&encoded);
+                without_parties
+                    .map(|(invitation, preview)| (invitation, preview, Default::default()))
+            })
+            .map(|(invitation, preview, removed_parties)| Self {
                 preview,
+                removed_parties,
                 ..invitation
             })
             .or_else(|_| decode_value(&encoded))

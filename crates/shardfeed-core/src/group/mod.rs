@@ -16,6 +16,7 @@ mod link;
 mod moderation;
 mod notice;
 mod operation;
+mod removed_parties;
 mod replay;
 mod resolve;
 mod roster;
@@ -37,5 +38,6 @@ pub use operation::{
     AdminAction, Author, CutOff, HiddenContent, MAX_PREDECESSORS, Membership, Operation,
     OperationBody, OperationError, Role, encode_founding_operations,
 };
+pub use removed_parties::RemovedParties;
 pub use roster::{Roster, Standing, Visibility};
 pub use suspension::LateChange;

@@ -6,6 +6,7 @@ use anyhow::{Context, Result};
 use serde_json::json;
 use shardfeed_node::app::feed::{Audience, NewEntry, PageRequest};
 use shardfeed_node::app::groups::NewGroup;
+use shardfeed_node::app::identity::LateKind;
 use shardfeed_node::{App, ErrorKind};
 
 use super::membership::{ChangeKind, GroupModel};
@@ -247,12 +248,14 @@ impl Simulation<'_> {
 
     fn keep_late_entries(&mut self, node: NodeId) -> Result<()> {
         let entry_ids = self.try_call(node, |app| {
-            let late = app.list_late_entries(&PageRequest::default())?.entries;
+            let mut late = app.list_late_entries(&PageRequest::default())?.entries;
+            late.retain(|item| matches!(item.kind, LateKind::Entry | LateKind::Deletion));
             let entry_ids: Vec<_> = late.iter().map(|item| item.entry.entry_id).collect();
             if !entry_ids.is_empty() {
                 app.keep_late_entries(&entry_ids)?;
             }
-            Ok(entry_ids)
+            late.retain(|item| item.kind == LateKind::Entry);
+            Ok(Vec::from_iter(late.iter().map(|item| item.entry.entry_id)))
         })?;
         let actor = self.model.get_actor(node);
         for entry_id in entry_ids.into_iter().flatten() {

@@ -72,7 +72,7 @@ impl Node {
             .await
     }
 
-    /// Deletes late entries on every peer.
+    /// See [`App::delete_late_entries`](crate::App::delete_late_entries).
     pub async fn delete_late_entries(&self, entry_ids: Vec<Hash>) -> Result<()> {
         self.call(move |app| app.delete_late_entries(&entry_ids))
             .await

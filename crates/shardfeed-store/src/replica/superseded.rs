@@ -78,6 +78,22 @@ impl Store {
             .max_by_key(|removal| (is_revocation(removal), compute_status_head(removal))))
     }
 
+    /// Whether a primary that is not revoked has removed the signer of `certificate`, under any
+    /// delegation. Groups then refuse the certificate, even if the root still accepts it.
+    pub fn is_signer_removed(&self, certificate: &VerifiedCertificate) -> Result<bool, StoreError> {
+        let entry = certificate.root_entry();
+        let Some(signer) =
+            self.read_tracked_certificate(&entry.user_id, &entry.delegation.primary)?
+        else {
+            return Ok(false);
+        };
+        let mut is_removed = signer.is_removed();
+        for removal in self.list_superseded_removals(&signer)? {
+            is_removed |= !self.is_certificate_void(&removal)?;
+        }
+        Ok(is_removed)
+    }
+
     /// Lists the superseded removals of the device of `certificate`, void ones included.
     pub(super) fn list_superseded_removals(
         &self,

@@ -1,178 +1,387 @@
-//! The review of public entries that lie beyond the cut-off of one of the user's devices.
+//! The review of what lies beyond the cut-off of one of the user's devices.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::ControlFlow;
 
-use serde::Serialize;
+use serde::{Deserialize, Serialize};
 use shardfeed_core::log::{EntryKind, PayloadHeader, Tombstone};
 use shardfeed_core::replica::Head;
 use shardfeed_core::tree::Record;
-use shardfeed_core::{DeviceId, Hash, Topic};
-use shardfeed_store::{ContentEntry, EntryCursor, LogKey, LogKind};
+use shardfeed_core::{DeviceId, Hash, LogId, Topic};
+use shardfeed_store::{EntryFilter, EntryRange, EntryRow, LogKey, LogKind, LogRow, Order};
 
+use super::content::parse_content;
 use super::paging::encode_cursor;
-use super::{Entry, MAX_PAGE_LIMIT, PageRequest};
-use crate::{App, Error, Result};
+use super::{Audience, Entry, MAX_PAGE_LIMIT, PROFILE_PURPOSE, PageRequest};
+use crate::app::groups::{LateSetting, LateSource};
+use crate::app::identity::LateKind;
+use crate::{App, Error, Reason, Result};
 
-/// A page ends once its payloads reach this size.
+/// A page ends once its contents reach this size.
 const MAX_PAGE_BYTES: usize = 8 << 20;
 
-/// A public entry that a revoked or suspended device wrote, and that its cut-off does not cover.
+/// An entry, a deletion or a setting that a revoked or suspended device wrote beyond its cut-off.
 #[derive(Debug, Clone, Serialize, utoipa::ToSchema)]
 pub struct LateEntry {
-    /// The entry.
+    /// The entry. `kind` says what its `content` is.
     #[serde(flatten)]
     pub entry: Entry,
     /// The device that wrote it.
     #[schema(value_type = String)]
     pub device_id: DeviceId,
+    /// What it does.
+    pub kind: LateKind,
 }
 
 /// A page of late entries.
 #[derive(Debug, Clone, Serialize, utoipa::ToSchema)]
 pub struct LateEntryList {
-    /// The entries, each log's in sequence order.
+    /// The public entries and deletions, each log's in sequence order, and then the settings.
     pub entries: Vec<LateEntry>,
     /// The `after` value of the next page, or null on the last.
     pub next: Option<String>,
 }
 
+#[derive(Clone, Copy, PartialEq, PartialOrd, Serialize, Deserialize)]
+enum Cursor {
+    Public(LogKey, u64),
+    Setting(Hash),
+}
+
+/// A log id and a sequence.
+type Position = (LogId, u64);
+
+/// A late entry or tombstone of a public log, without its payload.
+struct PublicItem {
+    entry_id: Hash,
+    log_key: LogKey,
+    source: LateSource,
+    purpose: String,
+    /// The entry that a tombstone deletes.
+    target: Option<Position>,
+}
+
+impl PublicItem {
+    /// Returns the position of the content that a decision on this item keeps or deletes.
+    fn get_subject(&self) -> Position {
+        self.target
+            .unwrap_or((self.source.log_id, self.source.sequence))
+    }
+}
+
+/// Returns the header of `entry` and, for a tombstone, its target. An erased entry has neither.
+fn parse_entry(entry: &EntryRow) -> Option<(PayloadHeader, Option<Position>)> {
+    let (header, body) = PayloadHeader::split_payload(&entry.payload)
+        .ok()
+        .filter(|_| !entry.is_erased)?;
+    let tombstone = Tombstone::from_bytes(body)
+        .ok()
+        .filter(|_| header.kind == EntryKind::Tombstone);
+    Some((
+        header,
+        tombstone.map(|tombstone| (tombstone.log_id, tombstone.sequence)),
+    ))
+}
+
 impl App {
-    /// Lists the user's late entries. Only peers that had accepted one before the revocation show it.
+    /// Lists what the user's revoked and suspended devices wrote beyond their cut-offs. A public
+    /// entry or deletion has effect only on the peers that had accepted it before the revocation.
     pub fn list_late_entries(&mut self, page: &PageRequest) -> Result<LateEntryList> {
-        let (limit, mut items, mut byte_count) = (page.get_limit()?, Vec::new(), 0);
-        let mut is_complete = true;
-        self.visit_late_entries(page.decode_cursor()?, |device_id, item| {
-            if items.len() == limit || byte_count >= MAX_PAGE_BYTES {
-                is_complete = false;
-                return ControlFlow::Break(());
-            }
-            byte_count += item.entry.payload.len();
-            items.push((device_id, item));
-            ControlFlow::Continue(())
-        })?;
-        let last = items.last().filter(|_| !is_complete);
-        let next = last.map(|(_, item)| encode_cursor((item.log.key, item.entry.sequence)));
-        let mut entries = Vec::new();
-        for (device_id, item) in items {
-            entries.extend(
-                self.decode_entry(&item)?
-                    .map(|entry| LateEntry { entry, device_id }),
+        let (limit, mut cursor) = (page.get_limit()?, page.decode_cursor::<Cursor>()?);
+        let settings = self.list_late_settings()?.into_iter();
+        let items = self.list_public_items()?.into_iter();
+        let (after, mut entries, mut byte_count) = (cursor, Vec::new(), 0);
+        let items = items
+            .map(|item| (Cursor::Public(item.log_key, item.source.sequence), item))
+            .filter(|(position, _)| Some(*position) > after)
+            .map(|(position, item)| (position, self.describe_public_item(item)));
+        let settings = settings
+            .filter(|setting| Some(Cursor::Setting(setting.id)) > after)
+            .map(
+                |LateSetting {
+                     id,
+                     source,
+                     kind,
+                     content,
+                     ..
+                 }| {
+                    let content = content.to_string();
+                    (
+                        Cursor::Setting(id),
+                        self.build_late_entry(id, source, kind, content.as_bytes()),
+                    )
+                },
             );
+        for (position, entry) in items.chain(settings) {
+            if entries.len() == limit || byte_count >= MAX_PAGE_BYTES {
+                return Ok(LateEntryList {
+                    entries,
+                    next: cursor.map(encode_cursor),
+                });
+            }
+            let entry = entry?;
+            byte_count += entry.entry.content.get().len();
+            cursor = Some(position);
+            entries.push(entry);
         }
-        Ok(LateEntryList { entries, next })
+        Ok(LateEntryList {
+            entries,
+            next: None,
+        })
     }
 
-    /// Shows the late entries `entry_ids`, and those before them in their logs, to everyone. Only the
-    /// primary device can.
+    /// Gives the late `entry_ids` effect on every peer. Keeping a public entry also keeps those before
+    /// it in its log, and only the primary device can.
     pub fn keep_late_entries(&mut self, entry_ids: &[Hash]) -> Result<()> {
+        let (items, settings) = self.find_late_entries(entry_ids)?;
         let mut heads_by_device = BTreeMap::<_, BTreeMap<_, _>>::new();
-        for (device_id, _, head) in self.find_late_entries(entry_ids)? {
+        for item in &items {
+            if item.target.is_some() {
+                self.delete_subject(item)?;
+                continue;
+            }
+            let LateSource {
+                device_id,
+                log_id,
+                sequence,
+                ..
+            } = item.source;
+            let head = Head {
+                log_id,
+                sequence,
+                hash: item.entry_id,
+            };
             heads_by_device
                 .entry(device_id)
                 .or_default()
-                .insert(head.log_id, head);
+                .insert(log_id, head);
         }
-        heads_by_device
-            .into_iter()
-            .try_for_each(|(device_id, heads)| {
-                self.extend_cutoffs(device_id, heads.into_values().collect())
-            })
-    }
-
-    /// Deletes the late entries `entry_ids` on every peer, whether or not it shows them.
-    pub fn delete_late_entries(&mut self, entry_ids: &[Hash]) -> Result<()> {
-        self.require_active_device()?;
-        let mut tombstones_by_purpose = BTreeMap::<_, Vec<_>>::new();
-        for (
-            _,
-            purpose,
-            Head {
-                log_id, sequence, ..
-            },
-        ) in self.find_late_entries(entry_ids)?
+        for PublicItem {
+            entry_id,
+            source,
+            target,
+            ..
+        } in self.list_public_items()?
         {
-            let tombstones = tombstones_by_purpose.entry(purpose).or_default();
-            tombstones.push(Tombstone { log_id, sequence }.to_bytes());
-        }
-        for (purpose, tombstones) in tombstones_by_purpose {
-            let spec = self.get_public_spec(&purpose)?;
-            // A deletion proof extends to the next signature, so each tombstone gets its own.
-            for tombstone in tombstones {
-                self.append_entries(&spec, EntryKind::Tombstone, &[tombstone])?;
+            if target.is_some()
+                && let Some(heads) = heads_by_device.get(&source.device_id)
+                && let Some(head) = heads.get(&source.log_id)
+                && head.sequence > source.sequence
+            {
+                return Err(Reason::LateDeletionUndecided.to_error(format!(
+                    "keeping entry {} would apply the late deletion {entry_id} before it; keep or delete that one first",
+                    head.hash
+                )));
             }
         }
-        Ok(())
+        for (device_id, heads) in heads_by_device {
+            self.extend_cutoffs(device_id, heads.into_values().collect())?;
+        }
+        self.keep_late_settings(settings)
     }
 
-    /// Returns the device, purpose and position of each of `entry_ids`, each log's in sequence order.
-    fn find_late_entries(&self, entry_ids: &[Hash]) -> Result<Vec<(DeviceId, String, Head)>> {
+    /// Undoes the late `entry_ids` on every peer. Some peers have erased the target of a late
+    /// deletion, so it is published again under a new id.
+    pub fn delete_late_entries(&mut self, entry_ids: &[Hash]) -> Result<()> {
+        let (mut items, settings) = self.find_late_entries(entry_ids)?;
+        // A late entry that is deleted together with its late deletion is not published again.
+        items.sort_by_key(|item| item.target.is_some());
+        let mut subjects = BTreeSet::new();
+        for item in items
+            .iter()
+            .filter(|item| subjects.insert(item.get_subject()))
+        {
+            if item.target.is_some() {
+                self.republish_subject(item)?;
+            }
+            self.delete_subject(item)?;
+        }
+        self.discard_late_settings(settings)
+    }
+
+    fn delete_subject(&mut self, item: &PublicItem) -> Result<()> {
+        let (log_id, sequence) = item.get_subject();
+        let spec = self.get_public_spec(&item.purpose)?;
+        // A deletion proof extends to the next signature, so each tombstone gets its own.
+        let tombstone = Tombstone { log_id, sequence }.to_bytes();
+        self.append_entries(&spec, EntryKind::Tombstone, &[tombstone])
+            .map(drop)
+    }
+
+    fn republish_subject(&mut self, item: &PublicItem) -> Result<()> {
+        let content = self.read_public_content(item.get_subject())?.ok_or_else(|| {
+            Error::Conflict(format!(
+                "this device does not hold the entry that {} deletes; keep the deletion, or undo it on a device that shows the entry",
+                item.entry_id
+            ))
+        })?;
+        if item.purpose == PROFILE_PURPOSE && self.find_profile()? != Some(item.get_subject()) {
+            // A copy would replace the newer profile.
+            return Ok(());
+        }
+        self.publish_bytes(&Audience::Public(item.purpose.clone()), &[content])
+            .map(drop)
+    }
+
+    fn find_profile(&mut self) -> Result<Option<Position>> {
+        let filter = EntryFilter {
+            author: Some(self.get_user_id()),
+            purpose: Some(PROFILE_PURPOSE.into()),
+            ..EntryFilter::default()
+        };
+        let newest = self
+            .store
+            .list_entries(&filter, EntryRange::new(Order::NewestFirst, 1))?;
+        Ok(newest
+            .items
+            .first()
+            .map(|item| (item.log.head.log_id, item.entry.sequence)))
+    }
+
+    /// Returns the content of the user's public entry at the position, unless it is absent or erased.
+    fn read_public_content(&self, (log_id, sequence): Position) -> Result<Option<Vec<u8>>> {
+        let Some(log) = self
+            .store
+            .get_log(&Topic::User(self.get_user_id()), &log_id)?
+        else {
+            return Ok(None);
+        };
+        let entry = self.store.get_entry(log.key, sequence)?;
+        Ok(entry.filter(|entry| !entry.is_erased).and_then(|entry| {
+            let (header, body) = PayloadHeader::split_payload(&entry.payload).ok()?;
+            (header.kind == EntryKind::Content).then(|| body.to_vec())
+        }))
+    }
+
+    fn describe_public_item(&self, item: PublicItem) -> Result<LateEntry> {
+        let content = self
+            .read_public_content(item.get_subject())?
+            .unwrap_or_default();
+        let kind = item.target.map_or(LateKind::Entry, |_| LateKind::Deletion);
+        let mut late = self.build_late_entry(item.entry_id, item.source, kind, &content)?;
+        late.entry.purpose = Some(item.purpose);
+        Ok(late)
+    }
+
+    fn build_late_entry(
+        &self,
+        entry_id: Hash,
+        source: LateSource,
+        kind: LateKind,
+        content: &[u8],
+    ) -> Result<LateEntry> {
+        let entry = Entry {
+            entry_id,
+            author: self.get_user_id(),
+            log_id: source.log_id,
+            sequence: source.sequence,
+            timestamp: source.timestamp_ms,
+            purpose: None,
+            group_id: None,
+            content: parse_content(content)
+                .or_else(|_| parse_content(b"{}"))?
+                .to_owned(),
+            late: true,
+            is_excerpt: false,
+        };
+        Ok(LateEntry {
+            entry,
+            device_id: source.device_id,
+            kind,
+        })
+    }
+
+    /// Returns the items with `entry_ids`, each log's in sequence order.
+    fn find_late_entries(
+        &mut self,
+        entry_ids: &[Hash],
+    ) -> Result<(Vec<PublicItem>, Vec<LateSetting>)> {
+        self.require_active_device()?;
         if entry_ids.len() > MAX_PAGE_LIMIT {
             return Err(Error::LimitExceeded(format!(
                 "entry_ids has {} elements, above the limit of {MAX_PAGE_LIMIT}",
                 entry_ids.len()
             )));
         }
-        let (mut missing_ids, mut found) = (BTreeSet::from_iter(entry_ids), Vec::new());
-        self.visit_late_entries(None, |device_id, ContentEntry { log, entry, .. }| {
-            if missing_ids.remove(&entry.hash) {
-                let head = Head {
-                    sequence: entry.sequence,
-                    hash: entry.hash,
-                    ..log.head
-                };
-                found.push((
-                    device_id,
-                    log.scope.as_purpose().unwrap_or_default().to_owned(),
-                    head,
-                ));
-            }
-            if missing_ids.is_empty() {
-                ControlFlow::Break(())
-            } else {
-                ControlFlow::Continue(())
-            }
-        })?;
-        missing_ids.first().map_or(Ok(found), |entry_id| {
-            Err(Error::NotFound(format!(
-                "entry {entry_id} is not a late entry of this user"
-            )))
-        })
+        let mut missing_ids = BTreeSet::from_iter(entry_ids);
+        let (mut items, mut settings) = (self.list_public_items()?, self.list_late_settings()?);
+        items.retain(|item| missing_ids.remove(&item.entry_id));
+        settings.retain(|setting| missing_ids.remove(&setting.id));
+        missing_ids
+            .first()
+            .map_or(Ok((items, settings)), |entry_id| {
+                Err(Error::NotFound(format!(
+                    "entry {entry_id} is not a late entry of this user"
+                )))
+            })
     }
 
-    fn visit_late_entries(
-        &self,
-        after: Option<(LogKey, u64)>,
-        mut visit: impl FnMut(DeviceId, ContentEntry) -> ControlFlow<()>,
-    ) -> Result<()> {
+    /// Lists the late public entries, and the late tombstones whose targets no valid one names.
+    fn list_public_items(&self) -> Result<Vec<PublicItem>> {
         let topic = Topic::User(self.get_user_id());
-        for log in self.store.list_logs_of_kind(&topic, LogKind::Public)? {
-            if log.visible_limit.is_none() || log.scope.as_purpose().is_none() {
+        let logs = self.store.list_logs_of_kind(&topic, LogKind::Public)?;
+        let mut items = Vec::new();
+        for log in &logs {
+            let (Some(purpose), Some(cut_off)) =
+                (log.scope.as_purpose(), self.store.get_valid_length(log)?)
+            else {
                 continue;
-            }
-            let cut_off = self.store.get_late_cut_off(&log)?.or(log.visible_limit);
-            let last_skipped = match after {
-                Some((key, _)) if key > log.key => continue,
-                Some((key, sequence)) if key == log.key => cut_off.max(Some(sequence)),
-                _ => cut_off,
             };
-            let device_id = self.store.describe_leaf(&log)?.shard.device_id;
-            let sequences = last_skipped.unwrap_or(0).saturating_add(1)..=log.head.sequence;
-            let mut flow = ControlFlow::Continue(());
+            let device_id = self.store.describe_leaf(log)?.shard.device_id;
+            let sequences = cut_off.saturating_add(1)..=log.head.sequence;
             self.store.visit_entries(log.key, sequences, |entry| {
-                let header = PayloadHeader::split_payload(&entry.payload);
-                if !entry.is_erased
-                    && header.is_ok_and(|(header, _)| header.kind == EntryKind::Content)
+                if let Some((header, target)) = parse_entry(&entry)
+                    && (header.kind == EntryKind::Content || target.is_some())
                 {
-                    let (log, cursor) = (log.clone(), EntryCursor::default());
-                    flow = visit(device_id, ContentEntry { log, entry, cursor });
+                    let source = LateSource {
+                        device_id,
+                        log_id: log.head.log_id,
+                        sequence: entry.sequence,
+                        timestamp_ms: header.timestamp_ms,
+                    };
+                    items.push(PublicItem {
+                        entry_id: entry.hash,
+                        log_key: log.key,
+                        source,
+                        purpose: purpose.to_owned(),
+                        target,
+                    });
                 }
-                flow
+                ControlFlow::Continue(())
             })?;
-            if flow.is_break() {
-                break;
-            }
         }
-        Ok(())
+        if items.iter().any(|item| item.target.is_some()) {
+            let deleted = self.collect_valid_deletions(&logs)?;
+            let purposes = BTreeMap::from_iter(
+                logs.iter()
+                    .map(|log| (log.head.log_id, log.scope.as_purpose())),
+            );
+            // A tombstone acts only on a log of its own purpose.
+            items.retain(|item| {
+                item.target.is_none_or(|target| {
+                    !deleted.contains(&target)
+                        && purposes
+                            .get(&target.0)
+                            .is_none_or(|purpose| *purpose == Some(&item.purpose))
+                })
+            });
+        }
+        Ok(items)
+    }
+
+    /// Collects the targets of the tombstones in `logs` that are not late.
+    fn collect_valid_deletions(&self, logs: &[LogRow]) -> Result<BTreeSet<Position>> {
+        let mut targets = BTreeSet::new();
+        for log in logs.iter().filter(|log| log.scope.as_purpose().is_some()) {
+            let length = self
+                .store
+                .get_valid_length(log)?
+                .unwrap_or(log.head.sequence);
+            self.store.visit_entries(log.key, 1..=length, |entry| {
+                targets.extend(parse_entry(&entry).and_then(|(_, target)| target));
+                ControlFlow::Continue(())
+            })?;
+        }
+        Ok(targets)
     }
 }

@@ -88,6 +88,9 @@ impl App {
                 {
                     Standing::Unknown
                 }
+                Standing::Active(..) if self.is_reported_removed(group_id, peer, &ledger)? => {
+                    Standing::Unknown
+                }
                 standing => standing,
             },
         )
@@ -171,7 +174,8 @@ impl App {
             };
             self.store.release_savepoint(savepoint)?;
         }
-        let is_trusted = was_member || is_member;
+        let is_trusted =
+            is_member || was_member && !self.is_reported_removed(group_id, peer, &ledger)?;
         let has_new_key = (is_trusted || is_handover) && self.insert_epoch_keys(group_id, keys)?;
         if is_trusted {
             self.append_pending_departure(group_id)?;

@@ -61,6 +61,7 @@ impl App {
             },
             attestation,
             preview: self.build_preview(group_id, role)?,
+            removed_parties: self.collect_removed_parties(group_id)?,
         };
         self.save_offer(
             group_id,
@@ -166,6 +167,7 @@ impl App {
             if let Claim::Invited(_, role) = offer.invitation.attestation.claim {
                 offer.invitation.preview = self.build_preview(group_id, role)?;
             }
+            offer.invitation.removed_parties = self.collect_removed_parties(group_id)?;
             // Only with a mirror can the invitee join without meeting a holder of the secrets.
             let record = self.get_record(group_id)?;
             let key_count = if record.mirror_count > 0

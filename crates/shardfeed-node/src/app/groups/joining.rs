@@ -46,6 +46,7 @@ impl App {
         let invitation = invitation.map_err(|error| Reason::InvalidCode.to_error(error))?;
         let group_id = invitation.descriptor.compute_group_id();
         let preview = invitation.preview.clone();
+        let removed_parties = invitation.removed_parties.clone();
         let group = self.verify_invitation(invitation)?;
         if self
             .get_record(group_id)
@@ -54,6 +55,7 @@ impl App {
             self.reopen_membership(group_id, &group)?;
         }
         self.advance_membership(group)?;
+        self.share_removed_parties(group_id, removed_parties)?;
         self.apply_preview(group_id, preview)?;
         self.join_group(group_id)?;
         Ok(group_id)
@@ -177,13 +179,19 @@ impl App {
             return Ok(());
         }
         let preview = invitation.preview.clone();
+        let removed_parties = invitation.removed_parties.clone();
         let Ok(group) = self.verify_invitation(invitation) else {
             return Ok(());
         };
         if self.groups.registry.contains(&group_id) {
             self.reopen_membership(group_id, &group)?;
         }
-        if self.advance_membership(group)? {
+        let membership = group.membership;
+        let has_advanced = self.advance_membership(group)?;
+        if self.get_record(group_id)?.membership == membership {
+            self.share_removed_parties(group_id, removed_parties)?;
+        }
+        if has_advanced {
             // The inviter may not have known all of this user's devices.
             self.share_group(group_id)?;
         }

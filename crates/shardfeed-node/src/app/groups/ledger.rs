@@ -10,7 +10,7 @@ use shardfeed_core::group::{
 use shardfeed_core::log::{EntryKind, PayloadHeader};
 use shardfeed_core::replica::Replica;
 use shardfeed_core::tree::LeafSpec;
-use shardfeed_core::{GroupId, Hash, Selection, Subscription, Topic, UserId};
+use shardfeed_core::{DeviceId, GroupId, Hash, Selection, Subscription, Topic, UserId};
 use shardfeed_store::{LogKind, LogRow};
 
 use crate::Result;
@@ -35,8 +35,15 @@ pub(super) struct Ledger {
 impl Ledger {
     /// Whether `membership` ended by its own user's choice.
     pub(super) fn has_left(&self, membership: Membership) -> bool {
-        self.iter_departures()
-            .any(|operation| operation.source.author.membership == membership)
+        self.find_leaver(membership).is_some()
+    }
+
+    /// Returns the device whose valid departure ended `membership`.
+    pub(super) fn find_leaver(&self, membership: Membership) -> Option<Author> {
+        let mut authors = self
+            .iter_departures()
+            .map(|operation| operation.source.author);
+        authors.find(|author| author.membership == membership)
     }
 
     /// Whether the addition of `author` is void and awaits an admin.
@@ -127,6 +134,29 @@ impl App {
             .registry
             .set_cached_ledger(group_id, Some(ledger.clone()));
         Ok(ledger)
+    }
+
+    /// Reads the operations of this user's `device_ids`, without loading the roster.
+    pub(super) fn read_device_operations(
+        &self,
+        group_id: GroupId,
+        device_ids: &[DeviceId],
+    ) -> Result<OperationGraph> {
+        let (topic, mut graph) = (Topic::Group(group_id), OperationGraph::default());
+        let cached = self.groups.registry.get_cached_ledger(group_id);
+        for log in self.store.list_author_logs(&topic, &self.get_user_id())? {
+            if log.kind == LogKind::Membership
+                && device_ids.contains(&self.get_log_author(&log)?.device_id)
+            {
+                self.read_operations(
+                    group_id,
+                    &log,
+                    cached.map(|ledger| &ledger.graph),
+                    &mut graph,
+                )?;
+            }
+        }
+        Ok(graph)
     }
 
     /// Adds the operations on every branch of `log` to `graph`. Those in `verified` are not verified again.

@@ -82,6 +82,7 @@ fn code_works_when_further_envelopes_are_ignored() {
         let group_id = create_group(&mut inviter).unwrap();
         let claim = Claim::Invited(invitee.get_user_id().into(), Role::Member);
         let invitation = Invitation {
+            removed_parties: Default::default(),
             preview: Default::default(),
             descriptor: inviter.get_record(group_id).unwrap().descriptor.clone(),
             attestation: inviter.sign_claim(group_id, claim).unwrap(),

@@ -23,6 +23,7 @@ mod handover;
 mod invitations;
 mod joining;
 mod late;
+mod late_settings;
 mod ledger;
 #[cfg(test)]
 mod limit_tests;
@@ -32,6 +33,7 @@ mod names;
 mod record;
 mod registry;
 mod removal_checks;
+mod removed_parties;
 mod restart;
 mod review;
 mod revocations;
@@ -54,6 +56,7 @@ pub use self::commands::NewGroup;
 pub use self::decisions::{HiddenMessages, UndecidedKind, UndecidedMember};
 pub use self::direct::PartnerState;
 pub use self::events::{GroupEvent, GroupEventKind};
+pub(crate) use self::late_settings::{LateSetting, LateSource};
 pub use self::links::Requester;
 pub use self::mirrors::{
     DefaultMirrors, HostedGroupList, HostedGroupView, HostingTotals, MAX_MIRRORS, MirrorChange,

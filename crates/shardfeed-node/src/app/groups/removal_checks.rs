@@ -1,7 +1,7 @@
 //! A former member's side of the control channel.
 //!
-//! An admin can lift a suspension or confirm an addition after the removed device saw its
-//! notice. The device therefore asks again, at doubling intervals.
+//! After a device saw its notice, an admin can lift a suspension or confirm an addition, and a
+//! revocation can void a departure. The device therefore asks again, at doubling intervals.
 
 use std::time::Duration;
 
@@ -40,15 +40,80 @@ impl App {
         self.update_group_channels(group_id)
     }
 
+    /// Asks again about each departure of the user, after one of its devices was revoked. That device
+    /// may not have delivered its departure, or the revocation may void it.
+    pub(crate) fn recheck_departures(&mut self) -> Result<()> {
+        for group_id in self.groups.registry.list_ids() {
+            let record = self.get_record(group_id)?;
+            if record.state != GroupState::Left
+                || record.keys.is_empty() && record.remover.is_none()
+            {
+                continue;
+            }
+            self.share_revoked_departure(group_id)?;
+            let (author, ledger) = (self.get_own_author(group_id)?, self.load_ledger(group_id)?);
+            // A departure in the user's settings is final, so this device appends it if none is valid.
+            let remover = match self.is_departure_shared(group_id, author.membership)? {
+                true => Some(author),
+                false => self
+                    .get_record(group_id)?
+                    .remover
+                    .or(ledger.find_leaver(author.membership)),
+            };
+            self.update_record(group_id, |record| {
+                (record.remover, record.removal_check_count) = (remover, 0);
+                record.is_checking_removal = remover.is_some();
+            })?;
+            self.update_group_channels(group_id)?;
+        }
+        Ok(())
+    }
+
+    /// Makes the departure that a removed device signed final, if this device is the primary. A
+    /// primary that has left names no cut-offs, and the user's other devices refuse that signer's notice.
+    fn share_revoked_departure(&mut self, group_id: GroupId) -> Result<()> {
+        let ledger = self.load_ledger(group_id)?;
+        let record = self.get_record(group_id)?;
+        if record.state == GroupState::Left
+            && let Some(leaver) = record.remover.or(ledger.find_leaver(record.membership))
+            && self.is_primary()
+            && self.is_device_linked()
+            && self.list_inactive_device_ids().contains(&leaver.device_id)
+        {
+            self.share_group(group_id)?;
+        }
+        Ok(())
+    }
+
+    /// Whether this device left only because of another device's departure that a revocation has cut.
+    fn is_departure_void(&self, group_id: GroupId, ledger: &Ledger) -> Result<bool> {
+        let (record, roster) = (self.get_record(group_id)?, &ledger.roster);
+        Ok(record.state == GroupState::Left
+            && !roster.is_removed(&record.membership)
+            && record.remover.is_some_and(|leaver| {
+                roster.get_visibility(&leaver, &Default::default()) != Visibility::Visible
+            })
+            && !self.is_departure_shared(group_id, record.membership)?)
+    }
+
     /// Handles a verdict on a former member. A peer that accepts it may just be behind, so the
     /// membership resumes only if the roster shows a new one, that an admin lifted the exclusion,
-    /// or that the addition outlasted its inviter.
+    /// that the departure is void, or that the addition outlasted its inviter.
     pub(super) fn finish_removal_check(
         &mut self,
         group_id: GroupId,
         is_accepted: bool,
     ) -> Result<()> {
         let ledger = self.load_ledger(group_id)?;
+        if is_accepted && self.is_departure_void(group_id, &ledger)? {
+            // Leaving may have deleted this device's message log, which a new entry would fork.
+            self.start_generation()?;
+            self.update_record(group_id, |record| {
+                (record.state, record.remover) = (GroupState::Joining, None);
+                (record.is_checking_removal, record.has_synced) = (false, false);
+            })?;
+            return self.review_group(group_id);
+        }
         let record = self.get_record(group_id)?;
         // A peer that accepts a leaver has yet to confirm that it stored the departure.
         if !record.is_checking_removal || is_accepted && record.state == GroupState::Left {
@@ -146,6 +211,7 @@ impl App {
         self.update_details(group_id, |details| {
             details.is_invitation_void = excluder.is_none()
         })?;
+        self.share_revoked_departure(group_id)?;
         self.review_group(group_id)
     }
 }

@@ -5,7 +5,7 @@
 
 use serde::{Deserialize, Serialize};
 use shardfeed_core::codec::{decode_value, encode_value};
-use shardfeed_core::group::{Attestation, GroupDescriptor, Membership, Role};
+use shardfeed_core::group::{Attestation, GroupDescriptor, Membership, RemovedParties, Role};
 use shardfeed_core::{DeviceId, GroupId, Selection, UserId};
 
 use super::GroupState;
@@ -14,7 +14,7 @@ use super::record::GroupRecord;
 use crate::app::{Action, App};
 use crate::{Event, Result};
 
-const REGISTER_NAMESPACE: &str = "shared state/v1";
+pub(super) const REGISTER_NAMESPACE: &str = "shared state/v1";
 /// The first byte of the key of a [`Setting::Group`].
 const GROUP_SETTING_TAG: u8 = 2;
 const SHARED_STATE_VERSION: u8 = 1;
@@ -22,7 +22,7 @@ const SHARED_STATE_VERSION: u8 = 1;
 const ENTRY_TARGET_BYTES: usize = 24 << 10;
 
 #[derive(Clone, Serialize, Deserialize)]
-enum Setting {
+pub(super) enum Setting {
     Follow(UserId, Option<Selection>),
     Block(UserId, bool),
     Group(Box<SharedGroup>),
@@ -30,6 +30,9 @@ enum Setting {
     /// Whether the user founded the group and never added anyone. It never changes back to `true`.
     UnsharedGroup(GroupId, bool),
     DefaultMirrors(Vec<UserId>),
+    /// The user discarded a revoked device's departure from the membership with this admission.
+    DiscardedDeparture(GroupId, u32),
+    RemovedParties(GroupId, RemovedParties),
 }
 
 /// What another device of the user needs to join or leave a group. It holds no epoch key.
@@ -44,14 +47,14 @@ pub(super) struct SharedGroup {
 }
 
 #[derive(Clone, Serialize, Deserialize)]
-struct Register {
-    version: u64,
-    setting: Setting,
+pub(super) struct Register {
+    pub(super) version: u64,
+    pub(super) setting: Setting,
 }
 
 /// The registers of one entry.
 #[derive(Default)]
-pub(crate) struct Settings(Vec<Register>);
+pub(crate) struct Settings(pub(super) Vec<Register>);
 
 impl Settings {
     /// Decodes an entry of the own-devices group or the keyring. An unknown format has no registers.
@@ -67,6 +70,20 @@ impl Settings {
         self.0.extend(other.0);
     }
 
+    fn split_into_entries(self) -> Vec<Vec<Register>> {
+        let (mut entries, mut registers, mut byte_count) = (Vec::new(), Vec::new(), 0);
+        for register in self.0 {
+            byte_count += encode_value(&register).len();
+            registers.push(register);
+            if byte_count >= ENTRY_TARGET_BYTES {
+                entries.push(std::mem::take(&mut registers));
+                byte_count = 0;
+            }
+        }
+        entries.extend((!registers.is_empty()).then_some(registers));
+        entries
+    }
+
     /// Lists the groups whose control secrets the registers hold.
     pub(crate) fn list_group_ids(&self) -> Vec<GroupId> {
         self.0.iter().filter_map(Register::get_group_id).collect()
@@ -74,6 +91,11 @@ impl Settings {
 }
 
 impl Register {
+    /// Of two registers with one key, the one with the greater rank wins.
+    pub(super) fn compute_rank(&self) -> (u64, Vec<u8>) {
+        (self.version, encode_value(&self.setting))
+    }
+
     fn get_group_id(&self) -> Option<GroupId> {
         match &self.setting {
             Setting::Group(group) => Some(group.descriptor.compute_group_id()),
@@ -90,7 +112,7 @@ impl Register {
 }
 
 impl Setting {
-    fn compute_key(&self) -> Vec<u8> {
+    pub(super) fn compute_key(&self) -> Vec<u8> {
         encode_value(&match self {
             Self::Follow(user_id, _) => (0_u8, user_id.0),
             Self::Block(user_id, _) => (1, user_id.0),
@@ -98,6 +120,8 @@ impl Setting {
             Self::DeviceName(device_id, _) => (3, device_id.0),
             Self::UnsharedGroup(group_id, _) => (4, group_id.0),
             Self::DefaultMirrors(_) => (5, [0; 32]),
+            Self::DiscardedDeparture(group_id, _) => (6, group_id.0),
+            Self::RemovedParties(group_id, _) => (7, group_id.0),
         })
     }
 }
@@ -290,7 +314,7 @@ impl App {
         Ok(())
     }
 
-    fn share_setting(&mut self, setting: Setting) -> Result<()> {
+    pub(super) fn share_setting(&mut self, setting: Setting) -> Result<()> {
         let previous = self
             .store
             .get_value::<Register>(REGISTER_NAMESPACE, &setting.compute_key())?;
@@ -299,7 +323,7 @@ impl App {
     }
 
     /// Publishes those of `registers` that win over the stored ones.
-    fn publish_registers(&mut self, registers: Vec<Register>) -> Result<()> {
+    pub(super) fn publish_registers(&mut self, registers: Vec<Register>) -> Result<()> {
         let mut changed = Vec::new();
         for register in registers {
             if self.merge_register(&register)? {
@@ -313,8 +337,12 @@ impl App {
     }
 
     /// Writes `registers` to the own-devices group and to the keyring, in one entry of each.
-    fn append_registers(&mut self, mut registers: Vec<Register>) -> Result<()> {
+    fn append_registers(&mut self, registers: Vec<Register>) -> Result<()> {
         self.append_shared_state(&encode_registers(&registers))?;
+        self.append_keyring_registers(registers)
+    }
+
+    fn append_keyring_registers(&mut self, mut registers: Vec<Register>) -> Result<()> {
         // The size of an invitation would show a relay that the keyring entry concerns a group.
         for register in &mut registers {
             if let Setting::Group(group) = &mut register.setting {
@@ -334,11 +362,10 @@ impl App {
     }
 
     /// Stores `register` if it wins over the stored one, and returns whether it did.
-    fn merge_register(&mut self, register: &Register) -> Result<bool> {
+    pub(super) fn merge_register(&mut self, register: &Register) -> Result<bool> {
         let key = register.setting.compute_key();
-        let get_order = |register: &Register| (register.version, encode_value(&register.setting));
         let stored = self.store.get_value::<Register>(REGISTER_NAMESPACE, &key)?;
-        let is_newer = stored.is_none_or(|stored| get_order(register) > get_order(&stored));
+        let is_newer = stored.is_none_or(|stored| register.compute_rank() > stored.compute_rank());
         if is_newer {
             self.store.put_value(REGISTER_NAMESPACE, &key, register)?;
         }
@@ -347,30 +374,40 @@ impl App {
 
     /// Publishes every setting, for example those that the user changed before pairing.
     pub(crate) fn publish_stored_settings(&mut self) -> Result<()> {
-        let registers = self.store.list_values(REGISTER_NAMESPACE, &[])?;
-        self.publish_settings(Settings(
-            registers
-                .into_iter()
-                .map(|(_, register)| register)
-                .collect(),
-        ))
+        self.publish_settings(self.load_settings()?)
+    }
+
+    /// Writes every setting to the keyring only, which needs no epoch of the own-devices group.
+    pub(crate) fn append_stored_settings_to_keyring(&mut self) -> Result<()> {
+        let mut entries = self.load_settings()?.split_into_entries().into_iter();
+        entries.try_for_each(|registers| self.append_keyring_registers(registers))
+    }
+
+    fn load_settings(&self) -> Result<Settings> {
+        let values = self.store.list_values(REGISTER_NAMESPACE, &[])?.into_iter();
+        Ok(Settings(values.map(|(_, register)| register).collect()))
     }
 
     /// Publishes `settings`, which this device has already merged.
     pub(crate) fn publish_settings(&mut self, settings: Settings) -> Result<()> {
-        let (mut registers, mut byte_count) = (Vec::new(), 0);
-        let mut remaining = settings.0.into_iter().peekable();
-        while self.require_active_device().is_ok()
-            && let Some(register) = remaining.next()
-        {
-            byte_count += encode_value(&register).len();
-            registers.push(register);
-            if byte_count >= ENTRY_TARGET_BYTES || remaining.peek().is_none() {
-                self.append_registers(std::mem::take(&mut registers))?;
-                byte_count = 0;
-            }
+        if self.require_active_device().is_err() {
+            return Ok(());
         }
-        Ok(())
+        let mut entries = settings.split_into_entries().into_iter();
+        entries.try_for_each(|registers| self.append_registers(registers))
+    }
+
+    /// Whether the user's settings state that the user left `membership` of the group.
+    pub(super) fn is_departure_shared(
+        &self,
+        group_id: GroupId,
+        membership: Membership,
+    ) -> Result<bool> {
+        let key = encode_value(&(GROUP_SETTING_TAG, group_id.0));
+        let register = self.store.get_value::<Register>(REGISTER_NAMESPACE, &key)?;
+        Ok(register.is_some_and(|register| {
+            register.version >= compute_progress(membership, GroupState::Left)
+        }))
     }
 
     /// Keeps at most `limit` registers of `settings`: those of groups that this device does not know.
@@ -412,9 +449,10 @@ impl App {
             Setting::Follow(user_id, selection) => self.apply_follow(user_id, selection)?,
             Setting::Block(user_id, is_blocked) => self.apply_block(user_id, is_blocked)?,
             Setting::Group(group) => self.apply_shared_group(*group)?,
-            Setting::DeviceName(..) | Setting::DefaultMirrors(_) => {
-                self.push_action(Action::Emit(Event::Devices))
-            }
+            Setting::RemovedParties(..) => {}
+            Setting::DeviceName(..)
+            | Setting::DefaultMirrors(_)
+            | Setting::DiscardedDeparture(..) => self.push_action(Action::Emit(Event::Devices)),
             Setting::UnsharedGroup(group_id, _) => {
                 if self.groups.registry.contains(&group_id) {
                     self.review_group(group_id)?;

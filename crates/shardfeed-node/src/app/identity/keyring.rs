@@ -18,7 +18,7 @@ use shardfeed_store::{IDENTITY_NAMESPACE, LogKind, LogRow, Scope};
 use zeroize::Zeroizing;
 
 use super::IdentitySource;
-use crate::app::groups::Settings;
+use crate::app::groups::{LateSource, Settings};
 use crate::{App, Result};
 
 const SEAL_CONTEXT: &[u8] = b"shardfeed v1 keyring";
@@ -34,6 +34,8 @@ const LATE_PROGRESS_NAMESPACE: &str = "late keyring progress/v1";
 const LATE_GROUP_NAMESPACE: &str = "late keyring groups/v1";
 /// A thief can keep writing such entries.
 const MAX_LATE_GROUPS: usize = 64;
+/// The most entries beyond the cut-off of one log that are listed for a review.
+const MAX_REVIEWED_ENTRIES: u64 = 1024;
 /// Set once the keyring holds this device's decryption key.
 const SAVED_KEY_NAMESPACE: &str = "keyring device key/v1";
 /// Names the decryption keys of the user's other devices. They expire with the keyring key.
@@ -68,9 +70,16 @@ impl From<&UserKeys> for KeyringAccess {
     }
 }
 
+/// The settings in one keyring entry.
+pub(crate) struct KeyringSettings {
+    pub(crate) source: LateSource,
+    pub(crate) settings: Settings,
+}
+
 /// A keyring entry that this device opened.
 struct OpenedEntry {
     plaintext: Zeroizing<Vec<u8>>,
+    timestamp_ms: u64,
     /// `None` for an entry of release 0.1.0, which only the phrase opens.
     ciphertext: Option<MultiRecipientCiphertext>,
 }
@@ -93,6 +102,7 @@ impl App {
     /// Gives a device that was just linked or confirmed the settings, and the secrets with which it
     /// reads mirrored groups although this device goes offline.
     pub(super) fn publish_snapshot(&mut self) -> Result<()> {
+        self.store_removed_parties()?;
         self.publish_stored_settings()?;
         let secrets = self.list_mirrored_secrets();
         let keys = secrets
@@ -302,6 +312,41 @@ impl App {
         Ok(())
     }
 
+    /// Reads the settings in the keyring entries that this device can open: those beyond a cut-off
+    /// if `is_late`, and otherwise all others.
+    pub(crate) fn read_keyring_settings(&self, is_late: bool) -> Result<Vec<KeyringSettings>> {
+        let access = self.identity.record.keyring_access.as_ref();
+        let mut entries = Vec::new();
+        for log in self.list_keyring_logs()? {
+            let device_id = self.store.describe_leaf(&log)?.shard.device_id;
+            let is_uncut =
+                access.is_some_and(|access| access.uncut_device_ids.contains(&device_id));
+            let valid_count = self.store.get_valid_length(&log)?.filter(|_| !is_uncut);
+            let valid_count = valid_count.unwrap_or(u64::MAX).min(log.head.sequence);
+            let sequences = if is_late {
+                valid_count + 1..=log.head.sequence.min(valid_count + MAX_REVIEWED_ENTRIES)
+            } else {
+                1..=valid_count
+            };
+            for sequence in sequences {
+                if let Some(entry) = self.open_keyring_entry(&log, sequence)?
+                    && !matches!(entry.plaintext[..], [DEVICE_KEY_TAG | EPOCH_KEYS_TAG, ..])
+                {
+                    entries.push(KeyringSettings {
+                        source: LateSource {
+                            device_id,
+                            log_id: log.head.log_id,
+                            sequence,
+                            timestamp_ms: entry.timestamp_ms,
+                        },
+                        settings: Settings::decode(&entry.plaintext),
+                    });
+                }
+            }
+        }
+        Ok(entries)
+    }
+
     /// Of the settings beyond the cut-off of `writer_id`, keeps only groups that this device does not
     /// know. The revocation has to reach those.
     fn limit_late_settings(&mut self, writer_id: DeviceId, settings: &mut Settings) -> Result<()> {
@@ -340,7 +385,7 @@ impl App {
     fn open_keyring_entry(&self, log: &LogRow, sequence: u64) -> Result<Option<OpenedEntry>> {
         let entry = self.store.get_entry(log.key, sequence)?;
         Ok(entry.and_then(|entry| {
-            let (_, sealed) = PayloadHeader::split_payload(&entry.payload).ok()?;
+            let (header, sealed) = PayloadHeader::split_payload(&entry.payload).ok()?;
             let phrase_key = self
                 .identity
                 .record
@@ -363,6 +408,7 @@ impl App {
                 .ok()?;
             Some(OpenedEntry {
                 plaintext: Zeroizing::new(plaintext.to_vec()),
+                timestamp_ms: header.timestamp_ms,
                 ciphertext,
             })
         }))

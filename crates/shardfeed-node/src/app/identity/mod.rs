@@ -19,16 +19,16 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use shardfeed_core::replica::TopicChange;
-use shardfeed_core::tree::{
-    AuthorityProof, DeviceCertificate, DeviceKeys, RootState, VerifiedCertificate,
-};
+use shardfeed_core::tree::{AuthorityProof, DeviceKeys, RootState, VerifiedCertificate};
 use shardfeed_core::{DeviceId, Hash, PeerKey, Secret, SeededRng, Topic, UserId};
 use shardfeed_store::Store;
 use shardfeed_sync::CircuitId;
 
 pub use self::devices::{DeviceState, DeviceView, MAX_DEVICE_NAME_CHARACTERS};
+pub(crate) use self::keyring::KeyringSettings;
 pub use self::link_code::{LinkCode, LinkCodeError};
 pub use self::pairing::{LINK_CODE_LIFETIME, MAX_LINK_CODES};
+pub use self::revocation::LateKind;
 use self::state::IdentityRecord;
 pub use self::state::{IdentitySource, ProvisionedIdentity};
 use super::{Action, App, AppConfig, Timer};
@@ -111,14 +111,11 @@ impl App {
     /// Signs `challenge` as a live device of the user.
     pub(crate) fn prove_authority(&self, challenge: &Hash) -> Result<AuthorityProof> {
         let device_id = self.get_device_id();
-        let certificate = self
-            .get_live_certificate()
-            .map(DeviceCertificate::from)
-            .ok_or_else(|| {
-                Reason::NotSynced.to_error(format!("device {device_id} is not linked"))
-            })?;
+        let certificate = self.get_live_certificate().ok_or_else(|| {
+            Reason::NotSynced.to_error(format!("device {device_id} is not linked"))
+        })?;
         Ok(AuthorityProof::new(
-            certificate,
+            self.select_certificate(certificate)?,
             &self.identity.device,
             challenge,
         ))
@@ -173,6 +170,7 @@ impl App {
             self.detect_rollback(change)?;
             if change.topic == Topic::User(self.get_user_id()) {
                 self.review_own_root(change)?;
+                self.witness_settings()?;
                 self.review_keyring(change)?;
             }
         }
@@ -201,7 +199,8 @@ impl App {
         if self.has_whole_root()? {
             self.complete_recovery()?;
         }
-        self.settle_root_fork()
+        self.settle_root_fork()?;
+        self.witness_settings()
     }
 
     fn save_identity(&mut self) -> Result<()> {

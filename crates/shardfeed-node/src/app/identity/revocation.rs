@@ -23,6 +23,32 @@ const MAX_SUSPENDED_DEVICES: usize = 16;
 const ADOPTED_NAMESPACE: &str = "adopted devices/v1";
 /// The devices that the user confirmed with release 0.1.0, whose root had no such operation.
 const CONFIRMED_NAMESPACE: &str = "confirmed devices/v1";
+/// The revocations and suspensions after which this device has repeated its settings.
+const WITNESSED_NAMESPACE: &str = "witnessed removals/v1";
+
+/// What a revoked or suspended device did beyond its cut-off.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, serde::Serialize, utoipa::ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum LateKind {
+    /// It published `content`.
+    Entry,
+    /// It deleted the entry with `content`, which is `{}` if this device does not hold that entry.
+    Deletion,
+    /// It followed `content.user_id`.
+    Follow,
+    /// It unfollowed `content.user_id`.
+    Unfollow,
+    /// It blocked `content.user_id`.
+    Block,
+    /// It unblocked `content.user_id`.
+    Unblock,
+    /// It gave `content.device_id` the name `content.name`.
+    DeviceName,
+    /// It made `content.mirror_ids` the default mirrors.
+    DefaultMirrors,
+    /// It left the group `content.group_id`, whose name is `content.name`.
+    Departure,
+}
 
 /// Maps a device to the primary that linked it.
 pub(super) type Linkers = BTreeMap<DeviceId, DeviceId>;
@@ -82,6 +108,33 @@ impl App {
             self.publish_snapshot()?;
         }
         Ok(())
+    }
+
+    /// Repeats this device's settings once after each revocation or suspension. It may have applied
+    /// some that lie beyond the cut-off, which the user's other devices take only from a live one.
+    pub(super) fn witness_settings(&mut self) -> Result<()> {
+        let mut names = Vec::new();
+        for certificate in self.store.list_device_certificates(&self.get_user_id())? {
+            let device_id = certificate.proof().device_id();
+            if let Ok(state @ (DeviceState::Suspended | DeviceState::Revoked)) =
+                self.get_device_state(device_id)
+                && let name = [&device_id.0[..], &[state as u8]].concat()
+                && self
+                    .store
+                    .get_value::<()>(WITNESSED_NAMESPACE, &name)?
+                    .is_none()
+            {
+                names.push(name);
+            }
+        }
+        if names.is_empty() || !self.is_device_linked() || self.require_current_root().is_err() {
+            return Ok(());
+        }
+        for name in names {
+            self.store.put_value(WITNESSED_NAMESPACE, &name, &())?;
+        }
+        self.recheck_departures()?;
+        self.append_stored_settings_to_keyring()
     }
 
     /// Whether this device has replaced another primary, and so may lack one of its revocations.

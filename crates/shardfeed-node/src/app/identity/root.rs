@@ -2,11 +2,15 @@
 
 use shardfeed_core::replica::{Origin, TopicChange};
 use shardfeed_core::tree::{
-    RootOperation, RootState, TreeError, UserKeys, VerifiedCertificate, VerifiedRootEntry,
+    DeviceCertificate, RootOperation, RootState, TreeError, UserKeys, VerifiedCertificate,
+    VerifiedRootEntry,
 };
 
 use crate::app::{Action, App};
 use crate::{Error, Event, Reason, Result};
+
+/// Maps each former primary, in the order of delegation, to its last certificate of this device.
+const FORMER_CERTIFICATE_NAMESPACE: &str = "former certificates/v1";
 
 /// Explains why a root operation of this device is invalid.
 pub(super) fn convert_root_error(error: TreeError) -> Error {
@@ -110,14 +114,51 @@ impl App {
     }
 
     pub(super) fn reload_root(&mut self) -> Result<()> {
-        let was_linked = self.identity.certificate.is_some();
+        let previous = self.identity.certificate.clone();
         if self.load_root()? {
-            if !was_linked {
-                self.ignore_earlier_receipts();
+            match previous {
+                Some(previous) => self.retain_former_certificate(&previous)?,
+                None => self.ignore_earlier_receipts(),
             }
             self.push_action(Action::Emit(Event::Devices));
         }
         Ok(())
+    }
+
+    /// Stores this device's `previous` certificate if another primary signed the current one.
+    fn retain_former_certificate(&mut self, previous: &VerifiedCertificate) -> Result<()> {
+        let delegation = &previous.root_entry().delegation;
+        let current = self.identity.certificate.as_ref();
+        if previous.is_live()
+            && current.is_some_and(|current| current.root_entry().delegation != *delegation)
+        {
+            let name = [&delegation.number.to_be_bytes()[..], &delegation.primary.0].concat();
+            let certificate = DeviceCertificate::from(previous);
+            self.store
+                .put_value(FORMER_CERTIFICATE_NAMESPACE, &name, &certificate)?;
+        }
+        Ok(())
+    }
+
+    /// Returns `current` or, if a competing primary removed its signer, the latest certificate of
+    /// this device whose signer was not removed. The removed primary can still hold the best root.
+    pub(super) fn select_certificate(
+        &self,
+        current: &VerifiedCertificate,
+    ) -> Result<DeviceCertificate> {
+        if current.authority().delegation_number > 0 && self.store.is_signer_removed(current)? {
+            let former = self
+                .store
+                .list_values::<DeviceCertificate>(FORMER_CERTIFICATE_NAMESPACE, &[])?;
+            for (_, certificate) in former.into_iter().rev() {
+                if let Ok(verified) = certificate.clone().verify()
+                    && !self.store.is_signer_removed(&verified)?
+                {
+                    return Ok(certificate);
+                }
+            }
+        }
+        Ok(current.into())
     }
 
     pub(super) fn review_own_root(&mut self, change: &TopicChange) -> Result<()> {

@@ -1,5 +1,6 @@
 //! Private groups on a simulated network.
 
+mod arrival_order;
 mod backhaul;
 mod chats;
 mod concurrent_joins;

@@ -2,6 +2,7 @@
 
 mod fixture;
 mod late_entries;
+mod late_operations;
 mod pairing;
 mod recovery;
 mod restores;

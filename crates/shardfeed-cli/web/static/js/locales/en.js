@@ -86,6 +86,8 @@ export default {
   enlarge: "Enlarge",
   enterCode: "Enter code",
   entryCount: "Entries",
+  error_late_deletion_undecided:
+    "The device deleted something before it wrote this. Keep or undo that deletion first.",
   errorFileCount: "You can attach at most {count} files.",
   errorFileSize: "{name} is larger than the limit of 1 GiB.",
   errorInvalidUser: "This is not a profile link. Scan the QR code or paste the whole link.",
@@ -205,6 +207,7 @@ export default {
   join: "Join",
   joinRequests: "People who ask to join: {count}",
   keep: "Keep",
+  keepChangeHint: "This change takes effect everywhere, as if you had made it now.",
   keepHint:
     "This entry, and the ones of the same kind that the device wrote before it, are shown to everyone.",
   keyChanged:
@@ -214,8 +217,17 @@ export default {
     "{name} is larger than the {limit} that a relay keeps. Others can fetch it only while one of your devices is online with Shardfeed open.",
   lateEntries: "Written on a revoked device",
   lateEntriesHint:
-    "These had not reached you when you revoked the device. Only people who had already received them see them. Keep those that you wrote yourself.",
+    "These had not reached you when you revoked the device. They have effect only where they had already arrived. Keep those that are your own.",
+  lateKind_block: "Blocked {name}",
+  lateKind_default_mirrors: "Changed which relays hold new chats",
+  lateKind_deletion: "Deleted: {name}",
+  lateKind_departure: "Left the chat {name}",
+  lateKind_device_name: "Renamed a device: {name}",
+  lateKind_follow: "Followed {name}",
+  lateKind_unblock: "Unblocked {name}",
+  lateKind_unfollow: "Unfollowed {name}",
   lateMessage: "The sender or their device was removed around the time of this message.",
+  lateMissingEntry: "an entry that is not on this device",
   latePost: "Written on a device that its owner has since revoked.",
   later: "Not now",
   leave: "Leave",
@@ -436,6 +448,10 @@ export default {
   undecided_suspended:
     "Removed by an admin or device that was itself removed. Gets no messages until you decide",
   undecided_unconfirmed: "Invited by someone who was removed. Gets no messages until you decide",
+  undo: "Undo",
+  undoChangeHint: "All of your devices return to how it was before this change.",
+  undoDeletionHint:
+    "This is published again with today’s date. Its earlier replies and likes are no longer attached to it.",
   unfollow: "Unfollow",
   unfollowHint: "Their posts are deleted from your devices. Following again fetches them anew.",
   unknownTime: "Unknown time",

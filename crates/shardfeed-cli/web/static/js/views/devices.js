@@ -13,11 +13,18 @@ import { renderCommand, runCommand, showFormDialog } from "../components/dialog.
 import { getEntryKey } from "../components/entry.js";
 import { renderList, useList } from "../components/list.js";
 import { getDeviceState, Screen } from "../components/screen.js";
+import { formatUser } from "../components/user.js";
 import { summarizeEntry } from "../content.js";
 import { clearDrafts } from "../drafts.js";
 import { formatTimestamp, translate } from "../i18n.js";
 import { sendChange, status, useQuery } from "../session.js";
 import { html } from "../ui.js";
+import { addNames } from "../users.js";
+
+/**
+ * @typedef {"follow" | "unfollow" | "block" | "unblock" | "device_name" | "default_mirrors"} SettingKind
+ * @typedef {Entry & {kind: "entry" | "deletion" | "departure" | SettingKind}} LateEntry
+ */
 
 /** @param {object} body */
 async function joinUser(body) {
@@ -68,10 +75,8 @@ function showPrimaryDialog() {
 export function DevicesView() {
   /** @type {Device[] | undefined} */
   const devices = useQuery(async () => (await fetchList("/v1/devices", "devices")).items);
-  /** @type {import("../components/list.js").ListWindow<Entry>} */
-  const lateEntries = useList("late", (count) =>
-    fetchList("/v1/late-entries", "entries", {}, count),
-  );
+  /** @type {import("../components/list.js").ListWindow<LateEntry>} */
+  const lateEntries = useList("late", fetchLateEntries);
   const state = getDeviceState();
   const isPrimary = Boolean(devices?.some((device) => device.is_local && device.is_primary));
   const canClaim = devices && !isPrimary && (state === "live" || state === "suspended");
@@ -92,27 +97,60 @@ export function DevicesView() {
     <//>`;
 }
 
+/** @param {number} count */
+async function fetchLateEntries(count) {
+  const page = await fetchList("/v1/late-entries", "entries", {}, count);
+  const addName = async (/** @type {LateEntry} */ entry) =>
+    !entry.purpose && entry.content.user_id
+      ? { ...entry, content: (await addNames([{ user_id: String(entry.content.user_id) }]))[0] }
+      : entry;
+  return { ...page, items: await Promise.all(page.items.map(addName)) };
+}
+
+/** @param {LateEntry} entry */
+function hasContent(entry) {
+  return Object.keys(entry.content).length > 0;
+}
+
+/** @param {LateEntry} entry */
+function describeLateEntry(entry) {
+  const { kind, purpose, content } = entry;
+  let name = String(content.name ?? "");
+  if (kind === "deletion" && !hasContent(entry)) name = translate("lateMissingEntry");
+  else if (purpose === "likes") name = translate("summaryLike");
+  else if (purpose) name = summarizeEntry(entry) || JSON.stringify(content).slice(0, 200);
+  else if (content.user_id) name = formatUser({ user_id: String(content.user_id), name });
+  return kind === "entry" ? name : translate(`lateKind_${kind}`, { name });
+}
+
 /**
- * @param {Entry} entry
+ * @param {LateEntry} entry
  * @param {boolean} isPrimary
  */
 function renderLateEntry(entry, isPrimary) {
+  const [isEntry, isDeletion] = [entry.kind === "entry", entry.kind === "deletion"];
   /** @param {"keep" | "delete"} decision */
-  const createCommand = (decision) => ({
-    label: translate(decision),
-    consequence: translate(`${decision}Hint`),
-    action: () =>
-      sendChange("POST", `/v1/late-entries/${decision}`, { entry_ids: [entry.entry_id] }),
-  });
-  const text =
-    entry.purpose === "likes"
-      ? translate("summaryLike")
-      : summarizeEntry(entry) || JSON.stringify(entry.content).slice(0, 200);
+  const sendDecision = (decision) =>
+    sendChange("POST", `/v1/late-entries/${decision}`, { entry_ids: [entry.entry_id] });
+  const keep = {
+    label: translate("keep"),
+    consequence: translate(isEntry ? "keepHint" : "keepChangeHint"),
+    action: () => sendDecision("keep"),
+  };
+  const undoHint = isDeletion ? "undoDeletionHint" : "undoChangeHint";
+  const undo = {
+    label: translate(isEntry ? "delete" : "undo"),
+    consequence: translate(isEntry ? "deleteHint" : undoHint),
+    action: () => sendDecision("delete"),
+  };
   return html`
     <article class="card stack">
       ${renderHint(formatTimestamp(entry.timestamp))}
-      <p class="text" dir="auto">${text}</p>
-      <div class="row actions">${renderCommand(createCommand("delete"), "danger")}${isPrimary && renderCommand(createCommand("keep"))}</div>
+      <p class="text" dir="auto">${describeLateEntry(entry)}</p>
+      <div class="row actions">
+        ${(!isDeletion || hasContent(entry)) && renderCommand(undo, "danger")}
+        ${(isPrimary || !isEntry) && renderCommand(keep)}
+      </div>
     </article>`;
 }
 

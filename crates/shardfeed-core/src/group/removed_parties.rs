@@ -1,0 +1,78 @@
+//! What a joining device knows of recent removals before it has the roster.
+//!
+//! A removed party still holds an old roster and an old key. A device that joined through it would
+//! write under that key, and would accept and later witness its messages.
+
+use serde::{Deserialize, Serialize};
+
+use super::{Author, Change, Membership, OperationGraph, Roster};
+use crate::codec::encode_value;
+use crate::crypto::compute_hash;
+
+/// The number of removals that are named, so that an invite code fits a QR code.
+const MAX_TAGS: usize = 32;
+
+/// A truncated hash of a membership or a device id.
+type Tag = [u8; 6];
+
+/// The memberships and devices that were last removed from a group, as one member saw it.
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RemovedParties {
+    reporter: Option<Membership>,
+    tags: Vec<Tag>,
+}
+
+fn compute_tag(party: &impl Serialize) -> Tag {
+    let hash = compute_hash("shardfeed v1 removed party", &[&encode_value(party)]);
+    std::array::from_fn(|index| hash.0[index])
+}
+
+fn compute_target_tag(change: &Change) -> Option<Tag> {
+    match change {
+        Change::Remove { membership, .. } => Some(compute_tag(membership)),
+        Change::RevokeDevice(revocation) if !revocation.is_suspension => {
+            Some(compute_tag(&revocation.device_id))
+        }
+        _ => None,
+    }
+}
+
+impl RemovedParties {
+    /// Collects the last valid removals in the `roster` and `graph` of `reporter`.
+    pub fn collect(reporter: Membership, roster: &Roster, graph: &OperationGraph) -> Self {
+        let mut parties = Self::default();
+        let operations = roster.iter_valid_operations(graph).rev();
+        for tag in operations.filter_map(|operation| compute_target_tag(&operation.change)) {
+            if parties.tags.len() < MAX_TAGS && !parties.tags.contains(&tag) {
+                parties.reporter = Some(reporter);
+                parties.tags.push(tag);
+            }
+        }
+        parties
+    }
+
+    /// Whether the list is no longer than one from [`Self::collect`].
+    pub(super) fn is_well_formed(&self) -> bool {
+        self.tags.len() <= MAX_TAGS
+    }
+
+    /// Whether `peer` is named although its `graph` has no operation that removes it. The list is not
+    /// signed, so it counts only if its reporter is on `roster`.
+    pub fn is_removal_missing(
+        &self,
+        peer: &Author,
+        roster: &Roster,
+        graph: &OperationGraph,
+    ) -> bool {
+        let is_missing = |tag: Tag| {
+            self.tags.contains(&tag)
+                && graph
+                    .iter()
+                    .all(|operation| compute_target_tag(&operation.change) != Some(tag))
+        };
+        self.reporter.is_some_and(|reporter| {
+            roster.get_role(&reporter).is_some() && !roster.is_removed(&reporter)
+        }) && (is_missing(compute_tag(&peer.membership))
+            || is_missing(compute_tag(&peer.device_id)))
+    }
+}

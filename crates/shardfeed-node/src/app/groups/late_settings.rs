@@ -1,0 +1,239 @@
+//! The review of the settings and departures that a revoked device wrote beyond its cut-offs.
+//!
+//! A late setting is in force on all of the user's devices if one of them applied it before the
+//! revocation arrived, and otherwise on none. A decision is a register that outranks it.
+
+use std::collections::BTreeMap;
+
+use serde_json::{Value, json};
+use shardfeed_core::codec::encode_value;
+use shardfeed_core::crypto::compute_hash;
+use shardfeed_core::{DeviceId, GroupId, Hash, LogId};
+
+use super::GroupState;
+use super::shared_state::{REGISTER_NAMESPACE, Register, Setting};
+use crate::app::identity::{KeyringSettings, LateKind};
+use crate::{App, Result};
+
+/// A decision exceeds the stored version by this much, and so outranks late changes that have not
+/// arrived yet. No honest device is further ahead.
+const DECISION_VERSION_STEP: u64 = 1 << 16;
+
+/// The entry that holds a late setting.
+#[derive(Clone, Copy)]
+pub(crate) struct LateSource {
+    pub(crate) device_id: DeviceId,
+    pub(crate) log_id: LogId,
+    pub(crate) sequence: u64,
+    pub(crate) timestamp_ms: u64,
+}
+
+/// A late change that awaits the user's decision.
+pub(crate) struct LateSetting {
+    /// The same on all of the user's devices.
+    pub(crate) id: Hash,
+    pub(crate) source: LateSource,
+    pub(crate) kind: LateKind,
+    pub(crate) content: Value,
+    /// For a departure, the register that discards it.
+    register: Register,
+}
+
+impl LateSetting {
+    fn new(source: LateSource, (kind, content): (LateKind, Value), register: Register) -> Self {
+        Self {
+            id: compute_hash("shardfeed v1 late setting", &[&encode_value(&register)]),
+            source,
+            kind,
+            content,
+            register,
+        }
+    }
+}
+
+impl Setting {
+    /// Returns `None` for a setting that the user does not choose directly.
+    fn describe_change(&self) -> Option<(LateKind, Value)> {
+        let describe_user = |kind, user_id| (kind, json!({"user_id": user_id}));
+        Some(match self {
+            Self::Follow(user_id, Some(_)) => describe_user(LateKind::Follow, user_id),
+            Self::Follow(user_id, None) => describe_user(LateKind::Unfollow, user_id),
+            Self::Block(user_id, true) => describe_user(LateKind::Block, user_id),
+            Self::Block(user_id, false) => describe_user(LateKind::Unblock, user_id),
+            Self::DeviceName(device_id, name) => (
+                LateKind::DeviceName,
+                json!({"device_id": device_id, "name": name}),
+            ),
+            Self::DefaultMirrors(ids) => (LateKind::DefaultMirrors, json!({"mirror_ids": ids})),
+            _ => return None,
+        })
+    }
+
+    /// Returns the value that applies while no register has this setting's key.
+    fn build_default(&self) -> Self {
+        match *self {
+            Self::Follow(user_id, _) => Self::Follow(user_id, None),
+            Self::Block(user_id, _) => Self::Block(user_id, false),
+            Self::DeviceName(device_id, _) => Self::DeviceName(device_id, None),
+            Self::DefaultMirrors(_) => Self::DefaultMirrors(Vec::new()),
+            _ => self.clone(),
+        }
+    }
+}
+
+impl App {
+    /// Lists the last late change of each setting on which the user has not decided, ordered by id.
+    pub(crate) fn list_late_settings(&mut self) -> Result<Vec<LateSetting>> {
+        let mut changes = self.list_void_departures()?;
+        for KeyringSettings { source, settings } in self.read_keyring_settings(true)? {
+            let is_snapshot = settings.0.len() > 1;
+            for register in settings.0 {
+                if let Setting::Group(group) = &register.setting {
+                    let group_id = group.descriptor.compute_group_id();
+                    if group.state == GroupState::Left {
+                        changes.extend(self.describe_departure(
+                            source,
+                            group_id,
+                            group.membership.admission,
+                        )?);
+                    }
+                } else if let Some(description) = register.setting.describe_change()
+                    && self.is_undecided(&register, is_snapshot)?
+                {
+                    changes.push(LateSetting::new(source, description, register));
+                }
+            }
+        }
+        changes.sort_by_cached_key(|change| change.register.compute_rank());
+        let keyed = changes
+            .into_iter()
+            .map(|change| (change.register.setting.compute_key(), change));
+        let mut changes = Vec::from_iter(BTreeMap::from_iter(keyed).into_values());
+        changes.sort_by_key(|change| change.id);
+        Ok(changes)
+    }
+
+    /// Whether the `late` register would change a setting, or did. A snapshot repeats the registers of
+    /// other devices too, so one that is in force is no change by its writer.
+    fn is_undecided(&self, late: &Register, is_snapshot: bool) -> Result<bool> {
+        let (version, value) = late.compute_rank();
+        let Some(stored) = self.read_register(&late.setting)? else {
+            let default = encode_value(&late.setting.build_default());
+            return Ok(version < DECISION_VERSION_STEP && value != default);
+        };
+        let (stored_version, stored_value) = stored.compute_rank();
+        Ok(if value == stored_value {
+            version == stored_version && version < u64::MAX && !is_snapshot
+        } else {
+            (version, value) > (stored_version, stored_value)
+                && version < stored_version.saturating_add(DECISION_VERSION_STEP)
+        })
+    }
+
+    fn read_register(&self, setting: &Setting) -> Result<Option<Register>> {
+        Ok(self
+            .store
+            .get_value(REGISTER_NAMESPACE, &setting.compute_key())?)
+    }
+
+    /// Lists the departures that reached a group although their keyring entries may not have arrived.
+    fn list_void_departures(&mut self) -> Result<Vec<LateSetting>> {
+        let (inactive_ids, mut departures) = (self.list_inactive_device_ids(), Vec::new());
+        if inactive_ids.is_empty() {
+            return Ok(departures);
+        }
+        for group_id in self.list_active_group_ids() {
+            let membership = self.get_record(group_id)?.membership;
+            for operation in self.read_device_operations(group_id, &inactive_ids)?.iter() {
+                let source = operation.source;
+                if operation.is_departure() && source.author.membership == membership {
+                    let source = LateSource {
+                        device_id: source.author.device_id,
+                        log_id: source.log_id,
+                        sequence: source.sequence,
+                        timestamp_ms: source.header.timestamp_ms,
+                    };
+                    departures.extend(self.describe_departure(
+                        source,
+                        group_id,
+                        membership.admission,
+                    )?);
+                }
+            }
+        }
+        Ok(departures)
+    }
+
+    /// Returns `None` if the membership with `admission` has ended, or the user chose to stay.
+    fn describe_departure(
+        &mut self,
+        source: LateSource,
+        group_id: GroupId,
+        admission: u32,
+    ) -> Result<Option<LateSetting>> {
+        let register = Register {
+            version: admission.into(),
+            setting: Setting::DiscardedDeparture(group_id, admission),
+        };
+        let is_current = self
+            .get_listed_record(group_id)
+            .is_ok_and(|record| record.is_active() && record.membership.admission == admission);
+        let stored = self.read_register(&register.setting)?;
+        if !is_current || stored.is_some_and(|stored| stored.version >= register.version) {
+            return Ok(None);
+        }
+        let content = json!({"group_id": group_id, "name": self.get_group(group_id)?.name});
+        Ok(Some(LateSetting::new(
+            source,
+            (LateKind::Departure, content),
+            register,
+        )))
+    }
+
+    /// Puts `changes` in force on all of the user's devices.
+    pub(crate) fn keep_late_settings(&mut self, changes: Vec<LateSetting>) -> Result<()> {
+        changes
+            .into_iter()
+            .try_for_each(|change| match change.register.setting {
+                Setting::DiscardedDeparture(group_id, _) => self.leave_group(group_id),
+                setting => self.publish_decision(setting),
+            })
+    }
+
+    /// Restores on all of the user's devices the values that `changes` replace.
+    pub(crate) fn discard_late_settings(&mut self, changes: Vec<LateSetting>) -> Result<()> {
+        if changes.is_empty() {
+            return Ok(());
+        }
+        let entries = self.read_keyring_settings(false)?;
+        for LateSetting {
+            register: late,
+            kind,
+            ..
+        } in changes
+        {
+            if kind == LateKind::Departure {
+                self.publish_registers(vec![late])?;
+                continue;
+            }
+            let (key, rank) = (late.setting.compute_key(), late.compute_rank());
+            let stored = self.read_register(&late.setting)?;
+            let previous = entries
+                .iter()
+                .flat_map(|entry| &entry.settings.0)
+                .chain(&stored)
+                .filter(|held| held.setting.compute_key() == key && held.compute_rank() < rank)
+                .max_by_key(|held| held.compute_rank());
+            let default = late.setting.build_default();
+            self.publish_decision(previous.map_or(default, |held| held.setting.clone()))?;
+        }
+        Ok(())
+    }
+
+    fn publish_decision(&mut self, setting: Setting) -> Result<()> {
+        let stored_version = self.read_register(&setting)?.map_or(0, |held| held.version);
+        let version = stored_version.saturating_add(DECISION_VERSION_STEP);
+        let changed = self.merge_settings(super::Settings(vec![Register { version, setting }]))?;
+        self.publish_settings(changed)
+    }
+}
