@@ -126,6 +126,8 @@ pub struct Export {
     pub explicit: bool,
     /// Whether a group's batches omit what a holder of the read key can compute. It starts as `false`.
     pub is_packed: bool,
+    /// Whether a group's message logs are reduced to their deletions. It starts as `false`.
+    pub is_for_full_mirror: bool,
     /// Identifies the certificates that the receiver holds or that an earlier batch carried.
     pub known_certificates: BTreeSet<Hash>,
     /// For the authors of a group's new logs, one log per device that the receiver holds.
@@ -217,6 +219,9 @@ pub enum RefusalReason {
     AuthorLogCount,
     /// The author is blocked, or is not on a required admission list.
     NotAdmitted,
+    /// The group's mirror has no room for the messages of any author. It still takes deletions and
+    /// membership logs.
+    MirrorFull,
 }
 
 /// A replica operation failed.
@@ -338,6 +343,11 @@ pub trait Replica {
                 _ => self.import_batch(subscription, batch, origin),
             })
             .collect()
+    }
+
+    /// Whether this replica mirrors the group `topic` and has no room for its messages.
+    fn is_mirror_full(&self, _topic: &Topic) -> bool {
+        false
     }
 
     /// Returns why the storage policy refuses more data of `author` in `topic`, if it does.

@@ -104,6 +104,7 @@ struct RefusedTopics {
     store_full: u64,
     author_quota: u64,
     not_admitted: u64,
+    mirror_full: u64,
 }
 
 #[uniffi::remote(Enum)]

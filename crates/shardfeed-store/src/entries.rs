@@ -112,6 +112,7 @@ impl Store {
         if row_count > 0 {
             self.update_topic(&log.topic, content_count)?;
             self.add_usage(log.author_key, stored_bytes, 0);
+            self.mirrored_groups.add_log_bytes(&log.topic, stored_bytes);
         }
         Ok(row_count)
     }
@@ -216,11 +217,9 @@ impl Store {
         };
         self.record_shrunk_log(log);
         self.release_entries(&log.into(), &(sequence..=sequence))?;
-        self.add_usage(
-            log.author_key,
-            ROW_OVERHEAD_BYTES + remainder.len() as i64,
-            0,
-        );
+        let stored_bytes = ROW_OVERHEAD_BYTES + remainder.len() as i64;
+        self.add_usage(log.author_key, stored_bytes, 0);
+        self.mirrored_groups.add_log_bytes(&log.topic, stored_bytes);
         entry.payload = remainder.to_vec();
         entry.is_erased = true;
         self.needs_checkpoint = true;
@@ -274,6 +273,8 @@ impl Store {
         )?;
         for (sequence, position, order_ms, payload_bytes) in rows {
             self.add_usage(log.author_key, -ROW_OVERHEAD_BYTES - payload_bytes, 0);
+            self.mirrored_groups
+                .add_log_bytes(&log.topic, -ROW_OVERHEAD_BYTES - payload_bytes);
             if let Some(order_ms) = order_ms {
                 self.remove_from_timeline(log, order_ms, sequence, position)?;
                 self.mark_stale_postings(position)?;

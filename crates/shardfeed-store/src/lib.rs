@@ -22,6 +22,7 @@ mod log_row;
 mod logs;
 mod maintenance;
 mod migration;
+mod mirrored_groups;
 mod open;
 mod peer_state;
 mod policy;
@@ -46,6 +47,7 @@ pub use error::StoreError;
 pub(crate) use heads::ScopeFilter;
 pub(crate) use log_row::NewLog;
 pub use log_row::{LogKey, LogKind, LogRow, Scope};
+pub use mirrored_groups::{GroupCapacity, GroupSize};
 pub use policy::{MAX_AUTHOR_COUNT, Refusal, StoragePolicy, UserList};
 pub use query::{
     ContentEntry, EntryCursor, EntryFilter, EntryPage, EntryRange, EntryTerms, LogCache, LogFilter,
@@ -99,9 +101,8 @@ pub struct Store {
     pending_usage: authors::PendingUsage,
     peer_states: peer_state::PendingPeerStates,
     root_states: replica::RootStateCache,
+    mirrored_groups: mirrored_groups::MirroredGroups,
     /// The current epoch of each group that this device replicates.
-    /// The groups whose messages are refused.
-    full_groups: std::collections::BTreeSet<shardfeed_core::GroupId>,
     epoch_keys:
         std::collections::BTreeMap<shardfeed_core::GroupId, shardfeed_core::group::EpochKey>,
 }

@@ -288,6 +288,8 @@ impl Store {
             self.database.execute(sql, [log.key.0])?;
         }
         self.add_usage(log.author_key, -ROW_OVERHEAD_BYTES - certificate_bytes, -1);
+        self.mirrored_groups
+            .add_log_bytes(&log.topic, -certificate_bytes);
         self.remove_head(log)
     }
 

@@ -237,7 +237,7 @@ impl Store {
             pending_usage: Default::default(),
             peer_states: Default::default(),
             root_states: Default::default(),
-            full_groups: Default::default(),
+            mirrored_groups: Default::default(),
             epoch_keys: Default::default(),
         }
     }

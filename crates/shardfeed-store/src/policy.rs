@@ -40,7 +40,7 @@ impl StoragePolicy {
     };
 
     /// Returns the size up to which admitted authors are stored when nothing can be evicted.
-    fn get_reserve_end(&self) -> u64 {
+    pub fn get_reserve_end(&self) -> u64 {
         self.store_bytes_max
             .saturating_add(self.store_bytes_max / 10)
     }

@@ -133,11 +133,9 @@ impl Store {
         certificate: &[u8],
         previous_bytes: usize,
     ) -> Result<(), StoreError> {
-        self.add_usage(
-            log.author_key,
-            certificate.len() as i64 - previous_bytes as i64,
-            0,
-        );
+        let added_bytes = certificate.len() as i64 - previous_bytes as i64;
+        self.add_usage(log.author_key, added_bytes, 0);
+        self.mirrored_groups.add_log_bytes(&log.topic, added_bytes);
         let checksum = compute_checksum(&[&log.key.0.to_le_bytes(), certificate]);
         self.database
             .execute(
@@ -167,6 +165,7 @@ impl Store {
         name: &[u8],
         value: &[u8],
     ) -> Result<(), StoreError> {
+        self.count_record_change(owner, name, value.len())?;
         let owner_key = match owner {
             RecordOwner::Author(author) => self.intern_author(&author)?,
             RecordOwner::Topic(topic) => self.intern_topic(&topic)? << 32,
@@ -180,6 +179,7 @@ impl Store {
 
     /// Deletes the record `name` of `owner` and returns whether it existed.
     pub fn delete_record(&mut self, owner: RecordOwner, name: &[u8]) -> Result<bool, StoreError> {
+        self.count_record_change(owner, name, 0)?;
         let sql = "DELETE FROM records WHERE owner = ? AND name = ?";
         Ok(self
             .database

@@ -172,6 +172,7 @@ impl Store {
     fn flush_state(&mut self) -> Result<(), StoreError> {
         self.flush_topics()?;
         self.flush_usage()?;
+        self.flush_group_sizes()?;
         let counters = self.counters;
         self.database.execute(
             "UPDATE metadata SET position = ?, entry_count = ?, log_count = ?,
@@ -197,6 +198,7 @@ impl Store {
         self.pending_usage.clear();
         self.may_have_excerpts =
             self.database.query_value("SELECT 1 FROM excerpts", [])? == Some(true);
+        self.mirrored_groups.discard_changes();
         let metadata = self.database.query_row(
             "SELECT incarnation, position, entry_count, log_count, timeline_position,
                  search_position, relation_count, horizon_ms FROM metadata",

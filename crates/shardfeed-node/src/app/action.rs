@@ -44,6 +44,10 @@ pub(crate) enum Action {
         digest: Hash,
     },
     RemoveService(Service),
+    /// Sends the start ids of mirrors to all connected relays, or to all devices.
+    SendStartHints {
+        is_for_relay: bool,
+    },
     /// Gives a subscribed topic interactive priority until its first sync completes.
     PrioritizeTopic(Topic),
     /// Gives a service interactive priority until its first circuit closes.
@@ -81,6 +85,8 @@ pub(crate) enum Timer {
     Identity,
     MirrorRequests,
     MirrorHosting,
+    MirrorExpiry,
+    StartHints,
     Feed,
     Storage,
     Groups,

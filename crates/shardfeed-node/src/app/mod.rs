@@ -10,6 +10,7 @@ pub mod social;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use rand::RngExt;
 use shardfeed_core::{Instant, SeededRng, Topic};
 use shardfeed_store::Store;
 use shardfeed_sync::CircuitId;
@@ -42,6 +43,8 @@ pub struct App {
     pub(crate) wall_clock_ms: u64,
     /// Whether any link has come up since the node started.
     pub(crate) has_reached_peer: bool,
+    /// It describes the links, so it outlives a reload of the state.
+    start_ids: groups::StartIds,
     pub(crate) identity: Identity,
     pub(crate) feed: feed::Feed,
     pub(crate) groups: groups::Groups,
@@ -62,6 +65,7 @@ impl App {
     ) -> Result<Self> {
         let identity = Identity::open(&config, &mut store, &mut rng)?;
         let mut app = Self {
+            start_ids: groups::StartIds::new(rng.random()),
             config,
             store,
             rng,
@@ -174,7 +178,15 @@ impl App {
             .collect();
         let results = expired.into_iter().map(|(timer, _)| match timer {
             Timer::Identity => self.handle_identity_timeout(),
-            Timer::MirrorRequests => self.handle_mirror_requests_timeout(),
+            Timer::MirrorRequests => {
+                self.handle_mirror_requests_timeout();
+                Ok(())
+            }
+            Timer::StartHints => {
+                self.announce_start_hints();
+                Ok(())
+            }
+            Timer::MirrorExpiry => self.expire_mirror_requests(),
             Timer::MirrorHosting => self.handle_hosting_timeout(),
             Timer::Feed => self.handle_feed_timeout(),
             Timer::Storage => self.handle_storage_timeout(),
@@ -192,7 +204,9 @@ impl App {
             result = result.and(self.prepare_storage_commit());
             let changes = self.store.take_unreviewed_changes();
             if changes.is_empty() {
-                return result.and(self.review_attachments());
+                return result
+                    .and(self.review_attachments())
+                    .and(self.review_mirror_quotas());
             }
             result = result
                 .and(self.review_identity_changes(&changes))

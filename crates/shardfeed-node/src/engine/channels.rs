@@ -136,6 +136,7 @@ impl Engine {
                         .review_refusal(now, &mut self.app.store, topic)
                 }
                 Action::RemoveService(service) => self.remove_service(service),
+                Action::SendStartHints { is_for_relay } => self.send_start_hints(is_for_relay),
                 Action::PrioritizeTopic(topic) => {
                     let channel = self.channels.subscribed.get(&topic).copied();
                     self.set_urgent(channel, true);

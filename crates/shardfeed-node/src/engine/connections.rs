@@ -266,6 +266,7 @@ impl Engine {
         };
         self.router
             .handle_link_up(now, link, &forwarder, saved_state.as_deref());
+        self.app.handle_link_up();
         self.files.handle_link_up(link, &peer);
         self.app.has_reached_peer = true;
         if peer.kind == LinkKind::Uplink {
@@ -411,6 +412,7 @@ impl Engine {
         if let Some(key) = key {
             self.connections.by_key.remove(&(key, link));
             self.files.handle_link_down(link);
+            self.app.handle_link_down(link);
             self.outputs.push_back(Output::Event(Event::Peers));
         }
         let was_failover = key.is_some()

@@ -85,23 +85,19 @@ impl Engine {
                 link,
                 topic,
                 is_shared,
-            } => {
-                if let Some(channel) = self.channels.subscribed.get(&topic) {
-                    self.router.set_shared(now, link, *channel, is_shared);
-                }
-            }
+            } => self.set_topic_shared(link, topic, is_shared),
             ReplicatorEvent::Followed(user_id) => {
                 log_failure("record a follower", self.app.handle_follower(user_id))
             }
             ReplicatorEvent::Refused { topic, is_refused } => {
-                self.router.set_refused(None, topic, is_refused)
+                self.set_topic_refused(None, topic, is_refused)
             }
             ReplicatorEvent::RefusedByPeer {
                 link,
                 topic,
                 is_refused,
             } => {
-                self.router.set_refused(Some(link), topic, is_refused);
+                self.set_topic_refused(Some(link), topic, is_refused);
                 if is_refused {
                     log_failure("reset receipts", self.app.reset_receipts(topic));
                 }

@@ -1,6 +1,7 @@
 //! What a node and its peers refuse to store, as the API shows it.
 
 use serde::{Deserialize, Serialize};
+use shardfeed_core::Topic;
 use shardfeed_core::replica::RefusalReason;
 use shardfeed_sync::LinkId;
 use shardfeed_sync::session::{RefusalCounts, SessionId};
@@ -16,12 +17,14 @@ pub struct RefusedTopics {
     pub author_quota: u64,
     /// The user is blocked, or is not on a required admission list.
     pub not_admitted: u64,
+    /// The group's mirror has no room for new messages.
+    pub mirror_full: u64,
 }
 
 impl RefusedTopics {
     /// Returns the sum over all reasons.
     pub fn count_topics(&self) -> u64 {
-        self.store_full + self.author_quota + self.not_admitted
+        self.store_full + self.author_quota + self.not_admitted + self.mirror_full
     }
 }
 
@@ -35,6 +38,7 @@ impl From<RefusalCounts> for RefusedTopics {
                     &mut topics.author_quota
                 }
                 RefusalReason::NotAdmitted => &mut topics.not_admitted,
+                RefusalReason::MirrorFull => &mut topics.mirror_full,
             } += count as u64;
         }
         topics
@@ -42,6 +46,32 @@ impl From<RefusalCounts> for RefusedTopics {
 }
 
 impl Engine {
+    /// Tells the router whether the session on `link` delivers `topic`. It does not while either end
+    /// refuses a part of a group, so the router then forwards the group over that link.
+    pub(super) fn set_topic_shared(&mut self, link: LinkId, topic: Topic, is_shared: bool) {
+        if let Some(channel) = self.channels.subscribed.get(&topic) {
+            let is_delivered =
+                is_shared && (topic.is_public() || !self.replicator.is_refused(link, &topic));
+            self.router
+                .set_shared(self.app.now, link, *channel, is_delivered);
+        }
+    }
+
+    /// Handles a change of this node's refusal of `topic`, or of the neighbour's on `link`.
+    pub(super) fn set_topic_refused(
+        &mut self,
+        link: Option<LinkId>,
+        topic: Topic,
+        is_refused: bool,
+    ) {
+        self.router.set_refused(link, topic, is_refused);
+        if !topic.is_public() {
+            for sharing_link in self.replicator.list_sharing_links(&topic) {
+                self.set_topic_shared(sharing_link, topic, true);
+            }
+        }
+    }
+
     /// Returns what the peer on `link` refuses, and then what this node refuses from it.
     pub(super) fn count_refusals(&self, link: LinkId) -> (RefusedTopics, RefusedTopics) {
         let (by_peer, from_peer) = self.replicator.count_refusals(link);

@@ -13,6 +13,7 @@ use shardfeed_sync::{LinkId, LinkKind, Priority, Role};
 use super::peer_address::split_address;
 use super::{AddressKind, Engine, PeerAddress, PeerCode, log_failure};
 use crate::Result;
+use crate::app::groups::StartHint;
 
 /// Relay infos by the key of their relay.
 const NAMESPACE: &str = "relay info/v2";
@@ -40,15 +41,15 @@ pub(super) struct RelayInfo {
 }
 
 impl RelayInfo {
-    fn decode(message: &[u8]) -> Result<Self, DecodeError> {
-        let relay_info: Self = decode_value(message)?;
+    fn decode(message: &[u8]) -> Result<(Self, Vec<StartHint>), DecodeError> {
+        let (relay_info, hints): (Self, _) = decode_value(message)?;
         let is_valid = |listed: &RelayAddress| split_address(&listed.address).is_some();
         if relay_info.addresses.len() > MAX_ADDRESS_COUNT
             || !relay_info.addresses.iter().all(is_valid)
         {
             return Err(DecodeError::Invalid("relay info"));
         }
-        Ok(relay_info)
+        Ok((relay_info, hints))
     }
 
     pub(super) fn load(store: &Store, key: PeerKey) -> Result<Option<Self>> {
@@ -137,17 +138,26 @@ impl Engine {
         }
     }
 
+    /// Sends the info again to all relays or to all devices, because its start hints have changed.
+    pub(super) fn send_start_hints(&mut self, is_for_relay: bool) {
+        for link in self.connections.list_links() {
+            let peer = self.connections.get_peer(link);
+            if peer.is_some_and(|peer| peer.kind.is_peer_relay() == is_for_relay) {
+                self.send_relay_info(link);
+            }
+        }
+    }
+
     pub(super) fn send_relay_info(&mut self, link: LinkId) {
         if self.app.config.is_relay
-            && self
-                .connections
-                .get_peer(link)
-                .is_some_and(|peer| peer.kind != LinkKind::Lan || peer.role == Role::Initiator)
+            && let Some(peer) = self.connections.get_peer(link)
+            && (peer.kind != LinkKind::Lan || peer.role == Role::Initiator)
+            && let hints = self.app.list_start_hints(peer.kind.is_peer_relay())
             && let Some(state) = self.links.get_link_mut(link)
             && let Err(error) = state.send_message(
                 Priority::CatchUp,
                 Protocol::RelayInfo,
-                self.relay_info_message.clone(),
+                [&self.relay_info_message[..], &encode_value(&hints)].concat(),
             )
         {
             self.close_link(link, &error);
@@ -156,7 +166,12 @@ impl Engine {
 
     pub(super) fn handle_relay_info(&mut self, link: LinkId, message: &[u8]) {
         match RelayInfo::decode(message) {
-            Ok(relay_info) => self.apply_relay_info(link, relay_info),
+            Ok((relay_info, hints)) => {
+                if let Some(peer) = self.connections.get_peer(link) {
+                    self.app.handle_start_hints(link, peer.kind, hints);
+                }
+                self.apply_relay_info(link, relay_info)
+            }
             Err(error) => self.reject_link(link, &error),
         }
     }

@@ -297,7 +297,7 @@ impl Engine {
             .inspect_err(|error| tracing::warn!(%error, "dropping an update"));
         let is_stored = outcome
             .as_ref()
-            .is_ok_and(|outcome| outcome.unlinked_count == 0)
+            .is_ok_and(|outcome| outcome.unlinked_count + outcome.refused_count == 0)
             && !batch.is_empty();
         if let (Ok(outcome), UpdateKind::Backlog) = (&outcome, kind) {
             self.router

@@ -150,6 +150,21 @@ impl BlobStore {
         self.lock_index().files.contains_key(&path)
     }
 
+    /// Whether `area` has a file whose id starts with `prefix`, which has at most 32 bytes.
+    pub fn contains_prefix(&self, area: BlobArea, prefix: &[u8]) -> bool {
+        let [first, last] = [0, u8::MAX].map(|byte| {
+            let mut blob_id = BlobId([byte; 32]);
+            blob_id.0[..prefix.len()].copy_from_slice(prefix);
+            (area, blob_id)
+        });
+        self.lock_index().files.range(first..=last).next().is_some()
+    }
+
+    /// Returns the space that the file at `path` uses.
+    pub fn get_file_bytes(&self, path: BlobPath) -> Option<u64> {
+        self.lock_index().files.get(&path).map(|(_, size)| *size)
+    }
+
     /// Starts an upload.
     pub fn start_upload(self: &Arc<Self>) -> BlobUpload {
         let mut index = self.lock_index();

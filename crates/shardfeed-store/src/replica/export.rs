@@ -139,6 +139,9 @@ impl Exporter<'_> {
         let remote_sequence = request.remote_sequence.unwrap_or(0);
         match log.kind {
             LogKind::Root | LogKind::Shard => self.export_metafeed(&log, remote_sequence),
+            LogKind::Group if self.export.is_for_full_mirror => {
+                self.export_deletions(&log, request.remote_sequence)
+            }
             LogKind::Public | LogKind::Group | LogKind::Membership => {
                 if request.remote_sequence.is_none() {
                     self.export_announcement(&log)?;

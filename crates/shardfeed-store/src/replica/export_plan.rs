@@ -102,6 +102,7 @@ impl Store {
             pending: planned.into_iter().map(|(_, request)| request).collect(),
             explicit,
             is_packed: false,
+            is_for_full_mirror: false,
             known_certificates,
             base_logs,
             excerpts: Default::default(),

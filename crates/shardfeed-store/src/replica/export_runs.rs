@@ -1,7 +1,8 @@
 //! Exporting the entries of leaf logs.
 
 use shardfeed_core::crypto::compute_hash;
-use shardfeed_core::log::Run;
+use shardfeed_core::log::{Run, Tombstone};
+use shardfeed_core::tree::Record;
 
 use super::export::{Exporter, Progress};
 use crate::{LogRow, Store, StoreError};
@@ -30,17 +31,28 @@ impl Exporter<'_> {
         else {
             return Ok(Progress::Complete);
         };
-        if !self.export_deletion_proofs(log, &run)? {
+        self.write_run(log, &run, head_sequence)
+    }
+
+    /// Writes `run`, which is a part of the entries of `log` up to `head_sequence`.
+    pub(super) fn write_run(
+        &mut self,
+        log: &LogRow,
+        run: &Run,
+        head_sequence: u64,
+    ) -> Result<Progress, StoreError> {
+        let remote_sequence = run.first_sequence - 1;
+        if !self.export_deletion_proofs(log, run)? {
             return Ok(Progress::BatchFull(remote_sequence));
         }
         // The receiver completes compact runs from the state that it had before the batch.
         let follows_run_in_batch = !self.written_logs.insert(run.log_id);
         if self.export.explicit || follows_run_in_batch || log.fork_sequence.is_some() {
-            self.writer.write_explicit_run(&run);
+            self.writer.write_explicit_run(run);
         } else {
             let prefix_length = self.store.find_unique_prefix_length(log)?;
             self.writer
-                .write_packed_run(&run, prefix_length, &log.author);
+                .write_packed_run(run, prefix_length, &log.author);
         }
         Ok(match remote_sequence + run.entries.len() as u64 {
             last_sequence if last_sequence < head_sequence => Progress::Partial(last_sequence),
@@ -59,26 +71,39 @@ impl Exporter<'_> {
             .zip(&run.entries)
             .filter(|(_, entry)| entry.payload().is_none())
         {
-            let key = compute_hash(
-                "shardfeed v1 exported deletion",
-                &[&run.log_id.0, &sequence.to_le_bytes()],
-            );
-            if self.export.known_certificates.contains(&key) {
-                continue;
-            }
-            if self.get_remaining_bytes() == 0 {
+            let log_id = run.log_id;
+            if !self.export_deletion_proof(log, &Tombstone { log_id, sequence })? {
                 return Ok(false);
             }
-            self.mark_known(key);
-            if let Some(proof) = self.store.read_deletion_proof(log, sequence)? {
-                if let Some(other_log) = self
-                    .find_log(&proof.log_id)?
-                    .filter(|other| other.key != log.key)
-                {
-                    self.export_announcement(&other_log)?;
-                }
-                self.writer.write_tombstone(&proof);
+        }
+        Ok(true)
+    }
+
+    /// Writes the proof of `tombstone` at most once per export. Returns `false` if the batch is full.
+    pub(super) fn export_deletion_proof(
+        &mut self,
+        log: &LogRow,
+        tombstone: &Tombstone,
+    ) -> Result<bool, StoreError> {
+        let key = compute_hash(
+            "shardfeed v1 exported deletion",
+            &[&log.author.0, &tombstone.to_bytes()],
+        );
+        if self.export.known_certificates.contains(&key) {
+            return Ok(true);
+        }
+        if self.get_remaining_bytes() == 0 {
+            return Ok(false);
+        }
+        self.mark_known(key);
+        if let Some(proof) = self.store.read_deletion_proof(log, tombstone)? {
+            if let Some(other_log) = self
+                .find_log(&proof.log_id)?
+                .filter(|other| other.key != log.key)
+            {
+                self.export_announcement(&other_log)?;
             }
+            self.writer.write_tombstone(&proof);
         }
         Ok(true)
     }

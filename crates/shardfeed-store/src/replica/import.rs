@@ -22,7 +22,7 @@ use super::leaves::{compute_leaf_scope, is_leaf};
 use super::parse::{Dependencies, MetafeedQueues, RootProofs, parse_batch};
 use super::root_head::verify_history;
 use super::shards::compute_shard_scope;
-use crate::{LogRow, Scope, ScopeFilter, Store, StoreError};
+use crate::{GroupCapacity, LogRow, Scope, ScopeFilter, Store, StoreError};
 
 /// Each write also updates the shard's head, and waits until all of its entries are verified.
 const SHARD_ENTRIES_PER_WRITE: usize = 48;
@@ -214,11 +214,6 @@ impl Importer<'_, '_> {
 
     /// Like [`Self::is_admitted`], for entries of the leaf `log`.
     pub(super) fn is_leaf_admitted(&mut self, log: &LogRow) -> Result<bool, StoreError> {
-        if let (Topic::Group(group_id), crate::LogKind::Group) = (log.topic, log.kind)
-            && self.store.full_groups.contains(&group_id)
-        {
-            return Ok(false);
-        }
         if self.is_admitted(log.author, false)? {
             return Ok(true);
         }
@@ -384,10 +379,10 @@ impl Importer<'_, '_> {
             let ShardDescriptor {
                 user_id, device_id, ..
             } = leaf.shard;
-            let insertion = if self
-                .batch
-                .filter
-                .covers_scope(&compute_leaf_scope(&leaf.kind))
+            let scope = compute_leaf_scope(&leaf.kind);
+            let capacity = self.store.mirrored_groups.get_capacity(&self.batch.topic);
+            let insertion = if self.batch.filter.covers_scope(&scope)
+                && (capacity != GroupCapacity::Exhausted || scope == Scope::Always)
                 && self.is_device_admitted(user_id, Some(device_id), true)?
             {
                 let proof = member_proofs.remove(&(user_id, device_id));
@@ -470,7 +465,10 @@ impl Importer<'_, '_> {
         let Some(log) = self.find_leaf(&proof.log_id)? else {
             return Ok(self.classify_unknown_log()?);
         };
-        if !self.batch.filter.covers_scope(&log.scope) || !self.is_leaf_admitted(&log)? {
+        if !self.batch.filter.covers_scope(&log.scope)
+            || !self.is_leaf_admitted(&log)?
+            || !self.store.has_capacity_for_proof(&log, proof)?
+        {
             return Ok(Insertion::Refused);
         }
         let proof = proof

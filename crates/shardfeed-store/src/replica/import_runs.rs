@@ -67,8 +67,9 @@ pub(super) fn import_runs(
 impl Importer<'_, '_> {
     fn admit_run(&mut self, run: ReceivedRun) -> Result<Resolution, StoreError> {
         Ok(match self.resolve_run(run)? {
-            Ok((log, _))
+            Ok((log, run))
                 if !self.batch.filter.covers_scope(&log.scope)
+                    || !self.store.has_capacity_for_run(&log, &run)
                     || !self.is_leaf_admitted(&log)? =>
             {
                 Err(Insertion::Refused)

@@ -14,6 +14,7 @@ mod export_excerpts;
 mod export_plan;
 mod export_runs;
 mod forks;
+mod full_mirror;
 mod import;
 mod import_runs;
 mod inbox;
@@ -87,16 +88,6 @@ impl Store {
             Some(epoch_key) => self.epoch_keys.insert(group_id, epoch_key),
             None => self.epoch_keys.remove(&group_id),
         };
-    }
-
-    /// Sets whether imports refuse the messages of `group_id`. Membership logs are always taken.
-    /// It is not saved.
-    pub fn set_group_full(&mut self, group_id: GroupId, is_full: bool) {
-        if is_full {
-            self.full_groups.insert(group_id);
-        } else {
-            self.full_groups.remove(&group_id);
-        }
     }
 
     fn get_epoch_key(&self, topic: &Topic) -> Option<&EpochKey> {
@@ -220,6 +211,10 @@ impl Replica for Store {
         let result = import::import_batches(self, batches, origin);
         self.new_topics = Default::default();
         result
+    }
+
+    fn is_mirror_full(&self, topic: &Topic) -> bool {
+        self.mirrored_groups.get_capacity(topic) != crate::GroupCapacity::Available
     }
 
     fn check_author(

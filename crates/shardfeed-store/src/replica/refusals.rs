@@ -44,6 +44,9 @@ impl Store {
         export: &mut Export,
         refusals: &[(UserId, RefusalReason)],
     ) -> Result<(), StoreError> {
+        export.is_for_full_mirror = refusals
+            .iter()
+            .any(|(_, reason)| *reason == RefusalReason::MirrorFull);
         let topic = export.subscription.topic;
         let reasons = BTreeMap::from_iter(refusals.iter().copied());
         let mut retained = VecDeque::new();

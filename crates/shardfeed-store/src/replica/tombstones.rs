@@ -28,7 +28,7 @@ pub(super) fn parse_tombstone(row: &EntryRow<impl AsRef<[u8]>>) -> Option<Tombst
     parse_payload(row.payload.as_ref()).filter(|_| !row.is_erased)
 }
 
-fn parse_payload(payload: &[u8]) -> Option<Tombstone> {
+pub(super) fn parse_payload(payload: &[u8]) -> Option<Tombstone> {
     let (header, body) = PayloadHeader::split_payload(payload).ok()?;
     (header.kind == EntryKind::Tombstone).then(|| Tombstone::from_bytes(body).ok())?
 }
@@ -75,20 +75,13 @@ fn extract_proof(run: &VerifiedRun, row: &RunRow<'_>) -> Option<Run> {
 }
 
 impl Store {
-    /// Returns the proof that the entry of `log` at `sequence` was deleted by its author.
+    /// Returns the proof that the author of `log` deleted the entry that `tombstone` names.
     pub(super) fn read_deletion_proof(
         &self,
         log: &LogRow,
-        sequence: u64,
+        tombstone: &Tombstone,
     ) -> Result<Option<Run>, StoreError> {
-        let name = build_name(
-            PROOF_PREFIX,
-            log,
-            &Tombstone {
-                log_id: log.head.log_id,
-                sequence,
-            },
-        );
+        let name = build_name(PROOF_PREFIX, log, tombstone);
         let record = self.get_record(RecordOwner::Topic(log.topic), &name)?;
         Ok(record.map(|bytes| Run::from_bytes(&bytes)).transpose()?)
     }
@@ -96,7 +89,11 @@ impl Store {
     /// Whether each entry of `run` that lacks its payload has a stored proof.
     pub(super) fn are_deletions_proven(&self, log: &LogRow, run: &Run) -> Result<bool, StoreError> {
         for (sequence, entry) in (run.first_sequence..).zip(&run.entries) {
-            if entry.payload().is_none() && self.read_deletion_proof(log, sequence)?.is_none() {
+            let tombstone = Tombstone {
+                log_id: log.head.log_id,
+                sequence,
+            };
+            if entry.payload().is_none() && self.read_deletion_proof(log, &tombstone)?.is_none() {
                 return Ok(false);
             }
         }

@@ -47,6 +47,7 @@ impl LocalRefusals {
     ) -> Result<Vec<(UserId, RefusalReason)>> {
         let previous_reason = self.get_reason(&topic);
         let known = self.topics.remove(&topic).into_iter().flatten();
+        let known = known.filter(|(_, reason)| *reason != RefusalReason::MirrorFull);
         let mut authors: Vec<_> = match topic {
             Topic::User(owner) | Topic::Inbox(owner) => vec![owner],
             _ => known.map(|(user_id, _)| user_id).chain(author).collect(),
@@ -54,7 +55,13 @@ impl LocalRefusals {
         authors.sort_unstable();
         authors.dedup();
         let mut refusals = Vec::new();
-        for user_id in authors.into_iter().take(MAX_REFUSED_AUTHORS) {
+        if replica.is_mirror_full(&topic) {
+            refusals.push((UserId::default(), RefusalReason::MirrorFull));
+        }
+        for user_id in authors
+            .into_iter()
+            .take(MAX_REFUSED_AUTHORS - refusals.len())
+        {
             refusals.extend(
                 replica
                     .check_author(&topic, &user_id)?

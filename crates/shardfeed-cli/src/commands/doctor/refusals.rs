@@ -10,6 +10,10 @@ pub(super) fn check_refusing_peer(address: &str, refused: RefusedTopics) -> Opti
         (refused.store_full, "its store is full"),
         (refused.author_quota, "an author has reached its quota"),
         (refused.not_admitted, "it does not admit the user"),
+        (
+            refused.mirror_full,
+            "it has no room for the groups that it mirrors",
+        ),
     ];
     let descriptions: Vec<_> = (reasons.iter().filter(|(count, _)| *count > 0))
         .map(|(count, reason)| format!("{count} because {reason}"))
@@ -55,7 +59,14 @@ pub(super) fn check_local_refusals(refused: &[RefusedTopics]) -> Vec<Finding> {
             "If that is not intended, run `shardfeed storage admit USER_ID` or `shardfeed unblock USER_ID`.",
         )
     });
-    [store_full, author_quota, not_admitted]
+    let mirror_full = count_peers(|topics| topics.mirror_full).map(|count| {
+        Finding::warning(
+            "mirror_quota_reached",
+            format!("This mirror has no room for the new messages of some groups, and only forwards them. Peers affected: {count}."),
+            "Raise `mirror_quota_mib`, or the budget with `shardfeed storage limit`.",
+        )
+    });
+    [store_full, author_quota, not_admitted, mirror_full]
         .into_iter()
         .flatten()
         .collect()

@@ -10,7 +10,7 @@ interface Page<Item> {
 }
 
 /** Counts of refused topics by reason. */
-type Refusals = Record<"store_full" | "author_quota" | "not_admitted", number>;
+type Refusals = Record<"store_full" | "author_quota" | "not_admitted" | "mirror_full", number>;
 
 interface Peer {
   address: string;

@@ -2,6 +2,7 @@
 //! needs any more.
 
 mod copy;
+mod mirrored;
 mod quota;
 mod reference;
 mod release;

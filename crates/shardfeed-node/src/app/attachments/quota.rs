@@ -8,8 +8,6 @@ use crate::{App, Result};
 
 /// The largest file that a node keeps for another user.
 pub const MAX_REPLICA_BYTES: u64 = 8 << 20;
-/// Files leave the last tenth of a mirror's quota to messages.
-const MIRROR_RESERVE_DIVISOR: u64 = 10;
 
 impl App {
     /// Returns how much more of its own user's files this device fetches.
@@ -22,6 +20,12 @@ impl App {
     pub(crate) fn has_room_for_file(&self, reference: &Reference, size: u64) -> Result<bool> {
         if reference.is_own {
             return Ok(size <= self.get_free_own_bytes());
+        }
+        if let Some(group_id) = reference.entry.get_group_id()
+            && self.is_file_mirror(group_id)
+        {
+            return Ok(size <= MAX_REPLICA_BYTES.min(self.get_area_limit())
+                && self.has_quota_for_file(group_id, reference, size)?);
         }
         let blobs = self.store.get_blobs();
         let mut free_bytes = if self.config.is_relay {
@@ -41,21 +45,17 @@ impl App {
                 .author_bytes_max
                 .saturating_sub(topic_bytes),
         );
-        if let Some(group_id) = reference
-            .entry
-            .get_group_id()
-            .filter(|group_id| self.is_file_mirror(*group_id))
-        {
-            let reserve_bytes = self.config.mirrors.quota_bytes / MIRROR_RESERVE_DIVISOR;
-            free_bytes = free_bytes.min(
-                self.get_mirror_free_bytes(group_id)
-                    .saturating_sub(reserve_bytes),
-            );
-        }
         let added_bytes = size
             .max(MIN_BLOB_BYTES)
             .saturating_sub(reference.kept_bytes);
         Ok(size <= MAX_REPLICA_BYTES && added_bytes <= free_bytes)
+    }
+
+    /// Whether an eighth of the budget and of the space for other users' files is free.
+    pub(crate) fn has_spare_file_space(&self) -> Result<bool> {
+        let replica_bytes = self.store.get_blobs().get_area_bytes(BlobArea::Replica);
+        Ok(replica_bytes < self.get_area_limit() / 8 * 7
+            && self.store.get_budget_usage()? < self.store.get_policy().store_bytes_max / 8 * 7)
     }
 
     /// Saves `reference` as kept with a file of `size` bytes, or as not kept.
@@ -68,9 +68,8 @@ impl App {
             .filter(|_| !reference.is_own)
             .map_or(0, |size| size.max(MIN_BLOB_BYTES));
         let change = kept_bytes.cast_signed() - reference.kept_bytes.cast_signed();
-        if let Some(group_id) = reference.entry.get_group_id().filter(|_| change != 0) {
-            self.charge_mirror_bytes(group_id, change)?;
-        }
+        self.store
+            .add_mirrored_file_bytes(&reference.entry.topic, change);
         reference.kept_bytes = kept_bytes;
         self.save_reference(&reference)
     }

@@ -45,7 +45,7 @@ pub(crate) struct Reference {
     pub(crate) is_own: bool,
     pub(crate) entry: EntryAddress,
     pub(crate) blob_id: BlobId,
-    /// For an own entry, the other nodes that store the file.
+    /// The other nodes that have confirmed a copy to this one. A mirror lists itself once it has had one.
     pub(crate) keepers: Vec<Keeper>,
     /// For another user's entry, the size of the file if this node agreed to keep it.
     pub(crate) kept_bytes: u64,

@@ -131,6 +131,7 @@ impl App {
                 .set_listed(UserList::Admitted, user_id, is_admitted)?;
         }
         self.feed.budget.invalidate_plan();
+        self.update_mirror_capacities()?;
         self.push_action(Action::RetryRefused);
         Ok(())
     }
@@ -165,6 +166,7 @@ impl App {
         let limits = limits.merge_with(self.read_explicit_limits()?);
         self.store.put_value(NAMESPACE, LIMITS_KEY, &limits)?;
         self.load_storage_policy()?;
+        self.update_mirror_capacities()?;
         self.push_action(Action::RetryRefused);
         self.get_storage_status()
     }
@@ -211,6 +213,7 @@ impl App {
             self.purge_topic(Topic::User(user_id))?;
             self.purge_topic(Topic::Inbox(user_id))?;
         } else {
+            self.update_mirror_capacities()?;
             self.push_action(Action::RetryRefused);
         }
         self.push_action(Action::Emit(Event::Follows));

@@ -62,6 +62,7 @@ pub use self::mirrors::{
     DefaultMirrors, HostedGroupList, HostedGroupView, HostingTotals, MAX_MIRRORS, MirrorChange,
     MirrorConfig, MirrorPolicy, MirrorState,
 };
+pub(crate) use self::mirrors::{StartHint, StartIds};
 pub(crate) use self::names::NameUpdate;
 pub use self::record::GroupState;
 pub use self::settings::GroupUpdate;
@@ -113,9 +114,10 @@ impl App {
         let mut result = Ok(());
         for change in changes {
             result = result.and(match change.topic {
-                Topic::Group(group_id) => self
-                    .charge_hosted_heads(group_id, &change.heads)
-                    .and(self.review_group_heads(group_id, &change.heads)),
+                Topic::Group(group_id) => {
+                    self.mark_hosted_group_changed(group_id);
+                    self.review_group_heads(group_id, &change.heads)
+                }
                 Topic::Inbox(user_id) => self
                     .raise_inbox_ceiling(user_id)
                     .and(self.review_inbox_heads(user_id, &change.heads)),

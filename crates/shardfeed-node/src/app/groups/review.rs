@@ -108,6 +108,7 @@ impl App {
             self.announce_message_log(group_id)?;
         }
         self.summarize_details(group_id, &ledger)?;
+        self.update_mirror_contacts(group_id, &ledger)?;
         self.review_handover(group_id)?;
         if self.get_record(group_id)?.role == Role::Mirror {
             self.review_hosted_group(group_id)?;

@@ -30,7 +30,7 @@ pub(super) enum Query {
     /// Asks for a holder of `block` and of the file's last block. Requests then name blocks.
     Fetch { blob_id: BlobId, block: Block },
     /// Asks for a node that will keep the file. One empty request follows, and its response names
-    /// the keeper once the copy is durable.
+    /// the keeper once the copy is durable, or none if a mirror has no room for it.
     Keep(KeepQuery),
 }
 

@@ -1,5 +1,6 @@
 //! Gets the files of this user's entries onto every device of the user, the user's relay and the
 //! group's mirrors. The author's devices repeat their requests until they hold a confirmation.
+//! Any member does the same for the files that an audit finds missing on a mirror.
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
@@ -46,6 +47,7 @@ struct Task {
 enum Attempt {
     Fetch(BlobId),
     Keep {
+        target: KeepTarget,
         route: RouteId,
         codec: Codec,
         offer_deadline: Option<Instant>,
@@ -262,6 +264,7 @@ impl Engine {
             .cloned()
             .unwrap_or_default();
         let Some(Attempt::Keep {
+            target,
             codec,
             offer_deadline,
             ..
@@ -269,7 +272,8 @@ impl Engine {
         else {
             return Ok(());
         };
-        let keeper = match event {
+        let target = *target;
+        let response = match event {
             RouteEvent::Connected(_) => {
                 // The router closes the route if the keeper takes too long; the keeper goes on.
                 *offer_deadline = None;
@@ -280,9 +284,9 @@ impl Engine {
                     .send_request(self.app.now, route, &body);
                 return Ok(());
             }
-            RouteEvent::Message(body) => {
-                codec.decode_body::<Keeper>(&body).map(|(keeper, _)| keeper)
-            }
+            RouteEvent::Message(body) => codec
+                .decode_body::<Option<Keeper>>(&body)
+                .map(|(keeper, _)| keeper),
             _ => None,
         };
         let previous = self.app.get_reference(&key)?;
@@ -291,8 +295,17 @@ impl Engine {
                 .as_ref()
                 .is_some_and(|reference| reference.accepts_keeper(keeper))
         };
-        let keeper = keeper.filter(is_new);
-        self.end_keep_attempt(&key, keeper.is_some());
+        let keeper = response.flatten().filter(is_new);
+        let mut is_answered = keeper.is_some();
+        if let (KeepTarget::Mirror(mirror_id), Some(reference), Some(response)) =
+            (target, &previous, response)
+            && let Some(group_id) = reference.entry.get_group_id()
+        {
+            is_answered |= response.is_none();
+            self.app
+                .handle_file_decision(group_id, mirror_id, reference, response.is_some())?;
+        }
+        self.end_keep_attempt(&key, is_answered);
         keeper.map_or(Ok(()), |keeper| self.app.add_keeper(&key, keeper))
     }
 
@@ -309,11 +322,15 @@ impl Engine {
     fn list_missing_keepers(&mut self, reference: &Reference) -> Result<Vec<KeepTarget>> {
         let is_confirmed = |keeper| reference.keepers.contains(&keeper);
         if let Some(group_id) = reference.entry.get_group_id() {
-            let mirrors = self.app.list_mirror_ids(group_id)?.iter().copied();
-            return Ok(mirrors
-                .filter(|mirror| !is_confirmed(Keeper::Mirror(*mirror)))
-                .map(KeepTarget::Mirror)
-                .collect());
+            let mut targets = Vec::new();
+            for &mirror_id in self.app.list_mirror_ids(group_id)? {
+                if !is_confirmed(Keeper::Mirror(mirror_id))
+                    && !self.app.is_file_declined(group_id, mirror_id, reference)?
+                {
+                    targets.push(KeepTarget::Mirror(mirror_id));
+                }
+            }
+            return Ok(targets);
         }
         let relays = Vec::from_iter(self.files.routes.iter_trusted_relays());
         let is_on_relay = reference.keepers.iter().any(|keeper| {
@@ -327,10 +344,11 @@ impl Engine {
         let Some(reference) = self.app.get_reference(key)? else {
             return Ok(None);
         };
-        let item = self
-            .app
-            .get_shown_entry(reference.entry)?
-            .ok_or_else(|| Error::Conflict("the entry is not shown yet".into()))?;
+        let item = self.app.get_shown_entry(reference.entry)?;
+        if !reference.is_own && (item.is_none() || !self.app.can_supply_file(&reference)) {
+            return Ok(None);
+        }
+        let item = item.ok_or_else(|| Error::Conflict("the entry is not shown yet".into()))?;
         let (blob_id, group_id, author) = (
             reference.blob_id,
             reference.entry.get_group_id(),
@@ -338,7 +356,11 @@ impl Engine {
         );
         let audience = group_id.map_or(Audience::Public, Audience::Members);
         let mut copy = self.open_copy(blob_id, group_id);
-        let Some(size) = copy.read_durable_size() else {
+        let size = match reference.is_own {
+            true => copy.read_durable_size(),
+            false => copy.has_last_block().then(|| copy.get_size()).flatten(),
+        };
+        let Some(size) = size else {
             // With a keeper, the user has deleted this device's copy.
             if !reference.keepers.is_empty() {
                 return Ok(None);
@@ -361,7 +383,8 @@ impl Engine {
         let mut targets = self.list_missing_keepers(&reference)?;
         targets.retain(|_| size <= MAX_REPLICA_BYTES);
         let failure_count = self.files.replication.tasks[key].failure_count;
-        if reference.keepers.is_empty()
+        if reference.is_own
+            && reference.keepers.is_empty()
             && (targets.is_empty() || failure_count >= PREFERRED_ATTEMPT_COUNT)
         {
             targets.push(KeepTarget::Reader);
@@ -396,6 +419,7 @@ impl Engine {
         let timeout =
             (OFFER_TIMEOUT_MIN * 2_u32.saturating_pow(failure_count)).min(OFFER_TIMEOUT_MAX);
         Ok(Some(Attempt::Keep {
+            target,
             route,
             codec,
             offer_deadline: Some(self.app.now + timeout),

@@ -52,6 +52,7 @@ impl Engine {
 
     /// Reports to every node that waits for it whether `blob_id` has become durable here.
     pub(super) fn handle_retained(&mut self, blob_id: BlobId, is_durable: bool) {
+        log_failure("charge a file", self.app.charge_sealed_copy(blob_id));
         let is_waiting = |_: &RouteId, served: &mut ServedRoute| {
             matches!(served.role, Role::Keeper) && served.copy.get_blob_id() == blob_id
         };
@@ -91,6 +92,7 @@ impl Engine {
             Some((codec, Query::Fetch { blob_id, block })) => {
                 let (mut copy, seal) = self.open_requested_copy(codec.audience, blob_id);
                 let is_complete = !matches!(codec.audience, Audience::Mirrors(_))
+                    || seal.is_some()
                     || copy.read_durable_size().is_some();
                 if is_complete && copy.has_last_block() && copy.read_block(block).is_ok() {
                     self.files.replication.handle_demand(copy.get_blob_id());
@@ -208,9 +210,18 @@ impl Engine {
             return Ok(false);
         };
         let durable_size = served.copy.read_durable_size();
-        self.app
-            .charge_file(reference.clone(), Some(durable_size.unwrap_or(query.size)))?;
         served.role = Role::Keeper;
+        if !matches!(audience, Audience::Mirrors(_)) {
+            self.app
+                .charge_file(reference.clone(), Some(durable_size.unwrap_or(query.size)))?;
+        } else if durable_size.is_some() || self.app.has_room_for_file(&reference, query.size)? {
+            // An upload that never ends must not take quota, so a mirror charges only complete files.
+            self.app.save_reference(&reference)?;
+            self.app.charge_sealed_copy(reference.blob_id)?;
+        } else {
+            self.send_keeper(route, &served.codec, None);
+            return Ok(true);
+        }
         if durable_size.is_some() {
             self.confirm_copy(route, &served.codec);
             return Ok(true);
@@ -243,6 +254,10 @@ impl Engine {
             Audience::Members(group_id) => self.app.get_own_keeper(group_id),
             Audience::Public => Keeper::Device,
         };
+        self.send_keeper(route, codec, Some(keeper));
+    }
+
+    fn send_keeper(&mut self, route: RouteId, codec: &Codec, keeper: Option<Keeper>) {
         self.files
             .routes
             .router
@@ -250,6 +265,7 @@ impl Engine {
     }
 
     /// Returns the reference to save if this node is the query's target and has room for the file.
+    /// A mirror without room answers too, so that the member stops asking.
     fn admit_copy(
         &mut self,
         audience: Audience,
@@ -287,7 +303,9 @@ impl Engine {
                     .count()
                     >= TOPIC_RETENTION_COUNT_MAX);
         let is_admitted = copy.read_durable_size().is_some()
-            || (!is_busy && self.app.has_room_for_file(&reference, query.size)?);
+            || !is_busy
+                && (matches!(audience, Audience::Mirrors(_))
+                    || self.app.has_room_for_file(&reference, query.size)?);
         Ok(is_admitted.then_some(reference))
     }
 }

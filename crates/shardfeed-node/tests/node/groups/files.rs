@@ -26,7 +26,7 @@ pub(super) enum Visibility {
 
 pub(super) struct Attachment {
     visibility: Visibility,
-    entry_id: Hash,
+    pub(super) entry_id: Hash,
     blob_id: BlobId,
     content: Vec<u8>,
 }
@@ -123,7 +123,7 @@ impl Fixture {
             .unwrap()
     }
 
-    fn download_file(&mut self, node: NodeIndex, file: &Attachment) -> Result<Vec<u8>> {
+    pub(super) fn download_file(&mut self, node: NodeIndex, file: &Attachment) -> Result<Vec<u8>> {
         let download = self.start_download(node, file);
         self.network.finish_download(download)
     }
@@ -136,7 +136,7 @@ impl Fixture {
         assert!(self.download_file(node, file).unwrap() == file.content);
     }
 
-    fn get_file_bytes(&mut self, node: NodeIndex) -> u64 {
+    pub(super) fn get_file_bytes(&mut self, node: NodeIndex) -> u64 {
         self.network.get_store(node).get_blobs().get_used_bytes()
     }
 
@@ -240,32 +240,6 @@ fn a_relay_at_its_budget_keeps_the_newest_files() {
                 && blobs.get_used_bytes() <= 2_000_000
         );
     }
-}
-
-#[test]
-fn attachments_count_against_the_mirror_quota_and_leave_room_for_messages() {
-    let mut fixture = Fixture::new(14);
-    fixture
-        .network
-        .get_config_mut(LEFT_RELAY)
-        .app
-        .mirrors
-        .quota_bytes = 2 * PHOTO_BYTES as u64 + 30_000;
-    let store = fixture.network.stop_node(LEFT_RELAY);
-    fixture.network.start_node(LEFT_RELAY, store).unwrap();
-    fixture.add_left_mirror();
-    let first = fixture.attach_file(FOUNDER, Visibility::Group, PHOTO_BYTES);
-    fixture.wait_until_stored(FOUNDER, &first);
-    let second = fixture.attach_file(FOUNDER, Visibility::Group, PHOTO_BYTES + 1);
-    fixture.network.run_for(DELIVERY_TIMEOUT);
-    assert_eq!(fixture.read_stored_elsewhere(FOUNDER, &second), Some(false));
-    assert_eq!(fixture.count_ciphertexts(LEFT_RELAY), 2);
-    fixture.call(FOUNDER, |app, _| app.delete_entry(first.entry_id));
-    fixture.wait_until_stored(FOUNDER, &second);
-
-    fixture.call(FOUNDER, |app, group_id| app.set_mirrors(group_id, &[]));
-    fixture.wait_until_files_deleted(&[LEFT_RELAY]);
-    assert_eq!(fixture.read_stored_elsewhere(FOUNDER, &second), Some(false));
 }
 
 #[test]

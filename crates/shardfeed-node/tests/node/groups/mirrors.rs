@@ -18,7 +18,7 @@ use super::fixture::{DELIVERY_TIMEOUT, FOUNDER, Fixture, LEFT_RELAY, RIGHT_RELAY
 const NAME: &str = "Tea growers of the upper valley";
 
 /// Replaces the fixture's group by one that has `mirrors` and one message.
-fn create_mirrored_group(fixture: &mut Fixture, mirrors: &[NodeIndex]) {
+pub(super) fn create_mirrored_group(fixture: &mut Fixture, mirrors: &[NodeIndex]) {
     let mirror_ids = mirrors
         .iter()
         .map(|node| fixture.get_user_id(*node))
@@ -38,7 +38,7 @@ fn create_fixture(seed: u64) -> Fixture {
     fixture
 }
 
-fn add_relay(fixture: &mut Fixture, mirrors: MirrorConfig) -> NodeIndex {
+pub(super) fn add_relay(fixture: &mut Fixture, mirrors: MirrorConfig) -> NodeIndex {
     let node = fixture.network.add_node(AppConfig {
         is_relay: true,
         mirrors,
@@ -49,7 +49,7 @@ fn add_relay(fixture: &mut Fixture, mirrors: MirrorConfig) -> NodeIndex {
 }
 
 /// Lets `online` finish syncing, then replaces it by `offline`.
-fn swap_online_device(fixture: &mut Fixture, online: NodeIndex, offline: NodeIndex) {
+pub(super) fn swap_online_device(fixture: &mut Fixture, online: NodeIndex, offline: NodeIndex) {
     fixture.network.run_for(DELIVERY_TIMEOUT);
     fixture.network.disconnect(online, LEFT_RELAY);
     fixture.network.connect(offline, LEFT_RELAY);
@@ -64,7 +64,7 @@ fn add_offline_user(fixture: &mut Fixture) -> NodeIndex {
 }
 
 #[track_caller]
-fn wait_for_mirror_state(fixture: &mut Fixture, mirror: NodeIndex, state: MirrorState) {
+pub(super) fn wait_for_mirror_state(fixture: &mut Fixture, mirror: NodeIndex, state: MirrorState) {
     let mirror_id = fixture.get_user_id(mirror);
     fixture.wait_for_value(Some(state), |fixture| {
         let members = fixture.call(FOUNDER, App::list_members);

@@ -18,6 +18,8 @@ mod lan_sharing;
 mod late;
 mod links;
 mod membership;
+mod mirror_quotas;
+mod mirror_refills;
 mod mirror_replacement;
 mod mirrors;
 mod new_device;

@@ -30,6 +30,13 @@ impl Replicator {
         }
     }
 
+    /// Whether this node or the neighbour on `link` refuses data of `topic`.
+    pub fn is_refused(&self, link: LinkId, topic: &Topic) -> bool {
+        let session = self.sessions.get(&SessionId::Link(link));
+        self.node.refusals.get_reason(topic).is_some()
+            || session.is_some_and(|session| session.received_refusals.contains_topic(topic))
+    }
+
     /// Returns the topics that the neighbour on `link` refuses, and then those that this node refuses from it.
     pub fn count_refusals(&self, link: LinkId) -> (RefusalCounts, RefusalCounts) {
         self.sessions

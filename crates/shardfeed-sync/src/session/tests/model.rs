@@ -219,6 +219,7 @@ impl Replica for ModelReplica {
             pending,
             explicit,
             is_packed: false,
+            is_for_full_mirror: false,
             base_logs: Default::default(),
             excerpts: Default::default(),
             known_certificates: Default::default(),

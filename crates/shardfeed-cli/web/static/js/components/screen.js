@@ -44,7 +44,7 @@ export function Screen({ title, parentHash, actions, footer, handleScroll, child
  * @param {Refusals} refusals
  */
 export function findRefusal(refusals) {
-  return /** @type {const} */ (["store_full", "author_quota", "not_admitted"]).find(
+  return /** @type {const} */ (["store_full", "author_quota", "not_admitted", "mirror_full"]).find(
     (reason) => refusals[reason] > 0,
   );
 }

@@ -276,7 +276,7 @@ export default {
   mirrorUseNew: "Use the new relay",
   mirror_active: "Mirror: holds messages, cannot read them",
   mirror_full: "Mirror: full, holds no new messages. Ask its operator or add another",
-  mirror_pending: "Mirror: has not accepted yet",
+  mirror_pending: "Mirror: does not hold the whole chat yet",
   mirror_refused: "Mirror: refused. Ask its operator or add another",
   mirror_unreachable: "Mirror: not in reach at the moment",
   mirroredGroups: "Mirrored groups",
@@ -334,6 +334,8 @@ export default {
   recoveryPhrase: "Recovery phrase",
   refusal_author_quota:
     "Your relay refuses some of what this device sends, because a quota is used up. If your posts say “Only on this device”, ask its operator to raise it.",
+  refusal_mirror_full:
+    "Your relay has no room left for some of your chats. Unless another mirror holds them, their new messages reach only members who are online with you. Tell its operator.",
   refusal_not_admitted:
     "Your relay refuses some of what this device sends, because it accepts only listed accounts. If your posts say “Only on this device”, send its operator your profile link.",
   refusal_store_full:

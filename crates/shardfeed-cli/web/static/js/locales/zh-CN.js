@@ -243,7 +243,7 @@ const messages = {
   mirrorUseNew: "使用新中继站",
   mirror_active: "代存中继站：保存消息，看不到内容",
   mirror_full: "代存中继站：空间已满，不再保存新消息。请联系管理者或另加一个",
-  mirror_pending: "代存中继站：尚未接受",
+  mirror_pending: "代存中继站：尚未存齐聊天内容",
   mirror_refused: "代存中继站：已拒绝。请联系管理者或另加一个",
   mirror_unreachable: "代存中继站：暂时连不上",
   mirroredGroups: "代存的群",
@@ -296,6 +296,8 @@ const messages = {
   recoveryPhrase: "助记词",
   refusal_author_quota:
     "中继站的额度已用完，拒收了本设备的部分内容。如果你的动态显示“仅保存在本机”，请联系管理者提高额度。",
+  refusal_mirror_full:
+    "中继站已没有空间代存你的部分聊天。若没有其他中继站代存，新消息只有与你同时在线的成员能收到。请告知管理者。",
   refusal_not_admitted:
     "中继站只接受名单上的账号，拒收了本设备的部分内容。如果你的动态显示“仅保存在本机”，请把你的个人链接发给管理者。",
   refusal_store_full:

@@ -58,6 +58,7 @@ impl Budget {
         let is_exhausted = matches!(self.phase, Phase::Exhausted(_));
         if app.store.set_eviction_exhausted(is_exhausted)? {
             app.load_follows()?;
+            app.update_mirror_capacities()?;
             app.push_action(Action::RetryRefused);
         }
         Ok(())

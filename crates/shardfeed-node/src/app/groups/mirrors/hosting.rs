@@ -1,14 +1,12 @@
-//! A mirror's side: accepting groups by policy, and charging them to the users who asked.
+//! A mirror's side: accepting groups by policy, and dropping those that end or never arrive.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::ops::ControlFlow;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use shardfeed_core::group::{EpochKey, GroupDescriptor, Membership, Role};
-use shardfeed_core::replica::HeadChange;
-use shardfeed_core::{GroupId, Topic, UserId};
-use shardfeed_store::{LogRow, Refusal};
+use shardfeed_core::group::{Author, EpochKey, GroupDescriptor, Membership, Role, Standing};
+use shardfeed_core::{GroupId, Instant, Topic, UserId};
+use shardfeed_store::Refusal;
 
 use super::protocol::{Decision, GroupRequest};
 use crate::app::groups::GroupState;
@@ -18,14 +16,14 @@ use crate::{App, Result};
 
 /// Maps a mirrored group to the user who asked for it.
 const SPONSOR_NAMESPACE: &str = "mirror sponsors/v1";
-/// Maps a mirrored group to its size. A missing value is computed again.
-const USAGE_NAMESPACE: &str = "volatile/mirror usage";
+/// The sizes of groups in a store of release 0.2.0, which did not count deletions.
+const LEGACY_USAGE_NAMESPACE: &str = "volatile/mirror usage";
 /// The most groups on one mirror.
 pub(in crate::app::groups) const MAX_MIRRORED_GROUPS: usize = 100_000;
-/// What a group costs apart from its logs: its record, keys and channels.
-const GROUP_OVERHEAD_BYTES: u64 = 16 << 10;
-/// What a log or an entry costs apart from its payload.
-const ROW_OVERHEAD_BYTES: u64 = 160;
+/// A request expires if no member has admitted the mirror this long after it was last repeated.
+const REQUEST_LIFETIME: Duration = Duration::from_secs(600);
+/// The same if the operator decides, who should not have to do so twice.
+const MANUAL_REQUEST_LIFETIME: Duration = Duration::from_secs(14 * 24 * 3600);
 /// Rosters of mirrored groups are dropped from memory this long after a change.
 const ROSTER_CACHE_LIFETIME: Duration = Duration::from_secs(20);
 
@@ -45,7 +43,8 @@ pub enum MirrorPolicy {
 pub struct MirrorConfig {
     /// It applies to relays. Any other node is [`MirrorPolicy::Manual`].
     pub policy: MirrorPolicy,
-    /// The size at which the groups that one user asked for get no new message.
+    /// The space for the groups that one user asked for. Beyond it their oldest files are evicted, and
+    /// then new messages are refused.
     pub quota_bytes: u64,
 }
 
@@ -58,32 +57,15 @@ impl Default for MirrorConfig {
     }
 }
 
-struct HostedGroup {
-    sponsor_id: UserId,
-    stored_bytes: u64,
-}
-
 #[derive(Default)]
 pub(super) struct Hosting {
-    groups: BTreeMap<GroupId, HostedGroup>,
-    bytes_by_sponsor: BTreeMap<UserId, u64>,
+    /// When each request that has not led to a join expires.
+    request_deadlines: BTreeMap<GroupId, Instant>,
     /// The groups that changed since the last timeout.
     changed_ids: BTreeSet<GroupId>,
 }
 
 impl App {
-    /// Yields each mirrored group, the user who asked for it, and its charge against that user's quota.
-    pub(super) fn iter_hosted_groups(&self) -> impl Iterator<Item = (GroupId, UserId, u64)> {
-        let groups = self.groups.mirrors.hosting.groups.iter();
-        groups.map(|(group_id, group)| {
-            (
-                *group_id,
-                group.sponsor_id,
-                group.stored_bytes + GROUP_OVERHEAD_BYTES,
-            )
-        })
-    }
-
     /// Makes this node the mirror of a group whose logs were inserted into the store directly. It
     /// keeps only the mirror's form of `descriptor` and `key`, and appends nothing.
     pub fn provision_mirror(
@@ -96,7 +78,10 @@ impl App {
 
     pub(super) fn start_hosting(&mut self) -> Result<()> {
         let mut sponsors = BTreeMap::from_iter(self.store.list_values(SPONSOR_NAMESPACE, &[])?);
-        let mut sizes = BTreeMap::from_iter(self.store.list_values(USAGE_NAMESPACE, &[])?);
+        for (key, _) in self.store.list_values::<u64>(LEGACY_USAGE_NAMESPACE, &[])? {
+            self.store.delete_value(LEGACY_USAGE_NAMESPACE, &key)?;
+        }
+        let mut sizes = self.store.list_group_sizes()?;
         let hosted = self
             .groups
             .registry
@@ -109,13 +94,16 @@ impl App {
             self.open_mirror_service(self.get_user_id());
         }
         for (group_id, founder_id, state) in hosted {
-            let sponsor_id = sponsors.remove(&group_id.0[..]).unwrap_or(founder_id);
-            let stored_bytes = match sizes.remove(&group_id.0[..]) {
-                Some(stored_bytes) => stored_bytes,
-                None => self.measure_group(group_id)?,
-            };
-            self.insert_hosted_group(group_id, sponsor_id, stored_bytes);
-            if state == GroupState::Excluded {
+            let sponsor_id = sponsors.remove(&group_id.0[..]);
+            self.charge_group(
+                group_id,
+                sponsor_id.unwrap_or(founder_id),
+                sizes.remove(&group_id),
+            )?;
+            if sponsor_id.is_some() && self.is_request_unfinished(group_id) {
+                self.extend_request(group_id);
+            }
+            if matches!(state, GroupState::Excluded | GroupState::Left) {
                 self.mark_hosted_group_changed(group_id);
             }
         }
@@ -124,9 +112,10 @@ impl App {
 
     pub(super) fn decide_mirror_request(
         &mut self,
-        user_id: UserId,
-        request: GroupRequest,
+        requester: &Author,
+        request: &GroupRequest,
     ) -> Result<Decision> {
+        let user_id = requester.membership.user_id;
         let descriptor = request.descriptor.to_mirror_form();
         let group_id = descriptor.compute_group_id();
         let membership = Membership {
@@ -139,24 +128,28 @@ impl App {
             .map(|record| (record.role, record.state, record.membership));
         match known {
             Some((Role::Member | Role::Admin, ..)) => return Ok(Decision::Refused),
-            // A mirror that has joined follows the roster, whatever a request states.
-            Some((_, GroupState::Member, _)) if self.get_mirror_free_bytes(group_id) == 0 => {
-                return Ok(Decision::Full);
+            // Only an id that a mirror cannot verify can have two descriptors.
+            Some(_)
+                if !self.is_request_unfinished(group_id)
+                    && self.get_record(group_id)?.descriptor.to_mirror_form() != descriptor =>
+            {
+                return Ok(Decision::Refused);
             }
-            Some((_, GroupState::Member, _)) => return Ok(Decision::Accepted),
+            // A mirror that has joined follows the roster, whatever a request states.
+            Some((_, GroupState::Member, _)) => {
+                return self.answer_member(group_id, requester, request);
+            }
             Some((_, GroupState::Left, held)) if held >= membership => {
                 return Ok(Decision::Refused);
             }
             _ => {}
         }
-        let hosting = &self.groups.mirrors.hosting;
-        let used_bytes = hosting.bytes_by_sponsor.get(&user_id).copied().unwrap_or(0);
-        let has_room = known.is_some()
-            || hosting.groups.len() < MAX_MIRRORED_GROUPS
-                && used_bytes + GROUP_OVERHEAD_BYTES < self.config.mirrors.quota_bytes;
+        let has_capacity = known.is_some()
+            || self.groups.mirrors.quotas.count_groups() < MAX_MIRRORED_GROUPS
+                && self.has_quota_for_group(user_id);
         match self.store.check_admission(&user_id, false)? {
             Some(Refusal::Blocked | Refusal::NotAdmitted) => return Ok(Decision::Refused),
-            None if has_room => {}
+            None if has_capacity => {}
             _ => return Ok(Decision::Full),
         }
         let is_accepted = self.config.is_relay && self.config.mirrors.policy == MirrorPolicy::Auto
@@ -166,10 +159,14 @@ impl App {
         } else {
             GroupState::Invited
         };
-        if !self.groups.mirrors.hosting.groups.contains_key(&group_id) {
-            self.store
-                .put_value(SPONSOR_NAMESPACE, &group_id.0, &user_id)?;
-            self.insert_hosted_group(group_id, user_id, 0);
+        if self
+            .groups
+            .mirrors
+            .quotas
+            .get_sponsor_id(group_id)
+            .is_none()
+        {
+            self.set_sponsor(group_id, user_id)?;
         }
         if known.is_none() {
             self.insert_record(GroupRecord {
@@ -188,6 +185,7 @@ impl App {
         }
         self.review_group(group_id)?;
         self.prioritize_pending_join(group_id)?;
+        self.extend_request(group_id);
         Ok(if is_accepted {
             Decision::Accepted
         } else {
@@ -195,129 +193,112 @@ impl App {
         })
     }
 
+    /// Answers a request for a group that this mirror has joined.
+    fn answer_member(
+        &mut self,
+        group_id: GroupId,
+        requester: &Author,
+        request: &GroupRequest,
+    ) -> Result<Decision> {
+        self.mark_hosted_group_changed(group_id);
+        if !matches!(
+            self.get_peer_standing(group_id, requester)?,
+            Standing::Active(..)
+        ) {
+            return Ok(Decision::Accepted);
+        }
+        // The quota of a former member must not stop the group.
+        let (ledger, user_id) = (self.load_ledger(group_id)?, requester.membership.user_id);
+        if self.groups.mirrors.quotas.is_full(group_id)
+            && let Some(sponsor_id) = self.groups.mirrors.quotas.get_sponsor_id(group_id)
+            && !matches!(
+                ledger.roster.get_user_standing(&sponsor_id),
+                Standing::Active(..)
+            )
+            && self.has_quota_for_group(user_id)
+            && self.store.check_admission(&user_id, false)?.is_none()
+        {
+            self.set_sponsor(group_id, user_id)?;
+        }
+        Ok(Decision::Holding(
+            self.build_inventory(group_id, &request.file_tags)?,
+        ))
+    }
+
+    fn set_sponsor(&mut self, group_id: GroupId, user_id: UserId) -> Result<()> {
+        self.release_group_charge(group_id)?;
+        self.store
+            .put_value(SPONSOR_NAMESPACE, &group_id.0, &user_id)?;
+        self.charge_group(group_id, user_id, None)
+    }
+
+    /// Whether this node was asked to mirror the group and has received nothing of it.
+    fn is_request_unfinished(&self, group_id: GroupId) -> bool {
+        self.get_record(group_id).is_ok_and(|record| {
+            record.role == Role::Mirror
+                && matches!(record.state, GroupState::Invited | GroupState::Joining)
+                && record.keys.is_empty()
+        })
+    }
+
+    fn extend_request(&mut self, group_id: GroupId) {
+        let lifetime = match self.config.mirrors.policy {
+            MirrorPolicy::Auto if self.config.is_relay => REQUEST_LIFETIME,
+            _ => MANUAL_REQUEST_LIFETIME,
+        };
+        let deadlines = &mut self.groups.mirrors.hosting.request_deadlines;
+        deadlines.insert(group_id, self.now + lifetime);
+        if !self.has_timer(Timer::MirrorExpiry) {
+            self.set_timer(Timer::MirrorExpiry, lifetime);
+        }
+    }
+
+    pub(in crate::app) fn expire_mirror_requests(&mut self) -> Result<()> {
+        let (now, deadlines) = (self.now, &mut self.groups.mirrors.hosting.request_deadlines);
+        let expired = Vec::from_iter(deadlines.extract_if(.., |_, deadline| *deadline <= now));
+        if let Some(&deadline) = deadlines.values().min() {
+            self.set_timer(
+                Timer::MirrorExpiry,
+                (deadline - now).max(REQUEST_LIFETIME / 10),
+            );
+        }
+        for (group_id, _) in expired {
+            if self.is_request_unfinished(group_id) {
+                self.delete_hosted_group(group_id)?;
+            }
+        }
+        Ok(())
+    }
+
     /// Called after each review of a group in which this node is a mirror.
     pub(in crate::app::groups) fn review_hosted_group(&mut self, group_id: GroupId) -> Result<()> {
-        if !self.groups.mirrors.hosting.groups.contains_key(&group_id) {
+        if self
+            .groups
+            .mirrors
+            .quotas
+            .get_sponsor_id(group_id)
+            .is_none()
+        {
             // It came by an invitation, which names nobody else to charge.
             let founder_id = self.get_record(group_id)?.descriptor.founder;
-            let stored_bytes = self.measure_group(group_id)?;
-            self.insert_hosted_group(group_id, founder_id, stored_bytes);
+            self.charge_group(group_id, founder_id, None)?;
             self.open_mirror_service(self.get_user_id());
         }
         self.mark_hosted_group_changed(group_id);
         Ok(())
     }
 
-    /// Charges the entries behind `heads`, if this node mirrors the group.
-    pub(in crate::app::groups) fn charge_hosted_heads(
-        &mut self,
-        group_id: GroupId,
-        heads: &[HeadChange],
-    ) -> Result<()> {
-        if !self.groups.mirrors.hosting.groups.contains_key(&group_id) {
-            return Ok(());
+    /// Schedules [`Self::handle_hosting_timeout`] for the group, if this node mirrors it.
+    pub(in crate::app::groups) fn mark_hosted_group_changed(&mut self, group_id: GroupId) {
+        if self
+            .groups
+            .mirrors
+            .quotas
+            .get_sponsor_id(group_id)
+            .is_none()
+        {
+            return;
         }
-        let mut byte_count = 0;
-        for change in heads {
-            if let Some(log) = self
-                .store
-                .get_log(&Topic::Group(group_id), &change.head.log_id)?
-            {
-                byte_count +=
-                    self.measure_entries(&log, change.previous_sequence, change.head.sequence)?;
-            }
-        }
-        self.mark_hosted_group_changed(group_id);
-        self.charge_mirror_bytes(group_id, byte_count.cast_signed())
-    }
-
-    /// Returns what remains of the quota of the user who asked this node to mirror the group.
-    pub(crate) fn get_mirror_free_bytes(&self, group_id: GroupId) -> u64 {
-        let hosting = &self.groups.mirrors.hosting;
-        hosting.groups.get(&group_id).map_or(0, |group| {
-            self.config
-                .mirrors
-                .quota_bytes
-                .saturating_sub(hosting.bytes_by_sponsor[&group.sponsor_id])
-        })
-    }
-
-    /// Adds `byte_count`, which is negative for a deletion, to the size of a mirrored group.
-    pub(crate) fn charge_mirror_bytes(&mut self, group_id: GroupId, byte_count: i64) -> Result<()> {
-        let Some(group) = self.groups.mirrors.hosting.groups.get_mut(&group_id) else {
-            return Ok(());
-        };
-        let byte_count = byte_count.max(-group.stored_bytes.cast_signed());
-        group.stored_bytes = group.stored_bytes.saturating_add_signed(byte_count);
-        self.store
-            .put_value(USAGE_NAMESPACE, &group_id.0, &group.stored_bytes)?;
-        let sponsor_id = group.sponsor_id;
-        self.charge_sponsor(sponsor_id, byte_count);
-        Ok(())
-    }
-
-    fn insert_hosted_group(&mut self, group_id: GroupId, sponsor_id: UserId, stored_bytes: u64) {
-        self.groups.mirrors.hosting.groups.insert(
-            group_id,
-            HostedGroup {
-                sponsor_id,
-                stored_bytes,
-            },
-        );
-        self.charge_sponsor(
-            sponsor_id,
-            (stored_bytes + GROUP_OVERHEAD_BYTES).cast_signed(),
-        );
-        self.store
-            .set_group_full(group_id, self.get_mirror_free_bytes(group_id) == 0);
-    }
-
-    /// Closes or reopens the groups of `sponsor_id` if `byte_count` takes it across its quota.
-    fn charge_sponsor(&mut self, sponsor_id: UserId, byte_count: i64) {
-        let (hosting, quota_bytes) = (
-            &mut self.groups.mirrors.hosting,
-            self.config.mirrors.quota_bytes,
-        );
-        let used_bytes = hosting.bytes_by_sponsor.entry(sponsor_id).or_default();
-        let was_full = *used_bytes >= quota_bytes;
-        *used_bytes = used_bytes.saturating_add_signed(byte_count);
-        let is_full = *used_bytes >= quota_bytes;
-        if is_full != was_full {
-            for (group_id, _) in hosting
-                .groups
-                .iter()
-                .filter(|(_, group)| group.sponsor_id == sponsor_id)
-            {
-                self.store.set_group_full(*group_id, is_full);
-            }
-            self.push_action(Action::RetryRefused);
-        }
-    }
-
-    fn measure_group(&self, group_id: GroupId) -> Result<u64> {
-        let logs = self.store.list_topic_logs(&Topic::Group(group_id))?;
-        logs.iter()
-            .map(|log| self.measure_entries(log, None, log.head.sequence))
-            .sum()
-    }
-
-    /// Includes the log's own row if there is no `previous_sequence`.
-    fn measure_entries(
-        &self,
-        log: &LogRow,
-        previous_sequence: Option<u64>,
-        last_sequence: u64,
-    ) -> Result<u64> {
-        let mut byte_count = u64::from(previous_sequence.is_none()) * ROW_OVERHEAD_BYTES;
-        let sequences = previous_sequence.unwrap_or(0).saturating_add(1)..=last_sequence;
-        self.store.visit_entries(log.key, sequences, |entry| {
-            byte_count += entry.payload.len() as u64 + ROW_OVERHEAD_BYTES;
-            ControlFlow::Continue(())
-        })?;
-        Ok(byte_count)
-    }
-
-    fn mark_hosted_group_changed(&mut self, group_id: GroupId) {
         let changed_ids = &mut self.groups.mirrors.hosting.changed_ids;
         if changed_ids.insert(group_id) && changed_ids.len() == 1 {
             self.set_timer(Timer::MirrorHosting, ROSTER_CACHE_LIFETIME);
@@ -354,15 +335,8 @@ impl App {
     }
 
     fn release_hosted_group(&mut self, group_id: GroupId) -> Result<()> {
-        if let Some(group) = self.groups.mirrors.hosting.groups.remove(&group_id) {
-            self.charge_sponsor(
-                group.sponsor_id,
-                -(group.stored_bytes + GROUP_OVERHEAD_BYTES).cast_signed(),
-            );
-            self.store.set_group_full(group_id, false);
-            self.store.delete_value(SPONSOR_NAMESPACE, &group_id.0)?;
-            self.store.delete_value(USAGE_NAMESPACE, &group_id.0)?;
-        }
+        self.release_group_charge(group_id)?;
+        self.store.delete_value(SPONSOR_NAMESPACE, &group_id.0)?;
         Ok(())
     }
 }

@@ -268,13 +268,12 @@ impl App {
         self.store
             .put_record(owner, EPOCHS_RECORD, &encode_value(&epoch_ids))?;
         let mut packages = self.read_key_packages(group_id, &name)?;
-        let previous_bytes = encode_value(&packages).len();
         packages.retain(|held| !held.epoch_ids.is_subset(&package.epoch_ids));
         packages.insert(0, package);
         packages.truncate(MAX_CONCURRENT_PACKAGES);
-        let bytes = encode_value(&packages);
-        self.store.put_record(owner, &name, &bytes)?;
-        self.charge_mirror_bytes(group_id, bytes.len() as i64 - previous_bytes as i64)
+        Ok(self
+            .store
+            .put_record(owner, &name, &encode_value(&packages))?)
     }
 
     fn read_key_packages(&self, group_id: GroupId, prefix: &[u8]) -> Result<Vec<KeyPackage>> {

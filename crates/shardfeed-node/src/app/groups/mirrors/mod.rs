@@ -3,13 +3,19 @@
 //! A member asks over the mirror's own service, and the mirror accepts by policy. It then joins
 //! like any invitee, but gets only sync keys. The secrets wait on it in key packages.
 
+mod audit;
 mod choice;
+mod contact;
 mod hosted_views;
 mod hosting;
 mod key_packages;
 mod protocol;
+mod quota;
 mod replacement;
 mod requests;
+mod start_ids;
+#[cfg(test)]
+mod tests;
 
 pub use self::choice::{DefaultMirrors, MAX_MIRRORS};
 pub use self::hosted_views::{HostedGroupList, HostedGroupView, HostingTotals};
@@ -18,13 +24,15 @@ pub use self::hosting::{MirrorConfig, MirrorPolicy};
 pub(super) use self::key_packages::KeyPackage;
 pub use self::replacement::MirrorChange;
 pub use self::requests::MirrorState;
+pub(crate) use self::start_ids::{StartHint, StartIds};
 use crate::{App, Result};
 
 /// Both sides of mirroring, in memory.
 #[derive(Default)]
 pub(super) struct Mirrors {
     hosting: hosting::Hosting,
-    requests: requests::Requests,
+    quotas: quota::Quotas,
+    contacts: requests::Contacts,
     circuits: protocol::Circuits,
 }
 

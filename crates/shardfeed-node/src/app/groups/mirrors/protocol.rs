@@ -8,11 +8,13 @@ use std::collections::BTreeMap;
 use serde::{Deserialize, Serialize};
 use shardfeed_core::codec::{decode_value, encode_value};
 use shardfeed_core::crypto::compute_hash;
-use shardfeed_core::group::GroupDescriptor;
+use shardfeed_core::group::{Author, GroupDescriptor};
 use shardfeed_core::tree::AuthorityProof;
-use shardfeed_core::{GroupId, Hash, Secret, UserId};
+use shardfeed_core::{Hash, Secret, UserId};
 use shardfeed_sync::CircuitId;
 
+use super::audit::{Audit, FileTag, Inventory, MAX_AUDITED_FILES};
+use super::start_ids::StartId;
 use crate::app::{Action, CircuitInput, Service};
 use crate::{App, Error, Result};
 
@@ -30,11 +32,16 @@ pub(super) struct GroupRequest {
     pub(super) descriptor: GroupDescriptor,
     /// The admission of the mirror's membership.
     pub(super) admission: u32,
+    /// The files that the member asks about.
+    pub(super) file_tags: Vec<FileTag>,
 }
 
 /// A mirror's answer for one group.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Debug, Serialize, Deserialize)]
 pub(super) enum Decision {
+    /// The mirror has joined, and has the requesting device on its roster.
+    Holding(Inventory),
+    /// It waits for a control session.
     Accepted,
     AwaitingOperator,
     Full,
@@ -45,13 +52,13 @@ pub(super) enum Decision {
 enum Message {
     Identity(Box<AuthorityProof>),
     Request(Box<AuthorityProof>, Vec<GroupRequest>),
-    Answer(Vec<Decision>),
+    Answer(StartId, Vec<Decision>),
 }
 
 struct Circuit {
     handshake_hash: Hash,
     /// The groups of the unanswered request. It is `None` until the mirror has proved its identity.
-    requested_ids: Option<Vec<GroupId>>,
+    audits: Option<Vec<Audit>>,
 }
 
 #[derive(Default)]
@@ -101,7 +108,7 @@ impl App {
                     circuit,
                     Circuit {
                         handshake_hash,
-                        requested_ids: None,
+                        audits: None,
                     },
                 );
                 if is_mirror {
@@ -120,34 +127,40 @@ impl App {
         let Some(state) = circuits.get_mut(&circuit) else {
             return Ok(());
         };
-        let (handshake_hash, requested_ids) = (state.handshake_hash, state.requested_ids.take());
-        match (
-            decode_value(&bytes).map_err(create_protocol_error)?,
-            requested_ids,
-        ) {
+        let (handshake_hash, audits) = (state.handshake_hash, state.audits.take());
+        match (decode_value(&bytes).map_err(create_protocol_error)?, audits) {
             (Message::Request(proof, groups), _)
-                if is_mirror && groups.len() <= MAX_REQUESTED_GROUPS =>
+                if is_mirror
+                    && groups.len() <= MAX_REQUESTED_GROUPS
+                    && groups
+                        .iter()
+                        .all(|group| group.file_tags.len() <= MAX_AUDITED_FILES) =>
             {
-                let user_id =
+                let requester =
                     self.verify_peer(&proof, &compute_challenge(&handshake_hash, false))?;
                 let decisions = groups
                     .into_iter()
-                    .map(|group| self.decide_mirror_request(user_id, group));
-                let answer = Message::Answer(decisions.collect::<Result<_>>()?);
+                    .map(|group| self.decide_mirror_request(&requester, &group))
+                    .collect::<Result<_>>()?;
+                let answer = Message::Answer(self.start_ids.get_own_id(), decisions);
                 self.send_mirror_message(circuit, &answer);
                 return Ok(());
             }
             (Message::Identity(proof), None) if !is_mirror => {
-                let user_id =
-                    self.verify_peer(&proof, &compute_challenge(&handshake_hash, true))?;
+                let user_id = self
+                    .verify_peer(&proof, &compute_challenge(&handshake_hash, true))?
+                    .membership
+                    .user_id;
                 if user_id != mirror_id {
                     return Err(create_protocol_error(format!(
                         "the peer is user {user_id}, not {mirror_id}"
                     )));
                 }
             }
-            (Message::Answer(decisions), Some(group_ids)) if decisions.len() == group_ids.len() => {
-                self.handle_mirror_decisions(mirror_id, group_ids.into_iter().zip(decisions))?;
+            (Message::Answer(start_id, decisions), Some(audits))
+                if decisions.len() == audits.len() =>
+            {
+                self.handle_mirror_answer(mirror_id, start_id, audits.into_iter().zip(decisions))?;
             }
             _ => return Err(create_protocol_error("it is out of order or too long")),
         }
@@ -161,7 +174,7 @@ impl App {
         mirror_id: UserId,
         handshake_hash: Hash,
     ) -> Result<()> {
-        let groups = self.list_mirror_requests(mirror_id)?;
+        let (audits, groups) = self.build_mirror_request(mirror_id)?;
         if groups.is_empty() {
             self.push_action(Action::CloseCircuit {
                 circuit,
@@ -170,15 +183,11 @@ impl App {
             self.push_action(Action::RemoveService(Service::Mirror(mirror_id)));
             return Ok(());
         }
-        let group_ids = groups
-            .iter()
-            .map(|group| group.descriptor.compute_group_id());
-        let requested_ids = Some(group_ids.collect());
         self.groups.mirrors.circuits.0.insert(
             circuit,
             Circuit {
                 handshake_hash,
-                requested_ids,
+                audits: Some(audits),
             },
         );
         let proof = self.prove_authority(&compute_challenge(&handshake_hash, false))?;
@@ -186,8 +195,8 @@ impl App {
         Ok(())
     }
 
-    /// Returns the user whose device signed `challenge`, unless that device is known to be removed.
-    fn verify_peer(&mut self, proof: &AuthorityProof, challenge: &Hash) -> Result<UserId> {
+    /// Returns the device that signed `challenge`, unless it is known to be removed.
+    fn verify_peer(&mut self, proof: &AuthorityProof, challenge: &Hash) -> Result<Author> {
         let authority = proof.verify(challenge).map_err(create_protocol_error)?;
         if self.is_device_removed(&authority.user_id, &authority.device_id)? {
             return Err(Error::Forbidden(format!(
@@ -195,7 +204,10 @@ impl App {
                 authority.device_id
             )));
         }
-        Ok(authority.user_id)
+        Ok(Author {
+            membership: authority.user_id.into(),
+            device_id: authority.device_id,
+        })
     }
 
     fn send_mirror_message(&mut self, circuit: CircuitId, message: &Message) {

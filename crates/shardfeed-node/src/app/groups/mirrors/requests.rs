@@ -1,34 +1,43 @@
-//! A member's side of the mirror service: asking mirrors, and what they last answered.
+//! A member's side of the mirror service: asking mirrors, and acting on their answers.
 //!
-//! A request is idempotent. It is also the probe behind a mirror's state, and it makes a mirror that
-//! lost the group take it again.
+//! A request is idempotent. Every member repeats it until the mirror holds all that the member does,
+//! and again after each start of the mirror. It is also the probe behind a mirror's state.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use shardfeed_core::group::{Role, Standing};
-use shardfeed_core::{GroupId, Instant, Topic, UserId};
+use shardfeed_core::group::Role;
+use shardfeed_core::{GroupId, Instant, UserId};
 
+use super::audit::{Audit, AuditOutcome, AuditRecord, MAX_AUDITED_FILES};
+use super::contact::Contact;
 use super::protocol::{Decision, GroupRequest, MAX_REQUESTED_GROUPS};
-use crate::app::Timer;
+use super::start_ids::StartId;
 use crate::app::groups::GroupState;
+use crate::app::groups::ledger::Ledger;
+use crate::app::{Action, Service, Timer};
 use crate::{App, Result};
 
-/// The requests that this device made and that their mirrors have not accepted.
-const NAMESPACE: &str = "mirror requests/v1";
-/// A mirror that has not answered for this long is unreachable.
-const ANSWER_TIMEOUT: Duration = Duration::from_secs(10);
-/// For this long, an answer is shown without asking again.
-const ANSWER_LIFETIME: Duration = Duration::from_secs(15);
-/// The mirrors of a group are asked if no peer has stored a message after this long.
-const RECEIPT_TIMEOUT: Duration = Duration::from_secs(30);
+/// The unaccepted requests in a store of release 0.2.0.
+const LEGACY_NAMESPACE: &str = "mirror requests/v1";
+/// Requests that no user waits for are sent at multiples of this interval. That batches them, and
+/// spreads those of different devices.
+const BATCH_INTERVAL_MS: u64 = 2_000;
+/// Lets a catch-up, an upload or a relay's hints go first.
+const REQUEST_DELAY: Duration = Duration::from_secs(2);
+/// How soon a mirror that no relay lists is polled after a new link or a message.
+const POLL_DELAY: Duration = Duration::from_secs(15);
+/// New links cause at most one such poll in this time.
+const LINK_POLL_INTERVAL: Duration = Duration::from_secs(600);
+/// How often an author checks that a mirror has not evicted its files.
+const FILE_AUDIT_INTERVAL: Duration = Duration::from_secs(24 * 3600);
 
 /// Whether a mirror holds a group.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize, utoipa::ToSchema)]
 #[serde(rename_all = "snake_case")]
 pub enum MirrorState {
-    /// It has not joined yet. Its operator may have to accept.
+    /// It lacks the group, or some of its messages, keys or files. Its operator may have to accept.
     Pending,
     /// It stores the group's messages.
     Active,
@@ -40,48 +49,76 @@ pub enum MirrorState {
     Unreachable,
 }
 
-/// What this device has asked one mirror.
 #[derive(Default)]
-struct Contact {
-    unanswered_ids: BTreeSet<GroupId>,
-    /// When the oldest of `unanswered_ids` times out.
-    deadline: Option<Instant>,
-    is_unreachable: bool,
-    answers: BTreeMap<GroupId, (Decision, Instant)>,
-}
-
-#[derive(Default)]
-pub(super) struct Requests {
-    contacts: BTreeMap<UserId, Contact>,
-    /// When to check that a peer has stored this device's messages in each group.
-    receipt_deadlines: BTreeMap<GroupId, Instant>,
-}
-
-impl Requests {
-    fn get_contact_mut(&mut self, mirror_id: UserId) -> &mut Contact {
-        self.contacts.entry(mirror_id).or_default()
-    }
-}
+pub(super) struct Contacts(BTreeMap<UserId, Contact>);
 
 impl App {
     pub(super) fn start_mirror_requests(&mut self) -> Result<()> {
-        for (_, (mirror_id, group_id)) in self.store.list_values(NAMESPACE, &[])? {
-            self.ask_mirror(group_id, mirror_id);
+        for (key, _) in self
+            .store
+            .list_values::<(UserId, GroupId)>(LEGACY_NAMESPACE, &[])?
+        {
+            self.store.delete_value(LEGACY_NAMESPACE, &key)?;
+        }
+        for group_id in self.list_active_group_ids() {
+            if self.is_reader(group_id) {
+                for mirror_id in self.list_mirror_ids(group_id)?.to_vec() {
+                    let record = self.load_audit_record(group_id, mirror_id)?;
+                    self.track_mirror(group_id, mirror_id, &record);
+                }
+            }
+        }
+        self.apply_start_hints();
+        Ok(())
+    }
+
+    /// Starts and stops asking the mirrors that joined or left the group's roster.
+    pub(in crate::app::groups) fn update_mirror_contacts(
+        &mut self,
+        group_id: GroupId,
+        ledger: &Ledger,
+    ) -> Result<()> {
+        let members = self
+            .is_reader(group_id)
+            .then(|| ledger.roster.iter_members());
+        let mirrors = members
+            .into_iter()
+            .flatten()
+            .filter(|(_, role)| *role == Role::Mirror);
+        let admissions = BTreeMap::from_iter(
+            mirrors.map(|(membership, _)| (membership.user_id, membership.admission)),
+        );
+        let contacts = self.groups.mirrors.contacts.0.iter();
+        let removed = contacts.filter(|(mirror_id, contact)| {
+            contact.contains_group(group_id) && !admissions.contains_key(mirror_id)
+        });
+        for mirror_id in Vec::from_iter(removed.map(|(mirror_id, _)| *mirror_id)) {
+            self.forget_mirror(group_id, mirror_id)?;
+            if self.get_contact_mut(mirror_id).is_empty() {
+                self.groups.mirrors.contacts.0.remove(&mirror_id);
+                self.push_action(Action::RemoveService(Service::Mirror(mirror_id)));
+            }
+        }
+        for (mirror_id, admission) in admissions {
+            let mut record = self.load_audit_record(group_id, mirror_id)?;
+            if record.admission != admission {
+                record = AuditRecord::default();
+                record.admission = admission;
+                self.save_audit_record(group_id, mirror_id, &record)?;
+            } else if self.get_contact_mut(mirror_id).contains_group(group_id) {
+                continue;
+            }
+            self.track_mirror(group_id, mirror_id, &record);
         }
         Ok(())
     }
 
-    /// Asks `mirror_id` to mirror the group, also after a restart, until it has accepted.
+    /// Asks `mirror_id`, which this device has just put on the roster, without a delay.
     pub(super) fn queue_mirror_request(
         &mut self,
         group_id: GroupId,
         mirror_id: UserId,
     ) -> Result<()> {
-        self.store.put_value(
-            NAMESPACE,
-            [mirror_id.0, group_id.0].as_flattened(),
-            &(mirror_id, group_id),
-        )?;
         self.ask_mirror(group_id, mirror_id);
         self.save_decryption_key()
     }
@@ -92,23 +129,22 @@ impl App {
         group_id: GroupId,
         mirror_id: UserId,
     ) -> Result<MirrorState> {
-        let contact = self.groups.mirrors.requests.contacts.get(&mirror_id);
-        let is_unreachable = contact.is_some_and(|contact| contact.is_unreachable);
-        let answer = contact.and_then(|contact| contact.answers.get(&group_id).copied());
-        let record = self.get_record(group_id)?;
-        if record.require_role(Role::Member).is_ok()
-            && answer.is_none_or(|(_, time)| time + ANSWER_LIFETIME <= self.now)
+        if !self.is_reader(group_id) {
+            let has_joined = !self.list_joined_devices(group_id, mirror_id)?.is_empty();
+            return Ok(if has_joined {
+                MirrorState::Active
+            } else {
+                MirrorState::Pending
+            });
+        }
+        let now = self.now;
+        if !self
+            .get_contact_mut(mirror_id)
+            .has_recent_answer(now, group_id)
         {
             self.ask_mirror(group_id, mirror_id);
         }
-        Ok(match answer.map(|(decision, _)| decision) {
-            _ if is_unreachable => MirrorState::Unreachable,
-            Some(Decision::Full) => MirrorState::Full,
-            Some(Decision::Refused) => MirrorState::Refused,
-            Some(Decision::AwaitingOperator) => MirrorState::Pending,
-            _ if self.list_joined_devices(group_id, mirror_id)?.is_empty() => MirrorState::Pending,
-            _ => MirrorState::Active,
-        })
+        Ok(self.get_contact_mut(mirror_id).get_state(group_id))
     }
 
     /// Returns whether the mirror answers, and asks it unless it did within `max_age`. The result is
@@ -131,158 +167,258 @@ impl App {
         if self.probe_mirror(group_id, mirror_id)? == MirrorState::Unreachable {
             return Ok(Some(false));
         }
-        let contact = self.groups.mirrors.requests.get_contact_mut(mirror_id);
-        Ok((!contact.unanswered_ids.contains(&group_id)).then_some(true))
+        let unanswered_ids = self.get_contact_mut(mirror_id).get_unanswered_ids();
+        Ok((!unanswered_ids.contains(&group_id)).then_some(true))
     }
 
     /// Called when this device writes a message in the group.
-    pub(in crate::app::groups) fn expect_mirror_receipt(
+    pub(in crate::app::groups) fn poll_unlisted_mirrors(
         &mut self,
         group_id: GroupId,
     ) -> Result<()> {
-        if self.get_record(group_id)?.mirror_count > 0 {
-            let deadlines = &mut self.groups.mirrors.requests.receipt_deadlines;
-            deadlines
-                .entry(group_id)
-                .or_insert(self.now + RECEIPT_TIMEOUT);
-            self.set_requests_timer();
+        let poll_at = self.now + POLL_DELAY;
+        for mirror_id in self.list_mirror_ids(group_id)?.to_vec() {
+            if self.start_ids.has_links() && self.start_ids.iter_hints(mirror_id).next().is_none() {
+                self.get_contact_mut(mirror_id)
+                    .schedule_poll(poll_at, Duration::ZERO);
+                self.set_requests_timer();
+            }
         }
         Ok(())
     }
 
-    fn ask_mirror(&mut self, group_id: GroupId, mirror_id: UserId) {
-        let contact = self.groups.mirrors.requests.get_contact_mut(mirror_id);
-        contact.unanswered_ids.insert(group_id);
-        if contact.deadline.is_none() && !contact.is_unreachable {
-            contact.deadline = Some(self.now + ANSWER_TIMEOUT);
-            self.open_mirror_service(mirror_id);
-            self.set_requests_timer();
-        }
-    }
-
-    /// Builds the next request to `mirror_id`. It omits the groups that no longer have that mirror.
-    pub(super) fn list_mirror_requests(&mut self, mirror_id: UserId) -> Result<Vec<GroupRequest>> {
-        let mut contact = self
-            .groups
-            .mirrors
-            .requests
-            .contacts
-            .remove(&mirror_id)
-            .unwrap_or_default();
-        let (mut requests, mut obsolete_ids) = (Vec::new(), Vec::new());
-        for &group_id in &contact.unanswered_ids {
-            match self.build_group_request(group_id, mirror_id)? {
-                Some(_) if requests.len() == MAX_REQUESTED_GROUPS => break,
-                Some(request) => requests.push(request),
-                None => obsolete_ids.push(group_id),
+    /// Called for each new link.
+    pub(super) fn schedule_mirror_polls(&mut self) {
+        for (mirror_id, contact) in &mut self.groups.mirrors.contacts.0 {
+            if self.start_ids.iter_hints(*mirror_id).next().is_none() {
+                contact.schedule_poll(self.now + POLL_DELAY, LINK_POLL_INTERVAL);
             }
         }
-        for group_id in obsolete_ids {
-            contact.unanswered_ids.remove(&group_id);
-            self.store
-                .delete_value(NAMESPACE, [mirror_id.0, group_id.0].as_flattened())?;
-        }
-        contact.is_unreachable = false;
-        contact.deadline = (!requests.is_empty()).then(|| self.now + ANSWER_TIMEOUT);
-        self.groups
-            .mirrors
-            .requests
-            .contacts
-            .insert(mirror_id, contact);
         self.set_requests_timer();
-        Ok(requests)
     }
 
-    fn build_group_request(
+    pub(super) fn apply_start_hints(&mut self) {
+        for mirror_id in Vec::from_iter(self.groups.mirrors.contacts.0.keys().copied()) {
+            for start_id in Vec::from_iter(self.start_ids.iter_hints(mirror_id)) {
+                self.handle_start_id(mirror_id, start_id);
+            }
+        }
+    }
+
+    /// Called when the mirror has kept or declined a file.
+    pub(super) fn schedule_file_audit(
         &mut self,
         group_id: GroupId,
         mirror_id: UserId,
-    ) -> Result<Option<GroupRequest>> {
-        let record = self.get_record(group_id).ok();
-        let Some(record) = record.filter(|record| record.state == GroupState::Member) else {
-            return Ok(None);
+        is_kept: bool,
+    ) {
+        let delay = match is_kept {
+            true => REQUEST_DELAY,
+            false => self.get_contact_mut(mirror_id).take_retry_delay(group_id),
         };
-        let descriptor = record.descriptor.to_mirror_form();
-        Ok(
-            match self
-                .load_ledger(group_id)?
-                .roster
-                .get_user_standing(&mirror_id)
-            {
-                Standing::Active(membership, Role::Mirror) => Some(GroupRequest {
-                    descriptor,
-                    admission: membership.admission,
-                }),
-                _ => None,
-            },
-        )
+        self.schedule_mirror_request(group_id, mirror_id, delay);
     }
 
-    pub(super) fn handle_mirror_decisions(
+    /// Builds the next request to `mirror_id`.
+    pub(super) fn build_mirror_request(
         &mut self,
         mirror_id: UserId,
-        decisions: impl Iterator<Item = (GroupId, Decision)>,
-    ) -> Result<()> {
-        for (group_id, decision) in decisions {
-            let contact = self.groups.mirrors.requests.get_contact_mut(mirror_id);
-            contact.unanswered_ids.remove(&group_id);
-            contact.answers.insert(group_id, (decision, self.now));
-            let name = [mirror_id.0, group_id.0];
-            if decision == Decision::Accepted
-                && self
-                    .store
-                    .get_value::<(UserId, GroupId)>(NAMESPACE, name.as_flattened())?
-                    .is_some()
-            {
-                self.store.delete_value(NAMESPACE, name.as_flattened())?;
+    ) -> Result<(Vec<Audit>, Vec<GroupRequest>)> {
+        let (mut audits, mut requests, mut file_count) = (Vec::new(), Vec::new(), 0);
+        for group_id in self.get_contact_mut(mirror_id).get_unanswered_ids().clone() {
+            if !self.is_reader(group_id) {
+                self.forget_mirror(group_id, mirror_id)?;
+                continue;
             }
-            self.emit_group_event(group_id);
+            let (audit, file_tags) = self.start_audit(group_id, mirror_id)?;
+            file_count += file_tags.len();
+            if requests.len() == MAX_REQUESTED_GROUPS || file_count > MAX_AUDITED_FILES {
+                break;
+            }
+            audits.push(audit);
+            requests.push(GroupRequest {
+                descriptor: self.get_record(group_id)?.descriptor.to_mirror_form(),
+                admission: self.load_audit_record(group_id, mirror_id)?.admission,
+                file_tags,
+            });
         }
+        let now = self.now;
+        self.get_contact_mut(mirror_id)
+            .handle_reply(now, !requests.is_empty());
+        self.set_requests_timer();
+        Ok((audits, requests))
+    }
+
+    pub(super) fn handle_mirror_answer(
+        &mut self,
+        mirror_id: UserId,
+        start_id: StartId,
+        decisions: impl Iterator<Item = (Audit, Decision)>,
+    ) -> Result<()> {
+        for (audit, decision) in decisions {
+            if self.is_reader(audit.group_id)
+                && self
+                    .get_contact_mut(mirror_id)
+                    .contains_group(audit.group_id)
+            {
+                self.handle_decision(mirror_id, start_id, &audit, &decision)?;
+            }
+        }
+        self.handle_start_id(mirror_id, start_id);
         Ok(())
     }
 
-    pub(in crate::app) fn handle_mirror_requests_timeout(&mut self) -> Result<()> {
-        let (now, requests) = (self.now, &mut self.groups.mirrors.requests);
-        let mut changed_ids = Vec::new();
-        for contact in requests.contacts.values_mut() {
-            if contact
-                .deadline
-                .take_if(|deadline| *deadline <= now)
-                .is_some()
-            {
-                contact.is_unreachable = true;
-                changed_ids.extend(contact.unanswered_ids.iter().copied());
-            }
-        }
-        let expired = Vec::from_iter(
-            requests
-                .receipt_deadlines
-                .extract_if(.., |_, deadline| *deadline <= now),
-        );
-        self.set_requests_timer();
-        changed_ids
-            .into_iter()
-            .for_each(|group_id| self.emit_group_event(group_id));
-        for (group_id, _) in expired {
-            if self.has_unconfirmed_writes(&Topic::Group(group_id)) {
-                for mirror_id in self.list_mirror_ids(group_id).unwrap_or_default().to_vec() {
-                    self.ask_mirror(group_id, mirror_id);
+    pub(in crate::app) fn handle_mirror_requests_timeout(&mut self) {
+        let now = self.now;
+        for mirror_id in Vec::from_iter(self.groups.mirrors.contacts.0.keys().copied()) {
+            let contact = self.get_contact_mut(mirror_id);
+            if contact.start_due_requests(now) {
+                self.open_mirror_service(mirror_id);
+            } else if contact.expire_requests(now) {
+                for group_id in contact.get_unanswered_ids().clone() {
+                    self.emit_group_event(group_id);
                 }
             }
         }
+        self.set_requests_timer();
+    }
+
+    fn handle_decision(
+        &mut self,
+        mirror_id: UserId,
+        start_id: StartId,
+        audit: &Audit,
+        decision: &Decision,
+    ) -> Result<()> {
+        let (now, group_id) = (self.now, audit.group_id);
+        let mut record = self.load_audit_record(group_id, mirror_id)?;
+        let outcome = match decision {
+            Decision::Holding(inventory) => {
+                Some(self.finish_audit(mirror_id, audit, inventory, &mut record)?)
+            }
+            _ => self
+                .handle_lost_group(group_id, &mut record)
+                .map(|()| None)?,
+        };
+        tracing::debug!(%mirror_id, %group_id, ?decision, ?outcome, "a mirror answered");
+        // What a verified mirror lacks before its next start was written a moment ago.
+        let is_verified = matches!(
+            outcome,
+            Some(AuditOutcome::Complete | AuditOutcome::FilesDeclined)
+        ) || outcome.is_some() && record.verified_start_id == Some(start_id);
+        let state = match decision {
+            Decision::Refused => MirrorState::Refused,
+            Decision::Full => MirrorState::Full,
+            Decision::Holding(inventory) if inventory.is_full => MirrorState::Full,
+            _ if is_verified => MirrorState::Active,
+            _ => MirrorState::Pending,
+        };
+        record.verified_start_id = (state == MirrorState::Active).then_some(start_id);
+        self.save_audit_record(group_id, mirror_id, &record)?;
+        let contact = self.get_contact_mut(mirror_id);
+        contact.handle_answer(
+            now,
+            group_id,
+            start_id,
+            state,
+            outcome == Some(AuditOutcome::Complete),
+        );
+        match outcome {
+            Some(AuditOutcome::Inconclusive) => self.ask_mirror(group_id, mirror_id),
+            Some(AuditOutcome::Complete) => {
+                self.schedule_periodic_audit(group_id, mirror_id, &record)
+            }
+            _ => {
+                let delay = contact.take_retry_delay(group_id);
+                self.schedule_mirror_request(group_id, mirror_id, delay);
+            }
+        }
+        self.emit_group_event(group_id);
         Ok(())
     }
 
-    fn set_requests_timer(&mut self) {
-        let requests = &self.groups.mirrors.requests;
-        let answer_deadlines = requests
-            .contacts
-            .values()
-            .filter_map(|contact| contact.deadline);
-        if let Some(deadline) = answer_deadlines
-            .chain(requests.receipt_deadlines.values().copied())
-            .min()
+    fn handle_start_id(&mut self, mirror_id: UserId, start_id: StartId) {
+        let (now, due_at) = (self.now, self.compute_batch_time(REQUEST_DELAY));
+        for group_id in self
+            .get_contact_mut(mirror_id)
+            .handle_start_id(now, start_id, due_at)
         {
+            self.emit_group_event(group_id);
+        }
+        self.set_requests_timer();
+    }
+
+    /// Whether this device is a member of the group, and not its mirror.
+    fn is_reader(&self, group_id: GroupId) -> bool {
+        self.get_record(group_id)
+            .is_ok_and(|record| record.state == GroupState::Member && record.role != Role::Mirror)
+    }
+
+    fn get_contact_mut(&mut self, mirror_id: UserId) -> &mut Contact {
+        self.groups.mirrors.contacts.0.entry(mirror_id).or_default()
+    }
+
+    fn track_mirror(&mut self, group_id: GroupId, mirror_id: UserId, record: &AuditRecord) {
+        self.get_contact_mut(mirror_id)
+            .insert_group(group_id, record.verified_start_id);
+        match record.verified_start_id {
+            Some(_) => self.schedule_periodic_audit(group_id, mirror_id, record),
+            None => self.schedule_mirror_request(group_id, mirror_id, REQUEST_DELAY),
+        }
+    }
+
+    fn forget_mirror(&mut self, group_id: GroupId, mirror_id: UserId) -> Result<()> {
+        self.get_contact_mut(mirror_id).remove_group(group_id);
+        self.save_audit_record(group_id, mirror_id, &AuditRecord::default())
+    }
+
+    fn schedule_periodic_audit(
+        &mut self,
+        group_id: GroupId,
+        mirror_id: UserId,
+        record: &AuditRecord,
+    ) {
+        if let Some(audited_ms) = record.files_audited_ms {
+            let age = Duration::from_millis(self.wall_clock_ms.abs_diff(audited_ms));
+            self.schedule_mirror_request(
+                group_id,
+                mirror_id,
+                FILE_AUDIT_INTERVAL.saturating_sub(age) + REQUEST_DELAY,
+            );
+        }
+    }
+
+    fn schedule_mirror_request(&mut self, group_id: GroupId, mirror_id: UserId, delay: Duration) {
+        let due_at = self.compute_batch_time(delay);
+        self.get_contact_mut(mirror_id)
+            .schedule_request(group_id, due_at);
+        self.set_requests_timer();
+    }
+
+    /// Returns the time of the first batch after `delay`.
+    fn compute_batch_time(&self, delay: Duration) -> Instant {
+        let [low, high, _] = self.start_ids.get_own_id();
+        let phase_ms = u64::from(u16::from_le_bytes([low, high]));
+        let due_ms = (self.now + delay - Instant::ZERO).as_millis() as u64;
+        Instant::ZERO
+            + Duration::from_millis(
+                (due_ms + phase_ms).next_multiple_of(BATCH_INTERVAL_MS) - phase_ms,
+            )
+    }
+
+    fn ask_mirror(&mut self, group_id: GroupId, mirror_id: UserId) {
+        let now = self.now;
+        let contact = self.get_contact_mut(mirror_id);
+        contact.schedule_request(group_id, now);
+        if contact.start_due_requests(now) {
+            self.open_mirror_service(mirror_id);
+        }
+        self.set_requests_timer();
+    }
+
+    fn set_requests_timer(&mut self) {
+        let contacts = self.groups.mirrors.contacts.0.values();
+        if let Some(deadline) = contacts.filter_map(Contact::poll_timeout).min() {
             self.set_timer(Timer::MirrorRequests, deadline.max(self.now) - self.now);
         }
     }

@@ -1,0 +1,292 @@
+//! Compares what a member holds of a group with what a mirror holds, and refills the mirror.
+//!
+//! Once the mirror has joined, the group's channels bring it the keys and the messages. It cannot
+//! read which files those name, so each member asks about the ones that it could supply.
+
+use std::cmp::Reverse;
+
+use serde::{Deserialize, Serialize};
+use shardfeed_core::replica::{Replica, get_fingerprint_weight};
+use shardfeed_core::{BlobId, GroupId, Topic, UserId};
+use shardfeed_store::BlobArea;
+
+use crate::app::attachments::{Keeper, Reference};
+use crate::{App, Result};
+
+/// Maps a mirror's user id and a group id to an [`AuditRecord`].
+const NAMESPACE: &str = "volatile/mirror audits";
+/// Unless a loss is suspected, an audit covers this many of the newest files, which a rollback
+/// loses first, and of this user's oldest, which an eviction does.
+const SAMPLE_FILE_COUNT: usize = 4;
+/// The most files in one request.
+pub(super) const MAX_AUDITED_FILES: usize = 16_384;
+
+/// The first bytes of the id of a file's sealed copy.
+pub(super) type FileTag = [u8; 8];
+
+/// The amount of a group's entries and keys on one node.
+#[derive(Debug, Clone, Copy, Serialize, Deserialize)]
+struct Totals {
+    /// The weight of the topic's fingerprint.
+    weight: u32,
+    epoch_count: usize,
+}
+
+/// What a mirror holds of a group.
+#[derive(Debug, Serialize, Deserialize)]
+pub(super) struct Inventory {
+    pub(super) is_full: bool,
+    has_spare_capacity: bool,
+    /// Changes when the mirror's store is restored, and when it joins the group again.
+    copy_id: u64,
+    totals: Totals,
+    /// Indexes into the request's file tags.
+    missing_files: Vec<u16>,
+}
+
+/// A member's side of one comparison.
+pub(super) struct Audit {
+    pub(super) group_id: GroupId,
+    totals: Totals,
+    /// The keys of the references behind the request's file tags.
+    reference_keys: Vec<Vec<u8>>,
+    is_sample: bool,
+}
+
+/// What this device has learned of one mirror's copy of one group.
+#[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
+pub(super) struct AuditRecord {
+    /// The admission of the mirror's membership.
+    pub(super) admission: u32,
+    /// The mirror's start id when it was last found to lack nothing; `None` while it may.
+    pub(super) verified_start_id: Option<super::start_ids::StartId>,
+    /// The wall clock at the last audit, if the mirror then kept a file of this user.
+    pub(super) files_audited_ms: Option<u64>,
+    copy_id: Option<u64>,
+    /// Whether all files were compared since the last sign of a loss.
+    are_files_compared: bool,
+    /// The mirror has no room for the files of entries that arrived here up to this position.
+    declined_position: u64,
+}
+
+/// The result of an audit.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub(super) enum AuditOutcome {
+    /// The mirror lacks nothing.
+    Complete,
+    /// The mirror lacks only files for which it has no room.
+    FilesDeclined,
+    /// The mirror lacks something, which is on its way.
+    Incomplete,
+    /// The next audit must compare all files.
+    Inconclusive,
+}
+
+impl App {
+    pub(super) fn build_inventory(
+        &mut self,
+        group_id: GroupId,
+        file_tags: &[FileTag],
+    ) -> Result<Inventory> {
+        let blobs = self.store.get_blobs();
+        let missing = (0..)
+            .zip(file_tags)
+            .filter(|(_, tag)| !blobs.contains_prefix(BlobArea::Replica, *tag));
+        Ok(Inventory {
+            missing_files: missing.map(|(index, _)| index).collect(),
+            is_full: self.groups.mirrors.quotas.is_full(group_id),
+            has_spare_capacity: self.has_spare_capacity(group_id)?,
+            copy_id: self.store.read_cursor().incarnation ^ self.get_details(group_id)?.created_ms,
+            totals: self.compute_totals(group_id)?,
+        })
+    }
+
+    /// Returns the tags to send with the request.
+    pub(super) fn start_audit(
+        &mut self,
+        group_id: GroupId,
+        mirror_id: UserId,
+    ) -> Result<(Audit, Vec<FileTag>)> {
+        let record = self.load_audit_record(group_id, mirror_id)?;
+        let is_confirmed = |reference: &Reference| {
+            reference.is_own && reference.keepers.contains(&Keeper::Mirror(mirror_id))
+        };
+        let mut files = Vec::new();
+        for is_own in [true, false] {
+            for reference in self.list_topic_references(is_own, Some(Topic::Group(group_id)))? {
+                if is_confirmed(&reference) || self.can_supply_file(&reference) {
+                    files.push((self.find_reference_position(&reference)?, reference));
+                }
+            }
+        }
+        files.retain(|(position, reference)| {
+            *position > record.declined_position || is_confirmed(reference)
+        });
+        files.sort_by_key(|(position, _)| Reverse(*position));
+        let is_sample = record.are_files_compared && files.len() > SAMPLE_FILE_COUNT;
+        if is_sample {
+            let oldest = files.split_off(SAMPLE_FILE_COUNT).into_iter().rev();
+            files.extend(
+                oldest
+                    .filter(|(_, reference)| is_confirmed(reference))
+                    .take(SAMPLE_FILE_COUNT),
+            );
+        }
+        let (mut reference_keys, mut file_tags) = (Vec::new(), Vec::new());
+        for (_, reference) in files.into_iter().take(MAX_AUDITED_FILES) {
+            if let Some(item) = self.get_shown_entry(reference.entry)?
+                && let Some(seal) = self.derive_blob_seal(&item, reference.blob_id)
+            {
+                let sealed_id = BlobId::for_sealed_copy(group_id, seal.derive_alias());
+                file_tags.push(std::array::from_fn(|index| sealed_id.0[index]));
+                reference_keys.push(reference.encode_key());
+            }
+        }
+        let totals = self.compute_totals(group_id)?;
+        Ok((
+            Audit {
+                group_id,
+                totals,
+                reference_keys,
+                is_sample,
+            },
+            file_tags,
+        ))
+    }
+
+    /// Queues the files that the mirror lacks, and updates `record` without saving it.
+    pub(super) fn finish_audit(
+        &mut self,
+        mirror_id: UserId,
+        audit: &Audit,
+        inventory: &Inventory,
+        record: &mut AuditRecord,
+    ) -> Result<AuditOutcome> {
+        let missing = inventory.missing_files.iter().rev();
+        for key in missing.filter_map(|index| audit.reference_keys.get(usize::from(*index))) {
+            self.handle_lost_copy(key, Keeper::Mirror(mirror_id))?;
+        }
+        let own_references =
+            self.list_topic_references(true, Some(Topic::Group(audit.group_id)))?;
+        let keeps_own_file = own_references
+            .iter()
+            .any(|reference| reference.keepers.contains(&Keeper::Mirror(mirror_id)));
+        record.files_audited_ms = keeps_own_file.then_some(self.wall_clock_ms);
+
+        let lacks_entries = inventory.totals.weight < audit.totals.weight;
+        let lacks_files = !inventory.missing_files.is_empty();
+        let is_new_copy = record.copy_id != Some(inventory.copy_id);
+        if is_new_copy && lacks_entries {
+            self.handle_lost_group(audit.group_id, record)?;
+        }
+        record.copy_id = Some(inventory.copy_id);
+        let has_new_room = (is_new_copy || inventory.has_spare_capacity)
+            && std::mem::take(&mut record.declined_position) > 0;
+        let is_inconclusive = has_new_room || audit.is_sample && (is_new_copy || lacks_files);
+        record.are_files_compared = !is_inconclusive && !lacks_files;
+        Ok(if is_inconclusive {
+            AuditOutcome::Inconclusive
+        } else if lacks_files
+            || lacks_entries && !inventory.is_full
+            || inventory.totals.epoch_count < audit.totals.epoch_count
+        {
+            AuditOutcome::Incomplete
+        } else if record.declined_position > 0 {
+            AuditOutcome::FilesDeclined
+        } else {
+            AuditOutcome::Complete
+        })
+    }
+
+    /// Withdraws the receipts that may have come from the copy that `record` describes.
+    pub(super) fn handle_lost_group(
+        &mut self,
+        group_id: GroupId,
+        record: &mut AuditRecord,
+    ) -> Result<()> {
+        match record.copy_id.take() {
+            Some(_) => self.reset_receipts(Topic::Group(group_id)),
+            None => Ok(()),
+        }
+    }
+
+    /// Whether `mirror_id` has declined the file of `reference`, or that of a later entry.
+    pub(crate) fn is_file_declined(
+        &self,
+        group_id: GroupId,
+        mirror_id: UserId,
+        reference: &Reference,
+    ) -> Result<bool> {
+        let declined_position = self
+            .load_audit_record(group_id, mirror_id)?
+            .declined_position;
+        Ok(declined_position > 0 && self.find_reference_position(reference)? <= declined_position)
+    }
+
+    /// Records whether `mirror_id` has kept the file of `reference`. Keeping it may have evicted others.
+    pub(crate) fn handle_file_decision(
+        &mut self,
+        group_id: GroupId,
+        mirror_id: UserId,
+        reference: &Reference,
+        is_kept: bool,
+    ) -> Result<()> {
+        if !is_kept {
+            let mut record = self.load_audit_record(group_id, mirror_id)?;
+            record.declined_position = record
+                .declined_position
+                .max(self.find_reference_position(reference)?);
+            record.verified_start_id = None;
+            self.save_audit_record(group_id, mirror_id, &record)?;
+        }
+        self.schedule_file_audit(group_id, mirror_id, is_kept);
+        Ok(())
+    }
+
+    pub(super) fn load_audit_record(
+        &self,
+        group_id: GroupId,
+        mirror_id: UserId,
+    ) -> Result<AuditRecord> {
+        let record = self
+            .store
+            .get_value(NAMESPACE, [mirror_id.0, group_id.0].as_flattened())?;
+        Ok(record.unwrap_or_default())
+    }
+
+    pub(super) fn save_audit_record(
+        &mut self,
+        group_id: GroupId,
+        mirror_id: UserId,
+        record: &AuditRecord,
+    ) -> Result<()> {
+        let key = [mirror_id.0, group_id.0];
+        if *record == self.load_audit_record(group_id, mirror_id)? {
+            Ok(())
+        } else if *record == AuditRecord::default() {
+            Ok(self
+                .store
+                .delete_value(NAMESPACE, key.as_flattened())
+                .map(drop)?)
+        } else {
+            Ok(self
+                .store
+                .put_value(NAMESPACE, key.as_flattened(), record)?)
+        }
+    }
+
+    fn compute_totals(&mut self, group_id: GroupId) -> Result<Totals> {
+        let fingerprint = self.store.get_fingerprint(&Topic::Group(group_id).into())?;
+        let (ledger, epoch_ids) = (
+            self.load_ledger(group_id)?,
+            self.list_available_epochs(group_id)?,
+        );
+        let known_ids = epoch_ids
+            .iter()
+            .filter(|epoch_id| ledger.roster.is_known_epoch(epoch_id));
+        Ok(Totals {
+            weight: get_fingerprint_weight(&fingerprint),
+            epoch_count: known_ids.count(),
+        })
+    }
+}

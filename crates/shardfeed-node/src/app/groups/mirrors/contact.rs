@@ -1,0 +1,204 @@
+//! When a device asks one mirror about each of its groups.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use shardfeed_core::{GroupId, Instant};
+
+use super::MirrorState;
+use super::start_ids::StartId;
+
+/// A mirror that has not answered for this long is unreachable.
+const ANSWER_TIMEOUT: Duration = Duration::from_secs(10);
+/// For this long, an answer is shown without asking again.
+const ANSWER_LIFETIME: Duration = Duration::from_secs(15);
+/// The delay after an answer that leaves something to do. It grows by half with each such answer.
+const RETRY_DELAY_MIN: Duration = Duration::from_secs(2);
+const RETRY_DELAY_MAX: Duration = Duration::from_secs(6 * 3600);
+
+/// One group on the mirror.
+struct MirroredGroup {
+    state: MirrorState,
+    /// The mirror's start id to which `state` applies.
+    start_id: Option<StartId>,
+    answered_at: Option<Instant>,
+    due_at: Option<Instant>,
+    retry_delay: Duration,
+}
+
+#[derive(Default)]
+pub(super) struct Contact {
+    groups: BTreeMap<GroupId, MirroredGroup>,
+    schedule: BTreeSet<(Instant, GroupId)>,
+    unanswered_ids: BTreeSet<GroupId>,
+    answer_deadline: Option<Instant>,
+    is_unreachable: bool,
+    /// When to ask about any one group, to learn the start id.
+    poll_at: Option<Instant>,
+    /// When an answer or a hint last gave the start id.
+    heard_at: Option<Instant>,
+}
+
+impl Contact {
+    /// `verified_start_id` is that of the last answer in which the mirror lacked nothing.
+    pub(super) fn insert_group(&mut self, group_id: GroupId, verified_start_id: Option<StartId>) {
+        self.cancel_scheduled(group_id);
+        let group = MirroredGroup {
+            state: verified_start_id.map_or(MirrorState::Pending, |_| MirrorState::Active),
+            start_id: verified_start_id,
+            answered_at: None,
+            due_at: None,
+            retry_delay: RETRY_DELAY_MIN,
+        };
+        self.groups.insert(group_id, group);
+    }
+
+    pub(super) fn is_empty(&self) -> bool {
+        self.groups.is_empty()
+    }
+
+    pub(super) fn contains_group(&self, group_id: GroupId) -> bool {
+        self.groups.contains_key(&group_id)
+    }
+
+    pub(super) fn remove_group(&mut self, group_id: GroupId) {
+        self.cancel_scheduled(group_id);
+        self.unanswered_ids.remove(&group_id);
+        self.groups.remove(&group_id);
+    }
+
+    pub(super) fn get_state(&self, group_id: GroupId) -> MirrorState {
+        match self.groups.get(&group_id) {
+            _ if self.is_unreachable => MirrorState::Unreachable,
+            group => group.map_or(MirrorState::Pending, |group| group.state),
+        }
+    }
+
+    pub(super) fn has_recent_answer(&self, now: Instant, group_id: GroupId) -> bool {
+        let answered_at = self
+            .groups
+            .get(&group_id)
+            .and_then(|group| group.answered_at);
+        answered_at.is_some_and(|answered_at| now < answered_at + ANSWER_LIFETIME)
+    }
+
+    pub(super) fn get_unanswered_ids(&self) -> &BTreeSet<GroupId> {
+        &self.unanswered_ids
+    }
+
+    /// Asks about the group no later than `due_at`.
+    pub(super) fn schedule_request(&mut self, group_id: GroupId, due_at: Instant) {
+        let due_at = self
+            .cancel_scheduled(group_id)
+            .map_or(due_at, |scheduled| scheduled.min(due_at));
+        if let Some(group) = self.groups.get_mut(&group_id) {
+            group.due_at = Some(due_at);
+            self.schedule.insert((due_at, group_id));
+        }
+    }
+
+    /// Returns the group's retry delay, and increases it.
+    pub(super) fn take_retry_delay(&mut self, group_id: GroupId) -> Duration {
+        self.groups
+            .get_mut(&group_id)
+            .map_or(RETRY_DELAY_MIN, |group| {
+                let next_delay = RETRY_DELAY_MAX.min(group.retry_delay * 3 / 2);
+                std::mem::replace(&mut group.retry_delay, next_delay)
+            })
+    }
+
+    /// Learns the start id at `poll_at`, unless it is then younger than `max_age` or a hint comes first.
+    pub(super) fn schedule_poll(&mut self, poll_at: Instant, max_age: Duration) {
+        if self
+            .heard_at
+            .is_none_or(|heard_at| heard_at + max_age <= poll_at)
+        {
+            self.poll_at.get_or_insert(poll_at);
+        }
+    }
+
+    /// Schedules a request at `due_at` for each group whose state dates from another start of the
+    /// mirror, and returns those groups.
+    pub(super) fn handle_start_id(
+        &mut self,
+        now: Instant,
+        start_id: StartId,
+        due_at: Instant,
+    ) -> Vec<GroupId> {
+        (self.heard_at, self.poll_at) = (Some(now), None);
+        let groups = self.groups.iter();
+        let outdated =
+            groups.filter(|(_, group)| group.start_id.is_some_and(|known| known != start_id));
+        let outdated_ids = Vec::from_iter(outdated.map(|(group_id, _)| *group_id));
+        for &group_id in &outdated_ids {
+            self.insert_group(group_id, None);
+            self.schedule_request(group_id, due_at);
+        }
+        outdated_ids
+    }
+
+    pub(super) fn handle_answer(
+        &mut self,
+        now: Instant,
+        group_id: GroupId,
+        start_id: StartId,
+        state: MirrorState,
+        is_final: bool,
+    ) {
+        self.unanswered_ids.remove(&group_id);
+        if let Some(group) = self.groups.get_mut(&group_id) {
+            (group.state, group.start_id, group.answered_at) = (state, Some(start_id), Some(now));
+            if is_final {
+                group.retry_delay = RETRY_DELAY_MIN;
+            }
+        }
+    }
+
+    /// Called when the mirror has sent a message, and whether a request follows.
+    pub(super) fn handle_reply(&mut self, now: Instant, expects_answer: bool) {
+        self.is_unreachable = false;
+        self.answer_deadline = expects_answer.then(|| now + ANSWER_TIMEOUT);
+    }
+
+    pub(super) fn poll_timeout(&self) -> Option<Instant> {
+        let due_at = self.schedule.first().map(|(due_at, _)| *due_at);
+        [due_at, self.poll_at, self.answer_deadline]
+            .into_iter()
+            .flatten()
+            .min()
+    }
+
+    /// Moves the due groups to the unanswered ones. Returns whether the mirror's service must be opened.
+    pub(super) fn start_due_requests(&mut self, now: Instant) -> bool {
+        while let Some(&(_, group_id)) = self.schedule.first().filter(|(due_at, _)| *due_at <= now)
+        {
+            self.cancel_scheduled(group_id);
+            self.unanswered_ids.insert(group_id);
+        }
+        if self.poll_at.take_if(|poll_at| *poll_at <= now).is_some() {
+            self.unanswered_ids.extend(self.groups.keys().next());
+        }
+        let is_idle = self.answer_deadline.is_none() && !self.is_unreachable;
+        let needs_service = is_idle && !self.unanswered_ids.is_empty();
+        if needs_service {
+            self.answer_deadline = Some(now + ANSWER_TIMEOUT);
+        }
+        needs_service
+    }
+
+    /// Returns whether the mirror has just become unreachable.
+    pub(super) fn expire_requests(&mut self, now: Instant) -> bool {
+        let has_expired = self
+            .answer_deadline
+            .take_if(|deadline| *deadline <= now)
+            .is_some();
+        self.is_unreachable |= has_expired;
+        has_expired
+    }
+
+    fn cancel_scheduled(&mut self, group_id: GroupId) -> Option<Instant> {
+        let due_at = self.groups.get_mut(&group_id)?.due_at.take()?;
+        self.schedule.remove(&(due_at, group_id));
+        Some(due_at)
+    }
+}

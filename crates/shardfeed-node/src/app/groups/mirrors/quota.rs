@@ -1,0 +1,279 @@
+//! Charges what a mirror holds of each group to the group's sponsor, the user who asked for it.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use shardfeed_core::{GroupId, Topic, UserId};
+use shardfeed_store::{GroupCapacity, GroupSize, MIN_BLOB_BYTES};
+
+use crate::app::Action;
+use crate::app::attachments::Reference;
+use crate::{App, Result};
+
+/// What a group costs apart from its logs: its record, keys and channels.
+const GROUP_OVERHEAD_BYTES: u64 = 16 << 10;
+/// Deletions may exceed a quota by a tenth, but at least by this much, because the last accepted
+/// batch may have exceeded it already.
+const MIN_RESERVE_BYTES: u64 = 512 << 10;
+/// An eviction frees this fraction of the quota, so that few new files need a scan of the old ones.
+const EVICTION_DIVISOR: u64 = 32;
+/// Evicted files are taken again while this fraction of the quota is free.
+const SPARE_DIVISOR: u64 = 8;
+
+/// The groups of one sponsor.
+#[derive(Default)]
+struct Account {
+    sizes: BTreeMap<GroupId, GroupSize>,
+    /// The sum of `sizes`, with [`GROUP_OVERHEAD_BYTES`] for each in `log_bytes`.
+    total: GroupSize,
+    capacity: GroupCapacity,
+}
+
+impl Account {
+    /// A `size` of `None` removes the group.
+    fn set_size(&mut self, group_id: GroupId, size: Option<GroupSize>) {
+        if let Some(previous) = self.sizes.remove(&group_id) {
+            self.total.log_bytes -= previous.log_bytes + GROUP_OVERHEAD_BYTES;
+            self.total.file_bytes -= previous.file_bytes;
+        }
+        if let Some(size) = size {
+            self.sizes.insert(group_id, size);
+            self.total.log_bytes += size.log_bytes + GROUP_OVERHEAD_BYTES;
+            self.total.file_bytes += size.file_bytes;
+        }
+    }
+
+    fn get_used_bytes(&self) -> u64 {
+        self.total.log_bytes + self.total.file_bytes
+    }
+}
+
+#[derive(Default)]
+pub(super) struct Quotas {
+    sponsor_ids: BTreeMap<GroupId, UserId>,
+    accounts: BTreeMap<UserId, Account>,
+}
+
+impl Quotas {
+    pub(super) fn count_groups(&self) -> usize {
+        self.sponsor_ids.len()
+    }
+
+    pub(super) fn get_sponsor_id(&self, group_id: GroupId) -> Option<UserId> {
+        self.sponsor_ids.get(&group_id).copied()
+    }
+
+    /// Whether the mirror refuses the group's new messages.
+    pub(super) fn is_full(&self, group_id: GroupId) -> bool {
+        self.get_account(group_id)
+            .is_some_and(|account| account.capacity != GroupCapacity::Available)
+    }
+
+    fn get_account(&self, group_id: GroupId) -> Option<&Account> {
+        self.accounts.get(self.sponsor_ids.get(&group_id)?)
+    }
+}
+
+impl App {
+    /// Yields each mirrored group, its sponsor, and its charge against the sponsor's quota.
+    pub(super) fn iter_hosted_groups(&self) -> impl Iterator<Item = (GroupId, UserId, u64)> {
+        self.groups
+            .mirrors
+            .quotas
+            .accounts
+            .iter()
+            .flat_map(|(sponsor_id, account)| {
+                account.sizes.iter().map(|(group_id, size)| {
+                    (
+                        *group_id,
+                        *sponsor_id,
+                        size.log_bytes + size.file_bytes + GROUP_OVERHEAD_BYTES,
+                    )
+                })
+            })
+    }
+
+    /// Charges the group to `sponsor_id` from now on. Without a `size` it is measured.
+    pub(super) fn charge_group(
+        &mut self,
+        group_id: GroupId,
+        sponsor_id: UserId,
+        size: Option<GroupSize>,
+    ) -> Result<()> {
+        let topic = Topic::Group(group_id);
+        let size = match size {
+            Some(size) => size,
+            None => {
+                let references = self.list_topic_references(false, Some(topic))?;
+                let file_bytes = references.iter().map(|reference| reference.kept_bytes);
+                self.store
+                    .insert_mirrored_group(group_id, file_bytes.sum())?
+            }
+        };
+        let quotas = &mut self.groups.mirrors.quotas;
+        quotas.sponsor_ids.insert(group_id, sponsor_id);
+        let account = quotas.accounts.entry(sponsor_id).or_default();
+        account.set_size(group_id, Some(size));
+        self.store.set_group_capacity(group_id, account.capacity);
+        if account.capacity != GroupCapacity::Available {
+            self.push_action(Action::AnnounceRefusal(topic));
+        }
+        self.update_capacity(sponsor_id)
+    }
+
+    /// Reverses [`Self::charge_group`].
+    pub(super) fn release_group_charge(&mut self, group_id: GroupId) -> Result<()> {
+        if self.groups.mirrors.quotas.is_full(group_id) {
+            self.push_action(Action::AnnounceRefusal(Topic::Group(group_id)));
+        }
+        let quotas = &mut self.groups.mirrors.quotas;
+        let Some(sponsor_id) = quotas.sponsor_ids.remove(&group_id) else {
+            return Ok(());
+        };
+        let account = quotas.accounts.entry(sponsor_id).or_default();
+        account.set_size(group_id, None);
+        if account.sizes.is_empty() {
+            quotas.accounts.remove(&sponsor_id);
+        }
+        self.store.remove_mirrored_group(group_id)?;
+        self.update_capacity(sponsor_id)
+    }
+
+    /// Whether the quota of `user_id` has room for one more group.
+    pub(super) fn has_quota_for_group(&self, user_id: UserId) -> bool {
+        let account = self.groups.mirrors.quotas.accounts.get(&user_id);
+        account.map_or(0, |account| account.total.log_bytes) + GROUP_OVERHEAD_BYTES
+            < self.config.mirrors.quota_bytes
+    }
+
+    /// Applies the changes of size in the current transaction.
+    pub(in crate::app) fn review_mirror_quotas(&mut self) -> Result<()> {
+        let mut sponsor_ids = BTreeSet::new();
+        for (group_id, size) in self.store.take_resized_groups()? {
+            let quotas = &mut self.groups.mirrors.quotas;
+            if let Some(sponsor_id) = quotas.get_sponsor_id(group_id) {
+                let account = quotas.accounts.entry(sponsor_id).or_default();
+                account.set_size(group_id, Some(size));
+                sponsor_ids.insert(sponsor_id);
+            }
+        }
+        sponsor_ids.into_iter().try_for_each(|sponsor_id| {
+            self.evict_oldest_files(sponsor_id)?;
+            self.update_capacity(sponsor_id)
+        })
+    }
+
+    /// Called when the store's limits or admission list change, or its budget starts or stops refusing data.
+    pub(in crate::app) fn update_mirror_capacities(&mut self) -> Result<()> {
+        let sponsor_ids = Vec::from_iter(self.groups.mirrors.quotas.accounts.keys().copied());
+        sponsor_ids
+            .into_iter()
+            .try_for_each(|sponsor_id| self.update_capacity(sponsor_id))
+    }
+
+    /// Whether the mirror has room for files of the group that it evicted or declined.
+    pub(super) fn has_spare_capacity(&self, group_id: GroupId) -> Result<bool> {
+        let quota_bytes = self.config.mirrors.quota_bytes;
+        let account = self.groups.mirrors.quotas.get_account(group_id);
+        Ok(account.is_some_and(|account| {
+            account.capacity == GroupCapacity::Available
+                && account.get_used_bytes() <= quota_bytes - quota_bytes / SPARE_DIVISOR
+        }) && self.has_spare_file_space()?)
+    }
+
+    /// Whether a file of `size` bytes fits the quota, if necessary in place of older files.
+    pub(in crate::app) fn has_quota_for_file(
+        &self,
+        group_id: GroupId,
+        reference: &Reference,
+        size: u64,
+    ) -> Result<bool> {
+        let account = self.groups.mirrors.quotas.get_account(group_id);
+        let Some(account) = account.filter(|account| account.capacity == GroupCapacity::Available)
+        else {
+            return Ok(false);
+        };
+        // Members would otherwise take turns to evict each other's files.
+        if reference.is_evicted() && !self.has_spare_capacity(group_id)? {
+            return Ok(false);
+        }
+        let size = size.max(MIN_BLOB_BYTES);
+        if account.get_used_bytes() + size <= self.config.mirrors.quota_bytes {
+            return Ok(true);
+        }
+        let position = self.find_reference_position(reference)?;
+        let files = self.list_kept_files(account)?;
+        let newer = files
+            .iter()
+            .filter(|(other_position, _)| *other_position >= position);
+        let newer_bytes: u64 = newer.map(|(_, other)| other.kept_bytes).sum();
+        Ok(account.total.log_bytes + newer_bytes + size <= self.get_eviction_target())
+    }
+
+    fn get_eviction_target(&self) -> u64 {
+        self.config.mirrors.quota_bytes - self.config.mirrors.quota_bytes / EVICTION_DIVISOR
+    }
+
+    /// Lists the files of the account's groups with the arrival positions of their entries, oldest first.
+    fn list_kept_files(&self, account: &Account) -> Result<Vec<(u64, Reference)>> {
+        let mut files = Vec::new();
+        for (group_id, _) in account.sizes.iter().filter(|(_, size)| size.file_bytes > 0) {
+            for reference in self.list_topic_references(false, Some(Topic::Group(*group_id)))? {
+                if reference.kept_bytes > 0 {
+                    files.push((self.find_reference_position(&reference)?, reference));
+                }
+            }
+        }
+        files.sort_by_key(|(position, _)| *position);
+        Ok(files)
+    }
+
+    fn evict_oldest_files(&mut self, sponsor_id: UserId) -> Result<()> {
+        let account = &self.groups.mirrors.quotas.accounts[&sponsor_id];
+        let mut used_bytes = account.get_used_bytes();
+        if used_bytes <= self.config.mirrors.quota_bytes {
+            return Ok(());
+        }
+        for (_, reference) in self.list_kept_files(account)? {
+            if used_bytes <= self.get_eviction_target() {
+                break;
+            }
+            used_bytes = used_bytes.saturating_sub(reference.kept_bytes);
+            self.evict_kept_file(reference)?;
+        }
+        self.review_mirror_quotas()
+    }
+
+    fn compute_capacity(&self, sponsor_id: UserId, account: &Account) -> Result<GroupCapacity> {
+        let (log_bytes, quota_bytes) = (account.total.log_bytes, self.config.mirrors.quota_bytes);
+        if log_bytes < quota_bytes && self.store.check_budget(&sponsor_id)?.is_none() {
+            return Ok(GroupCapacity::Available);
+        }
+        let add_reserve = |limit: u64| limit.saturating_add(MIN_RESERVE_BYTES.max(limit / 10));
+        let store_bytes_max = self.store.get_policy().get_reserve_end();
+        let has_reserve = log_bytes < add_reserve(quota_bytes)
+            && self.store.get_budget_usage()? < add_reserve(store_bytes_max);
+        Ok(if has_reserve {
+            GroupCapacity::Reserve
+        } else {
+            GroupCapacity::Exhausted
+        })
+    }
+
+    fn update_capacity(&mut self, sponsor_id: UserId) -> Result<()> {
+        let Some(account) = self.groups.mirrors.quotas.accounts.get(&sponsor_id) else {
+            return Ok(());
+        };
+        let capacity = self.compute_capacity(sponsor_id, account)?;
+        if capacity == account.capacity {
+            return Ok(());
+        }
+        tracing::warn!(%sponsor_id, ?capacity, log_bytes = account.total.log_bytes, "the capacity for a user's mirrored groups changed");
+        for group_id in Vec::from_iter(account.sizes.keys().copied()) {
+            self.store.set_group_capacity(group_id, capacity);
+            self.push_action(Action::AnnounceRefusal(Topic::Group(group_id)));
+        }
+        let accounts = &mut self.groups.mirrors.quotas.accounts;
+        accounts.entry(sponsor_id).or_default().capacity = capacity;
+        Ok(())
+    }
+}

@@ -1,0 +1,148 @@
+//! A mirror that comes back with an old disk. Nobody lists the members, which would ask the mirror.
+
+use std::time::Duration;
+
+use shardfeed_node::App;
+use shardfeed_node::app::groups::{GroupState, MirrorConfig, MirrorState};
+use shardfeed_node::app::identity::IdentitySource;
+use shardfeed_node::testing::NodeIndex;
+use shardfeed_store::Store;
+
+use super::files::{PHOTO_BYTES, Visibility};
+use super::fixture::{DELIVERY_TIMEOUT, FOUNDER, Fixture, LEFT_RELAY, RIGHT_RELAY};
+use super::mirrors::{add_relay, create_mirrored_group, swap_online_device, wait_for_mirror_state};
+
+/// The copy has no files, and its node cannot detect the rollback.
+fn copy_store(fixture: &mut Fixture, node: NodeIndex) -> Store {
+    fixture.network.run_for(DELIVERY_TIMEOUT);
+    fixture.network.get_store(node).copy_to_memory().unwrap()
+}
+
+fn replace_store(fixture: &mut Fixture, node: NodeIndex, store: Store) {
+    fixture.network.stop_node(node);
+    fixture.network.start_node(node, store).unwrap();
+}
+
+#[test]
+fn any_member_refills_the_messages_keys_and_files_of_another() {
+    for (mirror, has_group) in [
+        (LEFT_RELAY, false),
+        (LEFT_RELAY, true),
+        (RIGHT_RELAY, false),
+        (RIGHT_RELAY, true),
+    ] {
+        let fixture = &mut Fixture::new(1);
+        let empty_backup = copy_store(fixture, mirror);
+        create_mirrored_group(fixture, &[mirror]);
+        let [holder, reader, excluded] = [LEFT_RELAY; 3].map(|relay| fixture.add_member(relay));
+        let later_backup = copy_store(fixture, mirror);
+        fixture.network.disconnect(reader, LEFT_RELAY);
+        fixture.call_with_user(FOUNDER, App::exclude_member, excluded);
+        let files = Vec::from_iter(
+            (0..10).map(|index| fixture.attach_file(FOUNDER, Visibility::Group, 40_000 + index)),
+        );
+        files
+            .iter()
+            .for_each(|file| fixture.assert_readable(holder, file));
+        fixture.network.run_for(DELIVERY_TIMEOUT);
+        for member in [FOUNDER, holder] {
+            fixture.network.disconnect(member, LEFT_RELAY);
+        }
+        replace_store(
+            fixture,
+            mirror,
+            if has_group {
+                later_backup
+            } else {
+                empty_backup
+            },
+        );
+        let store = fixture.network.crash_node(holder);
+        fixture.network.start_node(holder, store).unwrap();
+
+        fixture.network.connect(holder, LEFT_RELAY);
+        swap_online_device(fixture, holder, reader);
+        files
+            .iter()
+            .for_each(|file| fixture.assert_readable(reader, file));
+    }
+}
+
+#[test]
+fn connected_member_refills_a_mirror_two_relays_away_and_shows_it_as_pending_meanwhile() {
+    let fixture = &mut Fixture::new(2);
+    let mirror = fixture.network.add_relay();
+    fixture.network.connect(mirror, RIGHT_RELAY);
+    let backup = copy_store(fixture, mirror);
+    create_mirrored_group(fixture, &[mirror]);
+    let file = fixture.attach_file(FOUNDER, Visibility::Group, PHOTO_BYTES);
+    fixture.network.run_for(DELIVERY_TIMEOUT);
+    fixture.limit_link(FOUNDER, 64);
+    replace_store(fixture, mirror, backup);
+    fixture.wait_for_value(true, |fixture| fixture.get_file_bytes(mirror) > 0);
+    assert_eq!(fixture.read_stored_elsewhere(FOUNDER, &file), Some(false));
+    for state in [MirrorState::Pending, MirrorState::Active] {
+        wait_for_mirror_state(fixture, mirror, state);
+    }
+    assert_eq!(fixture.read_stored_elsewhere(FOUNDER, &file), Some(true));
+}
+
+#[test]
+fn returning_member_asks_a_mirror_that_no_relay_lists() {
+    let fixture = &mut Fixture::new(3);
+    let desktop = fixture.add_device(LEFT_RELAY, IdentitySource::NewUser);
+    fixture.call_with_user(FOUNDER, App::add_mirror, desktop);
+    fixture.accept_invitation(desktop);
+    fixture.attach_file(FOUNDER, Visibility::Group, PHOTO_BYTES);
+    let backup = copy_store(fixture, desktop);
+    fixture.network.disconnect(FOUNDER, LEFT_RELAY);
+    replace_store(fixture, desktop, backup);
+    fixture.network.run_for(Duration::from_secs(600));
+    fixture.network.connect(FOUNDER, LEFT_RELAY);
+    fixture.wait_for_value(true, |fixture| {
+        fixture.get_file_bytes(desktop) > PHOTO_BYTES as u64
+    });
+}
+
+#[test]
+fn members_ask_once_after_a_restart_of_the_mirror_and_not_after_their_own() {
+    for is_remote in [false, true] {
+        let fixture = &mut Fixture::new(4);
+        let mirror = if is_remote {
+            add_relay(fixture, MirrorConfig::default())
+        } else {
+            LEFT_RELAY
+        };
+        create_mirrored_group(fixture, &[mirror]);
+        let members = [LEFT_RELAY; 100].map(|relay| fixture.add_member(relay));
+        fixture.network.run_for(DELIVERY_TIMEOUT);
+        for member in members {
+            let store = fixture.network.stop_node(member);
+            fixture.network.start_node(member, store).unwrap();
+        }
+        let count_circuits = |fixture: &mut Fixture| {
+            members.map(|member| {
+                fixture
+                    .network
+                    .get_engine(member)
+                    .get_traffic()
+                    .service_circuit_count
+            })
+        };
+        fixture.network.run_for(DELIVERY_TIMEOUT);
+        assert_eq!(count_circuits(fixture), members.map(|_| 0));
+        let store = fixture.network.stop_node(mirror);
+        fixture.network.start_node(mirror, store).unwrap();
+        let start = fixture.network.get_elapsed_time();
+        fixture.wait_for_value(members.map(|_| true), |fixture| {
+            count_circuits(fixture).map(|count| count > 0)
+        });
+        eprintln!(
+            "{:?} {:?} {:?}",
+            fixture.network.get_elapsed_time() - start,
+            count_circuits(fixture),
+            fixture.network.get_engine(members[0]).get_traffic()
+        );
+        fixture.wait_for_state(mirror, GroupState::Member);
+    }
+}
