@@ -206,6 +206,7 @@ impl Replica for SnapshotReplica<'_> {
             pending: VecDeque::from_iter(requests.into_iter().cycle().take(batch_count)),
             explicit,
             is_packed: false,
+            is_for_full_mirror: false,
             base_logs: Default::default(),
             excerpts: Default::default(),
             known_certificates: Default::default(),

@@ -44,6 +44,12 @@ pub(crate) enum Action {
         digest: Hash,
     },
     RemoveService(Service),
+    /// Opens a circuit of [`Service::Mirror`], which lasts until that service is removed.
+    ConnectMirror {
+        mirror_id: UserId,
+        key: Secret,
+        is_retry: bool,
+    },
     /// Sends the start ids of mirrors to all connected relays, or to all devices.
     SendStartHints {
         is_for_relay: bool,

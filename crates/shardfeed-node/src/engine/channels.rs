@@ -3,8 +3,9 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
+use rand::RngExt;
 use shardfeed_core::replica::{Origin, Replica, ReplicaError, TopicChange};
-use shardfeed_core::{Hash, Instant, Secret, Subscription, Topic};
+use shardfeed_core::{Hash, Instant, Secret, Subscription, Topic, UserId};
 use shardfeed_sync::router::{ChannelId, ChannelSpec, CloseReason};
 use shardfeed_sync::{CircuitId, LinkId};
 
@@ -137,6 +138,11 @@ impl Engine {
                 }
                 Action::RemoveService(service) => self.remove_service(service),
                 Action::SendStartHints { is_for_relay } => self.send_start_hints(is_for_relay),
+                Action::ConnectMirror {
+                    mirror_id,
+                    key,
+                    is_retry,
+                } => self.connect_mirror(mirror_id, &key, is_retry),
                 Action::PrioritizeTopic(topic) => {
                     let channel = self.channels.subscribed.get(&topic).copied();
                     self.set_urgent(channel, true);
@@ -238,6 +244,9 @@ impl Engine {
         let channel = self.acquire_topic_channel(subscription, key);
         self.channels.subscribed.insert(topic, channel);
         self.read_fingerprint(channel);
+        if !topic.is_public() && self.replicator.is_refused(None, &topic) {
+            self.router.set_partial(channel, true);
+        }
     }
 
     fn set_service(&mut self, service: Service, key: Secret, digest: Hash) {
@@ -262,6 +271,26 @@ impl Engine {
             .insert(hash_service_key(&key), channel);
         self.router.set_state(self.app.now, channel, digest.into());
         self.replicator.set_service(self.app.now, key, digest);
+    }
+
+    fn connect_mirror(&mut self, mirror_id: UserId, key: &Secret, is_retry: bool) {
+        let (now, service) = (self.app.now, Service::Mirror(mirror_id));
+        let channel = (self.channels.services.get(&service).copied()).unwrap_or_else(|| {
+            self.acquire_channel(
+                ChannelSpec::Private(key.clone()),
+                Content::Service(service),
+                None,
+            )
+        });
+        self.channels.services.insert(service, channel);
+        // A relay's user id is only its own claim, so every other retry follows the tree.
+        let link = self.connections.find_relay_link(mirror_id);
+        match link.filter(|_| !is_retry || self.app.rng.random()) {
+            Some(link) => self.router.open_direct_circuit(now, link, channel),
+            None => self
+                .router
+                .open_provider_circuit(now, channel, key, is_retry),
+        }
     }
 
     fn remove_service(&mut self, service: Service) {

@@ -127,6 +127,13 @@ impl Connections {
             .is_some_and(|connection| connection.requirements.is_none())
     }
 
+    /// Returns the link to the relay whose info names `user_id`.
+    pub(super) fn find_relay_link(&self, user_id: shardfeed_core::UserId) -> Option<LinkId> {
+        self.by_link.iter().find_map(|(link, connection)| {
+            (connection.relay_info.as_ref()?.user_id == user_id).then_some(*link)
+        })
+    }
+
     pub(super) fn set_relay_info(&mut self, link: LinkId, relay_info: RelayInfo) {
         self.by_link
             .entry(link)

@@ -51,7 +51,7 @@ impl Engine {
     pub(super) fn set_topic_shared(&mut self, link: LinkId, topic: Topic, is_shared: bool) {
         if let Some(channel) = self.channels.subscribed.get(&topic) {
             let is_delivered =
-                is_shared && (topic.is_public() || !self.replicator.is_refused(link, &topic));
+                is_shared && (topic.is_public() || !self.replicator.is_refused(Some(link), &topic));
             self.router
                 .set_shared(self.app.now, link, *channel, is_delivered);
         }
@@ -65,7 +65,12 @@ impl Engine {
         is_refused: bool,
     ) {
         self.router.set_refused(link, topic, is_refused);
-        if !topic.is_public() {
+        if let Some(&channel) = self.channels.subscribed.get(&topic)
+            && !topic.is_public()
+        {
+            if link.is_none() {
+                self.router.set_partial(channel, is_refused);
+            }
             for sharing_link in self.replicator.list_sharing_links(&topic) {
                 self.set_topic_shared(sharing_link, topic, true);
             }

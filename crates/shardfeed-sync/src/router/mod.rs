@@ -20,6 +20,7 @@ mod meter;
 mod neighbour;
 mod outbox;
 mod possession;
+mod provider;
 mod public;
 mod refusal;
 mod resume;

@@ -7,11 +7,12 @@ use std::collections::BTreeSet;
 
 use shardfeed_core::{Subscription, Topic};
 
-use super::Router;
+use super::channel::{Host, PortId, PortKind};
 use super::interest::is_forwardable;
 use super::keys::ChannelName;
 use super::limits::MAX_CHANNELS_PER_LINK;
 use super::wire::Frame;
+use super::{ChannelId, Router};
 use crate::LinkId;
 
 #[derive(Default)]
@@ -79,6 +80,21 @@ impl Router {
             self.queue_report(id);
             self.unmatched.insert(subscription);
         }
+    }
+
+    /// Records whether this node refuses a part of the private `channel`. Its digest then has no
+    /// say in what the other subscribers should hold.
+    pub fn set_partial(&mut self, channel: ChannelId, is_partial: bool) {
+        let kind = if is_partial {
+            PortKind::Partial
+        } else {
+            PortKind::Device
+        };
+        self.apply_local_report(channel);
+        self.modify_channel(channel, |channel, host| {
+            channel.set_port_kind(PortId::Local, kind);
+            channel.restart_repair(host.get_time(), PortId::Local);
+        });
     }
 
     pub(super) fn handle_join_request(

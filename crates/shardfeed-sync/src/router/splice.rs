@@ -258,6 +258,9 @@ impl Router {
             Destination::Claimant(id) => self
                 .extend_to_claimant(link, id, request)
                 .map(|side| (side, None)),
+            Destination::Provider { key, is_retry } => self
+                .extend_to_provider(Some(link), key, is_retry, next_request)
+                .map(|side| (side, None)),
             Destination::NearestRelay => self.extend_tunnel(link, request).map(|side| (side, None)),
         };
         match next_hop {
@@ -346,7 +349,7 @@ impl Router {
     }
 
     /// Returns a side toward `port`, or toward the parent without one. `request` gets its destination.
-    fn create_channel_side(
+    pub(super) fn create_channel_side(
         &mut self,
         channel: ChannelId,
         port: Option<PortId>,

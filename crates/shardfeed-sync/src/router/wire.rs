@@ -40,6 +40,8 @@ pub(super) enum Destination {
     Outside { alias: Alias, is_retry: bool },
     /// The holder of a LAN claim.
     Claimant(Token),
+    /// The node that declares the channel of the public `key` or, with `is_retry`, any that does.
+    Provider { key: [u8; 32], is_retry: bool },
 }
 
 /// What one end of a circuit sends to the other.

@@ -66,24 +66,19 @@ fn full_mirror_forwards_between_online_members_and_serves_what_it_holds() {
         fixture.send_message(FOUNDER, "stored");
         exceed_quota(fixture, FOUNDER, mirror);
         let (members, stored_count) = ([FOUNDER, near, far], fixture.count_ciphertexts(mirror));
+        let count_circuits =
+            |fixture: &Fixture| fixture.network.get_engine(near).get_traffic().circuit_count;
+        let previous_circuit_count = count_circuits(fixture);
         for index in 0..30 {
             let text = index.to_string();
-            let start = fixture.network.get_elapsed_time();
-            let before = fixture.network.get_engine(near).get_traffic();
             fixture.send_message(members[index % 3], &text);
             fixture.wait_for_value([true; 3], |fixture| {
                 members.map(|member| fixture.list_texts(member).contains(&text))
             });
-            let elapsed = fixture.network.get_elapsed_time() - start;
             fixture.network.run_for(Duration::from_secs(index as u64));
-            let after = fixture.network.get_engine(near).get_traffic();
-            eprint!(
-                "{}ms/{}B/{}c ",
-                elapsed.as_millis(),
-                after.bytes_sent + after.bytes_received - before.bytes_sent - before.bytes_received,
-                after.circuit_count - before.circuit_count
-            );
         }
+        // Members that took the mirror's digest for the group's would repair each other without end.
+        assert!(count_circuits(fixture) - previous_circuit_count < 90);
         assert_eq!(fixture.count_ciphertexts(mirror), stored_count);
         assert_eq!(fixture.get_view(FOUNDER).unwrap().waiting_for, None);
         let neighbour = if mirror == LEFT_RELAY { near } else { far };

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use shardfeed_node::App;
-use shardfeed_node::app::groups::{GroupState, MirrorConfig, MirrorState};
+use shardfeed_node::app::groups::{MirrorConfig, MirrorState};
 use shardfeed_node::app::identity::IdentitySource;
 use shardfeed_node::testing::NodeIndex;
 use shardfeed_store::Store;
@@ -114,7 +114,7 @@ fn members_ask_once_after_a_restart_of_the_mirror_and_not_after_their_own() {
             LEFT_RELAY
         };
         create_mirrored_group(fixture, &[mirror]);
-        let members = [LEFT_RELAY; 100].map(|relay| fixture.add_member(relay));
+        let members = [LEFT_RELAY; 24].map(|relay| fixture.add_member(relay));
         fixture.network.run_for(DELIVERY_TIMEOUT);
         for member in members {
             let store = fixture.network.stop_node(member);
@@ -133,16 +133,7 @@ fn members_ask_once_after_a_restart_of_the_mirror_and_not_after_their_own() {
         assert_eq!(count_circuits(fixture), members.map(|_| 0));
         let store = fixture.network.stop_node(mirror);
         fixture.network.start_node(mirror, store).unwrap();
-        let start = fixture.network.get_elapsed_time();
-        fixture.wait_for_value(members.map(|_| true), |fixture| {
-            count_circuits(fixture).map(|count| count > 0)
-        });
-        eprintln!(
-            "{:?} {:?} {:?}",
-            fixture.network.get_elapsed_time() - start,
-            count_circuits(fixture),
-            fixture.network.get_engine(members[0]).get_traffic()
-        );
-        fixture.wait_for_state(mirror, GroupState::Member);
+        fixture.network.run_for(DELIVERY_TIMEOUT);
+        assert_eq!(count_circuits(fixture), members.map(|_| 1));
     }
 }

@@ -112,7 +112,7 @@ impl Channel {
     fn elect_head(&mut self) {
         let is_voter = |port: &&Port| {
             port.is_acknowledged()
-                && port.kind != PortKind::Shared
+                && !matches!(port.kind, PortKind::Shared | PortKind::Partial)
                 && match &port.standing {
                     Standing::Repairing(repair) => repair.is_persistent(),
                     _ => true,

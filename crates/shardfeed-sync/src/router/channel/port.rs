@@ -30,6 +30,8 @@ pub(in crate::router) enum PortKind {
     Device,
     /// A pinned relay, which is trusted to answer eventually.
     Backhaul,
+    /// This node while it refuses a part of the channel, as a full mirror does.
+    Partial,
     /// A neighbour whose link session with this node covers the channel.
     Shared,
 }

@@ -191,6 +191,8 @@ impl Channel {
             mut listed_at,
             ..
         } = **repair;
+        // More partners cannot complete it, so it meets only the new ones.
+        tried_count.take_if(|_| target.kind == PortKind::Partial);
         let seed = if round == 0 || tried_count.is_none() {
             random
         } else {
@@ -298,6 +300,17 @@ impl Channel {
             host.schedule_evaluation(now + host.get_config().stall_timeout);
         }
         !partners.is_empty()
+    }
+
+    /// Repairs a port from the first round, whatever earlier rounds have tried.
+    pub(in crate::router) fn restart_repair(&mut self, now: Instant, id: PortId) {
+        if let Some(index) = self
+            .find_port(id)
+            .filter(|index| self.ports[*index].is_repairing())
+        {
+            self.ports[index].standing = Standing::Following;
+            self.ports[index].start_repair(now, "its storage limits changed");
+        }
     }
 
     /// Counts a circuit that `partner` serves.

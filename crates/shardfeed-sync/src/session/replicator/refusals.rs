@@ -30,9 +30,9 @@ impl Replicator {
         }
     }
 
-    /// Whether this node or the neighbour on `link` refuses data of `topic`.
-    pub fn is_refused(&self, link: LinkId, topic: &Topic) -> bool {
-        let session = self.sessions.get(&SessionId::Link(link));
+    /// Whether this node, or the neighbour on `link` if that is given, refuses data of `topic`.
+    pub fn is_refused(&self, link: Option<LinkId>, topic: &Topic) -> bool {
+        let session = link.and_then(|link| self.sessions.get(&SessionId::Link(link)));
         self.node.refusals.get_reason(topic).is_some()
             || session.is_some_and(|session| session.received_refusals.contains_topic(topic))
     }

@@ -36,7 +36,8 @@ struct Totals {
 #[derive(Debug, Serialize, Deserialize)]
 pub(super) struct Inventory {
     pub(super) is_full: bool,
-    has_spare_capacity: bool,
+    /// The room for files that it evicted or declined.
+    spare_bytes: u64,
     /// Changes when the mirror's store is restored, and when it joins the group again.
     copy_id: u64,
     totals: Totals,
@@ -67,6 +68,8 @@ pub(super) struct AuditRecord {
     are_files_compared: bool,
     /// The mirror has no room for the files of entries that arrived here up to this position.
     declined_position: u64,
+    /// The size of the file at `declined_position`.
+    declined_bytes: u64,
 }
 
 /// The result of an audit.
@@ -95,7 +98,7 @@ impl App {
         Ok(Inventory {
             missing_files: missing.map(|(index, _)| index).collect(),
             is_full: self.groups.mirrors.quotas.is_full(group_id),
-            has_spare_capacity: self.has_spare_capacity(group_id)?,
+            spare_bytes: self.compute_spare_bytes(group_id)?,
             copy_id: self.store.read_cursor().incarnation ^ self.get_details(group_id)?.created_ms,
             totals: self.compute_totals(group_id)?,
         })
@@ -180,7 +183,7 @@ impl App {
             self.handle_lost_group(audit.group_id, record)?;
         }
         record.copy_id = Some(inventory.copy_id);
-        let has_new_room = (is_new_copy || inventory.has_spare_capacity)
+        let has_new_room = (is_new_copy || inventory.spare_bytes > record.declined_bytes)
             && std::mem::take(&mut record.declined_position) > 0;
         let is_inconclusive = has_new_room || audit.is_sample && (is_new_copy || lacks_files);
         record.are_files_compared = !is_inconclusive && !lacks_files;
@@ -233,9 +236,16 @@ impl App {
     ) -> Result<()> {
         if !is_kept {
             let mut record = self.load_audit_record(group_id, mirror_id)?;
-            record.declined_position = record
-                .declined_position
-                .max(self.find_reference_position(reference)?);
+            let (position, blobs) = (
+                self.find_reference_position(reference)?,
+                self.store.get_blobs(),
+            );
+            let sizes =
+                BlobArea::READABLE.map(|area| blobs.get_file_bytes((area, reference.blob_id)));
+            if position > record.declined_position {
+                record.declined_position = position;
+                record.declined_bytes = sizes.into_iter().flatten().max().unwrap_or(0);
+            }
             record.verified_start_id = None;
             self.save_audit_record(group_id, mirror_id, &record)?;
         }

@@ -16,6 +16,22 @@ const ANSWER_LIFETIME: Duration = Duration::from_secs(15);
 const RETRY_DELAY_MIN: Duration = Duration::from_secs(2);
 const RETRY_DELAY_MAX: Duration = Duration::from_secs(6 * 3600);
 
+/// The wait for a circuit to the mirror before another is opened. It doubles with each attempt.
+const CONNECT_TIMEOUT_MIN: Duration = Duration::from_secs(2);
+const CONNECT_TIMEOUT_MAX: Duration = Duration::from_secs(30);
+/// The wait for the answer to a request that has been sent.
+const TRANSFER_TIMEOUT: Duration = Duration::from_secs(120);
+
+/// Why a circuit to the mirror is opened.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Attempt {
+    First,
+    /// The earlier circuits may only be slow.
+    Retry,
+    /// The earlier circuits have failed, and are closed.
+    Replacement,
+}
+
 /// One group on the mirror.
 struct MirroredGroup {
     state: MirrorState,
@@ -33,6 +49,10 @@ pub(super) struct Contact {
     unanswered_ids: BTreeSet<GroupId>,
     answer_deadline: Option<Instant>,
     is_unreachable: bool,
+    replied_at: Option<Instant>,
+    /// When to open another circuit, while a request is unanswered.
+    reconnect_at: Option<Instant>,
+    connect_timeout: Duration,
     /// When to ask about any one group, to learn the start id.
     poll_at: Option<Instant>,
     /// When an answer or a hint last gave the start id.
@@ -80,6 +100,13 @@ impl Contact {
             .get(&group_id)
             .and_then(|group| group.answered_at);
         answered_at.is_some_and(|answered_at| now < answered_at + ANSWER_LIFETIME)
+    }
+
+    pub(super) fn has_replied_within(&self, now: Instant, max_age: Duration) -> bool {
+        !self.is_unreachable
+            && self
+                .replied_at
+                .is_some_and(|replied_at| now - replied_at < max_age)
     }
 
     pub(super) fn get_unanswered_ids(&self) -> &BTreeSet<GroupId> {
@@ -156,20 +183,34 @@ impl Contact {
 
     /// Called when the mirror has sent a message, and whether a request follows.
     pub(super) fn handle_reply(&mut self, now: Instant, expects_answer: bool) {
-        self.is_unreachable = false;
+        (self.is_unreachable, self.replied_at) = (false, Some(now));
         self.answer_deadline = expects_answer.then(|| now + ANSWER_TIMEOUT);
+        self.reconnect_at = expects_answer.then(|| now + TRANSFER_TIMEOUT);
+        self.connect_timeout = CONNECT_TIMEOUT_MAX;
+    }
+
+    /// Called when a path to the mirror may have appeared, or its circuit has failed.
+    pub(super) fn expedite_reconnect(&mut self, due_at: Instant) {
+        if let Some(reconnect_at) = &mut self.reconnect_at {
+            (*reconnect_at, self.connect_timeout) = (due_at.min(*reconnect_at), Duration::ZERO);
+        }
     }
 
     pub(super) fn poll_timeout(&self) -> Option<Instant> {
         let due_at = self.schedule.first().map(|(due_at, _)| *due_at);
-        [due_at, self.poll_at, self.answer_deadline]
-            .into_iter()
-            .flatten()
-            .min()
+        [
+            due_at,
+            self.poll_at,
+            self.answer_deadline,
+            self.reconnect_at,
+        ]
+        .into_iter()
+        .flatten()
+        .min()
     }
 
-    /// Moves the due groups to the unanswered ones. Returns whether the mirror's service must be opened.
-    pub(super) fn start_due_requests(&mut self, now: Instant) -> bool {
+    /// Moves the due groups to the unanswered ones. Returns the circuit to open, if any.
+    pub(super) fn start_due_requests(&mut self, now: Instant) -> Option<Attempt> {
         while let Some(&(_, group_id)) = self.schedule.first().filter(|(due_at, _)| *due_at <= now)
         {
             self.cancel_scheduled(group_id);
@@ -178,12 +219,21 @@ impl Contact {
         if self.poll_at.take_if(|poll_at| *poll_at <= now).is_some() {
             self.unanswered_ids.extend(self.groups.keys().next());
         }
-        let is_idle = self.answer_deadline.is_none() && !self.is_unreachable;
-        let needs_service = is_idle && !self.unanswered_ids.is_empty();
-        if needs_service {
-            self.answer_deadline = Some(now + ANSWER_TIMEOUT);
-        }
-        needs_service
+        let attempt = match self.reconnect_at {
+            None if self.unanswered_ids.is_empty() => return None,
+            None => {
+                (self.answer_deadline, self.connect_timeout) =
+                    (Some(now + ANSWER_TIMEOUT), Duration::ZERO);
+                Attempt::First
+            }
+            Some(reconnect_at) if now < reconnect_at => return None,
+            Some(_) if self.connect_timeout < CONNECT_TIMEOUT_MAX => Attempt::Retry,
+            Some(_) => Attempt::Replacement,
+        };
+        self.connect_timeout =
+            (2 * self.connect_timeout).clamp(CONNECT_TIMEOUT_MIN, CONNECT_TIMEOUT_MAX);
+        self.reconnect_at = Some(now + self.connect_timeout);
+        Some(attempt)
     }
 
     /// Returns whether the mirror has just become unreachable.

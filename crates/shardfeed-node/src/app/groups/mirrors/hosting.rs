@@ -91,7 +91,7 @@ impl App {
             hosted.map(|(group_id, record)| (group_id, record.descriptor.founder, record.state)),
         );
         if self.config.is_relay || !hosted.is_empty() {
-            self.open_mirror_service(self.get_user_id());
+            self.open_mirror_service();
         }
         for (group_id, founder_id, state) in hosted {
             let sponsor_id = sponsors.remove(&group_id.0[..]);
@@ -282,7 +282,7 @@ impl App {
             // It came by an invitation, which names nobody else to charge.
             let founder_id = self.get_record(group_id)?.descriptor.founder;
             self.charge_group(group_id, founder_id, None)?;
-            self.open_mirror_service(self.get_user_id());
+            self.open_mirror_service();
         }
         self.mark_hosted_group_changed(group_id);
         Ok(())

@@ -14,16 +14,13 @@ use shardfeed_core::{Hash, Secret, UserId};
 use shardfeed_sync::CircuitId;
 
 use super::audit::{Audit, FileTag, Inventory, MAX_AUDITED_FILES};
+use super::contact::Attempt;
 use super::start_ids::StartId;
 use crate::app::{Action, CircuitInput, Service};
 use crate::{App, Error, Result};
 
 /// The most groups in one request.
 pub(super) const MAX_REQUESTED_GROUPS: usize = 256;
-
-/// The two sides report different digests, which makes the network connect them.
-const MIRROR_DIGEST: Hash = Hash([1; 32]);
-const MEMBER_DIGEST: Hash = Hash([2; 32]);
 
 /// One group that a member asks for.
 #[derive(Serialize, Deserialize)]
@@ -56,6 +53,7 @@ enum Message {
 }
 
 struct Circuit {
+    mirror_id: UserId,
     handshake_hash: Hash,
     /// The groups of the unanswered request. It is `None` until the mirror has proved its identity.
     audits: Option<Vec<Audit>>,
@@ -63,6 +61,10 @@ struct Circuit {
 
 #[derive(Default)]
 pub(super) struct Circuits(BTreeMap<CircuitId, Circuit>);
+
+fn derive_service_key(mirror_id: UserId) -> Secret {
+    Secret::from_bytes(compute_hash("shardfeed v1 mirror service", &[&mirror_id.0]).0)
+}
 
 fn compute_challenge(handshake_hash: &Hash, is_mirror: bool) -> Hash {
     compute_hash(
@@ -76,22 +78,25 @@ fn create_protocol_error(reason: impl std::fmt::Display) -> Error {
 }
 
 impl App {
-    /// Opens the service of `mirror_id`, which may be this node's own user.
-    pub(super) fn open_mirror_service(&mut self, mirror_id: UserId) {
-        let is_mirror = mirror_id == self.get_user_id();
-        let service = Service::Mirror(mirror_id);
+    /// Lets members reach this node as a mirror.
+    pub(super) fn open_mirror_service(&mut self) {
+        let mirror_id = self.get_user_id();
         self.push_action(Action::SetService {
-            service,
-            key: Secret::from_bytes(compute_hash("shardfeed v1 mirror service", &[&mirror_id.0]).0),
-            digest: if is_mirror {
-                MIRROR_DIGEST
-            } else {
-                MEMBER_DIGEST
-            },
+            service: Service::Mirror(mirror_id),
+            key: derive_service_key(mirror_id),
+            digest: Hash::default(),
         });
-        if !is_mirror {
-            self.push_action(Action::PrioritizeService(service));
+    }
+
+    pub(super) fn connect_mirror(&mut self, mirror_id: UserId, attempt: Attempt) {
+        if attempt == Attempt::Replacement {
+            self.push_action(Action::RemoveService(Service::Mirror(mirror_id)));
         }
+        self.push_action(Action::ConnectMirror {
+            mirror_id,
+            key: derive_service_key(mirror_id),
+            is_retry: attempt != Attempt::First,
+        });
     }
 
     pub(in crate::app) fn handle_mirror_circuit(
@@ -107,6 +112,7 @@ impl App {
                 circuits.insert(
                     circuit,
                     Circuit {
+                        mirror_id,
                         handshake_hash,
                         audits: None,
                     },
@@ -118,7 +124,12 @@ impl App {
                 return Ok(());
             }
             CircuitInput::Closed => {
-                circuits.remove(&circuit);
+                if circuits
+                    .remove(&circuit)
+                    .is_some_and(|closed| closed.audits.is_some())
+                {
+                    self.handle_request_failure(mirror_id);
+                }
                 return Ok(());
             }
             CircuitInput::Writable => return Ok(()),
@@ -156,6 +167,14 @@ impl App {
                         "the peer is user {user_id}, not {mirror_id}"
                     )));
                 }
+                let mut others = self.groups.mirrors.circuits.0.values();
+                if others.any(|other| other.mirror_id == mirror_id && other.audits.is_some()) {
+                    self.push_action(Action::CloseCircuit {
+                        circuit,
+                        failed: false,
+                    });
+                    return Ok(());
+                }
             }
             (Message::Answer(start_id, decisions), Some(audits))
                 if decisions.len() == audits.len() =>
@@ -186,6 +205,7 @@ impl App {
         self.groups.mirrors.circuits.0.insert(
             circuit,
             Circuit {
+                mirror_id,
                 handshake_hash,
                 audits: Some(audits),
             },

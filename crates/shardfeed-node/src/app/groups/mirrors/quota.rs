@@ -170,14 +170,16 @@ impl App {
             .try_for_each(|sponsor_id| self.update_capacity(sponsor_id))
     }
 
-    /// Whether the mirror has room for files of the group that it evicted or declined.
-    pub(super) fn has_spare_capacity(&self, group_id: GroupId) -> Result<bool> {
+    /// Returns the room for files of the group that the mirror evicted or declined.
+    pub(super) fn compute_spare_bytes(&self, group_id: GroupId) -> Result<u64> {
         let quota_bytes = self.config.mirrors.quota_bytes;
         let account = self.groups.mirrors.quotas.get_account(group_id);
-        Ok(account.is_some_and(|account| {
-            account.capacity == GroupCapacity::Available
-                && account.get_used_bytes() <= quota_bytes - quota_bytes / SPARE_DIVISOR
-        }) && self.has_spare_file_space()?)
+        let account = account.filter(|account| account.capacity == GroupCapacity::Available);
+        let free_bytes = account.map_or(0, |account| {
+            quota_bytes.saturating_sub(account.get_used_bytes())
+        });
+        let is_spare = free_bytes >= quota_bytes / SPARE_DIVISOR && self.has_spare_file_space()?;
+        Ok(if is_spare { free_bytes } else { 0 })
     }
 
     /// Whether a file of `size` bytes fits the quota, if necessary in place of older files.
@@ -193,7 +195,7 @@ impl App {
             return Ok(false);
         };
         // Members would otherwise take turns to evict each other's files.
-        if reference.is_evicted() && !self.has_spare_capacity(group_id)? {
+        if reference.is_evicted() && self.compute_spare_bytes(group_id)? <= size {
             return Ok(false);
         }
         let size = size.max(MIN_BLOB_BYTES);

@@ -26,6 +26,8 @@ const LEGACY_NAMESPACE: &str = "mirror requests/v1";
 const BATCH_INTERVAL_MS: u64 = 2_000;
 /// Lets a catch-up, an upload or a relay's hints go first.
 const REQUEST_DELAY: Duration = Duration::from_secs(2);
+/// Lets a new link get its routes.
+const RECONNECT_DELAY: Duration = Duration::from_millis(500);
 /// How soon a mirror that no relay lists is polled after a new link or a message.
 const POLL_DELAY: Duration = Duration::from_secs(15);
 /// New links cause at most one such poll in this time.
@@ -155,12 +157,10 @@ impl App {
         mirror_id: UserId,
         max_age: Duration,
     ) -> Result<Option<bool>> {
-        let contact = self.groups.mirrors.requests.get_contact_mut(mirror_id);
-        if !contact.is_unreachable
-            && contact
-                .answers
-                .values()
-                .any(|(_, time)| self.now - *time < max_age)
+        let now = self.now;
+        if self
+            .get_contact_mut(mirror_id)
+            .has_replied_within(now, max_age)
         {
             return Ok(Some(true));
         }
@@ -190,6 +190,7 @@ impl App {
     /// Called for each new link.
     pub(super) fn schedule_mirror_polls(&mut self) {
         for (mirror_id, contact) in &mut self.groups.mirrors.contacts.0 {
+            contact.expedite_reconnect(self.now + RECONNECT_DELAY);
             if self.start_ids.iter_hints(*mirror_id).next().is_none() {
                 contact.schedule_poll(self.now + POLL_DELAY, LINK_POLL_INTERVAL);
             }
@@ -268,12 +269,20 @@ impl App {
         Ok(())
     }
 
+    /// Called when a circuit closes before its request is answered.
+    pub(super) fn handle_request_failure(&mut self, mirror_id: UserId) {
+        if let Some(contact) = self.groups.mirrors.contacts.0.get_mut(&mirror_id) {
+            contact.expedite_reconnect(self.now + POLL_DELAY);
+            self.set_requests_timer();
+        }
+    }
+
     pub(in crate::app) fn handle_mirror_requests_timeout(&mut self) {
         let now = self.now;
         for mirror_id in Vec::from_iter(self.groups.mirrors.contacts.0.keys().copied()) {
             let contact = self.get_contact_mut(mirror_id);
-            if contact.start_due_requests(now) {
-                self.open_mirror_service(mirror_id);
+            if let Some(attempt) = contact.start_due_requests(now) {
+                self.connect_mirror(mirror_id, attempt);
             } else if contact.expire_requests(now) {
                 for group_id in contact.get_unanswered_ids().clone() {
                     self.emit_group_event(group_id);
@@ -410,8 +419,8 @@ impl App {
         let now = self.now;
         let contact = self.get_contact_mut(mirror_id);
         contact.schedule_request(group_id, now);
-        if contact.start_due_requests(now) {
-            self.open_mirror_service(mirror_id);
+        if let Some(attempt) = contact.start_due_requests(now) {
+            self.connect_mirror(mirror_id, attempt);
         }
         self.set_requests_timer();
     }
