@@ -85,8 +85,33 @@ impl Author {
     }
 
     pub(crate) fn derive_identity(&self, node: NodeIndex) -> ProvisionedIdentity {
+        self.derive_identity_at(node, 0.0)
+    }
+
+    /// A relay has another identity after a `replace_relay` event.
+    pub(crate) fn derive_identity_at(&self, node: NodeIndex, time_s: f64) -> ProvisionedIdentity {
         let planned = self.plan.topology.get_node(node);
-        derive_identity(self.plan.scenario.seed, planned.member, planned.device)
+        derive_identity(
+            self.plan.get_identity_seed(node, time_s),
+            planned.member,
+            planned.device,
+        )
+    }
+
+    /// Creates the store of the relay that replaces `relay`. It holds only that relay's own root.
+    pub(crate) fn create_successor_store(
+        &self,
+        relay: NodeIndex,
+        directory: &std::path::Path,
+    ) -> anyhow::Result<()> {
+        let identity = self.derive_identity_at(relay, f64::INFINITY);
+        let tree = SignedTree {
+            root: vec![RootState::create_user(&identity.user, &identity.device).1],
+            ..SignedTree::default()
+        };
+        let mut store = super::open_store(directory, true)?;
+        tree.insert_root(&mut store)?;
+        Ok(store.commit().map(drop)?)
     }
 
     pub(crate) fn get_user_id(&self, member: MemberIndex) -> UserId {

@@ -48,6 +48,8 @@ pub struct NodeFaults {
     pub stopped: Intervals,
     /// Wipes and restores. Each lies in a `stopped` interval.
     pub disk_losses: Vec<DiskLoss>,
+    /// When a relay fails for good. From then on, the node is its successor with another identity.
+    pub replaced_at_s: Option<f64>,
 }
 
 impl NodeFaults {
@@ -101,6 +103,12 @@ impl Faults {
         scenario: &Scenario,
         topology: &Topology,
     ) -> Result<Self, ScenarioError> {
+        let is_replacement = |event: &&Event| matches!(event.kind, EventKind::ReplaceRelay { .. });
+        if scenario.events.iter().filter(is_replacement).count() > 1 {
+            return Err(ScenarioError::Value(
+                "events has more than one replace_relay".into(),
+            ));
+        }
         let mut faults = Self {
             nodes: vec![NodeFaults::default(); topology.nodes.len()],
             partitions: Vec::new(),
@@ -248,6 +256,7 @@ fn select_fault_nodes(event: &Event, topology: &Topology, rng: &mut SeededRng) -
         EventKind::Pause { target, share, .. }
         | EventKind::Crash { target, share, .. }
         | EventKind::Wipe { target, share } => (target, share),
+        EventKind::ReplaceRelay { share, .. } => (FaultTarget::Relays, share),
         EventKind::RestoreBackup { share, .. } | EventKind::Flap { share, .. } => {
             (FaultTarget::Devices, share)
         }
@@ -276,6 +285,9 @@ fn select_fault_nodes(event: &Event, topology: &Topology, rng: &mut SeededRng) -
 
 fn add_node_fault(node: &mut NodeFaults, event: &Event, period: Range<f64>, rng: &mut SeededRng) {
     let at_s = period.start;
+    if matches!(event.kind, EventKind::ReplaceRelay { .. }) {
+        node.replaced_at_s = Some(at_s);
+    }
     match event.kind {
         EventKind::Pause { .. } => return node.paused.insert(period),
         EventKind::Flap { up_s, down_s, .. } => {
@@ -287,10 +299,12 @@ fn add_node_fault(node: &mut NodeFaults, event: &Event, period: Range<f64>, rng:
             }
             return;
         }
-        EventKind::Wipe { .. } => node.disk_losses.push(DiskLoss {
-            at_s,
-            backup_at_s: None,
-        }),
+        EventKind::Wipe { .. } | EventKind::ReplaceRelay { .. } => {
+            node.disk_losses.push(DiskLoss {
+                at_s,
+                backup_at_s: None,
+            })
+        }
         EventKind::RestoreBackup { age_s, .. } => {
             node.disk_losses.push(DiskLoss {
                 at_s,

@@ -12,6 +12,7 @@ mod operations;
 mod population;
 mod random;
 mod reachability;
+mod replacements;
 #[cfg(test)]
 mod tests;
 mod topology;

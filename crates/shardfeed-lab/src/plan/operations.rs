@@ -73,6 +73,9 @@ impl Operations {
                 )));
             }
         }
+        for (group, member) in plan.select_running_founders() {
+            operations.founders.entry(group).or_insert(member);
+        }
         Ok(operations)
     }
 

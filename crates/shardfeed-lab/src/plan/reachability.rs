@@ -73,11 +73,22 @@ impl Reachability {
     /// Returns the earliest time from `time_s` on at which the nodes have a path that lasts for
     /// [`DELIVERY_DEADLINE_S`].
     pub fn find_lasting_path(&self, left: NodeIndex, right: NodeIndex, time_s: f64) -> Option<f64> {
+        self.find_path(left, right, time_s, DELIVERY_DEADLINE_S)
+    }
+
+    /// The same for a path that lasts for `duration_s`.
+    pub fn find_path(
+        &self,
+        left: NodeIndex,
+        right: NodeIndex,
+        time_s: f64,
+        duration_s: f64,
+    ) -> Option<f64> {
         let mut start_s = time_s;
         for (period, is_connected) in self.list_states(left, right, time_s) {
             if !is_connected {
                 start_s = period.end;
-            } else if period.end - start_s >= DELIVERY_DEADLINE_S {
+            } else if period.end - start_s >= duration_s {
                 return Some(start_s);
             }
         }

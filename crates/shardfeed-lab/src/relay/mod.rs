@@ -122,6 +122,7 @@ async fn handle_request(
         Request::GetListenAddress => Ok(to_raw_value(&listen_address)?),
         Request::CountSyncedPeers => Ok(to_raw_value(&count_synced_peers(node).await?)?),
         Request::GetTraffic => Ok(to_raw_value(&node.get_traffic().await?)?),
+        Request::AddPeer(address) => Ok(to_raw_value(&node.add_peer(address.parse()?).await?)?),
         Request::InsertRecords(records) => {
             call_app(node, |app| {
                 records

@@ -37,6 +37,7 @@ pub(crate) enum Request {
     GetListenAddress,
     CountSyncedPeers,
     GetTraffic,
+    AddPeer(String),
     InsertRecords(Vec<PublicRecord>),
     ReadLogTails(Vec<LogRange>),
     ReadEntryPage(Option<String>),

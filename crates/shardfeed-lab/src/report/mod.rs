@@ -9,6 +9,7 @@ mod live;
 mod output;
 mod record;
 mod rejoin;
+mod replacement;
 mod resources;
 mod scaling;
 mod wakes;
@@ -25,6 +26,7 @@ pub(crate) use self::output::write_file;
 pub use self::output::{MergeArguments, merge_records, publish_report};
 pub use self::record::*;
 pub use self::rejoin::{RejoinReport, RejoinSeries};
+pub use self::replacement::{ReplacementRecord, ReplacementReport};
 pub use self::resources::{BackhaulReport, HostReport, HostUsage, Phase, RelayRecord, RelayReport};
 pub use self::scaling::{ScalingArguments, plot_scaling};
 pub use self::wakes::{WakeRecord, WakeReport};
@@ -71,6 +73,8 @@ pub struct Report {
     pub rejoins: Vec<RejoinReport>,
     /// The wakes of `sleep` events.
     pub wakes: WakeReport,
+    /// The outcome of a `replace_relay` event.
+    pub replacement: ReplacementReport,
     /// Completed joins.
     pub invites: InviteReport,
     /// Deliveries to caught-up devices with an uninterrupted path to the source.
@@ -235,6 +239,7 @@ impl Report {
                 rejoin::summarize_rejoin(plan, event, record, run.stop_s, &mut violations)
             })
             .collect();
+        let replacement = record.replacement.summarize(&mut violations);
         checks::check_coverage(plan, record, &mut violations);
         checks::check_conditional_entries(plan, record, &mut violations);
         if !options.allow_late_delivery {
@@ -280,6 +285,7 @@ impl Report {
             violations: violations.listed,
             rejoins,
             wakes: wakes::summarize_wakes(plan, &record.wakes, run.stop_s),
+            replacement,
             invites: InviteReport {
                 count: record.joins.len(),
                 invitation_p99_s: compute_join_p99(|join| join.invitation_s),

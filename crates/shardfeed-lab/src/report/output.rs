@@ -79,6 +79,20 @@ impl fmt::Display for Report {
                 100.0 * undelivered_direct_share,
             )?;
         }
+        if let super::ReplacementReport {
+            group_count: group_count @ 1..,
+            receipts,
+            log_count,
+            incomplete_log_count,
+        } = &self.replacement
+        {
+            writeln!(
+                formatter,
+                "replacement: {group_count} groups, {} receipts, p50 {:.1} s, p99 {:.1} s, max \
+                 {:.1} s; {incomplete_log_count} of {log_count} logs incomplete on the new mirror",
+                receipts.count, receipts.p50_s, receipts.p99_s, receipts.max_s,
+            )?;
+        }
         if let InviteReport {
             count: count @ 1..,
             first_message_p99_s,

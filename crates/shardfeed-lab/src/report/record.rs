@@ -214,6 +214,8 @@ pub struct Record {
     pub live_by_time: LiveRecord,
     /// Empty unless the scenario has a `sleep` event.
     pub wakes: WakeRecord,
+    /// Empty unless the scenario has a `replace_relay` event.
+    pub replacement: super::ReplacementRecord,
     /// The time to fetch and verify an attached file.
     pub blob_fetches: Histogram,
     /// Fetches that had not finished when the run stopped.
@@ -250,6 +252,7 @@ impl Record {
         self.hosts.extend(other.hosts);
         self.relays.extend(other.relays);
         self.live_by_time.merge(other.live_by_time);
+        self.replacement.merge(other.replacement);
         self.wakes.merge(other.wakes);
         self.backhaul_bytes.extend(other.backhaul_bytes);
         self.processes.extend(other.processes);

@@ -73,6 +73,15 @@ pub enum EventKind {
         /// The share of that class.
         share: f64,
     },
+    /// Relays fail for good, and empty ones with new identities take their addresses. At its next
+    /// contact each neighbour accepts the new key, and each member replaces the mirror.
+    ReplaceRelay {
+        /// The share of relays.
+        share: f64,
+        /// The time until the new relay starts.
+        #[serde(default)]
+        duration_s: f64,
+    },
     /// Devices restart from an older copy of their data directory.
     RestoreBackup {
         /// The share of devices.
@@ -151,6 +160,7 @@ impl Event {
                 | EventKind::Pause { .. }
                 | EventKind::Crash { .. }
                 | EventKind::Wipe { .. }
+                | EventKind::ReplaceRelay { .. }
                 | EventKind::RestoreBackup { .. }
         )
     }
@@ -162,6 +172,7 @@ impl Event {
             EventKind::Partition { duration_s, .. }
             | EventKind::Pause { duration_s, .. }
             | EventKind::Crash { duration_s, .. }
+            | EventKind::ReplaceRelay { duration_s, .. }
             | EventKind::Flap { duration_s, .. }
             | EventKind::Sleep { duration_s, .. }
             | EventKind::Burst { duration_s, .. } => self.at_s + duration_s,

@@ -199,6 +199,7 @@ fn list_event_bounds(scenario: &Scenario, event: &Event) -> Vec<Bound> {
         }
         EventKind::Pause { share, .. }
         | EventKind::Crash { share, .. }
+        | EventKind::ReplaceRelay { share, .. }
         | EventKind::Wipe { share, .. } => {
             vec![("share", share, SHARE), length]
         }

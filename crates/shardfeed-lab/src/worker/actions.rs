@@ -1,9 +1,9 @@
 //! Executes the steps of a node.
 
-use super::blob;
 use super::runner::NodeRunner;
 use super::running_node::RunningNode;
 use super::steps::Action;
+use super::{blob, replacement};
 use crate::plan::EntryIndex;
 use crate::relay::Request;
 
@@ -24,6 +24,12 @@ impl NodeRunner {
                     .await?
             }
             Action::NotifyNetworkChange => self.get_local_node()?.notify_network_change().await?,
+            Action::AcceptKey(relay) => {
+                replacement::accept_key(&worker, self.get_node()?, relay).await?
+            }
+            Action::ReplaceMirror(relay) => {
+                replacement::replace_mirror(&worker, self.get_local_node()?, relay).await?
+            }
             Action::ForgeEntries => {
                 self.get_local_node()?
                     .call(move |app| Ok(worker.author.forge_entries(app.get_store(), index)))

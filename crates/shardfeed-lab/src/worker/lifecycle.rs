@@ -125,7 +125,7 @@ impl NodeRunner {
         let config = RelayConfig {
             siblings: siblings.collect(),
             node: self.index,
-            seed: plan.scenario.seed,
+            seed: plan.get_identity_seed(self.index, self.worker.clock.read_time_s()),
             member: plan.topology.get_node(self.index).member,
             data_directory: self.get_directory(),
             peers: peers.map(|peer| (peer.key, peer.address)).collect(),
@@ -143,6 +143,10 @@ impl NodeRunner {
 
     fn create_notification_handler(&self) -> anyhow::Result<impl FnMut(Notification) + use<>> {
         let (worker, commits, node) = (self.worker.clone(), self.commits.clone(), self.index);
+        let is_successor = worker
+            .plan
+            .get_identity_seed(node, worker.clock.read_time_s())
+            != worker.plan.scenario.seed;
         let has_commit_log = worker.config.is_resumable && self.is_checked();
         let mut commit_log = has_commit_log
             .then(|| CommitLog::open(&self.get_directory()))
@@ -152,6 +156,13 @@ impl NodeRunner {
             let log_result = match notification {
                 Notification::Commit { unix_ms, ranges } => {
                     let time_s = worker.clock.convert_unix_ms(unix_ms).max(0.0);
+                    if is_successor {
+                        worker
+                            .record
+                            .lock()
+                            .replacement
+                            .add_mirrored_ranges(&ranges);
+                    }
                     commits.lock().add_ranges(ranges.iter().copied(), time_s);
                     commit_log
                         .as_mut()
@@ -277,6 +288,11 @@ impl NodeRunner {
                 self.get_backup_directory(disk_loss),
                 self.get_directory(),
             )?);
+        }
+        if plan.faults.get_node(self.index).replaced_at_s
+            == Some(plan.faults.get_node(self.index).disk_losses[disk_loss].at_s)
+        {
+            return author.create_successor_store(self.index, &self.get_directory());
         }
         if self.get_role() == Role::Device {
             self.identity = Some(IdentitySource::Recover(

@@ -9,6 +9,7 @@ mod join;
 mod lifecycle;
 mod mirror_audit;
 mod network;
+mod replacement;
 mod runner;
 mod running_node;
 mod steps;

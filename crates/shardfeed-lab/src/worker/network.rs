@@ -109,7 +109,7 @@ pub(super) fn list_peers(worker: &Worker, node: NodeIndex) -> Vec<PeerAddress> {
             let key = is_relay.then(|| {
                 worker
                     .author
-                    .derive_identity(neighbor)
+                    .derive_identity_at(neighbor, worker.clock.read_time_s())
                     .device
                     .derive_peer_key()
             });

@@ -16,7 +16,7 @@ use super::audit::{Arrival, Auditor, Commits};
 use super::running_node::RunningNode;
 use super::steps::{Action, Steps};
 use super::tracker::Tracker;
-use super::{Worker, blob, join, mirror_audit};
+use super::{Worker, blob, join, mirror_audit, replacement};
 use crate::plan::{
     DELIVERY_DEADLINE_S, EntryIndex, MemberIndex, NodeIndex, Plan, Requirement, Role,
 };
@@ -225,6 +225,8 @@ impl NodeRunner {
                 invitation,
             ));
         }
+        self.joins
+            .extend(replacement::list_watches(&worker, self.index));
         let mut poll_at =
             Instant::now() + POLL_INTERVAL.mul_f64(f64::from(self.index % 100) / 100.0);
         while !worker.clock.is_stopped() {

@@ -19,6 +19,10 @@ pub(super) enum Action {
         until_s: f64,
     },
     NotifyNetworkChange,
+    /// Pin the new key of this replaced relay.
+    AcceptKey(NodeIndex),
+    /// Move the user's groups to the successor of this relay.
+    ReplaceMirror(NodeIndex),
     ForgeEntries,
     Invite(MembershipChange),
     Exclude(MembershipChange),
@@ -111,5 +115,15 @@ fn list_event_steps(plan: &Plan, node: NodeIndex) -> Steps {
             .filter(is_admin)
             .map(|change| (change.at_s, Action::Exclude(*change))),
     );
+    for (relay, start_s) in plan.iter_replacements() {
+        if planned.neighbors.contains(&relay) {
+            let at_s = faults.find_running_time(faults.offline.find_gap(start_s));
+            steps.push_back((at_s, Action::AcceptKey(relay)));
+        }
+        if (planned.role, planned.device) == (Role::Device, 0) {
+            let at_s = plan.find_confirmation_s(planned.member, relay);
+            steps.extend(at_s.map(|at_s| (at_s, Action::ReplaceMirror(relay))));
+        }
+    }
     steps
 }

@@ -234,3 +234,19 @@ fn sleeping_devices_report_their_wakes() {
     assert!(wakes["p99_s"].as_f64() > Some(0.0), "{wakes}");
     assert!(wakes["overhead_bytes"].as_u64() > Some(0), "{wakes}");
 }
+
+#[test]
+fn groups_move_to_the_relay_that_replaces_their_mirror() {
+    let directory = tempfile::tempdir().unwrap();
+    let scenario = SCENARIO.replace("small.toml", "replacement.toml");
+    let output = run_lab(
+        directory.path(),
+        &format!("run {scenario} --report report.json"),
+    );
+    assert!(output.status.success(), "{output:?}");
+    let report = read_report(directory.path());
+    for name in ["group_count", "log_count", "receipts/count"] {
+        let count = report.pointer(&format!("/replacement/{name}")).unwrap();
+        assert!(count.as_u64() > Some(0), "{}", report["replacement"]);
+    }
+}

@@ -272,10 +272,9 @@ impl Engine {
             )
         };
         for (key, address) in config.siblings.clone().unwrap_or_else(list_pinned_relays) {
-            let relay_info = self
-                .peers
-                .get(&address)
-                .and_then(|peer| peer.relay_info.as_ref());
+            let peer = self.peers.get(&address);
+            let key = peer.and_then(|peer| peer.record.pinned_key).unwrap_or(key);
+            let relay_info = peer.and_then(|peer| peer.relay_info.as_ref());
             let announced = Vec::from_iter(
                 relay_info
                     .iter()
