@@ -219,3 +219,35 @@ test("a file that no relay keeps has a warning, and unplayable audio a download"
   ]);
   expect(await readFile(await download.path(), "utf8")).toBe("another codec");
 });
+
+test("a video loses its location, and a file that cannot is sent only after asking", async ({
+  cluster,
+}) => {
+  const page = await cluster.openApp(await cluster.startMember("Mei"));
+  const location = "+27.1234+100.5000/";
+  const media = `\0\x20\0\x08mdat${"v".repeat(2 << 20)}`;
+  const video = Buffer.from(`${media}\0\0\0\x22moov\0\0\0\x1audta${location}`);
+  await page.locator(".composer textarea").fill("Terraces");
+  await page.locator("input[type=file]").setInputFiles([
+    { name: "clip.mov", mimeType: "application/octet-stream", buffer: video },
+    { name: "photo.dng", mimeType: "image/x-adobe-dng", buffer: Buffer.from(`II*\0${location}`) },
+  ]);
+  await page.locator(".composer button.primary").click();
+  const dialog = page.getByRole("dialog");
+  await expect(dialog).toContainText("photo.dng may contain the location");
+  await dialog.getByRole("button", { name: "Cancel" }).click();
+  await expect(page.locator(".composer textarea")).toHaveValue("Terraces");
+  await page.locator(".composer button.primary").click();
+  await dialog.getByRole("button", { name: "Send unchanged" }).click();
+  for (const name of ["clip.mov", "photo.dng"]) {
+    const [download] = await Promise.all([
+      page.waitForEvent("download"),
+      page.getByRole("button", { name }).click(),
+    ]);
+    const content = await readFile(await download.path());
+    expect([content.includes(location), content.includes(media)]).toEqual([
+      name === "photo.dng",
+      name === "clip.mov",
+    ]);
+  }
+});

@@ -134,8 +134,8 @@ export async function fetchList(path, key, parameters = {}, itemCount = Infinity
  * @param {AbortSignal} signal
  * @returns {Promise<{blob_id: string, size: number}>}
  */
-export async function uploadFile(file, groupId, signal) {
-  const path = appendQuery("/v1/blobs", { group_id: groupId });
+export async function uploadFile(file, groupId, signal, keepsMetadata = false) {
+  const path = appendQuery("/v1/blobs", { group_id: groupId, keep_metadata: keepsMetadata });
   return (await sendRequest("POST", path, file, { signal })).json();
 }
 

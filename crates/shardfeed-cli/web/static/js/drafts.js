@@ -1,7 +1,9 @@
 /** Unsent text and files. A draft outlives its screen and the page, and is sent exactly once. */
 
-import { createRandomId, publishEntry, uploadFile } from "./api.js";
+import { ApiError, createRandomId, publishEntry, uploadFile } from "./api.js";
+import { requestConfirmation } from "./components/dialog.js";
 import { InputError, reportError } from "./errors.js";
+import { translate } from "./i18n.js";
 import { createLinkedController } from "./locks.js";
 import { preparePicture } from "./media.js";
 import { status } from "./session.js";
@@ -227,7 +229,7 @@ class Draft extends EventTarget {
     const attachments = [];
     try {
       for (const { file, details } of parts) {
-        const stored = await uploadFile(file, groupId, signal);
+        const stored = await uploadWithConsent(file, groupId, signal);
         attachments.push({ ...stored, name: file.name, media_type: file.type, ...details });
       }
     } catch (error) {
@@ -257,4 +259,22 @@ class Draft extends EventTarget {
   #notify() {
     this.dispatchEvent(new Event("change"));
   }
+}
+
+/**
+ * Uploads `file` without its metadata. If that is not possible, the user confirms or cancels.
+ * @param {File} file
+ * @param {string | undefined} groupId
+ * @param {AbortSignal} signal
+ */
+async function uploadWithConsent(file, groupId, signal) {
+  try {
+    return await uploadFile(file, groupId, signal);
+  } catch (error) {
+    if (!(error instanceof ApiError && error.reason === "photo_metadata")) throw error;
+  }
+  const consequence = translate("sendUnchangedConsequence", { name: file.name });
+  if (!(await requestConfirmation(translate("sendUnchanged"), consequence)))
+    throw new DOMException("the user declined to send the metadata", "AbortError");
+  return uploadFile(file, groupId, signal, true);
 }

@@ -30,6 +30,7 @@ export function openDialog(title, renderBody, className = "") {
   );
   document.body.append(dialog);
   dialog.showModal();
+  return dialog;
 }
 
 /**
@@ -48,7 +49,7 @@ export function showDialog(title, ...children) {
  * @param {(values: Record<string, string>) => unknown} handleSubmit
  */
 export function showFormDialog(title, submitLabel, body, handleSubmit) {
-  openDialog(title, (close) => {
+  return openDialog(title, (close) => {
     /** @param {Record<string, string>} values */
     const submitAndClose = async (values) => {
       await handleSubmit(values);
@@ -56,6 +57,19 @@ export function showFormDialog(title, submitLabel, body, handleSubmit) {
     };
     const buttons = renderButton(translate("cancel"), close);
     return html`<${Form} submitLabel=${submitLabel} handleSubmit=${submitAndClose} buttons=${buttons}>${body}<//>`;
+  });
+}
+
+/**
+ * Resolves to whether the user confirmed `consequence`.
+ * @param {string} label
+ * @param {string} consequence
+ * @returns {Promise<boolean>}
+ */
+export function requestConfirmation(label, consequence) {
+  return new Promise((resolve) => {
+    const dialog = showFormDialog(label, label, html`<p>${consequence}</p>`, () => resolve(true));
+    dialog.addEventListener("close", () => resolve(false));
   });
 }
 

@@ -133,8 +133,7 @@ export default {
     "This device has to sync first. Connect to your relay or another of your devices, then try again.",
   error_only_admins_post: "Only admins can write in this group.",
   error_own_user: "That is your own account. Choose someone else.",
-  error_photo_metadata:
-    "The location cannot be removed from this photo. Send it without the original, or as a JPEG.",
+  error_photo_metadata: "The location cannot be removed from this file.",
   error_phrase_checksum:
     "A word is wrong or in the wrong place. Compare the order with your paper copy.",
   error_phrase_of_other_user:
@@ -397,6 +396,9 @@ export default {
   send: "Send",
   sendMessage: "Message",
   sendOriginals: "Also send the original (large)",
+  sendUnchanged: "Send unchanged",
+  sendUnchangedConsequence:
+    "{name} may contain the location where it was taken, and the app cannot remove it. Everyone who gets the file could see that location.",
   sentSinceStart: "Sent since start",
   settings: "Settings",
   shareHint: "Others scan or paste this link to follow or invite this account.",
@@ -416,7 +418,7 @@ export default {
   storage: "Storage",
   storageLimit: "Change the limit",
   storageLimitHint:
-    "At the limit, the oldest posts, messages and files of other people are deleted from this device. Your own are kept.",
+    "At the limit, downloaded files are deleted from this device, and then all posts of the people who use the most space. Chats and your own posts are kept.",
   storageRefusing:
     "This device is refusing new entries because a limit is reached. Raise the limit.",
   storageUse: "{used} used, with no limit",

@@ -117,7 +117,7 @@ const messages = {
   error_not_synced: "本设备需要先同步。请连接中继站或你的另一台设备后再试。",
   error_only_admins_post: "本群只有管理员可以发言。",
   error_own_user: "这是你自己的账号，请选择其他人。",
-  error_photo_metadata: "无法去除这张照片里的位置信息。请不要发送原图，或改用 JPEG 格式。",
+  error_photo_metadata: "无法去除这个文件里的位置信息。",
   error_phrase_checksum: "有字词写错了或顺序不对。请对照纸上抄的顺序。",
   error_phrase_of_other_user: "这是另一个账号的助记词。请核对字词和顺序。",
   error_phrase_unknown_word: "有一个字词写错了。请逐个对照纸上抄的内容。",
@@ -355,6 +355,9 @@ const messages = {
   send: "发送",
   sendMessage: "发消息",
   sendOriginals: "同时发送原图（较大）",
+  sendUnchanged: "原样发送",
+  sendUnchangedConsequence:
+    "{name} 可能带有拍摄地点，本应用无法去除。收到这个文件的人都可能看到该地点。",
   sentSinceStart: "启动以来发送",
   settings: "设置",
   shareHint: "他人扫描或粘贴此链接，即可关注或邀请此账号。",
@@ -372,7 +375,8 @@ const messages = {
   stopMirroringHint: "本中继站将删除该群的消息。不在线的成员可能要等其他成员上线才能收到。",
   storage: "存储空间",
   storageLimit: "修改上限",
-  storageLimitHint: "达到上限后，本设备会删除别人最早的动态、消息和文件。你自己的内容会保留。",
+  storageLimitHint:
+    "达到上限后，本设备会先删除下载过的文件，再删除占用空间最多的人的全部动态。聊天记录和你自己的动态会保留。",
   storageRefusing: "已达到上限，本设备正在拒收新内容。请提高上限。",
   storageUse: "已用 {used}，未设上限",
   storageUseOfLimit: "已用 {used}，上限 {limit}",
