@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use shardfeed_core::Topic;
+use shardfeed_node::app::feed::{PageRequest, TimelineQuery};
 use shardfeed_node::testing::{Network, NodeIndex};
 
 use crate::refusals::{
@@ -199,4 +200,50 @@ fn own_entries_are_never_evicted() {
     publish_bytes(&mut network, author, 500_000);
     set_budget(&mut network, author, 1);
     assert!(count_author_bytes(&mut network, author, author) > 500_000);
+}
+
+#[test]
+fn an_eviction_clears_stored_elsewhere_until_the_author_is_stored_again() {
+    let count_confirmed = |network: &mut Network, author| {
+        let timeline = network.call(author, |app| {
+            app.list_timeline(&TimelineQuery::default(), &PageRequest::default())
+        });
+        let entries = timeline.unwrap().entries;
+        entries
+            .iter()
+            .filter(|entry| entry.stored_elsewhere)
+            .count()
+    };
+    for (is_relay, is_online) in [(true, true), (true, false), (false, true), (false, false)] {
+        let mut network = Network::new(1);
+        let holder = if is_relay {
+            network.add_relay()
+        } else {
+            network.add_device()
+        };
+        let author = add_author(&mut network, holder, 10 * POST_BYTES);
+        follow_user(&mut network, holder, author);
+        set_budget(&mut network, holder, 15 * POST_BYTES);
+        assert_eq!(count_confirmed(&mut network, author), 10);
+        if !is_online {
+            network.disconnect(author, holder);
+            set_budget(&mut network, holder, 8 * POST_BYTES);
+            network.connect(author, holder);
+        }
+        // One of these is stored, evicted and acknowledged in the same step.
+        for _ in 0..6 {
+            publish_bytes(&mut network, author, POST_BYTES);
+        }
+        assert_eq!(
+            count_confirmed(&mut network, author),
+            0,
+            "{is_relay}, {is_online}"
+        );
+        set_budget(&mut network, holder, BUDGET_BYTES);
+        assert_eq!(
+            count_confirmed(&mut network, author),
+            16,
+            "{is_relay}, {is_online}"
+        );
+    }
 }

@@ -107,6 +107,7 @@ impl Store {
     }
 
     fn clear_log(&mut self, log: &mut LogRow) -> Result<(), StoreError> {
+        self.delete_excerpts(log)?;
         self.delete_entries(log, 0..=u64::MAX)?;
         // The order time of each entry that is fetched again is at least this value.
         log.activity_ms = 0;

@@ -161,6 +161,10 @@ impl Session {
         topic: Topic,
         reason: Option<RefusalReason>,
     ) -> Result {
+        if reason.is_some() {
+            // The ack that follows may be for entries that the peer has evicted since.
+            self.advertisements.cancel_receipt(&topic);
+        }
         if let SessionId::Link(link) = self.id
             && self.received_refusals.set_reason(topic, reason)
             && node.topics.contains_key(&topic)
