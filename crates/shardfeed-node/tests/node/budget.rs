@@ -247,3 +247,33 @@ fn an_eviction_clears_stored_elsewhere_until_the_author_is_stored_again() {
         );
     }
 }
+
+#[test]
+fn a_restored_author_is_fetched_from_a_relay_that_never_heard_of_the_eviction() {
+    let (mut network, relay) = create_network(1);
+    let neighbour = network.add_relay();
+    network.connect(relay, neighbour);
+    let author = add_author(&mut network, neighbour, 1_000_000);
+    set_budget(&mut network, relay, 500_000);
+    assert_evicted(&mut network, relay, &[author]);
+    set_budget(&mut network, relay, BUDGET_BYTES);
+    wait_for_bytes(&mut network, relay, author, 1_000_000);
+}
+
+#[test]
+fn a_follower_keeps_what_its_relay_evicts() {
+    let (mut network, relay) = create_network(1);
+    let author = add_author(&mut network, relay, 10 * POST_BYTES);
+    let follower = add_follower(&mut network, relay, author);
+    wait_for_bytes(&mut network, follower, author, 10 * POST_BYTES);
+    network.disconnect(follower, relay);
+    publish_bytes(&mut network, author, 3_000_000);
+    network.disconnect(author, relay);
+    network.connect(follower, relay);
+    network.run_for(SYNC_DURATION);
+    let timeline = network.call(follower, |app| {
+        app.list_timeline(&TimelineQuery::default(), &PageRequest::default())
+    });
+    assert_eq!(timeline.unwrap().entries.len(), 10);
+    assert!(!get_first_peer(&network, follower).synced);
+}

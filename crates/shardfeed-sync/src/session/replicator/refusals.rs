@@ -86,6 +86,10 @@ impl Replicator {
             self.node
                 .events
                 .push_back(ReplicatorEvent::Refused { topic, is_refused });
+            // A relay that never heard of an eviction would not offer the topic again.
+            if !is_refused && topic.is_public() {
+                self.advertise_topic(topic);
+            }
             for (id, target) in self.list_sessions(topic) {
                 if let Some(session) = self.sessions.get_mut(&id)
                     && (target.is_slot() || session.sent_refusals.contains_topic(&topic))
