@@ -158,11 +158,11 @@ impl Store {
         })
     }
 
-    /// Records, until the store is reopened, that a device of this relay follows `user_id`. Returns
-    /// whether that is new.
-    pub fn record_follower(&mut self, user_id: UserId) -> bool {
-        let users = &mut self.budget.followed_users;
-        (users.len() as u64) < MAX_AUTHOR_COUNT && users.insert(user_id)
+    /// Records, until the store is reopened, that a device of this relay follows `user_id`.
+    pub fn record_follower(&mut self, user_id: UserId) {
+        if (self.budget.followed_users.len() as u64) < MAX_AUTHOR_COUNT {
+            self.budget.followed_users.insert(user_id);
+        }
     }
 
     /// Whether [`Store::record_follower`] has recorded `user_id`.

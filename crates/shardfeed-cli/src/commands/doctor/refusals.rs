@@ -41,7 +41,7 @@ pub(super) fn check_local_refusals(refused: &[RefusedTopics]) -> Vec<Finding> {
     let store_full = count_peers(|topics| topics.store_full).map(|count| {
         Finding::error(
             "store_full",
-            format!("The store has reached its limit, so this node refuses new entries. Peers affected: {count}."),
+            format!("The store has reached its limit, so this node refuses the entries of some users or groups. Peers affected: {count}."),
             "`shardfeed storage` shows the limits, and `shardfeed storage limit` raises them.",
         )
     });

@@ -115,7 +115,7 @@ impl App {
         if was_followed {
             self.purge_user(user_id)?;
         } else {
-            self.handle_follower(user_id)?;
+            self.handle_new_follow(user_id)?;
         }
         self.update_user_subscription(user_id);
         self.push_action(Action::Emit(Event::Follows));

@@ -183,11 +183,9 @@ impl App {
         result.map(|()| self.feed.budget.is_evicting())
     }
 
-    /// This device, or a device of this relay, follows `user_id`, who is therefore evicted later.
-    pub(crate) fn handle_follower(&mut self, user_id: UserId) -> Result<()> {
-        if (!self.config.is_relay || self.store.record_follower(user_id))
-            && self.store.is_evicted(&Topic::User(user_id))?
-        {
+    /// Stores the newly followed `user_id` again if evicting unfollowed users makes enough room.
+    pub(super) fn handle_new_follow(&mut self, user_id: UserId) -> Result<()> {
+        if self.store.is_evicted(&Topic::User(user_id))? {
             self.feed.budget.invalidate_plan();
         }
         Ok(())

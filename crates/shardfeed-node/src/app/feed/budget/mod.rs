@@ -70,8 +70,10 @@ impl Budget {
         let target_bytes = budget_bytes - budget_bytes / 20;
         let (database_bytes, blobs) = (app.store.get_used_bytes()?, app.store.get_blobs());
         blobs.set_budget(budget_bytes.saturating_sub(database_bytes))?;
-        let used_bytes = (database_bytes + blobs.get_used_bytes())
-            .saturating_sub(blobs.get_area_bytes(BlobArea::Cache) + self.released_file_bytes);
+        let temporary_bytes = blobs.get_area_bytes(BlobArea::Cache)
+            + blobs.get_area_bytes(BlobArea::Upload)
+            + self.released_file_bytes;
+        let used_bytes = (database_bytes + blobs.get_used_bytes()).saturating_sub(temporary_bytes);
         let free_bytes = target_bytes.saturating_sub(used_bytes);
         match &mut self.phase {
             Phase::Evicting(planned) => {

@@ -116,3 +116,27 @@ fn sum_bytes(users: &[Usage<UserId>], is_counted: impl Fn(Priority) -> bool) -> 
     let counted = users.iter().filter(|user| is_counted(user.priority));
     counted.map(|user| user.byte_count).sum()
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn an_admitted_user_is_not_evicted_for_what_remains_of_unadmitted_ones() {
+        let [stranger, member] = [false, true].map(|is_admitted| Usage {
+            owner: UserId([is_admitted.into(); 32]),
+            priority: Priority {
+                is_admitted,
+                is_followed: false,
+            },
+            byte_count: 1_000,
+        });
+        for (excess_bytes, expected_count) in [(1_000, 0), (1_001, 1)] {
+            let selected = select_evictions(&[stranger, member], excess_bytes, |user_id| {
+                let byte_count = if user_id == member.owner { 1_000 } else { 0 };
+                Ok(vec![(Topic::User(user_id), byte_count)])
+            });
+            assert_eq!(selected.unwrap().len(), expected_count);
+        }
+    }
+}
