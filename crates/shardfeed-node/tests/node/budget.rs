@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use shardfeed_core::Topic;
-use shardfeed_node::app::feed::{PageRequest, TimelineQuery};
+use shardfeed_node::app::feed::{Audience, NewEntry, PageRequest, TimelineQuery};
 use shardfeed_node::testing::{Network, NodeIndex};
 
 use crate::refusals::{
@@ -191,6 +191,39 @@ fn an_author_is_not_evicted_for_one_who_does_not_fit_anyway() {
     set_budget(&mut network, relay, BUDGET_BYTES / 2);
     assert_evicted(&mut network, relay, &[member]);
     assert!(count_author_bytes(&mut network, relay, stranger) > POST_BYTES);
+}
+
+#[test]
+fn stored_elsewhere_ends_with_an_eviction_and_returns_with_the_posts_and_files() {
+    let (mut network, relay) = create_network(20);
+    let author = add_author(&mut network, relay, 0);
+    let blob_id = network.upload_file(author, None, b"photo").unwrap();
+    let content = serde_json::json!({"attachments": [{"blob_id": blob_id}]});
+    let entry = NewEntry::new(Audience::Public("posts".into()), &content);
+    network
+        .call(author, |app| app.publish_entry(&entry))
+        .unwrap();
+    let count_marks = |network: &mut Network| {
+        let timeline = network.call(author, |app| {
+            app.list_timeline(&TimelineQuery::default(), &PageRequest::default())
+        });
+        let entries = timeline.unwrap().entries;
+        entries
+            .iter()
+            .filter(|entry| entry.stored_elsewhere)
+            .count()
+    };
+    publish_bytes(&mut network, author, BUDGET_BYTES / 2);
+    assert_eq!(count_marks(&mut network), 21);
+    for _ in 0..25 {
+        publish_bytes(&mut network, author, POST_BYTES);
+    }
+    assert_evicted(&mut network, relay, &[author]);
+    assert_eq!(count_marks(&mut network), 0);
+    set_budget(&mut network, relay, 10 * BUDGET_BYTES);
+    network.run_for(2 * SYNC_DURATION);
+    assert_eq!(count_marks(&mut network), 46);
+    assert_ne!(network.get_store(relay).get_blobs().get_used_bytes(), 0);
 }
 
 #[test]

@@ -6,7 +6,7 @@
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 
-use shardfeed_core::replica::{LogRequest, Origin, Replica, TopicChange};
+use shardfeed_core::replica::{LogRequest, Origin, RefusalReason, Replica, TopicChange};
 use shardfeed_core::{Hash, Selection, Subscription, Topic};
 
 use super::frame::{Frame, Target, TopicFrame};
@@ -245,6 +245,14 @@ impl Session {
         }
     }
 
+    /// Reports that both ends held the same part `shared` at `position`. A full peer gives no
+    /// receipt for a public topic, because it may evict that without announcing another refusal.
+    pub(super) fn report_synced(&self, node: &mut NodeState, shared: &Subscription, position: u64) {
+        let may_evict = shared.topic.is_public()
+            && self.received_refusals.get_reason(&shared.topic) == Some(RefusalReason::StoreFull);
+        node.report_synced(self.id, shared, (!may_evict).then_some(position));
+    }
+
     pub(super) fn handle_ack(&mut self, node: &mut NodeState, count: u64) -> Result {
         if !(self.advertisements.acknowledged_count..=self.outbox.get_ackable_count())
             .contains(&count)
@@ -261,7 +269,7 @@ impl Session {
             if let Some(shared) = self.find_topic(node, &topic)
                 && !self.pulls.contains_target(shared.target)
             {
-                node.report_synced(self.id, &shared.subscription, position);
+                self.report_synced(node, &shared.subscription, position);
             }
         }
         Ok(())

@@ -137,12 +137,13 @@ impl NodeState {
         })
     }
 
-    /// Reports that both ends of `session` held the same part `shared` at `position`.
+    /// Reports that both ends of `session` held the same part `shared`, and the peer's receipt
+    /// for `stored_position`.
     pub(super) fn report_synced(
         &mut self,
         session: SessionId,
         shared: &Subscription,
-        position: u64,
+        stored_position: Option<u64>,
     ) {
         let topic = shared.topic;
         let is_covered = self.is_covered_by(shared);
@@ -150,7 +151,8 @@ impl NodeState {
             self.events
                 .push_back(ReplicatorEvent::TopicSynced { session, topic });
         }
-        if !self.is_implicit_topic(&topic)
+        if let Some(position) = stored_position
+            && !self.is_implicit_topic(&topic)
             && (is_covered || shared.selection == Selection::AllPurposes)
         {
             self.events

@@ -281,7 +281,7 @@ impl Session {
                 self.advertisements.needs_ordering |= self.kind == SessionKind::Mesh;
                 self.advertisements.queue_topic(target, false);
             } else if let Some(shared) = self.resolve_target(target) {
-                node.report_synced(self.id, &shared.subscription, audit.position);
+                self.report_synced(node, &shared.subscription, audit.position);
             }
         }
         if service_digest != audit.service_digest && self.is_offerer(node) {

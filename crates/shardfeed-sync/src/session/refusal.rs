@@ -109,6 +109,10 @@ impl AnnouncedRefusals {
         self.reasons.contains_key(topic)
     }
 
+    pub(super) fn get_reason(&self, topic: &Topic) -> Option<RefusalReason> {
+        self.reasons.get(topic).copied()
+    }
+
     pub(super) fn count_topics(&self) -> usize {
         self.reasons.len()
     }

@@ -362,7 +362,7 @@ impl Session {
         self.remove_pull(node, shared);
         self.pulls.clear_declined(&topic);
         self.advertisements.remove_topic(shared.target, &topic);
-        node.report_synced(self.id, &shared.subscription, replica.get_cursor().position);
+        self.report_synced(node, &shared.subscription, replica.get_cursor().position);
     }
 
     fn decline_pull(&mut self, node: &mut NodeState, shared: &SharedTopic) {
