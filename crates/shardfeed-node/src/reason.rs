@@ -60,6 +60,8 @@ define_reasons! {
     PhraseOfOtherUser: InvalidArgument,
     /// Joining another user would discard data on this device.
     DeviceInUse: Conflict,
+    /// The link code or recovery phrase is of the user to whom this device is already linked.
+    AlreadyLinked: Conflict,
     /// Only the primary device may do this.
     NotPrimary: Forbidden,
     /// This device has to sync with a peer first.

@@ -29,6 +29,7 @@ fn a_device_joins_after_a_name_a_used_code_and_a_wrong_phrase() {
     let group_id = node.create_group("mistake");
     node.send_message(&group_id, "discarded");
     node.publish_post("discarded");
+    let blob = node.post("/v1/blobs", json!("discarded"));
 
     let mut request = primary.post("/v1/devices/link-codes", json!({}));
     assert_refused(node.client().post("/v1/devices/join", &request), 409);
@@ -42,12 +43,29 @@ fn a_device_joins_after_a_name_a_used_code_and_a_wrong_phrase() {
         node.get("/v1/status")["is_linked"] == true
     });
     node.restart();
+    let blob_path = format!("/v1/blobs/{}", get_string(&blob, "blob_id"));
+    assert_refused(node.client().delete(&blob_path), 404);
     node.publish_post("linked");
     for device in [&primary, &node] {
         device.wait_for_texts("", &["original", "linked"]);
         assert_eq!(device.get("/v1/groups")["groups"], json!([]));
         assert_eq!(device.get("/v1/forks")["forks"], json!([]));
     }
+}
+
+#[test]
+fn a_primary_refuses_its_own_link_code_and_phrase() {
+    let primary = TestNode::start(&[]);
+    let device_id = primary.get_device_id();
+    let code = primary.post("/v1/devices/link-codes", json!({}));
+    for mut request in [code, primary.get("/v1/recovery-phrase")] {
+        for discard in [false, true] {
+            request["discard"] = json!(discard);
+            assert_refused(primary.client().post("/v1/devices/join", &request), 409);
+        }
+    }
+    assert_eq!(primary.get_device_id(), device_id);
+    assert_eq!(primary.get("/v1/status")["is_linked"], true);
 }
 
 #[test]

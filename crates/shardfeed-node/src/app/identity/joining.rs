@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use shardfeed_core::Topic;
-use shardfeed_store::{LogFilter, LogKind};
+use shardfeed_store::{BlobArea, LogFilter, LogKind};
 
 use super::{IdentityRecord, IdentitySource};
 use crate::app::feed::{PROFILE_PURPOSE, PageRequest};
@@ -27,6 +27,13 @@ impl App {
                 "a relay cannot become a device of another user; use an empty data directory"
                     .into(),
             ));
+        }
+        // A primary that erased itself could not even answer its own link code.
+        if source.get_user_id() == Some(self.get_user_id()) && self.is_device_linked() {
+            return Err(Reason::AlreadyLinked.to_error(format!(
+                "this device is already linked to user {}; enter the code or phrase on the new device",
+                self.get_user_id()
+            )));
         }
         if !discard && !self.is_user_unused()? {
             return Err(Reason::DeviceInUse.to_error(format!(
@@ -59,7 +66,11 @@ impl App {
         // Peers may have pinned the key.
         record.transport_secret = self.identity.get_transport_secret();
         self.config.identity = IdentitySource::default();
-        record.save(&mut self.store)
+        record.save(&mut self.store)?;
+        for area in BlobArea::READABLE.into_iter().filter(|_| discard) {
+            self.store.get_blobs().evict_files(area, 0, &[])?;
+        }
+        Ok(())
     }
 
     /// Whether the user has no follow, group, invitation or other device, and wrote at most a profile.

@@ -43,7 +43,7 @@ pub struct ProvisionedIdentity {
 }
 
 impl IdentitySource {
-    fn get_user_id(&self) -> Option<UserId> {
+    pub(super) fn get_user_id(&self) -> Option<UserId> {
         match self {
             Self::NewUser => None,
             Self::Link(code) => Some(code.user_id),
