@@ -104,6 +104,8 @@ async fn download_blob(
 }
 
 /// Delete this device's copy of a file.
+///
+/// The file is lost if no other node has a copy.
 #[utoipa::path(delete, path = "/v1/blobs/{blob_id}", tag = "blobs",
     params(("blob_id" = String, Path)), responses((status = OK, body = Empty)))]
 async fn delete_blob(State(node): State<Node>, Path(blob_id): Path<BlobId>) -> ApiResult<Empty> {

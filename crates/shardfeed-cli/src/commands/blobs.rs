@@ -37,7 +37,7 @@ pub(super) enum Command {
         #[arg(long, value_name = "USER_ID")]
         author: Option<UserId>,
     },
-    /// Delete this device's copy of a file
+    /// Delete this device's copy of a file; the file is lost if no other node has one
     Delete { blob_id: BlobId },
 }
 

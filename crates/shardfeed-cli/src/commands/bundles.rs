@@ -73,7 +73,9 @@ fn export_bundle(context: &Context, arguments: ExportArguments) -> Result<()> {
     )?;
     let size_bytes = io::copy(&mut body, &mut output).with_context(describe_failure)?;
     output.as_file().sync_all().with_context(describe_failure)?;
-    output.persist(&path).with_context(describe_failure)?;
+    output
+        .persist_noclobber(&path)
+        .with_context(describe_failure)?;
     let bundle_id = read_bundle_id(&path)?;
     let text = format!(
         "Wrote {} to {}\nBundle id: {bundle_id}",

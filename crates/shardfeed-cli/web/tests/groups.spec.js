@@ -1,5 +1,6 @@
 import {
   clickButton,
+  completeDialog,
   createPicture,
   createTexts,
   expect,
@@ -115,6 +116,28 @@ test("a member who joins by code reads the history, sees its picture, and leaves
   await followLinks(lan, "Members");
   await submitDialog(lan, "Leave");
   await expect(lan.getByText("You left this group")).toBeVisible();
+});
+
+test("a leaver keeps undelivered messages until a dialog has named the loss", async ({
+  cluster,
+}) => {
+  const meiNode = await cluster.startMember("Mei");
+  const lanNode = await cluster.startMember("Lan", meiNode);
+  await meiNode.createGroup("Market", lanNode);
+  const lan = await cluster.openApp(lanNode);
+  await followLinks(lan, "Chats", "Market");
+  await submitComposer(lan, "Hello");
+  await meiNode.stop();
+  await submitComposer(lan, "Goodbye");
+  await followLinks(lan, "Members");
+  await submitDialog(lan, "Leave");
+  await followLinks(lan, "Market");
+  await expect(lan.getByText("keeps the messages hidden")).toBeVisible();
+  await expect(lan.getByText("Goodbye")).toBeHidden();
+  await clickButton(lan, "Erase now");
+  await expect(lan.getByText("lost for all members")).toBeVisible();
+  await completeDialog(lan);
+  await expect(lan.getByText("keeps the messages hidden")).toBeHidden();
 });
 
 test("an admin renames, restricts, hides, appoints and admits through a link", async ({

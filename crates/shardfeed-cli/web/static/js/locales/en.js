@@ -46,11 +46,13 @@ export default {
   currentDevice: "This device",
   decline: "Decline",
   declineHint: "To join later, you will need a new invitation.",
+  declineHistoryHint:
+    "This group’s earlier messages are deleted from your devices. To join later, you will need a new invitation.",
   declineRequestHint: "{user} will not join this group.",
   delete: "Delete",
   deleteChat: "Delete chat",
   deleteChatHint:
-    "The chat’s messages are deleted from all of your devices. This cannot be undone.",
+    "The chat’s messages disappear from all of your devices, and this cannot be undone. Messages that the others still lack are delivered before they are erased.",
   deleteHint: "This is removed from other devices when they next sync. It cannot be undone.",
   demoteAdmin: "Remove as admin",
   demoteAdminHint: "{user} stays in the group as an ordinary member.",
@@ -67,6 +69,9 @@ export default {
   discardAccount: "Erase and continue",
   discardAccountHint:
     "This erases the account that is on this device now, with its posts, chats and files. Without its recovery phrase or another linked device, that account is lost for good.",
+  discardGroup: "Erase now",
+  discardGroupHint:
+    "Messages and files of this group that only this device holds are lost for all members. This cannot be undone.",
   done: "Done",
   downloading: "Downloading",
   draft: "Draft:",
@@ -86,6 +91,8 @@ export default {
   enlarge: "Enlarge",
   enterCode: "Enter code",
   entryCount: "Entries",
+  error_already_linked:
+    "This device already belongs to that account. Enter the code or phrase on the new device.",
   error_late_deletion_undecided:
     "The device deleted something before it wrote this. Keep or undo that deletion first.",
   errorFileCount: "You can attach at most {count} files.",
@@ -186,6 +193,8 @@ export default {
   group_invited: "You are invited to this chat.",
   group_joining: "Joining. Waiting for a member or a mirror to come into reach.",
   group_left: "You left this group.",
+  handoverPending:
+    "This device keeps the messages hidden until another member or a mirror has them all, and then erases them.",
   hiddenAuthor: "Messages hidden for everyone",
   hideAuthor: "Hide all their messages",
   hideAuthorHint:
@@ -230,7 +239,9 @@ export default {
   latePost: "Written on a device that its owner has since revoked.",
   later: "Not now",
   leave: "Leave",
-  leaveHint: "The messages are deleted from your devices. You need a new invitation to return.",
+  leaveHint:
+    "The messages disappear from your devices, and are erased once another member or a mirror has them. Files over 8 MB are not passed on. You need a new invitation to return.",
+  leaveLastHint: "You are the last member. The messages and files are lost for good.",
   liftSuspensions: "Undo all of that admin’s removals",
   liftSuspensionsHint:
     "Everyone whom that admin or device suspended becomes a member again, including any whose suspension arrives later.",
@@ -414,7 +425,7 @@ export default {
   showUnread: "Unread: {count}",
   stopMirroring: "Stop mirroring",
   stopMirroringHint:
-    "This relay deletes the group’s messages. Members who are away may then miss some until another member is online.",
+    "This relay erases the group’s messages once a member or another mirror has them. Members who are away may then miss some until another member is online.",
   storage: "Storage",
   storageLimit: "Change the limit",
   storageLimitHint:

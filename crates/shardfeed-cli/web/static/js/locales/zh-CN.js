@@ -43,10 +43,12 @@ const messages = {
   currentDevice: "本设备",
   decline: "拒绝",
   declineHint: "以后想加入，需要对方重新邀请。",
+  declineHistoryHint: "这个群以前的消息将从你的设备上删除。以后想加入，需要对方重新邀请。",
   declineRequestHint: "{user} 将不会加入本群。",
   delete: "删除",
   deleteChat: "删除聊天",
-  deleteChatHint: "这个聊天的消息将从你的所有设备上删除，无法恢复。",
+  deleteChatHint:
+    "这个聊天的消息将从你的所有设备上消失，无法恢复。别人还没收到的消息会先送达，再清除。",
   deleteHint: "其他设备下次同步时也会删除这条内容。此操作无法撤销。",
   demoteAdmin: "取消管理员",
   demoteAdminHint: "{user} 将作为普通成员留在群里。",
@@ -62,6 +64,9 @@ const messages = {
   discardAccount: "清除并继续",
   discardAccountHint:
     "这会清除本设备现有的账号及其动态、聊天和文件。如果没有它的助记词或其他已关联的设备，该账号将永远无法找回。",
+  discardGroup: "立即清除",
+  discardGroupHint:
+    "这个群里只存在本设备上的消息和文件将永久丢失，所有成员都收不到。此操作无法撤销。",
   done: "完成",
   downloading: "正在下载",
   draft: "[草稿]",
@@ -81,6 +86,7 @@ const messages = {
   enlarge: "查看大图",
   enterCode: "输入邀请码",
   entryCount: "条目",
+  error_already_linked: "本设备已经属于该账号。请在新设备上输入。",
   error_late_deletion_undecided: "该设备在写这一条之前删除过内容。请先保留或撤销那次删除。",
   errorFileCount: "最多只能添加 {count} 个文件。",
   errorFileSize: "{name} 超过了 1 GiB 的上限。",
@@ -165,6 +171,7 @@ const messages = {
   group_invited: "你收到了这个聊天的邀请。",
   group_joining: "正在加入，等待连上任一成员或代存中继站。",
   group_left: "你已退出此群。",
+  handoverPending: "本设备会隐藏并保留这些消息，等其他成员或代存中继站全部收到后再清除。",
   hiddenAuthor: "消息已对所有人隐藏",
   hideAuthor: "隐藏此人的全部消息",
   hideAuthorHint: "此人在本群的消息将对所有成员隐藏。管理员可以在“成员”里恢复显示。",
@@ -203,7 +210,9 @@ const messages = {
   latePost: "这条内容写于一台现已被主人吊销的设备。",
   later: "暂不",
   leave: "退出",
-  leaveHint: "消息将从你的设备上删除。再次加入需要新的邀请。",
+  leaveHint:
+    "消息将从你的设备上消失，并在其他成员或代存中继站收到后清除。超过 8 MB 的文件不会转交。再次加入需要新的邀请。",
+  leaveLastHint: "你是最后一位成员。消息和文件将永久丢失。",
   liftSuspensions: "撤销该管理员的全部移除",
   liftSuspensionsHint: "被该管理员或设备暂停的所有人都将恢复为成员，包括以后才传到的暂停。",
   likes: "赞（{count}）",
@@ -372,7 +381,8 @@ const messages = {
   showPhrase: "再看一遍",
   showUnread: "{count} 条未读",
   stopMirroring: "停止代存",
-  stopMirroringHint: "本中继站将删除该群的消息。不在线的成员可能要等其他成员上线才能收到。",
+  stopMirroringHint:
+    "等任一成员或其他代存中继站收到后，本中继站将清除该群的消息。不在线的成员可能要等其他成员上线才能收到。",
   storage: "存储空间",
   storageLimit: "修改上限",
   storageLimitHint:

@@ -60,11 +60,24 @@ export function openDirectConversation(userId) {
   return openGroup("/v1/groups/direct", { user_id: userId });
 }
 
-/** @param {Pick<Group, "group_id">} group */
-export function renderInvitationButtons({ group_id }) {
+/**
+ * Returns the command that erases an ended group without waiting for its handover.
+ * @param {string} groupId
+ */
+export function createDiscardCommand(groupId) {
+  return {
+    label: translate("discardGroup"),
+    consequence: translate("discardGroupHint"),
+    action: () => sendChange("POST", `/v1/groups/${groupId}/discard`),
+  };
+}
+
+/** @param {Pick<Chat, "group_id"> & Partial<Chat>} chat */
+export function renderInvitationButtons({ group_id, last_message, direct_user_id }) {
+  const deletesHistory = last_message && !direct_user_id;
   const decline = {
     label: translate("decline"),
-    consequence: translate("declineHint"),
+    consequence: translate(deletesHistory ? "declineHistoryHint" : "declineHint"),
     action: () => sendChange("POST", `/v1/groups/${group_id}/decline`),
   };
   return [

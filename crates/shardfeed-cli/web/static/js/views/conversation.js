@@ -20,7 +20,12 @@ import { getScrollKeeper, getViewState } from "../navigation.js";
 import { sendChange, status, useQuery } from "../session.js";
 import { html, useEffect, useMemo, useState } from "../ui.js";
 import { fetchProfile } from "../users.js";
-import { addTitle, describeInactiveChat, renderInvitationButtons } from "./chats.js";
+import {
+  addTitle,
+  createDiscardCommand,
+  describeInactiveChat,
+  renderInvitationButtons,
+} from "./chats.js";
 import { ChatMirrorNotices } from "./mirror-repair.js";
 import { showMirrorDialog } from "./mirrors.js";
 
@@ -155,6 +160,7 @@ function WaitingNotice({ chat }) {
     (waiting_for === "key" || waiting_for === "history") &&
       renderNotice(translate(`waiting_${waiting_for}`)),
     waiting_for === "delivery" &&
+      chat.state === "member" &&
       isOverdue &&
       (mirror_ids.length > 0
         ? renderNotice(translate("waiting_mirror"))
@@ -173,12 +179,13 @@ function WaitingNotice({ chat }) {
  * Returns the command that ends the user's membership, or deletes a chat that has ended.
  * @param {Group} group
  */
-export function createRemovalCommand({ group_id, state, direct_user_id }) {
+export function createRemovalCommand({ group_id, state, direct_user_id, member_count }) {
   const isActive = state === "member" || state === "joining";
+  const leaveHint = state === "member" && member_count === 1 ? "leaveLastHint" : "leaveHint";
   const path = `/v1/groups/${group_id}`;
   return {
     label: translate(isActive && !direct_user_id ? "leave" : "deleteChat"),
-    consequence: translate(isActive ? "leaveHint" : "deleteChatHint"),
+    consequence: translate(isActive ? leaveHint : "deleteChatHint"),
     async action() {
       if (isActive) await sendChange("POST", `${path}/leave`);
       if (!isActive || direct_user_id) await sendChange("DELETE", path);
@@ -198,6 +205,12 @@ function renderFooter(chat, handleSent) {
       const withdraw = () => sendChange("POST", `/v1/groups/${chat.group_id}/leave`);
       return renderNotice(description, renderButton(translate("cancelRequest"), withdraw));
     }
+    if (chat.state === "left" && chat.waiting_for === "delivery")
+      return renderNotice(
+        `${description} ${translate("handoverPending")}`,
+        renderCommand(createDiscardCommand(chat.group_id), "danger"),
+        renderCommand(createRemovalCommand(chat)),
+      );
     const canDelete = chat.state !== "joining" && !chat.awaits_confirmation;
     return renderNotice(
       description,

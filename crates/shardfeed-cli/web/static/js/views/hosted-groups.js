@@ -9,7 +9,7 @@ import { renderUserLink } from "../components/user.js";
 import { formatBytes, translate } from "../i18n.js";
 import { sendChange, useQuery } from "../session.js";
 import { html } from "../ui.js";
-import { renderInvitationButtons } from "./chats.js";
+import { createDiscardCommand, renderInvitationButtons } from "./chats.js";
 
 const PATH = "/v1/mirrors/hosted";
 
@@ -49,6 +49,6 @@ function renderGroup(group) {
       <h2>${translate("unnamedGroup")} ${group_id.slice(0, 8)}</h2>
       ${renderUserLink(group.requester_id, group.requester_name, detail)}
       ${renderHint(translate("hostedSize", sizes))}
-      ${!hasEnded && html`<div class="row actions">${state === "invited" ? renderInvitationButtons(group) : renderCommand(stop, "danger")}</div>`}
+      <div class="row actions">${state === "invited" ? renderInvitationButtons({ group_id }) : renderCommand(hasEnded ? createDiscardCommand(group_id) : stop, "danger")}</div>
     </section>`;
 }
