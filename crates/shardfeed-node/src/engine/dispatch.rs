@@ -98,6 +98,7 @@ impl Engine {
                 self.set_topic_refused(Some(link), topic, is_refused);
                 if is_refused {
                     log_failure("reset receipts", self.app.reset_receipts(topic));
+                    log_failure("reset file copies", self.reset_relay_copies(link, topic));
                 }
             }
             ReplicatorEvent::ClaimRequested {

@@ -10,7 +10,7 @@ use shardfeed_core::blob::BlobSeal;
 use shardfeed_core::{BlobId, GroupId, Instant, PeerKey, Topic};
 use shardfeed_store::BlobArea;
 use shardfeed_sync::files::{RouteEvent, RouteId, Scope};
-use shardfeed_sync::{LinkKind, PeerInfo};
+use shardfeed_sync::{LinkId, LinkKind, PeerInfo};
 
 use super::download::Source;
 use super::message::{Audience, Codec, KeepQuery, KeepTarget, Query};
@@ -247,6 +247,25 @@ impl Engine {
                     tracing::debug!(%error, "cannot replicate a file yet");
                     self.files.replication.finish_attempt(now, &key, false);
                 }
+            }
+        }
+        Ok(())
+    }
+
+    /// The neighbour on `link` refuses `topic`. If it is this user's relay, it may have evicted the
+    /// files together with their entries.
+    pub(in crate::engine) fn reset_relay_copies(
+        &mut self,
+        link: LinkId,
+        topic: Topic,
+    ) -> Result<()> {
+        let relay_key = self.files.routes.get_trusted_relay(link);
+        let Some(keeper) = relay_key.filter(|_| topic.is_public()).map(Keeper::Relay) else {
+            return Ok(());
+        };
+        for reference in self.app.list_topic_references(true, Some(topic))? {
+            if reference.keepers.contains(&keeper) {
+                self.app.handle_lost_copy(&reference.encode_key(), keeper)?;
             }
         }
         Ok(())

@@ -60,6 +60,10 @@ impl Routes {
     }
 
     /// Iterates over the connected relays that this node chose.
+    pub(super) fn get_trusted_relay(&self, link: LinkId) -> Option<PeerKey> {
+        *self.relay_links.get(&link)?
+    }
+
     pub(super) fn iter_trusted_relays(&self) -> impl Iterator<Item = PeerKey> {
         self.relay_links.values().flatten().copied()
     }

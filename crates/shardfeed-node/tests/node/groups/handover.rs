@@ -2,11 +2,11 @@
 
 use std::time::Duration;
 
-use rand::SeedableRng;
 use rand::distr::{Alphanumeric, SampleString};
+use rand::{RngExt, SeedableRng};
 use shardfeed_core::SeededRng;
-use shardfeed_node::app::feed::{PageRequest, TimelineQuery};
-use shardfeed_node::app::groups::{GroupState, WaitingFor};
+use shardfeed_node::app::feed::{EntryQuery, PageRequest, TimelineQuery};
+use shardfeed_node::app::groups::{GroupState, MemberRole, WaitingFor};
 use shardfeed_node::testing::NodeIndex;
 use shardfeed_node::{App, Error, Reason};
 
@@ -25,7 +25,15 @@ impl Fixture {
     fn assert_handing_over(&mut self, node: NodeIndex) {
         self.network.run_for(DELIVERY_TIMEOUT);
         assert_ne!(self.count_ciphertexts(node), 0);
-        assert_eq!(self.list_entries(node).len(), 0);
+        let query = EntryQuery {
+            group_id: Some(self.group_id),
+            include_excerpts: true,
+            ..EntryQuery::default()
+        };
+        let page = self.call(node, |app, _| {
+            app.list_entries(&query, &PageRequest::default())
+        });
+        assert_eq!(page.entries.len(), 0);
         assert_eq!(
             self.get_view(node).unwrap().waiting_for,
             Some(WaitingFor::Delivery)
@@ -306,4 +314,74 @@ fn declining_a_second_direct_invitation_keeps_the_first_conversation() {
     assert_eq!(chat.unwrap().group.group_id, first_id);
     fixture.group_id = first_id;
     fixture.wait_for_texts(FOUNDER, &["earlier"]);
+}
+
+/// One member stays. The others write, lose their links, crash, change the mirrors and leave.
+fn run_random_departures(seed: u64) {
+    const RELAYS: [NodeIndex; 2] = [LEFT_RELAY, RIGHT_RELAY];
+    let (mut fixture, mut rng) = (Fixture::new(seed), SeededRng::seed_from_u64(seed));
+    let mut nodes = vec![FOUNDER];
+    nodes.extend((1..4).map(|index| fixture.add_member(RELAYS[index % 2])));
+    let stayer_index = rng.random_range(0..nodes.len());
+    let stayer = nodes[stayer_index];
+    nodes.push(fixture.link_device(nodes[(stayer_index + 1) % 4], LEFT_RELAY));
+    if rng.random() {
+        fixture.add_left_mirror();
+    }
+    fixture.network.run_for(DELIVERY_TIMEOUT);
+    fixture.network.disconnect(stayer, RELAYS[stayer_index % 2]);
+    let mut online = Vec::from_iter(nodes.iter().map(|node| *node != stayer));
+    let mut texts = Vec::new();
+    for step in 0..40 {
+        let index = rng.random_range(0..nodes.len());
+        let (node, relay) = (nodes[index], RELAYS[index % 2]);
+        let view = fixture.get_view(node).unwrap();
+        match rng.random_range(0..10) {
+            0..4 if view.can_post => {
+                texts.push(format!("step {step}"));
+                fixture.send_message(node, &texts[texts.len() - 1]);
+            }
+            4..6 if std::mem::take(&mut online[index]) => fixture.network.disconnect(node, relay),
+            4..6 => {
+                online[index] = true;
+                fixture.network.connect(node, relay);
+            }
+            6 => {
+                let store = fixture.network.crash_node(node);
+                fixture.network.start_node(node, store).unwrap();
+            }
+            7 if view.role == Some(MemberRole::Admin) => {
+                let mirror = RELAYS.get(rng.random_range(0..3));
+                let mirror_ids = Vec::from_iter(mirror.map(|mirror| fixture.get_user_id(*mirror)));
+                fixture.call(node, |app, group_id| app.set_mirrors(group_id, &mirror_ids));
+            }
+            8.. if node != stayer => fixture.call(node, App::leave_group),
+            _ => {}
+        }
+        let delay_ms = 1 << rng.random_range(0..15);
+        fixture.network.run_for(Duration::from_millis(delay_ms));
+    }
+    for (index, &node) in nodes
+        .iter()
+        .enumerate()
+        .filter(|(index, _)| !online[*index])
+    {
+        fixture.network.connect(node, RELAYS[index % 2]);
+    }
+    println!("seed {seed}");
+    fixture.wait_for_texts(stayer, &Vec::from_iter(texts.iter().map(String::as_str)));
+    fixture.network.run_for(DELIVERY_TIMEOUT);
+    for node in nodes.into_iter().chain(RELAYS) {
+        if fixture
+            .get_view(node)
+            .is_some_and(|view| view.role.is_none())
+        {
+            fixture.wait_until_purged(node);
+        }
+    }
+}
+
+#[test]
+fn random_departures_and_mirror_changes_lose_no_message() {
+    (0..20).for_each(run_random_departures);
 }

@@ -9,7 +9,7 @@ use shardfeed_core::{BlobId, GroupId, Topic};
 use shardfeed_store::{BlobArea, ContentEntry};
 
 use super::message::OfferedFile;
-use crate::app::attachments::{EntryAddress, Keeper, LocalCopy, MAX_REPLICA_BYTES, Reference};
+use crate::app::attachments::{EntryAddress, LocalCopy, MAX_REPLICA_BYTES, Reference};
 use crate::{App, Result};
 
 /// It lists the hashes of all data blocks of a file that has several.
@@ -125,6 +125,7 @@ impl SealedFile {
         let stored = app.get_reference(&self.reference.encode_key())?;
         let reference = stored.unwrap_or_else(|| self.reference.clone());
         app.charge_file(reference, Some(self.size))?;
+        app.charge_sealed_copy(self.reference.blob_id)?;
         Ok(true)
     }
 }
@@ -142,17 +143,11 @@ impl FileUpload {
 }
 
 impl App {
-    /// Lists the files that this node keeps for others, and those of its user that no other member
-    /// or mirror keeps. No node keeps another user's file above [`MAX_REPLICA_BYTES`].
+    /// Lists the durable attachments, whoever else confirmed them: that node may be gone. No node
+    /// keeps another user's file above [`MAX_REPLICA_BYTES`].
     pub(super) fn list_handover_files(&self, group_id: GroupId) -> Result<Vec<OfferedFile>> {
         let topic = Some(Topic::Group(group_id));
         let mut references = self.list_topic_references(true, topic)?;
-        references.retain(|reference| {
-            !reference.keepers.iter().any(|keeper| match keeper {
-                Keeper::Member(author) => author.membership.user_id != self.get_user_id(),
-                keeper => matches!(keeper, Keeper::Mirror(_)),
-            })
-        });
         references.extend(self.list_topic_references(false, topic)?);
         let mut files = BTreeMap::new();
         for Reference { entry, blob_id, .. } in references {
