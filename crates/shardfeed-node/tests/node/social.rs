@@ -412,3 +412,40 @@ fn removed_profile_text_is_neither_listed_nor_found() {
         );
     }
 }
+
+#[test]
+fn replies_outlast_an_unfollow_and_return_after_an_unblock() {
+    for (is_followed, is_blocked) in [(true, false), (true, true), (false, true)] {
+        let mut village = Village::new();
+        let (author, post_id, [lan]) = village.create_post(["Lan"]);
+        let lan_id = village.get_user_id(lan);
+        if is_followed {
+            village.call(author, |app| app.follow_user(lan_id, None));
+        }
+        village.reply(lan, post_id, "first");
+        village.settle();
+        if is_blocked {
+            village.call(author, |app| app.block_user(lan_id));
+            village.settle();
+            assert!(village.list_replies(author, post_id).is_empty());
+            village.call(author, |app| app.unblock_user(lan_id));
+            village.settle();
+        } else {
+            village.call(author, |app| app.unfollow_user(lan_id));
+        }
+        assert_eq!(village.list_replies(author, post_id), ["first"]);
+
+        village.publish(lan, POSTS_PURPOSE, json!({"text": "unrelated"}));
+        village.reply(lan, post_id, "second");
+        village.settle();
+        assert_eq!(village.list_replies(author, post_id), ["first", "second"]);
+        let home = village.call(author, |app| {
+            app.list_timeline(&TimelineQuery::default(), &PageRequest::default())
+        });
+        assert!(
+            home.entries
+                .iter()
+                .all(|item| get_text(item) != "unrelated")
+        );
+    }
+}

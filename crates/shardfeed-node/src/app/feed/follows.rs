@@ -56,7 +56,8 @@ impl App {
         self.change_follow(user_id, Some(selection))
     }
 
-    /// Stops following `user_id` and deletes that user's public logs from this device.
+    /// Stops following `user_id` and deletes that user's public logs from this device. A user who
+    /// replied to or liked a post of this user remains a contact.
     pub fn unfollow_user(&mut self, user_id: UserId) -> Result<()> {
         self.change_follow(user_id, None)
     }
@@ -113,6 +114,7 @@ impl App {
             self.remove_contact(user_id)?;
         }
         if was_followed {
+            self.restore_contact(user_id)?;
             self.purge_user(user_id)?;
         } else {
             self.handle_new_follow(user_id)?;

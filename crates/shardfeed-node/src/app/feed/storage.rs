@@ -206,12 +206,13 @@ impl App {
         self.store
             .set_listed(UserList::Blocked, &user_id, is_blocked)?;
         if is_blocked {
-            self.remove_contact(user_id)?;
+            self.block_contact(user_id)?;
             self.update_user_subscription(user_id);
             self.purge_topic(Topic::User(user_id))?;
             self.purge_topic(Topic::Inbox(user_id))?;
         } else {
             self.update_mirror_capacities()?;
+            self.restore_contact(user_id)?;
             self.push_action(Action::RetryRefused);
         }
         self.push_action(Action::Emit(Event::Follows));

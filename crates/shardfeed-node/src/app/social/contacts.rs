@@ -99,6 +99,15 @@ impl Contacts {
         Ok(())
     }
 
+    /// Counts the logs that the contact `user_id` had before [`Self::insert`] toward the total size.
+    pub(super) fn charge_stored_logs(&mut self, store: &mut Store, user_id: UserId) -> Result<()> {
+        if let Some(contact) = self.by_user.get_mut(&user_id) {
+            contact.charged_bytes = contact.measured_bytes;
+            store.put_value(NAMESPACE, &user_id.0, &(user_id, &*contact))?;
+        }
+        Ok(())
+    }
+
     /// Charges the growth of the logs of `user_id`, and returns whether the user is a contact.
     pub(super) fn charge_growth(
         &mut self,

@@ -7,6 +7,7 @@
 mod contacts;
 mod delivery;
 mod directory;
+mod former_follows;
 mod notice;
 mod notifications;
 mod outbox;

@@ -468,7 +468,7 @@ export default {
   undoDeletionHint:
     "This is published again with today’s date. Its earlier replies and likes are no longer attached to it.",
   unfollow: "Unfollow",
-  unfollowHint: "Their posts are deleted from your devices. Following again fetches them anew.",
+  unfollowHint: "Their posts leave your timeline. Their replies to your posts stay.",
   unknownTime: "Unknown time",
   unlinkedHint:
     "Keep this device and your primary device connected. A link code works once and for one hour: if it was used or is older, enter a new one.",

@@ -422,7 +422,7 @@ const messages = {
   undoChangeHint: "你的所有设备都将恢复到这项更改之前的状态。",
   undoDeletionHint: "这条内容将以今天的日期重新发布，原有的回复和点赞不再与它关联。",
   unfollow: "取消关注",
-  unfollowHint: "对方的动态将从你的设备上删除。重新关注后会再次获取。",
+  unfollowHint: "对方的动态将不再出现在你的动态页，对方给你的回复仍会保留。",
   unknownTime: "时间未知",
   unlinkedHint:
     "请让本设备和主设备都保持连接。关联码只能用一次，一小时内有效；如果已用过或已过期，请输入新的。",

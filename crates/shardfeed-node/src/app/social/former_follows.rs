@@ -1,0 +1,90 @@
+//! Keeps the replies and likes of a user who is unfollowed, and fetches them again after an unblock.
+//!
+//! The hints of a followed or blocked user make no contact, and an equal hint does not arrive twice.
+
+use std::ops::ControlFlow;
+
+use shardfeed_core::log::PayloadHeader;
+use shardfeed_core::{Topic, UserId};
+use shardfeed_store::LogKind;
+
+use super::notice::Hint;
+use super::read_reaction;
+use crate::app::feed::{LIKES_PURPOSE, POSTS_PURPOSE};
+use crate::{App, Result};
+
+/// The blocked users whose replies or likes were deleted by the block.
+const BLOCKED_NAMESPACE: &str = "blocked contacts/v1";
+
+impl App {
+    /// Makes `user_id` a contact if that user reacted to a post of this user. It must precede the
+    /// deletion of the logs that are no longer followed.
+    pub(crate) fn restore_contact(&mut self, user_id: UserId) -> Result<()> {
+        if !self.store.is_blocked(&user_id)? && self.has_reacted(user_id)? {
+            self.store.delete_value(BLOCKED_NAMESPACE, &user_id.0)?;
+            self.add_contact(user_id)?;
+            self.social
+                .contacts
+                .charge_stored_logs(&mut self.store, user_id)?;
+            self.review_social_limits()?;
+        }
+        Ok(())
+    }
+
+    /// Removes the contact `user_id` until [`Self::restore_contact`]. It must precede the deletion of
+    /// the blocked user's logs.
+    pub(crate) fn block_contact(&mut self, user_id: UserId) -> Result<()> {
+        if self.has_reacted(user_id)? {
+            self.store.put_value(BLOCKED_NAMESPACE, &user_id.0, &())?;
+        }
+        self.remove_contact(user_id)
+    }
+
+    /// Whether a hint or a stored entry shows a reply or like by `user_id` to a post of this user.
+    fn has_reacted(&mut self, user_id: UserId) -> Result<bool> {
+        if self.config.is_relay {
+            return Ok(false);
+        }
+        let own_id = self.get_user_id();
+        let envelopes = self.store.list_envelopes(&own_id)?;
+        let mut hints = envelopes
+            .iter()
+            .filter_map(|(_, envelope)| Hint::decode(envelope));
+        if hints.any(|hint| hint.author == user_id)
+            || self
+                .store
+                .get_value::<()>(BLOCKED_NAMESPACE, &user_id.0)?
+                .is_some()
+        {
+            return Ok(true);
+        }
+        let mut target_ids = Vec::new();
+        for log in self
+            .store
+            .list_logs_of_kind(&Topic::User(user_id), LogKind::Public)?
+        {
+            let purpose @ Some(POSTS_PURPOSE | LIKES_PURPOSE) = log.scope.as_purpose() else {
+                continue;
+            };
+            self.store.visit_entries(log.key, 1..=u64::MAX, |entry| {
+                if let Ok((_, body)) = PayloadHeader::split_payload(&entry.payload)
+                    && let Ok(content) = serde_json::from_slice(body)
+                    && let Some((_, target_id, _)) = read_reaction(purpose, &content)
+                {
+                    target_ids.push(target_id);
+                }
+                ControlFlow::Continue(())
+            })?;
+        }
+        for target_id in target_ids {
+            if self
+                .social
+                .own_posts
+                .contains(&mut self.store, own_id, &target_id)?
+            {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+}
