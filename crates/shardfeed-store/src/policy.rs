@@ -1,5 +1,6 @@
 //! Which data from peers is stored: the block list, the admission list, quotas and the disk cap.
 
+use std::cell::Cell;
 use std::collections::HashSet;
 
 use shardfeed_core::{DeviceId, Topic, UserId};
@@ -100,6 +101,8 @@ pub(crate) struct BudgetState {
     refusal: Option<Refusal>,
     /// Never iterated, so its order cannot reach behaviour.
     followed_users: HashSet<UserId>,
+    /// Whether the admission list has any user, once that was read.
+    pub(crate) has_admissions: Cell<Option<bool>>,
 }
 
 /// A set of users.
@@ -249,6 +252,32 @@ impl Store {
             .is_some_and(|row| row.is_admitted))
     }
 
+    /// Whether the admission list has any user.
+    pub fn has_admissions(&self) -> Result<bool, StoreError> {
+        if self.budget.has_admissions.get().is_none() {
+            let sql = "SELECT EXISTS (SELECT 1 FROM authors WHERE is_admitted)";
+            self.budget
+                .has_admissions
+                .set(self.database.query_value(sql, [])?);
+        }
+        Ok(self.budget.has_admissions.get() == Some(true))
+    }
+
+    /// Whether other users are admitted and `user_id` is not.
+    pub fn is_unadmitted(&self, user_id: &UserId) -> Result<bool, StoreError> {
+        Ok(self.has_admissions()? && !self.is_admitted(user_id)?)
+    }
+
+    /// Lists the authors with data here for whom [`Store::is_unadmitted`] holds.
+    pub fn list_unadmitted_authors(&self) -> Result<Vec<UserId>, StoreError> {
+        if !self.has_admissions()? {
+            return Ok(Vec::new());
+        }
+        let sql = "SELECT user_id FROM authors WHERE NOT is_admitted AND stored_bytes > 0";
+        self.database
+            .query_rows(sql, [], |row| Ok(UserId(row.get(0)?)))
+    }
+
     /// Adds `user_id` to `list` or removes it.
     pub fn set_listed(
         &mut self,
@@ -257,6 +286,7 @@ impl Store {
         is_listed: bool,
     ) -> Result<(), StoreError> {
         let author_key = self.intern_author(user_id)?;
+        self.budget.has_admissions.take();
         let sql = format!("UPDATE authors SET {} = ? WHERE key = ?", list.get_column());
         self.database
             .execute(&sql, (is_listed, author_key))

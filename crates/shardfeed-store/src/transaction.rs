@@ -196,6 +196,7 @@ impl Store {
         self.last_insertion = None;
         self.topic_without_pending_tombstones = None;
         self.pending_usage.clear();
+        self.budget.has_admissions.take();
         self.may_have_excerpts =
             self.database.query_value("SELECT 1 FROM excerpts", [])? == Some(true);
         self.mirrored_groups.discard_changes();

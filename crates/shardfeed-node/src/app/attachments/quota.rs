@@ -21,6 +21,12 @@ impl App {
         if reference.is_own {
             return Ok(size <= self.get_free_own_bytes());
         }
+        let replica_bytes = self.store.get_blobs().get_area_bytes(BlobArea::Replica);
+        if replica_bytes + size.clamp(MIN_BLOB_BYTES, MAX_REPLICA_BYTES) > self.get_area_limit()
+            && self.is_topic_unadmitted(reference.entry.topic)?
+        {
+            return Ok(false);
+        }
         if let Some(group_id) = reference.entry.get_group_id()
             && self.is_file_mirror(group_id)
         {
@@ -75,9 +81,20 @@ impl App {
     }
 
     /// Brings other users' files back within their limit, which unfinished transfers count against.
+    /// Those of unadmitted users go first, then the least recently used.
     pub(crate) fn evict_replicas(&mut self) -> Result<()> {
         let (blobs, limit) = (self.store.get_blobs().clone(), self.get_area_limit());
         let limit = limit - blobs.get_area_bytes(BlobArea::Partial).min(limit / 2);
+        let is_over_limit = || blobs.get_area_bytes(BlobArea::Replica) > limit;
+        if is_over_limit() {
+            for topic in self.list_unadmitted_topics()? {
+                for reference in self.list_topic_references(false, Some(topic))? {
+                    if reference.kept_bytes > 0 && is_over_limit() {
+                        self.evict_kept_file(reference)?;
+                    }
+                }
+            }
+        }
         for blob_id in blobs.evict_files(BlobArea::Replica, limit, &[])? {
             for reference in self.list_blob_references(blob_id)? {
                 self.charge_file(reference, None)?;

@@ -223,6 +223,31 @@ fn a_file_that_nobody_keeps_is_not_stored_elsewhere_and_is_refused_quickly() {
 }
 
 #[test]
+fn files_of_an_unadmitted_user_displace_none_of_an_admitted_one() {
+    let mut fixture = Fixture::new(13);
+    let stranger = fixture.add_device(LEFT_RELAY, Default::default());
+    let limits = StorageLimits {
+        store_bytes_max: Some(5 * PHOTO_BYTES as u64),
+        ..StorageLimits::default()
+    };
+    let founder_id = fixture.get_user_id(FOUNDER);
+    fixture.call(LEFT_RELAY, |app, _| app.set_storage_limits(limits));
+    fixture.call(LEFT_RELAY, |app, _| app.set_admitted(&[founder_id], true));
+    let mut size = PHOTO_BYTES;
+    let files = [FOUNDER, stranger, stranger, FOUNDER].map(|author| {
+        size += 1;
+        let file = fixture.attach_file(author, Visibility::Public, size);
+        fixture.network.run_for(DELIVERY_TIMEOUT);
+        file
+    });
+    let blobs = fixture.network.get_store(LEFT_RELAY).get_blobs();
+    assert_eq!(
+        files.map(|file| blobs.contains((BlobArea::Replica, file.blob_id))),
+        [true, false, false, true]
+    );
+}
+
+#[test]
 fn a_relay_at_its_budget_keeps_the_newest_files() {
     let mut fixture = Fixture::new(13);
     let limits = StorageLimits {

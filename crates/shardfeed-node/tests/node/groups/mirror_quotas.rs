@@ -256,3 +256,24 @@ fn mirror_is_full_while_its_store_is() {
         fixture.wait_for_value(true, |fixture| fixture.count_ciphertexts(mirror) >= 6);
     });
 }
+
+#[test]
+fn unadmitted_sponsors_share_a_tenth_of_the_budget() {
+    let mut fixture = Fixture::new(7);
+    create_mirrored_group(&mut fixture, &[LEFT_RELAY]);
+    let limits = StorageLimits {
+        store_bytes_max: Some(1_500_000),
+        ..StorageLimits::default()
+    };
+    let [founder_id, other_id] = [FOUNDER, RIGHT_RELAY].map(|node| fixture.get_user_id(node));
+    fixture.call(LEFT_RELAY, |app, _| app.set_storage_limits(limits));
+    fixture.call(LEFT_RELAY, |app, _| app.set_admitted(&[other_id], true));
+    for _ in 0..8 {
+        fixture.network.run_for(Duration::from_secs(10));
+        fixture.send_message(FOUNDER, &"x".repeat(50_000));
+    }
+    wait_for_mirror_state(&mut fixture, LEFT_RELAY, MirrorState::Full);
+    assert!(fixture.count_ciphertexts(LEFT_RELAY) < 5);
+    fixture.call(LEFT_RELAY, |app, _| app.set_admitted(&[founder_id], true));
+    fixture.wait_for_value(true, |fixture| fixture.count_ciphertexts(LEFT_RELAY) >= 8);
+}

@@ -146,7 +146,7 @@ impl App {
         }
         let has_capacity = known.is_some()
             || self.groups.mirrors.quotas.count_groups() < MAX_MIRRORED_GROUPS
-                && self.has_quota_for_group(user_id);
+                && self.has_quota_for_group(user_id)?;
         match self.store.check_admission(&user_id, false)? {
             Some(Refusal::Blocked | Refusal::NotAdmitted) => return Ok(Decision::Refused),
             None if has_capacity => {}
@@ -215,7 +215,7 @@ impl App {
                 ledger.roster.get_user_standing(&sponsor_id),
                 Standing::Active(..)
             )
-            && self.has_quota_for_group(user_id)
+            && self.has_quota_for_group(user_id)?
             && self.store.check_admission(&user_id, false)?.is_none()
         {
             self.set_sponsor(group_id, user_id)?;

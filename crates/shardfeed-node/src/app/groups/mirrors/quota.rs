@@ -18,6 +18,8 @@ const MIN_RESERVE_BYTES: u64 = 512 << 10;
 const EVICTION_DIVISOR: u64 = 32;
 /// Evicted files are taken again while this fraction of the quota is free.
 const SPARE_DIVISOR: u64 = 8;
+/// Messages are never evicted, so those of all unadmitted sponsors get this fraction of the budget.
+const UNADMITTED_DIVISOR: u64 = 10;
 
 /// The groups of one sponsor.
 #[derive(Default)]
@@ -51,6 +53,24 @@ impl Account {
 pub(super) struct Quotas {
     sponsor_ids: BTreeMap<GroupId, UserId>,
     accounts: BTreeMap<UserId, Account>,
+    unadmitted: UnadmittedUsage,
+}
+
+/// The `log_bytes` of each unadmitted sponsor, and their sum.
+#[derive(Default)]
+struct UnadmittedUsage {
+    bytes_by_sponsor: BTreeMap<UserId, u64>,
+    total_bytes: u64,
+}
+
+impl UnadmittedUsage {
+    fn set_bytes(&mut self, sponsor_id: UserId, byte_count: Option<u64>) {
+        self.total_bytes -= self.bytes_by_sponsor.remove(&sponsor_id).unwrap_or(0);
+        if let Some(byte_count) = byte_count {
+            self.bytes_by_sponsor.insert(sponsor_id, byte_count);
+            self.total_bytes += byte_count;
+        }
+    }
 }
 
 impl Quotas {
@@ -139,10 +159,37 @@ impl App {
     }
 
     /// Whether the quota of `user_id` has room for one more group.
-    pub(super) fn has_quota_for_group(&self, user_id: UserId) -> bool {
+    pub(super) fn has_quota_for_group(&self, user_id: UserId) -> Result<bool> {
         let account = self.groups.mirrors.quotas.accounts.get(&user_id);
-        account.map_or(0, |account| account.total.log_bytes) + GROUP_OVERHEAD_BYTES
-            < self.config.mirrors.quota_bytes
+        let log_bytes = account.map_or(0, |account| account.total.log_bytes);
+        Ok(
+            log_bytes + GROUP_OVERHEAD_BYTES < self.config.mirrors.quota_bytes
+                && !(self.is_unadmitted_quota_full() && self.store.is_unadmitted(&user_id)?),
+        )
+    }
+
+    /// Whether the files of `topic` are kept for an unadmitted author or sponsor.
+    pub(in crate::app) fn is_topic_unadmitted(&self, topic: Topic) -> Result<bool> {
+        let user_id = match topic {
+            Topic::User(user_id) => Some(user_id),
+            Topic::Group(group_id) => self.groups.mirrors.quotas.get_sponsor_id(group_id),
+            _ => None,
+        };
+        Ok(user_id.map_or(Ok(false), |user_id| self.store.is_unadmitted(&user_id))?)
+    }
+
+    /// Lists the topics for which [`Self::is_topic_unadmitted`] holds.
+    pub(in crate::app) fn list_unadmitted_topics(&self) -> Result<Vec<Topic>> {
+        let quotas = &self.groups.mirrors.quotas;
+        let sponsor_ids = quotas.unadmitted.bytes_by_sponsor.keys();
+        let accounts = sponsor_ids.filter_map(|sponsor_id| quotas.accounts.get(sponsor_id));
+        let groups = accounts.flat_map(|account| account.sizes.keys().copied().map(Topic::Group));
+        let authors = self
+            .store
+            .list_unadmitted_authors()?
+            .into_iter()
+            .map(Topic::User);
+        Ok(authors.chain(groups).collect())
     }
 
     /// Applies the changes of size in the current transaction.
@@ -247,12 +294,20 @@ impl App {
 
     fn compute_capacity(&self, sponsor_id: UserId, account: &Account) -> Result<GroupCapacity> {
         let (log_bytes, quota_bytes) = (account.total.log_bytes, self.config.mirrors.quota_bytes);
-        if log_bytes < quota_bytes && self.store.check_budget(&sponsor_id)?.is_none() {
+        let (shared_bytes, shared_limit) = match self.store.is_unadmitted(&sponsor_id)? {
+            true => self.get_unadmitted_usage(),
+            false => (0, u64::MAX),
+        };
+        if log_bytes < quota_bytes
+            && shared_bytes < shared_limit
+            && self.store.check_budget(&sponsor_id)?.is_none()
+        {
             return Ok(GroupCapacity::Available);
         }
         let add_reserve = |limit: u64| limit.saturating_add(MIN_RESERVE_BYTES.max(limit / 10));
         let store_bytes_max = self.store.get_policy().get_reserve_end();
         let has_reserve = log_bytes < add_reserve(quota_bytes)
+            && shared_bytes < add_reserve(shared_limit)
             && self.store.get_budget_usage()? < add_reserve(store_bytes_max);
         Ok(if has_reserve {
             GroupCapacity::Reserve
@@ -261,7 +316,30 @@ impl App {
         })
     }
 
+    /// Returns the size of the logs of all unadmitted sponsors, and its limit.
+    fn get_unadmitted_usage(&self) -> (u64, u64) {
+        let limit = self.store.get_policy().store_bytes_max / UNADMITTED_DIVISOR;
+        (self.groups.mirrors.quotas.unadmitted.total_bytes, limit)
+    }
+
+    fn is_unadmitted_quota_full(&self) -> bool {
+        let (byte_count, limit) = self.get_unadmitted_usage();
+        byte_count >= limit
+    }
+
     fn update_capacity(&mut self, sponsor_id: UserId) -> Result<()> {
+        let (was_full, is_unadmitted) = (
+            self.is_unadmitted_quota_full(),
+            self.store.is_unadmitted(&sponsor_id)?,
+        );
+        let quotas = &mut self.groups.mirrors.quotas;
+        let account = quotas.accounts.get(&sponsor_id).filter(|_| is_unadmitted);
+        quotas
+            .unadmitted
+            .set_bytes(sponsor_id, account.map(|account| account.total.log_bytes));
+        if self.is_unadmitted_quota_full() != was_full {
+            return self.update_mirror_capacities();
+        }
         let Some(account) = self.groups.mirrors.quotas.accounts.get(&sponsor_id) else {
             return Ok(());
         };
