@@ -1,0 +1,37 @@
+# The storage budget
+
+## Problem
+
+The budget cut the oldest entries off every log, group logs included. With budgets of 4 to 8 MiB:
+
+- One user's 6 MB of posts deleted 19 of a mirror's 20 undelivered messages.
+- An unadmitted user's profiles, which were exempt, deleted 99 of an admitted member's 100 posts.
+- The remaining ranges hid a fork, and the relay blocked the path to an author who was online.
+- A relay with a full disk could not save a lower budget.
+
+## Options
+
+| Question | Chosen | Others |
+|---|---|---|
+| What is evicted? | A user's public logs, or the inbox. Refusal and forwarding already work by topic. | One unit for both: anyone can fill an inbox, and so make its owner the largest. |
+| How are sizes known? | The author's total is an upper bound, and only the top of a heap is measured. | A column per topic needs a migration that reads every entry. |
+| A small stranger, and a member who fits in no case? | The plan drops each victim that would fit again afterwards. | Strict order deletes a copy for nothing. |
+| A forked log? | Its row and shard stay, without entries. | Deleting the row loses the flag, while the proof's marker still compares equal. |
+| When is a user stored again? | When 125% of the size at the eviction is free. That size grows with each failed attempt. | A timer downloads the same user for ever. |
+| A full disk? | A reserve file, made once less than 1 GiB is free. | Evicting by free space lets another program's log file empty the relay. |
+
+## Wrong guesses
+
+- **A phone can refuse like a relay.** A subscriber forwards nothing, so a follower behind it got no post in 60 s.
+  The phone now subscribes to the root only.
+- **Announcing the refusal is enough to clear `stored_elsewhere`.** The ack of the same step followed it and set 41
+  marks again. A refusal now cancels the pending receipt.
+- **Every neighbour hears of a refusal.** Another relay does only when it offers data. In 2 of 200 simulated runs the
+  restored author was never fetched. The end of a refusal is now advertised.
+- **A relay's new follower should restore an author.** After a restart nearly everyone counts as unfollowed, so this
+  would displace authors at random. Removed without a measurement.
+
+## Open
+
+Without an admission list, many small free identities outlast one large member. An author hears of an eviction only
+from a neighbour.
