@@ -10,6 +10,9 @@ use std::ops::RangeInclusive;
 
 use crate::{DeviceId, Hash, LogId, PeerKey, Subscription, Topic, UserId};
 
+/// One page of a timeline has entries of at most this many logs.
+pub const RECENT_LOG_COUNT: usize = 20;
+
 /// One element of a topic's replicated state. For one `log_id`, a greater `sequence` supersedes a
 /// smaller one.
 ///
@@ -161,6 +164,8 @@ pub struct ExcerptPlan {
     pub mode: ExcerptMode,
     /// How many more logs may get an excerpt, or start before a group's remaining announcements.
     pub recent_log_count: usize,
+    /// Excerpts omit the entries that are ordered before this time, in Unix milliseconds.
+    pub since_ms: u64,
     /// The last excerpt that was sent of each log.
     pub sent: BTreeMap<LogId, RangeInclusive<u64>>,
 }
@@ -170,6 +175,7 @@ impl Default for ExcerptPlan {
         Self {
             mode: ExcerptMode::Disabled,
             recent_log_count: 1,
+            since_ms: 0,
             sent: BTreeMap::new(),
         }
     }
@@ -302,11 +308,6 @@ pub trait Replica {
         requests: Vec<LogRequest>,
         explicit: bool,
     ) -> Result<Export, ReplicaError>;
-
-    /// Whether a log of `topic` has an excerpt that its prefix has not reached.
-    fn has_excerpts(&mut self, _topic: &Topic) -> Result<bool, ReplicaError> {
-        Ok(false)
-    }
 
     /// Returns the time of the log's newest entry in Unix milliseconds, or 0 if it has none.
     fn get_log_activity(&mut self, _topic: &Topic, _log_id: &LogId) -> Result<u64, ReplicaError> {

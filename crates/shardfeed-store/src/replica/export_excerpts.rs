@@ -15,26 +15,34 @@ const EXCERPT_BYTES_MAX: usize = 16 << 10;
 
 impl Store {
     /// Returns the first sequence of the excerpt of `log` for a receiver at `remote_sequence`, or
-    /// `None` if the receiver lacks no more than twice an excerpt.
+    /// `None` if the receiver lacks no more than twice an excerpt and can take that at once.
     fn select_excerpt(
         &self,
         log: &LogRow,
         remote_sequence: u64,
+        since_ms: u64,
     ) -> Result<Option<u64>, StoreError> {
         let (mut first_sequence, mut payload_bytes, mut is_long) = (log.head.sequence, 0, false);
         self.database.visit_rows(
-            "SELECT sequence, length(payload) FROM entries
+            "SELECT sequence, length(payload), order_ms FROM entries
              WHERE log = ? AND sequence > ? AND sequence <= ? ORDER BY sequence DESC",
             (log.key.0, remote_sequence, log.head.sequence),
             |row| {
                 let sequence: u64 = row.get(0)?;
                 let entry_count = log.head.sequence - sequence + 1;
                 payload_bytes += row.get::<_, usize>(1)?;
-                if entry_count <= EXCERPT_ENTRY_COUNT_MAX && payload_bytes <= EXCERPT_BYTES_MAX {
+                let is_old = row
+                    .get::<_, Option<u64>>(2)?
+                    .is_some_and(|order_ms| order_ms < since_ms);
+                if !is_old
+                    && entry_count <= EXCERPT_ENTRY_COUNT_MAX
+                    && payload_bytes <= EXCERPT_BYTES_MAX
+                {
                     first_sequence = sequence;
                 }
                 is_long = entry_count > 2 * EXCERPT_ENTRY_COUNT_MAX
-                    || payload_bytes > 2 * EXCERPT_BYTES_MAX;
+                    || payload_bytes > 2 * EXCERPT_BYTES_MAX
+                    || is_old && remote_sequence == 0;
                 Ok(match is_long {
                     true => ControlFlow::Break(()),
                     false => ControlFlow::Continue(()),
@@ -125,7 +133,8 @@ impl Exporter<'_> {
         log: &LogRow,
         remote_sequence: u64,
     ) -> Result<Option<Progress>, StoreError> {
-        let Some(start) = self.store.select_excerpt(log, remote_sequence)? else {
+        let since_ms = self.export.excerpts.since_ms;
+        let Some(start) = self.store.select_excerpt(log, remote_sequence, since_ms)? else {
             return Ok(None);
         };
         let (first, mut last) = (self.export.excerpts.sent.get(&log.head.log_id))

@@ -4,7 +4,7 @@ use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 
 use shardfeed_core::crypto::compute_hash;
-use shardfeed_core::replica::{Export, LogRequest};
+use shardfeed_core::replica::{ExcerptPlan, Export, LogRequest, RECENT_LOG_COUNT};
 use shardfeed_core::tree::compute_root_id;
 use shardfeed_core::{DeviceId, Hash, LogId, Subscription, Topic, UserId};
 
@@ -97,6 +97,11 @@ impl Store {
                 base_logs.insert(*author, devices.into_iter().take(MAX_BASE_LOGS).collect());
             }
         }
+        // The newest entries of that many logs fill a page, so no older entry is on it.
+        let since_ms = (planned.iter())
+            .filter(|((stage, ..), _)| *stage == Stage::Content)
+            .nth(RECENT_LOG_COUNT - 1)
+            .map_or(0, |((_, Reverse(activity_ms), _), _)| *activity_ms);
         Ok(Export {
             subscription: subscription.clone(),
             pending: planned.into_iter().map(|(_, request)| request).collect(),
@@ -105,7 +110,10 @@ impl Store {
             is_for_full_mirror: false,
             known_certificates,
             base_logs,
-            excerpts: Default::default(),
+            excerpts: ExcerptPlan {
+                since_ms,
+                ..ExcerptPlan::default()
+            },
         })
     }
 

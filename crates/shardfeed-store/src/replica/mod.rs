@@ -182,10 +182,6 @@ impl Replica for Store {
         Ok(self.plan_export(subscription, requests, explicit)?)
     }
 
-    fn has_excerpts(&mut self, topic: &Topic) -> Result<bool, ReplicaError> {
-        Ok(self.read_excerpt_activity(topic)?.is_some())
-    }
-
     fn export_batch(
         &mut self,
         export: &mut Export,

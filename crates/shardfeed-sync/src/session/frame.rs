@@ -7,11 +7,11 @@ use serde::{Deserialize, Serialize};
 use shardfeed_core::codec::{
     DecodeError, Reader, decode_value, encode_value, write_bytes, write_varint,
 };
-use shardfeed_core::replica::RefusalReason;
+use shardfeed_core::replica::{RECENT_LOG_COUNT, RefusalReason};
 use shardfeed_core::{Topic, UserId};
 
 use super::fragment::BatchPrefix;
-use super::recency::{RECENT_LOG_COUNT, RecencyLimit};
+use super::recency::RecencyLimit;
 use super::table::{Answer, Offer, SlotId};
 use crate::ByteCause;
 use crate::MAX_MESSAGE_BYTES;

@@ -55,6 +55,8 @@ pub(super) struct NodeState {
     pub(super) first_fetch_allowed_at: Instant,
     pub(super) response_cache: ResponseCache,
     pub(super) refusals: LocalRefusals,
+    /// The incomplete topics whose excerpts were requested by a pull that made progress.
+    pub(super) excerpted_topics: BTreeSet<Topic>,
     /// The fragments of interrupted pulls.
     pub(super) partial_batches: LruCache<Topic, PartialBatch>,
     /// The arrival position up to which sessions have been told of changes.
@@ -86,6 +88,7 @@ impl NodeState {
             first_fetch_allowed_at: Instant::ZERO,
             response_cache: ResponseCache::default(),
             refusals: LocalRefusals::default(),
+            excerpted_topics: BTreeSet::new(),
             partial_batches: LruCache::new(MAX_PARTIAL_BATCHES),
             committed_position: 0,
             live_topics: BTreeSet::new(),

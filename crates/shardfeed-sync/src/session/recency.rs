@@ -9,14 +9,12 @@ use std::collections::{BTreeMap, BinaryHeap};
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use shardfeed_core::replica::{Export, Replica};
+use shardfeed_core::replica::{Export, RECENT_LOG_COUNT, Replica};
 use shardfeed_core::{Instant, Selection, Subscription, Topic};
 
 use super::node::NodeState;
 use super::{Result, SessionId};
 
-/// One page of a timeline has entries of at most this many logs.
-pub(super) const RECENT_LOG_COUNT: usize = 20;
 /// The logs that a new device pulls first. The margin is for entries that are written meanwhile or not shown.
 const FIRST_LOG_COUNT: usize = 30;
 /// A device with fewer empty topics fetches them in the ordinary way.
@@ -52,6 +50,7 @@ impl RecencyLimit {
         export
             .pending
             .truncate(if self.is_survey { 0 } else { retained_count });
+        export.excerpts.since_ms = export.excerpts.since_ms.max(self.since_ms);
         Ok(times)
     }
 }

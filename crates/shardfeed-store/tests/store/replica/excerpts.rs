@@ -76,7 +76,7 @@ fn excerpt_comes_first_and_joins_the_prefix_of_an_interrupted_transfer() {
             import_batches(&mut phone, &subscription, batch);
         }
         assert!(are_synced(&mut phone, &mut author.store, &subscription));
-        assert!(!phone.has_excerpts(&subscription.topic).unwrap());
+        assert!(!phone.lacks_history(&EntryFilter::default(), 0).unwrap());
         phone.check_integrity().unwrap();
         let mut relay = create_store();
         pull_compact(&mut relay, &mut phone, &subscription);
@@ -124,7 +124,7 @@ fn excerpt_is_neither_served_nor_counted_and_a_shorter_prefix_still_arrives() {
     phone.remove_unselected(&subscription.topic, None).unwrap();
     finish_maintenance(&mut phone);
     assert_eq!(phone.count_topic_entries(&subscription.topic).unwrap(), 0);
-    assert!(!phone.has_excerpts(&subscription.topic).unwrap());
+    assert!(!phone.lacks_history(&EntryFilter::default(), 0).unwrap());
     phone.check_integrity().unwrap();
 }
 

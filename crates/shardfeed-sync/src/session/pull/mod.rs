@@ -358,6 +358,7 @@ impl Session {
 
     /// Ends a pull because the local digest equals the peer's latest.
     fn complete_pull(&mut self, node: &mut NodeState, replica: &dyn Replica, shared: &SharedTopic) {
+        node.excerpted_topics.remove(&shared.subscription.topic);
         let topic = shared.subscription.topic;
         self.remove_pull(node, shared);
         self.pulls.clear_declined(&topic);

@@ -26,6 +26,7 @@ pub(super) struct ActivePull {
     pub(super) byte_count: usize,
     pub(super) recency: Option<RecencyLimit>,
     is_exact: bool,
+    include_excerpts: bool,
     /// `None` while the pull rests on the cursor.
     requester: Option<Requester>,
     /// The advertised digest that the pull answers.
@@ -126,24 +127,24 @@ impl Session {
         let (active, pull) = self.pulls.get_active(shared)?;
         active.has_refused_records |= !refusals.is_empty();
         active.omitted_author_count = refusals.len();
+        let is_interactive = pull.class == PullClass::Interactive;
         // A subscription to some purposes may end before the prefix is complete.
-        let is_urgent = matches!(shared.subscription.selection, Selection::Purposes(_))
-            || active.recency.is_some()
-            || is_distant && pull.class == PullClass::Interactive;
-        let include_excerpts = !node.config.is_relay
-            && !active.is_exact
-            && (is_urgent || is_distant && matches!(basis, PullBasis::Summary(_)))
-            // A link that fails often would otherwise carry the same excerpts and nothing else.
-            && (is_urgent && prefix.is_none() || !replica.has_excerpts(&topic)?);
+        let is_prefix_delayed = matches!(shared.subscription.selection, Selection::Purposes(_))
+            || is_distant && (is_interactive || matches!(basis, PullBasis::Summary(_)));
+        // A link that fails often must not carry the same excerpts and nothing else.
+        let is_repeated =
+            node.excerpted_topics.contains(&topic) && (prefix.is_some() || !is_interactive);
+        active.include_excerpts = active.recency.is_some()
+            || is_prefix_delayed && !is_repeated && !active.is_exact && !node.config.is_relay;
         let request = PullRequest {
-            include_excerpts,
+            include_excerpts: active.include_excerpts,
             digest_hint: active.expected_digest as u8,
             has_read_key: replica.has_read_key(&topic),
             options: PullOptions {
                 refusals,
                 prefix,
                 recency: active.recency,
-                is_interactive: pull.class == PullClass::Interactive,
+                is_interactive,
             },
             basis,
         };
@@ -364,6 +365,9 @@ impl Session {
         }
         if outcome.stored_count > 0 {
             active.unproductive_head_count = 0;
+            if active.include_excerpts && active.recency.is_none() {
+                node.excerpted_topics.insert(shared.subscription.topic);
+            }
             // Only the new share of the batch counts, so repeating old records is not progress.
             let record_count = outcome.stored_count
                 + outcome.duplicate_count

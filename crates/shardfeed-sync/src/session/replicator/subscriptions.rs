@@ -52,6 +52,7 @@ impl Replicator {
                 }
             });
         }
+        self.node.excerpted_topics.remove(topic);
         if let Some(LocalTopic {
             subscription,
             key: Some(key),

@@ -6,7 +6,7 @@ use std::collections::{BTreeMap, VecDeque};
 
 use shardfeed_core::Topic;
 use shardfeed_core::replica::{
-    ExcerptMode, Export, Head, HeadChange, LogRequest, Replica, TopicChange,
+    ExcerptMode, Export, Head, HeadChange, LogRequest, RECENT_LOG_COUNT, Replica, TopicChange,
 };
 use shardfeed_core::tree::compute_root_id;
 
@@ -16,7 +16,7 @@ use super::limits::{
     MAX_BUFFERED_SYMBOLS, MAX_CONCURRENT_PULLS, MAX_CONCURRENT_RELAY_PULLS, check_limit,
 };
 use super::node::NodeState;
-use super::recency::{RECENT_LOG_COUNT, has_timeline_entries};
+use super::recency::has_timeline_entries;
 use super::response_cache::ResponseKey;
 use super::state::{Session, SessionKind, SharedTopic};
 use super::{Result, SessionError};
