@@ -1,8 +1,9 @@
-/** A device that runs inside Chromium, with a profile directory that outlives the process. */
+/** A device that runs inside a browser, with a profile directory that outlives the process. */
 
 import { once } from "node:events";
+import { mkdir } from "node:fs/promises";
 import { connect, createServer } from "node:net";
-import { chromium, expect } from "@playwright/test";
+import { chromium, expect, firefox } from "@playwright/test";
 import config from "../playwright.config.js";
 
 /** @typedef {import("@playwright/test").Page} Page */
@@ -123,7 +124,9 @@ export class BrowserDevice {
   /** @param {import("@playwright/test").BrowserContextOptions & {args?: string[]}} options */
   async launchBrowser({ args = [], ...options } = {}) {
     const launchOptions = config.use?.launchOptions;
-    this.context = await chromium.launchPersistentContext(this.profileDirectory, {
+    await mkdir(this.profileDirectory, { recursive: true });
+    const browserType = config.use?.browserName === "firefox" ? firefox : chromium;
+    this.context = await browserType.launchPersistentContext(this.profileDirectory, {
       ...launchOptions,
       args: [...(launchOptions?.args ?? []), ...args],
       baseURL: this.url,

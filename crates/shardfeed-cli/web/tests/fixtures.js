@@ -13,7 +13,7 @@ export { expect };
 
 /** @typedef {import("@playwright/test").Page} Page */
 
-const EXECUTABLE =
+export const EXECUTABLE =
   process.env.SHARDFEED ?? join(import.meta.dirname, "../../../../target/debug/shardfeed");
 export const PHONE_VIEWPORT = { width: 390, height: 780 };
 

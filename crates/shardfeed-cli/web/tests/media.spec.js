@@ -29,7 +29,9 @@ async function createPhoto(page) {
   };
 }
 
-test("a photo is resized, and its original travels only on request", async ({ cluster }) => {
+test("a photo is resized, and its original travels only on request", { tag: "@chromium" }, async ({
+  cluster,
+}) => {
   const author = await cluster.startMember("Mei");
   const reader = await cluster.startMember("Lan", author);
   await reader.followUser(author);
@@ -55,7 +57,7 @@ test("a photo is resized, and its original travels only on request", async ({ cl
   ).toBeGreaterThan(3e6);
 });
 
-test("a voice note is recorded and played", async ({ cluster }) => {
+test("a voice note is recorded and played", { tag: "@chromium" }, async ({ cluster }) => {
   const meiNode = await cluster.startMember("Mei");
   const lanNode = await cluster.startMember("Lan", meiNode);
   const groupId = await meiNode.createGroup("Market", lanNode);
@@ -97,7 +99,9 @@ test("a picture appears as soon as its holder is back", async ({ cluster }) => {
   await expect(lan.getByAltText("hills.png")).toHaveJSProperty("naturalWidth", 720);
 });
 
-test("seven tabs and five slow downloads leave posting possible", async ({ cluster }) => {
+test("seven tabs and five slow downloads leave posting possible", { tag: "@chromium" }, async ({
+  cluster,
+}) => {
   const author = await cluster.startNode("--max-upload-kbit-s=200");
   const reader = await cluster.startMember("Lan", author);
   await reader.followUser(author);
@@ -197,9 +201,9 @@ test("a long screenshot keeps its width, and an animation its frames", async ({ 
   });
 });
 
-test("a file that no relay keeps has a warning, and unplayable audio a download", async ({
-  cluster,
-}) => {
+test("a file that no relay keeps has a warning, and unplayable audio a download", {
+  tag: "@chromium",
+}, async ({ cluster }) => {
   const page = await cluster.openApp(await cluster.startMember("Mei"));
   await page
     .locator("input[type=file]")

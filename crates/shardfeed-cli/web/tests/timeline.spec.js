@@ -18,7 +18,7 @@ test("a one-sided follow by QR code delivers posts, replies, likes and deletions
 
   await followLinks(mei, "Settings");
   await clickButton(mei, "Share link");
-  const buffer = await mei.locator(".qr-code[src]").screenshot();
+  const buffer = await mei.locator(".qr-code[src]").screenshot({ caret: "initial" });
   await followLinks(lan, "People");
   await lan
     .locator("input[accept]")
@@ -108,7 +108,7 @@ test("the timeline keeps the reader's position across a thread and arriving post
 
   await post.getByRole("link", { name: "Replies" }).click();
   await expect(page.getByRole("article")).toHaveCount(1);
-  await page.goBack();
+  await page.evaluate(() => history.back());
   await expect.poll(measureTop).toBe(top);
   await author.publishTexts({ purpose: "posts" }, createTexts("Newer", 100));
   await expect(page.getByText("Newer 0.")).toBeAttached();
