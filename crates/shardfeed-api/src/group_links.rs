@@ -1,7 +1,7 @@
 //! Group links and the requests to join that they lead to.
 
 use axum::extract::State;
-use serde::Serialize;
+use serde::{Deserialize, Serialize};
 use shardfeed_core::{GroupId, UserId};
 use shardfeed_node::Node;
 use shardfeed_node::app::feed::PageRequest;
@@ -15,6 +15,7 @@ pub(super) fn create_router() -> ApiRouter {
     ApiRouter::new()
         .routes(routes!(create_group_link, reset_group_links))
         .routes(routes!(list_join_requests))
+        .routes(routes!(admit_requesters))
         .routes(routes!(dismiss_join_request))
 }
 
@@ -30,7 +31,14 @@ struct RequesterList {
     next: Option<String>,
 }
 
-/// Get a code with which anyone can ask this user for an invitation.
+#[derive(Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+struct RequesterIds {
+    #[schema(value_type = Vec<String>)]
+    user_ids: Vec<UserId>,
+}
+
+/// Get a code with which anyone can ask to join.
 #[utoipa::path(post, path = "/v1/groups/{group_id}/link", tag = "groups",
     params(("group_id" = String, Path)),
     responses((status = OK, body = GroupLinkResponse)))]
@@ -55,7 +63,7 @@ async fn reset_group_links(
     Ok(Json(Empty {}))
 }
 
-/// List the users who asked to join through this user's link.
+/// List the users who asked to join through the link of any admin or of this user.
 ///
 /// Inviting one grants the request.
 #[utoipa::path(get, path = "/v1/groups/{group_id}/requests", tag = "groups",
@@ -71,7 +79,22 @@ async fn list_join_requests(
     Ok(Json(RequesterList { requests, next }))
 }
 
-/// Dismiss a request to join. The user is not told.
+/// Invite several users who asked to join.
+///
+/// The response lists those whose request was still open. The others are not invited.
+#[utoipa::path(post, path = "/v1/groups/{group_id}/requests/admit", tag = "groups",
+    params(("group_id" = String, Path)), request_body = RequesterIds,
+    responses((status = OK, body = RequesterIds)))]
+async fn admit_requesters(
+    State(node): State<Node>,
+    Path(group_id): Path<GroupId>,
+    Json(request): Json<RequesterIds>,
+) -> ApiResult<RequesterIds> {
+    let user_ids = node.admit_requesters(group_id, request.user_ids).await?;
+    Ok(Json(RequesterIds { user_ids }))
+}
+
+/// Decline a request to join. The user is told.
 #[utoipa::path(delete, path = "/v1/groups/{group_id}/requests/{user_id}", tag = "groups",
     params(("group_id" = String, Path), ("user_id" = String, Path)),
     responses((status = OK, body = Empty)))]

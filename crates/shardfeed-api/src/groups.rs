@@ -27,6 +27,7 @@ pub(super) fn create_router() -> ApiRouter {
         .routes(routes!(list_members, invite_member))
         .routes(routes!(exclude_member))
         .routes(routes!(appoint_admin, demote_admin))
+        .routes(routes!(add_poster, remove_poster))
         .routes(routes!(add_mirror, set_mirrors))
         .routes(routes!(get_default_mirrors, set_default_mirrors))
 }
@@ -339,5 +340,29 @@ async fn demote_admin(
     Path((group_id, user_id)): Path<(GroupId, UserId)>,
 ) -> ApiResult<Empty> {
     node.demote_admin(group_id, user_id).await?;
+    Ok(Json(Empty {}))
+}
+
+/// Let a member, such as a bot, write although only admins may.
+#[utoipa::path(put, path = "/v1/groups/{group_id}/posters/{user_id}", tag = "groups",
+    params(("group_id" = String, Path), ("user_id" = String, Path)),
+    responses((status = OK, body = Empty)))]
+async fn add_poster(
+    State(node): State<Node>,
+    Path((group_id, user_id)): Path<(GroupId, UserId)>,
+) -> ApiResult<Empty> {
+    node.set_poster(group_id, user_id, true).await?;
+    Ok(Json(Empty {}))
+}
+
+/// End a member's right to write although only admins may.
+#[utoipa::path(delete, path = "/v1/groups/{group_id}/posters/{user_id}", tag = "groups",
+    params(("group_id" = String, Path), ("user_id" = String, Path)),
+    responses((status = OK, body = Empty)))]
+async fn remove_poster(
+    State(node): State<Node>,
+    Path((group_id, user_id)): Path<(GroupId, UserId)>,
+) -> ApiResult<Empty> {
+    node.set_poster(group_id, user_id, false).await?;
     Ok(Json(Empty {}))
 }

@@ -4,8 +4,8 @@ use shardfeed_core::{GroupId, Hash, UserId};
 use shardfeed_node::app::feed::TimelineEntry;
 use shardfeed_node::app::groups::{
     Chat, DefaultMirrors, GroupEvent, GroupEventKind, GroupState, GroupUpdate, GroupView,
-    HiddenMessages, MemberRole, MemberView, MirrorState, NewGroup, PartnerState, Requester,
-    UndecidedKind, UndecidedMember, WaitingFor,
+    HiddenMessages, MemberRole, MemberView, MirrorState, NewGroup, PartnerState, RefusalReason,
+    Requester, UndecidedKind, UndecidedMember, WaitingFor,
 };
 
 use crate::{error::Result, node::Node, scalars::Count};
@@ -51,6 +51,12 @@ enum MirrorState {
 }
 
 #[uniffi::remote(Enum)]
+enum RefusalReason {
+    Declined,
+    LinkInvalid,
+}
+
+#[uniffi::remote(Enum)]
 enum WaitingFor {
     Admission,
     Key,
@@ -79,6 +85,7 @@ struct GroupView {
     only_admins_post: bool,
     can_post: bool,
     partner_state: Option<PartnerState>,
+    refusal: Option<RefusalReason>,
 }
 
 #[uniffi::remote(Record)]
@@ -88,6 +95,7 @@ struct MemberView {
     mirror_state: Option<MirrorState>,
     name: Option<String>,
     is_invited: bool,
+    is_poster: bool,
 }
 
 #[uniffi::remote(Record)]
@@ -131,6 +139,7 @@ struct Chat {
     last_activity_ms: u64,
     unread_count: u64,
     first_unread_entry_id: Option<Hash>,
+    request_count: Count,
 }
 
 #[uniffi::remote(Enum)]
@@ -347,5 +356,19 @@ impl Node {
     /// Dismisses a request to join.
     async fn dismiss_join_request(&self, group_id: GroupId, user_id: UserId) -> Result<()> {
         Ok(self.0.dismiss_join_request(group_id, user_id).await?)
+    }
+
+    /// Invites those of `user_ids` whose request to join is open, and returns them.
+    async fn admit_requesters(
+        &self,
+        group_id: GroupId,
+        user_ids: Vec<UserId>,
+    ) -> Result<Vec<UserId>> {
+        Ok(self.0.admit_requesters(group_id, user_ids).await?)
+    }
+
+    /// Sets whether a member may write although only admins may.
+    async fn set_poster(&self, group_id: GroupId, user_id: UserId, is_poster: bool) -> Result<()> {
+        Ok(self.0.set_poster(group_id, user_id, is_poster).await?)
     }
 }

@@ -60,13 +60,22 @@ pub(super) enum Command {
     Link { group_id: GroupId },
     /// Make every member's links useless
     ResetLinks { group_id: GroupId },
-    /// List the users who asked to join through your link; invite or dismiss each
+    /// List the users who asked to join through a link; admit or dismiss each
     Requests {
         group_id: GroupId,
         #[command(flatten)]
         page: PageArguments,
     },
-    /// Dismiss a request to join
+    /// Invite users who asked to join
+    Admit {
+        group_id: GroupId,
+        #[arg(required_unless_present = "all")]
+        user_ids: Vec<UserId>,
+        /// Invite everyone whose request is open
+        #[arg(long, conflicts_with = "user_ids")]
+        all: bool,
+    },
+    /// Decline a request to join
     Dismiss(Membership),
     /// Decline an invitation, and delete any messages from an earlier membership of that group
     Decline { group_id: GroupId },
@@ -80,6 +89,10 @@ pub(super) enum Command {
     AddAdmin(Membership),
     /// Make yourself, or a junior admin, an ordinary member
     RemoveAdmin(Membership),
+    /// Let a member, such as a bot, write although only admins may
+    AddPoster(Membership),
+    /// End a member's right to write although only admins may
+    RemovePoster(Membership),
     /// Rename a group, or set who may post
     Update {
         group_id: GroupId,
@@ -259,6 +272,36 @@ pub(super) fn run_command(context: &Context, command: Command) -> Result<()> {
         Command::Requests { group_id, page } => {
             let path = format!("/v1/groups/{group_id}/requests");
             context.print_table(&path, page, "requests", &["user_id", "name"])
+        }
+        Command::Admit {
+            group_id,
+            user_ids,
+            all,
+        } => {
+            let path = format!("/v1/groups/{group_id}/requests");
+            let user_ids = if all {
+                let requests = client.list_all(&path, "requests")?;
+                requests
+                    .iter()
+                    .map(|request| request["user_id"].clone())
+                    .collect()
+            } else {
+                json!(user_ids)
+            };
+            let response = client.post(&format!("{path}/admit"), &json!({"user_ids": user_ids}))?;
+            let count = response["user_ids"].as_array().map_or(0, Vec::len);
+            context.print_response(&response, &format!("Admitted users: {count}"))
+        }
+        Command::AddPoster(Membership { group_id, user_id }) => {
+            let response = client.put(
+                &format!("/v1/groups/{group_id}/posters/{user_id}"),
+                &json!({}),
+            )?;
+            context.print_response(&response, &format!("{user_id} may write"))
+        }
+        Command::RemovePoster(Membership { group_id, user_id }) => {
+            let response = client.delete(&format!("/v1/groups/{group_id}/posters/{user_id}"))?;
+            context.print_response(&response, &format!("{user_id} is no longer a poster"))
         }
         Command::Dismiss(Membership { group_id, user_id }) => {
             let response = client.delete(&format!("/v1/groups/{group_id}/requests/{user_id}"))?;

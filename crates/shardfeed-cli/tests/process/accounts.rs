@@ -82,6 +82,24 @@ fn an_export_holds_posts_chats_and_files_as_plain_pages() {
         "/v1/entries",
         json!({"group_id": group_id, "content": {"attachments": attachments}}),
     );
+    let blob = member.post(&format!("/v1/blobs?group_id={group_id}"), json!("received"));
+    let attachments = json!([{"blob_id": blob["blob_id"], "name": "b.txt"}]);
+    member.post(
+        "/v1/entries",
+        json!({"group_id": group_id, "content": {"text": "file", "attachments": attachments}}),
+    );
+    wait_until("the attachment's message arrives", || {
+        node.list_all(&format!("/v1/entries?group_id={group_id}"), "entries")
+            .len()
+            == 3
+    });
+    let copy_path = node.data_directory().join("copy");
+    node.run_text_command(&[
+        "blob",
+        "get",
+        blob["blob_id"].as_str().unwrap(),
+        copy_path.to_str().unwrap(),
+    ]);
     let posts = (0..150)
         .map(|index| json!({"purpose": "posts", "content": {"text": format!("post {index}.")}}));
     node.post(
@@ -102,8 +120,14 @@ fn an_export_holds_posts_chats_and_files_as_plain_pages() {
     let chat_name = format!("chat_茶农__b__{}.html", &group_id[..8]);
     assert_eq!(
         Vec::from_iter(files.keys()),
-        [&chat_name, "files/1-..__a_.txt", "posts.html"]
+        [
+            &chat_name,
+            "files/1-..__a_.txt",
+            "files/2-b.txt",
+            "posts.html"
+        ]
     );
+    assert_eq!(files["files/2-b.txt"], "\"received\"");
     assert_eq!(files["files/1-..__a_.txt"], "\"content\"");
     assert!(files[&chat_name].contains("&lt;script&gt;你好"));
     assert!(files[&chat_name].contains("href=\"files/1-..__a_.txt\""));

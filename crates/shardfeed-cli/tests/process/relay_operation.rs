@@ -221,3 +221,11 @@ fn a_device_without_its_relay_is_told_how_to_add_the_one_that_dialled_it() {
     member.run_json_command(&["peer", "add", &address]);
     relay.wait_for_texts("purpose=posts", &["hello"]);
 }
+
+#[test]
+fn doctor_reports_a_web_url_without_the_app() {
+    let relay = TestNode::start_relay(&[]);
+    let config = "relay = true\nweb_url = \"https://localhost\"\n";
+    fs::write(relay.data_directory().join("config.toml"), config).unwrap();
+    assert!(!wait_for_finding(&relay, "browser_app_missing"));
+}

@@ -306,3 +306,43 @@ test("events are in order, and messages seen just before leaving are read", asyn
   });
   await expect.poll(() => lanNode.callApi("GET", "/v1/unread")).toMatchObject({ groups: [] });
 });
+
+test("another admin declines one request, admits the rest and lets a bot write", async ({
+  cluster,
+}) => {
+  const relay = await cluster.startNode("--relay");
+  const [issuer, ...requesters] = await Promise.all(
+    [0, 1, 2, 3].map(() => cluster.startNode("--peer", relay.endpoint.listen)),
+  );
+  const adminNode = await cluster.startMember("Lan", relay);
+  const groupId = await issuer.createGroup("Notices", adminNode);
+  const path = `/v1/groups/${groupId}`;
+  const { code } = await issuer.callApi("POST", `${path}/link`);
+  await issuer.callApi("PATCH", path, { only_admins_post: true });
+  await issuer.callApi("PUT", `${path}/admins/${adminNode.userId}`);
+  await expect.poll(() => adminNode.callApi("GET", path)).toMatchObject({ role: "admin" });
+  await issuer.stop();
+  for (const [index, node] of requesters.entries()) {
+    await node.publishEntry("profile", { name: ["Stranger", "Bot", "Yu"][index] });
+    await node.callApi("POST", "/v1/groups/join", { invite_code: code });
+  }
+  const [admin, stranger] = [
+    await cluster.openApp(adminNode),
+    await cluster.openApp(requesters[0]),
+  ];
+  await expect(admin.locator("nav .badge")).toHaveText("3");
+  await followLinks(admin, "Chats", "Requests: 3", "View");
+  await clickButton(admin.locator(".card", { hasText: "Stranger" }), "Decline");
+  await completeDialog(admin);
+  await admin.screenshot({ path: "test-results/screenshots/requests.png", caret: "initial" });
+  await followLinks(stranger, "Chats", "was declined");
+  await submitDialog(stranger, "Delete chat");
+  await expect(stranger.getByText("No chats yet")).toBeVisible();
+
+  await submitDialog(admin, "Admit all (2)");
+  await runMenuCommand(admin.locator(".item", { hasText: "Bot" }), "Allow to write");
+  for (const [index, node] of requesters.slice(1).entries())
+    await expect
+      .poll(() => node.callApi("GET", path))
+      .toMatchObject({ state: "member", role: "member", can_post: index === 0 });
+});

@@ -4,7 +4,9 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 
-use crate::crypto::{CryptoError, TAG_BYTES, open_deterministic, open_stored, seal_deterministic};
+use crate::crypto::{
+    CryptoError, DecryptionKey, TAG_BYTES, open_deterministic, open_stored, seal_deterministic,
+};
 use crate::{Hash, Secret, SeededRng, UserId};
 
 /// The length of the epoch id prefix that starts a sealed message.
@@ -101,6 +103,15 @@ impl EpochKey {
             self.derive_read_key()?
                 .derive_secret("private shards sync key", &[]),
         )
+    }
+
+    /// Derives the key that opens the requests to join through the epoch's group links. Returns `None`
+    /// for a sync-only key.
+    pub fn derive_request_key(&self) -> Option<DecryptionKey> {
+        let secret = self
+            .derive_read_key()?
+            .derive_secret("join request key", &[]);
+        Some(DecryptionKey::from_secret(&secret))
     }
 
     fn derive_read_key(&self) -> Option<Secret> {

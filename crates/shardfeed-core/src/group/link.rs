@@ -11,23 +11,27 @@ use crate::{GroupId, Hash, SeededRng, UserId};
 
 const CODE_PREFIX: &str = "sfjoin1";
 const REQUEST_TAG: u8 = 0x40;
+const REFUSAL_TAG: u8 = 0x41;
 /// A request is padded like an invitation, so that a relay sees no name's length.
 const PADDING_BLOCK_BYTES: usize = 1024;
 
 /// Proves that its holder has seen a link.
 pub type LinkToken = [u8; 16];
 
-/// Names a group and a member who may invite. It holds no key of the group.
+/// Names a group and a member who may invite. It holds no secret of the group.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct GroupLink {
     /// The group.
     pub group_id: GroupId,
-    /// The member who gets the requests.
+    /// The member whose inbox gets the requests.
     pub issuer: UserId,
     /// The result of [`Self::derive_token`].
     pub token: LinkToken,
     /// The group's name when the link was made. It is not signed.
     pub name: String,
+    /// Lets every admin open the requests. The code has it after the other fields, if at all.
+    #[serde(skip)]
+    pub request_key: Option<EncryptionKey>,
 }
 
 impl GroupLink {
@@ -46,12 +50,21 @@ impl GroupLink {
 
     /// Encodes the link in lower-case letters and digits.
     pub fn encode_code(&self) -> String {
-        encode_code(CODE_PREFIX, encode_value(self))
+        let mut bytes = encode_value(self);
+        bytes.extend(self.request_key.iter().flat_map(encode_value));
+        encode_code(CODE_PREFIX, bytes)
     }
 
     /// Parses a link's code, ignoring letter case, white space and hyphens.
     pub fn parse_code(text: &str) -> Result<Self, InviteCodeError> {
-        let link: Option<Self> = decode_value(&decode_code(CODE_PREFIX, text)?).ok();
+        let bytes = decode_code(CODE_PREFIX, text)?;
+        let link = match decode_value::<(Self, _)>(&bytes) {
+            Ok((link, key)) => Some(Self {
+                request_key: Some(key),
+                ..link
+            }),
+            Err(_) => decode_value(&bytes).ok(),
+        };
         link.filter(|link| link.name.len() <= MAX_GROUP_NAME_BYTES)
             .ok_or(InviteCodeError::Malformed)
     }
@@ -70,13 +83,67 @@ pub struct JoinRequest {
     pub name: Option<String>,
 }
 
+/// A request whose proof has been verified.
+#[derive(Debug, Clone)]
+pub struct OpenedRequest {
+    /// The requester.
+    pub user_id: UserId,
+    /// The key of the requesting device, to which a refusal is sealed.
+    pub reply_key: EncryptionKey,
+    /// The request.
+    pub request: JoinRequest,
+}
+
+/// The answer to a request that is not granted. Only those who opened the request know its nonce.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct JoinRefusal {
+    /// The request's group.
+    pub group_id: GroupId,
+    /// The request's nonce.
+    pub nonce: u64,
+    /// Whether the link no longer works. Otherwise the request was declined.
+    pub is_link_invalid: bool,
+}
+
+impl JoinRefusal {
+    /// Encrypts the refusal to `reply_key`, a device of `requester`.
+    pub fn seal(
+        &self,
+        requester: &UserId,
+        reply_key: EncryptionKey,
+        rng: &mut SeededRng,
+    ) -> Vec<u8> {
+        seal_envelope(
+            REFUSAL_TAG,
+            requester,
+            [reply_key].into_iter(),
+            &encode_value(self),
+            rng,
+        )
+    }
+
+    /// Returns the refusal if `sealed` opens with `key`.
+    pub fn open(requester: &UserId, key: &DecryptionKey, sealed: &[u8]) -> Option<Self> {
+        decode_value(&open_envelope(REFUSAL_TAG, requester, key, sealed)?).ok()
+    }
+}
+
 impl JoinRequest {
+    /// Computes the id by which admins name the request of `user_id` with `nonce`. It reveals neither.
+    pub fn compute_id(user_id: &UserId, nonce: u64) -> Hash {
+        compute_hash(
+            "shardfeed v1 join request id",
+            &[&user_id.0, &nonce.to_be_bytes()],
+        )
+    }
+
     /// Computes the hash that the requester's device signs.
     pub fn compute_challenge(&self) -> Hash {
         compute_hash("shardfeed v1 join request", &[&encode_value(self)])
     }
 
-    /// Encrypts the request and its `proof` to `device_keys`, the devices of `issuer`.
+    /// Encrypts the request and its `proof` to `device_keys`, the devices of `issuer` and the link's
+    /// request key.
     pub fn seal(
         &self,
         proof: &AuthorityProof,
@@ -90,16 +157,17 @@ impl JoinRequest {
         seal_envelope(REQUEST_TAG, issuer, device_keys, &plaintext, rng)
     }
 
-    /// Returns the requester and the request if `sealed` opens with `key` and its proof verifies.
-    pub fn open(issuer: &UserId, key: &DecryptionKey, sealed: &[u8]) -> Option<(UserId, Self)> {
+    /// Returns the request if `sealed` opens with `key` and its proof verifies.
+    pub fn open(issuer: &UserId, key: &DecryptionKey, sealed: &[u8]) -> Option<OpenedRequest> {
         let plaintext = open_envelope(REQUEST_TAG, issuer, key, sealed)?;
         let encoded = Reader::new(&plaintext)
             .read_bytes("join request", plaintext.len())
             .ok()?;
         let (request, proof): (Self, AuthorityProof) = decode_value(encoded).ok()?;
-        Some((
-            proof.verify(&request.compute_challenge()).ok()?.user_id,
+        Some(OpenedRequest {
+            user_id: proof.verify(&request.compute_challenge()).ok()?.user_id,
+            reply_key: proof.certificate.verify().ok()?.record()?.encryption_key,
             request,
-        ))
+        })
     }
 }

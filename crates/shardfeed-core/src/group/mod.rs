@@ -31,7 +31,7 @@ pub use envelope::{Envelope, MAX_ENVELOPE_RECIPIENTS, open_envelope, seal_envelo
 pub use graph::{Change, OperationGraph, OperationSource, Revocation, VerifiedOperation};
 pub use invitation::{Invitation, InvitationPreview, InviteCodeError};
 pub use keys::{EpochId, EpochKey, EpochKeys, SEALED_OVERHEAD_BYTES};
-pub use link::{GroupLink, JoinRequest, LinkToken};
+pub use link::{GroupLink, JoinRefusal, JoinRequest, LinkToken, OpenedRequest};
 pub use moderation::Moderation;
 pub use notice::RemovalNotice;
 pub use operation::{

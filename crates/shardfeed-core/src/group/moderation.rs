@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use super::{AdminAction, Author, Change, CutOff, HiddenContent, Membership, VerifiedOperation};
-use crate::LogId;
+use crate::{Hash, LogId, UserId};
 
 /// Witnessed prefixes, hidden messages and the restriction of posting.
 #[derive(Debug, Clone, Default, PartialEq, Eq)]
@@ -16,7 +16,10 @@ pub struct Moderation {
     /// The logical clock since which only admins may post.
     restriction_clock: Option<u64>,
     demotion_clocks: BTreeMap<Membership, u64>,
+    posters: BTreeSet<Membership>,
     link_reset_count: u32,
+    published_links: BTreeSet<(UserId, Hash)>,
+    closed_request_ids: BTreeSet<Hash>,
 }
 
 impl Moderation {
@@ -32,7 +35,9 @@ impl Moderation {
             operation.change.get_removed_user().is_some()
                 || matches!(
                     operation.change,
-                    Change::Administer(AdminAction::RestrictPosting(true))
+                    Change::Administer(
+                        AdminAction::RestrictPosting(true) | AdminAction::AllowPosting(_, false)
+                    )
                 )
         });
         let mut moderation = Self {
@@ -70,7 +75,15 @@ impl Moderation {
                         .filter(|_| is_restricted);
                 }
                 AdminAction::ResetLinks => self.link_reset_count += 1,
-                AdminAction::Demote(membership) => {
+                AdminAction::PublishLink(epoch_id) => {
+                    _ = self
+                        .published_links
+                        .insert((author.membership.user_id, epoch_id))
+                }
+                AdminAction::CloseRequests(ref ids) => self.closed_request_ids.extend(ids),
+                AdminAction::AllowPosting(membership, true) => _ = self.posters.insert(membership),
+                AdminAction::Demote(membership) | AdminAction::AllowPosting(membership, false) => {
+                    self.posters.remove(&membership);
                     _ = self.demotion_clocks.insert(membership, clock)
                 }
                 _ => {}
@@ -101,6 +114,21 @@ impl Moderation {
         self.link_reset_count
     }
 
+    /// Returns the issuer and the epoch of each link whose requests every admin can open.
+    pub fn get_published_links(&self) -> &BTreeSet<(UserId, Hash)> {
+        &self.published_links
+    }
+
+    /// Whether an admin has answered the request to join with `request_id`.
+    pub fn is_request_closed(&self, request_id: &Hash) -> bool {
+        self.closed_request_ids.contains(request_id)
+    }
+
+    /// Whether `membership` may write although only admins may.
+    pub fn is_poster(&self, membership: &Membership) -> bool {
+        self.posters.contains(membership)
+    }
+
     /// Whether only admins may post.
     pub fn is_posting_restricted(&self) -> bool {
         self.restriction_clock.is_some()
@@ -111,5 +139,6 @@ impl Moderation {
     pub fn get_posting_deadline(&self, membership: &Membership) -> Option<u64> {
         let demotion_clock = self.demotion_clocks.get(membership).copied();
         Some(self.restriction_clock?.max(demotion_clock.unwrap_or(0)))
+            .filter(|_| !self.is_poster(membership))
     }
 }

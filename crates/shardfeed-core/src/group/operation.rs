@@ -90,6 +90,12 @@ pub enum AdminAction {
     RestrictPosting(bool),
     /// Invalidates the group links that members have issued.
     ResetLinks,
+    /// States that the author issued a group link with the request key of this epoch.
+    PublishLink(Hash),
+    /// States that the requests to join with these ids were granted or declined.
+    CloseRequests(Vec<Hash>),
+    /// Sets whether a member may write although only admins may.
+    AllowPosting(Membership, bool),
 }
 
 /// What an operation does.

@@ -91,7 +91,11 @@ fn collect_lifted_removals(
 fn is_restriction(operation: &VerifiedOperation) -> bool {
     match operation.change {
         Change::Remove { .. } => !operation.is_departure(),
-        Change::Administer(AdminAction::Demote(_) | AdminAction::SetHidden(_, true)) => true,
+        Change::Administer(
+            AdminAction::Demote(_)
+            | AdminAction::SetHidden(_, true)
+            | AdminAction::AllowPosting(_, false),
+        ) => true,
         _ => false,
     }
 }

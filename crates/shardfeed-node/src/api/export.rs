@@ -6,6 +6,7 @@ use std::sync::{Arc, Mutex};
 
 use jiff::{Timestamp, tz::Offset};
 use shardfeed_core::{BlobId, GroupId, UserId};
+use shardfeed_store::{BlobArea, BlobStore};
 use zip::write::{SimpleFileOptions, StreamWriter};
 use zip::{CompressionMethod, ZipWriter};
 
@@ -49,6 +50,7 @@ impl Write for SharedBuffer {
 pub struct ReadableExport {
     node: Node,
     user_id: UserId,
+    blobs: Arc<BlobStore>,
     utc_offset: Offset,
     parts: VecDeque<Part>,
     /// The archive path of each file that a page links to.
@@ -60,7 +62,7 @@ pub struct ReadableExport {
 
 impl Node {
     /// Starts an export of this user's posts, of every chat on this device and of the files that
-    /// this user attached. Times are shown `utc_offset_minutes` ahead of UTC.
+    /// this user attached or this device has received. Times are shown `utc_offset_minutes` ahead of UTC.
     pub async fn start_export(&self, utc_offset_minutes: i16) -> Result<ReadableExport> {
         let utc_offset =
             Offset::from_seconds(i32::from(utc_offset_minutes) * 60).map_err(|error| {
@@ -72,7 +74,7 @@ impl Node {
             order: Some(EntryOrder::Oldest),
             ..TimelineQuery::default()
         };
-        let (user_id, parts) = self
+        let (user_id, blobs, parts) = self
             .call(move |app| {
                 let user_id = app.get_user_id();
                 let mut parts = VecDeque::from([Part::Page(
@@ -87,13 +89,14 @@ impl Node {
                     let title = format!("chat {name} {:.8}", group.group_id.to_string());
                     parts.push_back(Part::Page(title, create_query(None, Some(group.group_id))));
                 }
-                Ok((user_id, parts))
+                Ok((user_id, app.store.get_blobs().clone(), parts))
             })
             .await?;
         let buffer = SharedBuffer::default();
         Ok(ReadableExport {
             node: self.clone(),
             user_id,
+            blobs,
             utc_offset,
             parts,
             file_paths: BTreeMap::new(),
@@ -169,7 +172,7 @@ impl ReadableExport {
         }
     }
 
-    /// Formats `item`, and schedules its files if this user wrote it.
+    /// Formats `item`, and schedules its files if this user wrote it or this device has them.
     fn format_entry(&mut self, item: &TimelineEntry) -> String {
         let (entry, content) = (&item.entry, item.entry.parse_content());
         let time = i64::try_from(entry.timestamp)
@@ -193,7 +196,14 @@ impl ReadableExport {
             let blob_id = attachment["blob_id"]
                 .as_str()
                 .and_then(|text| text.parse::<BlobId>().ok());
-            let Some(blob_id) = blob_id.filter(|_| entry.author == self.user_id) else {
+            let is_received = |blob_id| {
+                BlobArea::READABLE
+                    .iter()
+                    .any(|area| self.blobs.contains((*area, blob_id)))
+            };
+            let Some(blob_id) =
+                blob_id.filter(|blob_id| entry.author == self.user_id || is_received(*blob_id))
+            else {
                 html += &format!("<p>[{name}]</p>\n");
                 continue;
             };

@@ -196,12 +196,33 @@ impl Node {
         self.call(move |app| app.reset_group_links(group_id)).await
     }
 
-    /// Lists the users who asked to join through this user's link.
+    /// Lists the users who asked to join through the link of any admin or of this user.
     pub async fn list_join_requests(&self, group_id: GroupId) -> Result<Vec<Requester>> {
         self.call(move |app| app.list_join_requests(group_id)).await
     }
 
-    /// Dismisses a request to join.
+    /// Invites those of `user_ids` whose request to join is open, and returns them.
+    pub async fn admit_requesters(
+        &self,
+        group_id: GroupId,
+        user_ids: Vec<UserId>,
+    ) -> Result<Vec<UserId>> {
+        self.call(move |app| app.admit_requesters(group_id, &user_ids))
+            .await
+    }
+
+    /// Sets whether a member may write although only admins may.
+    pub async fn set_poster(
+        &self,
+        group_id: GroupId,
+        user_id: UserId,
+        is_poster: bool,
+    ) -> Result<()> {
+        self.call(move |app| app.set_poster(group_id, user_id, is_poster))
+            .await
+    }
+
+    /// Declines a request to join.
     pub async fn dismiss_join_request(&self, group_id: GroupId, user_id: UserId) -> Result<()> {
         self.call(move |app| app.dismiss_join_request(group_id, user_id))
             .await

@@ -5,7 +5,9 @@ use std::time::Duration;
 use serde_json::{Value, json};
 use shardfeed_core::{Hash, UserId};
 use shardfeed_node::App;
+use shardfeed_node::app::AppConfig;
 use shardfeed_node::app::feed::*;
+use shardfeed_node::app::identity::IdentitySource;
 use shardfeed_node::app::social::NotificationKind::{self, Follow, Like, Reply};
 use shardfeed_node::testing::{Network, NodeIndex};
 
@@ -448,4 +450,71 @@ fn replies_outlast_an_unfollow_and_return_after_an_unblock() {
                 .all(|item| get_text(item) != "unrelated")
         );
     }
+}
+
+#[test]
+fn linked_and_recovered_devices_list_the_same_notifications() {
+    let add_device = |village: &mut Village, identity| {
+        let node = village.network.add_node(AppConfig {
+            identity,
+            ..AppConfig::default()
+        });
+        village.network.connect(node, village.relay);
+        village.settle();
+        node
+    };
+    let link_device = |village: &mut Village, primary| {
+        let code = village.call(primary, App::create_link_code);
+        add_device(village, IdentitySource::Link(code))
+    };
+    let list_states = |village: &mut Village, node| {
+        let list = village.call(node, |app| app.list_notifications(&PageRequest::default()));
+        Vec::from_iter(
+            list.notifications
+                .into_iter()
+                .map(|item| (item.kind, item.is_unread, item.name, item.timestamp)),
+        )
+    };
+    let mut village = Village::new();
+    let (phone, post_id, [lan]) = village.create_post(["Lan"]);
+    let relay_id = village.get_user_id(village.relay);
+    village.call(phone, |app| app.set_default_mirrors(&[relay_id]));
+    let laptop = link_device(&mut village, phone);
+    village.publish(lan, LIKES_PURPOSE, json!({"target": post_id}));
+    village.reply(lan, post_id, "reply");
+    village.settle();
+    assert_eq!(list_states(&mut village, phone).len(), 3);
+    village.call(phone, App::mark_notifications_read);
+    let tablet = link_device(&mut village, phone);
+    let expected = list_states(&mut village, phone);
+    for node in [laptop, tablet] {
+        assert_eq!(list_states(&mut village, node), expected);
+        village.network.crash_node(node);
+    }
+    let phrase = village.call(phone, |app| app.get_recovery_phrase());
+    village.network.crash_node(phone);
+    let recovered = add_device(&mut village, IdentitySource::Recover(phrase));
+    assert_eq!(list_states(&mut village, recovered), expected);
+}
+
+#[test]
+fn idempotency_key_publishes_an_entry_once_across_a_restart() {
+    let mut village = Village::new();
+    let node = village.add_user("Mei");
+    let mut publish_text = |key: &str, text: &str| {
+        let store = village.network.crash_node(node);
+        village.network.start_node(node, store).unwrap();
+        let entry = NewEntry::new(
+            Audience::Public(POSTS_PURPOSE.into()),
+            &json!({"text": text}),
+        );
+        village
+            .call(node, |app| app.publish_entry_once(key.as_bytes(), &entry))
+            .sequence
+    };
+    let calls = [("a", "text"), ("b", "text"), ("a", "text"), ("a", "edited")];
+    assert_eq!(
+        calls.map(|(key, text)| publish_text(key, text)),
+        [1, 2, 1, 3]
+    );
 }

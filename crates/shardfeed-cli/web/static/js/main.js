@@ -61,16 +61,15 @@ function App() {
 
 /** @returns {Promise<Record<string, number>>} */
 async function countUnread() {
-  const [groups, unread, notifications] = await Promise.all([
-    fetchList("/v1/groups", "groups"),
-    fetchList("/v1/unread", "groups"),
+  const [chats, notifications] = await Promise.all([
+    status.is_relay ? fetchList("/v1/groups", "groups") : fetchList("/v1/chats", "chats"),
     fetchList("/v1/notifications", "notifications", {}, status.is_relay ? 1 : 20),
   ]);
-  const messageCount = status.is_relay
-    ? 0
-    : unread.items.reduce((sum, group) => sum + group.unread_count, 0);
+  const countItems = (
+    /** @type {Partial<Chat>} */ { state, unread_count = 0, request_count = 0 },
+  ) => unread_count + request_count + Number(state === "invited");
   return {
-    chats: messageCount + groups.items.filter((group) => group.state === "invited").length,
+    chats: chats.items.reduce((sum, chat) => sum + countItems(chat), 0),
     notifications: notifications.items.filter((item) => item.is_unread).length,
   };
 }

@@ -142,6 +142,7 @@ interface Group {
   role: Member["role"] | null;
   direct_user_id: string | null;
   partner_state: "invited" | "member" | "left" | null;
+  refusal: "declined" | "link_invalid" | null;
   inviter: string | null;
   inviter_name: string | null;
   waiting_for: "approval" | "admission" | "key" | "history" | "delivery" | null;
@@ -150,6 +151,8 @@ interface Group {
 interface Chat extends Group {
   last_message: Entry | null;
   unread_count: number;
+  last_activity_ms: number;
+  request_count: number;
   first_unread_entry_id: string | null;
 }
 
@@ -166,6 +169,7 @@ interface Member {
   name: string | null;
   role: "admin" | "member" | "mirror";
   is_invited: boolean;
+  is_poster: boolean;
   mirror_state: "pending" | "active" | "full" | "refused" | "unreachable" | null;
 }
 

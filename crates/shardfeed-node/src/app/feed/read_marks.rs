@@ -7,8 +7,9 @@ use std::collections::BTreeMap;
 
 use shardfeed_core::codec::{decode_value, encode_value};
 use shardfeed_core::{GroupId, Topic};
-use shardfeed_store::{EntryCursor, LogKind, LogRow};
+use shardfeed_store::{EntryCursor, EntryRange, LogKind, LogRow, Order};
 
+use super::EntryQuery;
 use crate::app::Action;
 use crate::{App, Event, Result};
 
@@ -100,8 +101,49 @@ impl App {
         Ok(marks)
     }
 
+    /// Whether another device reads what this one has marked, now or after a recovery from a mirror.
+    pub(crate) fn shares_read_state(&self) -> bool {
+        self.is_device_linked() && (self.has_other_live_device() || self.has_own_devices_mirror())
+    }
+
+    fn has_own_devices_mirror(&self) -> bool {
+        self.get_own_devices_group_id().is_some_and(|group_id| {
+            self.list_mirror_ids(group_id)
+                .is_ok_and(|mirror_ids| !mirror_ids.is_empty())
+        })
+    }
+
+    /// Marks a group as read up to the user's last message after its first sync, if no mirror can
+    /// supply the marks of a lost device. A linked device gets them from the primary.
+    pub(crate) fn infer_read_marks(&mut self, group_id: GroupId) -> Result<()> {
+        if self.has_own_devices_mirror()
+            || self.require_primary().is_err()
+            || !self.load_read_marks(group_id)?.0.is_empty()
+        {
+            return Ok(());
+        }
+        let filter = self.create_entry_filter(&EntryQuery {
+            author: Some(self.get_user_id()),
+            group_id: Some(group_id),
+            ..EntryQuery::default()
+        });
+        match self
+            .store
+            .list_entries(&filter, EntryRange::new(Order::NewestFirst, 1))?
+            .items
+            .pop()
+        {
+            Some(message)
+                if self.get_log_author(&message.log)?.device_id != self.get_device_id() =>
+            {
+                self.advance_read_marks(group_id, Some(message.cursor))
+            }
+            _ => Ok(()),
+        }
+    }
+
     fn append_read_marks(&mut self, group_id: GroupId, marks: &[(LogPrefix, u64)]) -> Result<()> {
-        if self.is_device_linked() && self.has_other_live_device() {
+        if self.shares_read_state() {
             for chunk in marks.chunks(MAX_MARKS_PER_ENTRY) {
                 self.append_shared_state(&encode_value(&(ENTRY_TAG, group_id, chunk)))?;
             }

@@ -7,6 +7,9 @@ use super::{GroupState, GroupView, MemberRole};
 use crate::app::feed::{PageRequest, TimelineEntry, TimelineQuery};
 use crate::{App, Reason, Result};
 
+/// Maps a group to the time at which another member's log last grew on this device.
+const ARRIVAL_NAMESPACE: &str = "volatile/chat arrivals";
+
 /// A group with what a list of conversations shows of it.
 #[derive(Debug, Clone, Serialize, utoipa::ToSchema)]
 pub struct Chat {
@@ -16,13 +19,15 @@ pub struct Chat {
     /// The newest message.
     pub last_message: Option<TimelineEntry>,
     /// The time of that message, but not after this device first listed it. Without a message, the
-    /// time at which this device learned of the group.
+    /// time at which this device learned of the group. It is not before the arrival of an unread message.
     pub last_activity_ms: u64,
     /// The number of unread messages, up to 999.
     pub unread_count: u64,
     /// The unread message that comes first in the chat.
     #[schema(value_type = Option<String>)]
     pub first_unread_entry_id: Option<Hash>,
+    /// The number of requests to join that this user can answer.
+    pub request_count: usize,
 }
 
 impl Chat {
@@ -68,13 +73,35 @@ impl App {
                 .pop(),
         };
         let (unread_count, first_unread_entry_id) = self.find_unread(group_id)?;
+        let mut last_activity_ms = self.compute_activity_time(group_id, last_message.as_ref())?;
+        // A delayed message moves its chat up, where it stays once it is read.
+        if let Some(message) = last_message.as_ref().filter(|_| unread_count > 0)
+            && let Some(arrival_ms) = self.store.get_value(ARRIVAL_NAMESPACE, &group_id.0)?
+            && (last_activity_ms + 1..=self.wall_clock_ms).contains(&arrival_ms)
+            && !self.store.is_disk_full()
+        {
+            last_activity_ms = arrival_ms;
+            self.update_details(group_id, |details| {
+                details.activity_override = Some((message.entry.entry_id, arrival_ms))
+            })?;
+        }
         Ok(Chat {
-            last_activity_ms: self.compute_activity_time(group_id, last_message.as_ref())?,
+            last_activity_ms,
+            request_count: self.count_join_requests(group_id)?,
             unread_count,
             first_unread_entry_id,
             last_message,
             group,
         })
+    }
+
+    /// Notes that another member's entry has arrived, unless it is part of the first sync.
+    pub(super) fn record_arrival(&mut self, group_id: GroupId) -> Result<()> {
+        if self.get_record(group_id)?.has_synced && !self.is_file_mirror(group_id) {
+            self.store
+                .put_value(ARRIVAL_NAMESPACE, &group_id.0, &self.wall_clock_ms)?;
+        }
+        Ok(())
     }
 
     /// A message from the future must not keep its chat on top, and one from a slow clock must not
@@ -96,7 +123,7 @@ impl App {
         else {
             return Ok(details.created_ms.min(now_ms));
         };
-        match details.future_message {
+        match details.activity_override {
             Some((entry_id, listed_ms)) if entry_id == entry.entry_id && listed_ms <= now_ms => {
                 Ok(listed_ms)
             }
@@ -105,7 +132,7 @@ impl App {
             _ if self.store.is_disk_full() => Ok(now_ms),
             _ => {
                 self.update_details(group_id, |details| {
-                    details.future_message = Some((entry.entry_id, now_ms))
+                    details.activity_override = Some((entry.entry_id, now_ms))
                 })?;
                 Ok(now_ms)
             }
@@ -115,6 +142,9 @@ impl App {
     /// Deletes a conversation that has ended from this device's list, and its messages from all of
     /// this user's devices. A new invitation lists it again.
     pub fn delete_chat(&mut self, group_id: GroupId) -> Result<()> {
+        if self.cancel_join_request(group_id)? && self.get_listed_record(group_id).is_err() {
+            return Ok(());
+        }
         self.get_listed_record(group_id)?;
         let group_ids = self.list_merged_groups(group_id);
         for &group_id in &group_ids {

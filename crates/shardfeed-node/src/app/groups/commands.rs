@@ -103,6 +103,7 @@ impl App {
     /// Adds `user_id` to the roster and returns an invite code. The invitation is also sent to the
     /// user's inbox. Repeating the call returns a code for the same membership.
     pub fn invite_member(&mut self, group_id: GroupId, user_id: UserId) -> Result<String> {
+        self.close_join_request(group_id, user_id)?;
         self.invite_in_role(group_id, user_id, Role::Member)
     }
 
@@ -162,11 +163,7 @@ impl App {
             }));
         }
         if existing.is_none() {
-            if record.member_count >= MAX_GROUP_MEMBERS {
-                return Err(Error::LimitExceeded(format!(
-                    "group {group_id} has reached the limit of {MAX_GROUP_MEMBERS} members"
-                )));
-            }
+            check_member_count(group_id, record.member_count + 1)?;
             self.append_operation(
                 group_id,
                 OperationBody::Add {
@@ -289,6 +286,16 @@ impl GroupRecord {
             }
         }
     }
+}
+
+/// Fails if a roster of `member_count` users would be too large.
+pub(super) fn check_member_count(group_id: GroupId, member_count: usize) -> Result<()> {
+    if member_count > MAX_GROUP_MEMBERS {
+        return Err(Error::LimitExceeded(format!(
+            "group {group_id} has reached the limit of {MAX_GROUP_MEMBERS} members"
+        )));
+    }
+    Ok(())
 }
 
 pub(super) fn create_non_member_error(group_id: GroupId, user_id: UserId) -> Error {

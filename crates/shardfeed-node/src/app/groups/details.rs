@@ -33,8 +33,8 @@ pub(super) struct GroupDetails {
     pub(super) has_postponed_departure: bool,
     /// When this device learned of the group.
     pub(super) created_ms: u64,
-    /// The last message if it is dated in the future, and when it was first listed.
-    pub(super) future_message: Option<(Hash, u64)>,
+    /// The last message and the time that sorts the chat, if that is not the time of the message.
+    pub(super) activity_override: Option<(Hash, u64)>,
 }
 
 impl App {
@@ -51,6 +51,7 @@ impl App {
             HiddenContent::Entry(entry_id) => Some(*entry_id),
             HiddenContent::Author(_) => None,
         });
+        self.save_posting_right(group_id, roster)?;
         let name = self.find_group_name(group_id, ledger);
         let has_ended = self.get_record(group_id)?.has_ended();
         self.update_details(group_id, |details| {

@@ -8,7 +8,7 @@ use shardfeed_core::{GroupId, Topic, UserId};
 use shardfeed_store::LogKind;
 use utoipa::ToSchema;
 
-use super::WaitingFor;
+use super::GroupState;
 use crate::{App, Result};
 
 /// What happened in a group.
@@ -61,9 +61,10 @@ impl App {
     /// Lists the joins, departures, exclusions, changes of role and renamings, newest first. The
     /// changes of mirrors are omitted.
     pub fn list_group_events(&mut self, group_id: GroupId) -> Result<Vec<GroupEvent>> {
-        if self.get_group(group_id)?.waiting_for == Some(WaitingFor::Approval) {
+        if self.groups.sent_requests.contains(group_id) {
             return Ok(Vec::new());
         }
+        self.get_listed_record(group_id)?;
         let ledger = self.load_ledger(group_id)?;
         let (mut events, mut reported) = (Vec::new(), BTreeSet::new());
         for operation in ledger.roster.iter_valid_operations(&ledger.graph) {
@@ -103,7 +104,7 @@ impl App {
         group_id: GroupId,
         operation: &VerifiedOperation,
     ) -> Result<Vec<(GroupEventKind, Membership)>> {
-        let mut events = Vec::new();
+        let (mut events, record) = (Vec::new(), self.get_record(group_id)?);
         for &invitee in operation.change.get_invitees() {
             events.extend(
                 self.has_joined(group_id, invitee)?
@@ -117,6 +118,8 @@ impl App {
             Change::Remove { membership, .. } if self.has_joined(group_id, membership)? => {
                 Some((GroupEventKind::Left, membership))
             }
+            // A device that has purged the message logs, or not synced them yet, cannot tell.
+            Change::Remove { .. } if record.state == GroupState::Left || !record.has_synced => None,
             Change::Remove { membership, .. } => Some((GroupEventKind::Declined, membership)),
             Change::Appoint(membership) => Some((GroupEventKind::Appointed, membership)),
             Change::Administer(AdminAction::Demote(membership)) => {

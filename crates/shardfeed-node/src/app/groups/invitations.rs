@@ -145,10 +145,11 @@ impl App {
         offer.map_or(&[], |offer| &offer.sealed_devices)
     }
 
-    fn update_invitee_subscriptions(&mut self, user_id: UserId) {
+    pub(super) fn update_invitee_subscriptions(&mut self, user_id: UserId) {
         let has_offer = !self.list_offers(user_id).is_empty();
         self.update_root_interest(user_id);
-        self.set_inbox_interest(user_id, has_offer);
+        let is_watched = self.groups.link_watches.list_issuers().contains(&user_id);
+        self.set_inbox_interest(user_id, has_offer || is_watched);
     }
 
     /// Seals each offer for `user_id` to those of the user's known live devices that lack it.

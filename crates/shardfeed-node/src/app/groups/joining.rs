@@ -1,7 +1,7 @@
 //! The invitee's side of an invitation.
 
 use shardfeed_core::group::{
-    Envelope, EpochKey, GroupLink, Invitation, InviteCodeError, JoinRequest, Role,
+    Envelope, EpochKey, GroupLink, Invitation, InviteCodeError, JoinRefusal, Role,
 };
 use shardfeed_core::replica::HeadChange;
 use shardfeed_core::{GroupId, UserId};
@@ -36,7 +36,7 @@ impl App {
     }
 
     /// Accepts the invitation in `invite_code`, which must have been issued to this user. For the
-    /// code of a group link, it asks the link's issuer for an invitation.
+    /// code of a group link, it asks for an invitation.
     pub fn join_group_by_code(&mut self, invite_code: &str) -> Result<GroupId> {
         let invitation = match GroupLink::parse_code(invite_code) {
             Ok(link) => return self.request_invitation(link),
@@ -127,15 +127,17 @@ impl App {
         user_id: UserId,
         heads: &[HeadChange],
     ) -> Result<()> {
-        if user_id != self.get_user_id() {
-            return self.repeat_evicted_offers(user_id);
-        }
-        for change in heads {
-            if let Some(sealed) = self.store.get_envelope(&user_id, &change.head.log_id)? {
-                self.open_envelope(&sealed)?;
+        let is_own = user_id == self.get_user_id();
+        if is_own || self.groups.link_watches.list_issuers().contains(&user_id) {
+            for change in heads {
+                match self.store.get_envelope(&user_id, &change.head.log_id)? {
+                    Some(sealed) if is_own => self.open_envelope(&sealed)?,
+                    Some(sealed) => self.open_join_request(user_id, &sealed)?,
+                    None => {}
+                }
             }
         }
-        Ok(())
+        self.repeat_evicted_offers(user_id)
     }
 
     /// Opens the stored envelopes again, after a recovery yielded the key of another device.
@@ -148,11 +150,12 @@ impl App {
 
     fn open_envelope(&mut self, sealed: &[u8]) -> Result<()> {
         let (user_id, keys) = (self.get_user_id(), self.list_decryption_keys()?);
-        if let Some((requester, request)) = keys
+        self.open_join_request(user_id, sealed)?;
+        if let Some(refusal) = keys
             .iter()
-            .find_map(|key| JoinRequest::open(&user_id, key, sealed))
+            .find_map(|key| JoinRefusal::open(&user_id, key, sealed))
         {
-            return self.receive_join_request(requester, request);
+            return self.receive_join_refusal(refusal);
         }
         let envelope = keys
             .iter()

@@ -201,7 +201,7 @@ impl App {
         Ok(())
     }
 
-    pub(super) fn get_log_author(&self, log: &LogRow) -> Result<Author> {
+    pub(crate) fn get_log_author(&self, log: &LogRow) -> Result<Author> {
         let leaf = self.store.describe_leaf(log)?;
         Ok(Author {
             membership: Membership {

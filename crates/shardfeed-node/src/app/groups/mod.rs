@@ -57,7 +57,7 @@ pub use self::decisions::{HiddenMessages, UndecidedKind, UndecidedMember};
 pub use self::direct::PartnerState;
 pub use self::events::{GroupEvent, GroupEventKind};
 pub(crate) use self::late_settings::{LateSetting, LateSource};
-pub use self::links::Requester;
+pub use self::links::{RefusalReason, Requester};
 pub use self::mirrors::{
     DefaultMirrors, HostedGroupList, HostedGroupView, HostingTotals, MAX_MIRRORS, MirrorChange,
     MirrorConfig, MirrorPolicy, MirrorState,
@@ -80,6 +80,7 @@ pub(crate) struct Groups {
     /// The invitations that this device issued and that their invitees have not answered.
     offers: BTreeMap<(UserId, GroupId), invitations::Offer>,
     mirrors: mirrors::Mirrors,
+    link_watches: links::LinkWatches,
     sent_requests: links::SentRequests,
     root_watches: root_watches::RootWatches,
     /// When a member starts an epoch, a former member checks its removal or a group restarts.
@@ -170,6 +171,7 @@ impl App {
         }
         match topic {
             Topic::Group(group_id) if self.awaits_first_sync(group_id) => {
+                self.infer_read_marks(group_id)?;
                 self.mark_group_synced(group_id)
             }
             Topic::Inbox(user_id) => self.raise_inbox_ceiling(user_id),

@@ -37,7 +37,7 @@ impl App {
         if has_left {
             self.review_handover(group_id)?;
         }
-        let mut needs_review = false;
+        let (mut needs_review, mut has_arrival) = (false, false);
         for change in heads {
             match self
                 .store
@@ -50,6 +50,8 @@ impl App {
                         change.previous_sequence.unwrap_or(0),
                     )?;
                     let author = self.get_log_author(&log)?;
+                    has_arrival |= log.author != self.get_user_id()
+                        && log.head.sequence > change.previous_sequence.unwrap_or(0);
                     self.acknowledge_offer(group_id, author.membership)?;
                     if change.previous_sequence.is_none() {
                         self.emit_group_event(group_id);
@@ -59,6 +61,9 @@ impl App {
                 }
                 _ => needs_review = true,
             }
+        }
+        if has_arrival {
+            self.record_arrival(group_id)?;
         }
         if needs_review {
             self.review_changed_roster(group_id)?;
@@ -116,6 +121,7 @@ impl App {
         self.update_group_channels(group_id)?;
         self.review_receipts(group_id, &ledger, previous_epoch)?;
         self.review_offers(group_id, &ledger)?;
+        self.review_link_watch(group_id, &ledger)?;
         if state == GroupState::Left {
             return Ok(());
         }

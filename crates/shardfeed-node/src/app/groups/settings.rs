@@ -2,13 +2,16 @@
 
 use serde::{Deserialize, Serialize};
 use shardfeed_core::group::{
-    AdminAction, Change, GroupKind, MAX_GROUP_NAME_BYTES, Role, Standing, VerifiedOperation,
+    AdminAction, Change, GroupKind, MAX_GROUP_NAME_BYTES, Role, Roster, Standing, VerifiedOperation,
 };
 use shardfeed_core::{GroupId, UserId};
 
 use super::commands::create_non_member_error;
 use super::ledger::Ledger;
 use crate::{App, Error, Reason, Result};
+
+/// Has the groups in which this user may write although only admins may.
+const POSTER_NAMESPACE: &str = "group posting rights/v1";
 
 /// The parameters of [`App::update_group`]. A field that is not set keeps its value.
 #[derive(Debug, Clone, Default, Serialize, Deserialize, utoipa::ToSchema)]
@@ -83,6 +86,57 @@ impl App {
         self.administer_group(group_id, AdminAction::Demote(target))
     }
 
+    /// Sets whether the member `user_id`, such as a bot, may write although only admins may.
+    pub fn set_poster(
+        &mut self,
+        group_id: GroupId,
+        user_id: UserId,
+        is_poster: bool,
+    ) -> Result<()> {
+        self.require_group_admin(group_id)?;
+        let roster = &self.load_ledger(group_id)?.roster;
+        let Standing::Active(membership, Role::Member | Role::Admin) =
+            roster.get_user_standing(&user_id)
+        else {
+            return Err(create_non_member_error(group_id, user_id));
+        };
+        if roster.get_moderation().is_poster(&membership) == is_poster {
+            return Ok(());
+        }
+        self.administer_group(group_id, AdminAction::AllowPosting(membership, is_poster))
+    }
+
+    /// Returns the role that this user needs to write a message.
+    pub(super) fn get_posting_role(&self, group_id: GroupId) -> Result<Role> {
+        let is_restricted =
+            self.get_details(group_id)?.only_admins_post && !self.is_poster(group_id)?;
+        Ok(if is_restricted {
+            Role::Admin
+        } else {
+            Role::Member
+        })
+    }
+
+    fn is_poster(&self, group_id: GroupId) -> Result<bool> {
+        Ok(self
+            .store
+            .get_value::<()>(POSTER_NAMESPACE, &group_id.0)?
+            .is_some())
+    }
+
+    pub(super) fn save_posting_right(&mut self, group_id: GroupId, roster: &Roster) -> Result<()> {
+        let membership = self.get_record(group_id)?.membership;
+        match (
+            self.is_poster(group_id)?,
+            roster.get_moderation().is_poster(&membership),
+        ) {
+            (false, true) => self.store.put_value(POSTER_NAMESPACE, &group_id.0, &())?,
+            (true, false) => _ = self.store.delete_value(POSTER_NAMESPACE, &group_id.0)?,
+            _ => {}
+        }
+        Ok(())
+    }
+
     /// Fails unless this user is an admin of a group that is not a direct conversation.
     pub(super) fn require_group_admin(&self, group_id: GroupId) -> Result<()> {
         let record = self.get_listed_record(group_id)?;
@@ -94,12 +148,12 @@ impl App {
         record.require_role(Role::Admin)
     }
 
-    /// Fails if only admins may post in the group and this user is not one.
+    /// Fails if only admins may post in the group and this user has no exception.
     pub(crate) fn require_posting_right(&mut self, group_id: GroupId) -> Result<()> {
         self.review_changed_roster(group_id)?;
         let record = self.get_record(group_id)?;
         record.require_role(Role::Member)?;
-        if self.get_details(group_id)?.only_admins_post && record.role != Role::Admin {
+        if record.role < self.get_posting_role(group_id)? {
             return Err(Reason::OnlyAdminsPost
                 .to_error(format!("only admins may post in group {group_id}")));
         }

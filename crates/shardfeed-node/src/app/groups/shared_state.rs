@@ -426,7 +426,7 @@ impl App {
 
     /// Merges an entry of the own-devices group.
     pub(crate) fn import_shared_state(&mut self, bytes: &[u8]) -> Result<()> {
-        if self.import_read_marks(bytes)? {
+        if self.import_read_marks(bytes)? || self.import_notifications(bytes)? {
             return Ok(());
         }
         self.merge_settings(Settings::decode(bytes)).map(drop)

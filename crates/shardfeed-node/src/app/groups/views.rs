@@ -48,7 +48,7 @@ pub enum WaitingFor {
     /// What was written here is stored on no other device. After leaving: no remaining member or
     /// mirror has confirmed the messages, so this device keeps them hidden.
     Delivery,
-    /// The issuer of a group link has not answered the request to join.
+    /// Nobody has answered the request to join.
     Approval,
 }
 
@@ -97,6 +97,8 @@ pub struct GroupView {
     pub can_post: bool,
     /// The other user's relation to a direct conversation.
     pub partner_state: Option<super::PartnerState>,
+    /// Why this device's request to join was not granted. The state is then `excluded`.
+    pub refusal: Option<super::RefusalReason>,
 }
 
 /// One user on a roster.
@@ -113,6 +115,8 @@ pub struct MemberView {
     pub name: Option<String>,
     /// Whether the user is only invited, as far as this device knows.
     pub is_invited: bool,
+    /// Whether the member may write although only admins may.
+    pub is_poster: bool,
 }
 
 impl App {
@@ -163,14 +167,11 @@ impl App {
                 .invitation
                 .as_ref()
                 .map(|invitation| invitation.get_signer().user_id),
+            refusal: None,
             epoch_id: record.current_epoch,
             only_admins_post: details.only_admins_post,
             can_post: record
-                .require_role(if details.only_admins_post {
-                    Role::Admin
-                } else {
-                    Role::Member
-                })
+                .require_role(self.get_posting_role(group_id)?)
                 .is_ok(),
             undecided_count: details.undecided_count,
             awaits_confirmation: record.state == GroupState::Excluded && details.is_invitation_void,
@@ -196,9 +197,10 @@ impl App {
 
     /// Lists the roster, ordered by `user_id`. A former member sees it as of its last sync.
     pub fn list_members(&mut self, group_id: GroupId) -> Result<Vec<MemberView>> {
-        if self.get_group(group_id)?.waiting_for == Some(WaitingFor::Approval) {
+        if self.groups.sent_requests.contains(group_id) {
             return Ok(Vec::new());
         }
+        self.get_listed_record(group_id)?;
         let ledger = self.load_ledger(group_id)?;
         let members = ledger.roster.iter_members();
         members
@@ -211,6 +213,7 @@ impl App {
                     role: role.into(),
                     mirror_state: mirror_state.transpose()?,
                     name: self.get_profile(user_id)?.name,
+                    is_poster: ledger.roster.get_moderation().is_poster(&membership),
                     is_invited: !self.has_joined(group_id, membership)?,
                 })
             })

@@ -111,6 +111,7 @@ impl App {
         for chunk in Vec::from_iter(keys).chunks(MAX_EPOCH_KEYS_PER_ENTRY) {
             self.append_keyring(&Zeroizing::new(encode_value(&(EPOCH_KEYS_TAG, chunk))))?;
         }
+        self.publish_notifications()?;
         self.publish_read_marks()
     }
 

@@ -46,7 +46,7 @@ impl App {
     }
 
     /// Fails unless the root delegates to this device.
-    pub(super) fn require_primary(&self) -> Result<()> {
+    pub(crate) fn require_primary(&self) -> Result<()> {
         match self.identity.root.delegation() {
             Some(delegation) if delegation.primary == self.get_device_id() => Ok(()),
             Some(delegation) if self.identity.record.takeover_phrase.is_none() => {

@@ -237,7 +237,11 @@ impl App {
         if user_id == self.get_user_id() || self.store.is_blocked(&user_id)? {
             return Ok(false);
         }
-        let record = Record::new(kind, user_id, entry_ids, self.wall_clock_ms);
+        let timestamp = self
+            .social
+            .notifications
+            .select_timestamp(self.wall_clock_ms);
+        let record = Record::new(kind, user_id, entry_ids, timestamp);
         self.social.notifications.insert(&mut self.store, record)?;
         self.push_action(Action::Emit(Event::Notifications));
         Ok(true)

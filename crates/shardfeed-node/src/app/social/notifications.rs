@@ -1,8 +1,13 @@
 //! The list of replies, likes and follows that concern this user.
+//!
+//! The user's devices share the notifications that were read, and all of them with a new device.
+//! Copies merge in any order: a read one wins, and then the earliest.
 
-use std::collections::BTreeMap;
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, btree_map};
 
 use serde::{Deserialize, Serialize};
+use shardfeed_core::codec::{decode_value, encode_value};
 use shardfeed_core::{Hash, UserId};
 use shardfeed_store::Store;
 
@@ -14,6 +19,9 @@ const NAMESPACE: &str = "notifications/v1";
 const MAX_NOTIFICATIONS: usize = 2000;
 /// Above this, a user's notification replaces their own oldest, so one user cannot fill the list.
 const MAX_NOTIFICATIONS_PER_USER: usize = 200;
+/// Starts an entry of the own-devices group that holds notifications, each with its user's name.
+const ENTRY_TAG: u8 = u8::MAX - 1;
+const MAX_RECORDS_PER_ENTRY: usize = 100;
 
 /// What another user did.
 #[derive(
@@ -44,9 +52,9 @@ pub struct Notification {
     pub entry_id: Option<Hash>,
     /// The entry with `entry_id`.
     pub entry: Option<TimelineEntry>,
-    /// When it arrived, by this device's clock, in milliseconds since the Unix epoch.
+    /// When it arrived at one of the user's devices, in milliseconds since the Unix epoch.
     pub timestamp: u64,
-    /// Whether it arrived since the notifications were marked as read on this device.
+    /// Whether it arrived since the notifications were marked as read on any of them.
     pub is_unread: bool,
 }
 
@@ -69,6 +77,8 @@ pub(super) struct Record {
     is_unread: bool,
 }
 
+type SortKey = (bool, u64, NotificationKind, UserId, Option<Hash>);
+
 impl Record {
     pub(super) fn new(
         kind: NotificationKind,
@@ -83,6 +93,17 @@ impl Record {
             timestamp,
             is_unread: true,
         }
+    }
+
+    /// The order is the same on every device, and no wrong clock puts an unread record below a read one.
+    fn get_sort_key(&self) -> SortKey {
+        (
+            self.is_unread,
+            self.timestamp,
+            self.kind,
+            self.user_id,
+            self.get_entry_id(),
+        )
     }
 
     /// Returns the id that the API lists. A repeated like has the same one.
@@ -109,7 +130,7 @@ impl Notifications {
         })
     }
 
-    /// Adds `record`. A repetition keeps the position and read state of the first.
+    /// Adds `record`, or merges it with the one that it repeats.
     pub(super) fn insert(&mut self, store: &mut Store, mut record: Record) -> Result<()> {
         let mut same_user = Vec::from_iter(&self.records);
         same_user.retain(|(_, other)| other.user_id == record.user_id);
@@ -118,7 +139,8 @@ impl Notifications {
             .iter()
             .find(|(_, other)| get_identity(other) == get_identity(&record))
         {
-            (record.timestamp, record.is_unread) = (first.timestamp, first.is_unread);
+            (record.is_unread, record.timestamp) =
+                (record.is_unread, record.timestamp).min((first.is_unread, first.timestamp));
             return self.save_record(store, **sequence, record);
         }
         let evicted = if same_user.len() >= MAX_NOTIFICATIONS_PER_USER {
@@ -134,13 +156,33 @@ impl Notifications {
         self.save_record(store, sequence, record)
     }
 
-    fn mark_read(&mut self, store: &mut Store) -> Result<()> {
+    /// Returns `wall_clock_ms`, or the next time that no record has, which keeps the order of arrival.
+    pub(super) fn select_timestamp(&self, wall_clock_ms: u64) -> u64 {
+        self.records
+            .values()
+            .fold(wall_clock_ms, |timestamp, record| {
+                timestamp + u64::from(record.timestamp == timestamp)
+            })
+    }
+
+    /// Returns the records that were unread.
+    fn mark_read(&mut self, store: &mut Store) -> Result<Vec<Record>> {
+        let mut marked = Vec::new();
         for (sequence, mut record) in self.records.clone() {
             if std::mem::take(&mut record.is_unread) {
+                marked.push(record.clone());
                 self.save_record(store, sequence, record)?;
             }
         }
-        Ok(())
+        Ok(marked)
+    }
+
+    /// Lists the records that sort below `end`, newest first.
+    fn list_records(&self, end: Option<SortKey>) -> Vec<Record> {
+        let mut records = Vec::from_iter(self.records.values().cloned());
+        records.retain(|record| end.is_none_or(|end| record.get_sort_key() < end));
+        records.sort_by_key(|record| Reverse(record.get_sort_key()));
+        records
     }
 
     fn save_record(&mut self, store: &mut Store, sequence: u64, record: Record) -> Result<()> {
@@ -158,22 +200,23 @@ impl App {
             self.index_for_reader()?;
         }
         let limit = page.get_limit()?;
-        let mut end = page.decode_cursor()?.unwrap_or(u64::MAX);
-        let mut notifications = Vec::new();
-        while let Some((&sequence, record)) =
-            self.social.notifications.records.range(..end).next_back()
+        let (mut notifications, mut entries, mut last_key) = (Vec::new(), BTreeMap::new(), None);
+        for record in self
+            .social
+            .notifications
+            .list_records(page.decode_cursor()?)
         {
-            if let Some(notification) = self.describe_notification(&record.clone())? {
+            if let Some(notification) = self.describe_notification(&record, &mut entries)? {
                 if notifications.len() == limit {
-                    let next = Some(encode_cursor(end));
+                    let next = last_key.map(encode_cursor);
                     return Ok(NotificationList {
                         notifications,
                         next,
                     });
                 }
                 notifications.push(notification);
+                last_key = Some(record.get_sort_key());
             }
-            end = sequence;
         }
         Ok(NotificationList {
             notifications,
@@ -181,22 +224,75 @@ impl App {
         })
     }
 
-    /// Marks every notification as read on this device.
+    /// Marks every notification as read, on all of the user's devices.
     pub fn mark_notifications_read(&mut self) -> Result<()> {
         self.push_action(Action::Emit(Event::Notifications));
-        self.social.notifications.mark_read(&mut self.store)
+        let records = self.social.notifications.mark_read(&mut self.store)?;
+        self.share_notifications(&records)
     }
 
-    fn describe_notification(&mut self, record: &Record) -> Result<Option<Notification>> {
+    /// Publishes every notification, for a device that was just linked.
+    pub(crate) fn publish_notifications(&mut self) -> Result<()> {
+        let mut records = self.social.notifications.list_records(None);
+        records.reverse();
+        self.share_notifications(&records)
+    }
+
+    fn share_notifications(&mut self, records: &[Record]) -> Result<()> {
+        if !self.shares_read_state() {
+            return Ok(());
+        }
+        for chunk in records.chunks(MAX_RECORDS_PER_ENTRY) {
+            let named = chunk
+                .iter()
+                .map(|record| Ok((record, self.get_profile(record.user_id)?.name)));
+            let named = named.collect::<Result<Vec<_>>>()?;
+            self.append_shared_state(&encode_value(&(ENTRY_TAG, named)))?;
+        }
+        Ok(())
+    }
+
+    /// Merges an entry of the own-devices group. Returns whether it holds notifications.
+    pub(crate) fn import_notifications(&mut self, bytes: &[u8]) -> Result<bool> {
+        let Ok((ENTRY_TAG, records)) = decode_value::<(u8, Vec<(Record, Option<String>)>)>(bytes)
+        else {
+            return Ok(false);
+        };
+        for (record, name) in records {
+            // The hint that would fetch the reply or like may have left the inbox.
+            if record.entry_ids.is_some() && !self.social.contacts.contains(&record.user_id) {
+                self.add_contact(record.user_id)?;
+            }
+            if self.get_profile(record.user_id)?.name.is_none() {
+                self.save_known_name(record.user_id, name)?;
+            }
+            self.social.notifications.insert(&mut self.store, record)?;
+        }
+        self.push_action(Action::Emit(Event::Notifications));
+        self.review_social_limits().map(|()| true)
+    }
+
+    /// `entries` holds the entries that the page has described. Counting the reactions to a post again
+    /// for each of its likes would take quadratic time.
+    fn describe_notification(
+        &mut self,
+        record: &Record,
+        entries: &mut BTreeMap<Hash, TimelineEntry>,
+    ) -> Result<Option<Notification>> {
         if self.store.is_blocked(&record.user_id)? {
             return Ok(None);
         }
         let mut entry = None;
         if let Some(((reaction_id, _), entry_id)) = record.entry_ids.zip(record.get_entry_id()) {
-            entry = match self
+            let result = self
                 .find_entry(reaction_id)
-                .and_then(|_| self.get_entry(entry_id))
-            {
+                .and_then(|_| match entries.entry(entry_id) {
+                    btree_map::Entry::Occupied(slot) => Ok(slot.get().clone()),
+                    btree_map::Entry::Vacant(slot) => {
+                        Ok(slot.insert(self.get_entry(entry_id)?).clone())
+                    }
+                });
+            entry = match result {
                 Err(Error::NotFound(_)) => return Ok(None),
                 result => Some(result?),
             };

@@ -4,7 +4,7 @@ use serde_json::json;
 use shardfeed_core::GroupId;
 use shardfeed_node::App;
 use shardfeed_node::app::feed::{Audience, NewEntry, PROFILE_PURPOSE};
-use shardfeed_node::app::groups::{GroupEventKind, GroupState, GroupView, PartnerState};
+use shardfeed_node::app::groups::{GroupEventKind, GroupState, GroupView, NewGroup, PartnerState};
 use shardfeed_node::app::identity::IdentitySource;
 use shardfeed_node::testing::NodeIndex;
 
@@ -255,4 +255,77 @@ fn first_unread_message_follows_partial_reading_and_finds_a_delayed_one() {
     fixture.wait_for_value((2, "delayed".into()), get_unread);
     fixture.call(FOUNDER, App::mark_read);
     assert_eq!(get_unread(&mut fixture), (0, String::new()));
+}
+
+#[test]
+fn departure_is_shown_as_a_decline_on_no_device() {
+    let mut fixture = Fixture::new(21);
+    let member = fixture.add_member(LEFT_RELAY);
+    fixture.call(member, App::leave_group);
+    fixture.network.run_for(DELIVERY_TIMEOUT);
+    let newcomer = fixture.add_member(RIGHT_RELAY);
+    fixture.network.run_for(DELIVERY_TIMEOUT);
+    for node in [FOUNDER, member, newcomer] {
+        let events = fixture.call(node, App::list_group_events);
+        assert!(
+            events
+                .iter()
+                .all(|event| event.kind != GroupEventKind::Declined),
+            "{events:?}"
+        );
+    }
+}
+
+#[test]
+fn delayed_message_moves_its_chat_to_the_top() {
+    let mut fixture = Fixture::new(22);
+    let member = fixture.add_member(RIGHT_RELAY);
+    fixture.start_partition();
+    fixture.send_message(member, "delayed");
+    fixture.network.run_for(DELIVERY_TIMEOUT);
+    let group = NewGroup {
+        name: "Newer".into(),
+        ..NewGroup::default()
+    };
+    fixture.call(FOUNDER, |app, _| app.create_group(group));
+    fixture.end_partition();
+    fixture.wait_for_texts(FOUNDER, &["delayed"]);
+    for unread_count in [1, 0] {
+        let chat = fixture.call(FOUNDER, |app, _| app.list_chats()).remove(0);
+        assert_eq!(
+            (chat.group.group_id, chat.unread_count),
+            (fixture.group_id, unread_count)
+        );
+        fixture.call(FOUNDER, App::mark_read);
+    }
+}
+
+#[test]
+fn recovery_keeps_read_messages_read() {
+    for has_mirror in [true, false] {
+        let mut fixture = Fixture::new(23);
+        let mirror_ids = Vec::from_iter(has_mirror.then(|| fixture.get_user_id(LEFT_RELAY)));
+        fixture.call(FOUNDER, |app, _| app.set_default_mirrors(&mirror_ids));
+        let member = fixture.add_member(LEFT_RELAY);
+        for (author, text) in [
+            (member, "question"),
+            (FOUNDER, "reply"),
+            (member, "thanks"),
+            (member, "unread"),
+        ] {
+            fixture.call(FOUNDER, App::mark_read);
+            fixture.send_message(author, text);
+            fixture.network.run_for(DELIVERY_TIMEOUT);
+        }
+        let phrase = fixture.call(FOUNDER, |app, _| app.get_recovery_phrase());
+        fixture.network.crash_node(FOUNDER);
+        let recovered = fixture.add_device(LEFT_RELAY, IdentitySource::Recover(phrase));
+        fixture.network.run_for(DELIVERY_TIMEOUT * 2);
+        // Without a mirror, only the user's reply shows how far the chat was read.
+        let expected = if has_mirror { 1 } else { 2 };
+        assert_eq!(
+            fixture.call(recovered, App::get_chat).unread_count,
+            expected
+        );
+    }
 }

@@ -123,3 +123,39 @@ fn mirror_added_during_a_demotion_waits_for_confirmation() {
         Some(GroupState::Member)
     );
 }
+
+#[test]
+fn poster_writes_in_a_restricted_group_without_being_an_admin() {
+    let mut fixture = Fixture::new(7);
+    let (bot, reader) = (
+        fixture.add_member(LEFT_RELAY),
+        fixture.add_member(RIGHT_RELAY),
+    );
+    let update = GroupUpdate {
+        name: None,
+        only_admins_post: Some(true),
+    };
+    fixture.call(FOUNDER, |app, group_id| app.update_group(group_id, &update));
+    let bot_id = fixture.get_user_id(bot);
+    assert!(
+        fixture
+            .try_call(bot, |app, group_id| app.set_poster(group_id, bot_id, true))
+            .is_err()
+    );
+    for is_poster in [true, false] {
+        fixture.call(FOUNDER, |app, group_id| {
+            app.set_poster(group_id, bot_id, is_poster)
+        });
+        fixture.network.run_for(DELIVERY_TIMEOUT);
+        assert_eq!(
+            [bot, reader].map(|node| fixture.get_view(node).unwrap().can_post),
+            [is_poster, false]
+        );
+        if is_poster {
+            fixture.send_message(bot, "frost tonight");
+        }
+        fixture.wait_for_texts(reader, &["frost tonight"]);
+        fixture.wait_for_texts(FOUNDER, &["frost tonight"]);
+        assert_eq!(fixture.list_late_texts(reader), [""; 0]);
+    }
+}

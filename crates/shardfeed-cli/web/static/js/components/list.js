@@ -93,7 +93,7 @@ class TimelineRange {
       fetchList(
         "/v1/timeline",
         "entries",
-        { ...this.parameters, order, from: centerId },
+        { ...this.parameters, order, from: centerId, include_excerpts: true },
         PAGE_SIZE,
       ).catch(ignoreNotFound);
     const [older, newer] = await Promise.all([

@@ -5,11 +5,16 @@ export default {
   acceptKey: "Accept the new key",
   addMirror: "Add a mirror",
   addPeer: "Add a relay or device",
+  addPoster: "Allow to write",
+  addPosterHint:
+    "{user} can write even while only admins may, and gets no other right. Use this for an announcement bot.",
   addingFiles: "Adding files",
   addressHint:
     "Another device connects to this one by scanning or pasting this address under “Add a relay or device”.",
   addThisRelay: "Add this relay",
   admit: "Admit",
+  admitAll: "Admit all ({count})",
+  admitAllHint: "The {count} people listed here join the group and can read its earlier messages.",
   allowPosting: "Let everyone write",
   allowPostingHint: "Every member can write in this group again.",
   appointAdmin: "Make admin",
@@ -48,7 +53,7 @@ export default {
   declineHint: "To join later, you will need a new invitation.",
   declineHistoryHint:
     "This group’s earlier messages are deleted from your devices. To join later, you will need a new invitation.",
-  declineRequestHint: "{user} will not join this group.",
+  declineRequestHint: "{user} will not join this group, and is told so.",
   delete: "Delete",
   deleteChat: "Delete chat",
   deleteChatHint:
@@ -172,7 +177,7 @@ export default {
   expand: "Show all",
   exportData: "Export my data",
   exportHint:
-    "Saves your posts, your chats and the files that you sent as a ZIP file that any browser can read. Anyone who gets the file can read your chats.",
+    "Saves your posts, your chats, the files that you sent and those that this device has received as a ZIP file that any browser can read. Anyone who gets the file can read your chats.",
   fetchPosts: "Fetch their public posts",
   findPeople: "Name, link or QR code",
   findPeopleAction: "Find people",
@@ -187,7 +192,7 @@ export default {
     "This author’s log later splits into two conflicting versions. Entries after the split are hidden.",
   groupLink: "Group link",
   groupLinkHint:
-    "Anyone who scans or pastes this under Chats, “Enter code” can ask you to join. You decide on each request on this screen.",
+    "Anyone who scans or pastes this under Chats, “Enter code” can ask to join. The requests appear on this screen; if you are an admin, for every admin.",
   groupName: "Group name",
   group_excluded: "You were removed from this group.",
   group_invited: "You are invited to this chat.",
@@ -213,6 +218,8 @@ export default {
   invitedDirect: "wants to chat with you",
   invitedYou: "invited you",
   join: "Join",
+  joinRefusal_declined: "Your request to join was declined.",
+  joinRefusal_link_invalid: "This group link no longer works. Ask an admin for a new one.",
   joinRequests: "People who ask to join: {count}",
   keep: "Keep",
   keepChangeHint: "This change takes effect everywhere, as if you had made it now.",
@@ -373,10 +380,15 @@ export default {
     "{user} gets no further messages. Without a mirror, messages travel only while two members are online together.",
   removePeerHint:
     "This device stops connecting to {address}. You need its address to add it again.",
+  removePoster: "Stop allowing to write",
+  removePosterHint: "{user} can no longer write while only admins may.",
   rename: "Rename",
   replies: "Replies ({count})",
   reply: "Reply",
   replyTo: "Reply to {name}",
+  requestBadge: "Requests: {count}",
+  requestOverdue:
+    "Nobody has answered your request for three days. Ask an admin to invite you, or for a new link.",
   requestedMirror: "asks this relay to be a mirror",
   requestedToJoin: "asks to join",
   resetLinks: "Cancel all group links",
@@ -396,6 +408,7 @@ export default {
   role_invited: "Invited, has not joined yet",
   role_member: "Member",
   role_mirror: "Mirror: holds messages, cannot read them",
+  role_poster: "Member, allowed to write",
   save: "Save",
   saveOriginal: "Save original",
   saved: "Only on this device",
@@ -494,7 +507,8 @@ export default {
   view: "View",
   viewParent: "Reply in a thread ›",
   voiceNote: "Voice note {duration}",
-  waiting_approval: "You asked to join. Waiting for the person who shared the link to admit you.",
+  waiting_approval:
+    "You asked to join. Waiting for an admin, or the person who shared the link, to admit you.",
   waiting_delivery:
     "Your message is waiting for another member to come online. With a mirror it would arrive even while you are away.",
   waiting_history:

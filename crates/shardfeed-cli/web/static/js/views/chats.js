@@ -39,6 +39,7 @@ export async function addTitle(group) {
 export function describeInactiveChat(group) {
   const { state, partner_state, direct_user_id } = group;
   if (status.is_removed) return translate("deviceWarning_removed");
+  if (group.refusal) return translate(`joinRefusal_${group.refusal}`);
   if (group.waiting_for === "approval") return translate("waiting_approval");
   if (group.awaits_confirmation) return translate("awaitsConfirmation");
   if (state !== "member") return translate(`group_${state}`);
@@ -90,7 +91,8 @@ export function renderInvitationButtons({ group_id, last_message, direct_user_id
 async function fetchChats(itemCount) {
   /** @type {Page<Chat>} */
   const { items } = await fetchList("/v1/chats", "chats");
-  const needsAnswer = (/** @type {Chat} */ chat) => Number(chat.state === "invited");
+  const needsAnswer = (/** @type {Chat} */ chat) =>
+    Number(chat.state === "invited" || chat.request_count > 0);
   items.sort((left, right) => needsAnswer(right) - needsAnswer(left));
   return {
     items: await Promise.all(items.slice(0, itemCount).map(addTitle)),
@@ -151,7 +153,7 @@ function summarizeChat(chat) {
 
 /** @param {Chat & {title: string}} chat */
 function renderChat(chat) {
-  const { group_id, title, direct_user_id, unread_count, last_message } = chat;
+  const { group_id, title, direct_user_id, unread_count, request_count, last_message } = chat;
   return html`
     <a class="card row" href="#/groups/${group_id}">
       ${renderAvatar(direct_user_id ?? group_id, title)}
@@ -162,6 +164,7 @@ function renderChat(chat) {
         </div>
         <div class="row">
           <p class="grow muted truncate">${describeInactiveChat(chat) ?? summarizeChat(chat)}</p>
+          ${request_count > 0 && html`<span class="badge">${translate("requestBadge", { count: request_count })}</span>`}
           ${unread_count > 0 && html`<span class="badge">${unread_count}</span>`}
         </div>
       </div>

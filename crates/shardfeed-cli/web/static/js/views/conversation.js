@@ -33,6 +33,8 @@ import { showMirrorDialog } from "./mirrors.js";
 const TARGET_OFFSET_PIXELS = 60;
 /** A message normally reaches another device within this time, so the chat says nothing before. */
 const DELIVERY_NOTICE_DELAY_MS = 3000;
+/** A request to join that has no answer after this time may have reached nobody. */
+const REQUEST_OVERDUE_MS = 3 * 86_400_000;
 /** Only the newest changes of a group are shown among its messages. */
 const MAX_EVENT_COUNT = 300;
 
@@ -141,18 +143,13 @@ function Conversation({ chat, targetId }) {
 
 /** @param {{chat: Chat}} props */
 function WaitingNotice({ chat }) {
-  const { waiting_for, mirror_ids, role, undecided_count, group_id, can_invite } = chat;
+  const { waiting_for, mirror_ids, role, undecided_count, group_id, request_count } = chat;
   const [isOverdue, setOverdue] = useState(false);
   useEffect(() => {
     setOverdue(false);
     const timer = setTimeout(() => setOverdue(true), DELIVERY_NOTICE_DELAY_MS);
     return () => clearTimeout(timer);
   }, [waiting_for]);
-  const requests = useQuery(
-    async () =>
-      can_invite ? (await fetchList(`/v1/groups/${group_id}/requests`, "requests")).items : [],
-    [can_invite],
-  );
   const membersLink = renderLink(translate("view"), `#/members/${group_id}`);
   const mirrorButton =
     role === "admin" && renderButton(translate("addMirror"), () => showMirrorDialog(chat));
@@ -170,8 +167,8 @@ function WaitingNotice({ chat }) {
     role === "admin" &&
       undecided_count > 0 &&
       renderNotice(translate("undecidedNotice", { count: undecided_count }), membersLink),
-    Boolean(requests?.length) &&
-      renderNotice(translate("joinRequests", { count: requests?.length ?? 0 }), membersLink),
+    request_count > 0 &&
+      renderNotice(translate("joinRequests", { count: request_count }), membersLink),
   ];
 }
 
@@ -203,7 +200,11 @@ function renderFooter(chat, handleSent) {
   if (description) {
     if (chat.waiting_for === "approval") {
       const withdraw = () => sendChange("POST", `/v1/groups/${chat.group_id}/leave`);
-      return renderNotice(description, renderButton(translate("cancelRequest"), withdraw));
+      const isOverdue = Date.now() - chat.last_activity_ms > REQUEST_OVERDUE_MS;
+      return renderNotice(
+        isOverdue ? translate("requestOverdue") : description,
+        renderButton(translate("cancelRequest"), withdraw),
+      );
     }
     if (chat.state === "left" && chat.waiting_for === "delivery")
       return renderNotice(

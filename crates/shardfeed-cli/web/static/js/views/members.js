@@ -116,7 +116,7 @@ function renderGroupCard(group) {
  * @param {Member} member
  */
 function renderMember(group, member) {
-  const { user_id, role, is_invited, mirror_state } = member;
+  const { user_id, role, is_invited, is_poster, mirror_state } = member;
   const path = `/v1/groups/${group.group_id}`;
   const isMirror = role === "mirror";
   const name =
@@ -137,6 +137,13 @@ function renderMember(group, member) {
         consequence: translate("demoteAdminHint", { user }),
         action: () => sendChange("DELETE", `${path}/admins/${user_id}`),
       },
+    canChangeRole &&
+      role === "member" &&
+      (group.only_admins_post || is_poster) && {
+        label: translate(is_poster ? "removePoster" : "addPoster"),
+        consequence: translate(is_poster ? "removePosterHint" : "addPosterHint", { user }),
+        action: () => sendChange(is_poster ? "DELETE" : "PUT", `${path}/posters/${user_id}`),
+      },
     !isOwn &&
       (isMirror || !group.direct_user_id) && {
         label: translate("remove"),
@@ -146,7 +153,13 @@ function renderMember(group, member) {
   ];
   const detail = mirror_state
     ? translate(`mirror_${mirror_state}`)
-    : translate(is_invited ? "role_invited" : `role_${role}`);
+    : translate(
+        is_invited
+          ? "role_invited"
+          : is_poster && role === "member"
+            ? "role_poster"
+            : `role_${role}`,
+      );
   return html`
     <div class="card row">
       ${renderUserLink(user_id, name, detail)}
@@ -246,5 +259,11 @@ function Decisions({ path, canModerate }) {
         action: showHiddenMessages,
       }),
   ];
-  return canModerate ? sections : sections[0];
+  const user_ids = lists.requests.map((user) => user.user_id);
+  const admitAll = user_ids.length > 1 && {
+    label: translate("admitAll", { count: user_ids.length }),
+    consequence: translate("admitAllHint", { count: user_ids.length }),
+    action: () => sendChange("POST", `${path}/requests/admit`, { user_ids }),
+  };
+  return [renderCommand(admitAll, "primary"), canModerate ? sections : sections[0]];
 }

@@ -1,0 +1,243 @@
+//! The requester's side of a request to join.
+
+use std::collections::BTreeMap;
+
+use rand::RngExt;
+use serde::{Deserialize, Serialize};
+use shardfeed_core::group::{GroupLink, JoinRefusal, JoinRequest};
+use shardfeed_core::{GroupId, UserId};
+use shardfeed_store::Store;
+
+use super::MAX_JOIN_REQUESTS;
+use crate::app::Action;
+use crate::app::groups::{GroupState, GroupView, WaitingFor};
+use crate::{App, Error, Event, Result};
+
+/// Maps a group to a [`SentRequest`] and the request key of its link.
+const NAMESPACE: &str = "sent join requests/v2";
+/// Release 0.2.0 kept no nonce, so its requests are sent again.
+const LEGACY_NAMESPACE: &str = "sent join requests/v1";
+
+/// Why a request to join was not granted.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize, utoipa::ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum RefusalReason {
+    /// Someone who may invite declined it.
+    Declined,
+    /// The group's links were reset, or the link's issuer may no longer invite.
+    LinkInvalid,
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+struct SentRequest {
+    link: GroupLink,
+    /// It is `None` while this device lacks the issuer's device keys, or is not linked.
+    nonce: Option<u64>,
+    created_ms: u64,
+    refusal: Option<RefusalReason>,
+}
+
+impl SentRequest {
+    fn new(link: GroupLink, created_ms: u64) -> Self {
+        Self {
+            link,
+            nonce: None,
+            created_ms,
+            refusal: None,
+        }
+    }
+}
+
+/// This device's requests that no invitation has answered.
+#[derive(Default)]
+pub(in crate::app::groups) struct SentRequests(BTreeMap<GroupId, SentRequest>);
+
+impl SentRequests {
+    pub(super) fn load(store: &mut Store) -> Result<Self> {
+        let mut requests = Self::default();
+        for (_, (mut request, request_key)) in
+            store.list_values::<(SentRequest, _)>(NAMESPACE, &[])?
+        {
+            request.link.request_key = request_key;
+            requests.0.insert(request.link.group_id, request);
+        }
+        for (key, (link, _, created_ms)) in
+            store.list_values::<(_, bool, _)>(LEGACY_NAMESPACE, &[])?
+        {
+            store.delete_value(LEGACY_NAMESPACE, &key)?;
+            requests.insert(store, SentRequest::new(link, created_ms))?;
+        }
+        Ok(requests)
+    }
+
+    fn insert(&mut self, store: &mut Store, request: SentRequest) -> Result<()> {
+        store.put_value(
+            NAMESPACE,
+            &request.link.group_id.0,
+            &(&request, request.link.request_key),
+        )?;
+        self.0.insert(request.link.group_id, request);
+        Ok(())
+    }
+
+    fn remove(&mut self, store: &mut Store, group_id: GroupId) -> Result<Option<SentRequest>> {
+        let request = self.0.remove(&group_id);
+        if request.is_some() {
+            store.delete_value(NAMESPACE, &group_id.0)?;
+        }
+        Ok(request)
+    }
+
+    fn iter_unsealed(&self) -> impl Iterator<Item = &SentRequest> {
+        self.0.values().filter(|request| request.nonce.is_none())
+    }
+
+    pub(super) fn list_issuers(&self) -> Vec<UserId> {
+        self.0.values().map(|request| request.link.issuer).collect()
+    }
+
+    /// Whether a request waits for the root of `user_id`.
+    pub(in crate::app::groups) fn needs_root(&self, user_id: UserId) -> bool {
+        self.iter_unsealed()
+            .any(|request| request.link.issuer == user_id)
+    }
+
+    pub(in crate::app::groups) fn contains(&self, group_id: GroupId) -> bool {
+        self.0.contains_key(&group_id)
+    }
+
+    pub(in crate::app::groups) fn iter_group_ids(&self) -> impl Iterator<Item = GroupId> {
+        self.0.keys().copied()
+    }
+
+    pub(in crate::app::groups) fn get_creation_time(&self, group_id: GroupId) -> Option<u64> {
+        Some(self.0.get(&group_id)?.created_ms)
+    }
+
+    /// Describes a group of which this device has only the link.
+    pub(in crate::app::groups) fn get_view(&self, group_id: GroupId) -> Option<GroupView> {
+        let SentRequest { link, refusal, .. } = self.0.get(&group_id)?;
+        Some(GroupView {
+            group_id,
+            name: link.name.clone(),
+            state: refusal.map_or(GroupState::Joining, |_| GroupState::Excluded),
+            inviter: Some(link.issuer),
+            waiting_for: refusal.is_none().then_some(WaitingFor::Approval),
+            refusal: *refusal,
+            ..GroupView::default()
+        })
+    }
+}
+
+impl App {
+    /// Asks through `link` for an invitation, which this device then accepts by itself.
+    pub(in crate::app::groups) fn request_invitation(
+        &mut self,
+        link: GroupLink,
+    ) -> Result<GroupId> {
+        let GroupLink {
+            group_id, issuer, ..
+        } = link;
+        if self
+            .get_listed_record(group_id)
+            .is_ok_and(|record| !record.has_ended())
+        {
+            return self.join_group(group_id).map(|()| group_id);
+        }
+        self.validate_invitee(issuer)?;
+        self.cancel_join_request(group_id)?;
+        if self.groups.sent_requests.0.len() >= MAX_JOIN_REQUESTS {
+            return Err(Error::LimitExceeded(format!(
+                "this device has reached the limit of {MAX_JOIN_REQUESTS} unanswered requests to join"
+            )));
+        }
+        let request = SentRequest::new(link, self.wall_clock_ms);
+        self.groups.sent_requests.insert(&mut self.store, request)?;
+        self.push_action(Action::Emit(Event::Group { group_id }));
+        self.update_root_interest(issuer);
+        self.seal_join_requests().map(|()| group_id)
+    }
+
+    /// Forgets this device's request to join the group. Returns whether there was one.
+    pub(in crate::app::groups) fn cancel_join_request(
+        &mut self,
+        group_id: GroupId,
+    ) -> Result<bool> {
+        let Some(request) = self
+            .groups
+            .sent_requests
+            .remove(&mut self.store, group_id)?
+        else {
+            return Ok(false);
+        };
+        self.update_root_interest(request.link.issuer);
+        self.push_action(Action::Emit(Event::Group { group_id }));
+        Ok(true)
+    }
+
+    /// Sends the requests whose issuer's devices are now known.
+    pub(in crate::app::groups) fn seal_join_requests(&mut self) -> Result<()> {
+        for sent in Vec::from_iter(self.groups.sent_requests.iter_unsealed().cloned()) {
+            let GroupLink {
+                group_id,
+                issuer,
+                token,
+                request_key,
+                ..
+            } = sent.link;
+            let devices = self.store.list_recipient_devices(&issuer)?;
+            if devices.is_empty() || !self.is_device_linked() {
+                continue;
+            }
+            let (nonce, name) = (
+                self.rng.random(),
+                self.get_profile(self.get_user_id())?.name,
+            );
+            let request = JoinRequest {
+                group_id,
+                token,
+                nonce,
+                name,
+            };
+            let proof = self.prove_authority(&request.compute_challenge())?;
+            let keys = request_key
+                .into_iter()
+                .chain(devices.iter().map(|device| device.encryption_key));
+            let envelope = request.seal(&proof, &issuer, keys, &mut self.rng);
+            self.send_notice(issuer, envelope)?;
+            let sent = SentRequest {
+                nonce: Some(nonce),
+                ..sent
+            };
+            self.groups.sent_requests.insert(&mut self.store, sent)?;
+            self.update_root_interest(issuer);
+        }
+        Ok(())
+    }
+
+    /// Ends the wait of the request that `refusal` answers. An invitation still overrides it.
+    pub(in crate::app::groups) fn receive_join_refusal(
+        &mut self,
+        refusal: JoinRefusal,
+    ) -> Result<()> {
+        let JoinRefusal {
+            group_id,
+            nonce,
+            is_link_invalid,
+        } = refusal;
+        let request = self.groups.sent_requests.0.get(&group_id);
+        let Some(mut request) = request
+            .filter(|request| request.nonce == Some(nonce))
+            .cloned()
+        else {
+            return Ok(());
+        };
+        request.refusal = Some(if is_link_invalid {
+            RefusalReason::LinkInvalid
+        } else {
+            RefusalReason::Declined
+        });
+        self.push_action(Action::Emit(Event::Group { group_id }));
+        self.groups.sent_requests.insert(&mut self.store, request)
+    }
+}
