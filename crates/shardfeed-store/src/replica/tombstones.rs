@@ -177,7 +177,7 @@ impl Store {
             let name = [SUSPENDED_PREFIX, &proof.first_sequence.to_be_bytes()].concat();
             self.put_record(RecordOwner::Log(log.key), &name, &tombstone.to_bytes())?;
         } else {
-            self.apply_tombstone(log, &tombstone)?;
+            self.apply_tombstone(log, proof.first_sequence, &tombstone)?;
         }
         Ok(Insertion::from_changed(is_new))
     }
@@ -185,21 +185,31 @@ impl Store {
     /// Applies the tombstones of `log` that a new visible limit covers.
     pub(crate) fn resume_tombstones(&mut self, log: &LogRow) -> Result<(), StoreError> {
         let owner = RecordOwner::Log(log.key);
-        let last_name = [
-            SUSPENDED_PREFIX,
-            &log.visible_limit.unwrap_or(u64::MAX).to_be_bytes(),
-        ]
-        .concat();
         for (name, bytes) in self.list_records(owner, SUSPENDED_PREFIX)? {
-            if name <= last_name {
-                self.apply_tombstone(log, &Tombstone::from_bytes(&bytes)?)?;
+            if let Some(sequence) = name.last_chunk().copied().map(u64::from_be_bytes)
+                && log.visible_limit.is_none_or(|limit| sequence <= limit)
+            {
+                self.apply_tombstone(log, sequence, &Tombstone::from_bytes(&bytes)?)?;
                 self.delete_record(owner, &name)?;
             }
         }
         Ok(())
     }
 
-    fn apply_tombstone(&mut self, log: &LogRow, tombstone: &Tombstone) -> Result<(), StoreError> {
+    /// Applies the `tombstone` that was signed for `sequence` of `log`.
+    fn apply_tombstone(
+        &mut self,
+        log: &LogRow,
+        sequence: u64,
+        tombstone: &Tombstone,
+    ) -> Result<(), StoreError> {
+        // A removed device can sign another entry for a sequence that its cut-off covers.
+        if log.visible_limit.is_some() && self.get_late_cut_off(log)?.is_some() {
+            let entry = self.get_entry(log.key, sequence)?;
+            if entry.as_ref().and_then(parse_tombstone) != Some(*tombstone) {
+                return Ok(());
+            }
+        }
         let name = build_name(PENDING_PREFIX, log, tombstone);
         match self.get_log(&log.topic, &tombstone.log_id)? {
             Some(target) if build_name(PENDING_PREFIX, &target, tombstone) != name => Ok(()),

@@ -104,6 +104,33 @@ fn tombstone_of_a_revoked_device_is_void() {
 }
 
 #[test]
+fn revoked_device_cannot_sign_a_tombstone_within_its_cut_off() {
+    let mut primary = Author::create_user(1);
+    let log_id = primary.write_public("posts", &["kept"]);
+    let mut stolen = primary.link_device(2);
+    let mut rolled_back = stolen.copy_device();
+    stolen.write_public("posts", &["in time"]);
+    let subscription = primary.select_all_purposes();
+    sync_stores(&mut primary.store, &mut stolen.store, &subscription);
+    primary.append_root(primary.build_revocation(stolen.device.device_id()));
+
+    rolled_back.write_tombstone(&LeafSpec::for_purpose("posts"), log_id, 1);
+    let source = &mut rolled_back.store;
+    let batches = export_batches(
+        &mut create_store(),
+        source,
+        &subscription,
+        true,
+        TARGET_BYTES,
+    );
+    import_batches(&mut primary.store, &subscription, &batches);
+    assert_eq!(
+        read_visible_texts(&primary.store, subscription.topic, log_id),
+        ["kept"]
+    );
+}
+
+#[test]
 fn group_tombstone_acts_once_visible_and_only_on_its_authors_entries() {
     let spec = LeafSpec::for_group(GROUP_ID, &get_announcement_key());
     let (mut author, mut other) = (Author::create_user(1), Author::create_user(2));
