@@ -55,7 +55,7 @@ that were written after every member knew of the exclusion. A new member or a ne
 |---|---|
 | Ignore a witness whose addition follows the removal | A new member has shown the messages, so members would disagree. It does not cover new devices. |
 | Join only with the inviter's operations | Nobody could join while the inviter is offline. |
-| The invitation names the removed parties | Chosen. At most 192 bytes of tags. It does not cover a recovered device, or a removal after the invitation. |
+| The invitation names the removed parties | Chosen. At most 192 bytes of tags. It does not cover a removal after the invitation, or another admin's exclusion before a recovery. |
 
 ## Two primaries
 

@@ -76,6 +76,15 @@ impl RemovalNotice {
             .min_by_key(|membership| roster.get_precedence(membership))
     }
 
+    /// Whether a device of `membership`, with or without authority, signed its removal.
+    pub fn is_departure(&self, group_id: &GroupId, membership: Membership) -> bool {
+        self.removal.claim == Claim::Removed(membership)
+            && self
+                .removal
+                .verify_signer(group_id)
+                .is_ok_and(|signer| signer.membership == membership)
+    }
+
     /// Whether `graph` holds the operation that this notice was built from.
     pub fn is_recorded(&self, graph: &OperationGraph) -> bool {
         graph
@@ -105,7 +114,8 @@ impl RemovalNotice {
         let verify_signer = |attestation: &Attestation| {
             attestation.verify_signer(group_id).ok().filter(|signer| {
                 if signer.membership == membership {
-                    !roster.is_removed(&signer.membership) && !attestation.is_signer_barred(roster)
+                    !roster.is_removed(&signer.membership)
+                        && (!attestation.is_signer_barred(roster) || roster.is_only_retired(signer))
                 } else {
                     !roster.is_overruled(graph, signer, &membership)
                 }
@@ -120,7 +130,7 @@ impl RemovalNotice {
         }
         let signer = verify_signer(&self.removal)?;
         let has_authority = if roster.get_role(&membership) == Some(Role::Admin) {
-            roster.can_exclude(&signer.membership, &membership)
+            roster.could_exclude(&signer.membership, &membership)
         } else {
             is_admin(&signer, &appointed)
         };

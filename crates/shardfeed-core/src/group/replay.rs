@@ -48,8 +48,8 @@ pub(super) struct Replay {
     pub(super) removed: BTreeSet<Membership>,
     /// Whether each operation, in causal order, has authority.
     pub(super) is_valid: Vec<bool>,
-    /// Everyone who was an admin at some position.
-    pub(super) past_admins: BTreeSet<Membership>,
+    /// Everyone who was an admin at some position, with the grant of the first appointment.
+    pub(super) past_admins: BTreeMap<Membership, Grant>,
     active_admins: BTreeSet<Membership>,
 }
 
@@ -170,8 +170,11 @@ impl Replay {
         if self.get_role(&membership) < Some(role) {
             self.grants.insert(membership, Grant { role, rank });
         }
-        self.past_admins
-            .extend((role == Role::Admin).then_some(membership));
+        if role == Role::Admin {
+            self.past_admins
+                .entry(membership)
+                .or_insert(Grant { role, rank });
+        }
         if role == Role::Admin && !self.removed.contains(&membership) {
             self.active_admins.insert(membership);
         }

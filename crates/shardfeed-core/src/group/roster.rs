@@ -56,7 +56,7 @@ pub struct Roster {
     suspensions: Vec<LateChange>,
     void_additions: Vec<LateChange>,
     lifted_removals: BTreeSet<Hash>,
-    past_admins: BTreeSet<Membership>,
+    past_admins: BTreeMap<Membership, Grant>,
     moderation: Moderation,
 }
 
@@ -234,7 +234,23 @@ impl Roster {
 
     /// Whether `membership` is an admin, or was one before a demotion.
     pub fn was_admin(&self, membership: &Membership) -> bool {
-        self.past_admins.contains(membership)
+        self.past_admins.contains_key(membership)
+    }
+
+    /// Whether `author` [can exclude](Self::can_exclude) `target`, or could before a demotion.
+    pub(super) fn could_exclude(&self, author: &Membership, target: &Membership) -> bool {
+        let grant = self.past_admins.get(author);
+        grant.is_some_and(|grant| grant.can_exclude(self.grants.get(target)))
+    }
+
+    /// Whether the device of `author` was retired, and is barred for no other reason.
+    pub(super) fn is_only_retired(&self, author: &Author) -> bool {
+        self.is_device_barred(author)
+            && self
+                .iter_revocations(&author.membership.user_id)
+                .all(|revocation| {
+                    revocation.is_retirement || !revocation.applies_to(author, &self.confirmations)
+                })
     }
 
     /// Returns the witnesses and the admins' decisions about messages.

@@ -123,7 +123,7 @@ impl History<'_> {
             let operation = self.operations[index];
             lenient
                 .past_admins
-                .contains(&operation.get_signer().membership)
+                .contains_key(&operation.get_signer().membership)
                 && {
                     let ancestors = self.graph.collect_ancestors(operation);
                     let is_unseen = |other: usize| {

@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use shardfeed_core::group::{Attestation, Author, Claim, EpochKey, OperationBody, Role, Standing};
 use shardfeed_core::replica::{Origin, Replica};
+use shardfeed_core::tree::Authority;
 use shardfeed_core::{GroupId, Topic};
 
 use super::ledger::{Ledger, get_membership_subscription};
@@ -94,6 +95,21 @@ impl App {
                 standing => standing,
             },
         )
+    }
+
+    /// Whether the primary with `authority` replaced every primary that removed it on the roster. Its
+    /// own operations may void those removals.
+    pub(super) fn outranks_revokers(
+        &mut self,
+        group_id: GroupId,
+        authority: &Authority,
+    ) -> Result<bool> {
+        let ledger = self.load_ledger(group_id)?;
+        let mut revocations = ledger.roster.iter_revocations(&authority.user_id);
+        Ok(revocations.all(|revocation| {
+            revocation.device_id != authority.device_id
+                || revocation.certifier.delegation < authority.delegation_number
+        }) && !self.is_device_removed(&authority.user_id, &authority.device_id)?)
     }
 
     /// Returns the role in which keys may be sealed to the writer of a log.

@@ -248,7 +248,8 @@ impl App {
         for membership in targets {
             self.append_removal(group_id, membership)?;
         }
-        self.start_epoch(group_id)
+        self.start_epoch(group_id)?;
+        self.share_own_removals(group_id)
     }
 
     pub(super) fn append_removal(

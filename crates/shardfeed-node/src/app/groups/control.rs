@@ -409,7 +409,9 @@ impl App {
             device_id: hello.proof.certificate.root_entry.delegation.primary,
             ..peer
         };
-        if self.get_peer_standing(session.group_id, &certifier)? == Standing::Revoked {
+        if self.get_peer_standing(session.group_id, &certifier)? == Standing::Revoked
+            && !(certifier == peer && self.outranks_revokers(session.group_id, &authority)?)
+        {
             return Err(Error::Forbidden(format!(
                 "the peer's certificate was signed by the revoked device {}",
                 certifier.device_id

@@ -198,6 +198,14 @@ impl App {
             _ => (None, None),
         };
         let Some(remover) = excluder.or(inviter).filter(|_| record.is_active()) else {
+            // The peer may hold a revoked device's departure. No member then syncs with this device
+            // until the cut-offs that void it are named.
+            if matches!(refusal, Verdict::Removed(notice) if notice.is_departure(&group_id, membership))
+                && record.state == GroupState::Member
+                && !record.has_synced
+            {
+                return self.mark_group_synced(group_id);
+            }
             return Ok(());
         };
         self.update_record(group_id, |record| {

@@ -34,6 +34,14 @@ impl App {
         self.publish_registers(Vec::from_iter(register))
     }
 
+    /// Publishes the group's removals after an exclusion by this device, for a later recovery. If
+    /// every member did, the times of their keyring entries would show the roster to a relay.
+    pub(super) fn share_own_removals(&mut self, group_id: GroupId) -> Result<()> {
+        let parties = self.collect_removed_parties(group_id)?;
+        let register = self.build_parties_register(group_id, parties)?;
+        self.publish_registers(Vec::from_iter(register))
+    }
+
     /// Stores the removals of each group in the settings, before they are published for a new device.
     pub(crate) fn store_removed_parties(&mut self) -> Result<()> {
         for group_id in self.list_active_group_ids() {

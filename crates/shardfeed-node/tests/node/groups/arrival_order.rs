@@ -155,3 +155,95 @@ fn nobody_joins_through_a_party_that_its_inviter_or_primary_removed() {
         }
     }
 }
+
+#[test]
+fn recovered_device_does_not_join_through_a_member_that_its_user_excluded() {
+    let mut fixture = Fixture::new(3);
+    let excluded = fixture.add_member(RIGHT_RELAY);
+    let phrase = fixture.call(FOUNDER, |app, _| app.get_recovery_phrase());
+    fixture.start_partition();
+    fixture.call_with_user(FOUNDER, App::exclude_member, excluded);
+    sync_pair(&mut fixture, FOUNDER, LEFT_RELAY);
+    fixture.end_partition();
+    let recovered = fixture.add_device(LEFT_RELAY, IdentitySource::Recover(phrase));
+    fixture.network.run_for(DELIVERY_TIMEOUT);
+    assert_eq!(
+        fixture.get_view(recovered).unwrap().state,
+        GroupState::Joining
+    );
+    fixture.network.connect(FOUNDER, LEFT_RELAY);
+    fixture.assert_agreement(&[FOUNDER, recovered]);
+}
+
+#[test]
+fn admin_accepts_its_notice_before_or_after_the_demotion_of_the_signer() {
+    for is_demotion_first in [false, true] {
+        let mut fixture = Fixture::new(4);
+        let senior = fixture.add_admin(RIGHT_RELAY);
+        let junior = fixture.add_admin(if is_demotion_first {
+            LEFT_RELAY
+        } else {
+            RIGHT_RELAY
+        });
+        fixture.start_partition();
+        fixture.call_with_user(senior, App::exclude_member, junior);
+        fixture.call_with_user(FOUNDER, App::demote_admin, senior);
+        fixture.end_partition();
+        fixture.wait_for_state(junior, GroupState::Excluded);
+        fixture.assert_agreement(&[FOUNDER, senior]);
+    }
+}
+
+#[test]
+fn later_primary_stays_a_member_whichever_revocation_arrives_first() {
+    for relay in [LEFT_RELAY, RIGHT_RELAY] {
+        let mut fixture = Fixture::new(5);
+        let member = fixture.add_member(relay);
+        let laptop = fixture.link_device(FOUNDER, RIGHT_RELAY);
+        let phrase = fixture.call(FOUNDER, |app, _| app.get_recovery_phrase());
+        fixture.start_partition();
+        revoke_device(&mut fixture, FOUNDER, laptop);
+        fixture.call(laptop, |app, _| app.claim_primary(&phrase));
+        revoke_device(&mut fixture, laptop, FOUNDER);
+        fixture.end_partition();
+        fixture.assert_agreement(&[laptop, member]);
+        fixture.send_message(member, "after");
+        fixture.wait_for_texts(laptop, &["after"]);
+        assert_eq!(fixture.count_ciphertexts(FOUNDER), 0);
+    }
+}
+
+#[test]
+fn devices_accept_the_departure_of_a_retired_device() {
+    let mut fixture = Fixture::new(6);
+    let [primary, phone, tablet] = leave_on_phone(&mut fixture);
+    sync_pair(&mut fixture, phone, FOUNDER);
+    let phone_id = fixture.call(phone, |app, _| Ok(app.get_device_id()));
+    fixture.call(primary, |app, _| app.retire_device(phone_id));
+    sync_pair(&mut fixture, tablet, primary);
+    for node in [primary, tablet] {
+        fixture.network.connect(node, FOUNDER);
+        fixture.wait_for_state(node, GroupState::Left);
+    }
+}
+
+#[test]
+fn primary_that_has_not_synced_the_group_voids_a_departure() {
+    let mut fixture = Fixture::new(7);
+    let primary = fixture.add_device(LEFT_RELAY, IdentitySource::NewUser);
+    let code = fixture.call_with_user(FOUNDER, App::invite_member, primary);
+    fixture.wait_for_state(primary, GroupState::Invited);
+    let phone = fixture.link_device(primary, LEFT_RELAY);
+    fixture.call(primary, App::join_group);
+    while fixture.get_view(primary).unwrap().state != GroupState::Member {
+        fixture.network.run_for(std::time::Duration::from_millis(1));
+    }
+    fixture.network.disconnect(primary, LEFT_RELAY);
+    fixture.call(phone, |app, _| app.join_group_by_code(&code));
+    fixture.wait_for_state(phone, GroupState::Member);
+    fixture.call(phone, App::leave_group);
+    sync_pair(&mut fixture, phone, LEFT_RELAY);
+    revoke_device(&mut fixture, primary, phone);
+    fixture.network.connect(primary, LEFT_RELAY);
+    fixture.assert_agreement(&[FOUNDER, primary]);
+}
