@@ -371,10 +371,14 @@ impl App {
                 let transfer = Transfer {
                     origin: session.get_origin(),
                     batches,
-                    keys,
+                    keys: keys.clone(),
                     is_handover,
                 };
-                merged_ledger = Some(self.apply_transfer(session.group_id, &peer, transfer)?);
+                let ledger = self.apply_transfer(session.group_id, &peer, transfer)?;
+                if is_handover {
+                    self.adopt_epochs(session.group_id, &ledger, keys)?;
+                }
+                merged_ledger = Some(ledger);
                 let standing = self.get_peer_standing(session.group_id, &peer)?;
                 if matches!(standing, Standing::Active(..))
                     || is_handover

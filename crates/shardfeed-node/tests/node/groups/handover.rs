@@ -170,6 +170,29 @@ fn excluded_member_delivers_a_leavers_message_and_none_of_its_own() {
 }
 
 #[test]
+fn key_arrives_although_the_second_departure_beside_it_is_refused() {
+    let mut fixture = Fixture::new(14);
+    let [member, excluded] = [LEFT_RELAY; 2].map(|relay| fixture.add_member(relay));
+    let tablet = fixture.link_device(FOUNDER, RIGHT_RELAY);
+    let outdated = fixture.add_member(RIGHT_RELAY);
+    fixture.start_partition();
+    let newcomer = fixture.add_member(LEFT_RELAY);
+    for target in [excluded, outdated] {
+        fixture.call_with_user(FOUNDER, App::exclude_member, target);
+    }
+    fixture.call(FOUNDER, App::leave_group);
+    fixture.call_with_user(tablet, App::exclude_member, excluded);
+    fixture.send_message(tablet, "last");
+    fixture.call(tablet, App::leave_group);
+    fixture.wait_until_purged(tablet);
+    fixture.end_partition();
+    fixture.assert_agreement(&[member, newcomer]);
+    for node in [member, newcomer] {
+        fixture.wait_for_texts(node, &["last"]);
+    }
+}
+
+#[test]
 fn replaced_mirror_delivers_its_only_copy() {
     let mut fixture = Fixture::new(7);
     let leaver = fixture.add_member(LEFT_RELAY);
@@ -316,7 +339,7 @@ fn declining_a_second_direct_invitation_keeps_the_first_conversation() {
     fixture.wait_for_texts(FOUNDER, &["earlier"]);
 }
 
-/// One member stays. The others write, lose their links, crash, change the mirrors and leave.
+/// One member stays. The others write, lose their links, crash, change the mirrors, exclude and leave.
 fn run_random_departures(seed: u64) {
     const RELAYS: [NodeIndex; 2] = [LEFT_RELAY, RIGHT_RELAY];
     let (mut fixture, mut rng) = (Fixture::new(seed), SeededRng::seed_from_u64(seed));
@@ -331,15 +354,16 @@ fn run_random_departures(seed: u64) {
     fixture.network.run_for(DELIVERY_TIMEOUT);
     fixture.network.disconnect(stayer, RELAYS[stayer_index % 2]);
     let mut online = Vec::from_iter(nodes.iter().map(|node| *node != stayer));
-    let mut texts = Vec::new();
+    let (mut messages, mut excluded_ids) = (Vec::new(), Vec::new());
     for step in 0..40 {
         let index = rng.random_range(0..nodes.len());
         let (node, relay) = (nodes[index], RELAYS[index % 2]);
         let view = fixture.get_view(node).unwrap();
-        match rng.random_range(0..10) {
+        match rng.random_range(0..11) {
             0..4 if view.can_post => {
-                texts.push(format!("step {step}"));
-                fixture.send_message(node, &texts[texts.len() - 1]);
+                let text = format!("step {step}");
+                fixture.send_message(node, &text);
+                messages.push((fixture.get_user_id(node), text));
             }
             4..6 if std::mem::take(&mut online[index]) => fixture.network.disconnect(node, relay),
             4..6 => {
@@ -355,7 +379,13 @@ fn run_random_departures(seed: u64) {
                 let mirror_ids = Vec::from_iter(mirror.map(|mirror| fixture.get_user_id(*mirror)));
                 fixture.call(node, |app, group_id| app.set_mirrors(group_id, &mirror_ids));
             }
-            8.. if node != stayer => fixture.call(node, App::leave_group),
+            8 if view.role == Some(MemberRole::Admin) => {
+                let target_id =
+                    fixture.get_user_id(nodes[(stayer_index + rng.random_range(1..4)) % 4]);
+                let result = fixture.try_call(node, |app, id| app.exclude_member(id, target_id));
+                excluded_ids.extend(result.map(|()| target_id));
+            }
+            9.. if node != stayer => fixture.call(node, App::leave_group),
             _ => {}
         }
         let delay_ms = 1 << rng.random_range(0..15);
@@ -369,12 +399,17 @@ fn run_random_departures(seed: u64) {
         fixture.network.connect(node, RELAYS[index % 2]);
     }
     println!("seed {seed}");
-    fixture.wait_for_texts(stayer, &Vec::from_iter(texts.iter().map(String::as_str)));
+    // An exclusion cuts off the messages that it raced with.
+    messages.retain(|(author, _)| !excluded_ids.contains(author));
+    fixture.wait_for_value(Vec::new(), |fixture| {
+        let shown = fixture.list_texts(stayer);
+        Vec::from_iter(messages.iter().filter(|(_, text)| !shown.contains(text)))
+    });
     fixture.network.run_for(DELIVERY_TIMEOUT);
     for node in nodes.into_iter().chain(RELAYS) {
-        if fixture
-            .get_view(node)
-            .is_some_and(|view| view.role.is_none())
+        let state = fixture.get_view(node).map(|view| view.state);
+        if state == Some(GroupState::Left)
+            || state == Some(GroupState::Excluded) && RELAYS.contains(&node)
         {
             fixture.wait_until_purged(node);
         }

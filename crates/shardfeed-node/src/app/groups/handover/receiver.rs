@@ -2,9 +2,9 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use shardfeed_core::group::{Author, EpochId, Role, Standing};
+use shardfeed_core::group::{Author, Change, EpochId, EpochKey, OperationBody, Role, Standing};
 use shardfeed_core::replica::Replica;
-use shardfeed_core::{GroupId, Topic};
+use shardfeed_core::{GroupId, Hash, Topic};
 use shardfeed_store::{LogKind, LogRow, Scope};
 
 use super::files::SealedFile;
@@ -16,7 +16,12 @@ use crate::app::groups::control::ControlSession;
 use crate::app::groups::control_message::{
     BlindedHead, BlindedId, blind_id, create_protocol_error,
 };
+use crate::app::groups::ledger::Ledger;
 use crate::{App, Result};
+
+/// The most epochs of a group that members record for removed parties, which can invent any number.
+const MAX_ADOPTED_EPOCHS: usize = 256;
+const UNMATCHED_REMOVAL_DIGEST: Hash = Hash([u8::MAX; 32]);
 
 /// A requested item.
 enum Download {
@@ -31,7 +36,9 @@ enum Import {
     Stored,
     /// No member would show its entries, so they need no holder.
     Unneeded,
-    /// The storage policy refused it, or the roster lacks its author.
+    /// The roster lacks its author.
+    UnknownAuthor,
+    /// The storage policy refused it.
     Refused,
 }
 
@@ -74,6 +81,46 @@ impl App {
         session.handover = Handover::Receiving(Receiver::default());
         Ok(Some(HandoverMessage::Ready))
     }
+
+    /// Stores a sender's `keys` although its operations, which `offered` includes, were not kept.
+    /// Members pass on only the keys of recorded epochs, so this device records those epochs with a
+    /// digest that matches no roster. Nobody then writes under them.
+    pub(in crate::app::groups) fn adopt_epochs(
+        &mut self,
+        group_id: GroupId,
+        offered: &Ledger,
+        keys: Vec<EpochKey>,
+    ) -> Result<()> {
+        if self.get_record(group_id)?.state != GroupState::Member {
+            return Ok(());
+        }
+        let ledger = self.load_ledger(group_id)?;
+        let mut unknown_ids = BTreeSet::from_iter(keys.iter().map(EpochKey::compute_epoch_id));
+        unknown_ids.retain(|epoch_id| {
+            !ledger.roster.is_known_epoch(epoch_id) && offered.roster.is_known_epoch(epoch_id)
+        });
+        let adopted = ledger.graph.iter().filter(|operation| {
+            matches!(
+                operation.change,
+                Change::StartEpoch {
+                    removal_digest: UNMATCHED_REMOVAL_DIGEST,
+                    ..
+                }
+            )
+        });
+        let free_count = MAX_ADOPTED_EPOCHS.saturating_sub(adopted.count());
+        for epoch_id in unknown_ids.into_iter().take(free_count) {
+            let body = OperationBody::StartEpoch {
+                epoch_id,
+                removal_digest: UNMATCHED_REMOVAL_DIGEST,
+            };
+            self.append_operation(group_id, body)?;
+        }
+        if self.insert_epoch_keys(group_id, keys)? {
+            self.review_group(group_id)?;
+        }
+        Ok(())
+    }
 }
 
 impl Receiver {
@@ -99,6 +146,7 @@ impl Receiver {
             HandoverMessage::Entries(index, batch) => match import_batch(app, session, &batch)? {
                 Import::Stored => {}
                 Import::Unneeded => drop(self.downloads.remove(&index)),
+                Import::UnknownAuthor => self.is_incomplete = true,
                 Import::Refused => return Ok(Some(REFUSAL)),
             },
             HandoverMessage::Block(index, block, bytes) => match self.downloads.get_mut(&index) {
@@ -247,7 +295,7 @@ fn classify_changes(app: &mut App, group_id: GroupId, position: u64) -> Result<I
             } else if is_known {
                 Import::Unneeded
             } else {
-                Import::Refused
+                Import::UnknownAuthor
             }
         } else {
             match roster.get_user_standing(&log.author) {
