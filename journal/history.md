@@ -10,6 +10,8 @@ A log was shown only from its first entry and never ended. A new phone with a ye
 
 ## Ranges instead of segments
 
+Ranges broke promise P2, and [excerpts](excerpts.md) replaced them. `f8e484f` has their last version.
+
 The first plan split a log into segments: logs of their own, with derived ids, each committing to the one before. It was
 not built. It changes every place that names a log and a sequence: heads, cut-offs, witnesses, tombstones and fork
 proofs. It needs a new kind of fork proof across a boundary, and it leaves each existing log as one unbounded segment.

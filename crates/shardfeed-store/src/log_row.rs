@@ -5,7 +5,7 @@ use shardfeed_core::replica::Head;
 use shardfeed_core::{GroupId, Hash, LogId, Topic, UserId};
 
 use crate::StoreError;
-use crate::database::{compute_checksum, verify_checksum};
+use crate::database::{INTEGER_MAX, compute_checksum, verify_checksum};
 use crate::topics::decode_topic;
 
 /// The local key of a log row. Keys of one topic increase in insertion order; the key of a
@@ -186,8 +186,16 @@ impl LogRow {
     }
 
     /// Whether entries beyond the head may be shown. A cut-off or a fork hides them.
-    pub fn is_excerpt_visible(&self) -> bool {
+    pub(crate) fn is_excerpt_visible(&self) -> bool {
         self.visible_limit.is_none() && self.fork_sequence.is_none()
+    }
+
+    /// Returns an upper bound on the sequences that a list may have.
+    pub(crate) fn get_last_listed_sequence(&self, include_excerpts: bool) -> u64 {
+        match include_excerpts && self.is_excerpt_visible() {
+            true => INTEGER_MAX - 1,
+            false => self.get_visible_length(),
+        }
     }
 
     /// Returns the group of a row in a group's topic.

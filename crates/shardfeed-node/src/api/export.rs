@@ -72,6 +72,7 @@ impl Node {
             author,
             group_id,
             order: Some(EntryOrder::Oldest),
+            include_excerpts: true,
             ..TimelineQuery::default()
         };
         let (user_id, blobs, parts) = self

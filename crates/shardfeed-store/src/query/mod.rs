@@ -66,14 +66,6 @@ impl EntryFilter {
         self.group_id.filter(|_| self.merged_group_ids.is_empty())
     }
 
-    /// Returns the last sequence of `log` that may be listed.
-    fn get_last_sequence(&self, log: &LogRow) -> u64 {
-        match self.include_excerpts && log.is_excerpt_visible() {
-            true => INTEGER_MAX - 1,
-            false => log.get_visible_length(),
-        }
-    }
-
     /// Whether the entries of `log` satisfy the conditions.
     pub(crate) fn matches_log(&self, log: &LogRow) -> bool {
         self.author.is_none_or(|author| author == log.author)
@@ -305,7 +297,9 @@ impl Store {
         sequence: u64,
     ) -> Result<Option<&'a LogRow>, StoreError> {
         let state = self.load_log(cache, key)?.filter(|(log, is_blocked)| {
-            !is_blocked && sequence <= filter.get_last_sequence(log) && filter.matches_log(log)
+            !is_blocked
+                && sequence <= log.get_last_listed_sequence(filter.include_excerpts)
+                && filter.matches_log(log)
         });
         Ok(state.map(|(log, _)| log))
     }

@@ -193,7 +193,7 @@ impl Store {
         order: Order,
         after: Option<SortKey>,
     ) -> Result<Source, StoreError> {
-        let mut sequences = (1, filter.get_last_sequence(log) + 1);
+        let mut sequences = (1, log.get_last_listed_sequence(filter.include_excerpts) + 1);
         let log = IndexedLog::from(log);
         if let Some(after) = after {
             let (mut low, mut high) = sequences;

@@ -83,19 +83,25 @@ impl Store {
         Ok(unread)
     }
 
-    /// Returns the sequence of the last visible entry of `log` that sorts up to `cursor`, or 0.
+    /// Returns the sequence of the last visible entry of `log`, excerpts included, that sorts up to
+    /// `cursor`, or 0. Without a `cursor` every entry qualifies.
     pub fn find_sequence_through(
         &self,
         log: &LogRow,
-        cursor: &EntryCursor,
+        cursor: Option<EntryCursor>,
     ) -> Result<u64, StoreError> {
         let sql = "SELECT sequence FROM entries WHERE log = ? AND sequence <= ? AND (order_ms, ? + sequence) <= (?, ?)
                    ORDER BY sequence DESC LIMIT 1";
-        let (length, rank) = (
-            log.get_visible_length().min(INTEGER_MAX),
-            compute_rank(&log.head.log_id, 0),
+        let (order_ms, rank) =
+            cursor.map_or((INTEGER_MAX, 0), |cursor| (cursor.order_ms, cursor.rank));
+        let first_rank = compute_rank(&log.head.log_id, 0);
+        let parameters = (
+            log.key.0,
+            log.get_last_listed_sequence(true),
+            first_rank,
+            order_ms,
+            rank,
         );
-        let parameters = (log.key.0, length, rank, cursor.order_ms, cursor.rank);
         Ok(self.database.query_value(sql, parameters)?.unwrap_or(0))
     }
 

@@ -38,7 +38,7 @@ pub struct SessionConfig {
     /// A link with at most this round-trip time is fast.
     pub fast_round_trip_time: Duration,
     /// On a link with at most this round-trip time, long logs go in sequence order, which is cheaper
-    /// to store than their newest entries first; see journal/history.md.
+    /// to store than excerpts; see journal/excerpts.md.
     pub in_order_round_trip_time: Duration,
     /// How long a new device holds back older logs for groups that it has not heard from.
     pub first_fetch_idle_timeout: Duration,

@@ -56,10 +56,7 @@ impl App {
         logs.retain(|log| log.author != self.get_user_id());
         let mut marks = Vec::new();
         for log in &logs {
-            let sequence = match &through {
-                Some(cursor) => self.store.find_sequence_through(log, cursor)?,
-                None => log.get_visible_length(),
-            };
+            let sequence = self.store.find_sequence_through(log, through)?;
             marks.push((compute_prefix(log), sequence));
         }
         let advanced = self.merge_read_marks(group_id, marks)?;

@@ -73,7 +73,12 @@ impl App {
     }
 
     fn mark_messages(&mut self, group_id: GroupId, through: Option<EntryCursor>) -> Result<()> {
+        // Excerpts are not counted, but must not become unread when their prefix arrives.
+        let has_excerpts = (self.store.read_excerpt_activity(&Topic::Group(group_id))?).is_some();
         if self.find_unread(group_id)?.0 == 0 {
+            if has_excerpts {
+                self.advance_read_marks(group_id, through)?;
+            }
             return Ok(());
         }
         for group_id in self.list_merged_groups(group_id) {

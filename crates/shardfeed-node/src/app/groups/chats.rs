@@ -57,6 +57,7 @@ impl App {
         let group_id = group.group_id;
         let query = TimelineQuery {
             group_id: Some(group_id),
+            include_excerpts: true,
             ..TimelineQuery::default()
         };
         let last_message = match group.role {

@@ -16,7 +16,7 @@ pub(super) fn rename_group(fixture: &mut Fixture, node: NodeIndex, name: &str) {
     fixture.call(node, |app, group_id| app.update_group(group_id, &update));
 }
 
-fn restrict_posting(fixture: &mut Fixture, is_restricted: bool) {
+pub(super) fn restrict_posting(fixture: &mut Fixture, is_restricted: bool) {
     let update = GroupUpdate {
         only_admins_post: Some(is_restricted),
         ..GroupUpdate::default()

@@ -2,9 +2,11 @@
 
 use rand::SeedableRng;
 use shardfeed_core::SeededRng;
+use shardfeed_core::replica::{ExcerptMode, LogRequest, Origin, Replica};
 use shardfeed_core::tree::ShardIndex;
 use shardfeed_node::app::feed::LogKind;
 use shardfeed_node::{Error, Event};
+use shardfeed_store::{EntryFilter, EntryRange, Order};
 
 use super::fixture::{FOLLOWER, Fixture, PRIMARY, RELAY};
 
@@ -37,6 +39,49 @@ fn detected_restore_forks_neither_the_logs_nor_the_root() {
     fixture.link_keys(PRIMARY, 2).unwrap();
     fixture.run_sync();
     fixture.assert_view(&[PRIMARY, FOLLOWER], &["a", "b", "c"], &[]);
+}
+
+#[test]
+fn own_log_with_an_excerpt_is_not_extended() {
+    let mut fixture = Fixture::new(1);
+    let mut snapshot = publish_around_snapshot(&mut fixture);
+    let texts = Vec::from_iter((0..50).map(|index| format!("c{index:02}")));
+    for text in &texts {
+        fixture.publish_post(PRIMARY, text);
+    }
+    fixture.run_sync();
+    let page = snapshot.list_entries(
+        &EntryFilter::default(),
+        EntryRange::new(Order::NewestFirst, 1),
+    );
+    let log = page.unwrap().items.remove(0).log;
+    let request = LogRequest {
+        log_id: log.head.log_id,
+        remote_sequence: Some(1),
+    };
+    let (subscription, relay) = (log.topic.into(), fixture.network.get_store(RELAY));
+    let mut export = relay
+        .start_export(&subscription, vec![request], false)
+        .unwrap();
+    export.excerpts.add_logs(1, ExcerptMode::WithoutPrefix);
+    let batch = relay
+        .export_batch(&mut export, usize::MAX)
+        .unwrap()
+        .unwrap();
+    snapshot
+        .import_batch(&subscription, &batch, Origin::Bundle)
+        .unwrap();
+    snapshot.commit().unwrap();
+    assert!(snapshot.has_excerpt(&log).unwrap());
+
+    fixture.replace_store(PRIMARY, snapshot);
+    fixture.publish_post(PRIMARY, "d");
+    fixture.run_sync();
+    let expected = ["a", "b"]
+        .into_iter()
+        .chain(texts.iter().map(String::as_str))
+        .chain(["d"]);
+    fixture.assert_view(&[PRIMARY, FOLLOWER], &Vec::from_iter(expected), &[]);
 }
 
 #[test]
