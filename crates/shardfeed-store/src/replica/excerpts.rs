@@ -7,7 +7,7 @@
 use std::collections::BTreeSet;
 use std::ops::{ControlFlow, RangeInclusive};
 
-use shardfeed_core::log::VerifiedRun;
+use shardfeed_core::log::{Run, RunEntry, VerifiedRun};
 use shardfeed_core::replica::Origin;
 use shardfeed_core::{Hash, Topic};
 
@@ -156,6 +156,20 @@ impl Store {
         self.excerpt_topics.insert(log.topic);
         self.process_tombstones(log, run, rows)?;
         Ok(Insertion::Stored)
+    }
+
+    /// Replaces each digest in `run` with the payload that an excerpt of `log` brought, if there is one.
+    pub(super) fn restore_payloads(&self, log: &LogRow, run: &mut Run) -> Result<(), StoreError> {
+        for (sequence, entry) in (run.first_sequence..=INTEGER_MAX).zip(&mut run.entries) {
+            if entry.payload().is_none()
+                && let Some(row) = self.get_entry(log.key, sequence)?
+                && let stored = RunEntry::Payload(row.payload)
+                && stored.compute_digest() == entry.compute_digest()
+            {
+                *entry = stored;
+            }
+        }
+        Ok(())
     }
 
     /// Records the fork if `run` differs from an excerpt of `log`, and returns whether it does.

@@ -1,7 +1,9 @@
 //! Exporting the entries of leaf logs.
 
+use std::borrow::Cow;
+
 use shardfeed_core::crypto::compute_hash;
-use shardfeed_core::log::{Run, Tombstone};
+use shardfeed_core::log::{Run, RunEntry, Tombstone};
 use shardfeed_core::tree::Record;
 
 use super::export::{Exporter, Progress};
@@ -45,6 +47,18 @@ impl Exporter<'_> {
         if !self.export_deletion_proofs(log, run)? {
             return Ok(Progress::BatchFull(remote_sequence));
         }
+        // The run's signature may lie inside an excerpt, whose payloads the receiver has.
+        let mut run = Cow::Borrowed(run);
+        if let Some(sent) = self.export.excerpts.sent.get(&run.log_id)
+            && log.fork_sequence.is_none()
+        {
+            for (sequence, entry) in (run.first_sequence..).zip(&mut run.to_mut().entries) {
+                if sent.contains(&sequence) {
+                    *entry = RunEntry::Deleted(entry.compute_digest());
+                }
+            }
+        }
+        let run = &*run;
         // The receiver completes compact runs from the state that it had before the batch.
         let follows_run_in_batch = !self.written_logs.insert(run.log_id);
         if self.export.explicit || follows_run_in_batch || log.fork_sequence.is_some() {

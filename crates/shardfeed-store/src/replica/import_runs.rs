@@ -33,7 +33,8 @@ pub(super) fn import_runs(
             let is_detached =
                 matches!(&run, ReceivedRun::Compact(run) if run.previous_hash.is_some());
             match importer.admit_run(run)? {
-                Ok((log, run)) => {
+                Ok((log, mut run)) => {
+                    importer.store.restore_payloads(&log, &mut run)?;
                     queue.push_item((importer.store.read_leaf_key(&log)?, run));
                     targets.push((batch_index, log, is_explicit, is_detached));
                 }

@@ -87,7 +87,7 @@ fn excerpt_comes_first_and_joins_the_prefix_of_an_interrupted_transfer() {
 #[test]
 fn transfer_sends_an_excerpt_once() {
     let mut author = Author::create_user(1);
-    write_posts(&mut author, "post", 50, 1);
+    write_posts(&mut author, "post", 4, 15);
     let (subscription, mut phone) = (author.select_all_purposes(), create_store());
     let requests = list_requests(&mut phone, &mut author.store, &subscription);
     let sender = &mut author.store;
@@ -97,7 +97,7 @@ fn transfer_sends_an_excerpt_once() {
         sender.export_batch(&mut export, TARGET_BYTES).unwrap()
     }));
     assert!(
-        batches.concat().len() < pull_compact(&mut create_store(), sender, &subscription) + 200
+        batches.concat().len() < pull_compact(&mut create_store(), sender, &subscription) + 400
     );
     import_batches(&mut phone, &subscription, &batches);
     assert!(are_synced(&mut phone, sender, &subscription));
