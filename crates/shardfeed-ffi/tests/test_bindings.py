@@ -80,6 +80,25 @@ class BindingsTest(unittest.IsolatedAsyncioTestCase):
             received += chunk
         self.assertEqual(received, content)
 
+    async def test_mirror_is_applied_and_replaced(self) -> None:
+        admin, old_mirror = await self.start_node(), await self.start_node()
+        new_mirror = await self.start_node(admin)
+        admin_id, old_id, new_id = [
+            (await node.get_status()).user_id for node in (admin, old_mirror, new_mirror)
+        ]
+        group_id = await admin.create_group(NewGroup(name="Tea growers"))
+        await admin.set_default_mirrors([old_id])
+        self.assertEqual((await admin.apply_default_mirrors()).group_count, 1)
+        self.assertEqual((await admin.replace_mirror(old_id, new_id)).group_count, 1)
+        overview = await admin.get_mirror_overview()
+        self.assertEqual([mirror.user_id for mirror in overview.mirrors], [new_id])
+
+        async def is_requested() -> bool:
+            groups = (await new_mirror.list_hosted_groups(PageRequest())).groups
+            return (group_id, admin_id) in [(item.group_id, item.requester_id) for item in groups]
+
+        await wait_until(new_mirror, is_requested)
+
     async def test_linked_device_writes_as_the_same_user(self) -> None:
         phone = await self.start_node()
         tablet = await self.start_node(phone, link_code=await phone.create_link_code())

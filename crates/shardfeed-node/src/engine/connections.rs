@@ -134,6 +134,12 @@ impl Connections {
         })
     }
 
+    /// Returns a link to the relay with `key`, and the info that arrived on it.
+    pub(super) fn find_relay_info(&self, key: PeerKey) -> Option<(LinkId, &RelayInfo)> {
+        self.find_links(key)
+            .find_map(|link| Some((link, self.by_link.get(&link)?.relay_info.as_deref()?)))
+    }
+
     pub(super) fn set_relay_info(&mut self, link: LinkId, relay_info: RelayInfo) {
         self.by_link
             .entry(link)
@@ -352,11 +358,14 @@ impl Engine {
 
     pub(super) fn reject_link_with(&mut self, link: LinkId, failure: LinkFailure) {
         if let Some(connection) = self.connections.by_link.get(&link) {
+            // Another version or key breaks no rule, and recurs at every dial.
+            let is_mismatch = failure.wire_version.is_some() || failure.actual_key.is_some();
             let peer = self.peers.get(&connection.address);
-            if peer.is_none_or(|peer| peer.must_upgrade.is_none()) {
+            let last_error = peer.and_then(|peer| peer.last_error.as_ref());
+            if !is_mismatch || last_error.is_none_or(|(_, message)| *message != failure.message) {
                 tracing::warn!(address = connection.address, reason = %failure.message, "disconnecting peer");
             }
-            self.traffic.rejected_link_count += u64::from(failure.wire_version.is_none());
+            self.traffic.rejected_link_count += u64::from(!is_mismatch);
             self.fail_link(link, failure);
         }
     }

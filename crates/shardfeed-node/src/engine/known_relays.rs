@@ -94,12 +94,10 @@ impl Engine {
             )
         });
         let listed = listed.into_iter().filter_map(|relay| {
-            Some((
-                relay
-                    .user_id
-                    .filter(|user_id| !outdated_ids.contains(user_id))?,
-                &relay.address,
-            ))
+            let user_id = relay
+                .user_id
+                .or_else(|| Some(self.connections.find_relay_info(relay.key)?.1.user_id))?;
+            (!outdated_ids.contains(&user_id)).then_some((user_id, &relay.address))
         });
         let mut relays: Vec<KnownRelay> = Vec::new();
         for (user_id, address) in chosen.into_iter().chain(listed) {

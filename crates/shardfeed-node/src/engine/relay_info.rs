@@ -232,14 +232,8 @@ impl Engine {
 
     /// Applies the info that the relay with `key` sent before that key was pinned.
     pub(super) fn reapply_relay_info(&mut self, key: PeerKey) {
-        let received = self.connections.find_links(key).find_map(|link| {
-            Some((
-                link,
-                self.connections.by_link.get(&link)?.relay_info.clone()?,
-            ))
-        });
-        if let Some((link, relay_info)) = received {
-            self.apply_relay_info(link, *relay_info);
+        if let Some((link, relay_info)) = self.connections.find_relay_info(key) {
+            self.apply_relay_info(link, relay_info.clone());
         }
     }
 
