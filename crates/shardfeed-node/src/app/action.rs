@@ -92,6 +92,7 @@ pub(crate) enum Timer {
     MirrorRequests,
     MirrorHosting,
     MirrorExpiry,
+    MirrorJoins,
     StartHints,
     Feed,
     Storage,

@@ -186,6 +186,7 @@ impl App {
                 self.announce_start_hints();
                 Ok(())
             }
+            Timer::MirrorJoins => self.start_waiting_joins(),
             Timer::MirrorExpiry => self.expire_mirror_requests(),
             Timer::MirrorHosting => self.handle_hosting_timeout(),
             Timer::Feed => self.handle_feed_timeout(),

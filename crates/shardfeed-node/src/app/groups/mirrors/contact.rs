@@ -12,6 +12,8 @@ use super::start_ids::StartId;
 const ANSWER_TIMEOUT: Duration = Duration::from_secs(10);
 /// For this long, an answer is shown without asking again.
 const ANSWER_LIFETIME: Duration = Duration::from_secs(15);
+/// The same while the mirror is being filled.
+const PENDING_ANSWER_LIFETIME: Duration = Duration::from_secs(1);
 /// The delay after an answer that leaves something to do. It grows by half with each such answer.
 const RETRY_DELAY_MIN: Duration = Duration::from_secs(2);
 const RETRY_DELAY_MAX: Duration = Duration::from_secs(6 * 3600);
@@ -99,7 +101,11 @@ impl Contact {
             .groups
             .get(&group_id)
             .and_then(|group| group.answered_at);
-        answered_at.is_some_and(|answered_at| now < answered_at + ANSWER_LIFETIME)
+        let lifetime = match self.get_state(group_id) {
+            MirrorState::Pending => PENDING_ANSWER_LIFETIME,
+            _ => ANSWER_LIFETIME,
+        };
+        answered_at.is_some_and(|answered_at| now < answered_at + lifetime)
     }
 
     pub(super) fn has_replied_within(&self, now: Instant, max_age: Duration) -> bool {

@@ -8,6 +8,7 @@ use shardfeed_core::group::{Author, EpochKey, GroupDescriptor, Membership, Role,
 use shardfeed_core::{GroupId, Instant, Topic, UserId};
 use shardfeed_store::Refusal;
 
+use super::join_queue::{Join, JoinQueue};
 use super::protocol::{Decision, GroupRequest};
 use crate::app::groups::GroupState;
 use crate::app::groups::record::GroupRecord;
@@ -59,6 +60,7 @@ impl Default for MirrorConfig {
 
 #[derive(Default)]
 pub(super) struct Hosting {
+    joins: JoinQueue,
     /// When each request that has not led to a join expires.
     request_deadlines: BTreeMap<GroupId, Instant>,
     /// The groups that changed since the last timeout.
@@ -115,49 +117,104 @@ impl App {
         requester: &Author,
         request: &GroupRequest,
     ) -> Result<Decision> {
-        let user_id = requester.membership.user_id;
         let descriptor = request.descriptor.to_mirror_form();
+        let (user_id, group_id) = (requester.membership.user_id, descriptor.compute_group_id());
+        let Ok(record) = self.get_record(group_id) else {
+            return self.decide_new_group(user_id, (descriptor, request.admission));
+        };
+        // Only an id that a mirror cannot verify can have two descriptors.
+        let is_same_group = record.descriptor.to_mirror_form() == descriptor;
+        let is_repeated = is_same_group && record.membership.admission == request.admission;
+        match record.state {
+            _ if record.role != Role::Mirror => Ok(Decision::Refused),
+            _ if !is_same_group && !self.is_request_unfinished(group_id) => Ok(Decision::Refused),
+            // A mirror that has joined follows the roster, whatever a request states.
+            GroupState::Member => self.answer_member(group_id, requester, request),
+            GroupState::Left | GroupState::Excluded
+                if record.membership.admission >= request.admission =>
+            {
+                Ok(Decision::Refused)
+            }
+            GroupState::Joining if is_repeated => {
+                self.extend_request(group_id);
+                Ok(Decision::Accepted)
+            }
+            _ => match self.check_sponsor(user_id)? {
+                Some(refusal) => Ok(refusal),
+                None => self.record_request(user_id, (descriptor, request.admission)),
+            },
+        }
+    }
+
+    /// Starts the waiting joins that have their turn.
+    pub(in crate::app) fn start_waiting_joins(&mut self) -> Result<()> {
+        while let Some((user_id, join)) = self.groups.mirrors.hosting.joins.pop_join(self.now) {
+            if self.check_new_group(user_id)?.is_none()
+                && !self.groups.registry.contains(&join.0.compute_group_id())
+            {
+                self.record_request(user_id, join)?;
+            }
+        }
+        self.set_joins_timer();
+        Ok(())
+    }
+
+    fn set_joins_timer(&mut self) {
+        if let Some(deadline) = self.groups.mirrors.hosting.joins.poll_timeout()
+            && !self.has_timer(Timer::MirrorJoins)
+        {
+            self.set_timer(Timer::MirrorJoins, deadline.max(self.now) - self.now);
+        }
+    }
+
+    fn decide_new_group(&mut self, user_id: UserId, join: Join) -> Result<Decision> {
+        if let Some(refusal) = self.check_new_group(user_id)? {
+            return Ok(refusal);
+        }
+        match self.groups.mirrors.hosting.joins.admit_join(user_id, join) {
+            Some(join) => self.record_request(user_id, join),
+            None => Ok(Decision::Accepted),
+        }
+    }
+
+    /// Returns the refusal if the storage policy keeps `user_id` from sponsoring a group.
+    fn check_sponsor(&self, user_id: UserId) -> Result<Option<Decision>> {
+        Ok(self
+            .store
+            .check_admission(&user_id, false)?
+            .map(|refusal| match refusal {
+                Refusal::Blocked | Refusal::NotAdmitted => Decision::Refused,
+                _ => Decision::Full,
+            }))
+    }
+
+    /// Like [`Self::check_sponsor`], and also checks that there is room for one more group.
+    fn check_new_group(&self, user_id: UserId) -> Result<Option<Decision>> {
+        let has_capacity = self.groups.mirrors.quotas.count_groups() < MAX_MIRRORED_GROUPS
+            && self.has_quota_for_group(user_id)?;
+        Ok(self
+            .check_sponsor(user_id)?
+            .or((!has_capacity).then_some(Decision::Full)))
+    }
+
+    fn accepts_automatically(&self) -> bool {
+        self.config.is_relay && self.config.mirrors.policy == MirrorPolicy::Auto
+    }
+
+    /// Starts to join the group, or lists it for the operator.
+    fn record_request(
+        &mut self,
+        user_id: UserId,
+        (descriptor, admission): Join,
+    ) -> Result<Decision> {
         let group_id = descriptor.compute_group_id();
         let membership = Membership {
             user_id: self.get_user_id(),
-            admission: request.admission,
+            admission,
         };
-        let known = self
-            .get_record(group_id)
-            .ok()
-            .map(|record| (record.role, record.state, record.membership));
-        match known {
-            Some((Role::Member | Role::Admin, ..)) => return Ok(Decision::Refused),
-            // Only an id that a mirror cannot verify can have two descriptors.
-            Some(_)
-                if !self.is_request_unfinished(group_id)
-                    && self.get_record(group_id)?.descriptor.to_mirror_form() != descriptor =>
-            {
-                return Ok(Decision::Refused);
-            }
-            // A mirror that has joined follows the roster, whatever a request states.
-            Some((_, GroupState::Member, _)) => {
-                return self.answer_member(group_id, requester, request);
-            }
-            Some((_, GroupState::Left, held)) if held >= membership => {
-                return Ok(Decision::Refused);
-            }
-            _ => {}
-        }
-        let has_capacity = known.is_some()
-            || self.groups.mirrors.quotas.count_groups() < MAX_MIRRORED_GROUPS
-                && self.has_quota_for_group(user_id)?;
-        match self.store.check_admission(&user_id, false)? {
-            Some(Refusal::Blocked | Refusal::NotAdmitted) => return Ok(Decision::Refused),
-            None if has_capacity => {}
-            _ => return Ok(Decision::Full),
-        }
-        let is_accepted = self.config.is_relay && self.config.mirrors.policy == MirrorPolicy::Auto
-            || matches!(known, Some((_, GroupState::Joining, _)));
-        let state = if is_accepted {
-            GroupState::Joining
-        } else {
-            GroupState::Invited
+        let (state, decision) = match self.accepts_automatically() || self.is_joining(group_id) {
+            true => (GroupState::Joining, Decision::Accepted),
+            false => (GroupState::Invited, Decision::AwaitingOperator),
         };
         if self
             .groups
@@ -168,12 +225,7 @@ impl App {
         {
             self.set_sponsor(group_id, user_id)?;
         }
-        if known.is_none() {
-            self.insert_record(GroupRecord {
-                role: Role::Mirror,
-                ..GroupRecord::new(descriptor, state, membership)
-            })?;
-        } else {
+        if self.groups.registry.contains(&group_id) {
             // Only a member's verdict shows which request was genuine, so the last one applies.
             self.store
                 .register_group(group_id, &descriptor.derive_announcement_key())?;
@@ -182,15 +234,24 @@ impl App {
                     (descriptor, membership, state);
                 (record.remover, record.is_checking_removal) = (None, false);
             })?;
+        } else {
+            self.insert_record(GroupRecord {
+                role: Role::Mirror,
+                ..GroupRecord::new(descriptor, state, membership)
+            })?;
         }
         self.review_group(group_id)?;
         self.prioritize_pending_join(group_id)?;
         self.extend_request(group_id);
-        Ok(if is_accepted {
-            Decision::Accepted
-        } else {
-            Decision::AwaitingOperator
-        })
+        if self.accepts_automatically() {
+            self.groups
+                .mirrors
+                .hosting
+                .joins
+                .start_join(self.now, user_id, group_id);
+            self.set_joins_timer();
+        }
+        Ok(decision)
     }
 
     /// Answers a request for a group that this mirror has joined.
@@ -216,7 +277,7 @@ impl App {
                 Standing::Active(..)
             )
             && self.has_quota_for_group(user_id)?
-            && self.store.check_admission(&user_id, false)?.is_none()
+            && self.check_sponsor(user_id)?.is_none()
         {
             self.set_sponsor(group_id, user_id)?;
         }
@@ -242,9 +303,9 @@ impl App {
     }
 
     fn extend_request(&mut self, group_id: GroupId) {
-        let lifetime = match self.config.mirrors.policy {
-            MirrorPolicy::Auto if self.config.is_relay => REQUEST_LIFETIME,
-            _ => MANUAL_REQUEST_LIFETIME,
+        let lifetime = match self.accepts_automatically() {
+            true => REQUEST_LIFETIME,
+            false => MANUAL_REQUEST_LIFETIME,
         };
         let deadlines = &mut self.groups.mirrors.hosting.request_deadlines;
         deadlines.insert(group_id, self.now + lifetime);
@@ -283,6 +344,9 @@ impl App {
             let founder_id = self.get_record(group_id)?.descriptor.founder;
             self.charge_group(group_id, founder_id, None)?;
             self.open_mirror_service();
+        }
+        if !self.is_joining(group_id) && self.groups.mirrors.hosting.joins.finish_join(group_id) {
+            self.set_timer(Timer::MirrorJoins, Duration::ZERO);
         }
         self.mark_hosted_group_changed(group_id);
         Ok(())

@@ -8,6 +8,7 @@ mod choice;
 mod contact;
 mod hosted_views;
 mod hosting;
+mod join_queue;
 mod key_packages;
 mod protocol;
 mod quota;

@@ -106,3 +106,31 @@ fn stranger_neither_claims_a_group_nor_gets_its_inventory() {
         Decision::Accepted
     ));
 }
+
+#[test]
+fn stalled_joins_of_one_user_delay_only_that_user() {
+    let (mut network, descriptor) = create_network();
+    let rng = &mut SeededRng::seed_from_u64(1);
+    for _ in 0..200 {
+        let unknown =
+            GroupDescriptor::generate(descriptor.founder, descriptor.kind, String::new(), rng);
+        assert!(matches!(
+            request_as_stranger(&mut network, unknown),
+            Decision::Accepted
+        ));
+    }
+    let count_groups =
+        |network: &mut Network| network.get_store(MIRROR).list_group_sizes().unwrap().len();
+    assert_eq!(count_groups(&mut network), 128);
+    let (group_id, mirror_id) = (
+        descriptor.compute_group_id(),
+        network.call(MIRROR, |app| Ok(app.get_user_id())).unwrap(),
+    );
+    network
+        .call(FOUNDER, |app| app.set_mirrors(group_id, &[mirror_id]))
+        .unwrap();
+    network.run_for(Duration::from_secs(10));
+    assert_eq!(get_state(&mut network, group_id), Some(GroupState::Member));
+    network.run_for(Duration::from_secs(20));
+    assert_eq!(count_groups(&mut network), 201);
+}
