@@ -92,6 +92,7 @@ class BindingsTest(unittest.IsolatedAsyncioTestCase):
         self.assertEqual((await admin.replace_mirror(old_id, new_id)).group_count, 1)
         overview = await admin.get_mirror_overview()
         self.assertEqual([mirror.user_id for mirror in overview.mirrors], [new_id])
+        await new_mirror.join_group_by_code(await admin.add_mirror(group_id, new_id))
 
         async def is_requested() -> bool:
             groups = (await new_mirror.list_hosted_groups(PageRequest())).groups

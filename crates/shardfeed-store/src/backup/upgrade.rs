@@ -25,7 +25,7 @@ const COPIED_FILE_NAMES: [&str; 4] = [
 /// The files in these directories never change, so the backup has hard links to them.
 const LINKED_DIRECTORIES: [&str; 2] = ["blobs/own", "blobs/replicas"];
 /// A backup must leave this much free space, and half the database's size, for the migration.
-const RESERVED_BYTES: u64 = 256 << 20;
+const RESERVED_BYTES: u64 = 32 << 20;
 /// A backup still holds the entries that users delete later, so it is not kept for ever.
 const LIFETIME: Duration = Duration::from_hours(14 * 24);
 
