@@ -77,6 +77,39 @@ test("a device is linked, renamed and revoked", async ({ cluster }) => {
   await expect(page.getByRole("article")).toHaveCount(0);
 });
 
+test("a revoked device's deletion and unfollow are reviewed", async ({ cluster }) => {
+  const laptop = await cluster.startMember("Mei");
+  const author = await cluster.startMember("Lan", laptop);
+  await laptop.followUser(author);
+  const { entry_id } = await laptop.publishEntry("posts", { text: "Tea is ready" });
+  const { code } = await laptop.callApi("POST", "/v1/devices/link-codes", {});
+  const phone = await cluster.startNode("--link", code, "--peer", laptop.endpoint.listen);
+  const countFollows = async (node = laptop) =>
+    (await node.callApi("GET", "/v1/follows")).follows.length;
+  await expect.poll(() => countFollows(phone)).toBe(1);
+  await phone.waitForEntries("purpose=posts", 1);
+  const { device_id } = await phone.callApi("GET", "/v1/status");
+  await laptop.stop();
+  await phone.callApi("DELETE", `/v1/entries/${entry_id}`);
+  await phone.callApi("DELETE", `/v1/follows/${author.userId}`);
+  await phone.stop();
+  await laptop.start();
+  await laptop.callApi("DELETE", `/v1/devices/${device_id}`);
+  await phone.start();
+
+  const page = await cluster.openApp(laptop);
+  await followLinks(page, "Settings", "Devices");
+  const cards = page.getByRole("article");
+  await clickButton(cards.filter({ hasText: "Deleted: Tea is ready" }), "Undo");
+  await completeDialog(page);
+  await clickButton(cards.filter({ hasText: /Unfollowed.*Lan/ }), "Keep");
+  await completeDialog(page);
+  await expect(cards).toHaveCount(0);
+  expect(await countFollows()).toBe(0);
+  const { entries } = await laptop.callApi("GET", "/v1/entries?purpose=posts");
+  expect(entries).toMatchObject([{ content: { text: "Tea is ready" } }]);
+});
+
 test("the page works without peers and keeps a draft while the node restarts", async ({
   cluster,
 }) => {
