@@ -7,7 +7,7 @@ use shardfeed_core::replica::HeadChange;
 use shardfeed_core::{GroupId, UserId};
 
 use super::GroupState;
-use super::shared_state::SharedGroup;
+use super::register::SharedGroup;
 use crate::app::{Action, App, Service};
 use crate::{Error, Reason, Result};
 

@@ -11,7 +11,7 @@ use shardfeed_core::crypto::compute_hash;
 use shardfeed_core::{DeviceId, GroupId, Hash, LogId};
 
 use super::GroupState;
-use super::shared_state::{REGISTER_NAMESPACE, Register, Setting};
+use super::register::{REGISTER_NAMESPACE, Register, Setting};
 use crate::app::identity::{KeyringSettings, LateKind};
 use crate::{App, Result};
 

@@ -117,12 +117,7 @@ impl App {
             .store
             .list_logs_of_kind(&Topic::Group(group_id), LogKind::Membership)?
         {
-            self.read_operations(
-                group_id,
-                &log,
-                cached.map(|ledger| &ledger.graph),
-                &mut graph,
-            )?;
+            self.read_operations(group_id, &log, cached, &mut graph)?;
         }
         let roster = Roster::compute(&self.get_record(group_id)?.descriptor, &graph);
         let ledger = Arc::new(Ledger {
@@ -148,23 +143,18 @@ impl App {
             if log.kind == LogKind::Membership
                 && device_ids.contains(&self.get_log_author(&log)?.device_id)
             {
-                self.read_operations(
-                    group_id,
-                    &log,
-                    cached.map(|ledger| &ledger.graph),
-                    &mut graph,
-                )?;
+                self.read_operations(group_id, &log, cached, &mut graph)?;
             }
         }
         Ok(graph)
     }
 
-    /// Adds the operations on every branch of `log` to `graph`. Those in `verified` are not verified again.
+    /// Adds the operations on every branch of `log` to `graph`. Those in `cached` are not verified again.
     fn read_operations(
         &self,
         group_id: GroupId,
         log: &LogRow,
-        verified: Option<&OperationGraph>,
+        cached: Option<&Arc<Ledger>>,
         graph: &mut OperationGraph,
     ) -> Result<()> {
         let author = self.get_log_author(log)?;
@@ -186,7 +176,7 @@ impl App {
                 sequence: entry.sequence,
                 is_on_branch: entry.sequence > log.head.sequence,
             };
-            if let Some(operation) = verified.and_then(|verified| verified.get(&entry.hash)) {
+            if let Some(operation) = cached.and_then(|cached| cached.graph.get(&entry.hash)) {
                 graph.insert(VerifiedOperation {
                     source,
                     ..operation.clone()

@@ -31,6 +31,7 @@ mod links;
 mod mirrors;
 mod names;
 mod record;
+mod register;
 mod registry;
 mod removal_checks;
 mod removed_parties;
@@ -65,8 +66,8 @@ pub use self::mirrors::{
 pub(crate) use self::mirrors::{StartHint, StartIds};
 pub(crate) use self::names::NameUpdate;
 pub use self::record::GroupState;
+pub(crate) use self::register::Settings;
 pub use self::settings::GroupUpdate;
-pub(crate) use self::shared_state::Settings;
 pub use self::views::{GroupView, MemberRole, MemberView, WaitingFor};
 use super::{Action, App};
 use crate::Result;

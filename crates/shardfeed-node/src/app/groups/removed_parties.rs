@@ -5,7 +5,7 @@ use shardfeed_core::group::{Author, RemovedParties};
 
 use super::GroupState;
 use super::ledger::Ledger;
-use super::shared_state::{REGISTER_NAMESPACE, Register, Setting};
+use super::register::{REGISTER_NAMESPACE, Register, Setting};
 use crate::{App, Result};
 
 impl App {

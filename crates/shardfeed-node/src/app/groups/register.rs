@@ -1,0 +1,127 @@
+//! The format of the settings that a user's devices share.
+//!
+//! Each setting is a register. The greatest version wins, then the greatest encoding, so devices
+//! converge without a clock.
+
+use serde::{Deserialize, Serialize};
+use shardfeed_core::codec::{decode_value, encode_value};
+use shardfeed_core::group::{Attestation, GroupDescriptor, Membership, RemovedParties, Role};
+use shardfeed_core::{DeviceId, GroupId, Selection, UserId};
+
+use super::GroupState;
+
+pub(super) const REGISTER_NAMESPACE: &str = "shared state/v1";
+/// The first byte of the key of a [`Setting::Group`].
+pub(super) const GROUP_SETTING_TAG: u8 = 2;
+const SHARED_STATE_VERSION: u8 = 1;
+/// An entry ends once its registers reach this size.
+const ENTRY_TARGET_BYTES: usize = 24 << 10;
+
+#[derive(Clone, Serialize, Deserialize)]
+pub(super) enum Setting {
+    Follow(UserId, Option<Selection>),
+    Block(UserId, bool),
+    Group(Box<SharedGroup>),
+    DeviceName(DeviceId, Option<String>),
+    /// Whether the user founded the group and never added anyone. It never changes back to `true`.
+    UnsharedGroup(GroupId, bool),
+    DefaultMirrors(Vec<UserId>),
+    /// The user discarded a revoked device's departure from the membership with this admission.
+    DiscardedDeparture(GroupId, u32),
+    RemovedParties(GroupId, RemovedParties),
+}
+
+/// What another device of the user needs to join or leave a group. It holds no epoch key.
+#[derive(Clone, Serialize, Deserialize)]
+pub(super) struct SharedGroup {
+    pub(super) descriptor: GroupDescriptor,
+    pub(super) membership: Membership,
+    /// `Invited`, `Joining` or `Left`.
+    pub(super) state: GroupState,
+    pub(super) role: Role,
+    pub(super) invitation: Option<Box<Attestation>>,
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub(super) struct Register {
+    pub(super) version: u64,
+    pub(super) setting: Setting,
+}
+
+/// The registers of one entry.
+#[derive(Default)]
+pub(crate) struct Settings(pub(super) Vec<Register>);
+
+impl Settings {
+    /// Decodes an entry of the own-devices group or the keyring. An unknown format has no registers.
+    pub(crate) fn decode(bytes: &[u8]) -> Self {
+        let Ok((SHARED_STATE_VERSION, registers)) = decode_value(bytes) else {
+            tracing::warn!("skipping another device's settings in an unknown format");
+            return Self::default();
+        };
+        Self(registers)
+    }
+
+    pub(crate) fn extend(&mut self, other: Self) {
+        self.0.extend(other.0);
+    }
+
+    pub(super) fn split_into_entries(self) -> Vec<Vec<Register>> {
+        let (mut entries, mut registers, mut byte_count) = (Vec::new(), Vec::new(), 0);
+        for register in self.0 {
+            byte_count += encode_value(&register).len();
+            registers.push(register);
+            if byte_count >= ENTRY_TARGET_BYTES {
+                entries.push(std::mem::take(&mut registers));
+                byte_count = 0;
+            }
+        }
+        entries.extend((!registers.is_empty()).then_some(registers));
+        entries
+    }
+
+    /// Lists the groups whose control secrets the registers hold.
+    pub(crate) fn list_group_ids(&self) -> Vec<GroupId> {
+        self.0.iter().filter_map(Register::get_group_id).collect()
+    }
+}
+
+impl Register {
+    /// Of two registers with one key, the one with the greater rank wins.
+    pub(super) fn compute_rank(&self) -> (u64, Vec<u8>) {
+        (self.version, encode_value(&self.setting))
+    }
+
+    fn get_group_id(&self) -> Option<GroupId> {
+        match &self.setting {
+            Setting::Group(group) => Some(group.descriptor.compute_group_id()),
+            _ => None,
+        }
+    }
+
+    pub(super) fn for_unshared_group(group_id: GroupId, is_unshared: bool) -> Self {
+        Self {
+            version: (!is_unshared).into(),
+            setting: Setting::UnsharedGroup(group_id, is_unshared),
+        }
+    }
+}
+
+impl Setting {
+    pub(super) fn compute_key(&self) -> Vec<u8> {
+        encode_value(&match self {
+            Self::Follow(user_id, _) => (0_u8, user_id.0),
+            Self::Block(user_id, _) => (1, user_id.0),
+            Self::Group(group) => (GROUP_SETTING_TAG, group.descriptor.compute_group_id().0),
+            Self::DeviceName(device_id, _) => (3, device_id.0),
+            Self::UnsharedGroup(group_id, _) => (4, group_id.0),
+            Self::DefaultMirrors(_) => (5, [0; 32]),
+            Self::DiscardedDeparture(group_id, _) => (6, group_id.0),
+            Self::RemovedParties(group_id, _) => (7, group_id.0),
+        })
+    }
+}
+
+pub(super) fn encode_registers(registers: &[Register]) -> Vec<u8> {
+    encode_value(&(SHARED_STATE_VERSION, registers))
+}
