@@ -40,6 +40,7 @@ itself copied the signer's revocation and so counted as its remover.
 
 Staying a member until everything is confirmed fails when the user leaves on another device, because the departure is then recorded first. Messages therefore travel in the
 leaver's control sessions. Files need the data channel, so only a leaver with an attachment that nobody keeps stays a member, for at most 10 minutes of contact.
+The [handover](handover.md) later replaced both.
 
 ## The lost notice
 

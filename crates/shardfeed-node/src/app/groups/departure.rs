@@ -170,3 +170,28 @@ impl App {
         Ok(())
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::GroupState;
+    use crate::app::groups::NewGroup;
+    use crate::testing::Network;
+
+    #[test]
+    fn departure_that_an_earlier_release_postponed_takes_effect_at_the_start() {
+        let mut network = Network::new(1);
+        let node = network.add_device();
+        let result = network.call(node, |app| {
+            let group_id = app.create_group(NewGroup {
+                name: "Market".into(),
+                ..NewGroup::default()
+            })?;
+            app.update_details(group_id, |details| details.has_postponed_departure = true)?;
+            Ok(group_id)
+        });
+        let store = network.stop_node(node);
+        network.start_node(node, store).unwrap();
+        let view = network.call(node, |app| app.get_group(result?)).unwrap();
+        assert_eq!(view.state, GroupState::Left);
+    }
+}
