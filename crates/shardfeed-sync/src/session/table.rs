@@ -57,6 +57,13 @@ pub(super) struct SlotTable {
     answers: BTreeMap<SlotId, Answer>,
     next_id: SlotId,
     purpose_count: usize,
+    /// A Bloom filter of the tags that the table has ever had.
+    tag_filter: [u128; 32],
+}
+
+/// Returns the word index and the mask of each of the tag's bits in the filter. Tags are uniform.
+fn compute_filter_bits(tag: &Tag) -> [(usize, u128); 3] {
+    [0, 2, 4].map(|index| (usize::from(tag[index] % 32), 1 << (tag[index + 1] % 128)))
 }
 
 impl SlotTable {
@@ -82,6 +89,17 @@ impl SlotTable {
         self.find_index(id).map(|index| &self.slots[index])
     }
 
+    /// Whether a slot has `tag`. It seldom scans the slots if none has.
+    pub(super) fn contains_tag(&self, tag: &Tag) -> bool {
+        compute_filter_bits(tag)
+            .iter()
+            .all(|(index, mask)| self.tag_filter[*index] & mask != 0)
+            && self
+                .slots
+                .iter()
+                .any(|slot| slot.offer.get_tag() == Some(tag))
+    }
+
     pub(super) fn get_answer(&self, id: SlotId) -> Option<&Answer> {
         self.answers.get(&id)
     }
@@ -97,6 +115,9 @@ impl SlotTable {
         self.next_id = id
             .checked_add(1)
             .ok_or(SessionError::ProtocolViolation("slot ids are exhausted"))?;
+        for (index, mask) in offer.get_tag().into_iter().flat_map(compute_filter_bits) {
+            self.tag_filter[index] |= mask;
+        }
         self.slots.push(Slot {
             id,
             is_bound: false,

@@ -89,7 +89,12 @@ impl Replicator {
         ) {
             Some(previous) if previous.digest == digest => {}
             Some(_) => {
-                self.update_links(|session, node, _| session.handle_local_service_change(node, id))
+                let tag = Binding::Service(id).compute_tag(&key, &self.node.config.local_key.0);
+                self.update_links(|session, node, _| {
+                    if session.kind != SessionKind::Downlink || session.table.contains_tag(&tag) {
+                        session.handle_local_service_change(node, id);
+                    }
+                })
             }
             None => self.add_key(&key, Binding::Service(id)),
         }
@@ -116,9 +121,8 @@ impl Replicator {
             self.node.relay_tags.insert(tag, (key.clone(), binding));
         }
         self.update_links(|session, _, _| {
-            let mut slots = session.table.list_slots().iter();
-            session.is_table_stale |= session.kind != SessionKind::Downlink
-                || slots.any(|slot| slot.offer.get_tag() == Some(&tag));
+            session.is_table_stale |=
+                session.kind != SessionKind::Downlink || session.table.contains_tag(&tag);
         });
     }
 
