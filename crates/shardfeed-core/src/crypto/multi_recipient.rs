@@ -61,6 +61,11 @@ impl MultiRecipientCiphertext {
         self.iter_envelopes(recipient_id).next().is_some()
     }
 
+    /// Counts the envelopes of `recipient_id`.
+    pub fn count_envelopes(&self, recipient_id: &[u8; 32]) -> usize {
+        self.iter_envelopes(recipient_id).count()
+    }
+
     /// Returns a copy with only the envelopes of `recipient_id`.
     pub fn select_recipient(&self, recipient_id: &[u8; 32]) -> Self {
         Self {

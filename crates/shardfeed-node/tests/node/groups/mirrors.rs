@@ -1,5 +1,7 @@
 //! Members that are never online together.
 
+use std::time::Duration;
+
 use shardfeed_core::codec::encode_value;
 use shardfeed_core::{Topic, UserId};
 use shardfeed_node::App;
@@ -124,16 +126,44 @@ fn chat_without_a_mirror_reports_what_it_waits_for() {
 
 #[test]
 fn new_epoch_is_readable_on_the_first_visit_and_not_to_the_excluded() {
+    check_exclusion_without_overlap(40);
+}
+
+#[test]
+#[ignore = "runs 1,000 nodes for several minutes"]
+fn exclusion_in_a_group_of_1000_needs_no_overlap() {
+    check_exclusion_without_overlap(1_000);
+}
+
+fn check_exclusion_without_overlap(member_count: usize) {
     let mut fixture = create_fixture(3);
-    let members = [LEFT_RELAY; 40].map(|relay| fixture.add_member(relay));
-    let [excluded, inviter, reader, ..] = members;
-    // Only the mirror knows the devices of this invitee when the epoch starts.
-    let invitee = add_offline_user(&mut fixture);
-    fixture.call_with_user(inviter, App::invite_member, invitee);
+    let [inviter, excluded] = [LEFT_RELAY; 2].map(|relay| fixture.add_member(relay));
     fixture.network.run_for(DELIVERY_TIMEOUT);
-    for member in members {
+    fixture.network.disconnect(FOUNDER, LEFT_RELAY);
+    let members = Vec::from_iter((0..member_count).map(|_| {
+        let member = fixture.add_device(LEFT_RELAY, IdentitySource::NewUser);
+        fixture.network.run_for(Duration::from_secs(2));
+        fixture.network.disconnect(member, LEFT_RELAY);
+        fixture.call_with_user(inviter, App::invite_member, member);
+        member
+    }));
+    fixture.network.run_for(DELIVERY_TIMEOUT);
+    fixture.network.disconnect(inviter, LEFT_RELAY);
+    for &member in &members {
+        fixture.network.connect(member, LEFT_RELAY);
+        fixture.accept_invitation(member);
+        fixture.wait_for_value(None, |fixture| {
+            fixture.get_view(member).unwrap().waiting_for
+        });
         fixture.network.disconnect(member, LEFT_RELAY);
     }
+    let reader = members[0];
+    // Only the mirror knows the devices of this invitee when the epoch starts.
+    let invitee = add_offline_user(&mut fixture);
+    fixture.network.connect(inviter, LEFT_RELAY);
+    fixture.call_with_user(inviter, App::invite_member, invitee);
+    // The founder excludes before it has heard of the others.
+    swap_online_device(&mut fixture, inviter, FOUNDER);
     fixture.call_with_user(FOUNDER, App::exclude_member, excluded);
     fixture.send_message(FOUNDER, "after");
     swap_online_device(&mut fixture, FOUNDER, reader);
@@ -144,6 +174,12 @@ fn new_epoch_is_readable_on_the_first_visit_and_not_to_the_excluded() {
     swap_online_device(&mut fixture, invitee, excluded);
     fixture.wait_for_state(excluded, GroupState::Excluded);
     assert_eq!(fixture.count_ciphertexts(excluded), 1);
+    fixture.network.disconnect(excluded, LEFT_RELAY);
+    for &member in members[1..].iter().rev().step_by(member_count / 40) {
+        fixture.network.connect(member, LEFT_RELAY);
+        fixture.wait_for_texts(member, &["history", "after"]);
+        fixture.network.disconnect(member, LEFT_RELAY);
+    }
     fixture.wait_for_texts(LEFT_RELAY, &[]);
 }
 

@@ -10,6 +10,9 @@ use shardfeed_core::replica::{Replica, get_fingerprint_weight};
 use shardfeed_core::{BlobId, GroupId, Topic, UserId};
 use shardfeed_store::BlobArea;
 
+use super::key_gaps::{KeyGaps, PartitionMask};
+use super::protocol::GroupRequest;
+use super::start_ids::StartId;
 use crate::app::attachments::{Keeper, Reference};
 use crate::{App, Result};
 
@@ -33,7 +36,7 @@ struct Totals {
 }
 
 /// What a mirror holds of a group.
-#[derive(Debug, Serialize, Deserialize)]
+#[derive(Serialize, Deserialize)]
 pub(super) struct Inventory {
     pub(super) is_full: bool,
     /// The room for files that it evicted or declined.
@@ -43,6 +46,7 @@ pub(super) struct Inventory {
     totals: Totals,
     /// Indexes into the request's file tags.
     missing_files: Vec<u16>,
+    pub(super) key_gaps: KeyGaps,
 }
 
 /// A member's side of one comparison.
@@ -52,6 +56,7 @@ pub(super) struct Audit {
     /// The keys of the references behind the request's file tags.
     reference_keys: Vec<Vec<u8>>,
     is_sample: bool,
+    pub(super) key_partitions: PartitionMask,
 }
 
 /// What this device has learned of one mirror's copy of one group.
@@ -60,9 +65,11 @@ pub(super) struct AuditRecord {
     /// The admission of the mirror's membership.
     pub(super) admission: u32,
     /// The mirror's start id when it was last found to lack nothing; `None` while it may.
-    pub(super) verified_start_id: Option<super::start_ids::StartId>,
+    pub(super) verified_start_id: Option<StartId>,
     /// The wall clock at the last audit, if the mirror then kept a file of this user.
     pub(super) files_audited_ms: Option<u64>,
+    /// The partitions whose key packages may lack a device.
+    pub(super) unchecked_partitions: PartitionMask,
     copy_id: Option<u64>,
     /// Whether all files were compared since the last sign of a loss.
     are_files_compared: bool,
@@ -81,7 +88,7 @@ pub(super) enum AuditOutcome {
     FilesDeclined,
     /// The mirror lacks something, which is on its way.
     Incomplete,
-    /// The next audit must compare all files.
+    /// The next audit must compare all files, or bring a key package.
     Inconclusive,
 }
 
@@ -89,11 +96,11 @@ impl App {
     pub(super) fn build_inventory(
         &mut self,
         group_id: GroupId,
-        file_tags: &[FileTag],
+        request: &GroupRequest,
     ) -> Result<Inventory> {
         let blobs = self.store.get_blobs();
         let missing = (0..)
-            .zip(file_tags)
+            .zip(&request.file_tags)
             .filter(|(_, tag)| !blobs.contains_prefix(BlobArea::Replica, *tag));
         Ok(Inventory {
             missing_files: missing.map(|(index, _)| index).collect(),
@@ -101,6 +108,7 @@ impl App {
             spare_bytes: self.compute_spare_bytes(group_id)?,
             copy_id: self.store.read_cursor().incarnation ^ self.get_details(group_id)?.created_ms,
             totals: self.compute_totals(group_id)?,
+            key_gaps: self.find_key_gaps(group_id, request.key_partitions)?,
         })
     }
 
@@ -152,6 +160,7 @@ impl App {
                 totals,
                 reference_keys,
                 is_sample,
+                key_partitions: record.unchecked_partitions,
             },
             file_tags,
         ))
@@ -187,18 +196,28 @@ impl App {
             && std::mem::take(&mut record.declined_position) > 0;
         let is_inconclusive = has_new_room || audit.is_sample && (is_new_copy || lacks_files);
         record.are_files_compared = !is_inconclusive && !lacks_files;
-        Ok(if is_inconclusive {
-            AuditOutcome::Inconclusive
-        } else if lacks_files
-            || lacks_entries && !inventory.is_full
-            || inventory.totals.epoch_count < audit.totals.epoch_count
-        {
-            AuditOutcome::Incomplete
-        } else if record.declined_position > 0 {
-            AuditOutcome::FilesDeclined
-        } else {
-            AuditOutcome::Complete
-        })
+        // The first gap is closed by the next request if its recipients were named.
+        let gaps = &inventory.key_gaps;
+        let open_gaps = gaps.partitions
+            & gaps
+                .partitions
+                .wrapping_sub((!gaps.recipients.is_empty()).into());
+        let lacks_keys = inventory.totals.epoch_count < audit.totals.epoch_count;
+        record.unchecked_partitions = match lacks_keys && gaps.partitions == 0 {
+            true => PartitionMask::MAX,
+            false => record.unchecked_partitions & (open_gaps | !audit.key_partitions),
+        };
+        Ok(
+            if is_inconclusive || gaps.partitions & audit.key_partitions != 0 {
+                AuditOutcome::Inconclusive
+            } else if lacks_files || lacks_entries && !inventory.is_full || lacks_keys {
+                AuditOutcome::Incomplete
+            } else if record.declined_position > 0 {
+                AuditOutcome::FilesDeclined
+            } else {
+                AuditOutcome::Complete
+            },
+        )
     }
 
     /// Withdraws the receipts that may have come from the copy that `record` describes.

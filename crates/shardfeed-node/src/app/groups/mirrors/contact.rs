@@ -5,8 +5,8 @@ use std::time::Duration;
 
 use shardfeed_core::{GroupId, Instant};
 
-use super::MirrorState;
 use super::start_ids::StartId;
+use super::{KeyPackage, MirrorState};
 
 /// A mirror that has not answered for this long is unreachable.
 const ANSWER_TIMEOUT: Duration = Duration::from_secs(10);
@@ -42,6 +42,8 @@ struct MirroredGroup {
     answered_at: Option<Instant>,
     due_at: Option<Instant>,
     retry_delay: Duration,
+    /// Goes with the next request.
+    key_package: Option<KeyPackage>,
 }
 
 #[derive(Default)]
@@ -71,6 +73,7 @@ impl Contact {
             answered_at: None,
             due_at: None,
             retry_delay: RETRY_DELAY_MIN,
+            key_package: None,
         };
         self.groups.insert(group_id, group);
     }
@@ -128,6 +131,15 @@ impl Contact {
             group.due_at = Some(due_at);
             self.schedule.insert((due_at, group_id));
         }
+    }
+
+    /// Sets the package for the group's next request, and returns the previous one.
+    pub(super) fn replace_key_package(
+        &mut self,
+        group_id: GroupId,
+        package: Option<KeyPackage>,
+    ) -> Option<KeyPackage> {
+        std::mem::replace(&mut self.groups.get_mut(&group_id)?.key_package, package)
     }
 
     /// Returns the group's retry delay, and increases it.

@@ -281,9 +281,8 @@ impl App {
         {
             self.set_sponsor(group_id, user_id)?;
         }
-        Ok(Decision::Holding(
-            self.build_inventory(group_id, &request.file_tags)?,
-        ))
+        self.store_key_packages(group_id, Vec::from_iter(request.key_package.clone()))?;
+        Ok(Decision::Holding(self.build_inventory(group_id, request)?))
     }
 
     fn set_sponsor(&mut self, group_id: GroupId, user_id: UserId) -> Result<()> {

@@ -14,6 +14,7 @@ use shardfeed_core::{GroupId, Topic, UserId};
 use shardfeed_store::{RecordOwner, StoreError};
 use zeroize::Zeroizing;
 
+use super::key_gaps::PartitionMask;
 use crate::{App, Result};
 
 /// The partition's index follows it in the name of a topic's record.
@@ -25,17 +26,17 @@ const PARTITION_COUNT: u8 = 16;
 /// A mirror keeps this many packages of a partition if none has all the epochs of another.
 const MAX_CONCURRENT_PACKAGES: usize = 8;
 /// The most certificates of devices without a log that a mirror names in one session.
-const MAX_NAMED_RECIPIENTS: usize = 256;
+pub(super) const MAX_NAMED_RECIPIENTS: usize = 256;
 
 /// Every epoch secret that one member held, for the users of one partition.
 #[derive(Clone, Serialize, Deserialize)]
 pub(in crate::app::groups) struct KeyPackage {
     partition: u8,
-    epoch_ids: BTreeSet<EpochId>,
-    ciphertext: MultiRecipientCiphertext,
+    pub(super) epoch_ids: BTreeSet<EpochId>,
+    pub(super) ciphertext: MultiRecipientCiphertext,
 }
 
-fn compute_partition(user_id: &UserId) -> u8 {
+pub(super) fn compute_partition(user_id: &UserId) -> u8 {
     user_id.0[0] % PARTITION_COUNT
 }
 
@@ -43,7 +44,7 @@ fn build_context(group_id: GroupId) -> Vec<u8> {
     [b"shardfeed v1 key package".as_slice(), &group_id.0].concat()
 }
 
-fn build_record_name(partition: u8) -> Vec<u8> {
+pub(super) fn build_record_name(partition: u8) -> Vec<u8> {
     [RECORD_PREFIX, &[partition % PARTITION_COUNT]].concat()
 }
 
@@ -70,7 +71,14 @@ impl App {
                 packages.retain(|package| package.ciphertext.has_recipient(&user_id.0));
                 packages
             }
-            (_, Role::Mirror) => return self.seal_key_packages(group_id, certificates, is_held),
+            (_, Role::Mirror) => {
+                let packages =
+                    self.seal_key_packages(group_id, PartitionMask::MAX, certificates, is_held)?;
+                if !packages.is_empty() {
+                    self.schedule_key_audits(group_id)?;
+                }
+                return Ok(packages);
+            }
             _ => Vec::new(),
         };
         packages.retain(|package| !package.epoch_ids.iter().all(&is_held));
@@ -170,9 +178,11 @@ impl App {
         Ok(certificates)
     }
 
-    fn seal_key_packages(
+    /// Seals a package for each of `partitions`, unless every epoch passes `is_held`.
+    pub(super) fn seal_key_packages(
         &mut self,
         group_id: GroupId,
+        partitions: PartitionMask,
         certificates: Vec<DeviceCertificate>,
         is_held: impl Fn(&EpochId) -> bool,
     ) -> Result<Vec<KeyPackage>> {
@@ -188,15 +198,16 @@ impl App {
         let keys = &self.get_record(group_id)?.keys;
         let keys = Vec::from_iter(epoch_ids.iter().filter_map(|epoch_id| keys.get(epoch_id)));
         let (plaintext, context) = (Zeroizing::new(encode_value(&keys)), build_context(group_id));
-        let mut partitions = BTreeMap::<_, Vec<_>>::new();
+        let mut by_partition = BTreeMap::<_, Vec<_>>::new();
         for (user_id, key) in self.list_package_recipients(group_id, certificates)? {
-            partitions
+            by_partition
                 .entry(compute_partition(&user_id))
                 .or_default()
                 .push((user_id.0, key));
         }
-        let packages = partitions
+        let packages = by_partition
             .into_iter()
+            .filter(|(partition, _)| partitions & 1 << partition != 0)
             .map(|(partition, recipients)| KeyPackage {
                 partition,
                 epoch_ids: epoch_ids.clone(),
@@ -276,7 +287,11 @@ impl App {
             .put_record(owner, &name, &encode_value(&packages))?)
     }
 
-    fn read_key_packages(&self, group_id: GroupId, prefix: &[u8]) -> Result<Vec<KeyPackage>> {
+    pub(super) fn read_key_packages(
+        &self,
+        group_id: GroupId,
+        prefix: &[u8],
+    ) -> Result<Vec<KeyPackage>> {
         let mut packages = Vec::new();
         for (_, bytes) in self
             .store

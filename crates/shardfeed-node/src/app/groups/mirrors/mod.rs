@@ -9,6 +9,7 @@ mod contact;
 mod hosted_views;
 mod hosting;
 mod join_queue;
+mod key_gaps;
 mod key_packages;
 mod protocol;
 mod quota;

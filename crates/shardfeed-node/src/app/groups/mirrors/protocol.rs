@@ -15,6 +15,8 @@ use shardfeed_sync::CircuitId;
 
 use super::audit::{Audit, FileTag, Inventory, MAX_AUDITED_FILES};
 use super::contact::Attempt;
+use super::key_gaps::PartitionMask;
+use super::key_packages::{KeyPackage, MAX_NAMED_RECIPIENTS};
 use super::start_ids::StartId;
 use crate::app::{Action, CircuitInput, Service};
 use crate::{App, Error, Result};
@@ -31,10 +33,14 @@ pub(super) struct GroupRequest {
     pub(super) admission: u32,
     /// The files that the member asks about.
     pub(super) file_tags: Vec<FileTag>,
+    /// The partitions whose key packages the mirror should check.
+    pub(super) key_partitions: PartitionMask,
+    /// Closes the first gap in the last answer.
+    pub(super) key_package: Option<KeyPackage>,
 }
 
 /// A mirror's answer for one group.
-#[derive(Debug, Serialize, Deserialize)]
+#[derive(Serialize, Deserialize)]
 pub(super) enum Decision {
     /// The mirror has joined, and has the requesting device on its roster.
     Holding(Inventory),
@@ -64,6 +70,19 @@ pub(super) struct Circuits(BTreeMap<CircuitId, Circuit>);
 
 fn derive_service_key(mirror_id: UserId) -> Secret {
     Secret::from_bytes(compute_hash("shardfeed v1 mirror service", &[&mirror_id.0]).0)
+}
+
+/// Keeps an answer within one message.
+fn limit_recipients(decisions: &mut [Decision]) {
+    let mut remaining_count = MAX_NAMED_RECIPIENTS;
+    for decision in decisions {
+        if let Decision::Holding(Inventory { key_gaps, .. }) = decision {
+            match remaining_count.checked_sub(key_gaps.recipients.len()) {
+                Some(count) => remaining_count = count,
+                None => key_gaps.recipients.clear(),
+            }
+        }
+    }
 }
 
 fn compute_challenge(handshake_hash: &Hash, is_mirror: bool) -> Hash {
@@ -149,10 +168,11 @@ impl App {
             {
                 let requester =
                     self.verify_peer(&proof, &compute_challenge(&handshake_hash, false))?;
-                let decisions = groups
+                let mut decisions: Vec<_> = groups
                     .into_iter()
                     .map(|group| self.decide_mirror_request(&requester, &group))
                     .collect::<Result<_>>()?;
+                limit_recipients(&mut decisions);
                 let answer = Message::Answer(self.start_ids.get_own_id(), decisions);
                 self.send_mirror_message(circuit, &answer);
                 return Ok(());

@@ -7,11 +7,13 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
+use shardfeed_core::codec::encode_value;
 use shardfeed_core::group::Role;
 use shardfeed_core::{GroupId, Instant, UserId};
 
-use super::audit::{Audit, AuditOutcome, AuditRecord, MAX_AUDITED_FILES};
+use super::audit::{Audit, AuditOutcome, AuditRecord};
 use super::contact::Contact;
+use super::key_gaps::PartitionMask;
 use super::protocol::{Decision, GroupRequest, MAX_REQUESTED_GROUPS};
 use super::start_ids::StartId;
 use crate::app::groups::GroupState;
@@ -21,6 +23,8 @@ use crate::{App, Result};
 
 /// The unaccepted requests in a store of release 0.2.0.
 const LEGACY_NAMESPACE: &str = "mirror requests/v1";
+/// A request takes no further group once it has this size.
+const REQUEST_TARGET_BYTES: usize = 48 << 10;
 /// Requests that no user waits for are sent at multiples of this interval. That batches them, and
 /// spreads those of different devices.
 const BATCH_INTERVAL_MS: u64 = 2_000;
@@ -220,28 +224,47 @@ impl App {
         self.schedule_mirror_request(group_id, mirror_id, delay);
     }
 
+    /// Called when this device has sealed key packages, which mirrors also pass to each other.
+    pub(super) fn schedule_key_audits(&mut self, group_id: GroupId) -> Result<()> {
+        if !self.is_reader(group_id) {
+            return Ok(());
+        }
+        for mirror_id in self.list_mirror_ids(group_id)?.to_vec() {
+            let mut record = self.load_audit_record(group_id, mirror_id)?;
+            (record.unchecked_partitions, record.verified_start_id) = (PartitionMask::MAX, None);
+            self.save_audit_record(group_id, mirror_id, &record)?;
+            self.schedule_mirror_request(group_id, mirror_id, REQUEST_DELAY);
+        }
+        Ok(())
+    }
+
     /// Builds the next request to `mirror_id`.
     pub(super) fn build_mirror_request(
         &mut self,
         mirror_id: UserId,
     ) -> Result<(Vec<Audit>, Vec<GroupRequest>)> {
-        let (mut audits, mut requests, mut file_count) = (Vec::new(), Vec::new(), 0);
+        let (mut audits, mut requests, mut byte_count) = (Vec::new(), Vec::new(), 0);
         for group_id in self.get_contact_mut(mirror_id).get_unanswered_ids().clone() {
             if !self.is_reader(group_id) {
                 self.forget_mirror(group_id, mirror_id)?;
                 continue;
             }
-            let (audit, file_tags) = self.start_audit(group_id, mirror_id)?;
-            file_count += file_tags.len();
-            if requests.len() == MAX_REQUESTED_GROUPS || file_count > MAX_AUDITED_FILES {
+            if requests.len() == MAX_REQUESTED_GROUPS || byte_count >= REQUEST_TARGET_BYTES {
                 break;
             }
-            audits.push(audit);
-            requests.push(GroupRequest {
+            let (audit, file_tags) = self.start_audit(group_id, mirror_id)?;
+            let request = GroupRequest {
                 descriptor: self.get_record(group_id)?.descriptor.to_mirror_form(),
                 admission: self.load_audit_record(group_id, mirror_id)?.admission,
                 file_tags,
-            });
+                key_partitions: audit.key_partitions,
+                key_package: self
+                    .get_contact_mut(mirror_id)
+                    .replace_key_package(group_id, None),
+            };
+            byte_count += encode_value(&request).len();
+            audits.push(audit);
+            requests.push(request);
         }
         let now = self.now;
         self.get_contact_mut(mirror_id)
@@ -303,13 +326,25 @@ impl App {
         let mut record = self.load_audit_record(group_id, mirror_id)?;
         let outcome = match decision {
             Decision::Holding(inventory) => {
+                let gaps = &inventory.key_gaps;
+                if gaps.partitions & audit.key_partitions != 0 && !gaps.recipients.is_empty() {
+                    let first_gap = 1 << gaps.partitions.trailing_zeros();
+                    let mut packages = self.seal_key_packages(
+                        group_id,
+                        first_gap,
+                        gaps.recipients.clone(),
+                        |_| false,
+                    )?;
+                    self.get_contact_mut(mirror_id)
+                        .replace_key_package(group_id, packages.pop());
+                }
                 Some(self.finish_audit(mirror_id, audit, inventory, &mut record)?)
             }
             _ => self
                 .handle_lost_group(group_id, &mut record)
                 .map(|()| None)?,
         };
-        tracing::debug!(%mirror_id, %group_id, ?decision, ?outcome, "a mirror answered");
+        tracing::debug!(%mirror_id, %group_id, ?outcome, "a mirror answered");
         // What a verified mirror lacks before its next start was written a moment ago.
         let is_verified = matches!(
             outcome,

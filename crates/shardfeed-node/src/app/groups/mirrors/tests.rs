@@ -45,6 +45,8 @@ fn request_as_stranger(network: &mut Network, descriptor: GroupDescriptor) -> De
         descriptor,
         admission: 7,
         file_tags: Vec::new(),
+        key_partitions: 0,
+        key_package: None,
     };
     network
         .call(MIRROR, |app| {
