@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use shardfeed_core::Topic;
-use shardfeed_node::app::feed::{Audience, NewEntry, PageRequest, TimelineQuery};
+use shardfeed_node::app::feed::*;
 use shardfeed_node::testing::{Network, NodeIndex};
 
 use crate::refusals::{
@@ -51,6 +51,13 @@ fn add_follower(network: &mut Network, peer: NodeIndex, author: NodeIndex) -> No
     network.connect(follower, peer);
     follow_user(network, follower, author);
     follower
+}
+
+fn list_timeline(network: &mut Network, node: NodeIndex) -> Vec<TimelineEntry> {
+    let timeline = network.call(node, |app| {
+        app.list_timeline(&TimelineQuery::default(), &PageRequest::default())
+    });
+    timeline.unwrap().entries
 }
 
 fn admit_user(network: &mut Network, relay: NodeIndex, node: NodeIndex) {
@@ -204,10 +211,7 @@ fn stored_elsewhere_ends_with_an_eviction_and_returns_with_the_posts_and_files()
         .call(author, |app| app.publish_entry(&entry))
         .unwrap();
     let count_marks = |network: &mut Network| {
-        let timeline = network.call(author, |app| {
-            app.list_timeline(&TimelineQuery::default(), &PageRequest::default())
-        });
-        let entries = timeline.unwrap().entries;
+        let entries = list_timeline(network, author);
         entries
             .iter()
             .filter(|entry| entry.stored_elsewhere)
@@ -304,9 +308,6 @@ fn a_follower_keeps_what_its_relay_evicts() {
     network.disconnect(author, relay);
     network.connect(follower, relay);
     network.run_for(SYNC_DURATION);
-    let timeline = network.call(follower, |app| {
-        app.list_timeline(&TimelineQuery::default(), &PageRequest::default())
-    });
-    assert_eq!(timeline.unwrap().entries.len(), 10);
+    assert_eq!(list_timeline(&mut network, follower).len(), 10);
     assert!(!get_first_peer(&network, follower).synced);
 }

@@ -43,6 +43,15 @@ impl Store {
             .collect()
     }
 
+    /// Deletes the branches of `log` with the list of their keys, which other rows may reuse.
+    pub(super) fn delete_branches(&mut self, log: &LogRow) -> Result<(), StoreError> {
+        for branch in self.load_branches(log)? {
+            self.delete_log(&branch)?;
+        }
+        self.delete_record(RecordOwner::Log(log.key), BRANCHES_RECORD)
+            .map(drop)
+    }
+
     /// Drops the reference to the unlisted branch of `log`, whose row is about to be deleted.
     pub(super) fn forget_unlisted_branch(&mut self, log: &LogRow) -> Result<(), StoreError> {
         if log.fork_sequence.is_none() {

@@ -6,7 +6,6 @@ use shardfeed_core::replica::Origin;
 use shardfeed_core::{Topic, UserId};
 
 use super::build_empty_head;
-use super::markers::Marker;
 use crate::authors::ROW_OVERHEAD_BYTES;
 use crate::{LogKind, LogRow, Store, StoreError};
 
@@ -64,9 +63,6 @@ impl Store {
                 LogKind::Public => self.delete_log_in_slices(&log)?,
                 LogKind::Shard if !has_fork => self.delete_log_in_slices(&log)?,
                 LogKind::Envelope => self.delete_log(&log)?,
-                LogKind::Marker if matches!(self.read_marker(&log)?, Marker::Branch(_)) => {
-                    self.delete_log(&log)?
-                }
                 _ => {}
             }
         }
@@ -107,6 +103,7 @@ impl Store {
     }
 
     fn clear_log(&mut self, log: &mut LogRow) -> Result<(), StoreError> {
+        self.delete_branches(log)?;
         self.delete_excerpts(log)?;
         self.delete_entries(log, 0..=u64::MAX)?;
         // The order time of each entry that is fetched again is at least this value.

@@ -176,8 +176,11 @@ fn eviction_keeps_and_serves_the_proof_of_a_fork() {
     pull_compact(&mut follower, &mut relay, &subscription);
     assert_eq!(get_log(&follower, topic, log_id).fork_sequence, Some(2));
 
+    // The rows of this log take the keys of the deleted branches.
+    let new_log_id = copy.write_public("recipes", &["new"]);
     relay.restore_topics(&[topic]).unwrap();
     sync_stores(&mut relay, &mut copy.store, &subscription);
+    assert_eq!(read_visible_texts(&relay, topic, new_log_id), ["new"]);
     assert_eq!(read_visible_texts(&relay, topic, log_id), ["shared"]);
     assert_eq!(
         read_branches(&relay, &get_log(&relay, topic, log_id)),
