@@ -374,6 +374,20 @@ pub trait Replica {
         false
     }
 
+    /// Loads the record last saved for `topic`.
+    fn load_topic_state(&self, _topic: &Topic) -> Result<Option<Vec<u8>>, ReplicaError> {
+        Ok(None)
+    }
+
+    /// Saves a subscriber's record for `topic`, or deletes it. It is a hint.
+    fn save_topic_state(
+        &mut self,
+        _topic: &Topic,
+        _state: Option<&[u8]>,
+    ) -> Result<(), ReplicaError> {
+        Ok(())
+    }
+
     /// Loads the record last saved for `peer`.
     fn load_peer_state(
         &mut self,

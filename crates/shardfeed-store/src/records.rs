@@ -29,14 +29,21 @@ impl Store {
         namespace: &str,
         key: &[u8],
     ) -> Result<Option<T>, StoreError> {
-        self.database
-            .query_row(
-                "SELECT value, checksum FROM key_values WHERE namespace = ? AND name = ?",
-                (namespace, key),
-                |row| decode_checked(row, key),
-            )?
+        (self.get_encoded_value(namespace, key)?)
             .map(|bytes| Ok(decode_value(&bytes)?))
             .transpose()
+    }
+
+    pub(crate) fn get_encoded_value(
+        &self,
+        namespace: &str,
+        key: &[u8],
+    ) -> Result<Option<Vec<u8>>, StoreError> {
+        self.database.query_row(
+            "SELECT value, checksum FROM key_values WHERE namespace = ? AND name = ?",
+            (namespace, key),
+            |row| decode_checked(row, key),
+        )
     }
 
     /// Stores `value`, encoded with postcard, at `key` in `namespace`.

@@ -3,6 +3,7 @@
 //! Inputs are `handle_*` methods that take the current time; outputs are `poll_*` methods.
 //! A [`link`] carries messages between two neighbours, a [`session`] replicates the topics that two
 //! nodes share, and the [`router`] connects subscribers through nodes that do not hold a topic.
+//! The [`subscriber`] decides what a node fetches through either.
 
 #![forbid(unsafe_code)]
 
@@ -15,6 +16,7 @@ pub mod reconcile;
 pub mod router;
 mod scheduler;
 pub mod session;
+pub mod subscriber;
 mod token_bucket;
 mod types;
 

@@ -125,6 +125,12 @@ impl<C: Copy + Eq, P: Copy + Eq + Hash, T> Scheduler<C, P, T> {
         self.classes[self.find_class(class)].item_count
     }
 
+    /// Returns an upper bound on the number of peers with items in `class`.
+    pub fn count_peers(&self, class: C) -> usize {
+        let queue = &self.classes[self.find_class(class)];
+        queue.peers.len().min(queue.item_count)
+    }
+
     /// Whether no class has an item.
     pub fn is_empty(&self) -> bool {
         self.classes.iter().all(|queue| queue.item_count == 0)

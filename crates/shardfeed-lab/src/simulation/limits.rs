@@ -33,7 +33,6 @@ pub(super) const LIMITS: &[Limit] = list_limits! {
     session.slow_message_bytes: 4096..=16_384,
     session.fast_message_bytes: 4096..=98_304,
     repair.max_held_bytes: 16_384..=1 << 20,
-    repair.max_unoffered_bytes: 0..=2048,
     repair.merge_threshold: 2..=4,
     repair.max_round_circuits: 2..=64,
     repair.max_link_repairs: 2..=128,

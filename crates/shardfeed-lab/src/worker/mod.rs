@@ -47,7 +47,7 @@ const LISTEN_BACKLOG: u32 = 4096;
 /// further threads mostly add wake-ups.
 const MAX_IO_THREADS: usize = 4;
 /// Blocking threads beyond the number of cores, so that nodes run while others wait for fsync.
-const EXTRA_NODE_THREADS: usize = 8;
+const EXTRA_NODE_THREADS: usize = 56;
 
 /// What the nodes of one process share.
 struct Worker {

@@ -122,7 +122,7 @@ impl Engine {
                 Action::Unsubscribe(topic) => {
                     self.replicator.unsubscribe(now, &topic);
                     let channel = self.channels.subscribed.remove(&topic);
-                    channel.inspect(|channel| self.remove_subscriber(*channel, false));
+                    self.remove_subscriber(topic, channel, false);
                     self.release_channel(channel);
                 }
                 Action::SetService {
@@ -146,7 +146,11 @@ impl Engine {
                 Action::PrioritizeTopic(topic) => {
                     let channel = self.channels.subscribed.get(&topic).copied();
                     self.set_urgent(channel, true);
-                    channel.inspect(|channel| self.start_join(*channel));
+                    channel.inspect(|channel| {
+                        self.run_subscribers(|subscribers, context| {
+                            subscribers.start_join(context, *channel)
+                        })
+                    });
                 }
                 Action::PrioritizeService(service) => {
                     self.set_urgent(self.channels.services.get(&service).copied(), true)
@@ -201,7 +205,10 @@ impl Engine {
             }
         }
         for (channel, change) in publications {
-            self.publish_change(channel, change)?;
+            self.run_subscriber(channel, |subscribers, context, subscription| {
+                subscribers.publish_change(context, channel, subscription, change)
+            })
+            .transpose()?;
         }
         for (channel, change) in changed_channels {
             if let Origin::Link(link) = change.origin
@@ -237,7 +244,7 @@ impl Engine {
         }) {
             return;
         }
-        previous.inspect(|channel| self.remove_subscriber(*channel, true));
+        self.remove_subscriber(topic, previous, true);
         self.release_channel(previous);
         self.replicator
             .subscribe(self.app.now, subscription.clone(), key.clone());
@@ -246,6 +253,15 @@ impl Engine {
         self.read_fingerprint(channel);
         if !topic.is_public() && self.replicator.is_refused(None, &topic) {
             self.router.set_partial(channel, true);
+        }
+    }
+
+    fn remove_subscriber(&mut self, topic: Topic, channel: Option<ChannelId>, is_replaced: bool) {
+        if let Some(channel) = channel {
+            self.replicator.set_awaited(self.app.now, topic, false);
+            self.run_subscribers(|subscribers, context| {
+                subscribers.remove_channel(context, channel, is_replaced)
+            });
         }
     }
 
@@ -343,12 +359,11 @@ impl Engine {
     }
 
     fn read_fingerprint(&mut self, channel: ChannelId) {
-        if let Some(Content::Topic(subscription)) = self.channels.get_content(channel) {
-            let topic = subscription.topic;
-            let result = (self.app.store.read_fingerprint(subscription))
-                .and_then(|fingerprint| self.set_channel_state(channel, topic, fingerprint.into()));
-            log_failure("read a fingerprint", result);
-        }
+        let result = self.run_subscriber(channel, |subscribers, context, subscription| {
+            let state = context.store.get_fingerprint(subscription)?.into();
+            subscribers.set_state(context, channel, subscription, state)
+        });
+        log_failure("read a fingerprint", result.unwrap_or(Ok(())));
     }
 
     fn acquire_channel(
@@ -379,14 +394,7 @@ impl Engine {
         };
         channel.reference_count -= 1;
         if channel.reference_count == 0 {
-            let circuits: Vec<_> = self
-                .channels
-                .circuits
-                .iter()
-                .filter(|(_, channel)| **channel == id)
-                .map(|(circuit, _)| *circuit)
-                .collect();
-            for circuit in circuits {
+            for circuit in self.router.list_channel_circuits(id) {
                 self.close_circuit(circuit, CloseReason::Finished);
             }
             if let Some(Channel {

@@ -408,6 +408,7 @@ impl Engine {
             None => PeerErrorCode::Unreachable,
         });
         self.link_inputs.remove_link(link);
+        self.deferred.admissions.take_messages(link);
         self.session_inputs.remove_link(link);
         let now = self.app.now;
         self.connections.remove_incoming(link, &connection.address);

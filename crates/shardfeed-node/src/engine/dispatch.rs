@@ -5,7 +5,6 @@ use shardfeed_sync::router::{CloseReason, RouterEvent};
 use shardfeed_sync::session::{ReplicatorEvent, SessionError, SessionId};
 
 use super::channels::Content;
-use super::claims::convert_session;
 use super::{Engine, log_failure};
 use crate::app::CircuitInput;
 use crate::app::Service;
@@ -105,9 +104,23 @@ impl Engine {
                 session,
                 topic,
                 byte_count,
-            } => self.request_claim(topic, convert_session(session), byte_count),
+            } => match self.channels.subscribed.get(&topic).copied() {
+                Some(channel) => self.run_subscribers(|_, context| {
+                    context.request_claim(channel, session.into(), byte_count, None)
+                }),
+                None => self
+                    .replicator
+                    .handle_claim_answer(now, session, &topic, true),
+            },
+            ReplicatorEvent::ClaimExpedited { topic } => {
+                if let Some(channel) = self.channels.subscribed.get(&topic) {
+                    self.router.expedite_claim(*channel);
+                }
+            }
             ReplicatorEvent::ClaimReleased { session, topic } => {
-                self.release_claim(topic, convert_session(session))
+                if let Some(channel) = self.channels.subscribed.get(&topic) {
+                    self.router.release_claim(now, *channel, session.into());
+                }
             }
             ReplicatorEvent::TopicSynced { topic, session } => {
                 // A neighbour on the LAN may be another joiner, which lacks the history too.
@@ -183,24 +196,27 @@ impl Engine {
                     .insert(self.channels.tunnels.get_session(circuit)),
             ),
             RouterEvent::CircuitClosed { circuit, reason } => self.remove_circuit(circuit, reason),
-            RouterEvent::Update {
-                link,
-                channel,
-                kind,
-                batch,
-            } => self.import_update(channel, link, kind, &batch),
+            RouterEvent::Update { channel, update } => {
+                tracing::trace!(target: "shardfeed_wire", bytes = %data_encoding::HEXLOWER.encode_display(&update.batch), "update received");
+                self.run_subscriber(channel, |subscribers, context, subscription| {
+                    subscribers.import_update(context, channel, subscription, &update)
+                });
+            }
             RouterEvent::InStep { channel } => {
-                self.handle_in_step(channel);
                 self.retry_receipt_renewal(channel);
+                self.subscribers.handle_in_step(channel)
             }
             RouterEvent::Offer {
                 channel,
                 byte_count,
-            } => self.handle_offer(channel, byte_count),
+            } => self.run_subscribers(|subscribers, context| {
+                subscribers.handle_offer(context, channel, byte_count)
+            }),
             RouterEvent::DeltaRequested { channel, query } => {
-                self.handle_delta_request(channel, query)
+                self.subscribers.handle_delta_request(channel, query)
             }
-            RouterEvent::ParentChanged => self.handle_parent_change(),
+            RouterEvent::ParentChanged => self
+                .run_subscribers(|subscribers, context| subscribers.handle_parent_change(context)),
             RouterEvent::PublicInterest {
                 subscription,
                 is_active,

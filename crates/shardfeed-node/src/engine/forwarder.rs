@@ -7,16 +7,20 @@ use std::collections::{BTreeSet, VecDeque};
 use std::fmt::Display;
 
 use shardfeed_core::{Instant, Secret};
-use shardfeed_sync::link::{EgressScheduler, Link, LinkEvent, Protocol};
+use shardfeed_sync::link::{BacklogGuard, EgressScheduler, Link, LinkEvent, Protocol};
 use shardfeed_sync::router::Router;
-use shardfeed_sync::{LinkId, PeerInfo};
+use shardfeed_sync::{LinkId, LinkKind, PeerInfo};
 
+use super::admission::{AdmissionQueue, OPENING_DURATION};
 use super::connections::Connections;
 use super::failure::LinkFailure;
 use super::input::{Input, InputBudget, InputPermit, InputQueue};
 use super::step::Steps;
 use super::storer::SessionMessages;
 use super::{MessageFilter, TrafficCounters};
+
+/// While an input waits, its link does not time out.
+pub(super) type QueuedInput = (Input, Option<BacklogGuard>);
 
 /// Something that happened on a link and needs the whole engine.
 pub(super) enum LinkNotice {
@@ -42,6 +46,7 @@ pub(super) struct DeferredWork {
     pub(super) notices: VecDeque<(LinkId, LinkNotice)>,
     /// Links that got a turn while their sessions were not available.
     pub(super) session_turns: BTreeSet<LinkId>,
+    pub(super) admissions: AdmissionQueue,
 }
 
 /// Consumes and produces the bytes of links.
@@ -57,7 +62,7 @@ pub struct Forwarder<'a> {
     pub(super) deferred: &'a mut DeferredWork,
     pub(super) steps: &'a Steps,
     /// `None` while it is being served.
-    pub(super) inputs: Option<&'a mut InputQueue<Input>>,
+    pub(super) inputs: Option<&'a mut InputQueue<QueuedInput>>,
     pub(super) input_bytes_until_check: &'a mut usize,
 }
 
@@ -69,7 +74,13 @@ impl Forwarder<'_> {
             _ => 0,
         };
         if let Some(inputs) = &mut self.inputs {
-            inputs.push_item(link, self.links.is_backhaul(link), byte_count, input);
+            let guard = self.links.get_link(link).map(Link::create_backlog_guard);
+            inputs.push_item(
+                link,
+                self.links.is_backhaul(link),
+                byte_count,
+                (input, guard),
+            );
         }
     }
 
@@ -110,7 +121,7 @@ impl Forwarder<'_> {
         let Some(inputs) = self.inputs.take() else {
             return;
         };
-        inputs.serve_items(budget, |link, input| {
+        inputs.serve_items(budget, |link, (input, _guard)| {
             match input {
                 Input::Connected => self.start_handshake(link),
                 Input::Bytes {
@@ -122,12 +133,30 @@ impl Forwarder<'_> {
                     self.push_notice(link, LinkNotice::SessionMessages(messages, permit));
                 }
                 Input::Disconnected(error) => {
+                    self.admit_link(link);
                     self.push_notice(link, LinkNotice::Disconnected(error.into()))
                 }
             }
             *self.input_bytes_until_check > 0
         });
         self.inputs = Some(inputs);
+        let mut budget = self.steps.create_budget();
+        while !budget.is_exhausted()
+            && let Some(link) = self.deferred.admissions.pop_link()
+        {
+            budget.consume_input(self.admit_link(link));
+        }
+    }
+
+    /// Handles the router messages that wait for admission, and returns their size.
+    fn admit_link(&mut self, link: LinkId) -> usize {
+        let messages = self.deferred.admissions.take_messages(link);
+        for message in &messages {
+            if self.links.get_link(link).is_some() {
+                self.handle_router_message(link, message);
+            }
+        }
+        messages.iter().map(Vec::len).sum()
     }
 
     /// Returns the session messages among `bytes`.
@@ -144,7 +173,14 @@ impl Forwarder<'_> {
         ) else {
             return messages;
         };
+        self.router.handle_link_activity(self.now, link);
         let is_established = connection.established.is_some();
+        let is_opening = connection
+            .established
+            .as_ref()
+            .is_some_and(|(peer, established_at)| {
+                peer.kind == LinkKind::Downlink && received_at < *established_at + OPENING_DURATION
+            });
         connection.bytes_received += bytes.len() as u64;
         self.traffic.bytes_received += bytes.len() as u64;
         *self.input_bytes_until_check = self.input_bytes_until_check.saturating_sub(bytes.len());
@@ -164,6 +200,11 @@ impl Forwarder<'_> {
                 Protocol::Session => {
                     self.traffic.session_bytes_received += message.len() as u64;
                     messages.push_message(&message);
+                }
+                Protocol::Router if is_opening || self.deferred.admissions.contains(link) => {
+                    if !self.deferred.admissions.push_message(link, message) {
+                        self.admit_link(link);
+                    }
                 }
                 Protocol::Router if is_established => self.handle_router_message(link, &message),
                 Protocol::Router => self.push_notice(link, LinkNotice::RouterMessage(message)),

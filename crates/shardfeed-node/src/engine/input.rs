@@ -78,7 +78,7 @@ impl InputBudget {
     }
 
     /// Consumes `byte_count` and the time since the last call, and returns their cost in bytes.
-    fn consume_input(&mut self, byte_count: usize) -> usize {
+    pub(super) fn consume_input(&mut self, byte_count: usize) -> usize {
         let now = self
             .stopwatch
             .as_ref()
@@ -114,6 +114,11 @@ impl<T> InputQueue<T> {
 
     pub(super) fn is_empty(&self) -> bool {
         self.0.is_empty()
+    }
+
+    /// Counts the links with input, and some that have just had their turn.
+    pub(super) fn count_links(&self) -> usize {
+        self.0.count_peers(InputClass::Other)
     }
 
     pub(super) fn contains(&self, link: LinkId) -> bool {

@@ -19,11 +19,11 @@ pub const DEVICE_MEMORY_BUDGET_BYTES: usize = 128 << 20;
 /// A check visits every link, so the input between two checks grows with their number. Within this
 /// range, it is the unused budget divided by [`MEMORY_BYTES_PER_INPUT_BYTE`].
 const MIN_CHECK_INTERVAL_BYTES_PER_LINK: usize = 256;
-const MAX_CHECK_INTERVAL_BYTES_PER_LINK: usize = 1024;
+const MAX_CHECK_INTERVAL_BYTES_PER_LINK: usize = 4096;
 const MEMORY_BYTES_PER_INPUT_BYTE: usize = 256;
 const MIN_CHECK_INTERVAL_BYTES: usize = 128 * 1024;
 /// The input that a new link counts as, because it may restore a large saved table.
-pub(super) const NEW_LINK_INPUT_BYTES: usize = 64 * 1024;
+pub(super) const NEW_LINK_INPUT_BYTES: usize = 16 * 1024;
 
 impl Engine {
     /// Accounts for input, and closes the links that are over a limit if a check is due.

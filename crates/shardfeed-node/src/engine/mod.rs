@@ -5,9 +5,8 @@
 //! step commits before it produces any output, so nothing is sent, shown or acknowledged unless it
 //! is durable.
 
+mod admission;
 mod channels;
-mod checkpoints;
-mod claims;
 mod connections;
 mod directory;
 mod dispatch;
@@ -29,9 +28,9 @@ mod relay_info;
 mod status;
 mod step;
 mod storer;
+mod subscriber;
 mod transmit;
 mod tunnels;
-mod updates;
 mod versions;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -148,7 +147,7 @@ pub struct Engine {
     replicator: Replicator,
     router: Router,
     channels: Channels,
-    subscribers: updates::Subscribers,
+    subscribers: shardfeed_sync::subscriber::Subscribers,
     receipts: receipts::Receipts,
     repair_config: RepairConfig,
     files: Files,
@@ -161,7 +160,7 @@ pub struct Engine {
     /// The value of `input_bytes_until_check` after the last check.
     check_interval_bytes: usize,
     steps: Steps,
-    link_inputs: InputQueue<Input>,
+    link_inputs: InputQueue<forwarder::QueuedInput>,
     session_inputs: InputQueue<SessionInput>,
     storer_outcome: StorerOutcome,
     deferred: DeferredWork,
@@ -264,6 +263,7 @@ impl Engine {
     pub fn poll_timeout(&self) -> Option<Instant> {
         let has_input = !(self.link_inputs.is_empty()
             && self.session_inputs.is_empty()
+            && self.deferred.admissions.count_links() == 0
             && self.deferred.notices.is_empty());
         [
             has_input.then_some(self.app.now),
@@ -290,7 +290,7 @@ impl Engine {
             self.close_link(link, &"the node is shutting down");
         }
         self.dispatch_events();
-        self.save_checkpoints(true);
+        self.run_subscribers(|subscribers, context| subscribers.save_checkpoints(context, true));
         let result = self.run_step();
         self.app.store.save_key_copy();
         result
@@ -310,9 +310,14 @@ impl Engine {
         if is_due(self.replicator.poll_timeout()) {
             self.replicator.handle_timeout(now, &mut self.app.store);
         }
+        let waiting_count = self.links.count_waiting_turns()
+            + self.link_inputs.count_links()
+            + self.deferred.admissions.count_links()
+            + self.session_inputs.count_links();
+        self.router.set_waiting_link_count(now, waiting_count);
         self.split().0.handle_timeout(now);
         self.run_file_step();
-        self.save_checkpoints(false);
+        self.run_subscribers(|subscribers, context| subscribers.save_checkpoints(context, false));
         self.open_receipt_circuits();
         self.run_dial_timers();
     }
@@ -335,12 +340,12 @@ impl Engine {
         // Actions come first: a new epoch's key must replace the old one before its entries leave.
         self.apply_actions();
         if !changes.is_empty() {
+            log_failure("update channels", self.update_channels(&changes));
             self.replicator
                 .handle_commit(self.app.now, &mut self.app.store, &changes);
-            log_failure("update channels", self.update_channels(&changes));
             self.outputs.push_back(Output::Committed(changes));
         }
-        self.finish_updates();
+        self.run_subscribers(|subscribers, context| subscribers.handle_commit(context));
         Ok(())
     }
 

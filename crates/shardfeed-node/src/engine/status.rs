@@ -73,14 +73,6 @@ pub struct TrafficCounters {
     pub access_file_bytes_received: u64,
     /// Plaintext bytes that circuits delivered to this node.
     pub circuit_bytes_received: u64,
-    /// Plaintext bytes that multicast delivered to this node.
-    pub multicast_bytes_received: u64,
-    /// Bytes of batches that the holders of LAN claims shared with this node.
-    pub shared_bytes_received: u64,
-    /// Bytes of the batches in backlog updates and deltas.
-    pub delta_bytes_received: u64,
-    /// Records in updates and deltas that were already stored.
-    pub duplicate_update_record_count: u64,
     /// Circuits that ended at this node.
     pub circuit_count: u64,
     /// Links closed because the peer broke the protocol or a limit.
@@ -94,6 +86,9 @@ pub struct TrafficCounters {
     /// The counts of the sync sessions. They restart from 0 after a failed commit.
     #[serde(flatten)]
     pub sync: SyncCounters,
+    /// The same for what arrived outside the sessions.
+    #[serde(flatten)]
+    pub subscriber: shardfeed_sync::subscriber::SubscriberCounters,
 }
 
 impl Engine {
@@ -111,6 +106,7 @@ impl Engine {
     pub fn get_traffic(&self) -> TrafficCounters {
         TrafficCounters {
             sync: self.replicator.get_counters(),
+            subscriber: self.subscribers.get_counters(),
             ..self.traffic
         }
     }

@@ -53,7 +53,7 @@ impl Engine {
     #[must_use]
     pub fn start_step(&mut self) -> Option<(Forwarder<'_>, Storer<'_>)> {
         let mut budget = self.steps.create_budget();
-        loop {
+        while self.session_inputs.is_empty() || !self.can_commit_early() {
             self.get_forwarder().forward_input(&mut budget);
             self.handle_link_notices();
             if self.link_inputs.is_empty() || budget.is_exhausted() {

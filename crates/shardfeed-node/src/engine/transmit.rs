@@ -12,7 +12,7 @@ use super::{Engine, Forwarder, Output, Storer};
 const MAX_URGENT_QUEUE_BYTES: usize = 64 * 1024;
 /// How many turns are kept for sessions while the store is busy. Without them, forwarded data would
 /// take the whole uplink; without a limit, every link would queue a turn's bytes at once.
-const MAX_DEFERRED_TURNS: usize = 64;
+const MAX_DEFERRED_TURNS: usize = 256;
 
 /// Replaces an outgoing link message with any number of messages.
 pub type MessageFilter = Box<dyn FnMut(Protocol, Vec<u8>) -> Vec<Vec<u8>> + Send>;
@@ -135,7 +135,14 @@ impl Forwarder<'_> {
 
     fn queue_urgent_messages(&mut self, link: LinkId, mut source: Source<'_, '_>) {
         self.fill_urgent_queue(link, &mut source);
-        self.links.request_turn(link, source.get_producer());
+        let has_more = match &source {
+            _ if !self.links.get_link(link).is_some_and(has_urgent_room) => true,
+            Source::Router => self.router.has_backlog(link),
+            Source::Session(storer) => storer.replicator.has_backlog(link),
+        };
+        if has_more {
+            self.links.request_turn(link, source.get_producer());
+        }
     }
 
     fn fill_urgent_queue(&mut self, link: LinkId, source: &mut Source<'_, '_>) {

@@ -108,6 +108,8 @@ impl Store {
     }
 }
 
+const TOPIC_STATE_NAMESPACE: &str = "volatile/checkpoints";
+
 impl Replica for Store {
     fn get_read_row_count(&self) -> usize {
         self.database.read_row_count.get()
@@ -233,6 +235,25 @@ impl Replica for Store {
 
     fn has_read_key(&self, topic: &Topic) -> bool {
         self.get_epoch_key(topic).is_some_and(EpochKey::can_read)
+    }
+
+    fn load_topic_state(&self, topic: &Topic) -> Result<Option<Vec<u8>>, ReplicaError> {
+        Ok(self.get_encoded_value(
+            TOPIC_STATE_NAMESPACE,
+            &shardfeed_core::codec::encode_value(topic),
+        )?)
+    }
+
+    fn save_topic_state(
+        &mut self,
+        topic: &Topic,
+        state: Option<&[u8]>,
+    ) -> Result<(), ReplicaError> {
+        let key = shardfeed_core::codec::encode_value(topic);
+        Ok(match state {
+            Some(state) => self.put_encoded_value(TOPIC_STATE_NAMESPACE, &key, state),
+            None => self.delete_value(TOPIC_STATE_NAMESPACE, &key).map(drop),
+        }?)
     }
 
     fn load_peer_state(

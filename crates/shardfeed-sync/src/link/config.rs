@@ -15,6 +15,9 @@ pub struct TransportConfig {
     pub router_weight: u16,
     /// The same for the backlog that sessions read from the store.
     pub session_weight: u16,
+    /// The same for the further turns of a backlog that did not fit one. It is the largest, so that a few
+    /// transfers run at the speed of their links, and no LAN waits for one that has a thousandth of the uplink.
+    pub continuation_weight: u16,
     /// How many bytes of backlog the router or a session produces in one turn.
     pub turn_bytes: usize,
     /// Messages that add up to no more than this fit one packet, and do not wait for the uplink.
@@ -74,7 +77,8 @@ impl Default for TransportConfig {
         Self {
             quantum_bytes: 1024,
             priority_weights: [32, 32, 16, 2],
-            router_weight: 12,
+            router_weight: 3,
+            continuation_weight: 9,
             session_weight: 3,
             turn_bytes: 12 * 1024,
             max_unscheduled_bytes: 1024,

@@ -40,6 +40,8 @@ pub enum EgressEvent {
 enum Work {
     Send(Priority),
     Produce(Producer),
+    /// A further turn of the router, whose last one was full.
+    Continue,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -54,6 +56,8 @@ struct ScheduledLink {
     is_backhaul: bool,
     /// By [`Producer`].
     is_turn_requested: [bool; 2],
+    /// Whether the router filled its last turn.
+    is_continuing: bool,
     /// The router's bytes minus the session's, each divided by its weight, while both have backlog.
     producer_balance: i64,
     /// Whether the link is in the list of links to examine.
@@ -64,6 +68,19 @@ struct ScheduledLink {
     deadline: Option<Instant>,
     share: LinkShare,
     transfers: TransferTracker,
+}
+
+impl ScheduledLink {
+    fn classify_turn(&self, producer: Producer) -> Class {
+        let work = match producer {
+            Producer::Router if self.is_continuing => Work::Continue,
+            _ => Work::Produce(producer),
+        };
+        Class {
+            work,
+            is_backhaul: self.is_backhaul,
+        }
+    }
 }
 
 /// Owns a node's links and shares its uplink among them, by class of work and then by link.
@@ -91,6 +108,7 @@ impl EgressScheduler {
         let producing = [
             (Work::Produce(Producer::Router), config.router_weight),
             (Work::Produce(Producer::Session), config.session_weight),
+            (Work::Continue, config.continuation_weight),
         ];
         let weights = sending
             .into_iter()
@@ -123,6 +141,7 @@ impl EgressScheduler {
             link,
             is_backhaul: false,
             is_turn_requested: [false; 2],
+            is_continuing: false,
             producer_balance: 0,
             is_modified: false,
             is_stall_reported: false,
@@ -201,12 +220,28 @@ impl EgressScheduler {
             } else {
                 0
             };
-            let class = Class {
-                work: Work::Produce(producer),
-                is_backhaul: scheduled.is_backhaul,
-            };
+            let class = scheduled.classify_turn(producer);
+            if producer == Producer::Router {
+                scheduled.is_continuing = byte_count >= self.config.turn_bytes;
+            }
             self.scheduler.charge(class, id, byte_count);
         }
+    }
+
+    /// Counts the turns of backlog that wait for the uplink.
+    pub fn count_waiting_turns(&self) -> usize {
+        let works = PRODUCERS
+            .map(Work::Produce)
+            .into_iter()
+            .chain([Work::Continue]);
+        works
+            .map(|work| {
+                self.scheduler.count_items(Class {
+                    work,
+                    is_backhaul: false,
+                })
+            })
+            .sum()
     }
 
     /// While set, sessions get no turn except on backhaul links.
@@ -239,11 +274,13 @@ impl EgressScheduler {
                 } else {
                     let (class, id) = self.pop_work(now)?;
                     let scheduled = self.modify_link(id)?;
+                    let mut start_turn = |producer: Producer| {
+                        scheduled.is_turn_requested[producer as usize] = false;
+                        Some(EgressEvent::Turn(id, producer))
+                    };
                     match class.work {
-                        Work::Produce(producer) => {
-                            scheduled.is_turn_requested[producer as usize] = false;
-                            return Some(EgressEvent::Turn(id, producer));
-                        }
+                        Work::Produce(producer) => return start_turn(producer),
+                        Work::Continue => return start_turn(Producer::Router),
                         Work::Send(priority) => {
                             let result = self.write_turn(now, id, priority, &mut output);
                             self.scheduler.charge(class, id, output.len());
@@ -362,6 +399,7 @@ impl EgressScheduler {
         let Some(scheduled) = self.links.get_mut(&id).map(Box::as_mut) else {
             return Ok(());
         };
+        let turn_classes = PRODUCERS.map(|producer| scheduled.classify_turn(producer));
         let ScheduledLink {
             link,
             share,
@@ -407,10 +445,7 @@ impl EgressScheduler {
             // Where the link is the bottleneck, the producer that has had more than its share waits for
             // the other. It does not if that one would queue behind other links.
             let behind = PRODUCERS[usize::from(scheduled.producer_balance > 0)];
-            let behind_class = Class {
-                work: Work::Produce(behind),
-                is_backhaul: *is_backhaul,
-            };
+            let behind_class = turn_classes[behind as usize];
             let is_behind_next = scheduled.producer_balance != 0
                 && scheduled.is_turn_requested[behind as usize]
                 && self.scheduler.count_items(behind_class)
@@ -420,7 +455,10 @@ impl EgressScheduler {
                     && scheduled.is_turn_requested[*producer as usize]
                     && (*producer == behind || !is_behind_next)
             });
-            for work in sending.map(Work::Send).chain(producing.map(Work::Produce)) {
+            for work in sending
+                .map(Work::Send)
+                .chain(producing.map(|producer| turn_classes[producer as usize].work))
+            {
                 self.scheduler.activate(
                     Class {
                         work,

@@ -23,8 +23,9 @@ const PROBE_HISTORY_LENGTH: usize = 9;
 /// For this time after a queue, the window grows by at most [`STEADY_GAIN`] in one round of turns.
 const QUEUE_MEMORY: Duration = Duration::from_secs(4);
 const STEADY_GAIN: f64 = 0.25;
-/// The same beyond its earlier size during a transfer. An endless one therefore cannot keep the uplink from filling.
-const TRANSFER_GAIN: f64 = 0.01;
+/// For this time after transfers begin, the window does not grow beyond its earlier size. Endless ones
+/// therefore cannot keep the uplink from filling.
+const TRANSFER_HOLD: Duration = Duration::from_secs(4);
 
 /// Sent bytes whose acknowledgement is timed.
 struct TimedRange {
@@ -80,6 +81,7 @@ pub(super) struct UplinkWindow {
     transfers: TransferTracker,
     /// The window when the latest transfers began.
     window_before_transfer_bytes: u64,
+    held_until: Instant,
 }
 
 impl UplinkWindow {
@@ -95,6 +97,7 @@ impl UplinkWindow {
             queue_seen_until: Instant::ZERO,
             transfers: TransferTracker::default(),
             window_before_transfer_bytes: 0,
+            held_until: Instant::ZERO,
         }
     }
 
@@ -130,6 +133,7 @@ impl UplinkWindow {
     ) {
         if !self.transfers.is_active(now) {
             self.window_before_transfer_bytes = self.window_bytes;
+            self.held_until = now + TRANSFER_HOLD;
         }
         if now < self.queue_seen_until || self.transfers.is_active(now) {
             self.transfers.record_turn(now, byte_count, config);
@@ -228,10 +232,11 @@ impl UplinkWindow {
             if has_queue && ratio < 1.0 {
                 self.queue_seen_until = now + QUEUE_MEMORY;
             }
-            let max_gain = if self.transfers.is_active(turn.sent_at)
+            let max_gain = if now < self.held_until
+                && self.transfers.is_active(turn.sent_at)
                 && self.window_bytes >= self.window_before_transfer_bytes
             {
-                TRANSFER_GAIN
+                0.0
             } else if now < self.queue_seen_until {
                 STEADY_GAIN
             } else {

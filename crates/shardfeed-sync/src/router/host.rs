@@ -14,7 +14,7 @@ use super::neighbour::Neighbour;
 use super::outbox::{Class, Outbox};
 use super::uplink::Uplink;
 use super::wire::{Alias, Frame};
-use super::{ChannelId, DeltaQuery, RepairConfig, Router, RouterConfig, RouterEvent};
+use super::{ChannelId, DeltaQuery, RepairConfig, Router, RouterEvent};
 use crate::{LinkId, Priority};
 
 /// A pinned relay acts for many devices, so it may be the target of this many times more repairs.
@@ -24,7 +24,8 @@ pub(super) struct ChannelHost<'a> {
     id: ChannelId,
     key: Option<&'a ChannelKey>,
     now: Instant,
-    config: &'a RouterConfig,
+    config: RepairConfig,
+    is_relay: bool,
     rng: &'a mut SeededRng,
     neighbours: &'a BTreeMap<LinkId, Neighbour>,
     /// `None` also for a public channel that is not declared.
@@ -62,7 +63,7 @@ impl Router {
         id: ChannelId,
         operation: impl FnOnce(&mut Channel, &mut ChannelHost<'_>),
     ) {
-        let held_bytes = self.channels.count_held_bytes();
+        let (config, held_bytes) = (self.get_repair_config(), self.channels.count_held_bytes());
         let Some(entry) = self.channels.get_mut(id) else {
             return;
         };
@@ -71,10 +72,11 @@ impl Router {
             id,
             key: entry.local.as_ref().map(|local| &local.key),
             now: self.now,
-            config: &self.config,
+            config,
+            is_relay: self.config.is_relay,
             rng: &mut self.rng,
             neighbours: &self.neighbours,
-            uplink: (self.uplink.as_ref()).filter(|uplink| {
+            uplink: self.uplinks.find_uplink(&entry.name).filter(|uplink| {
                 entry.name.as_subscription().is_none() || uplink.get_alias(id).is_some()
             }),
             circuits: &self.circuits,
@@ -83,6 +85,7 @@ impl Router {
             events: &mut self.events,
             held_bytes,
             pairings: Vec::new(),
+
             deadline: None,
         };
         operation(&mut entry.state, &mut host);
@@ -94,6 +97,7 @@ impl Router {
         }
         self.channels
             .update_held_bytes(self.now, id, self.config.repair.max_held_bytes);
+
         for pairing in pairings {
             self.splice_circuit(id, pairing);
         }
@@ -104,15 +108,17 @@ impl ChannelHost<'_> {
     fn create_event(&self, message: ParentMessage<'_>) -> RouterEvent {
         let channel = self.id;
         match message {
-            ParentMessage::Update(update) => RouterEvent::Update {
-                link: None,
-                channel,
-                kind: update.kind,
-                batch: self
-                    .key
-                    .and_then(|key| key.open_batch(update.sealed))
-                    .unwrap_or_default(),
-            },
+            ParentMessage::Update(update) => {
+                let opened = self.key.and_then(|key| key.open_batch(update.sealed));
+                let (batch, chunks) = opened.unwrap_or_default();
+                let update = super::ReceivedUpdate {
+                    link: None,
+                    kind: update.kind,
+                    batch,
+                    chunks,
+                };
+                RouterEvent::Update { channel, update }
+            }
             ParentMessage::InStep(_) => RouterEvent::InStep { channel },
             ParentMessage::Offer(byte_count) => RouterEvent::Offer {
                 channel,
@@ -136,7 +142,7 @@ impl Host for ChannelHost<'_> {
     }
 
     fn get_config(&self) -> &RepairConfig {
-        &self.config.repair
+        &self.config
     }
 
     fn get_rng(&mut self) -> &mut SeededRng {
@@ -144,7 +150,7 @@ impl Host for ChannelHost<'_> {
     }
 
     fn is_relay(&self) -> bool {
-        self.config.is_relay
+        self.is_relay
     }
 
     fn get_declaration(&self) -> Declaration {
@@ -168,9 +174,8 @@ impl Host for ChannelHost<'_> {
         } else {
             1
         };
-        let limit = factor * self.config.repair.max_link_repairs;
+        let limit = factor * self.config.max_link_repairs;
         LinkActivity {
-            connected_at: neighbour.connected_at,
             round_trip_time: neighbour.round_trip_time,
             active_at: neighbour.active_at.max(circuits.active_at),
             is_congested: self.outbox.is_backlogged(link),
@@ -179,7 +184,7 @@ impl Host for ChannelHost<'_> {
     }
 
     fn has_delta_capacity(&self) -> bool {
-        self.held_bytes < self.config.repair.max_held_bytes / 2
+        self.held_bytes < self.config.max_held_bytes / 2
     }
 
     fn can_forward(&self) -> bool {

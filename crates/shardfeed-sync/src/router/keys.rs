@@ -9,7 +9,7 @@ use shardfeed_core::codec::{Reader, encode_value, write_bytes};
 use shardfeed_core::crypto::{compute_hash, open_deterministic, seal_deterministic};
 use shardfeed_core::{Hash, Secret, SeededRng, Subscription};
 
-use super::channel::Digest;
+use super::channel::{ChunkId, Digest};
 use super::limits::MAX_UPDATE_BYTES;
 use super::wire::truncate_hash;
 use super::{ChannelSpec, StateId};
@@ -27,6 +27,14 @@ pub(super) enum ChannelName {
 }
 
 impl ChannelName {
+    /// Returns the index of the channel's tree in [`Parents`](super::topology::Parents).
+    pub(super) fn get_tree_index(&self) -> usize {
+        match self {
+            Self::Private(tag) => 1 + usize::from(tag[1]) % super::topology::STRIPE_COUNT,
+            Self::Public(_) => 0,
+        }
+    }
+
     pub(super) fn as_subscription(&self) -> Option<&Subscription> {
         match self {
             Self::Private(_) => None,
@@ -95,10 +103,13 @@ impl ChannelKey {
         self.0.derive_secret("channel circuit key", &[])
     }
 
-    /// Seals `batch`. With `is_padded` it grows by at most 64 bytes or an eighth of its length.
-    pub(super) fn seal_batch(&self, batch: &[u8], is_padded: bool) -> Vec<u8> {
+    /// Seals `batch` with the ids of the chunks that it completes. With `is_padded` it grows by at most 64 bytes or an eighth of its length.
+    pub(super) fn seal_batch(&self, batch: &[u8], chunks: &[ChunkId], is_padded: bool) -> Vec<u8> {
         let mut padded = Vec::new();
         write_bytes(&mut padded, batch);
+        if !chunks.is_empty() {
+            padded.extend(encode_value(chunks));
+        }
         if is_padded {
             let step = (padded.len().next_power_of_two() / 16).max(MIN_PADDING_STEP);
             padded.resize(padded.len().next_multiple_of(step), 0);
@@ -106,12 +117,14 @@ impl ChannelKey {
         seal_deterministic(&self.derive_batch_key(), &[], &padded)
     }
 
-    pub(super) fn open_batch(&self, sealed: &[u8]) -> Option<Vec<u8>> {
+    /// Returns the batch, and the ids of its own chunk and of those that it completes.
+    pub(super) fn open_batch(&self, sealed: &[u8]) -> Option<(Vec<u8>, Vec<ChunkId>)> {
         let padded = open_deterministic(&self.derive_batch_key(), &[], sealed).ok()?;
-        Reader::new(&padded)
-            .read_bytes("batch length", MAX_UPDATE_BYTES)
-            .ok()
-            .map(Vec::from)
+        let mut reader = Reader::new(&padded);
+        let batch = reader.read_bytes("batch length", MAX_UPDATE_BYTES).ok()?;
+        let mut chunks: Vec<_> = postcard::from_bytes(reader.read_remaining()).unwrap_or_default();
+        chunks.push(ChunkId::from_sealed(sealed));
+        Some((batch.into(), chunks))
     }
 
     fn derive_batch_key(&self) -> Secret {

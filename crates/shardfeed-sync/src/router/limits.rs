@@ -8,6 +8,9 @@ pub const MAX_DELTA_BYTES: usize = 512 * 1024;
 /// The most deltas of one channel at a time. Ports with further bases take circuits.
 pub(super) const MAX_DELTAS_PER_CHANNEL: usize = 64;
 
+/// The most chunks that a subscriber names at once.
+pub const MAX_HELD_CHUNKS: usize = 512;
+
 /// The greatest depth of the spanning tree.
 pub(super) const MAX_TREE_DEPTH: u8 = 64;
 /// The most links that a multicast frame, a proof or a circuit may cross.

@@ -5,7 +5,9 @@ use shardfeed_core::Instant;
 use super::channel::{ChildMessage, PortId, PortKind, Report, Update};
 use super::keys::ChannelKey;
 use super::limits::MAX_UPDATE_BYTES;
-use super::{ChannelId, ChannelSpec, DeltaFormat, DeltaQuery, Demand, Router, StateId, UpdateKind};
+use super::{
+    ChannelId, ChannelSpec, ChunkId, DeltaFormat, DeltaQuery, Demand, Router, StateId, UpdateKind,
+};
 use crate::LinkId;
 
 pub(super) struct LocalSubscription {
@@ -94,9 +96,16 @@ impl Router {
         self.modify_channel(channel, |channel, _| channel.set_local_base(base));
     }
 
-    /// Says how soon this node needs what it lacks. Without a neighbour on a LAN it needs no offer.
+    /// Says how soon this node needs what it lacks.
     pub fn set_demand(&mut self, now: Instant, channel: ChannelId, demand: Demand) {
         self.modify_report(now, channel, |report| report.demand = demand);
+    }
+
+    /// Names the chunks that the state includes beyond the base, so that they are not sent again.
+    pub fn report_chunks(&mut self, now: Instant, channel: ChannelId, chunks: Vec<ChunkId>) {
+        self.now = now;
+        self.apply_local_report(channel);
+        self.send_local_message(channel, ChildMessage::Have(chunks));
     }
 
     /// Postpones deliveries and repairs while a neighbour is responsible for fetching the channel.
@@ -148,7 +157,7 @@ impl Router {
             .get_key(channel)
             .filter(|_| batch.len() <= MAX_UPDATE_BYTES)
         {
-            let sealed = &key.seal_batch(batch, kind != UpdateKind::Backlog);
+            let sealed = &key.seal_batch(batch, &[], kind != UpdateKind::Backlog);
             self.send_local_message(
                 channel,
                 ChildMessage::Update(Update {
@@ -190,18 +199,22 @@ impl Router {
     }
 
     /// Answers `query` with batches of at most [`MAX_UPDATE_BYTES`], or refuses it with `None`.
+    /// The batches include the contents of `chunks`.
     pub fn send_delta(
         &mut self,
         now: Instant,
         channel: ChannelId,
         query: DeltaQuery,
         batches: Option<&[Vec<u8>]>,
+        chunks: &[ChunkId],
     ) {
         self.now = now;
         let id = query.id;
-        for batch in batches.into_iter().flatten() {
+        let mut remaining = batches.unwrap_or_default();
+        while let Some(batch) = remaining.split_off_first() {
             if let Some(key) = self.channels.get_key(channel) {
-                let sealed = &key.seal_batch(batch, false);
+                let chunks = if remaining.is_empty() { chunks } else { &[] };
+                let sealed = &key.seal_batch(batch, chunks, false);
                 self.send_local_message(channel, ChildMessage::DeltaPart { id, sealed });
             }
         }
@@ -220,11 +233,6 @@ impl Router {
         report.demand = match report.demand {
             _ if local.is_deferred => Demand::Deferred,
             Demand::OnOffer | Demand::Ready if local.is_urgent => Demand::Urgent,
-            Demand::OnOffer
-                if report.format != DeltaFormat::Unsupported && !self.lan.has_neighbours() =>
-            {
-                Demand::Ready
-            }
             demand => demand,
         };
         let now = self.now;
@@ -232,17 +240,6 @@ impl Router {
             channel.insert_port(now, PortId::Local, 0, PortKind::Device, report);
             channel.handle_child_message(PortId::Local, ChildMessage::Report(report), host);
         });
-    }
-
-    /// Updates the demand of every subscription after the first LAN link opens or the last one closes.
-    pub(super) fn update_local_demands(&mut self) {
-        let subscribed = self
-            .channels
-            .iter()
-            .filter(|(_, entry)| entry.local.is_some() && entry.name.as_subscription().is_none());
-        for id in Vec::from_iter(subscribed.map(|(id, _)| id)) {
-            self.channels.request_evaluation(self.now, id);
-        }
     }
 
     fn send_local_message(&mut self, id: ChannelId, message: ChildMessage<'_>) {

@@ -30,11 +30,17 @@ impl Router {
         let channel = self
             .find_scope_channel(scope)
             .and_then(|channel| self.channels.get(channel));
+        let parent = match scope {
+            Scope::Channel(tag) => {
+                (self.uplinks.find_uplink(&ChannelName::Private(tag))).map(|uplink| uplink.link)
+            }
+            _ => self.get_uplink_link(),
+        };
         channel
             .into_iter()
             .flat_map(|channel| channel.state.iter_links())
             .map(|(link, _)| link)
-            .chain(self.get_uplink_link())
+            .chain(parent)
     }
 
     /// Whether the forwarding limit allows `byte_count` more bytes; if so, counts them.

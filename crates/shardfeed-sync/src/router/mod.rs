@@ -8,6 +8,7 @@
 mod channel;
 mod circuit;
 mod config;
+mod congestion;
 mod host;
 mod interest;
 mod keys;
@@ -24,6 +25,7 @@ mod provider;
 mod public;
 mod refusal;
 mod resume;
+mod silence;
 mod splice;
 mod table;
 #[cfg(test)]
@@ -40,11 +42,11 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use shardfeed_core::{Instant, SeededRng, Subscription};
 
 use crate::{BytesByCause, LinkId, PeerInfo, Priority};
-pub use channel::{DeltaFormat, Demand, UpdateKind};
+pub use channel::{ChunkId, DeltaFormat, Demand, UpdateKind};
 use circuit::Circuits;
 pub use config::RepairConfig;
 pub use lan::{ClaimConfig, ClaimEvent, ClaimRequest, Claimant, MAX_SHARED_BYTES, SharedChanges};
-pub use limits::{MAX_DELTA_BYTES, MAX_UPDATE_BYTES};
+pub use limits::{MAX_DELTA_BYTES, MAX_HELD_CHUNKS, MAX_UPDATE_BYTES};
 use meter::ForwardingMeter;
 use neighbour::Neighbour;
 use outbox::Outbox;
@@ -53,10 +55,10 @@ use table::ChannelTable;
 use topology::Topology;
 use tunnel::Tunnel;
 pub use types::{
-    ChannelId, ChannelSpec, CloseReason, DeltaQuery, RouterConfig, RouterError, RouterEvent,
-    RouterStatus, StateId,
+    ChannelId, ChannelSpec, CloseReason, DeltaQuery, ReceivedUpdate, RouterConfig, RouterError,
+    RouterEvent, RouterStatus, StateId,
 };
-use uplink::Uplink;
+use uplink::Uplinks;
 use wire::Frame;
 
 /// Connects subscribers through nodes that do not hold their topic.
@@ -75,7 +77,7 @@ pub struct Router {
     /// The links that may have queued direct circuits.
     direct_queue_links: BTreeSet<LinkId>,
     topology: Topology,
-    uplink: Option<Uplink>,
+    uplinks: Uplinks,
     channels: ChannelTable,
     local_channel_count: usize,
     /// The public channels that the owner has been asked to subscribe to on behalf of others.
@@ -88,6 +90,10 @@ pub struct Router {
     tunnel: Tunnel,
     meter: ForwardingMeter,
     access_bytes: BytesByCause,
+    /// Until when new devices are told that this relay is congested.
+    congested_until: Instant,
+    /// When each link must have answered a request. It may have done so.
+    answer_deadlines: BTreeSet<(Instant, LinkId)>,
     saves: SaveSchedule,
     outbox: Outbox,
     events: VecDeque<RouterEvent>,
@@ -106,7 +112,7 @@ impl Router {
             sharing_links: BTreeSet::new(),
             direct_queue_links: BTreeSet::new(),
             topology,
-            uplink: None,
+            uplinks: Uplinks::default(),
             channels: ChannelTable::default(),
             local_channel_count: 0,
             served: BTreeSet::new(),
@@ -117,6 +123,8 @@ impl Router {
             tunnel: Tunnel::Unneeded,
             meter: ForwardingMeter::default(),
             access_bytes: BytesByCause::default(),
+            congested_until: Instant::ZERO,
+            answer_deadlines: BTreeSet::new(),
             saves: SaveSchedule::default(),
             outbox: Outbox::default(),
             events: VecDeque::new(),
@@ -172,6 +180,7 @@ impl Router {
         self.neighbours.insert(link, neighbour);
         self.send_join_requests(link);
         self.add_lan_link(link);
+        self.announce_congestion(link);
     }
 
     /// Removes a link and returns the state to save for its peer.
@@ -180,24 +189,26 @@ impl Router {
         self.neighbours.get(&link)?;
         let state = self.encode_peer_state(link);
         self.outbox.remove_link(link);
-        if self.get_uplink_link() == Some(link) {
-            self.attach_uplink(None);
-        }
+        self.topology.remove_link(now, link);
+        self.update_parents();
         self.remove_all_aliases(link);
         self.run_circuits(|circuits, io| circuits.remove_link(io, link));
         self.remove_lan_link(link);
         self.remove_link_refusals(link);
-
-        self.topology.remove_link(now, link);
         self.saves.remove_link(link);
         self.sharing_links.remove(&link);
         self.neighbours.remove(&link);
         state
     }
 
-    /// Makes the tree prefer other relays to the one on `link` while that does not answer.
+    /// Prefers other parents, sources and partners to the neighbour on `link` while it does not answer.
     pub fn set_link_stalled(&mut self, now: Instant, link: LinkId, is_stalled: bool) {
+        self.now = now;
         self.topology.set_stalled(now, link, is_stalled);
+        if is_stalled && (self.neighbours.get(&link)).is_some_and(|neighbour| !neighbour.is_relay())
+        {
+            self.set_silent(link, true);
+        }
     }
 
     /// Handles a router message from a neighbour. After an error the link must be closed.
@@ -207,7 +218,7 @@ impl Router {
         link: LinkId,
         mut bytes: &[u8],
     ) -> Result<(), RouterError> {
-        self.now = now;
+        self.handle_link_activity(now, link);
         while !bytes.is_empty()
             && let Some(neighbour) = self.neighbours.get(&link)
         {
@@ -215,6 +226,9 @@ impl Router {
             if neighbour.kind.is_access() {
                 self.access_bytes
                     .add_bytes(frame.get_cause(), bytes.len() - remaining.len());
+            }
+            if frame.is_request() {
+                self.outbox.send_control(link, &Frame::Received);
             }
             self.handle_frame(link, frame)?;
             bytes = remaining;
@@ -231,7 +245,7 @@ impl Router {
         }
         self.run_circuits(Circuits::sweep_circuits);
         self.match_changed_channels();
-
+        self.detect_silent_links();
         self.run_lan_timers();
         self.evaluate_channels();
         self.flush_uplink();
@@ -245,9 +259,10 @@ impl Router {
             self.tunnel.poll_timeout(),
             self.circuits.poll_timeout(),
             self.unmatched.first().map(|_| self.now),
+            self.answer_deadlines.first().map(|(deadline, _)| *deadline),
             self.lan.poll_timeout(),
             self.channels.poll_timeout(),
-            self.uplink.as_ref().and_then(Uplink::poll_timeout),
+            self.uplinks.poll_timeout(),
             self.saves.poll_timeout(),
         ];
         deadlines.into_iter().flatten().min()
@@ -264,6 +279,9 @@ impl Router {
         }
         self.run_circuits(Circuits::flush_local_ends);
         self.flush_uplink();
+        while let Some(link) = self.outbox.poll_request() {
+            self.expect_answer(link);
+        }
         self.outbox.poll_ready()
     }
 
@@ -286,6 +304,11 @@ impl Router {
                 }
             }
         }
+    }
+
+    /// Whether catch-up traffic waits for `link`.
+    pub fn has_backlog(&self, link: LinkId) -> bool {
+        self.outbox.is_backlogged(link)
     }
 
     /// Returns the next event.
@@ -316,7 +339,7 @@ impl Router {
             }
 
             Frame::Reattached if self.get_uplink_link() == Some(link) => self.announce_new_parent(),
-            Frame::Reattached => {}
+            Frame::Reattached | Frame::Received => {}
             Frame::Detach => self.remove_all_aliases(link),
             Frame::ProofRequest {
                 binding,
@@ -329,6 +352,7 @@ impl Router {
                 proof,
             } => self.handle_proof(link, binding, tags, proof),
             Frame::Solicit { alias, selection } => self.handle_solicit(link, alias, selection),
+            Frame::Congested => self.handle_congestion(link),
             Frame::LanRoute(route) => self.handle_lan_route(link, route),
             Frame::Claim { token, signal } => self.handle_claim_signal(link, token, signal),
             Frame::JoinRequest {
@@ -345,9 +369,7 @@ impl Router {
 
     fn update_tree(&mut self) {
         let probe = self.topology.handle_timeout(self.now);
-        if self.topology.get_parent() != self.get_uplink_link() {
-            self.attach_uplink(self.topology.get_parent());
-        }
+        self.update_parents();
         if let Some((link, nonce)) = probe {
             self.open_local_circuit(
                 link,

@@ -14,6 +14,7 @@ use super::limits::{
     OPENS_PER_SECOND, UPDATE_BURST_BYTES, UPDATE_BYTES_PER_SECOND,
 };
 use super::resume::SavedTables;
+use super::silence::Responsiveness;
 use super::wire::Alias;
 use crate::CircuitId;
 use crate::{LinkKind, PeerInfo, TokenBucket};
@@ -39,9 +40,9 @@ pub(super) struct Neighbour {
     pub(super) direct_circuits: Vec<CircuitId>,
     /// The channels whose direct circuit waits for one of `direct_circuits` to end.
     pub(super) queued_direct_channels: BTreeSet<ChannelId>,
-    pub(super) connected_at: Instant,
     /// When the neighbour last sent part of a delta.
     pub(super) active_at: Instant,
+    pub(super) responsiveness: Responsiveness,
 
     pub(super) update_tokens: TokenBucket,
     /// Limits the rate at which the neighbour opens circuits as a child.
@@ -55,6 +56,7 @@ impl Neighbour {
             kind: peer.kind,
             is_unchosen_relay: peer.is_relay && peer.kind == LinkKind::Lan,
             binding: compute_hash("link binding", &[&peer.handshake_hash.0]),
+            responsiveness: Responsiveness::new(peer.round_trip_time),
             round_trip_time: peer.round_trip_time,
             aliases: BTreeMap::new(),
             channel_charge: 0,
@@ -63,7 +65,6 @@ impl Neighbour {
             shared_channels: BTreeSet::new(),
             direct_circuits: Vec::new(),
             queued_direct_channels: BTreeSet::new(),
-            connected_at: now,
             active_at: now,
             open_tokens: TokenBucket::new(OPENS_PER_SECOND, 2 * MAX_CIRCUITS_PER_LINK as u64),
             update_tokens: TokenBucket::new(UPDATE_BYTES_PER_SECOND, UPDATE_BURST_BYTES),

@@ -96,8 +96,7 @@ impl LinkQueues {
 pub(super) struct Outbox {
     links: BTreeMap<LinkId, LinkQueues>,
     ready_links: BTreeSet<LinkId>,
-    /// The links on which a flow waits for its turn.
-    backlogged_links: BTreeSet<LinkId>,
+    request_links: Vec<LinkId>,
     bulk_bytes: usize,
 }
 
@@ -115,7 +114,7 @@ impl Outbox {
 
     pub(super) fn remove_link(&mut self, link: LinkId) {
         self.ready_links.remove(&link);
-        self.backlogged_links.remove(&link);
+
         self.bulk_bytes -= self
             .links
             .remove(&link)
@@ -162,6 +161,8 @@ impl Outbox {
     }
 
     pub(super) fn send_frame(&mut self, link: LinkId, priority: Priority, frame: &Frame<'_>) {
+        self.request_links
+            .extend(frame.is_request().then_some(link));
         self.send_encoded(link, priority, encode_value(frame));
     }
 
@@ -177,7 +178,7 @@ impl Outbox {
             && !queues.turns.contains(class, Flow::Channel(channel))
         {
             queues.turns.activate(class, Flow::Channel(channel));
-            self.backlogged_links.insert(link);
+
             self.ready_links.insert(link);
         }
     }
@@ -216,13 +217,15 @@ impl Outbox {
         self.bulk_bytes += frame.len();
         stream.frames.push_back(frame);
         queues.turns.activate(class, Flow::Circuit(number));
-        self.backlogged_links.insert(link);
+
         self.ready_links.insert(link);
         stream.byte_count
     }
 
     pub(super) fn is_backlogged(&self, link: LinkId) -> bool {
-        self.backlogged_links.contains(&link)
+        self.links.get(&link).is_some_and(|queues| {
+            !queues.turns.is_empty() || !queues.messages[Priority::CatchUp as usize].is_empty()
+        })
     }
 
     pub(super) fn has_stream(&self, link: LinkId, number: CircuitNumber) -> bool {
@@ -237,6 +240,11 @@ impl Outbox {
             queues.stream_bytes -= stream.byte_count;
             self.bulk_bytes -= stream.byte_count;
         }
+    }
+
+    /// Returns a link that has been sent a request.
+    pub(super) fn poll_request(&mut self) -> Option<LinkId> {
+        self.request_links.pop()
     }
 
     pub(super) fn poll_ready(&mut self) -> Option<LinkId> {
@@ -270,9 +278,6 @@ impl Outbox {
                     self.bulk_bytes -= queues.run_stream_turn(class, number).unwrap_or(0);
                 }
                 None => {
-                    if queues.turns.is_empty() {
-                        self.backlogged_links.remove(&link);
-                    }
                     let (priority, _) = next?;
                     return Some(Output::Message(
                         priority,

@@ -19,14 +19,14 @@ use crate::LinkId;
 const PROOF_RETRY_INTERVAL: Duration = Duration::from_secs(3);
 
 impl Router {
-    pub(super) fn declare_private_channels(&mut self, channels: &[(ChannelId, Tag)]) {
-        let Some(uplink) = &mut self.uplink else {
+    pub(super) fn declare_private_channels(&mut self, link: LinkId, channels: &[(ChannelId, Tag)]) {
+        let Some(uplink) = self.uplinks.get_mut(link) else {
             return;
         };
         let parent = &self.neighbours[&uplink.link];
         if self.topology.accepts_vouching(uplink.link) {
             for chunk in channels.chunks(MAX_CHANNELS_PER_FRAME) {
-                self.send_declaration(chunk.iter().map(|(_, tag)| *tag).collect(), None);
+                self.send_declaration(link, chunk.iter().map(|(_, tag)| *tag).collect(), None);
             }
             return;
         }
@@ -43,7 +43,7 @@ impl Router {
         let binding = parent.binding;
         for chunk in ids.chunks(MAX_CHANNELS_PER_FRAME) {
             if let Some((tags, proof)) = self.collect_proofs(binding, 0, chunk) {
-                self.send_declaration(tags, Some(proof));
+                self.send_declaration(link, tags, Some(proof));
             }
         }
     }
@@ -99,7 +99,7 @@ impl Router {
                 },
             );
         } else if proof.is_valid(&binding, &tags) {
-            self.send_declaration(tags, Some(proof));
+            self.send_declaration(parent, tags, Some(proof));
         }
     }
 
@@ -143,8 +143,12 @@ impl Router {
     }
 
     /// Declares those of `tags` that have subscribers and no alias yet.
-    fn send_declaration(&mut self, tags: Vec<Tag>, proof: Option<Possession>) {
-        let Some(uplink) = self.uplink.as_mut().filter(|uplink| !uplink.is_resuming) else {
+    fn send_declaration(&mut self, link: LinkId, tags: Vec<Tag>, proof: Option<Possession>) {
+        let Some(uplink) = self
+            .uplinks
+            .get_mut(link)
+            .filter(|uplink| !uplink.is_resuming)
+        else {
             return;
         };
         let assign_alias = |tag| {
@@ -154,7 +158,6 @@ impl Router {
         };
         let channels: Vec<_> = tags.into_iter().map(assign_alias).collect();
         if channels.iter().any(|(alias, _)| alias.is_some()) {
-            let link = uplink.link;
             self.outbox
                 .send_control(link, &Frame::DeclarePrivate { channels, proof });
             self.schedule_save(link, TableChange::Aliases);

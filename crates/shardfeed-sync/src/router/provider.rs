@@ -6,7 +6,7 @@
 use rand::RngExt;
 use shardfeed_core::{Instant, Secret};
 
-use super::channel::PortId;
+use super::channel::{PartnerChoice, PortId};
 use super::circuit::{Purpose, Side};
 use super::keys::ChannelKey;
 use super::wire::{Destination, OpenRequest};
@@ -48,22 +48,24 @@ impl Router {
     ) -> Option<Side> {
         let (name, _) = ChannelKey::from_spec(ChannelSpec::Private(Secret::from_bytes(key)));
         let can_forward = origin.is_none() || self.meter.get_blocked_until(self.now).is_none();
-        let parent = self
-            .get_uplink_link()
+        let parent = (self.uplinks.find_uplink(&name))
+            .map(|uplink| uplink.link)
             .filter(|parent| can_forward && Some(*parent) != origin);
+        let choice = if is_retry {
+            PartnerChoice::Any
+        } else {
+            PartnerChoice::Head
+        };
         let declared = self.channels.find_id(&name).and_then(|channel| {
             let state = &mut self.channels.get_mut(channel)?.state;
-            Some((
-                channel,
-                state.select_port(None, is_retry, self.rng.random())?,
-            ))
+            Some((channel, state.select_port(None, choice, self.rng.random())?))
         });
         // Anyone can declare the channel, so half of the retries look further up.
         if let Some((channel, port)) = declared
             && (port == PortId::Local
                 || can_forward && !(is_retry && parent.is_some() && self.rng.random()))
         {
-            return self.create_channel_side(channel, Some(port), is_retry, request);
+            return self.create_channel_side(channel, Some(port), choice, request);
         }
         Some(self.circuits.create_link_side(parent?, request))
     }

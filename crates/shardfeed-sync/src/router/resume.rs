@@ -136,10 +136,7 @@ impl Router {
             };
             aliases.filter_map(build_row).collect()
         };
-        let uplink = self
-            .uplink
-            .as_ref()
-            .filter(|uplink| uplink.link == link && !uplink.is_resuming);
+        let uplink = self.uplinks.get(link).filter(|uplink| !uplink.is_resuming);
         let tables = SavedTables {
             child_table: build_table(&self.neighbours.get(&link)?.aliases, &|id| {
                 self.channels[id].state.get_report(PortId::Link(link))
@@ -158,12 +155,9 @@ impl Router {
 
     /// Asks a new parent to restore the saved table, if there is one. The reports that have changed
     /// since follow without waiting for the answer.
-    pub(super) fn request_resumption(&mut self) {
-        let Some(link) = self.get_uplink_link() else {
-            return;
-        };
+    pub(super) fn request_resumption(&mut self, link: LinkId) {
         let table = std::mem::take(&mut self.get_neighbour_mut(link).saved.uplink_table);
-        let Some(uplink) = self.uplink.as_mut().filter(|_| !table.is_empty()) else {
+        let Some(uplink) = self.uplinks.get_mut(link).filter(|_| !table.is_empty()) else {
             return;
         };
         uplink.is_resuming = true;
@@ -178,7 +172,10 @@ impl Router {
         for (alias, name, report) in table {
             uplink.next_alias = alias.wrapping_add(1);
             match self.channels.find_id(&name) {
-                Some(id) => uplink.insert_declaration(id, alias, report),
+                Some(id) => {
+                    uplink.insert_declaration(id, alias, report);
+                    uplink.mark_modified(self.now, [id]);
+                }
                 None => self.outbox.send_control(link, &Frame::Withdraw(alias)),
             }
         }
@@ -210,7 +207,7 @@ impl Router {
     }
 
     pub(super) fn handle_resumed(&mut self, link: LinkId, resumption: Resumption) {
-        let Some(uplink) = self.uplink.as_mut().filter(|uplink| uplink.link == link) else {
+        let Some(uplink) = self.uplinks.get_mut(link) else {
             return;
         };
         if !std::mem::take(&mut uplink.is_resuming) {

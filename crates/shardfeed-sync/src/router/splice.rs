@@ -2,7 +2,7 @@
 
 use shardfeed_core::Instant;
 
-use super::channel::{Pairing, PortId};
+use super::channel::{Pairing, PartnerChoice, PortId};
 use super::circuit::{CircuitIo, CircuitNotice, Circuits, Purpose, Repair, Side};
 use super::keys::{ChannelKey, ChannelName, Tag};
 use super::limits::{MAX_CIRCUITS_PER_UPLINK, MAX_DIRECT_CIRCUITS_PER_LINK, MAX_HOP_COUNT};
@@ -22,6 +22,11 @@ impl Router {
     /// Whether the circuit has room for bulk data.
     pub fn is_circuit_writable(&self, circuit: CircuitId) -> bool {
         self.circuits.is_writable(circuit)
+    }
+
+    /// Lists the circuits that end at the local subscription to `channel`.
+    pub fn list_channel_circuits(&self, channel: ChannelId) -> Vec<CircuitId> {
+        self.circuits.list_channel_circuits(channel)
     }
 
     /// Closes a circuit. Events that are already queued may still name it.
@@ -58,8 +63,7 @@ impl Router {
                 }
                 // The splicing node judges a repair by the digests that it has when the circuit ends.
                 CircuitNotice::Finishing(link) => {
-                    if let Some(uplink) = self.uplink.as_mut().filter(|uplink| uplink.link == link)
-                    {
+                    if let Some(uplink) = self.uplinks.get_mut(link) {
                         uplink.schedule_flush(self.now);
                     }
                 }
@@ -191,7 +195,8 @@ impl Router {
         let is_shared = (self.sharing_links.iter())
             .any(|link| self.neighbours[link].shared_channels.contains(&channel));
         if !is_shared
-            && let Some(far_side) = self.create_outward_side(channel, PortId::Local, false, request)
+            && let Some(far_side) =
+                self.create_outward_side(channel, PortId::Local, PartnerChoice::SameDigest, request)
             && let Some(local_side) = self.create_local_side(Purpose::Channel(channel), true)
         {
             self.insert_circuit([local_side, far_side], None, false);
@@ -207,7 +212,12 @@ impl Router {
                     starts_handshake,
                     is_urgent: pairing.is_urgent,
                 };
-                self.create_channel_side(channel, port, pairing.round > 0, request)
+                let choice = if pairing.round == 0 {
+                    PartnerChoice::Head
+                } else {
+                    PartnerChoice::Any
+                };
+                self.create_channel_side(channel, port, choice, request)
             });
         match partner.zip(target) {
             Some(sides) => drop(self.insert_circuit(sides.into(), Some((channel, pairing)), false)),
@@ -235,22 +245,21 @@ impl Router {
         };
         let next_hop = match request.destination {
             _ if !is_within_limits => None,
-            Destination::Subtree { alias, is_retry } => {
-                self.extend_to_subtree(link, alias, is_retry, next_request)
+            Destination::Subtree { alias, choice } => {
+                self.extend_to_subtree(link, alias, choice, next_request)
             }
             Destination::Neighbour { tag, token } => self
                 .accept_direct_circuit(link, tag, token)
                 .map(|side| (side, None)),
-            Destination::Outside { alias, is_retry } => (self.neighbours[&link]
-                .aliases
-                .get(&alias)
-                .copied())
-            .filter(|_| self.meter.get_blocked_until(now).is_none())
-            .and_then(|channel| {
-                self.create_outward_side(channel, PortId::Link(link), is_retry, next_request)
-            })
-            .map(|side| (side, None)),
-            Destination::Root { nonce } => match self.uplink {
+            Destination::Outside { alias, choice } => {
+                (self.neighbours[&link].aliases.get(&alias).copied())
+                    .filter(|_| self.meter.get_blocked_until(now).is_none())
+                    .and_then(|channel| {
+                        self.create_outward_side(channel, PortId::Link(link), choice, next_request)
+                    })
+                    .map(|side| (side, None))
+            }
+            Destination::Root { nonce } => match self.get_uplink_link() {
                 Some(_) => self.extend_to_parent(link, request),
                 None => self.create_local_side(Purpose::ProbeAnswer(nonce), false),
             }
@@ -286,7 +295,7 @@ impl Router {
         &mut self,
         link: LinkId,
         alias: Alias,
-        is_retry: bool,
+        choice: PartnerChoice,
         request: OpenRequest,
     ) -> Option<(Side, Option<Repair>)> {
         let channel = self.resolve_uplink_alias(link, alias)?;
@@ -294,11 +303,11 @@ impl Router {
             self.channels
                 .get_mut(channel)?
                 .state
-                .select_port(None, is_retry, self.rng.random())?;
+                .select_port(None, choice, self.rng.random())?;
         if port != PortId::Local && self.meter.get_blocked_until(self.now).is_some() {
             return None;
         }
-        let side = self.create_channel_side(channel, Some(port), is_retry, request)?;
+        let side = self.create_channel_side(channel, Some(port), choice, request)?;
         self.channels
             .get_mut(channel)?
             .state
@@ -317,22 +326,22 @@ impl Router {
         &mut self,
         channel: ChannelId,
         origin: PortId,
-        is_retry: bool,
+        choice: PartnerChoice,
         request: OpenRequest,
     ) -> Option<Side> {
         // Some retries go further up, in case every port here fails.
-        if is_retry
+        if choice == PartnerChoice::Any
             && self.rng.random_ratio(1, 4)
-            && let Some(side) = self.create_channel_side(channel, None, is_retry, request)
+            && let Some(side) = self.create_channel_side(channel, None, choice, request)
         {
             return Some(side);
         }
         let port = self.channels.get_mut(channel)?.state.select_port(
             Some(origin),
-            is_retry,
+            choice,
             self.rng.random(),
         );
-        self.create_channel_side(channel, port, is_retry, request)
+        self.create_channel_side(channel, port, choice, request)
     }
 
     fn accept_direct_circuit(&mut self, link: LinkId, tag: Tag, token: [u8; 16]) -> Option<Side> {
@@ -353,7 +362,7 @@ impl Router {
         &mut self,
         channel: ChannelId,
         port: Option<PortId>,
-        is_retry: bool,
+        choice: PartnerChoice,
         request: OpenRequest,
     ) -> Option<Side> {
         let (link, destination) = match port {
@@ -362,15 +371,18 @@ impl Router {
             }
             Some(port @ PortId::Link(link)) => {
                 let alias = self.channels.get(channel)?.state.get_alias(port)?;
-                (link, Destination::Subtree { alias, is_retry })
+
+                (link, Destination::Subtree { alias, choice })
             }
             None => {
-                let uplink = self.uplink.as_ref()?;
+                let uplink = self
+                    .uplinks
+                    .find_uplink(&self.channels.get(channel)?.name)?;
                 (
                     uplink.link,
                     Destination::Outside {
                         alias: uplink.get_alias(channel)?,
-                        is_retry,
+                        choice,
                     },
                 )
             }

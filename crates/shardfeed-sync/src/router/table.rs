@@ -14,6 +14,11 @@ use crate::LinkId;
 
 /// An evaluation visits every port, so the changes of a large channel share one.
 const EVALUATION_INTERVAL_PER_PORT: Duration = Duration::from_micros(500);
+/// The evaluations of all large channels together visit a port no more often than this, so that the
+/// work does not grow with the number of devices.
+const MIN_VISIT_INTERVAL: Duration = Duration::from_micros(1);
+/// A channel with fewer ports is not large.
+const MIN_PACED_PORT_COUNT: u32 = 16;
 
 pub(super) struct ChannelEntry {
     pub(super) name: ChannelName,
@@ -25,10 +30,17 @@ pub(super) struct ChannelEntry {
     pub(super) solicitations: BTreeSet<(Option<LinkId>, Selection)>,
     evaluated_at: Instant,
     evaluation_at: Option<Instant>,
+    /// Whether `evaluation_at` is a turn among the large channels, and cannot be brought forward.
+    has_turn: bool,
     held_bytes: usize,
 }
 
 impl ChannelEntry {
+    fn get_earliest_evaluation(&self) -> Instant {
+        let other_count = self.state.count_ports().saturating_sub(1) as u32;
+        self.evaluated_at + EVALUATION_INTERVAL_PER_PORT * other_count
+    }
+
     pub(super) fn get_key(&self) -> Option<&ChannelKey> {
         self.local.as_ref().map(|local| &local.key)
     }
@@ -40,6 +52,8 @@ pub(super) struct ChannelTable {
     ids: BTreeMap<ChannelName, ChannelId>,
     last_id: u64,
     evaluations: BTreeSet<(Instant, ChannelId)>,
+    /// The next free turn of a large channel.
+    next_turn_at: Instant,
     /// The channels that hold sealed data, by its size.
     holders: BTreeSet<(usize, ChannelId)>,
     held_bytes: usize,
@@ -111,6 +125,7 @@ impl ChannelTable {
                 solicitations: BTreeSet::new(),
                 evaluated_at: Instant::ZERO,
                 evaluation_at: None,
+                has_turn: false,
                 held_bytes: 0,
             })
         });
@@ -128,14 +143,23 @@ impl ChannelTable {
         }
     }
 
-    /// Makes every channel start afresh with a new parent.
-    pub(super) fn reset_parent(&mut self, now: Instant) {
-        self.entries
-            .values_mut()
-            .for_each(|entry| entry.state.reset_parent());
-        for id in Vec::from_iter(self.holders.iter().map(|(_, id)| *id)) {
-            self.request_evaluation(now, id);
+    /// Makes the channels that `has_moved` accepts start afresh with a new parent, and returns them.
+    pub(super) fn reset_parent(
+        &mut self,
+        now: Instant,
+        has_moved: impl Fn(&ChannelName) -> bool,
+    ) -> Vec<ChannelId> {
+        let entries = (self.entries.iter_mut()).filter(|(_, entry)| has_moved(&entry.name));
+        let ids = Vec::from_iter(entries.map(|(id, entry)| {
+            entry.state.reset_parent();
+            *id
+        }));
+        for id in &ids {
+            if self[*id].held_bytes > 0 {
+                self.request_evaluation(now, *id);
+            }
         }
+        ids
     }
 
     pub(super) fn end_circuit(
@@ -154,15 +178,14 @@ impl ChannelTable {
     /// Evaluates a channel that has changed as soon as its size allows.
     pub(super) fn request_evaluation(&mut self, now: Instant, id: ChannelId) {
         if let Some(entry) = self.get(id) {
-            let other_count = entry.state.count_ports().saturating_sub(1) as u32;
-            let earliest = entry.evaluated_at + EVALUATION_INTERVAL_PER_PORT * other_count;
-            self.schedule_evaluation(id, earliest.max(now));
+            self.schedule_evaluation(id, entry.get_earliest_evaluation().max(now));
         }
     }
 
     /// Evaluates a channel at `deadline` at the latest.
     pub(super) fn schedule_evaluation(&mut self, id: ChannelId, deadline: Instant) {
         if let Some(entry) = self.entries.get_mut(&id)
+            && !entry.has_turn
             && entry
                 .evaluation_at
                 .is_none_or(|scheduled| deadline < scheduled)
@@ -180,11 +203,24 @@ impl ChannelTable {
 
     /// Returns a channel that must be evaluated now.
     pub(super) fn poll_due_channel(&mut self, now: Instant) -> Option<ChannelId> {
-        self.poll_timeout().filter(|deadline| *deadline <= now)?;
-        let (_, id) = self.evaluations.pop_first()?;
-        let entry = self.get_mut(id)?;
-        (entry.evaluated_at, entry.evaluation_at) = (now, None);
-        Some(id)
+        loop {
+            self.poll_timeout().filter(|deadline| *deadline <= now)?;
+            let (_, id) = self.evaluations.pop_first()?;
+            let entry = self.entries.get_mut(&id)?;
+            let port_count = entry.state.count_ports() as u32;
+            if !std::mem::take(&mut entry.has_turn) && port_count >= MIN_PACED_PORT_COUNT {
+                let turn_at = self.next_turn_at.max(now);
+                self.next_turn_at = turn_at + MIN_VISIT_INTERVAL * port_count;
+                let deadline = turn_at.max(entry.get_earliest_evaluation());
+                if deadline > now {
+                    (entry.has_turn, entry.evaluation_at) = (true, Some(deadline));
+                    self.evaluations.insert((deadline, id));
+                    continue;
+                }
+            }
+            (entry.evaluated_at, entry.evaluation_at) = (now, None);
+            return Some(id);
+        }
     }
 
     /// Recounts a channel's sealed data. Above `max_bytes` in all, the channels with the most lose theirs.

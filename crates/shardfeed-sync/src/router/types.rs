@@ -49,6 +49,19 @@ pub struct DeltaQuery {
     pub format: DeltaFormat,
 }
 
+/// An opened update.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct ReceivedUpdate {
+    /// For a public channel, the link that delivered it. That neighbour may only have forwarded it.
+    pub link: Option<LinkId>,
+    /// Why it was sent.
+    pub kind: UpdateKind,
+    /// The plaintext; empty if the seal was invalid.
+    pub batch: Vec<u8>,
+    /// The chunks that this node holds once it has stored the batch.
+    pub chunks: Vec<super::ChunkId>,
+}
+
 /// How a circuit ended.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum CloseReason {
@@ -101,21 +114,17 @@ pub enum RouterEvent {
     /// A batch arrived on a subscribed channel. Unless it is a preview, the owner answers with
     /// `acknowledge_update` after the commit.
     Update {
-        /// For a public channel, the link that delivered it. That neighbour may only have forwarded it.
-        link: Option<LinkId>,
         /// The local subscription.
         channel: ChannelId,
-        /// Why it was sent.
-        kind: UpdateKind,
-        /// The plaintext; empty if the seal was invalid.
-        batch: Vec<u8>,
+        /// What arrived.
+        update: ReceivedUpdate,
     },
     /// The updates so far are all that the channel has, and it has this node's. Nothing proves this.
     InStep {
         /// The local subscription.
         channel: ChannelId,
     },
-    /// A relay holds updates until this node demands them or reports another digest.
+    /// A relay holds updates until this node demands them.
     Offer {
         /// The local subscription.
         channel: ChannelId,

@@ -54,6 +54,7 @@ impl Router {
                     return self.handle_public_update(link, id, *update);
                 }
             }
+            ChildMessage::Have(_) => {}
             ChildMessage::DeltaPart { sealed, .. } if sealed.len() > MAX_SEALED_BYTES => return,
             ChildMessage::DeltaPart { .. } | ChildMessage::DeltaEnd { .. } => {
                 neighbour.active_at = now
@@ -108,7 +109,7 @@ impl Router {
             .get_key(channel)
             .filter(|_| batch.len() <= MAX_UPDATE_BYTES)
         {
-            let sealed = &key.seal_batch(batch, false);
+            let sealed = &key.seal_batch(batch, &[], false);
             for link in self.list_receivers(channel, source) {
                 self.send_public_update(link, channel, 0, sealed);
             }
@@ -119,11 +120,14 @@ impl Router {
         if let Some(key) = self.channels.get_key(channel) {
             let event = key
                 .open_batch(update.sealed)
-                .map(|batch| RouterEvent::Update {
-                    link: Some(link),
+                .map(|(batch, chunks)| RouterEvent::Update {
                     channel,
-                    kind: UpdateKind::Preview,
-                    batch,
+                    update: super::ReceivedUpdate {
+                        link: Some(link),
+                        kind: UpdateKind::Preview,
+                        batch,
+                        chunks,
+                    },
                 });
             return self.events.extend(event);
         }
@@ -148,8 +152,8 @@ impl Router {
             return Vec::new();
         };
         let parent = self
-            .uplink
-            .as_ref()
+            .uplinks
+            .find_uplink(&entry.name)
             .filter(|uplink| uplink.get_alias(id).is_some());
         (entry.state.iter_links().map(|(link, _)| link))
             .chain(parent.map(|uplink| uplink.link))
@@ -172,11 +176,13 @@ impl Router {
                 alias,
                 message: ParentMessage::Update(update),
             }),
-            None => (self.uplink.as_ref().and_then(|uplink| uplink.get_alias(id))).map(|alias| {
-                Frame::Up {
-                    alias,
-                    message: ChildMessage::Update(update),
-                }
+            None => (self
+                .uplinks
+                .find_uplink(&self.channels[id].name)
+                .and_then(|uplink| uplink.get_alias(id)))
+            .map(|alias| Frame::Up {
+                alias,
+                message: ChildMessage::Update(update),
             }),
         };
         if let Some(frame) = frame {

@@ -1,4 +1,4 @@
-//! The child's side of the link to its parent: declaring channels and reporting digests.
+//! The child's side of the links to its parents: declaring channels and reporting digests.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -8,6 +8,7 @@ use super::channel::{self, ChildMessage, Report};
 use super::interest::is_forwardable;
 use super::keys::{ChannelName, Tag};
 use super::resume::TableChange;
+use super::topology::Parents;
 use super::wire::{Alias, Frame};
 use super::{ChannelId, Router, RouterEvent};
 use crate::LinkId;
@@ -35,6 +36,21 @@ pub(super) struct Uplink {
 }
 
 impl Uplink {
+    fn new(link: LinkId) -> Self {
+        Self {
+            link,
+            declarations: BTreeMap::new(),
+            channels_by_alias: BTreeMap::new(),
+            next_alias: 0,
+            modified: BTreeSet::new(),
+            flush_at: None,
+            flushed_at: None,
+            awaiting_proof: BTreeSet::new(),
+            proof_retry_at: None,
+            is_resuming: false,
+        }
+    }
+
     pub(super) fn poll_timeout(&self) -> Option<Instant> {
         self.flush_at.into_iter().chain(self.proof_retry_at).min()
     }
@@ -91,49 +107,79 @@ impl Uplink {
     }
 }
 
+/// The parents of a node. Only a striped relay has more than one.
+#[derive(Default)]
+pub(super) struct Uplinks {
+    parents: Parents,
+    by_link: BTreeMap<LinkId, Uplink>,
+}
+
+impl Uplinks {
+    pub(super) fn get(&self, link: LinkId) -> Option<&Uplink> {
+        self.by_link.get(&link)
+    }
+
+    pub(super) fn get_mut(&mut self, link: LinkId) -> Option<&mut Uplink> {
+        self.by_link.get_mut(&link)
+    }
+
+    /// Returns the uplink to which the channel `name` belongs.
+    pub(super) fn find_uplink(&self, name: &ChannelName) -> Option<&Uplink> {
+        self.by_link.get(&self.parents[name.get_tree_index()]?)
+    }
+
+    pub(super) fn poll_timeout(&self) -> Option<Instant> {
+        self.by_link.values().filter_map(Uplink::poll_timeout).min()
+    }
+}
+
 impl Router {
+    /// Returns the parent in the spanning tree.
     pub(super) fn get_uplink_link(&self) -> Option<LinkId> {
-        self.uplink.as_ref().map(|uplink| uplink.link)
+        self.uplinks.parents[0]
     }
 
     /// Returns the channel that `alias` names in a frame from the parent on `link`.
     pub(super) fn resolve_uplink_alias(&self, link: LinkId, alias: Alias) -> Option<ChannelId> {
-        self.uplink
-            .as_ref()
-            .filter(|uplink| uplink.link == link)?
+        self.uplinks
+            .by_link
+            .get(&link)?
             .channels_by_alias
             .get(&alias)
             .copied()
     }
 
-    pub(super) fn attach_uplink(&mut self, parent: Option<LinkId>) {
-        tracing::debug!(?parent, previous = ?self.get_uplink_link(), "uplink changed");
-        if let Some(previous) = self
-            .uplink
-            .take()
-            .filter(|uplink| !uplink.declarations.is_empty() || uplink.is_resuming)
-        {
-            self.outbox.send_control(previous.link, &Frame::Detach);
+    /// Moves each channel to the parent that the topology has chosen for it.
+    pub(super) fn update_parents(&mut self) {
+        let parents = self.topology.get_parents();
+        let previous = std::mem::replace(&mut self.uplinks.parents, parents);
+        if parents == previous {
+            return;
         }
-        self.uplink = parent.map(|link| Uplink {
-            link,
-            declarations: BTreeMap::new(),
-            channels_by_alias: BTreeMap::new(),
-            next_alias: 0,
-            modified: self.channels.iter().map(|(id, _)| id).collect(),
-            flush_at: Some(self.now),
-            flushed_at: None,
-            awaiting_proof: BTreeSet::new(),
-            proof_retry_at: None,
-            is_resuming: false,
+        tracing::debug!(parent = ?parents[0], previous = ?previous[0], "parents changed");
+        let uplinks = &mut self.uplinks.by_link;
+        for (link, uplink) in uplinks.extract_if(.., |link, _| !parents.contains(&Some(*link))) {
+            if !uplink.declarations.is_empty() || uplink.is_resuming {
+                self.outbox.send_control(link, &Frame::Detach);
+            }
+        }
+        let moved = self.channels.reset_parent(self.now, |name| {
+            parents[name.get_tree_index()] != previous[name.get_tree_index()]
         });
-        self.channels.reset_parent(self.now);
-        match parent {
+        match parents[0] {
             Some(_) => self.announce_new_parent(),
             None => self.events.push_back(RouterEvent::ParentChanged),
         }
-        self.request_resumption();
-        self.reroute_tunnels();
+        for link in BTreeSet::from_iter(parents.into_iter().flatten()) {
+            let uplink = (self.uplinks.by_link.entry(link)).or_insert_with(|| Uplink::new(link));
+            uplink.mark_modified(self.now, moved.iter().copied());
+            if !previous.contains(&Some(link)) {
+                self.request_resumption(link);
+            }
+        }
+        if parents[0] != previous[0] {
+            self.reroute_tunnels();
+        }
     }
 
     /// Makes the subscribers here and below publish their unconfirmed updates again. A relay has
@@ -148,12 +194,12 @@ impl Router {
         }
     }
 
-    /// Returns what the parent should know about a channel; `None` if it should not be declared.
-    pub(super) fn get_upward_report(&self, id: ChannelId) -> Option<Report> {
-        let link = self.get_uplink_link()?;
-        let parent = &self.neighbours[&link];
-        let channel = self.channels.get(id)?;
+    /// Returns what the parent on `link` should know about a channel; `None` if it should not be declared there.
+    fn get_upward_report(&self, link: LinkId, id: ChannelId) -> Option<Report> {
+        let channel = (self.channels.get(id))
+            .filter(|channel| self.uplinks.parents[channel.name.get_tree_index()] == Some(link))?;
         if let Some(subscription) = channel.name.as_subscription() {
+            let parent = &self.neighbours[&link];
             let is_synced_directly = if self.config.is_relay {
                 !self.refusals.is_refused_locally(&subscription.topic)
                     && !self.refusals.is_requested_by(link, subscription)
@@ -172,12 +218,19 @@ impl Router {
 
     /// Schedules an update for the parent if its view of the channel is out of date.
     pub(super) fn queue_report(&mut self, id: ChannelId) {
-        let report = self.get_upward_report(id);
-        let Some(uplink) = &mut self.uplink else {
+        for link in Vec::from_iter(self.uplinks.by_link.keys().copied()) {
+            self.queue_link_report(link, id);
+        }
+    }
+
+    fn queue_link_report(&mut self, link: LinkId, id: ChannelId) {
+        let report = self.get_upward_report(link, id);
+        let Some(uplink) = self.uplinks.get_mut(link) else {
             return;
         };
         let sent_report = (uplink.declarations.get(&id)).map(|declaration| declaration.sent_report);
-        if sent_report != report.map(Some) {
+        let has_chunks = (self.channels.get(id)).is_some_and(|entry| entry.state.has_held_chunks());
+        if sent_report != report.map(Some) || has_chunks {
             uplink.modified.insert(id);
             let interval = self.config.repair.report_interval;
             uplink.schedule_flush(uplink.flushed_at.map_or(self.now, |time| time + interval));
@@ -187,7 +240,7 @@ impl Router {
     /// Sends the declarations, reports and withdrawals that are due.
     pub(super) fn flush_uplink(&mut self) {
         let now = self.now;
-        while let Some(uplink) = self.uplink.as_mut().filter(|uplink| {
+        while let Some(uplink) = self.uplinks.by_link.values_mut().find(|uplink| {
             uplink
                 .poll_timeout()
                 .is_some_and(|deadline| deadline <= now)
@@ -200,19 +253,36 @@ impl Router {
                 uplink.modified.append(&mut uplink.awaiting_proof);
             }
             (uplink.flush_at, uplink.flushed_at) = (None, Some(now));
-            let modified = std::mem::take(&mut uplink.modified);
+            let (link, modified) = (uplink.link, std::mem::take(&mut uplink.modified));
             let undeclared: Vec<_> = modified
                 .into_iter()
-                .filter_map(|id| Some((id, self.flush_channel(id)?)))
+                .filter_map(|id| {
+                    let tag = self.flush_channel(link, id);
+                    self.flush_held_chunks(link, id);
+                    Some((id, tag?))
+                })
                 .collect();
-            self.declare_private_channels(&undeclared);
+            self.declare_private_channels(link, &undeclared);
+        }
+    }
+
+    fn flush_held_chunks(&mut self, link: LinkId, id: ChannelId) {
+        if let Some(uplink) = self.uplinks.get_mut(link)
+            && uplink.get_declaration(id) == channel::Declaration::Declared(link)
+            && let Some(alias) = uplink.get_alias(id)
+            && let Some(chunks) =
+                (self.channels.get_mut(id)).and_then(|entry| entry.state.take_held_chunks())
+        {
+            let message = ChildMessage::Have(chunks);
+            self.outbox
+                .send_control(link, &Frame::Up { alias, message });
         }
     }
 
     /// Updates the parent about one channel. Returns its tag if it is private and undeclared.
-    fn flush_channel(&mut self, id: ChannelId) -> Option<Tag> {
-        let report = self.get_upward_report(id);
-        let uplink = self.uplink.as_mut()?;
+    fn flush_channel(&mut self, link: LinkId, id: ChannelId) -> Option<Tag> {
+        let report = self.get_upward_report(link, id);
+        let uplink = self.uplinks.get_mut(link)?;
         let frame = match (uplink.declarations.get_mut(&id), report) {
             (None, None) => return None,
             (None, Some(_)) if uplink.is_resuming => return None,
@@ -241,7 +311,6 @@ impl Router {
                 }
             }
         };
-        let link = uplink.link;
         self.outbox.send_control(link, &frame);
         if !matches!(frame, Frame::Up { .. }) {
             self.schedule_save(link, TableChange::Aliases);

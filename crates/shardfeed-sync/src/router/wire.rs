@@ -4,7 +4,7 @@ use serde::{Deserialize, Serialize};
 use shardfeed_core::codec::DecodeError;
 use shardfeed_core::{Hash, Selection, Subscription};
 
-use super::channel::{ChildMessage, Digest, ParentMessage, UpdateKind};
+use super::channel::{ChildMessage, Digest, ParentMessage, PartnerChoice, UpdateKind};
 use super::keys::{Possession, Tag};
 use super::lan::{ClaimSignal, LanRoute, Token};
 use super::limits::MAX_CHANNELS_PER_FRAME;
@@ -27,17 +27,16 @@ pub(super) enum Resumption {
 /// Where a new circuit leads.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) enum Destination {
-    /// A subscriber in the receiver's subtree that has the reported digest or, with `is_retry`, any.
-    Subtree { alias: Alias, is_retry: bool },
+    /// A subscriber in the receiver's subtree.
+    Subtree { alias: Alias, choice: PartnerChoice },
     /// The receiver itself. `token` shows that the sender holds the channel's key.
     Neighbour { tag: Tag, token: [u8; 16] },
     /// The first relay toward the root.
     NearestRelay,
     /// The root, which signs `nonce`.
     Root { nonce: Nonce },
-    /// The closest subscriber outside the sender's subtree that has the same digest or, with
-    /// `is_retry`, any.
-    Outside { alias: Alias, is_retry: bool },
+    /// The closest subscriber outside the sender's subtree that `choice` allows.
+    Outside { alias: Alias, choice: PartnerChoice },
     /// The holder of a LAN claim.
     Claimant(Token),
     /// The node that declares the channel of the public `key` or, with `is_retry`, any that does.
@@ -126,6 +125,10 @@ pub(super) enum Frame<'a> {
         subscription: Subscription,
         is_active: bool,
     },
+    /// The sender, a relay, serves backlogs more slowly than the links of its devices allow.
+    Congested,
+    /// Answers a request at once, so that the sender is not taken for silent.
+    Received,
 }
 
 /// The parameters of a new circuit.
@@ -139,6 +142,17 @@ pub(super) struct OpenRequest {
 }
 
 impl<'a> Frame<'a> {
+    /// Whether the receiver replies with `Received`. The answer itself may come from far away.
+    pub(super) fn is_request(&self) -> bool {
+        match self {
+            Self::Down { message, .. } => matches!(message, ParentMessage::DeltaRequest(_)),
+            Self::Open { request, .. } => {
+                matches!(request.destination, Destination::Subtree { .. })
+            }
+            _ => false,
+        }
+    }
+
     pub(super) fn get_cause(&self) -> ByteCause {
         match self {
             Self::Up {

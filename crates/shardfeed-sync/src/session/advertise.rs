@@ -139,7 +139,12 @@ impl Session {
         }
         self.update_cursor(node);
         // A relay would otherwise handle thousands of single messages a second.
-        if !committed.is_live
+        // It has usually sent what a device gets from its LAN, unless the device's user wrote that.
+        let is_hearsay = self.kind == SessionKind::Uplink
+            && matches!(committed.change.origin, Origin::Link(_))
+            && (node.topics.get(&topic))
+                .is_some_and(|local| local.subscription.selection != Selection::Complete);
+        if (!committed.is_live || is_hearsay)
             && matches!(
                 (self.kind, topic),
                 (SessionKind::Uplink | SessionKind::Downlink, Topic::User(_))

@@ -43,7 +43,6 @@ pub(super) struct NodeState {
     /// On a relay, its private topics and services by the tags with which devices offer them.
     pub(super) relay_tags: BTreeMap<Tag, (Secret, Binding)>,
     pub(super) index: TopicIndex,
-    pub(super) lan_link_count: usize,
     /// On a relay, the topics that have just got their first subscribing device.
     pub(super) newly_followed_topics: Vec<Topic>,
     pub(super) locks: TopicLocks,
@@ -79,7 +78,6 @@ impl NodeState {
             services: BTreeMap::new(),
             relay_tags: BTreeMap::new(),
             index: TopicIndex::default(),
-            lan_link_count: 0,
             newly_followed_topics: Vec::new(),
             locks: TopicLocks::default(),
             uploaders: LinkedHashMap::new(),

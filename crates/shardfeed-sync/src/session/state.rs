@@ -107,7 +107,6 @@ impl Session {
             LinkKind::Downlink => SessionKind::Downlink,
             LinkKind::Mesh | LinkKind::Backhaul => SessionKind::Mesh,
         };
-        node.lan_link_count += usize::from(kind == SessionKind::Lan);
         Self {
             peer: Some(peer.clone()),
             ..Self::new(node, SessionId::Link(link), kind, peer.handshake_hash)
@@ -423,6 +422,5 @@ impl Session {
             self.unregister_slot(node, slot.id);
         }
         node.locks.remove_session(self.id);
-        node.lan_link_count -= usize::from(self.kind == SessionKind::Lan);
     }
 }

@@ -130,6 +130,11 @@ pub enum ReplicatorEvent {
         /// The expected size of the response.
         byte_count: usize,
     },
+    /// A live entry waits for the pull that requested a claim of this topic, if there is one.
+    ClaimExpedited {
+        /// The topic.
+        topic: Topic,
+    },
     /// The pull for which a claim was requested has ended, or is no longer needed.
     ClaimReleased {
         /// The session.

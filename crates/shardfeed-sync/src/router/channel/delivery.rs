@@ -1,14 +1,10 @@
 //! Sending updates and deltas to the ports.
 
-use shardfeed_core::Instant;
-
 use super::delta::Progress;
-use super::log::HeldUpdate;
-use super::message::{DeltaFormat, Demand, ParentMessage, Update, UpdateKind};
+use super::message::{ChunkId, DeltaFormat, Demand, ParentMessage, Update, UpdateKind};
 use super::port::{Delivery, Port, PortId, PortKind};
 use super::{Channel, Host};
-use crate::router::RepairConfig;
-use crate::router::limits::MAX_HOP_COUNT;
+use crate::router::limits::{MAX_HELD_CHUNKS, MAX_HOP_COUNT};
 use crate::router::outbox::Class;
 use crate::{LinkId, Priority};
 
@@ -16,11 +12,6 @@ use crate::{LinkId, Priority};
 pub(super) const TURN_BYTES: usize = 8 * 1024;
 /// A port with at least this weight gets its backlog before others, because many wait for it.
 const MIN_SHARED_WEIGHT: u8 = 4;
-
-/// A burst of updates has ended after a pause of its duration divided by this.
-const BURST_PAUSE_DIVISOR: u32 = 3;
-/// With this many ports, one gets each update without an offer, so that it can merge them.
-const MIN_COLLECTING_PORT_COUNT: usize = 16;
 
 /// Whether an update from `source` may go to `target`; if so, counts it. `None` is the parent.
 pub(super) fn admit_update(
@@ -34,18 +25,21 @@ pub(super) fn admit_update(
             || host.admit_forwarded_bytes(sealed.len()))
 }
 
-fn select_class(port: &Port, first_receiver: Option<PortId>) -> Class {
+fn select_class(port: &Port) -> Class {
     if port.is_urgent() {
         Class::Urgent
-    } else if port.report.weight >= MIN_SHARED_WEIGHT
-        || first_receiver == Some(port.id)
-        // A LAN waits for this copy.
-        || port.delivery == Delivery::Offered
-    {
+    } else if port.report.weight >= MIN_SHARED_WEIGHT || port.is_awaited {
         Class::Shared
     } else {
         Class::Backlog
     }
+}
+
+fn needs_offer(port: &Port, host: &impl Host) -> bool {
+    host.is_relay()
+        && !port.is_awaited
+        && port.report.demand == Demand::OnOffer
+        && port.report.format != DeltaFormat::Unsupported
 }
 
 impl Channel {
@@ -61,12 +55,11 @@ impl Channel {
         }
         let (previous, hop_count) = (self.log.get_version(), update.hop_count + 1);
         if update.kind != UpdateKind::Preview {
-            self.log.push_update(HeldUpdate {
-                source,
-                hop_count,
-                sealed: update.sealed.into(),
-                received_at: host.get_time(),
-            });
+            // Its author has changed relays, or this relay its parent.
+            if host.is_relay() && self.log.contains_update(update.sealed) {
+                return;
+            }
+            self.log.push_update(source, hop_count, update.sealed);
             if let Some(index) = source.and_then(|source| self.find_port(source)) {
                 self.parent.clear_confirmation();
                 if let Some(version) = self.ports[index]
@@ -79,7 +72,6 @@ impl Channel {
             }
         }
         if update.kind == UpdateKind::Backlog {
-            self.backlog_added_at = host.get_time();
             return;
         }
         let update = Update {
@@ -117,130 +109,159 @@ impl Channel {
         }
     }
 
-    /// Requests a turn for each port that lacks something which is here, and confirms those that do not.
+    /// Offers or queues what each port lacks, and confirms the ports that lack nothing.
     pub(super) fn start_deliveries(&mut self, host: &mut impl Host) {
         let (now, newest) = (host.get_time(), self.log.get_version());
-        let (is_gathering, collector) = (self.is_gathering(host), self.select_collector(host));
-        let first_receiver = self.select_first_receiver();
+        self.withdraw_outdated_offers();
+        self.select_awaited_port();
         for index in 0..self.ports.len() {
             let port = &self.ports[index];
+            // `InStep` must overtake neither the backlog nor an offer.
+            let priority = match port.is_acknowledged() {
+                true => Priority::Interactive,
+                false => Priority::CatchUp,
+            };
             if port.version == Some(newest) {
                 let is_confirmed =
                     port.delivery == Delivery::Idle && port.report.base == port.report.digest;
                 let is_due = port.is_acknowledged() || port.delivery == Delivery::Unconfirmed;
                 if !is_confirmed && is_due && !port.is_repairing() {
-                    // It must not overtake the backlog.
-                    let priority = if port.is_acknowledged() {
-                        Priority::Control
-                    } else {
-                        Priority::CatchUp
-                    };
                     self.confirm_port(index, priority, host);
                 }
                 continue;
             }
             let is_urgent = port.is_urgent();
-            let needs_turn = match (port.delivery, port.report.demand) {
-                _ if port.kind == PortKind::Shared => false,
+            let is_waiting = match (port.delivery, port.report.demand) {
+                _ if port.kind == PortKind::Shared => true,
+                _ if port.id == PortId::Local => false,
                 (
                     Delivery::Queued {
                         is_urgent: was_urgent,
-                        ..
                     },
                     _,
-                ) => is_urgent && !was_urgent,
-                (Delivery::Offered | Delivery::Postponed, Demand::OnOffer)
-                    if collector == Some(port.id) =>
-                {
-                    true
-                }
-                (Delivery::Postponed, Demand::OnOffer) => !is_gathering,
-                (_, Demand::Deferred) | (Delivery::Offered, Demand::OnOffer) => {
-                    port.id == PortId::Local
-                }
-                _ => true,
+                ) => was_urgent || !is_urgent,
+                (_, Demand::Deferred) => true,
+                (Delivery::Offered, _) => needs_offer(port, host),
+                _ => false,
             };
-            if !needs_turn || self.count_pending_bytes(port).is_none() {
+            if is_waiting {
                 continue;
             }
-            let (class, was_late) = (
-                select_class(port, first_receiver),
-                port.delivery == Delivery::Postponed,
-            );
-            self.ports[index].delivery = Delivery::Queued {
-                since: if was_late { Instant::ZERO } else { now },
-                is_urgent,
-            };
-            match self.ports[index].id {
-                PortId::Link(link) => host.request_turn(link, class),
-                PortId::Local => while self.send_backlog(index, Priority::Control, host) {},
+            self.ports[index].lagged_at = now;
+            let port = &self.ports[index];
+            match (self.count_pending_bytes(port), port.id) {
+                (None, _) => {}
+                (Some(0), _) | (_, PortId::Local) => {
+                    while self.send_backlog(index, priority, host) {}
+                }
+                (Some(byte_count), _) if needs_offer(port, host) => {
+                    let offer = ParentMessage::Offer(byte_count as u32);
+                    host.send_to_port(port.id, port.alias, Priority::Interactive, offer);
+                    self.ports[index].delivery = Delivery::Offered;
+                }
+                (_, PortId::Link(link)) => {
+                    host.request_turn(link, select_class(port));
+                    self.ports[index].delivery = Delivery::Queued { is_urgent };
+                }
             }
         }
     }
 
-    /// Whether updates keep arriving. A LAN that fetched them now would have to fetch again, and would
-    /// reach a digest that no other relay knows.
-    fn compute_gathering_end(&self, config: &RepairConfig) -> Option<Instant> {
-        let (oldest, newest) = (self.log.get_oldest_time()?, self.backlog_added_at);
-        let limit = oldest + config.max_stall_extension;
-        let pause = (newest - oldest) / BURST_PAUSE_DIVISOR;
-        Some(limit.min(newest + pause))
-    }
-
-    pub(super) fn is_gathering(&self, host: &mut impl Host) -> bool {
-        (self.compute_gathering_end(host.get_config()))
-            .is_some_and(|deadline| !host.has_passed(deadline))
-    }
-
-    /// Returns the port that gets the updates without an offer, if no port has them yet. That is worth
-    /// a second copy on one LAN if many ports wait, or if the updates would otherwise expire.
-    fn select_collector(&self, host: &mut impl Host) -> Option<PortId> {
-        let oldest = self
-            .log
-            .get_oldest_time()
-            .filter(|_| self.head.version < self.log.get_version())?;
-        let deadline = oldest + host.get_config().hold_timeout * 3 / 4;
-        if self.ports.len() < MIN_COLLECTING_PORT_COUNT && !host.has_passed(deadline) {
-            return None;
+    /// Takes the chunks that a port has got from its LAN.
+    pub(super) fn handle_held_chunks(
+        &mut self,
+        index: usize,
+        mut chunks: Vec<ChunkId>,
+        host: &mut impl Host,
+    ) {
+        let now = host.get_time();
+        chunks.truncate(MAX_HELD_CHUNKS);
+        chunks.sort_unstable();
+        if !host.is_relay() {
+            self.synced_at = Some(now);
+            self.forward_held_chunks(self.ports[index].id, &chunks);
         }
-        self.select_first_receiver()
+        let port = &mut self.ports[index];
+        // A forwarder names the chunks of one subscriber at a time.
+        if !port.is_forwarder() || chunks.len() >= port.held_chunks.len() {
+            port.held_chunks = chunks.into();
+        }
+        let logged = self.log.iter_after(0).map(|(_, update)| &update.sealed);
+        let held = (logged.chain(self.deltas.iter_parts()))
+            .filter(|sealed| port.holds_chunk(ChunkId::from_sealed(sealed)));
+        port.held_bytes = match port.held_chunks.is_empty() {
+            true => 0,
+            false => held.map(|sealed| sealed.len() as u32).sum(),
+        };
+        if !matches!(port.delivery, Delivery::Queued { .. }) {
+            port.delivery = Delivery::Unconfirmed;
+        }
+        // Another relay has served its LAN with chunks that this one does not know.
+        let port = &self.ports[index];
+        if host.is_relay()
+            && port.is_reliable()
+            && port.is_acknowledged()
+            && port.version.is_some()
+            && port.delta_position.is_none()
+            && self.log.find_version(port.report.base).is_none()
+            && self.log.find_version(port.report.digest).is_none()
+            && port.report.base != port.first_base
+            && self.count_pending_bytes(port) > Some(TURN_BYTES)
+        {
+            let port = &mut self.ports[index];
+            (port.version, port.acknowledged_version, port.counted_at) = (None, None, now);
+            port.first_base = port.report.base;
+        }
     }
 
-    /// Returns the port to serve first, if no port has the updates yet. Once it has them, it can
-    /// replace those that expire.
-    fn select_first_receiver(&self) -> Option<PortId> {
-        if self.head.version >= self.log.get_version() {
-            return None;
-        }
-        let ports = self.ports.iter().filter(|port| {
-            port.is_reliable()
-                && port.kind == PortKind::Device
-                && port.report.demand != Demand::Deferred
-        });
+    /// Chooses the port that gets the log without an offer, so that it can repair another.
+    fn select_awaited_port(&mut self) {
         let seed = u64::from_le_bytes(self.head.digest);
-        let port = ports.max_by_key(|port| (port.version, port.shuffle(seed)))?;
-        Some(port.id)
+        let is_candidate = |port: &Port| {
+            port.is_reliable() && port.version.is_some() && port.report.demand != Demand::Deferred
+        };
+        if self.is_head_awaited
+            && !self
+                .ports
+                .iter()
+                .any(|port| port.is_awaited && is_candidate(port))
+            && let Some(port) = (self.ports.iter_mut().filter(|port| is_candidate(port)))
+                .max_by_key(|port| (port.report.demand, port.shuffle(seed)))
+        {
+            port.is_awaited = true;
+        }
     }
 
-    /// Returns about how many bytes could be sent to `port` now, or `None` if it must wait for a delta.
+    /// Phones pace their claims by the offered sizes, so offers are repeated once the log has doubled.
+    fn withdraw_outdated_offers(&mut self) {
+        let byte_count = self.log.count_bytes();
+        self.offered_bytes = self.offered_bytes.min(byte_count);
+        if byte_count > (2 * self.offered_bytes).max(TURN_BYTES / 2) {
+            self.offered_bytes = byte_count;
+            for port in (self.ports.iter_mut()).filter(|port| port.delivery == Delivery::Offered) {
+                port.delivery = Delivery::Unconfirmed;
+            }
+        }
+    }
+
+    /// Returns how many bytes could be sent to `port` now, or `None` if it must wait for a delta.
     fn count_pending_bytes(&self, port: &Port) -> Option<usize> {
-        let (version, delta_bytes) = match self.deltas.find_for_port(port) {
+        let (version, parts) = match self.deltas.find_for_port(port) {
             Some(delta) => {
                 let sent_count = port.delta_position.map_or(0, |(_, index)| index.into());
                 if delta.progress == Progress::Arriving && delta.parts.len() <= sent_count {
                     return None;
                 }
-                (delta.version, delta.count_bytes())
+                (delta.version, &delta.parts[sent_count..])
             }
-            None => (port.version?, 0),
+            None => (port.version?, &[][..]),
         };
-        let updates = self.log.iter_after(version);
-        Some(
-            delta_bytes
-                + updates
-                    .map(|(_, update)| update.sealed.len())
-                    .sum::<usize>(),
-        )
+        let parts = (parts.iter()).map(|part| (ChunkId::from_sealed(part), part.len()));
+        let updates = (self.log.iter_after(version))
+            .filter(|(_, update)| update.source != Some(port.id))
+            .map(|(_, update)| (update.id, update.sealed.len()));
+        let missing = (parts.chain(updates)).filter(|(id, _)| !port.holds_chunk(*id));
+        Some(missing.map(|(_, byte_count)| byte_count).sum())
     }
 
     /// Uses a turn of `link`, which leads to a port or to the parent.
@@ -254,30 +275,12 @@ impl Channel {
         let Some(index) = self.find_port(PortId::Link(link)) else {
             return;
         };
-        let port = &self.ports[index];
-        let Delivery::Queued { since, is_urgent } = port.delivery else {
-            return;
-        };
-        if is_urgent != (class == Class::Urgent) {
+        let (port, is_urgent) = (&mut self.ports[index], class == Class::Urgent);
+        if port.delivery != (Delivery::Queued { is_urgent }) {
             return;
         }
-        let (byte_count, config) = (self.count_pending_bytes(port), *host.get_config());
-        let needs_offer = port.report.demand == Demand::OnOffer
-            && port.report.format != DeltaFormat::Unsupported
-            && port.delta_position.is_none()
-            && host.is_relay()
-            && byte_count > Some(0)
-            && (byte_count > Some(config.max_unoffered_bytes)
-                || host.get_time() - since > config.max_unoffered_delay)
-            && self.select_collector(host) != Some(port.id);
-        if port.report.demand == Demand::Deferred {
-            self.ports[index].delivery = Delivery::Unconfirmed;
-        } else if needs_offer && self.is_gathering(host) {
-            self.ports[index].delivery = Delivery::Postponed;
-        } else if needs_offer {
-            let offer = ParentMessage::Offer(byte_count.unwrap_or(0) as u32);
-            host.send_to_port(port.id, port.alias, class.get_priority(), offer);
-            self.ports[index].delivery = Delivery::Offered;
+        if port.report.demand == Demand::Deferred || needs_offer(port, host) {
+            port.delivery = Delivery::Unconfirmed;
         } else if self.send_backlog(index, class.get_priority(), host) {
             host.request_turn(link, class);
         }
@@ -288,7 +291,9 @@ impl Channel {
         let port = &mut self.ports[index];
         let mut sent_bytes = 0;
         let mut send_update = |port: &mut Port, source, hop_count, sealed: &[u8]| {
-            if admit_update(source, Some(port.id), sealed, host) {
+            if !port.holds_chunk(ChunkId::from_sealed(sealed))
+                && admit_update(source, Some(port.id), sealed, host)
+            {
                 let update = Update {
                     kind: UpdateKind::Backlog,
                     hop_count,
@@ -337,12 +342,13 @@ impl Channel {
     /// Tells a port with the newest version that it is in step, unless this node is not.
     fn confirm_port(&mut self, index: usize, priority: Priority, host: &mut impl Host) {
         let port = &mut self.ports[index];
+        (port.held_chunks, port.held_bytes) = Default::default();
         if self.parent.is_in_step(host.is_relay()) && port.report.format != DeltaFormat::Unsupported
         {
             let has_head = port.is_forwarder() && port.version == Some(self.head.version);
             let head = has_head.then_some((self.head.digest, port.update_count));
             host.send_to_port(port.id, port.alias, priority, ParentMessage::InStep(head));
-            port.delivery = Delivery::Idle;
+            (port.delivery, port.is_awaited) = (Delivery::Idle, false);
             if port.is_acknowledged() {
                 port.report.base = port.report.digest;
             }
@@ -359,7 +365,7 @@ impl Channel {
             host.send_to_port(
                 port.id,
                 port.alias,
-                Priority::Control,
+                Priority::Interactive,
                 ParentMessage::Offer(byte_count),
             );
             if port.delivery == Delivery::Idle {

@@ -6,19 +6,30 @@ use rand::RngExt;
 use shardfeed_core::Instant;
 
 use super::log::Version;
-use super::message::{ChildMessage, DeltaFormat, DeltaRequest, Demand, Digest, ParentMessage};
+use super::message::{
+    ChildMessage, ChunkId, DeltaFormat, DeltaRequest, Demand, Digest, ParentMessage,
+};
 use super::port::{Port, PortId, PortKind};
+use super::repair::ROUND_INTERVAL;
 use super::{Channel, Host};
 use crate::Priority;
 use crate::router::limits::{MAX_DELTA_BYTES, MAX_DELTAS_PER_CHANNEL};
 
+/// After this many failures, only a port that has reported the same base is asked for a delta.
+const MAX_GUESS_COUNT: u8 = 3;
+/// After this many, all ports with that base are repaired.
+const MAX_FAILURE_COUNT: u8 = 6;
 /// The memory of a part beside its bytes, which also bounds the number of parts.
 const PART_OVERHEAD_BYTES: usize = 64;
+/// A delta saves about the bytes of the updates that it replaces, divided by this.
+const MERGED_SAVING_DIVISOR: usize = 6;
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub(super) enum Progress {
     Arriving,
     Complete,
+    /// The source does not know the base, or the delta is too large.
+    Refused,
     Failed,
 }
 
@@ -31,6 +42,8 @@ pub(super) struct Delta {
     pub(super) progress: Progress,
     /// The id of the parent's request, and the index of the next part for it.
     pub(super) parent_position: Option<(u8, usize)>,
+    /// Whether it replaces updates that are also in the log.
+    is_merged: bool,
     byte_count: usize,
     requested_at: Instant,
     active_at: Instant,
@@ -47,8 +60,16 @@ impl Delta {
                     && port.is_reliable()
                     && port.version < Some(self.version)
                     && (port.version.is_none() || port.is_at_base)
+                    && !self.repeats_held_chunks(port)
             }
         }
+    }
+
+    fn repeats_held_chunks(&self, port: &Port) -> bool {
+        (self.is_merged || port.version.is_some())
+            && MERGED_SAVING_DIVISOR * port.held_bytes as usize > self.byte_count
+            && !(self.parts.first())
+                .is_some_and(|part| port.holds_chunk(ChunkId::from_sealed(part)))
     }
 
     pub(super) fn count_bytes(&self) -> usize {
@@ -67,6 +88,10 @@ pub(super) struct Deltas {
 impl Deltas {
     pub(super) fn count_bytes(&self) -> usize {
         self.deltas.iter().map(Delta::count_bytes).sum()
+    }
+
+    pub(super) fn iter_parts(&self) -> impl Iterator<Item = &Box<[u8]>> {
+        self.deltas.iter().flat_map(|delta| &delta.parts)
     }
 
     pub(super) fn get_oldest_version(&self) -> Option<Version> {
@@ -102,7 +127,7 @@ impl Deltas {
             delta.progress = if is_complete {
                 Progress::Complete
             } else {
-                Progress::Failed
+                Progress::Refused
             };
         }
     }
@@ -131,64 +156,76 @@ impl Deltas {
 impl Channel {
     pub(super) fn update_deltas(&mut self, host: &mut impl Host) {
         self.remove_ended_deltas(host);
-        let mut refused_bases = Vec::new();
+        let (now, config) = (host.get_time(), *host.get_config());
+        let mut awaited_bases = Vec::new();
+        let is_head_outdated = host.is_relay() && self.is_head_outdated(host.get_declaration());
+        self.is_head_awaited = false;
         for index in 0..self.ports.len() {
             let port = &self.ports[index];
-            let base = port.report.base;
             if port.version.is_some()
                 || !port.is_reliable()
                 || self.deltas.find_for_port(port).is_some()
             {
                 continue;
             }
+            let (base, is_urgent) = (port.report.base, port.is_urgent());
             let is_possible = port.report.format != DeltaFormat::Unsupported
-                && port.delta_failure_count < 2 - u8::from(port.is_urgent())
+                && port.delta_failure_count < if is_urgent { 1 } else { MAX_FAILURE_COUNT }
                 && self.deltas.deltas.len() < MAX_DELTAS_PER_CHANNEL;
             if !is_possible {
-                self.ports[index].start_repair(host.get_time(), "no delta is possible");
+                self.ports[index].start_repair(now, "no delta is possible");
                 continue;
             }
             if port.report.demand == Demand::Deferred {
                 continue;
             }
-            // After its repair, a port with the same base can export the delta that others could not.
-            let awaits_source = refused_bases.contains(&base)
-                || port.delta_failure_count > 0
-                    && (self.ports.iter())
-                        .any(|other| other.first_base == base && other.is_in_first_round());
-            let is_requested = !awaits_source
-                && (port.is_urgent() || host.has_delta_capacity())
-                && self.request_delta(
-                    port.report.base,
-                    port.report.format,
-                    port.is_urgent(),
-                    Some(port.id),
-                    host,
-                );
-            if !is_requested {
-                refused_bases.push(base);
-                let config = host.get_config();
-                let (deadline, recheck_interval) = (
-                    self.ports[index].counted_at + config.max_stall_extension,
-                    config.divergence_timeout,
-                );
-                host.schedule_evaluation(host.get_time() + recheck_interval);
-                if host.has_passed(deadline) {
-                    self.ports[index].start_repair(host.get_time(), "no delta could be requested");
+            let (format, target) = (port.report.format, Some(port.id));
+            let failure_count = port.delta_failure_count;
+            let is_first = !awaited_bases.contains(&base);
+            if is_urgent || is_first && host.has_delta_capacity() {
+                let may_guess = failure_count < MAX_GUESS_COUNT;
+                if let Some(source) = self.select_source(base, may_guess, target, host) {
+                    self.request_delta(source, base, format, is_urgent, host);
+                    continue;
+                }
+                let is_refused = failure_count > 0
+                    || self
+                        .ports
+                        .iter()
+                        .any(|port| port.refused_base == Some(base));
+                if is_refused && is_head_outdated {
+                    // A partner with an old state would have nothing to give.
+                    self.is_head_awaited = true;
+                } else if is_refused && !self.is_base_in_repair(base) {
+                    // After its repair, this port can export the delta that others could not.
+                    self.ports[index].start_repair(now, "no source knows its base");
+                    continue;
                 }
             }
+            // The first port with a base is repaired early enough to supply the others.
+            let is_next = is_first && !self.is_base_in_repair(base);
+            let timeout = config.max_stall_extension * (2 - u32::from(is_next));
+            awaited_bases.extend(is_first.then_some(base));
+            host.schedule_evaluation(now + ROUND_INTERVAL);
+            if host.has_passed(self.ports[index].counted_at + timeout) {
+                self.ports[index].start_repair(now, "no delta could be requested");
+            }
         }
-        if !self.is_gathering(host) {
-            self.request_merged_delta(host);
-        }
+        self.request_merged_delta(host);
     }
 
-    /// Removes the deltas that have failed or expired, or that nobody needs.
+    fn is_base_in_repair(&self, base: Digest) -> bool {
+        (self.ports.iter())
+            .any(|port| port.first_base == base && port.is_in_first_round() && !port.is_silent)
+    }
+
+    /// Removes the deltas that have failed, or that nobody needs.
     fn remove_ended_deltas(&mut self, host: &mut impl Host) {
         let (now, config) = (host.get_time(), *host.get_config());
         // The newest come first, because they replace older ones from the same base.
         for mut delta in std::mem::take(&mut self.deltas.deltas).into_iter().rev() {
-            let is_expired = host.has_passed(delta.requested_at + config.hold_timeout)
+            let is_expired = delta.progress == Progress::Arriving
+                && host.has_passed(delta.active_at + config.answer_timeout)
                 || delta.version < self.log.get_floor() && delta.parent_position.is_none();
             let source = self.find_port(delta.source);
             if delta.progress == Progress::Arriving
@@ -204,7 +241,7 @@ impl Channel {
                     self.ports[source].start_repair(now, "its delta stalled");
                 }
             }
-            let is_failed = delta.progress == Progress::Failed;
+            let is_failed = matches!(delta.progress, Progress::Refused | Progress::Failed);
             if !is_expired && !is_failed {
                 let is_replaced = |port: &Port| {
                     port.delta_position.is_none() && self.deltas.find_for_port(port).is_some()
@@ -226,7 +263,22 @@ impl Channel {
                     ChildMessage::DeltaEnd { id, is_complete },
                 );
             }
-            let mut has_repair = false;
+            let mut failure_count = u8::from(is_failed);
+            if let Some(source) = source.map(|index| &mut self.ports[index]) {
+                if delta.progress == Progress::Refused {
+                    source.refused_base = Some(delta.request.base);
+                }
+                // A stall has cost seconds, and a source with the same base has no reason to refuse but the size.
+                if now >= delta.requested_at + config.stall_timeout
+                    || delta.progress == Progress::Refused
+                        && source.first_base == delta.request.base
+                        && !source.is_forwarder()
+                {
+                    failure_count *= MAX_GUESS_COUNT;
+                } else if source.is_silent {
+                    failure_count = 0;
+                }
+            }
             for port in self
                 .ports
                 .iter_mut()
@@ -235,11 +287,13 @@ impl Channel {
                 // Another delta would repeat the parts that have been sent.
                 let is_partial = port.delta_position.take().is_some();
                 if port.version.is_none() {
-                    port.counted_at = now;
-                    port.delta_failure_count += u8::from(is_failed);
-                    if is_partial || is_failed && !has_repair {
+                    if !is_failed {
+                        port.counted_at = now;
+                    }
+                    port.delta_failure_count =
+                        port.delta_failure_count.saturating_add(failure_count);
+                    if is_partial {
                         port.start_repair(now, "its delta failed");
-                        has_repair = true;
                     }
                 }
             }
@@ -249,11 +303,13 @@ impl Channel {
     /// Replaces many small updates, which each have a seal, with one packed delta.
     fn request_merged_delta(&mut self, host: &mut impl Host) {
         let threshold = host.get_config().merge_threshold;
-        let limit = self.head.version.checked_sub(threshold as Version);
+        // Each delta is uploaded whole, so the intervals between them grow.
+        let merged_count = (self.deltas.merged_version).saturating_sub(self.log.get_floor());
+        let limit = (self.head.version).checked_sub((threshold as Version).max(merged_count / 4));
         let Some(limit) = limit.filter(|limit| *limit >= self.deltas.merged_version) else {
             return;
         };
-        let mut waiting = self.ports.iter().filter(|port| {
+        let waiting = self.ports.iter().filter(|port| {
             let delta_version = self.deltas.find_for_port(port).map(|delta| delta.version);
             delta_version
                 .or(port.version)
@@ -262,15 +318,22 @@ impl Channel {
                 && port.is_reliable()
                 && port.report.format == DeltaFormat::Packed
         });
-        let Some(base) = waiting.next().map(|port| port.report.base) else {
+        let Some(base) = waiting
+            .clone()
+            .min_by_key(|port| port.version)
+            .map(|port| port.report.base)
+        else {
             return;
         };
-        if waiting.filter(|port| port.report.base == base).count() + 1 >= threshold
+        if waiting.filter(|port| port.report.base == base).count() >= threshold
             && self.deltas.deltas.len() < MAX_DELTAS_PER_CHANNEL
             && host.has_delta_capacity()
         {
             self.deltas.merged_version = self.head.version;
-            self.request_delta(base, DeltaFormat::Packed, false, None, host);
+            if let Some(source) = self.select_source(base, true, None, host) {
+                self.request_delta(source, base, DeltaFormat::Packed, false, host)
+                    .is_merged = true;
+            }
         }
     }
 
@@ -283,10 +346,10 @@ impl Channel {
         } = request;
         if self.deltas.deltas.len() < MAX_DELTAS_PER_CHANNEL
             && (is_urgent || host.has_delta_capacity())
-            && self.request_delta(base, format, is_urgent, None, host)
-            && let Some(delta) = self.deltas.deltas.last_mut()
+            && let Some(source) = self.select_source(base, true, None, host)
         {
-            delta.parent_position = Some((id, 0));
+            self.request_delta(source, base, format, is_urgent, host)
+                .parent_position = Some((id, 0));
         } else {
             let is_complete = false;
             host.send_to_parent(
@@ -296,42 +359,48 @@ impl Channel {
         }
     }
 
-    /// Asks the best source for the delta from `base`, and returns whether there is one.
+    /// Returns the index of the best source for the delta from `base`. Without `may_guess`, it must have
+    /// reported that base.
+    fn select_source(
+        &self,
+        base: Digest,
+        may_guess: bool,
+        target: Option<PortId>,
+        host: &mut impl Host,
+    ) -> Option<usize> {
+        let (now, seed) = (host.get_time(), host.get_rng().random::<u64>());
+        let can_forward = target == Some(PortId::Local) || host.can_forward();
+        let sources = self.ports.iter().enumerate().filter(|(_, port)| {
+            port.is_reliable()
+                && port.acknowledged_version.is_some()
+                && port.refused_base != Some(base)
+                && (may_guess || port.first_base == base)
+                && (can_forward || port.id == PortId::Local)
+        });
+        let source = sources.min_by_key(|(_, port)| {
+            (
+                Reverse(port.acknowledged_version),
+                port.report.digest != self.head.digest,
+                port.first_base != base,
+                port.id != PortId::Local,
+                port.kind,
+                // A subscriber that has been in step for longer is likelier to have had the base.
+                Reverse((now - port.lagged_at).as_secs().checked_ilog2()),
+                port.shuffle(seed),
+            )
+        });
+        source.map(|(index, _)| index)
+    }
+
     fn request_delta(
         &mut self,
+        source_index: usize,
         base: Digest,
         format: DeltaFormat,
         is_urgent: bool,
-        target: Option<PortId>,
         host: &mut impl Host,
-    ) -> bool {
-        let (now, seed) = (host.get_time(), host.get_rng().random::<u64>());
-        let can_forward = target == Some(PortId::Local) || host.can_forward();
-        let sources = self.ports.iter().filter(|port| {
-            port.is_reliable()
-                && port.acknowledged_version.is_some()
-                && (can_forward || port.id == PortId::Local)
-        });
-        let newest = sources
-            .clone()
-            .filter_map(|port| port.acknowledged_version)
-            .max();
-        let source =
-            (sources.filter(|port| port.acknowledged_version == newest)).min_by_key(|port| {
-                // A subscriber that was online for longer is likelier to have had the base.
-                let online_seconds = (now - host.get_activity(port.id).connected_at).as_secs();
-                (
-                    port.report.digest != self.head.digest,
-                    port.first_base != base,
-                    port.id != PortId::Local,
-                    port.kind,
-                    Reverse((online_seconds / 60).checked_ilog2()),
-                    port.shuffle(seed),
-                )
-            });
-        let (Some(source), Some(version)) = (source, newest) else {
-            return false;
-        };
+    ) -> &mut Delta {
+        let (now, source) = (host.get_time(), &self.ports[source_index]);
         let id = loop {
             self.deltas.next_id = self.deltas.next_id.wrapping_add(1);
             if (self.deltas.deltas.iter()).all(|delta| delta.request.id != self.deltas.next_id) {
@@ -351,17 +420,17 @@ impl Channel {
             ParentMessage::DeltaRequest(request),
         );
         host.schedule_evaluation(now + host.get_config().stall_timeout);
-        self.deltas.deltas.push(Delta {
+        self.deltas.deltas.push_mut(Delta {
             request,
             source: source.id,
-            version,
+            version: source.acknowledged_version.unwrap_or_default(),
             parts: Vec::new(),
             progress: Progress::Arriving,
             parent_position: None,
+            is_merged: false,
             byte_count: 0,
             requested_at: now,
             active_at: now,
-        });
-        true
+        })
     }
 }

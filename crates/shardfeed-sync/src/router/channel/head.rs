@@ -6,6 +6,7 @@ use shardfeed_core::Instant;
 
 use super::message::Digest;
 use super::port::{Port, PortId, PortKind, Standing};
+use super::repair::ROUND_INTERVAL;
 use super::{Channel, Head, Host};
 
 impl Channel {
@@ -20,8 +21,8 @@ impl Channel {
         if let Some(index) = self.compare_with_head(host) {
             // The port's new entries came without an update, so all others need a delta.
             tracing::trace!(port = ?self.ports[index].id, port_count = self.ports.len(), "the head moved without an update");
-            self.log.push_gap(host.get_time());
-            self.parent.clear_confirmation();
+            self.log.push_gap();
+            self.parent.record_gap();
             for port in &mut self.ports {
                 if let Standing::Repairing(repair) = &mut port.standing {
                     repair.retry_partners();
@@ -35,6 +36,8 @@ impl Channel {
     /// Gives each port the newest version that its digest or its base is known to include.
     fn infer_versions(&mut self, now: Instant) {
         let (floor, newest) = (self.log.get_floor(), self.log.get_version());
+        let partner_version =
+            (self.head.version.max(self.parent.get_received_version())).max(floor);
         for port in &mut self.ports {
             if port.version == Some(newest)
                 && port.acknowledged_version == port.version
@@ -60,7 +63,7 @@ impl Channel {
                 // A repair brings the older entries, and later updates need not wait for it.
                 repair
                     .version
-                    .get_or_insert(*port.version.get_or_insert(newest));
+                    .get_or_insert(*port.version.get_or_insert(partner_version));
                 if repair.is_for_history && of_digest >= repair.version {
                     port.standing = Standing::Following;
                 }
@@ -87,7 +90,7 @@ impl Channel {
     pub(super) fn select_founder(&mut self, now: Instant) {
         let ports = self.ports.iter().enumerate();
         let Some((index, port)) = ports
-            .filter(|(_, port)| port.kind != PortKind::Shared)
+            .filter(|(_, port)| port.kind != PortKind::Shared && !port.is_silent)
             .min_by_key(|(_, port)| (port.is_repairing(), port.is_urgent()))
         else {
             return;
@@ -162,8 +165,8 @@ impl Channel {
         let is_unanimous = ports.clone().all(|port| port.report.digest == first_digest);
         let holder_count = ports.filter(|port| port.report.digest == digest).count();
         let is_explained = self
-            .circuit_finished_at
-            .is_some_and(|time| now - time < timeout);
+            .synced_at
+            .is_some_and(|time| now - time < ROUND_INTERVAL);
         let is_newest = version == self.log.get_version();
         let mut successor = None;
         for (index, port) in self.ports.iter_mut().enumerate() {
@@ -174,7 +177,7 @@ impl Channel {
                     _ => is_unanimous || holder_count > 1,
                 };
                 if is_in_step {
-                    (port.standing, port.has_lost_update) = (Standing::Following, false);
+                    port.standing = Standing::Following;
                 }
                 continue;
             }

@@ -2,16 +2,16 @@
 
 use std::collections::VecDeque;
 
-use shardfeed_core::Instant;
-
 use super::PortId;
-use super::message::Digest;
+use super::message::{ChunkId, Digest};
 
 /// Counts the changes of a channel at one node. It is never sent.
 pub(super) type Version = u64;
 
 /// Further digests are not recorded, which only costs repeated updates.
-const MAX_DIGEST_COUNT: usize = 512;
+const MAX_DIGEST_COUNT: usize = 2 * MAX_UPDATE_COUNT;
+/// A port that lags by more updates than this gets a delta instead.
+const MAX_UPDATE_COUNT: usize = 2048;
 /// The memory of an update beside its bytes.
 const UPDATE_OVERHEAD_BYTES: usize = 64;
 
@@ -19,8 +19,8 @@ pub(super) struct HeldUpdate {
     /// `None` for the parent.
     pub(super) source: Option<PortId>,
     pub(super) hop_count: u8,
+    pub(super) id: ChunkId,
     pub(super) sealed: Box<[u8]>,
-    pub(super) received_at: Instant,
 }
 
 #[derive(Default)]
@@ -49,8 +49,9 @@ impl UpdateLog {
         self.byte_count
     }
 
-    pub(super) fn get_oldest_time(&self) -> Option<Instant> {
-        self.updates.front().map(|update| update.received_at)
+    pub(super) fn contains_update(&self, sealed: &[u8]) -> bool {
+        let id = ChunkId::from_sealed(sealed);
+        (self.updates.iter()).any(|update| update.id == id && *update.sealed == *sealed)
     }
 
     /// Iterates over the held updates after `version`, each with the version that it leads to.
@@ -62,27 +63,26 @@ impl UpdateLog {
         (first + 1..).zip(self.updates.range((first - self.start) as usize..))
     }
 
-    pub(super) fn push_update(&mut self, update: HeldUpdate) {
-        self.byte_count += update.sealed.len() + UPDATE_OVERHEAD_BYTES;
-        self.updates.push_back(update);
+    pub(super) fn push_update(&mut self, source: Option<PortId>, hop_count: u8, sealed: &[u8]) {
+        self.byte_count += sealed.len() + UPDATE_OVERHEAD_BYTES;
+        self.updates.push_back(HeldUpdate {
+            source,
+            hop_count,
+            id: ChunkId::from_sealed(sealed),
+            sealed: sealed.into(),
+        });
     }
 
     /// Adds a version for a change that came without an update.
-    pub(super) fn push_gap(&mut self, now: Instant) {
-        self.push_update(HeldUpdate {
-            source: None,
-            hop_count: 0,
-            sealed: Box::default(),
-            received_at: now,
-        });
+    pub(super) fn push_gap(&mut self) {
+        self.push_update(None, 0, &[]);
         self.gap = self.get_version();
     }
 
-    /// Drops the oldest updates for as long as `is_obsolete` accepts them with their versions.
-    pub(super) fn drop_updates(&mut self, is_obsolete: impl Fn(Version, &HeldUpdate) -> bool) {
-        while let Some(update) = self
-            .updates
-            .pop_front_if(|update| is_obsolete(self.start + 1, update))
+    /// Drops the updates up to `version`, and those beyond [`MAX_UPDATE_COUNT`].
+    pub(super) fn drop_updates(&mut self, version: Version) {
+        while (self.start < version || self.updates.len() > MAX_UPDATE_COUNT)
+            && let Some(update) = self.updates.pop_front()
         {
             self.start += 1;
             self.byte_count -= update.sealed.len() + UPDATE_OVERHEAD_BYTES;

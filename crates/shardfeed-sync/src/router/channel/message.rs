@@ -5,6 +5,16 @@ use serde::{Deserialize, Serialize};
 /// A truncated keyed hash of a subscriber's fingerprint.
 pub(in crate::router) type Digest = [u8; 8];
 
+/// Names a sealed batch. Sealing is deterministic, so it is the same at every forwarder.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct ChunkId([u8; 4]);
+
+impl ChunkId {
+    pub(in crate::router) fn from_sealed(sealed: &[u8]) -> Self {
+        Self(sealed.first_chunk().copied().unwrap_or_default())
+    }
+}
+
 /// How soon the subscribers behind a port need what they lack.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Demand {
@@ -127,7 +137,7 @@ pub(in crate::router) struct DeltaRequest {
 }
 
 /// A message from a child to its parent.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub(in crate::router) enum ChildMessage<'a> {
     Report(Report),
     Update(#[serde(borrow)] Update<'a>),
@@ -140,6 +150,9 @@ pub(in crate::router) enum ChildMessage<'a> {
         id: u8,
         is_complete: bool,
     },
+    /// The chunks that the reported digest includes beyond the base. The parent answers with the
+    /// rest, with an offer of it, or with `InStep`.
+    Have(Vec<ChunkId>),
 }
 
 /// A message from a parent to its child.

@@ -21,11 +21,11 @@ use shardfeed_core::{Instant, SeededRng};
 use self::delta::Deltas;
 use self::log::{UpdateLog, Version};
 pub(super) use self::message::{ChildMessage, Digest, ParentMessage, Report, Update};
-pub use self::message::{DeltaFormat, Demand, UpdateKind};
+pub use self::message::{ChunkId, DeltaFormat, Demand, UpdateKind};
 use self::parent::Parent;
 use self::port::{Delivery, Port, Standing};
 pub(super) use self::port::{PortId, PortKind};
-pub(super) use self::repair::Pairing;
+pub(super) use self::repair::{Pairing, PartnerChoice};
 use super::RepairConfig;
 use super::outbox::Class;
 use super::wire::Alias;
@@ -43,7 +43,6 @@ pub(super) enum Declaration {
 /// What a link has done across all channels.
 #[derive(Debug, Clone, Copy, Default)]
 pub(super) struct LinkActivity {
-    pub(super) connected_at: Instant,
     pub(super) round_trip_time: Duration,
     /// When it last carried part of a delta or a circuit's record.
     pub(super) active_at: Instant,
@@ -109,13 +108,16 @@ pub(super) struct Channel {
     last_inserted_at: Instant,
     /// How many circuits from elsewhere have asked for any subscriber.
     retry_count: u32,
-    backlog_added_at: Instant,
+    /// The bytes in the log when the standing offers were made.
+    offered_bytes: usize,
     head: Head,
+    /// Whether a port with an unknown base waits for another port to store the log.
+    is_head_awaited: bool,
     log: UpdateLog,
     deltas: Deltas,
     parent: Parent,
-    /// When a circuit to one of the ports last finished, which explains a change of its digest.
-    circuit_finished_at: Option<Instant>,
+    /// When a port last got entries from a circuit or its LAN, which explains a change of its digest.
+    synced_at: Option<Instant>,
 }
 
 impl Channel {
@@ -176,6 +178,16 @@ impl Channel {
         }
     }
 
+    pub(super) fn set_silent(&mut self, id: PortId, is_silent: bool) {
+        if let Some(index) = self.find_port(id) {
+            self.ports[index].is_silent = is_silent;
+            if is_silent {
+                self.deltas.fail_source(id);
+                self.abandon_partner(index);
+            }
+        }
+    }
+
     pub(super) fn remove_port(&mut self, id: PortId) {
         if let Some(index) = self.find_port(id) {
             self.ports.remove(index);
@@ -213,6 +225,7 @@ impl Channel {
                 id: delta_id,
                 is_complete,
             } => self.deltas.end_delta(id, delta_id, is_complete),
+            ChildMessage::Have(chunks) => self.handle_held_chunks(index, chunks, host),
         }
     }
 
@@ -222,10 +235,13 @@ impl Channel {
         if previous.update_count != report.update_count {
             port.counted_at = now;
         }
+        // The offer may have overtaken a backlog and its `InStep`.
+        if port.delivery == Delivery::Offered
+            && (previous.base, previous.update_count) != (report.base, report.update_count)
+        {
+            port.delivery = Delivery::Unconfirmed;
+        }
         if previous.digest != report.digest {
-            if port.delivery == Delivery::Offered {
-                port.delivery = Delivery::Unconfirmed;
-            }
             let was_at_head = previous.digest == self.head.digest
                 && port.version == Some(self.head.version)
                 && port.acknowledged_version == port.version
@@ -241,7 +257,7 @@ impl Channel {
             }
         }
         if previous.loss_parity != report.loss_parity {
-            port.handle_loss(now);
+            port.start_repair(now, "it lost an update");
             // Without updates, a loss means that earlier circuits were refused. The port counts as
             // new, here and at every ancestor, because any of them may have paired it.
             if report.format == DeltaFormat::Unsupported {
@@ -268,24 +284,17 @@ impl Channel {
 
     /// Starts whatever the ports need, and drops the data that none of them needs any more.
     pub(super) fn evaluate(&mut self, host: &mut impl Host) {
-        let expiry = host.get_config().hold_timeout;
-        let now = host.get_time();
-        self.log
-            .drop_updates(|_, update| update.received_at + expiry <= now);
         self.update_head(host);
         self.update_deltas(host);
         self.start_repairs(host);
         self.start_deliveries(host);
         self.update_parent(host);
         self.drop_delivered_updates(host.get_declaration());
-        if let Some(received_at) = self.log.get_oldest_time() {
-            host.schedule_evaluation(received_at + expiry);
-        }
     }
 
     /// Drops all sealed data. The ports that needed it are repaired.
     pub(super) fn evict_data(&mut self) {
-        self.log.drop_updates(|_, _| true);
+        self.log.drop_updates(Version::MAX);
         self.deltas.fail_all();
     }
 
@@ -298,7 +307,6 @@ impl Channel {
             .chain(self.deltas.get_oldest_version())
             .chain((declaration != Declaration::None).then(|| self.parent.get_version()))
             .fold(self.head.version, Version::min);
-        self.log
-            .drop_updates(|version, _| version <= needed_version);
+        self.log.drop_updates(needed_version);
     }
 }

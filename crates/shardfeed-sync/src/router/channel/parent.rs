@@ -3,7 +3,9 @@
 use super::delivery::{TURN_BYTES, admit_update};
 use super::delta::Progress;
 use super::log::Version;
-use super::message::{ChildMessage, Demand, Digest, ParentMessage, Report, Update, UpdateKind};
+use super::message::{
+    ChildMessage, ChunkId, Demand, Digest, ParentMessage, Report, Update, UpdateKind,
+};
 use super::port::{PortId, PortKind};
 use super::{Channel, Declaration, Host};
 use crate::router::outbox::Class;
@@ -29,7 +31,14 @@ pub(super) struct Parent {
     /// The updates in both directions, modulo 2^16, and the version that includes them.
     update_count: u16,
     counted_version: Version,
+    /// The version after the last update from the parent.
+    received_version: Version,
     supply: Supply,
+    has_answered: bool,
+    /// Whether the head may include entries that came without an update, and that the parent lacks.
+    is_behind_gap: bool,
+    /// The chunks to name once the report has the digest of their port.
+    held_chunks: Option<(PortId, Vec<ChunkId>)>,
     /// Its digest and update count are the last ones that matched each other.
     report: Report,
 }
@@ -37,6 +46,10 @@ pub(super) struct Parent {
 impl Parent {
     pub(super) fn get_version(&self) -> Version {
         self.version
+    }
+
+    pub(super) fn get_received_version(&self) -> Version {
+        self.received_version
     }
 
     /// Whether ports that have the newest version may be told that they are in step. A relay serves
@@ -65,6 +78,12 @@ impl Parent {
         }
     }
 
+    /// Records that the head has moved without an update.
+    pub(super) fn record_gap(&mut self) {
+        self.is_behind_gap = true;
+        self.clear_confirmation();
+    }
+
     /// Tells the parent that a subscriber needs a repair.
     pub(super) fn report_loss(&mut self) {
         self.report.loss_parity ^= true;
@@ -77,14 +96,14 @@ impl Parent {
 }
 
 impl Channel {
-    /// Discards what concerned the previous parent.
+    /// Discards what concerned the previous parent. The next one gets the updates that it did not.
     pub(in crate::router) fn reset_parent(&mut self) {
         let report = Report {
             digest: self.head.digest,
             ..self.parent.report.reset_counters()
         };
         self.parent = Parent {
-            version: self.log.get_version(),
+            version: self.parent.version,
             report,
             ..Parent::default()
         };
@@ -95,16 +114,52 @@ impl Channel {
 
     /// Replaces the base, if this node is the only subscriber and has replaced its own.
     pub(in crate::router) fn set_local_base(&mut self, base: Digest) {
-        if let [port] = &mut self.ports[..]
-            && port.id == PortId::Local
+        if let Some(index) = self
+            .find_port(PortId::Local)
+            .filter(|_| self.is_sole_receiver(PortId::Local))
         {
-            (self.parent.report.base, port.first_base) = (base, base);
+            (self.parent.report.base, self.ports[index].first_base) = (base, base);
         }
     }
 
     /// Returns what to tell the parent, or `None` without subscribers.
     pub(in crate::router) fn summarize_ports(&self) -> Option<Report> {
         self.ports.first().map(|_| self.parent.report)
+    }
+
+    /// Whether the parent has a backlog that no port has stored, or has yet to say so.
+    pub(super) fn is_head_outdated(&self, declaration: Declaration) -> bool {
+        declaration != Declaration::None && !self.parent.has_answered
+            || self.parent.supply == Supply::Pending
+            || self.head.version < self.parent.received_version
+    }
+
+    fn is_sole_receiver(&self, id: PortId) -> bool {
+        (self.ports.iter()).all(|port| port.id == id || port.kind == PortKind::Shared)
+    }
+
+    /// Passes on what `source` has got from its LAN. The other ports get it as a delta from `source`.
+    pub(super) fn forward_held_chunks(&mut self, source: PortId, chunks: &[ChunkId]) {
+        let is_smaller = |(id, held): &(PortId, Vec<_>)| *id != source && chunks.len() < held.len();
+        if !self.parent.held_chunks.as_ref().is_some_and(is_smaller) {
+            self.parent.held_chunks = Some((source, chunks.to_vec()));
+        }
+    }
+
+    /// Returns the report of the port whose chunks can be named now.
+    fn find_holder_report(&self) -> Option<Report> {
+        let (source, _) = self.parent.held_chunks.as_ref()?;
+        self.get_report(*source)
+            .filter(|report| report.digest == self.parent.report.digest)
+    }
+
+    pub(in crate::router) fn has_held_chunks(&self) -> bool {
+        self.find_holder_report().is_some()
+    }
+
+    pub(in crate::router) fn take_held_chunks(&mut self) -> Option<Vec<ChunkId>> {
+        self.find_holder_report()?;
+        self.parent.held_chunks.take().map(|(_, chunks)| chunks)
     }
 
     pub(in crate::router) fn handle_parent_message(
@@ -120,13 +175,17 @@ impl Channel {
                 }
                 self.forward_update(None, update, host);
                 if update.kind != UpdateKind::Preview {
+                    self.parent.received_version = self.log.get_version();
                     self.parent.count_update(self.log.get_version());
                 }
             }
             ParentMessage::InStep(head) => {
-                self.parent.supply = Supply::Complete(newest);
-                let has_sent_all = (self.log.iter_after(self.parent.version))
-                    .all(|(_, update)| update.source.is_none());
+                (self.parent.supply, self.parent.has_answered) = (Supply::Complete(newest), true);
+                self.parent.is_behind_gap &=
+                    head.is_none_or(|(digest, _)| digest != self.head.digest);
+                let has_sent_all = !self.parent.is_behind_gap
+                    && (self.log.iter_after(self.parent.version))
+                        .all(|(_, update)| update.source.is_none());
                 // Ports can reach this digest over their LAN, without any of them being served here.
                 if let Some((digest, _)) =
                     head.filter(|(_, count)| has_sent_all && *count == self.parent.update_count)
@@ -187,7 +246,10 @@ impl Channel {
                 (parent.report.base, parent.supply) = (self.head.digest, Supply::Confirmed);
             }
         }
-        let Some(first) = self.ports.first() else {
+        if let Some(holder) = self.find_holder_report() {
+            self.parent.report.base = holder.base;
+        }
+        let (parent, Some(first)) = (&mut self.parent, self.ports.first()) else {
             return;
         };
         let ports = self

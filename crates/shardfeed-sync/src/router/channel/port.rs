@@ -3,7 +3,7 @@
 use shardfeed_core::Instant;
 
 use super::log::Version;
-use super::message::{Demand, Digest, Report};
+use super::message::{ChunkId, Demand, Digest, Report};
 use super::repair::Repair;
 use crate::LinkId;
 use crate::router::wire::Alias;
@@ -42,9 +42,7 @@ pub(super) enum Delivery {
     /// Nothing has been sent or offered since the port was last told that it is in step.
     Idle,
     /// They wait for the link's turn.
-    Queued { since: Instant, is_urgent: bool },
-    /// They are offered once no more arrive.
-    Postponed,
+    Queued { is_urgent: bool },
     /// They wait for the port's demand.
     Offered,
     /// Everything that was held has been sent, or the offer has lapsed.
@@ -67,8 +65,10 @@ pub(super) struct Port {
     pub(super) alias: Alias,
     pub(super) kind: PortKind,
     pub(super) report: Report,
-    /// The base of the first report. The port can export a delta from there.
+    /// The base of the first report or of the last repair. The port can export a delta from there.
     pub(super) first_base: Digest,
+    /// The last base from which the port could not export a delta.
+    pub(super) refused_base: Option<Digest>,
     /// The port has been given every update up to this version. Without one it needs a delta.
     pub(super) version: Option<Version>,
     /// The version that its digest included when it had last counted every update.
@@ -81,18 +81,26 @@ pub(super) struct Port {
     pub(super) has_backlog_in_flight: bool,
     /// Whether the port's version is that of its base, so that a delta would repeat nothing.
     pub(super) is_at_base: bool,
+    /// Whether another port waits for this one to store the log.
+    pub(super) is_awaited: bool,
+    /// Whether its link has left a request unanswered.
+    pub(super) is_silent: bool,
     pub(super) delivery: Delivery,
     /// The id of the delta that the port is receiving, and the index of its next part.
     pub(super) delta_position: Option<(u8, u16)>,
     /// How many deltas for the port have failed since it last had a version.
     pub(super) delta_failure_count: u8,
-    /// Whether the port has lost an update since it last held the head.
-    pub(super) has_lost_update: bool,
+    /// The chunks that the port says it holds, sorted.
+    pub(super) held_chunks: Box<[ChunkId]>,
+    /// The size of those that were here when it said so.
+    pub(super) held_bytes: u32,
     /// The circuits in which the port serves another one.
     pub(super) partner_count: u16,
     /// The channel's retry count when a retry last led to the port.
     pub(super) retry_index: u32,
     pub(super) inserted_at: Instant,
+    /// When it was last found to lack a backlog. It has had the states of the channel since.
+    pub(super) lagged_at: Instant,
     pub(super) standing: Standing,
 }
 
@@ -110,19 +118,28 @@ impl Port {
             kind,
             report,
             first_base: report.base,
+            refused_base: None,
             version: None,
             acknowledged_version: None,
             update_count: 0,
             counted_at: now,
             has_backlog_in_flight: false,
             is_at_base: false,
-            delivery: Delivery::Idle,
+            is_awaited: false,
+            is_silent: false,
+            // A relay waits for an answer even if it is in step.
+            delivery: match report.demand {
+                Demand::Ready => Delivery::Unconfirmed,
+                _ => Delivery::Idle,
+            },
             delta_position: None,
             delta_failure_count: 0,
-            has_lost_update: false,
+            held_chunks: Box::default(),
+            held_bytes: 0,
             partner_count: 0,
             retry_index: 0,
             inserted_at: now,
+            lagged_at: now,
             standing: Standing::Following,
         }
     }
@@ -140,9 +157,9 @@ impl Port {
         matches!(self.standing, Standing::Repairing(_))
     }
 
-    /// Whether the port's digest says what the updates up to its version lead to.
+    /// Whether the port answers, and its digest says what the updates up to its version lead to.
     pub(super) fn is_reliable(&self) -> bool {
-        self.kind != PortKind::Shared && !self.is_repairing()
+        self.kind != PortKind::Shared && !self.is_repairing() && !self.is_silent
     }
 
     /// Whether the port has subscribers of its own to serve.
@@ -150,16 +167,8 @@ impl Port {
         self.kind == PortKind::Backhaul || self.report.weight > 0
     }
 
-    /// A loaded forwarder loses updates that expire. Circuits would add to its load, so it gets one
-    /// more delta first.
-    pub(super) fn handle_loss(&mut self, now: Instant) {
-        let is_repeated = std::mem::replace(&mut self.has_lost_update, true);
-        if is_repeated || self.kind != PortKind::Backhaul || self.is_repairing() {
-            return self.start_repair(now, "it lost an update");
-        }
-        (self.version, self.acknowledged_version) = (None, None);
-        (self.delta_position, self.counted_at) = (None, now);
-        self.standing = Standing::Following;
+    pub(super) fn holds_chunk(&self, id: ChunkId) -> bool {
+        self.held_chunks.binary_search(&id).is_ok()
     }
 
     pub(super) fn count_update(&mut self, now: Instant) {

@@ -22,6 +22,9 @@ const PERSISTENT_ROUND: u8 = 4;
 /// How often a repair that waits for capacity is reconsidered, and the pause between urgent rounds.
 const RECHECK_INTERVAL: Duration = Duration::from_millis(250);
 
+/// The pause between other rounds, in which the port reports what the last one brought.
+pub(super) const ROUND_INTERVAL: Duration = Duration::from_millis(1500);
+
 /// A circuit of a repair.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub(in crate::router) struct Pairing {
@@ -31,6 +34,17 @@ pub(in crate::router) struct Pairing {
     /// After round 0, a forwarder behind either port picks any of its subscribers.
     pub(in crate::router) round: u8,
     pub(in crate::router) is_urgent: bool,
+}
+
+/// Which subscriber a forwarder connects a circuit to.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
+pub(in crate::router) enum PartnerChoice {
+    /// One with the digest of the port that the circuit comes from.
+    SameDigest,
+    /// One that holds the head.
+    Head,
+    /// Each in turn.
+    Any,
 }
 
 pub(super) struct Repair {
@@ -44,6 +58,8 @@ pub(super) struct Repair {
     changed_at: Instant,
     /// The circuits of the current round that are still open.
     circuit_count: u32,
+    /// The partner in the current round, if it has only one.
+    partner: Option<PortId>,
     /// How many partners have been tried, in the order that `seed` gives; `None` after all of them.
     tried_count: Option<u32>,
     /// Ports that were inserted after this time may not have been tried.
@@ -69,13 +85,14 @@ impl Port {
     pub(super) fn start_repair(&mut self, now: Instant, cause: &str) {
         if !self.is_repairing() {
             tracing::debug!(port = ?self.id, kind = ?self.kind, report = ?self.report, version = self.version, cause, "repairing a port");
-            self.delta_position = None;
+            (self.delta_position, self.first_base) = (None, self.report.base);
             self.standing = Standing::Repairing(Box::new(Repair {
                 version: None,
                 is_for_history: self.version.is_none(),
                 round: 0,
                 changed_at: now,
                 circuit_count: 0,
+                partner: None,
                 tried_count: Some(0),
                 listed_at: now,
                 seed: 0,
@@ -103,12 +120,15 @@ impl Channel {
 
         for index in 0..self.ports.len() {
             let port = &mut self.ports[index];
-            if port.kind == PortKind::Shared {
+            if port.kind == PortKind::Shared || port.is_silent {
                 continue;
             }
             // A forwarder acknowledges once one of its own subscribers has been served.
-            let timeout = config.hold_timeout * (1 + u32::from(port.is_forwarder()));
-            if !port.is_acknowledged() && host.has_passed(port.counted_at + timeout) {
+            let timeout = config.answer_timeout * (1 + u32::from(port.is_forwarder()));
+            if !port.is_acknowledged()
+                && port.kind != PortKind::Backhaul
+                && host.has_passed(port.counted_at + timeout)
+            {
                 port.update_count = port.report.update_count;
                 port.start_repair(now, "it does not acknowledge");
             }
@@ -143,13 +163,8 @@ impl Channel {
             || port.report.demand == Demand::Urgent && repair.round == 0;
         let is_due = if repair.circuit_count > 0 {
             let timeout = config.stall_timeout + 4 * activity.round_trip_time;
-            let deadline = if port.kind == PortKind::Backhaul && port.has_lost_update {
-                // That relay is saturated, and more circuits would add to its load.
-                repair.changed_at + config.retry_interval
-            } else {
-                (repair.changed_at.max(activity.active_at) + timeout)
-                    .min(repair.changed_at + config.max_stall_extension)
-            };
+            let deadline = (repair.changed_at.max(activity.active_at) + timeout)
+                .min(repair.changed_at + config.max_stall_extension);
             // The circuits stay open, in case their paths are merely slow.
             let is_stalled = host.has_passed(deadline)
                 && (!activity.is_congested || host.has_passed(now + config.stall_timeout));
@@ -166,7 +181,7 @@ impl Channel {
                 }
                 _ if awaits_updates => config.max_stall_extension,
                 Demand::Urgent => RECHECK_INTERVAL,
-                _ => config.divergence_timeout,
+                _ => ROUND_INTERVAL,
             };
             host.has_passed(repair.changed_at + pause)
         };
@@ -202,75 +217,78 @@ impl Channel {
         let others = self.ports.iter().filter(|port| {
             port.report.digest != target.report.digest
                 && port.kind != PortKind::Shared
+                && !port.is_silent
                 && (can_forward || port.id == PortId::Local)
         });
-        let partners: Vec<Option<PortId>> = if round == 0 {
-            let is_free = |port: &&Port| {
-                !avoids_busy_partners
-                    || port.is_reliable()
-                        && port.version.is_some()
-                        && (port.id == PortId::Local || port.partner_count < MAX_PARTNER_COUNT)
-            };
-            let best = others.filter(is_free).min_by_key(|port| {
-                let is_behind = port.report.digest != self.head.digest;
-                (
-                    port.id != PortId::Local,
-                    is_behind,
-                    port.kind,
-                    port.partner_count,
-                    port.shuffle(seed),
-                )
-            });
-            best.map(|port| Some(port.id)).into_iter().collect()
-        } else {
-            // Each subscriber behind a port gets a chance, at both ends.
-            let is_untried = |port: &Port| tried_count.is_none() && port.inserted_at > listed_at;
-            let mut candidates: Vec<_> = others
-                .flat_map(|port| {
-                    let count = 1 << port.report.weight.max(target.report.weight);
-                    (0..count).map(move |copy| {
-                        (!is_untried(port), copy, port.shuffle(seed), Some(port.id))
+        let has_parent = can_forward && matches!(host.get_declaration(), Declaration::Declared(_));
+        let partners: Vec<Option<PortId>> =
+            if round == 0 && has_parent && self.is_parent_ahead(target.id) {
+                vec![None]
+            } else if round == 0 {
+                let is_free = |port: &&Port| {
+                    !avoids_busy_partners
+                        || port.is_reliable()
+                            && port.version.is_some()
+                            && (port.id == PortId::Local || port.partner_count < MAX_PARTNER_COUNT)
+                };
+                let best = others.filter(is_free).min_by_key(|port| {
+                    let is_behind = port.report.digest != self.head.digest;
+                    (
+                        port.id != PortId::Local,
+                        is_behind,
+                        port.kind,
+                        port.partner_count,
+                        port.shuffle(seed),
+                    )
+                });
+                best.map(|port| Some(port.id)).into_iter().collect()
+            } else {
+                // Each subscriber behind a port gets a chance, at both ends.
+                let is_untried =
+                    |port: &Port| tried_count.is_none() && port.inserted_at > listed_at;
+                let mut candidates: Vec<_> = others
+                    .flat_map(|port| {
+                        let count = (2 << port.report.weight.max(target.report.weight)) - 1;
+                        (0..count).map(move |copy| {
+                            (!is_untried(port), copy, port.shuffle(seed), Some(port.id))
+                        })
                     })
-                })
-                .collect();
-            if can_forward
-                && matches!(host.get_declaration(), Declaration::Declared(_))
-                && !candidates.is_empty()
-            {
-                let copies = 0..host.get_config().max_round_circuits;
-                candidates.extend(copies.map(|copy| (true, copy, seed, None)));
-            }
-            candidates.sort_unstable();
-            let count = match tried_count {
-                Some(_) => ROUND_GROWTH.saturating_pow((round - 1).into()),
-                None => candidates
+                    .collect();
+                if has_parent && !candidates.is_empty() {
+                    let copies = 0..host.get_config().max_round_circuits;
+                    candidates.extend(copies.map(|copy| (true, copy, seed, None)));
+                }
+                candidates.sort_unstable();
+                let count = match tried_count {
+                    Some(_) => ROUND_GROWTH.saturating_pow((round - 1).into()),
+                    None => candidates
+                        .iter()
+                        .filter(|(is_tried, ..)| !is_tried)
+                        .count()
+                        .max(1) as u32,
+                };
+                let count = count
+                    .min(host.get_config().max_round_circuits)
+                    .min(candidates.len() as u32);
+                let first = tried_count.unwrap_or(0);
+                if tried_count.is_none() {
+                    listed_at = now;
+                }
+                tried_count =
+                    tried_count
+                        .map(|tried_count| tried_count + count)
+                        .filter(|tried_count| {
+                            (*tried_count as usize) < candidates.len() || round < PERSISTENT_ROUND
+                        });
+                let rotated = candidates
                     .iter()
-                    .filter(|(is_tried, ..)| !is_tried)
-                    .count()
-                    .max(1) as u32,
+                    .cycle()
+                    .skip(first as usize % candidates.len().max(1));
+                rotated
+                    .take(count as usize)
+                    .map(|(.., partner)| *partner)
+                    .collect()
             };
-            let count = count
-                .min(host.get_config().max_round_circuits)
-                .min(candidates.len() as u32);
-            let first = tried_count.unwrap_or(0);
-            if tried_count.is_none() {
-                listed_at = now;
-            }
-            tried_count =
-                tried_count
-                    .map(|tried_count| tried_count + count)
-                    .filter(|tried_count| {
-                        (*tried_count as usize) < candidates.len() || round < PERSISTENT_ROUND
-                    });
-            let rotated = candidates
-                .iter()
-                .cycle()
-                .skip(first as usize % candidates.len().max(1));
-            rotated
-                .take(count as usize)
-                .map(|(.., partner)| *partner)
-                .collect()
-        };
         let (target, is_urgent) = (Some(target.id), target.is_urgent());
         for &partner in &partners {
             let partner_index = partner.and_then(|id| self.find_port(id));
@@ -292,6 +310,7 @@ impl Channel {
                 round,
                 changed_at: now,
                 circuit_count,
+                partner: partners[0].filter(|_| circuit_count == 1),
                 tried_count,
                 listed_at,
                 seed,
@@ -313,6 +332,25 @@ impl Channel {
         }
     }
 
+    /// Repeats the rounds that wait only for the port at `index`.
+    pub(super) fn abandon_partner(&mut self, index: usize) {
+        let Port {
+            id,
+            partner_count: 1..,
+            ..
+        } = self.ports[index]
+        else {
+            return;
+        };
+        for port in &mut self.ports {
+            if let Standing::Repairing(repair) = &mut port.standing
+                && repair.partner == Some(id)
+            {
+                repair.circuit_count = 0;
+            }
+        }
+    }
+
     /// Counts a circuit that `partner` serves.
     pub(in crate::router) fn begin_circuit(&mut self, partner: Option<PortId>) {
         if let Some(index) = partner.and_then(|id| self.find_port(id)) {
@@ -328,7 +366,7 @@ impl Channel {
         is_finished: bool,
     ) {
         if is_finished {
-            self.circuit_finished_at = Some(now);
+            self.synced_at = Some(now);
         }
         if let Some(index) = pairing.partner.and_then(|id| self.find_port(id)) {
             self.ports[index].partner_count = self.ports[index].partner_count.saturating_sub(1);
@@ -344,42 +382,70 @@ impl Channel {
                 repair.end_round(now);
                 // The port ended the circuit because a neighbour is fetching the same entries.
                 repair.round -= u8::from(port.report.demand == Demand::Deferred);
+                // The partner may have moved on, so the port's digest need not be a known one.
+                if repair.round == 1
+                    && repair.is_for_history
+                    && is_finished
+                    && port.report.format != super::DeltaFormat::Unsupported
+                    && port.report.digest != port.first_base
+                {
+                    port.standing = Standing::Following;
+                }
             }
         }
     }
 
-    /// Selects the port to which a circuit from `origin` leads. With `is_retry` the ports take turns;
-    /// otherwise it has the digest of `origin`, or the head's if the circuit comes from the parent.
+    /// Whether the parent has sent updates that no port other than `excluded` has stored.
+    fn is_parent_ahead(&self, excluded: PortId) -> bool {
+        let version = self.parent.get_received_version();
+        version > 0
+            && !self.ports.iter().any(|port| {
+                port.id != excluded
+                    && port.is_reliable()
+                    && port.acknowledged_version >= Some(version)
+            })
+    }
+
+    /// Selects the port to which a circuit from `origin` leads. `None` is the parent in both places.
     pub(in crate::router) fn select_port(
         &mut self,
         origin: Option<PortId>,
-        is_retry: bool,
+        choice: PartnerChoice,
         seed: u64,
     ) -> Option<PortId> {
-        if is_retry {
+        if choice == PartnerChoice::Any {
             let others = self.ports.iter_mut().filter(|port| Some(port.id) != origin);
-            let port = others.min_by_key(|port| port.retry_index)?;
+            let port = others.min_by_key(|port| (port.is_silent, port.retry_index))?;
             self.retry_count = self.retry_count.wrapping_add(1);
             port.retry_index = self.retry_count;
             return Some(port.id);
         }
         let others = self.ports.iter().filter(|port| Some(port.id) != origin);
         let port = match origin {
-            None => others.min_by_key(|port| {
+            Some(origin) if choice == PartnerChoice::SameDigest => {
+                let digest = self.get_report(origin)?.digest;
+                let equal = others.filter(|port| port.report.digest == digest);
+                equal.min_by_key(|port| {
+                    (
+                        port.id != PortId::Local,
+                        port.is_silent,
+                        port.kind,
+                        port.shuffle(seed),
+                    )
+                })
+            }
+            Some(origin) if self.is_parent_ahead(origin) => None,
+            _ => others.min_by_key(|port| {
                 let is_behind = port.report.digest != self.head.digest;
                 (
                     port.id != PortId::Local,
+                    port.is_silent,
                     is_behind,
                     port.report.demand == Demand::Deferred,
                     port.partner_count,
                     port.shuffle(seed),
                 )
             }),
-            Some(origin) => {
-                let digest = self.get_report(origin)?.digest;
-                let equal = others.filter(|port| port.report.digest == digest);
-                equal.min_by_key(|port| (port.id != PortId::Local, port.kind, port.shuffle(seed)))
-            }
         };
         port.map(|port| port.id)
     }

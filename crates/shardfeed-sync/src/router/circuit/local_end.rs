@@ -57,6 +57,13 @@ impl Side {
 }
 
 impl LocalEnd {
+    pub(super) fn get_channel(&self) -> Option<ChannelId> {
+        match self.purpose {
+            Purpose::Channel(channel) => Some(channel),
+            _ => None,
+        }
+    }
+
     /// Whether the owner regards the circuit as open.
     pub(super) fn is_open(&self) -> bool {
         self.endpoint.is_established() && !self.is_closed
@@ -121,15 +128,17 @@ impl Circuits {
         }
     }
 
-    /// Resets the circuits of a local subscription, except those that are being closed gracefully.
+    /// Resets the circuits of a local subscription that its owner has not closed.
     pub(in crate::router) fn reset_channel_circuits(
         &mut self,
         io: &mut CircuitIo<'_>,
         channel: ChannelId,
     ) {
-        self.reset_circuits(io, |circuit| {
-            circuit.has_local_end(|end| end.purpose == Purpose::Channel(channel) && !end.is_closed)
-        });
+        for id in self.list_channel_circuits(channel) {
+            if self.circuits[&id].has_local_end(|end| !end.is_closed) {
+                self.reset_circuit(io, id, None);
+            }
+        }
     }
 
     /// Iterates over the circuits of `link` that end at this node, each with the bytes in its buffers.

@@ -182,6 +182,8 @@ pub(super) struct Circuits {
     next_circuit_id: u64,
     /// The ephemeral keys of the circuits whose handshake this node started.
     opening_keys: BTreeSet<EphemeralKey>,
+    /// The circuits that end at a local subscription.
+    by_channel: BTreeSet<(ChannelId, CircuitId)>,
     /// Circuits whose local end may have something to send.
     unflushed_circuits: BTreeSet<CircuitId>,
     sweep_at: Option<Instant>,
@@ -252,6 +254,11 @@ impl Circuits {
         }
     }
 
+    pub(super) fn list_channel_circuits(&self, channel: ChannelId) -> Vec<CircuitId> {
+        let range = (channel, CircuitId(0))..=(channel, CircuitId(u64::MAX));
+        self.by_channel.range(range).map(|(_, id)| *id).collect()
+    }
+
     /// Resets the tunnels that lead from this node toward the root.
     pub(super) fn reset_outgoing_tunnels(&mut self, io: &mut CircuitIo<'_>) {
         self.reset_circuits(io, |circuit| {
@@ -282,6 +289,8 @@ impl Circuits {
             match side {
                 Side::Local(end) => {
                     self.opening_keys.extend(end.opening_key);
+                    self.by_channel
+                        .extend(end.get_channel().map(|channel| (channel, id)));
                     self.unflushed_circuits.insert(id);
                 }
                 Side::Link(leg) => {
@@ -469,11 +478,10 @@ impl Circuits {
 
     fn remove_circuit(&mut self, id: CircuitId, is_finished: bool) -> Option<Circuit> {
         let mut circuit = self.circuits.remove(&id)?;
-        if let Some(key) = circuit
-            .get_local_end_mut()
-            .and_then(|(_, end)| end.opening_key)
-        {
-            self.opening_keys.remove(&key);
+        if let Some((_, end)) = circuit.get_local_end_mut() {
+            end.opening_key.map(|key| self.opening_keys.remove(&key));
+            end.get_channel()
+                .map(|channel| self.by_channel.remove(&(channel, id)));
         }
         for leg in circuit.iter_legs() {
             let circuits = self.get_link_mut(leg.link);

@@ -34,7 +34,7 @@ use super::{ChannelId, Router, RouterEvent};
 use crate::{CircuitId, LinkId, TokenBucket};
 
 /// The most bytes of batches in a holder's reply. Larger changes need a circuit.
-pub const MAX_SHARED_BYTES: usize = 128 * 1024;
+pub const MAX_SHARED_BYTES: usize = 224 * 1024;
 /// Replies take turns with the circuits of a link, under a number that no circuit reaches.
 const REPLY_STREAM: CircuitNumber = CircuitNumber::MAX;
 
@@ -81,10 +81,6 @@ impl LanSharing {
             .min()
     }
 
-    pub(super) fn has_neighbours(&self) -> bool {
-        !self.rate_limits.is_empty()
-    }
-
     fn get_generation(&self, now: Instant, channel: ChannelId) -> Option<u32> {
         let current = self
             .generations
@@ -112,9 +108,6 @@ impl Router {
     pub fn request_claim(&mut self, now: Instant, channel: ChannelId, request: ClaimRequest) {
         self.now = now;
         let claimant = request.claimant;
-        if self.lan.tree.is_empty() && self.lan.own.get_claim_mut(channel).is_none() {
-            return self.answer_claimant(channel, claimant, true);
-        }
         if self.lan.own.get_claim_mut(channel).is_none() {
             let is_joining = (self
                 .channels
@@ -122,6 +115,8 @@ impl Router {
                 .and_then(|entry| entry.local.as_ref()))
             .is_some_and(|local| local.is_urgent);
             let mut claim = OwnClaim::new(now, request.byte_count, request.position);
+            let key = self.channels.get_key(channel);
+            claim.rank = key.map_or(0, |key| u64::from_le_bytes(key.compute_claim_token(&[])));
             claim.scope = is_joining.then_some(request.user_id.0);
             claim.is_paced = !is_joining && !matches!(claimant, Claimant::Circuit(_));
             self.lan.own.insert_claim(channel, claim);
@@ -130,11 +125,17 @@ impl Router {
                 .set_state(now, channel, ClaimState::Queued, None);
         }
         if let Some(claim) = self.lan.own.get_claim_mut(channel) {
+            claim.set_byte_count(request.byte_count);
             claim.claimants.retain(|other| *other != claimant);
             claim.claimants.push(claimant);
             match claim.get_state() {
                 ClaimState::Granted => self.answer_claimant(channel, claimant, true),
                 ClaimState::Waiting => self.review_wait(channel),
+                ClaimState::Delivered => {
+                    self.lan
+                        .own
+                        .set_state(now, channel, ClaimState::Queued, None)
+                }
                 _ => {}
             }
         }
@@ -219,9 +220,7 @@ impl Router {
                 TokenBucket::new(LAN_CLAIMS_PER_SECOND, LAN_CLAIM_BURST),
             );
             self.handle_lan_route(link, None);
-            if self.lan.rate_limits.len() == 1 {
-                self.update_local_demands();
-            }
+            self.lan.own.set_alone(false);
         }
     }
 
@@ -229,10 +228,16 @@ impl Router {
         if self.lan.rate_limits.remove(&link).is_some() {
             self.lan.tree.remove_link(link);
             self.lan.table.remove_link(link);
-            if !self.lan.has_neighbours() {
-                self.update_local_demands();
-            }
+            self.lan.own.set_alone(self.lan.tree.is_empty());
             self.update_lan_tree();
+        }
+    }
+
+    pub(super) fn handle_congestion(&mut self, link: LinkId) {
+        if self.neighbours[&link].is_trusted() {
+            self.lan
+                .own
+                .set_congested_until(self.now + super::congestion::ANNOUNCEMENT_LIFETIME);
         }
     }
 
@@ -440,7 +445,10 @@ impl Router {
             _ if !matches!(state, Some(ClaimState::Sent | ClaimState::Waiting)) => {}
             (ClaimSignal::Grant, _) => self.grant_claim(channel),
             (ClaimSignal::Reply(sealed), _) => self.handle_reply(channel, token, sealed),
-            _ => self.review_wait(channel),
+            _ => {
+                self.push_claim_event(channel, ClaimEvent::Awaited(true));
+                self.review_wait(channel)
+            }
         }
     }
 
@@ -449,6 +457,7 @@ impl Router {
         self.lan
             .own
             .set_state(self.now, channel, ClaimState::Waiting, Some(deadline));
+        self.push_claim_event(channel, ClaimEvent::Awaited(false));
         let key = self.channels.get_key(channel);
         let reply = key
             .zip(sealed)
@@ -470,6 +479,16 @@ impl Router {
         };
         if now >= wait_deadline && !is_link_busy {
             tracing::debug!(token = ?claim.token, state = ?claim.get_state(), "claim timed out");
+            // One of the phones that wait takes over.
+            if claim.is_paced
+                && !std::mem::replace(&mut claim.has_timed_out, true)
+                && let Some(round) = self.lan.rounds.get(&claim.token)
+            {
+                claim.round_count = 0;
+                self.lan
+                    .advance_generation(now, channel, round.generation.saturating_add(1));
+                return self.start_round(channel);
+            }
             return self.grant_claim(channel);
         }
         let is_circuit = |claimant: &Claimant| matches!(claimant, Claimant::Circuit(_));
@@ -498,6 +517,7 @@ impl Router {
     }
 
     fn grant_claim(&mut self, channel: ChannelId) {
+        self.push_claim_event(channel, ClaimEvent::Awaited(false));
         let (now, timeout) = (self.now, self.lan.config.window_timeout);
         let is_paced = (self.lan.own.get_claim_mut(channel)).is_some_and(|claim| claim.is_paced);
         let timeout = if is_paced {
@@ -538,7 +558,14 @@ impl Router {
             if has_holder_data {
                 self.lan.table.adopt_claim(&claim.token);
             }
-            let deadline = self.now + Duration::from_millis(1);
+            // The relay answers the new state with `InStep` or with another offer.
+            let awaits_relay = has_holder_data && claim.claimants == [Claimant::Offer];
+            let delay = if awaits_relay {
+                self.lan.config.min_wait
+            } else {
+                Duration::from_millis(1)
+            };
+            let deadline = self.now + delay;
             self.lan
                 .own
                 .set_state(self.now, channel, ClaimState::Delivered, Some(deadline));
@@ -549,6 +576,7 @@ impl Router {
         let Some(claim) = self.lan.own.remove_claim(self.now, channel) else {
             return;
         };
+        self.push_claim_event(channel, ClaimEvent::Awaited(false));
         if claim.is_deferring {
             self.set_deferred(self.now, channel, false);
         }

@@ -1,6 +1,6 @@
 //! This phone's own claims: how many it has open, and how long it waits for another holder.
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use shardfeed_core::Instant;
@@ -40,6 +40,12 @@ pub(super) struct OwnClaim {
     /// Names the current round.
     pub(super) token: Token,
     pub(super) round_count: usize,
+    /// Orders the queue. It is the same on every phone, so that they need each channel at the same time.
+    pub(super) rank: u64,
+    /// Whether a holder has taken too long.
+    pub(super) has_timed_out: bool,
+    /// Whether the claim stays in the window while another phone fetches.
+    is_wait_counted: bool,
     state: ClaimState,
     /// When the first round began, or when the claim was granted.
     started_at: Instant,
@@ -58,6 +64,9 @@ impl OwnClaim {
             is_requested: false,
             token: Token::default(),
             round_count: 0,
+            rank: 0,
+            has_timed_out: false,
+            is_wait_counted: false,
             state: ClaimState::Queued,
             started_at: now,
             deadline: None,
@@ -72,8 +81,20 @@ impl OwnClaim {
         self.started_at
     }
 
+    /// Corrects the expected size, unless the window counts it.
+    pub(super) fn set_byte_count(&mut self, byte_count: usize) {
+        if matches!(self.state, ClaimState::Queued | ClaimState::Delivered) {
+            self.byte_count = byte_count;
+        }
+    }
+
     fn count_window_bytes(&self) -> usize {
-        let is_open = self.is_paced && matches!(self.state, ClaimState::Sent | ClaimState::Granted);
+        let is_open = self.is_paced
+            && match self.state {
+                ClaimState::Sent | ClaimState::Granted => true,
+                ClaimState::Waiting => self.is_wait_counted,
+                ClaimState::Queued | ClaimState::Delivered => false,
+            };
         if is_open { self.byte_count } else { 0 }
     }
 }
@@ -82,16 +103,20 @@ pub(super) struct OwnClaims {
     config: ClaimConfig,
     claims: BTreeMap<ChannelId, OwnClaim>,
     /// It may name claims that are no longer queued.
-    queue: VecDeque<ChannelId>,
+    queue: BTreeSet<(u64, ChannelId)>,
+    queued_count: u64,
     deadlines: BTreeSet<(Instant, ChannelId)>,
     /// The granted claims in the window, by their start.
     grants: BTreeSet<(Instant, ChannelId)>,
     window_bytes: usize,
     open_bytes: usize,
+    /// Without a neighbour to leave work to, only the speed of the link limits the window.
+    is_alone: bool,
     /// The smoothed duration of this phone's own fetches. Those of the others take about as long.
     fetch_duration: Duration,
     /// When `fetch_duration` was last updated.
     fetched_at: Instant,
+    congested_until: Instant,
 }
 
 impl OwnClaims {
@@ -99,14 +124,35 @@ impl OwnClaims {
         Self {
             config,
             claims: BTreeMap::new(),
-            queue: VecDeque::new(),
+            queue: BTreeSet::new(),
+            queued_count: 0,
             deadlines: BTreeSet::new(),
             grants: BTreeSet::new(),
             window_bytes: config.initial_window_bytes,
             open_bytes: 0,
+            is_alone: true,
             fetch_duration: Duration::ZERO,
             fetched_at: Instant::ZERO,
+            congested_until: Instant::ZERO,
         }
+    }
+
+    pub(super) fn set_alone(&mut self, is_alone: bool) {
+        self.is_alone = is_alone;
+        self.set_window(self.window_bytes);
+    }
+
+    pub(super) fn set_congested_until(&mut self, deadline: Instant) {
+        self.congested_until = deadline;
+    }
+
+    fn set_window(&mut self, byte_count: usize) {
+        let max_bytes = if self.is_alone {
+            usize::MAX
+        } else {
+            self.config.max_window_bytes
+        };
+        self.window_bytes = byte_count.min(max_bytes).max(self.config.min_window_bytes);
     }
 
     pub(super) fn get_claim_mut(&mut self, channel: ChannelId) -> Option<&mut OwnClaim> {
@@ -138,12 +184,21 @@ impl OwnClaims {
             return;
         };
         (claim.state, claim.deadline) = (state, deadline);
+        // More requests would only lengthen the queue of a congested relay.
+        claim.is_wait_counted = self.fetch_duration >= self.config.target_fetch_duration;
         self.open_bytes += claim.count_window_bytes();
         self.deadlines
             .extend(deadline.map(|deadline| (deadline, channel)));
         match state {
-            ClaimState::Queued if claim.is_paced => self.queue.push_back(channel),
-            ClaimState::Queued => self.queue.push_front(channel),
+            ClaimState::Queued => {
+                self.queued_count += 1;
+                let rank = match (claim.is_paced, self.is_alone) {
+                    (false, _) => 0,
+                    (true, true) => self.queued_count,
+                    (true, false) => claim.rank,
+                };
+                self.queue.insert((rank, channel));
+            }
             ClaimState::Sent if claim.round_count == 1 => claim.started_at = now,
             ClaimState::Granted => {
                 claim.started_at = now;
@@ -163,12 +218,12 @@ impl OwnClaims {
 
     /// Returns the next queued claim that the window admits.
     pub(super) fn pop_queued(&mut self) -> Option<ChannelId> {
-        while let Some(&channel) = self
+        while let Some(&(_, channel)) = self
             .queue
-            .front()
-            .filter(|channel| self.has_room(**channel))
+            .first()
+            .filter(|(_, channel)| self.has_room(*channel))
         {
-            self.queue.pop_front();
+            self.queue.pop_first();
             if self
                 .claims
                 .get(&channel)
@@ -186,6 +241,9 @@ impl OwnClaims {
         let Some(claim) = self.claims.get(&channel) else {
             return now;
         };
+        if now < self.congested_until && claim.scope.is_none() && !claim.has_timed_out {
+            return claim.started_at + self.config.max_wait;
+        }
         let transfer_time = Duration::from_millis(
             claim.byte_count as u64 * 1000 / self.config.min_bytes_per_second.max(1),
         );
@@ -209,8 +267,10 @@ impl OwnClaims {
             .claims
             .get(&channel)
             .is_some_and(|claim| claim.is_paced);
-        !self.has_room(channel)
-            || (is_paced && self.get_oldest_grant_age(now) >= self.config.target_fetch_duration)
+        is_paced
+            && !self.grants.is_empty()
+            && (!self.has_room(channel)
+                || self.get_oldest_grant_age(now) >= self.config.target_fetch_duration)
     }
 
     /// Takes a long fetch out of the window, so that one that never ends does not hold up the others.
@@ -252,9 +312,7 @@ impl OwnClaims {
         } else {
             self.window_bytes.saturating_sub(byte_count / 2)
         };
-        self.window_bytes = window_bytes
-            .min(self.config.max_window_bytes)
-            .max(self.config.min_window_bytes);
+        self.set_window(window_bytes);
     }
 
     fn detach_claim(&mut self, channel: ChannelId) {

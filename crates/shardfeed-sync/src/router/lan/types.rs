@@ -45,7 +45,7 @@ impl Default for ClaimConfig {
             target_fetch_duration: Duration::from_millis(1_500),
             answer_timeout: Duration::from_secs(1),
             min_wait: Duration::from_secs(3),
-            max_wait: Duration::from_secs(40),
+            max_wait: Duration::from_secs(30),
             idle_fetch_duration: Duration::from_millis(400),
             window_timeout: Duration::from_secs(15),
             min_bytes_per_second: 32 * 1024,
@@ -73,7 +73,7 @@ pub struct ClaimRequest {
     pub claimant: Claimant,
     /// The expected size of the fetch.
     pub byte_count: usize,
-    /// The current end of the local arrival order.
+    /// The local arrival position from which on the others get what this phone stores.
     pub position: u64,
     /// A join is shared only among the devices of this user, so that it never waits for another joiner.
     pub user_id: UserId,
@@ -84,8 +84,12 @@ pub struct ClaimRequest {
 pub struct SharedChanges {
     /// The weight of the holder's copy.
     pub weight: u32,
+    /// The state in which the holder was last in step with the channel.
+    pub base: Option<crate::router::StateId>,
     /// Empty if they exceed [`MAX_SHARED_BYTES`](super::MAX_SHARED_BYTES).
     pub batches: Vec<Vec<u8>>,
+    /// The chunks that the holder has stored since then.
+    pub chunks: Vec<crate::router::ChunkId>,
 }
 
 /// What a [`RouterEvent::Claim`](crate::router::RouterEvent::Claim) asks of the router's owner.
@@ -98,6 +102,8 @@ pub enum ClaimEvent {
         /// Whether it may fetch. It then calls [`Router::release_claim`](crate::router::Router::release_claim).
         is_granted: bool,
     },
+    /// Whether a holder's changes are on their way, so that a pull from a neighbour would repeat them.
+    Awaited(bool),
     /// Other phones wait for the changes after `position`. Call [`Router::share_changes`](crate::router::Router::share_changes).
     Requested {
         /// Names the request.

@@ -36,6 +36,12 @@ fn count_held_bytes(network: &Network) -> usize {
         .sum()
 }
 
+fn set_deferred(network: &mut Network, member: NodeIndex, is_deferred: bool) {
+    let node = &mut network.nodes[member];
+    node.router
+        .set_deferred(network.now, node.channels[&0], is_deferred);
+}
+
 #[test]
 fn one_upload_serves_every_port_with_the_same_base() {
     for seed in 0..6 {
@@ -140,15 +146,11 @@ fn entries_that_came_without_an_update_spread_as_deltas() {
 fn a_port_that_was_served_elsewhere_is_sent_nothing() {
     let (mut network, relay, _) = create_valley(1, 5000);
     let member = network.add_member(&[relay], &[0]);
-    let node = &mut network.nodes[member];
-    node.router
-        .set_deferred(network.now, node.channels[&0], true);
+    set_deferred(&mut network, member, true);
     network.add_member(&[relay], &[0]);
     network.run_for(seconds(2));
     network.add_entries(member, 0, &Vec::from_iter(1..=5000));
-    let node = &mut network.nodes[member];
-    node.router
-        .set_deferred(network.now, node.channels[&0], false);
+    set_deferred(&mut network, member, false);
     network.run_for(seconds(30));
     assert_eq!(
         (
@@ -160,56 +162,70 @@ fn a_port_that_was_served_elsewhere_is_sent_nothing() {
 }
 
 #[test]
-fn only_a_large_backlog_is_offered_and_only_to_a_phone_with_a_neighbour() {
-    for (entry_count, offer_count) in [(10, 0), (5000, 1)] {
-        let (mut network, relay, _) = create_valley(1, entry_count);
+fn a_forwarder_holds_an_update_while_a_connected_subscriber_lacks_it() {
+    for is_leaving in [false, true] {
+        let (mut network, relay, remote_member) = create_valley(1, 0);
+        let member = network.add_member(&[relay], &[0]);
         network.add_member(&[relay], &[0]);
         network.run_for(seconds(5));
-        let neighbour = network.add_phone(&[relay]);
-        let members =
-            [&[relay, neighbour][..], &[relay]].map(|peers| network.add_member(peers, &[0]));
+        set_deferred(&mut network, member, true);
+        let link = network.list_links(remote_member)[0];
+        network.close_link(link);
+        network.publish_entry(remote_member, 0, 1);
+        network.connect_nodes(remote_member, 0);
+        network.run_for(seconds(300));
+        assert!(count_held_bytes(&network) > 0);
+        match is_leaving {
+            true => network.close_link(network.list_links(member)[0]),
+            false => set_deferred(&mut network, member, false),
+        }
         network.run_for(seconds(1));
-        assert!(network.is_converged(0));
+        assert_eq!(network.is_converged(0), !is_leaving);
         assert_eq!(
-            members.map(|member| network.nodes[member].offer_count),
-            [offer_count, 0]
+            (count_held_bytes(&network), network.count_circuits()),
+            (0, 0)
         );
     }
 }
 
 #[test]
-fn a_forwarder_holds_nothing_for_longer_than_the_hold_timeout() {
-    let (mut network, relay, remote_member) = create_valley(1, 0);
-    let absent = network.add_member(&[relay], &[0]);
-    network.run_for(seconds(5));
-    let node = &mut network.nodes[absent];
-    node.router
-        .set_deferred(network.now, node.channels[&0], true);
-    let link = network.list_links(remote_member)[0];
-    network.close_link(link);
-    network.publish_entry(remote_member, 0, 1);
-    network.connect_nodes(remote_member, 0);
-    network.run_for(seconds(1));
-    assert!(count_held_bytes(&network) > 0);
-    network.run_for(seconds(60));
-    assert_eq!(count_held_bytes(&network), 0);
+fn a_source_that_refuses_a_base_is_replaced_by_one_that_knows_it() {
+    for seed in 0..10 {
+        let mut network = Network::new(seed);
+        let relay = network.add_relay(&[]);
+        let sources = [(); 3].map(|()| network.add_member(&[relay], &[]));
+        for entry in 0..2 {
+            network.run_for(seconds(5));
+            network.publish_entry(sources[0], 0, entry);
+        }
+        network.run_for(seconds(5));
+        for source in &sources[1..] {
+            network.nodes[*source].clear_history(0);
+        }
+        (0..20).for_each(|_| _ = network.add_member(&[relay], &[0]));
+        network.run_for(seconds(2));
+        assert!(network.is_converged(0), "seed {seed}");
+        assert_eq!(network.count_circuits(), 0, "seed {seed}");
+    }
 }
 
 #[test]
-fn a_delta_that_expires_at_a_relay_is_sent_again() {
-    let (mut network, relay, _) = create_valley(1, 100);
-    let member = network.add_member(&[relay], &[0]);
-    while count_deltas(&network) == 0 {
-        network.run_for(seconds(1) / 1000);
+fn nobody_waits_for_the_stall_timeout_of_a_sleeping_phone() {
+    for (seed, is_base_known) in (0..10).zip([true, false].into_iter().cycle()) {
+        let mut network = Network::new(seed);
+        let relay = network.add_relay(&[]);
+        let members = [(); 4].map(|()| network.add_member(&[relay], &[0]));
+        network.run_for(seconds(5));
+        network.publish_entry(members[0], 0, 1);
+        network.run_for(seconds(5));
+        for member in &members[1..] {
+            network.silent_links.extend(network.list_links(*member));
+        }
+        let entries: &[u32] = if is_base_known { &[0] } else { &[1] };
+        let member = network.add_member(&[relay], entries);
+        network.run_for(seconds(3));
+        assert_eq!(network.count_entries(member), 2, "seed {seed}");
     }
-    for (is_deferred, duration) in [(true, seconds(65)), (false, seconds(5))] {
-        let node = &mut network.nodes[member];
-        node.router
-            .set_deferred(network.now, node.channels[&0], is_deferred);
-        network.run_for(duration);
-        assert_eq!(network.is_converged(0), !is_deferred);
-    }
-    assert_eq!((count_deltas(&network), network.count_circuits()), (2, 0));
 }
 
 #[test]

@@ -168,7 +168,7 @@ fn members_converge_while_a_stranger_keeps_opening_circuits_as_their_root() {
             let request = OpenRequest {
                 destination: Destination::Subtree {
                     alias: 0,
-                    is_retry: true,
+                    choice: crate::router::channel::PartnerChoice::Any,
                 },
                 hop_count: 0,
                 starts_handshake: true,

@@ -195,14 +195,14 @@ fn a_sender_that_ignores_the_window_is_reset() {
 #[test]
 fn an_update_flood_is_cut_to_the_burst_limit() {
     let mut fixture = Fixture::new();
-    for _ in 0..1000 {
+    for index in 0..1000_u32 {
         fixture
             .inject_frame(&Frame::Up {
                 alias: 0,
                 message: ChildMessage::Update(Update {
                     kind: UpdateKind::Backlog,
                     hop_count: 0,
-                    sealed: &[0; 10_000],
+                    sealed: &index.to_le_bytes().repeat(2_500),
                 }),
             })
             .unwrap();
@@ -292,14 +292,14 @@ fn a_circuit_that_returns_to_its_origin_is_refused() {
     let channel = node.channels[&0];
     let alias = node
         .router
-        .uplink
-        .as_ref()
+        .uplinks
+        .get(link)
         .unwrap()
         .get_alias(channel)
         .unwrap();
     let destination = Destination::Subtree {
         alias,
-        is_retry: false,
+        choice: crate::router::channel::PartnerChoice::Head,
     };
     node.router
         .open_local_circuit(link, Purpose::Channel(channel), destination);

@@ -158,7 +158,7 @@ impl Node {
         });
         self.exported_delta_count += usize::from(batches.is_some());
         self.router
-            .send_delta(now, channel, query, batches.as_deref());
+            .send_delta(now, channel, query, batches.as_deref(), &[]);
     }
 
     /// Handles the router's events and returns whether there was any.
@@ -209,9 +209,7 @@ impl Node {
             }
             RouterEvent::Update {
                 channel,
-                kind,
-                batch,
-                ..
+                update: crate::router::ReceivedUpdate { kind, batch, .. },
             } => {
                 let entries = decode_value::<Vec<u32>>(&batch).ok();
                 self.received_entry_count += entries.as_ref().map_or(0, Vec::len);
@@ -268,6 +266,8 @@ impl Node {
                 let changes = SharedChanges {
                     weight: entries.len() as u32,
                     batches,
+                    chunks: Vec::new(),
+                    base: None,
                 };
                 self.router.share_changes(
                     channel,
@@ -275,6 +275,7 @@ impl Node {
                     Some(changes).filter(|_| !entries.is_empty()),
                 );
             }
+            ClaimEvent::Awaited(_) => {}
             ClaimEvent::Delivered(changes) => {
                 changes
                     .batches

@@ -3,6 +3,7 @@
 mod island;
 mod probe;
 mod route;
+mod stripes;
 mod tree;
 
 use std::time::Duration;
@@ -20,12 +21,17 @@ pub(super) use self::probe::Nonce;
 use self::probe::{ProbeStep, Prober};
 pub(super) use self::route::Route;
 use self::route::{EdgeKind, RootId};
+pub(super) use self::stripes::STRIPE_COUNT;
+use self::stripes::{StripeFrame, Stripes};
 use self::tree::Tree;
 use crate::{LinkId, LinkKind, TokenBucket};
 
 /// LAN links come up before relay links. Waiting this long before attaching to a device keeps a
 /// returning node from declaring its channels twice.
 const DEVICE_ATTACH_DELAY: Duration = Duration::from_secs(2);
+/// A device that has lost its relay waits this long for it or a sibling. Through a phone it would
+/// declare every public topic, and thousands of devices at once would overload the sibling.
+const FAILOVER_DELAY: Duration = Duration::from_secs(8);
 /// Each change of parent declares every channel again, and a neighbour can cause one.
 const SECONDS_PER_ATTACHMENT: u64 = 2;
 const ATTACHMENT_BURST: u64 = 4;
@@ -45,18 +51,25 @@ pub(super) enum TopologyFrame {
         sequence: u64,
     },
     Island(IslandFrame),
+    Stripe(StripeFrame),
 }
 
+/// The parent of the spanning tree, followed by that of each stripe.
+pub(super) type Parents = [Option<LinkId>; 1 + STRIPE_COUNT];
+
 /// Chooses the parent. Call [`handle_timeout`](Self::handle_timeout) at
-/// [`poll_timeout`](Self::poll_timeout), then follow [`get_parent`](Self::get_parent) and send
+/// [`poll_timeout`](Self::poll_timeout), then follow [`get_parents`](Self::get_parents) and send
 /// [`drain_output`](Self::drain_output).
 pub(super) struct Topology {
     tree: Tree,
     island: Island,
+    stripes: Stripes,
     /// The parent in use. It differs from the tree's until `attach_at`.
     parent: Option<LinkId>,
     attach_at: Option<Instant>,
     attachment_tokens: TokenBucket,
+    /// Until when no phone becomes the parent.
+    failover_deadline: Instant,
     prober: Prober,
 }
 
@@ -68,13 +81,18 @@ impl Topology {
             island: Island::new(&root_key.verifying_key(), is_relay),
             parent: None,
             attach_at: None,
+            failover_deadline: Instant::ZERO,
             attachment_tokens: TokenBucket::new(1, ATTACHMENT_BURST * SECONDS_PER_ATTACHMENT),
             prober: Prober::new(root_key, rng.fork()),
+            stripes: Stripes::new(is_relay, rng),
         }
     }
 
-    pub(super) fn get_parent(&self) -> Option<LinkId> {
-        self.parent
+    pub(super) fn get_parents(&self) -> Parents {
+        std::array::from_fn(|index| match index.checked_sub(1) {
+            Some(stripe) => self.stripes.get_parent(stripe, self.parent),
+            None => self.parent,
+        })
     }
 
     pub(super) fn get_depth(&self) -> u8 {
@@ -89,6 +107,9 @@ impl Topology {
     pub(super) fn add_link(&mut self, now: Instant, link: LinkId, kind: LinkKind) {
         self.tree.add_edge(now, link, kind.into());
         self.island.add_edge(now, link, kind.into());
+        if kind == LinkKind::Backhaul {
+            self.stripes.add_backhaul(now, link);
+        }
     }
 
     /// Makes devices that can reach each other attach to the neighbour on `link` by one link at most, so
@@ -98,8 +119,13 @@ impl Topology {
     }
 
     pub(super) fn remove_link(&mut self, now: Instant, link: LinkId) {
+        if self.parent == Some(link) && self.tree.get_edge_kind(link) == Some(EdgeKind::PinnedRelay)
+        {
+            self.failover_deadline = now + FAILOVER_DELAY;
+        }
         self.tree.remove_edge(now, link);
         self.island.remove_edge(now, link);
+        self.stripes.remove_link(now, link);
         if self.parent == Some(link) {
             self.parent = None;
             self.prober.stop_probing();
@@ -115,6 +141,7 @@ impl Topology {
     pub(super) fn set_stalled(&mut self, now: Instant, link: LinkId, is_stalled: bool) {
         self.tree.set_stalled(now, link, is_stalled);
         self.island.set_stalled(now, link, is_stalled);
+        self.stripes.set_stalled(now, link, is_stalled);
     }
 
     pub(super) fn handle_frame(&mut self, now: Instant, link: LinkId, frame: TopologyFrame) {
@@ -130,6 +157,9 @@ impl Topology {
             TopologyFrame::SequenceRequest { root, sequence } => {
                 self.tree.handle_sequence_request(now, link, root, sequence)
             }
+            TopologyFrame::Stripe(frame) => {
+                self.stripes.handle_frame(now, link, frame);
+            }
             TopologyFrame::Island(frame) => {
                 if let Some(kind) = self.tree.get_edge_kind(link) {
                     self.island.handle_frame(now, link, kind, frame);
@@ -139,13 +169,19 @@ impl Topology {
     }
 
     pub(super) fn drain_output(&mut self) -> impl Iterator<Item = (LinkId, TopologyFrame)> {
-        self.island.drain_output().chain(self.tree.drain_output())
+        // A child must know whether this node is striped before it gets a route.
+        (self
+            .stripes
+            .drain_output()
+            .chain(self.island.drain_output()))
+        .chain(self.tree.drain_output())
     }
 
     pub(super) fn poll_timeout(&self) -> Option<Instant> {
         let deadlines = [
             self.tree.poll_timeout(),
             self.island.poll_timeout(),
+            self.stripes.poll_timeout(),
             self.attach_at,
             self.prober.poll_timeout(),
         ];
@@ -160,6 +196,7 @@ impl Topology {
             self.tree.handle_timeout(now);
         }
         self.attach_parent(now);
+        self.stripes.handle_timeout(now, self.tree.get_parent());
         let parent = self.parent.filter(|_| is_due(self.prober.poll_timeout()))?;
         let has_alternative =
             self.tree.has_alternative_parent() || self.island.has_alternative_exit();
@@ -198,7 +235,13 @@ impl Topology {
                 now
             } else {
                 // A parent that keeps changing does not extend the deadline.
-                self.attach_at.unwrap_or(now + DEVICE_ATTACH_DELAY)
+                let earliest = if is_relay {
+                    now
+                } else {
+                    self.failover_deadline
+                };
+                self.attach_at
+                    .unwrap_or(earliest.max(now + DEVICE_ATTACH_DELAY))
             };
         self.attach_at = Some(deadline).filter(|deadline| now < *deadline);
         if self.attach_at.is_some() {

@@ -57,6 +57,7 @@ struct Candidate {
 
 pub(super) struct Tree {
     is_relay: bool,
+    allows_transit: bool,
     own_route: Route,
     bridge_cost: u64,
     route: Route,
@@ -80,7 +81,10 @@ pub(super) struct Tree {
 
 impl Tree {
     pub(super) fn new(key: &VerifyingKey, is_relay: bool) -> Self {
-        let root = compute_root_id(key, is_relay);
+        Self::with_root(compute_root_id(key, is_relay), is_relay)
+    }
+
+    pub(super) fn with_root(root: RootId, is_relay: bool) -> Self {
         // Bridge costs differ between nodes by more than any path among relays and their phones, so
         // these all prefer the same bridge. Two bridges cost more than any one.
         let rank = (1 << 16) + u64::from_be_bytes(root) % (1 << 16);
@@ -92,6 +96,7 @@ impl Tree {
         };
         Self {
             is_relay,
+            allows_transit: true,
             own_route,
             bridge_cost: rank << if is_relay { 14 } else { 32 },
             route: own_route,
@@ -134,6 +139,14 @@ impl Tree {
     /// Takes effect with the next [`handle_timeout`](Self::handle_timeout).
     pub(super) fn set_constraint(&mut self, constraint: Constraint) {
         self.constraint = constraint;
+    }
+
+    /// Sets whether this node offers its route to others.
+    pub(super) fn set_transit(&mut self, allows_transit: bool) {
+        self.allows_transit = allows_transit;
+        for link in Vec::from_iter(self.edges.keys().copied()) {
+            self.advertise_route(link);
+        }
     }
 
     pub(super) fn drain_output(&mut self) -> impl Iterator<Item = (LinkId, TopologyFrame)> {
@@ -422,7 +435,7 @@ impl Tree {
             return;
         };
         let is_outranked = edge.kind <= EdgeKind::Relay && self.route.root[0] >= 0x80;
-        let route = (!is_parent && !is_outranked).then_some(self.route);
+        let route = (self.allows_transit && !is_parent && !is_outranked).then_some(self.route);
         if std::mem::replace(&mut edge.sent_route, route) != route {
             let accepts_vouching = edge.kind == EdgeKind::PinnedRelay;
             self.output.push((

@@ -96,7 +96,7 @@ impl Pulls {
         }
     }
 
-    /// Moves a pull up to `class`. An interactive pull no longer waits for its claim or for newer topics.
+    /// Moves a pull up to `class`. An interactive pull no longer waits for newer topics.
     pub(super) fn promote_pull(&mut self, target: Target, class: PullClass) {
         if let Some(pull) = self
             .queue
@@ -105,7 +105,7 @@ impl Pulls {
         {
             pull.class = class;
             if pull.phase == Phase::Queued
-                || (class == PullClass::Interactive && pull.phase != Phase::Active)
+                || (class == PullClass::Interactive && pull.phase == Phase::Blocked)
             {
                 self.queue.queue_pull(target, 0, 0);
             }
@@ -312,9 +312,8 @@ impl Session {
         };
         let byte_count = estimate_missing_bytes(node, local, remote);
         let is_shareable = !node.config.is_relay
-            && !is_interactive
+            && !shared.is_interactive()
             && recency.is_none()
-            && node.lan_link_count > 0
             && self.kind != SessionKind::Lan
             && !self.is_lan_circuit
             && remote.weight > local.weight;
@@ -328,6 +327,8 @@ impl Session {
                 topic,
                 byte_count,
             });
+            node.events
+                .extend(is_interactive.then_some(ReplicatorEvent::ClaimExpedited { topic }));
             return Ok(());
         }
         if !self.pulls.has_active_pulls() {

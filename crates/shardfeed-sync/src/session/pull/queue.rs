@@ -15,7 +15,7 @@ const QUANTUM_BYTES: u32 = 128 * 1024;
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(in crate::session) enum PullClass {
-    /// What a live entry or an invitation waits for. It needs neither a claim nor room in the window.
+    /// What a live entry or an invitation waits for. It needs no room in the window.
     Interactive,
     /// A device's own topics and its groups, and at a relay the topics that its devices follow.
     Preferred,

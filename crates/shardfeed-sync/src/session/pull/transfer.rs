@@ -415,6 +415,8 @@ impl Session {
         }
         self.handle_advertisement(node, replica, shared, remote, false)?;
         if is_unlinked {
+            node.events
+                .push_back(crate::session::ReplicatorEvent::ClaimExpedited { topic });
             self.pulls
                 .promote_pull(shared.target, PullClass::Interactive);
         }

@@ -2,6 +2,7 @@
 
 mod refusals;
 mod subscriptions;
+mod warm_up;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
@@ -40,6 +41,7 @@ pub struct Replicator {
     maintenance: VecDeque<(Instant, SessionId)>,
     advertisement_pacer: TokenBucket,
     refusal_review_at: Option<Instant>,
+    warm_up: warm_up::WarmUp,
 }
 
 impl Replicator {
@@ -51,6 +53,7 @@ impl Replicator {
             tuning.device_advertisement_rate
         };
         Self {
+            warm_up: warm_up::WarmUp::new(config.is_relay),
             node: NodeState::new(config, tuning, rng),
             maintenance: VecDeque::new(),
             advertisement_pacer: TokenBucket::new(rate, burst),
@@ -150,6 +153,21 @@ impl Replicator {
         });
     }
 
+    /// Locks `topic` like a pull while the holder of a LAN claim is about to send it.
+    pub fn set_awaited(&mut self, now: Instant, topic: Topic, is_awaited: bool) {
+        let holder = SessionId::Circuit(CircuitId(u64::MAX));
+        if is_awaited {
+            (self.node.locks).acquire_lock(
+                topic,
+                holder,
+                now + self.node.tuning.lock_review_interval,
+            );
+        } else {
+            self.node.locks.release_lock(topic, holder);
+            self.apply_shared_changes();
+        }
+    }
+
     /// Saves the session's peer state and removes it. An unknown session is ignored.
     pub fn close_session(&mut self, now: Instant, replica: &mut dyn Replica, session: SessionId) {
         self.node.now = now;
@@ -177,6 +195,11 @@ impl Replicator {
             session.handle_message(node, replica, message)
         })
         .map(drop)
+    }
+
+    /// Whether a session has received a live entry of `topic` since the last [`Self::handle_commit`].
+    pub fn has_live_entry(&self, topic: &Topic) -> bool {
+        self.node.live_topics.contains(topic)
     }
 
     /// Pushes or advertises what a commit made durable.
@@ -217,6 +240,7 @@ impl Replicator {
         {
             self.wake_pulls(fetch.into_held_pulls());
         }
+        self.warm_up.read_fingerprints(replica);
         self.review_due_refusals(replica);
         self.release_advertisements();
         self.apply_shared_changes();
@@ -272,6 +296,7 @@ impl Replicator {
             self.node.locks.poll_timeout(),
             self.node.first_fetch.as_ref().map(FirstFetch::poll_timeout),
             self.refusal_review_at,
+            self.warm_up.is_pending().then_some(self.node.now),
         ];
         deadlines.into_iter().flatten().min()
     }
@@ -304,6 +329,12 @@ impl Replicator {
                 .push_back(ReplicatorEvent::CircuitFinished(circuit));
         }
         message
+    }
+
+    /// Whether responses wait for `link`.
+    pub fn has_backlog(&self, link: LinkId) -> bool {
+        (self.sessions.get(&SessionId::Link(link)))
+            .is_some_and(|session| !session.responses.is_empty())
     }
 
     /// Returns the next event.

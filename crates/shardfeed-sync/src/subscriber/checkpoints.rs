@@ -2,21 +2,20 @@
 //!
 //! All of it is a hint. Without it, the group is repaired over circuits.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 
 use serde::{Deserialize, Serialize};
-use shardfeed_core::codec::encode_value;
+use shardfeed_core::LogId;
 use shardfeed_core::replica::{Cursor, HeadChange, LogRequest};
-use shardfeed_core::{LogId, Topic};
-use shardfeed_store::{Store, StoreError};
-use shardfeed_sync::router::StateId;
 
-const NAMESPACE: &str = "volatile/checkpoints";
+use crate::router::{ChunkId, MAX_HELD_CHUNKS, StateId};
+
 /// About three days of an average group.
 const MAX_CHECKPOINT_COUNT: usize = 256;
 /// Writes to further logs are left to repairs.
 const MAX_UNCONFIRMED_LOG_COUNT: usize = 64;
 
+/// What a node saves of its position in a group's channel.
 #[derive(Default, Serialize, Deserialize)]
 pub(super) struct Checkpoints {
     incarnation: u64,
@@ -26,13 +25,17 @@ pub(super) struct Checkpoints {
     base: StateId,
     /// The logs written here since then, each with its sequence before.
     written_logs: Vec<(LogId, Option<u64>)>,
+    /// The latest chunks, each with the arrival position at which it was held.
+    #[serde(skip)]
+    chunks: VecDeque<(ChunkId, u64)>,
+    /// The arrival position at which the parent last confirmed the state.
+    #[serde(skip)]
+    confirmed_position: u64,
 }
 
 impl Checkpoints {
-    /// Loads the checkpoints of `topic`, whose current state is `state`.
-    pub(super) fn load(store: &Store, topic: &Topic, state: StateId) -> Result<Self, StoreError> {
-        let cursor = store.read_cursor();
-        let saved = store.get_value::<Self>(NAMESPACE, &encode_value(topic))?;
+    /// Continues the `saved` checkpoints of a group that is now in `state`.
+    pub(super) fn resume(saved: Option<Self>, state: StateId, cursor: Cursor) -> Self {
         let mut checkpoints = saved
             .filter(|saved| saved.incarnation == cursor.incarnation)
             .unwrap_or_default();
@@ -42,17 +45,7 @@ impl Checkpoints {
         if was_in_step {
             checkpoints.base = state;
         }
-        Ok(checkpoints)
-    }
-
-    pub(super) fn save(&self, store: &mut Store, topic: &Topic) -> Result<(), StoreError> {
-        store.put_value(NAMESPACE, &encode_value(topic), self)
-    }
-
-    pub(super) fn delete(store: &mut Store, topic: &Topic) -> Result<(), StoreError> {
-        store
-            .delete_value(NAMESPACE, &encode_value(topic))
-            .map(drop)
+        checkpoints
     }
 
     pub(super) fn get_base(&self) -> StateId {
@@ -96,6 +89,32 @@ impl Checkpoints {
         is_first
     }
 
+    pub(super) fn add_chunks(&mut self, chunks: &[ChunkId], position: u64) {
+        let known = BTreeSet::from_iter(self.chunks.iter().map(|(id, _)| *id));
+        let new_chunks = chunks.iter().filter(|id| !known.contains(id));
+        self.chunks
+            .extend(new_chunks.take(MAX_HELD_CHUNKS).map(|id| (*id, position)));
+        self.chunks
+            .drain(..self.chunks.len().saturating_sub(MAX_HELD_CHUNKS));
+    }
+
+    /// Lists the chunks that were stored after `position`.
+    pub(super) fn list_chunks(&self, position: u64) -> Vec<ChunkId> {
+        let chunks = self
+            .chunks
+            .iter()
+            .filter(|(_, held_at)| *held_at > position);
+        chunks.map(|(id, _)| *id).collect()
+    }
+
+    pub(super) fn list_unconfirmed_chunks(&self) -> Vec<ChunkId> {
+        self.list_chunks(self.confirmed_position)
+    }
+
+    pub(super) fn find_base_position(&self) -> Option<u64> {
+        self.find_position(|state| state == self.base)
+    }
+
     pub(super) fn set_base(&mut self, base: StateId) {
         self.base = base;
     }
@@ -103,6 +122,11 @@ impl Checkpoints {
     /// Records that the channel has everything that is here, and the other way round.
     pub(super) fn confirm_state(&mut self) {
         self.base = self.get_state();
+        self.confirmed_position = self.find_base_position().unwrap_or(0);
+        self.confirm_writes();
+    }
+
+    pub(super) fn confirm_writes(&mut self) {
         self.written_logs = Vec::new();
     }
 

@@ -1,0 +1,392 @@
+//! This node as a subscriber: it decides what to fetch, and publishes, imports and exports updates.
+//!
+//! Every backlog that would cross a relay is first claimed on the LAN. A group also has a *base*, the
+//! state in which it was last in step with its channel, and *checkpoints* from which it exports deltas.
+
+mod changes;
+mod checkpoints;
+mod claims;
+mod group;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+use shardfeed_core::replica::{LogRequest, Origin, Replica, ReplicaError, TopicChange};
+use shardfeed_core::{Instant, Subscription, Topic, UserId};
+
+use self::changes::Encoding;
+use self::checkpoints::Checkpoints;
+use self::group::GroupSubscriber;
+use crate::router::{
+    ChannelId, DeltaQuery, MAX_DELTA_BYTES, ReceivedUpdate, Router, StateId, UpdateKind,
+};
+use crate::session::Replicator;
+use crate::{LinkId, TokenBucket};
+
+/// A change of more logs than this is not sent live.
+const MAX_LIVE_LOG_COUNT: usize = 64;
+/// A larger change of a private topic is sent as a backlog.
+const MAX_LIVE_BYTES: usize = 32 * 1024;
+/// A forwarder needs no key to request deltas, so their rate is limited.
+const DELTA_BYTES_PER_SECOND: u64 = 32 * 1024;
+const DELTA_BURST_BYTES: u64 = 64 << 20;
+/// How soon checkpoints are saved if the group is out of step, and if it is not.
+const PROMPT_SAVE_DELAY: Duration = Duration::from_secs(5);
+const IDLE_SAVE_DELAY: Duration = Duration::from_secs(600);
+
+/// The parts of a node that a subscriber drives.
+pub struct Context<'a> {
+    /// The current time.
+    pub now: Instant,
+    /// The node's user.
+    pub user_id: UserId,
+    /// The node's router.
+    pub router: &'a mut Router,
+    /// The node's sessions.
+    pub replicator: &'a mut Replicator,
+    /// The node's store.
+    pub store: &'a mut dyn Replica,
+}
+
+/// What has reached a node outside its sessions.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SubscriberCounters {
+    /// Bytes of the batches in live updates.
+    pub multicast_bytes_received: u64,
+    /// Bytes of batches that the holders of LAN claims shared with this node.
+    pub shared_bytes_received: u64,
+    /// Bytes of the batches in backlog updates and deltas.
+    pub delta_bytes_received: u64,
+    /// Records in updates and deltas that were already stored.
+    pub duplicate_update_record_count: u64,
+}
+
+/// Why a channel may need a receipt from another subscriber.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum ReceiptCause {
+    /// This node has sent entries.
+    Sent,
+    /// This node has received a backlog.
+    Received,
+}
+
+/// What must wait for the next commit.
+enum Deferred {
+    Acknowledge { is_stored: bool },
+    Confirm,
+    Export(DeltaQuery),
+    ReportChunks,
+    Save,
+}
+
+/// All subscriptions of one node.
+///
+/// The owner passes in the router's events, and after each commit calls [`Self::publish_change`],
+/// [`Self::set_state`] and [`Self::handle_commit`] in this order. It then drains [`Self::poll_receipt_request`].
+pub struct Subscribers {
+    groups: BTreeMap<ChannelId, GroupSubscriber>,
+    deferred: Vec<(ChannelId, Deferred)>,
+    receipt_requests: Vec<(ChannelId, ReceiptCause)>,
+    unsaved: BTreeSet<ChannelId>,
+    save_at: Option<Instant>,
+    delta_tokens: TokenBucket,
+    counters: SubscriberCounters,
+}
+
+impl Default for Subscribers {
+    fn default() -> Self {
+        Self {
+            groups: BTreeMap::new(),
+            deferred: Vec::new(),
+            receipt_requests: Vec::new(),
+            unsaved: BTreeSet::new(),
+            save_at: None,
+            delta_tokens: TokenBucket::new(DELTA_BYTES_PER_SECOND, DELTA_BURST_BYTES),
+            counters: SubscriberCounters::default(),
+        }
+    }
+}
+
+impl Subscribers {
+    /// Returns the totals so far.
+    pub fn get_counters(&self) -> SubscriberCounters {
+        self.counters
+    }
+
+    /// Whether the channel's offer or history has been claimed and not yet confirmed.
+    pub fn is_fetching(&self, channel: ChannelId) -> bool {
+        self.groups
+            .get(&channel)
+            .is_some_and(GroupSubscriber::is_fetching)
+    }
+
+    /// Returns when [`Self::save_checkpoints`] is due.
+    pub fn poll_timeout(&self) -> Option<Instant> {
+        self.save_at
+    }
+
+    /// Returns a channel for which only a forwarder has vouched.
+    pub fn poll_receipt_request(&mut self) -> Option<(ChannelId, ReceiptCause)> {
+        self.receipt_requests.pop()
+    }
+
+    /// Sets the state of a channel's topic, after subscribing and after every change.
+    pub fn set_state(
+        &mut self,
+        context: &mut Context<'_>,
+        channel: ChannelId,
+        subscription: &Subscription,
+        state: StateId,
+    ) -> Result<(), ReplicaError> {
+        context.router.set_state(context.now, channel, state);
+        match (subscription.topic, self.groups.get_mut(&channel)) {
+            (_, Some(group)) => {
+                if !group.add_state(context, state) {
+                    return Ok(());
+                }
+                if group.adopt_changes(context)? {
+                    self.deferred.push((channel, Deferred::ReportChunks));
+                }
+            }
+            (Topic::Group(_), None) => {
+                let group = GroupSubscriber::open(context, channel, subscription, state)?;
+                let has_writes = group.republish_writes(context);
+                self.receipt_requests
+                    .extend(has_writes.then_some((channel, ReceiptCause::Sent)));
+                self.groups.insert(channel, group);
+            }
+            (_, None) => return Ok(()),
+        }
+        self.schedule_save(channel, context.now + IDLE_SAVE_DELAY);
+        Ok(())
+    }
+
+    /// Saves the checkpoints of a channel that is being replaced, or deletes them with the subscription.
+    pub fn remove_channel(
+        &mut self,
+        context: &mut Context<'_>,
+        channel: ChannelId,
+        is_replaced: bool,
+    ) {
+        if let Some(mut group) = self.groups.remove(&channel) {
+            group.end_fetch(context);
+            group.save_checkpoints(context, is_replaced);
+        }
+    }
+
+    /// Asks for everything of a group that this device has just joined.
+    pub fn start_join(&mut self, context: &mut Context<'_>, channel: ChannelId) {
+        if let Some(group) = self.groups.get_mut(&channel) {
+            group.start_join(context);
+            self.schedule_save(channel, context.now + PROMPT_SAVE_DELAY);
+        }
+    }
+
+    /// Saves the checkpoints that have changed if that is due, or at once with `is_forced`.
+    pub fn save_checkpoints(&mut self, context: &mut Context<'_>, is_forced: bool) {
+        if self
+            .save_at
+            .take_if(|deadline| is_forced || *deadline <= context.now)
+            .is_some()
+        {
+            for channel in std::mem::take(&mut self.unsaved) {
+                self.groups
+                    .get(&channel)
+                    .inspect(|group| group.save_checkpoints(context, true));
+            }
+        }
+    }
+
+    /// Sends a committed change to the channel's other subscribers, if it is this node's to send.
+    pub fn publish_change(
+        &mut self,
+        context: &mut Context<'_>,
+        channel: ChannelId,
+        subscription: &Subscription,
+        change: &TopicChange,
+    ) -> Result<(), ReplicaError> {
+        let (now, is_public) = (context.now, change.topic.is_public());
+        // Only its author publishes a private entry. Each subscriber passes on a public one if it is live.
+        let source = match change.origin {
+            Origin::Local | Origin::Bundle => None,
+            Origin::Multicast(link) if is_public => Some(LinkId(link)),
+            Origin::Link(link) if is_public && context.replicator.has_live_entry(&change.topic) => {
+                Some(LinkId(link))
+            }
+            _ => return Ok(()),
+        };
+        if is_public && !context.router.has_multicast_receivers(channel, source) {
+            return Ok(());
+        }
+        if change.origin == Origin::Local {
+            self.record_writes(context, channel, change);
+        }
+        if change.heads.len() > MAX_LIVE_LOG_COUNT {
+            return Ok(());
+        }
+        let encoding = Encoding {
+            is_packed: false,
+            batch_bytes: MAX_LIVE_BYTES,
+            max_bytes: if is_public {
+                MAX_LIVE_BYTES
+            } else {
+                MAX_DELTA_BYTES
+            },
+        };
+        let requests = change.heads.iter().map(LogRequest::from).collect();
+        let batches = encoding
+            .export_logs(context.store, subscription, requests)?
+            .unwrap_or_default();
+        let is_live = batches.iter().map(Vec::len).sum::<usize>() <= MAX_LIVE_BYTES;
+        let kind = if is_live {
+            UpdateKind::Live
+        } else {
+            UpdateKind::Backlog
+        };
+        for batch in batches {
+            match is_public {
+                true => context.router.multicast(now, channel, source, &batch),
+                false => context.router.publish_update(now, channel, kind, &batch),
+            }
+        }
+        Ok(())
+    }
+
+    fn record_writes(&mut self, context: &Context<'_>, channel: ChannelId, change: &TopicChange) {
+        self.receipt_requests.push((channel, ReceiptCause::Sent));
+        if (self.groups.get_mut(&channel)).is_some_and(|group| group.add_writes(change)) {
+            self.schedule_save(channel, context.now + PROMPT_SAVE_DELAY);
+            // With a parent, the confirmation normally comes before the save is due.
+            if context.router.get_status().parent.is_none() {
+                self.deferred.push((channel, Deferred::Save));
+            }
+        }
+    }
+
+    /// Handles [`RouterEvent::Update`](crate::router::RouterEvent::Update).
+    pub fn import_update(
+        &mut self,
+        context: &mut Context<'_>,
+        channel: ChannelId,
+        subscription: &Subscription,
+        update: &ReceivedUpdate,
+    ) {
+        let ReceivedUpdate {
+            link,
+            kind,
+            batch,
+            chunks,
+        } = update;
+        let (origin, counter) = match kind {
+            UpdateKind::Backlog => (Origin::BACKLOG, &mut self.counters.delta_bytes_received),
+            _ => (
+                Origin::Multicast(link.map_or(u64::MAX, |link| link.0)),
+                &mut self.counters.multicast_bytes_received,
+            ),
+        };
+        *counter += batch.len() as u64;
+        // The neighbour may only have forwarded the batch, so a bad one does not close the link.
+        let result = (context.store.import_batch(subscription, batch, origin))
+            .inspect_err(|error| tracing::warn!(%error, "dropping an update"));
+        let is_stored = !batch.is_empty()
+            && (result.as_ref())
+                .is_ok_and(|outcome| outcome.unlinked_count + outcome.refused_count == 0);
+        let outcome = result.unwrap_or_default();
+        self.counters.duplicate_update_record_count += outcome.duplicate_count as u64;
+        if *kind != UpdateKind::Preview {
+            self.deferred
+                .push((channel, Deferred::Acknowledge { is_stored }));
+        }
+        let Some(group) = self.groups.get_mut(&channel) else {
+            return;
+        };
+        if is_stored {
+            group.add_chunks(context, chunks);
+        }
+        match kind {
+            UpdateKind::Backlog => {
+                group.add_backlog_bytes(batch.len());
+                context
+                    .router
+                    .count_repeated_bytes(outcome.estimate_repeated_bytes(batch.len()));
+            }
+            UpdateKind::Preview if !is_stored => group.expedite_fetch(context),
+            UpdateKind::Preview | UpdateKind::Live => {}
+        }
+    }
+
+    /// Handles [`RouterEvent::Offer`](crate::router::RouterEvent::Offer).
+    pub fn handle_offer(
+        &mut self,
+        context: &mut Context<'_>,
+        channel: ChannelId,
+        byte_count: usize,
+    ) {
+        if let Some(group) = self.groups.get_mut(&channel) {
+            group.handle_offer(context, byte_count);
+        }
+    }
+
+    /// Handles [`RouterEvent::InStep`](crate::router::RouterEvent::InStep).
+    pub fn handle_in_step(&mut self, channel: ChannelId) {
+        self.deferred.push((channel, Deferred::Confirm));
+    }
+
+    /// Handles [`RouterEvent::DeltaRequested`](crate::router::RouterEvent::DeltaRequested).
+    pub fn handle_delta_request(&mut self, channel: ChannelId, query: DeltaQuery) {
+        self.deferred.push((channel, Deferred::Export(query)));
+    }
+
+    /// Starts afresh with the channels, which may have lost what was in flight.
+    pub fn handle_parent_change(&mut self, context: &mut Context<'_>) {
+        for (channel, group) in &mut self.groups {
+            group.handle_parent_change(context);
+            if group.republish_writes(context) {
+                self.receipt_requests.push((*channel, ReceiptCause::Sent));
+            }
+        }
+    }
+
+    /// Acknowledges and exports what the last commit made durable.
+    pub fn handle_commit(&mut self, context: &mut Context<'_>) {
+        let now = context.now;
+        for (channel, deferred) in std::mem::take(&mut self.deferred) {
+            match (deferred, self.groups.get_mut(&channel)) {
+                (Deferred::Acknowledge { is_stored }, _) => {
+                    context.router.acknowledge_update(now, channel, is_stored)
+                }
+                (Deferred::Export(query), None) => {
+                    context.router.send_delta(now, channel, query, None, &[])
+                }
+                (_, None) => {}
+
+                (Deferred::ReportChunks, Some(group)) => group.report_chunks(context),
+                (Deferred::Save, Some(group)) => group.save_checkpoints(context, true),
+                (Deferred::Export(query), Some(group)) => {
+                    group.send_delta(context, query, &mut self.delta_tokens);
+                    self.receipt_requests.push((channel, ReceiptCause::Sent));
+                }
+                (Deferred::Confirm, Some(group)) => {
+                    if group.confirm_state(context) {
+                        self.receipt_requests
+                            .push((channel, ReceiptCause::Received));
+                    }
+                    self.schedule_save(channel, now + IDLE_SAVE_DELAY);
+                }
+            }
+        }
+    }
+
+    fn schedule_save(&mut self, channel: ChannelId, deadline: Instant) {
+        self.unsaved.insert(channel);
+        self.save_at = self.save_at.into_iter().chain([deadline]).min();
+    }
+}
+
+/// For work without a caller. A storage failure also fails the next commit.
+fn log_failure<T>(operation: &str, result: Result<T, ReplicaError>) -> Option<T> {
+    result
+        .inspect_err(|error| tracing::error!(%error, "cannot {operation}"))
+        .ok()
+}
