@@ -5,12 +5,15 @@ use std::collections::{BTreeMap, BTreeSet};
 use super::{AdminAction, Author, Change, CutOff, HiddenContent, Membership, VerifiedOperation};
 use crate::{Hash, LogId, UserId};
 
+/// A device that was restored from a backup can accept more than its first witness names.
+const WITNESS_COUNT_PER_REMOVAL: usize = 2;
+
 /// Witnessed prefixes, hidden messages and the restriction of posting.
 #[derive(Debug, Clone, Default, PartialEq, Eq)]
 pub struct Moderation {
     witnessed_prefixes: BTreeMap<LogId, Vec<CutOff>>,
     witness_counts: BTreeMap<Author, usize>,
-    /// The operations that can make messages late. Each allows every device one witness.
+    /// The operations that can make messages late.
     removal_count: usize,
     hidden: BTreeSet<HiddenContent>,
     /// The logical clock since which only admins may post.
@@ -94,7 +97,8 @@ impl Moderation {
 
     /// Whether a further witness by `author` would count.
     pub fn may_witness(&self, author: &Author) -> bool {
-        self.witness_counts.get(author).copied().unwrap_or(0) < self.removal_count
+        self.witness_counts.get(author).copied().unwrap_or(0)
+            < WITNESS_COUNT_PER_REMOVAL * self.removal_count
     }
 
     /// Returns the prefixes of the message log `log_id` that a member had accepted in time.

@@ -89,6 +89,16 @@ impl Store {
                     .is_some_and(|row| row.is_extension() && row.device_id == device_id)
                 {
                     cutoffs.extend(find_row_cutoff(&row)?);
+                } else if row.proof().device_id() == device_id {
+                    // A later primary that repeats a revocation may hold less than the first did.
+                    for removal in self.list_superseded_removals(&row)? {
+                        if !self.is_certificate_void(&removal)? {
+                            let record = removal.record();
+                            cutoffs.extend(
+                                record.and_then(|record| record.status.find_cutoff(log_id)),
+                            );
+                        }
+                    }
                 }
             }
         }

@@ -108,6 +108,8 @@ impl Store {
             .fork_sequence
             .is_some_and(|sequence| run.first_sequence > sequence)
         {
+            // Nodes that got a branch before the fork's proof have applied its deletions.
+            self.process_tombstones(log, run, &rows)?;
             self.insert_branch_entries(log, run.previous_hash, &rows, origin)?
         } else if is_excerpt && run.first_sequence > log.head.sequence + 1 {
             self.insert_excerpt(log, run, &rows, origin)?
@@ -157,7 +159,7 @@ impl Store {
             [] => Insertion::Stored,
             _ => self.insert_branch_entries(log, log.head.hash, branch_rows, origin)?,
         };
-        self.process_tombstones(log, run, prefix_rows)?;
+        self.process_tombstones(log, run, new_rows)?;
         Ok(insertion)
     }
 

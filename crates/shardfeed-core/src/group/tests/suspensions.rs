@@ -122,7 +122,7 @@ fn revocation_outlasts_the_exclusion_of_the_member_that_copied_it() {
 }
 
 #[test]
-fn each_removal_allows_a_device_one_witness() {
+fn each_removal_allows_a_device_two_witnesses() {
     let mut view = View::create_group(4, &[]);
     let log_id = LogId([1; 32]);
     let append_witness = |view: &mut View, sequence| {
@@ -139,11 +139,11 @@ fn each_removal_allows_a_device_one_witness() {
     };
     view.remove_user(FOUNDER, 2);
     assert_eq!(
-        [1, 2].map(|sequence| append_witness(&mut view, sequence)),
-        [1, 1]
+        [1, 2, 3].map(|sequence| append_witness(&mut view, sequence)),
+        [1, 2, 2]
     );
     view.remove_user(FOUNDER, 3);
-    assert_eq!(append_witness(&mut view, 3), 2);
+    assert_eq!(append_witness(&mut view, 4), 3);
 }
 
 #[test]
