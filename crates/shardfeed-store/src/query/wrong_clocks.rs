@@ -103,6 +103,21 @@ impl Store {
             return Ok(());
         }
         let has_other_writes = self.has_uncommitted_writes();
+        match self.sort_marked_logs() {
+            result if has_other_writes => result,
+            Ok(()) if !self.has_uncommitted_writes() => Ok(()),
+            Ok(()) => self.commit_index_updates(),
+            // The list keeps the old order, and one after the next successful commit tries again.
+            Err(StoreError::DiskFull) => {
+                self.wall_clock.has_searched_future = false;
+                self.wall_clock.unreviewed_key = Some(LogKey(0));
+                self.commit_index_updates()
+            }
+            error => error,
+        }
+    }
+
+    fn sort_marked_logs(&mut self) -> Result<(), StoreError> {
         if !std::mem::replace(&mut self.wall_clock.has_searched_future, true) {
             self.mark_future_logs()?;
         }
@@ -133,9 +148,6 @@ impl Store {
                 }
                 None => _ = self.delete_value(NAMESPACE, &key.0.to_be_bytes())?,
             }
-        }
-        if !has_other_writes && self.has_uncommitted_writes() {
-            self.commit_index_updates()?;
         }
         Ok(())
     }
