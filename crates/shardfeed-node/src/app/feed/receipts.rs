@@ -176,6 +176,7 @@ impl App {
     }
 
     fn set_unconfirmed(&mut self, topic: Topic, positions: RangeInclusive<u64>) -> Result<()> {
+        tracing::debug!(?topic, ?positions, "unconfirmed writes changed");
         if positions.is_empty() {
             return self.clear_unconfirmed(topic);
         }

@@ -139,7 +139,8 @@ impl App {
             progress.is_purge_requested = is_purge_requested;
             progress.is_complete |= is_last_member;
         })?;
-        if is_last_member || self.read_progress(group_id)?.is_group_empty {
+        // Nobody is left to confirm the departure. An excluded user still sees the marks.
+        if is_purge_requested && (is_last_member || self.read_progress(group_id)?.is_group_empty) {
             self.clear_unconfirmed(topic)?;
         }
         // A removed mirror deletes the whole group, with its record.

@@ -156,6 +156,10 @@ impl Receiver {
             HandoverMessage::Finish(epoch_ids) => {
                 self.finish_downloads(app, session)?;
                 let is_complete = !self.is_incomplete && has_keys(app, session, peer, &epoch_ids)?;
+                if is_complete {
+                    // The sender may now delete its copy, before its departure arrives here.
+                    app.reset_receipts(Topic::Group(session.group_id))?;
+                }
                 return Ok(Some(HandoverMessage::Receipt { is_complete }));
             }
             _ => return Err(create_protocol_error("only a receiver sends it")),
