@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use rand::SeedableRng;
 use serde_json::json;
-use shardfeed_core::replica::Replica;
+use shardfeed_core::replica::{ExcerptMode, Replica};
 use shardfeed_core::{GroupId, Hash, Instant, SeededRng, Selection, Subscription, Topic, UserId};
 use shardfeed_node::app::AppConfig;
 use shardfeed_node::app::feed::{Audience, NewEntry};
@@ -208,5 +208,6 @@ pub(crate) fn export_difference(
     let mut export = sender
         .start_export(subscription, requests.unwrap(), is_explicit)
         .unwrap();
+    export.excerpts.add_logs(1, ExcerptMode::BeforePrefix);
     std::iter::from_fn(|| sender.export_batch(&mut export, 4096).unwrap()).collect()
 }

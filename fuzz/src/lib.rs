@@ -8,6 +8,7 @@ mod files;
 mod fixture;
 mod group;
 mod link;
+mod media;
 mod record;
 mod router;
 mod scenario;
@@ -90,6 +91,7 @@ pub const TARGETS: &[Target] = &[
         link::receive_stream,
         link::create_stream_seeds,
     ),
+    Target::new("media", media::clean_file, media::create_seeds),
     Target::new(
         "operation",
         group::compute_roster,

@@ -9,7 +9,7 @@ mod devices;
 mod export;
 mod feed;
 mod groups;
-mod media;
+pub(crate) mod media;
 mod mirrors;
 mod social;
 mod storage;

@@ -28,6 +28,7 @@ pub use self::files::Download;
 pub use self::services::ServiceEnd;
 pub use self::streams::PathConditions;
 use self::streams::{Delivery, Streams};
+pub use crate::api::media::remove_file_metadata;
 use crate::app::AppConfig;
 use crate::engine::{Clock, Engine, EngineConfig, Input, Output, PeerAddress, PeerSource};
 use crate::{App, Event, Result};

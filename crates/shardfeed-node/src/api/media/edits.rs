@@ -33,7 +33,7 @@ pub(in crate::api) trait Source {
     }
 }
 
-#[cfg(test)]
+#[cfg(any(test, feature = "testing"))]
 impl Source for Vec<u8> {
     fn get_size(&self) -> u64 {
         self.len() as u64

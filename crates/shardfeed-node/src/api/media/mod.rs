@@ -96,6 +96,20 @@ pub(super) fn select_removal(bytes: &[u8]) -> Removal {
     }
 }
 
+/// Returns `file` as an upload stores it, or `None` if the upload is refused.
+#[cfg(feature = "testing")]
+pub fn remove_file_metadata(mut file: Vec<u8>) -> Option<Vec<u8>> {
+    match select_removal(&file) {
+        Removal::NotNeeded => Some(file),
+        Removal::InMemory => remove_photo_metadata(file).ok(),
+        Removal::InPlace(list_edits) => {
+            list_edits(&mut file).ok()?.apply_to(0, &mut file);
+            Some(file)
+        }
+        Removal::Unsupported(_) => None,
+    }
+}
+
 fn contains_any(bytes: &[u8], patterns: &[&[u8]]) -> bool {
     (patterns.iter()).any(|pattern| memchr::memmem::find(bytes, pattern).is_some())
 }
