@@ -1,4 +1,4 @@
-//! Checks a history against the promises. It uses only API responses and the mirror's log heads.
+//! Checks a history against the promises. It uses only API responses and the log heads on disk.
 
 mod membership;
 
@@ -49,6 +49,8 @@ struct NodeView {
     first_records: BTreeMap<EntryIndex, usize>,
     last_list: BTreeSet<EntryIndex>,
     stored_elsewhere: BTreeSet<EntryIndex>,
+    /// The length of each log on its disk, as of the last [`Record::Stored`].
+    log_lengths: HashMap<String, u64>,
     batches: Vec<Vec<String>>,
     /// The nodes that it last listed as removed.
     removed: BTreeSet<Node>,
@@ -65,8 +67,6 @@ pub(super) struct Checker {
     by_sequence: HashMap<(String, u64), EntryIndex>,
     writes: HashMap<String, Write>,
     views: BTreeMap<Node, NodeView>,
-    /// The length of each log on the mirror.
-    mirrored_lengths: HashMap<String, u64>,
     chats: BTreeMap<(Node, Group), Vec<EntryIndex>>,
     admitted: BTreeSet<Node>,
     is_leaving: bool,
@@ -97,7 +97,8 @@ impl Checker {
     }
 
     /// Checks that each of `nodes` last listed every entry of its feeds that any of them listed.
-    /// What only a removed node shows need not spread, but all that the leaver wrote must.
+    /// What only a removed node shows need not spread, but all that the leaver wrote must. A post of
+    /// the lost device must spread if the admin, who revokes it, shows the post.
     pub(super) fn check_delivery(&self, nodes: &[Node]) -> Result<(), String> {
         let views = || self.views.iter().filter(|(node, _)| nodes.contains(node));
         for ((node, view), (holder, holder_view)) in
@@ -115,7 +116,9 @@ impl Checker {
                     && (!REMOVED_NODES.contains(holder)
                         || (*holder, write.node, nodes.len())
                             == (Node::Leaver, Node::Leaver, NODES.len()))
-                    && (write.node != Node::LostDevice || write.feed == LARGE_FEED)
+                    && (write.node != Node::LostDevice
+                        || write.feed == LARGE_FEED
+                        || *holder == Node::Admin)
                 {
                     return Err(format!(
                         "P4: {node:?} lacks {} in {:?}, which {holder:?} holds; connected nodes: {nodes:?}",
@@ -172,7 +175,7 @@ impl Checker {
                     .stored_elsewhere
                     .extend(stored_elsewhere);
                 self.observe_entries(node, &entries)?;
-                self.check_order(node, entries.iter().rev())
+                self.check_order(node, entries.iter().rev(), None)
             }
             Record::Listed {
                 node,
@@ -182,15 +185,15 @@ impl Checker {
                 self.coverage.read_count += 1;
                 self.views.entry(node).or_default().last_list = entries.iter().copied().collect();
                 self.observe_entries(node, &entries)?;
-                self.check_order(node, entries.iter())?;
+                self.check_order(node, entries.iter(), Some(1))?;
                 if node == Node::Leaver && self.is_leaving {
                     return Ok(());
                 }
                 self.check_durability(node, start_index)?;
                 self.check_atomicity(node)
             }
-            Record::Mirrored { logs } => {
-                self.mirrored_lengths = HashMap::from_iter(logs);
+            Record::Stored { node, logs } => {
+                self.views.entry(node).or_default().log_lengths = HashMap::from_iter(logs);
                 Ok(())
             }
             Record::Chat {
@@ -297,17 +300,18 @@ impl Checker {
         Ok(())
     }
 
-    /// Checks that each log's sequences are consecutive. Older entries may still be missing.
+    /// Checks that each log's sequences are consecutive, from `first_sequence` if it is given.
     fn check_order<'a>(
         &self,
         node: Node,
         entries: impl Iterator<Item = &'a EntryIndex>,
+        first_sequence: Option<u64>,
     ) -> Result<(), String> {
         let mut next_sequences = HashMap::new();
         for &index in entries {
             let receipt = &self.get_entry(index)?.receipt;
             let expected = next_sequences.insert(&receipt.log_id, receipt.sequence + 1);
-            if let Some(expected) = expected
+            if let Some(expected) = expected.or(first_sequence)
                 && expected != receipt.sequence
             {
                 return Err(format!(
@@ -355,14 +359,12 @@ impl Checker {
     fn check_stored_elsewhere(&self) -> Result<(), String> {
         for (node, view) in &self.views {
             for index in &view.stored_elsewhere {
-                // A peer stores the late entries of a removed node without showing them.
-                if !REMOVED_NODES.contains(node)
-                    && !self.is_mirrored(*index)
-                    && !self
-                        .views
-                        .iter()
-                        .any(|(other, view)| other != node && view.last_list.contains(index))
-                {
+                let receipt = &self.get_entry(*index)?.receipt;
+                let is_holder = |view: &NodeView| {
+                    view.last_list.contains(index)
+                        || view.log_lengths.get(&receipt.log_id) >= Some(&receipt.sequence)
+                };
+                if !(self.views.iter()).any(|(other, view)| other != node && is_holder(view)) {
                     return Err(format!(
                         "P1: {node:?} reported {} as stored elsewhere, but no other node holds it",
                         self.describe_entry(*index)?
@@ -371,14 +373,6 @@ impl Checker {
             }
         }
         Ok(())
-    }
-
-    fn is_mirrored(&self, index: EntryIndex) -> bool {
-        self.entries
-            .get(index)
-            .is_some_and(|Entry { receipt, .. }| {
-                self.mirrored_lengths.get(&receipt.log_id) >= Some(&receipt.sequence)
-            })
     }
 
     fn find_write(&self, index: EntryIndex) -> Result<Option<&Write>, String> {

@@ -11,7 +11,7 @@ use shardfeed_core::{SeededRng, Topic};
 use shardfeed_store::Store;
 
 use super::calls::RecordingClient;
-use super::layout::{GROUPS, Group, MIRROR, NODES, Node};
+use super::layout::{GROUPS, Group, NODES, Node};
 use super::network::Network;
 use super::record::{History, Record};
 use super::setup::Manifest;
@@ -83,8 +83,10 @@ impl Driver<'_> {
 
     /// Starts every node without links and checks what is on its own disk, then checks delivery.
     pub(super) fn verify_restart(&mut self) -> Result<()> {
-        self.record_mirrored_logs()?;
         for node in NODES {
+            if !self.network.paths.is_browser(node) {
+                self.record_stored_logs(node)?;
+            }
             self.restart_isolated(node)?;
         }
         self.history.append_record(Record::Isolated)?;
@@ -98,19 +100,21 @@ impl Driver<'_> {
         self.check_delivery()
     }
 
-    /// Reads a copy of the mirror's store, because its API shows no entry that it cannot decrypt.
-    fn record_mirrored_logs(&mut self) -> Result<()> {
+    /// Reads a copy of the store of `node`, because the API shows neither a late entry nor one that
+    /// the node cannot decrypt.
+    fn record_stored_logs(&mut self, node: Node) -> Result<()> {
         let parent = tempfile::tempdir()?;
-        let directory = parent.path().join("mirror");
-        copy_directory(&self.network.paths.get_node_directory(MIRROR), &directory)?;
-        let topic = Topic::Group(self.manifest.groups[&Group::Large].group_id.parse()?);
-        let rows = Store::open(&directory, &mut self.rng)?.list_topic_logs(&topic)?;
-        let logs = rows
-            .iter()
-            .map(|row| (row.head.log_id.to_string(), row.head.sequence));
-        self.history.append_record(Record::Mirrored {
-            logs: logs.collect(),
-        })
+        let directory = parent.path().join("copy");
+        copy_directory(&self.network.paths.get_node_directory(node), &directory)?;
+        let (store, mut logs) = (Store::open(&directory, &mut self.rng)?, Vec::new());
+        for topic in [
+            Topic::Group(self.manifest.groups[&Group::Large].group_id.parse()?),
+            Topic::User(self.manifest.user_ids[&Node::Admin].parse()?),
+        ] {
+            let rows = store.list_topic_logs(&topic)?.into_iter();
+            logs.extend(rows.map(|row| (row.head.log_id.to_string(), row.head.sequence)));
+        }
+        self.history.append_record(Record::Stored { node, logs })
     }
 
     /// `finish` receives the active faults, and must leave no node paused.
@@ -225,8 +229,9 @@ impl Driver<'_> {
 
     /// Lists the entries of `node` before any peer can replace what it lost.
     fn restart_isolated(&mut self, node: Node) -> Result<()> {
-        self.network.start_node(node, &[])?;
-        self.list_entries(node)
+        self.network.start_isolated_node(node)?;
+        self.list_entries(node)?;
+        self.network.end_isolation(node)
     }
 
     pub(super) fn create_client(&self, node: Node) -> Result<RecordingClient<'_>> {

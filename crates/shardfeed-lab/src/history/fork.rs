@@ -46,8 +46,9 @@ impl Driver<'_> {
     }
 
     fn write_branch(&mut self, text: &str) -> Result<Value> {
-        self.network.start_node(AUTHOR, &[])?;
+        self.network.start_isolated_node(AUTHOR)?;
         let receipt = self.write_entry(text)?;
+        self.network.end_isolation(AUTHOR)?;
         self.network.attach_node(AUTHOR);
         Ok(receipt)
     }

@@ -129,11 +129,48 @@ impl Network {
     pub(super) fn start_node(&mut self, node: Node, extra_arguments: &[String]) -> Result<()> {
         let process = match &self.paths.browser_adapter {
             Some(adapter) if self.paths.is_browser(node) => self.spawn_browser(node, adapter)?,
-            _ => self.spawn_native_node(node, extra_arguments)?,
+            _ => {
+                let arguments = [extra_arguments, &self.list_peer_arguments(node)].concat();
+                self.spawn_native_node(node, &arguments)?
+            }
         };
         self.clients.write().insert(node, process.client().clone());
         self.processes.insert(node, process);
         Ok(())
+    }
+
+    /// Starts `node` without peers. With them it would fail over to a sibling of its relay, through
+    /// the link between those relays.
+    pub(super) fn start_isolated_node(&mut self, node: Node) -> Result<()> {
+        if self.paths.is_browser(node) {
+            return self.start_node(node, &[]);
+        }
+        let process = self.spawn_native_node(node, &[])?;
+        self.processes.insert(node, process);
+        Ok(())
+    }
+
+    /// Gives an isolated `node` its peers. Its links stay disconnected until [`Self::attach_node`].
+    pub(super) fn end_isolation(&mut self, node: Node) -> Result<()> {
+        if self.paths.is_browser(node) {
+            return Ok(());
+        }
+        self.kill_nodes(&[node])?;
+        self.start_node(node, &[])
+    }
+
+    /// Explicit keys override pins of proxy ports that an earlier run used for other nodes. A phone
+    /// is dialled without one, because a restore changes its key.
+    fn list_peer_arguments(&self, node: Node) -> Vec<String> {
+        let links = self.links.iter().filter(|link| link.dialler == node);
+        let arguments = links.filter_map(|link| {
+            let address = link.proxy.address();
+            Some(match link.target.is_relay() {
+                true => format!("--peer={}@{address}", self.peer_keys.get(&link.target)?),
+                false => format!("--peer={address}"),
+            })
+        });
+        arguments.collect()
     }
 
     /// The adapter leads a process group, which holds the browser too.
@@ -171,16 +208,6 @@ impl Network {
         let serves_browsers = node.is_relay() && self.paths.browser_adapter.is_some();
         arguments.extend(serves_browsers.then(|| "--web-listen=127.0.0.1:0".to_owned()));
         arguments.extend_from_slice(extra_arguments);
-        // Explicit keys override pins of proxy ports that an earlier run used for other nodes.
-        // A phone is dialled without one, because a restore changes its key.
-        for link in self.links.iter().filter(|link| link.dialler == node) {
-            let address = link.proxy.address();
-            if !link.target.is_relay() {
-                arguments.push(format!("--peer={address}"));
-            } else if let Some(key) = self.peer_keys.get(&link.target) {
-                arguments.push(format!("--peer={key}@{address}"));
-            }
-        }
         let paths = &self.paths;
         let mut command = Command::new(&paths.executable);
         if let Some(library) = &paths.faketime_library {

@@ -66,8 +66,11 @@ pub(super) enum Record {
         start_index: usize,
         entries: Vec<EntryIndex>,
     },
-    /// The id and length of each log of the large group on the mirror's disk.
-    Mirrored { logs: Vec<(String, u64)> },
+    /// The id and length of each log of the large group and of the admin's user on the node's disk.
+    Stored {
+        node: Node,
+        logs: Vec<(String, u64)>,
+    },
     /// The node showed all messages of the group, oldest first.
     Chat {
         node: Node,

@@ -110,7 +110,8 @@ fn durability_violations_are_reported() {
 #[test]
 fn prefix_violations_are_reported() {
     assert_violation(&[create_list(Member, &[0, 2])], "expected sequence 2");
-    assert_violation(&[create_list(Member, &[1, 0])], "expected sequence 3");
+    assert_violation(&[create_list(Member, &[1, 0])], "expected sequence 1");
+    assert_violation(&[create_list(Member, &[1, 2])], "expected sequence 1");
     assert_violation(&[create_entry("unknown", 4)], "no client wrote");
     assert_violation(&[create_entry("a", 4)], "repeats an earlier write");
     assert_violation(
@@ -175,7 +176,8 @@ fn the_mirror_counts_as_a_holder_and_may_show_no_message() {
                 entries: vec![1],
                 stored_elsewhere: vec![1],
             },
-            Record::Mirrored {
+            Record::Stored {
+                node: MIRROR,
                 logs: vec![("log".into(), length)],
             },
             Record::Isolated,
