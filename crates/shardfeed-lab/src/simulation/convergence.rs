@@ -4,11 +4,13 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use anyhow::Result;
+use shardfeed_core::Topic;
 use shardfeed_node::app::feed::TimelineQuery;
 use shardfeed_node::app::groups::GroupState;
+use shardfeed_node::app::identity::LateKind;
 
 use super::membership::ChangeKind;
-use super::model::{EntryIndex, EntryModel};
+use super::model::EntryIndex;
 use super::script::{GroupIndex, NodeId};
 use super::{DELIVERY_BOUND, Feed, Simulation, require};
 
@@ -36,7 +38,8 @@ impl Simulation<'_> {
         for node in self.list_running_nodes() {
             self.set_clock(node, 0);
         }
-        self.network.run_for(DELIVERY_BOUND);
+        self.network
+            .run_for(DELIVERY_BOUND.max(self.model.uncorrected_clock_lead));
         self.wait_for_convergence()?;
         let nodes = self.list_live_nodes();
         let revocations = self.model.revocations.iter();
@@ -93,14 +96,36 @@ impl Simulation<'_> {
             self.check_running_nodes()?;
             match self.check_convergence() {
                 Err(_) if elapsed < DELIVERY_BOUND => {}
-                result => return result.map(|()| elapsed),
+                Err(error) => return self.log_stores().and(Err(error)),
+                Ok(()) => return Ok(elapsed),
             }
         }
     }
 
-    /// Each user keeps the devices that a revoked one had linked.
+    /// Logs what each node holds, to explain a failure.
+    fn log_stores(&mut self) -> Result<()> {
+        let users = (self.model.users.values()).map(|user| Topic::User(user.user_id));
+        let groups = (self.model.groups.values()).map(|group| Topic::Group(group.group_id));
+        for topic in users.chain(groups) {
+            for (node, state) in &self.model.nodes {
+                for log in self
+                    .network
+                    .get_store(state.index)
+                    .list_topic_logs(&topic)?
+                {
+                    tracing::debug!(node, ?topic, kind = ?log.kind, head = ?log.head, visible_limit = log.visible_limit, fork_sequence = log.fork_sequence, "stored log");
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// Each user keeps the devices that a revoked one had linked, and its late deletions.
     fn review_devices(&mut self) -> Result<()> {
         for node in self.list_live_nodes() {
+            if !self.model.nodes[&node].view.revoked_devices.is_empty() {
+                self.keep_late_entries(node, &[LateKind::Deletion])?;
+            }
             let devices = (self.network).call(self.get_index(node), |app| app.list_devices())?;
             for device in devices.iter().filter(|device| device.needs_review) {
                 let device_id = device.device_id;
@@ -117,7 +142,7 @@ impl Simulation<'_> {
         Ok(())
     }
 
-    fn check_convergence(&self) -> Result<()> {
+    fn check_convergence(&mut self) -> Result<()> {
         let nodes = self.list_live_nodes();
         for &node in &nodes {
             require!(
@@ -131,6 +156,7 @@ impl Simulation<'_> {
         for &group in self.model.groups.keys() {
             members.insert(group, self.check_roster(group, &nodes)?);
         }
+        self.check_fork_delivery(&nodes, &members)?;
         for (index, entry) in self.model.entries.iter().enumerate() {
             let is_kept = entry.keeper.is_some_and(|keeper| {
                 self.model.is_live(keeper.node) && !self.model.nodes[&keeper.node].has_lost_data
@@ -148,7 +174,7 @@ impl Simulation<'_> {
                 Feed::Group(group) => self.check_message(index, *group, &members[group])?,
             }
         }
-        Ok(())
+        (nodes.into_iter()).try_for_each(|node| self.check_current_marks(node))
     }
 
     /// Checks the rosters of the live `nodes`, and returns the devices that are members. Nothing is
@@ -157,8 +183,7 @@ impl Simulation<'_> {
         let get_view = |node: &NodeId| self.model.nodes[node].get_member_view(group);
         let Some((anchor, expected)) = nodes.iter().find_map(|node| {
             let state = &self.model.nodes[node];
-            let is_anchor =
-                !state.is_relay && !state.has_lost_data && self.model.is_steady(group, *node);
+            let is_anchor = !state.is_relay && self.model.is_steady(group, *node);
             Some((node, &get_view(node).filter(|_| is_anchor)?.roster))
         }) else {
             return Ok(Vec::new());
@@ -188,9 +213,11 @@ impl Simulation<'_> {
                 Some(GroupState::Joining) => self.model.is_securely_member(group, user),
                 state => state == Some(GroupState::Member),
             });
-            // A device that got the notice of a lost removal asks again at doubling intervals.
+            // Every member lost the exclusion with its disk. The device that accepted the notice is
+            // no subscriber, and asks again at doubling intervals.
             let mut removals = self.model.groups[&group].list_removals(user);
-            if removals.any(|removal| !removal.holders.iter().any(|holder| nodes.contains(holder)))
+            if get_state(node) == Some(GroupState::Excluded)
+                && removals.any(|removal| !removal.holders.iter().any(|node| nodes.contains(node)))
             {
                 continue;
             }
@@ -210,8 +237,8 @@ impl Simulation<'_> {
             .collect())
     }
 
-    /// Checks that all `members` show a message that a remaining one had accepted, and those that
-    /// a mirror confirmed or that their author wrote before leaving.
+    /// Checks that all `members` show a message that a remaining one had accepted, and that nobody
+    /// who knew of its author's exclusion was the first to accept it.
     fn check_message(
         &self,
         index: EntryIndex,
@@ -222,42 +249,20 @@ impl Simulation<'_> {
         let mut witnesses = members.to_vec();
         witnesses.retain(|&node| self.model.is_steady(group, node));
         self.check_delivery(index, &witnesses, members)?;
-        let EntryModel { author, .. } = entry;
-        if entry.is_deleted() || self.model.users[&author.user].may_fork || !entry.is_within_cutoff
+        if let Some(void) = &entry.void_message
+            && let Some(node) = void.informed_reader
         {
-            return Ok(());
+            require!(
+                self,
+                Removal,
+                void.has_uninformed_reader
+                    || !self.model.is_steady(group, node)
+                    || !model.has_change(entry.author.user, ChangeKind::Exclusion)
+                    || !self.model.is_securely_removed(group, entry.author.user),
+                "node {node} shows {entry}, which was written after all members knew of its exclusion"
+            );
         }
-        let is_shown =
-            (witnesses.iter()).all(|node| self.model.nodes[node].view.shown.contains(&index));
-        let is_mirrored = entry.stored_on.iter().any(|&node| {
-            let state = &self.model.nodes[&node];
-            state.is_relay && !state.has_lost_data && self.model.is_steady(group, node)
-        });
-        let only_mirrors_hold =
-            (entry.stored_on.iter()).all(|node| self.model.nodes[node].is_relay);
-        require!(
-            self,
-            StoredElsewhere,
-            is_shown
-                || self.model.has_liar
-                || !(entry.is_marked_stored && is_mirrored && only_mirrors_hold)
-                || !self.model.is_securely_member(group, author.user),
-            "{entry} was marked as stored on a mirror, and not all of {witnesses:?} show it"
-        );
-        let has_only_left = model.has_change(author.user, ChangeKind::Departure)
-            && (model.list_removals(author.user)).all(|removal| removal.actor == *author)
-            && self.model.is_securely_removed(group, author.user)
-            && self
-                .model
-                .is_securely_added(model, author.user, model.changes.len())
-            && !self.model.nodes[&author.node].has_lost_data;
-        require!(
-            self,
-            Delivery,
-            is_shown || !has_only_left,
-            "{entry} was written before its author left, and not all of {witnesses:?} show it"
-        );
-        Ok(())
+        self.check_handover(index, group, &witnesses)
     }
 
     /// Checks that all `subscribers` show an entry if one of `sources` does, and that the sources
@@ -270,17 +275,12 @@ impl Simulation<'_> {
     ) -> Result<()> {
         let entry = &self.model.entries[index];
         let is_shown = |node: &&NodeId| self.model.nodes[node].view.shown.contains(&index);
-        let is_deletion_open = entry.deleter.is_some_and(|deleter| {
-            self.model.is_device_named(deleter.device_id)
-                || self.model.users[&deleter.user].may_fork
-                || matches!(entry.feed, Feed::Group(group) if !self.model.is_steady(group, deleter.node))
-        });
         let holders: Vec<_> = sources.iter().filter(is_shown).collect();
         let others: Vec<_> = subscribers.iter().filter(|node| !is_shown(node)).collect();
         require!(
             self,
             Delivery,
-            holders.is_empty() || others.is_empty() || is_deletion_open,
+            holders.is_empty() || others.is_empty(),
             "{entry} is shown by nodes {holders:?} and missing on {others:?}"
         );
         Ok(())

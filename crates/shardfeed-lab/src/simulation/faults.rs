@@ -15,11 +15,14 @@ use shardfeed_store::Store;
 
 use super::misbehaviour::Misbehaviour;
 use super::model::EntryIndex;
+use super::prefix::Rollback;
 use super::script::NodeId;
 use super::{Feed, Impairment, Simulation};
 
 /// The right wall clock at the start of a run.
 const START_WALL_CLOCK_MS: u64 = 1_800_000_000_000;
+/// The documented error of a wall clock up to which posts keep their order times.
+const CLOCK_TOLERANCE_MS: i64 = 600_000;
 /// The purpose of the entries of a flood, which the model does not track.
 pub(super) const FLOOD_PURPOSE: &str = "flood";
 const FLOOD_ENTRY_BYTES: usize = 16_000;
@@ -80,12 +83,12 @@ enum Recovery {
     RollBack {
         backup: Box<Store>,
         entries: BTreeSet<EntryIndex>,
-        is_detectable: bool,
+        rollback: Rollback,
     },
     FreeDisk,
     RaiseBudget,
     /// Restarts the node without its message filter.
-    Repair,
+    Repair(Misbehaviour),
 }
 
 impl Simulation<'_> {
@@ -100,6 +103,15 @@ impl Simulation<'_> {
 
     pub(super) fn has_budget(&self, node: NodeId) -> bool {
         matches!(self.find_recovery(node), Some(Recovery::RaiseBudget))
+    }
+
+    pub(super) fn is_misbehaving(&self, node: NodeId) -> bool {
+        matches!(self.find_recovery(node), Some(Recovery::Repair(_)))
+    }
+
+    pub(super) fn is_lying(&self, node: NodeId) -> bool {
+        let recovery = self.find_recovery(node);
+        matches!(recovery, Some(Recovery::Repair(Misbehaviour::Corrupt)))
     }
 
     fn set_budget(&mut self, node: NodeId, store_bytes_max: u64) -> Result<()> {
@@ -162,6 +174,10 @@ impl Simulation<'_> {
             let now_ms = START_WALL_CLOCK_MS + self.network.get_elapsed_time().as_millis() as u64;
             (self.network).set_wall_clock(state.index, now_ms.saturating_add_signed(offset_ms));
         }
+        if (0..=CLOCK_TOLERANCE_MS).contains(&offset_ms) {
+            let lead = &mut self.model.uncorrected_clock_lead;
+            *lead = Duration::from_millis(offset_ms as u64).max(*lead);
+        }
     }
 
     /// Gives `node` what `source` holds past the heads of its own user's logs, or of all logs if it
@@ -171,8 +187,7 @@ impl Simulation<'_> {
             return Ok(());
         }
         let (receiver, author) = (&self.model.nodes[&node], self.model.nodes[&source].user);
-        let follows = self.model.users[&receiver.user].follows.get(&author);
-        if !(receiver.is_relay || receiver.user == author || follows.is_some_and(Vec::is_empty)) {
+        if !self.model.is_following_all(node, author) {
             return Ok(());
         }
         let topic = Topic::User(self.model.users[&author].user_id);
@@ -216,6 +231,7 @@ impl Simulation<'_> {
                 recovery,
             });
         }
+        self.record_receipt_faults();
         Ok(())
     }
 
@@ -259,21 +275,19 @@ impl Simulation<'_> {
             Recovery::RollBack {
                 mut backup,
                 entries,
-                is_detectable,
+                rollback,
             } => {
-                if is_detectable {
+                if rollback.is_detectable {
                     backup.renew_incarnation(&mut self.rng)?;
                     backup.commit()?;
-                } else {
-                    let user = self.model.nodes[&node].user;
-                    (self.model.users.entry(user)).and_modify(|user| user.may_fork = true);
                 }
+                self.model.rollbacks.push(rollback);
                 self.replace_store(node, *backup, &entries)?;
                 self.write_before_sync(node)?;
             }
             Recovery::FreeDisk => self.network.get_store(index).set_size_limit(None)?,
             Recovery::RaiseBudget => self.set_budget(node, 1 << 40)?,
-            Recovery::Repair => self.restart_node(index)?,
+            Recovery::Repair(_) => self.restart_node(index)?,
         }
         Ok(())
     }
@@ -309,7 +323,11 @@ impl Simulation<'_> {
             FaultKind::Restore | FaultKind::Fork => Some(Recovery::RollBack {
                 backup: self.network.get_store(index).copy_to_memory()?.into(),
                 entries: self.model.nodes[&node].view.shown.clone(),
-                is_detectable: kind == FaultKind::Restore,
+                rollback: Rollback {
+                    actor: self.model.get_actor(node),
+                    entry_count: self.model.entries.len(),
+                    is_detectable: kind == FaultKind::Restore,
+                },
             }),
             FaultKind::FullDisk => {
                 self.network.get_store(index).set_size_limit(Some(0))?;
@@ -318,27 +336,21 @@ impl Simulation<'_> {
             FaultKind::Budget => {
                 let status = self.network.call(index, |app| app.get_storage_status())?;
                 self.set_budget(node, status.used_bytes / 10 * 9)?;
-                self.model.get_node_mut(node).has_lost_data = true;
-                self.model.has_evictions = true;
                 Some(Recovery::RaiseBudget)
             }
-            FaultKind::Lie => {
-                self.model.has_liar = true;
-                Some(self.start_misbehaviour(node, Misbehaviour::Corrupt)?)
-            }
+            FaultKind::Lie => Some(self.start_misbehaviour(node, Misbehaviour::Corrupt)?),
             FaultKind::Stall => Some(self.start_misbehaviour(node, Misbehaviour::Stall)?),
             FaultKind::Replay => Some(self.start_misbehaviour(node, Misbehaviour::Replay)?),
         })
     }
 
     fn start_misbehaviour(&mut self, node: NodeId, misbehaviour: Misbehaviour) -> Result<Recovery> {
-        self.model.get_node_mut(node).has_misbehaved = true;
         let filter = misbehaviour.create_filter(SeededRng::from_rng(&mut self.rng));
         self.network.call_engine(self.get_index(node), |engine| {
             engine.set_message_filter(Some(filter));
             Ok(())
         })?;
-        Ok(Recovery::Repair)
+        Ok(Recovery::Repair(misbehaviour))
     }
 
     pub(super) fn impair_node(&mut self, node: NodeId, impairment: Impairment) -> Result<()> {
@@ -412,6 +424,7 @@ impl Simulation<'_> {
         entries: &BTreeSet<EntryIndex>,
     ) -> Result<()> {
         self.check_running_nodes()?;
+        self.record_lost_copies(node)?;
         drop(self.network.crash_node(self.get_index(node)));
         self.model.record_data_loss(node, entries);
         Ok(self.network.start_node(self.get_index(node), store)?)

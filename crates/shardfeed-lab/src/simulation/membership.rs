@@ -41,6 +41,8 @@ pub(super) struct Change {
 pub(super) struct Revocation {
     pub(super) actor: Actor,
     pub(super) target: DeviceId,
+    /// Whether `target` had replaced `actor` as the primary, which `actor` did not know yet.
+    is_overruled: bool,
     pub(super) holders: BTreeSet<NodeId>,
 }
 
@@ -70,7 +72,7 @@ impl GroupModel {
     }
 
     /// Whether `user` was invited after a removal.
-    fn is_readmitted(&self, user: UserIndex) -> bool {
+    pub(super) fn is_readmitted(&self, user: UserIndex) -> bool {
         self.list_changes(user)
             .skip_while(|change| !change.is_removal())
             .any(|change| change.kind == ChangeKind::Invitation)
@@ -101,6 +103,11 @@ impl Model {
             holders: BTreeSet::from([actor.node]),
             is_past_cutoff: is_past_cutoff || self.nodes[&actor.node].is_doubtful,
         };
+        if kind == ChangeKind::Departure {
+            for &index in &self.nodes[&actor.node].view.groups[&group].chat {
+                self.entries[index].leavers.push(actor);
+            }
+        }
         let changes = &mut self.groups.get_mut(&group).expect("it exists").changes;
         if change.is_removal() || kind == ChangeKind::Demotion {
             for other in changes
@@ -135,7 +142,9 @@ impl Model {
                 entry.is_within_cutoff &= shown.contains(&index);
             }
         }
+        let find_claim = |device_id| self.primary_claims.iter().rposition(|id| *id == device_id);
         self.revocations.push(Revocation {
+            is_overruled: find_claim(target) > find_claim(actor.device_id),
             actor,
             target,
             holders: BTreeSet::from([actor.node]),
@@ -149,8 +158,18 @@ impl Model {
             let Some(view) = state.get_member_view(index) else {
                 continue;
             };
+            let effects: Vec<_> = group
+                .changes
+                .iter()
+                .map(|change| (change.kind, change.target))
+                .collect();
             for change in &mut group.changes {
+                let equals = effects
+                    .iter()
+                    .filter(|effect| **effect == (change.kind, change.target));
                 let is_shown = match change.kind {
+                    // A roster does not show which of several equal additions the node holds.
+                    _ if !change.is_removal() && equals.count() > 1 => false,
                     ChangeKind::Invitation => view.roster.contains_key(&change.target),
                     ChangeKind::Appointment => view.roster.get(&change.target) == Some(&true),
                     ChangeKind::Demotion | ChangeKind::Lifting => false,
@@ -192,6 +211,7 @@ impl Model {
     pub(super) fn is_device_revoked(&self, device_id: DeviceId) -> bool {
         self.revocations.iter().any(|revocation| {
             revocation.target == device_id
+                && !revocation.is_overruled
                 && !self.is_device_named(revocation.actor.device_id)
                 && revocation.holders.iter().any(|&node| self.is_live(node))
         })

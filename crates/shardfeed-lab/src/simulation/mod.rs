@@ -5,6 +5,7 @@
 
 mod command;
 mod convergence;
+mod durability;
 mod faults;
 mod generator;
 mod limits;
@@ -13,6 +14,7 @@ pub mod misbehaviour;
 mod model;
 mod nodes;
 mod operations;
+mod prefix;
 mod safety;
 mod script;
 
@@ -42,7 +44,7 @@ pub enum Check {
     Withdrawal,
     /// P1: another node holds what is marked `stored_elsewhere`, and can deliver it.
     StoredElsewhere,
-    /// P2: entries are intact, without a gap, and from one branch.
+    /// P2: entries are intact and a prefix of one branch, and every subscriber flags a fork.
     Integrity,
     /// P3: no outsider, excluded user or revoked device gets a group's entries.
     Secrecy,

@@ -1,15 +1,17 @@
 //! What the simulated users did and what their nodes showed. Checks compare nodes with it.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
 use shardfeed_core::tree::RecoveryPhrase;
-use shardfeed_core::{DeviceId, Hash, UserId};
+use shardfeed_core::{DeviceId, Hash, LogId, UserId};
 use shardfeed_node::app::feed::PublishedEntry;
 use shardfeed_node::app::groups::GroupState;
 use shardfeed_node::testing::NodeIndex;
 
 use super::Feed;
 use super::membership::{GroupModel, Revocation};
+use super::prefix::{ForkView, Rollback};
 use super::script::{GroupIndex, NodeId, UserIndex};
 
 #[derive(Default)]
@@ -24,10 +26,11 @@ pub(super) struct Model {
     pub(super) entry_indexes: BTreeMap<Hash, EntryIndex>,
     /// The wiped relays whose new key their users have not accepted yet.
     pub(super) reinstalled_relays: BTreeSet<NodeId>,
-    /// Whether a node has altered messages, and may so have confirmed what it did not store.
-    pub(super) has_liar: bool,
-    /// Whether a node has had a storage budget.
-    pub(super) has_evictions: bool,
+    /// The devices that claimed the primary role with the recovery phrase, in that order.
+    pub(super) primary_claims: Vec<DeviceId>,
+    /// The largest lead of a wall clock that was too small for a node to correct.
+    pub(super) uncorrected_clock_lead: Duration,
+    pub(super) rollbacks: Vec<Rollback>,
 }
 
 pub(super) type EntryIndex = usize;
@@ -51,8 +54,6 @@ pub(super) struct NodeModel {
     /// Whether the link may never be made or may be void, so that nothing is expected of the node.
     pub(super) is_doubtful: bool,
     pub(super) is_impaired: bool,
-    /// Whether it has sent other messages than it believes, so that its own marks may be wrong.
-    pub(super) has_misbehaved: bool,
     pub(super) has_lost_data: bool,
     pub(super) view: NodeView,
 }
@@ -61,6 +62,9 @@ pub(super) struct NodeModel {
 #[derive(Default)]
 pub(super) struct NodeView {
     pub(super) shown: BTreeSet<EntryIndex>,
+    /// The node's own entries that it marks as stored elsewhere.
+    pub(super) marked_stored: BTreeSet<EntryIndex>,
+    pub(super) forks: BTreeMap<LogId, ForkView>,
     /// The groups in the node's list.
     pub(super) groups: BTreeMap<GroupIndex, GroupView>,
     pub(super) revoked_devices: BTreeSet<DeviceId>,
@@ -85,8 +89,6 @@ pub(super) struct UserModel {
     pub(super) phrase: Option<RecoveryPhrase>,
     /// The purposes chosen of each followed user; none is all of them.
     pub(super) follows: BTreeMap<UserIndex, Vec<String>>,
-    /// Whether one of the user's devices was rolled back without noticing.
-    pub(super) may_fork: bool,
 }
 
 pub(super) struct EntryModel {
@@ -94,15 +96,19 @@ pub(super) struct EntryModel {
     pub(super) author: Actor,
     pub(super) feed: Feed,
     pub(super) content: serde_json::Value,
-    /// What the author showed of the same group or log when it wrote the entry.
+    /// The entry that precedes it in its log.
+    pub(super) parent: Option<EntryIndex>,
+    /// What the author showed of the same feed when it wrote the entry.
     pub(super) causal_past: Vec<EntryIndex>,
     /// Who deleted or hid it.
     pub(super) deleter: Option<Actor>,
     /// Users and devices whose removal the author knew of.
     pub(super) hidden_from_users: BTreeSet<UserIndex>,
     pub(super) hidden_from_devices: BTreeSet<DeviceId>,
-    /// Whether every other node knew of its author's exclusion before it was written.
-    pub(super) is_void: bool,
+    /// Set if every other node knew of its author's removal before it was written.
+    pub(super) void_message: Option<VoidMessage>,
+    /// The devices that showed it when they left its group.
+    pub(super) leavers: Vec<Actor>,
     /// Whether every revocation of its device was made by a node that showed it.
     pub(super) is_within_cutoff: bool,
     /// Who kept it although it is late.
@@ -110,6 +116,23 @@ pub(super) struct EntryModel {
     /// The other nodes whose store held it by the time that its author marked it so.
     pub(super) stored_on: BTreeSet<NodeId>,
     pub(super) is_marked_stored: bool,
+    /// Whether an end of one of its author's links misbehaved while it was unconfirmed.
+    pub(super) may_have_false_receipt: bool,
+    /// Whether a subscriber with a budget could confirm and evict it between two checks.
+    pub(super) may_be_evicted: bool,
+    /// Whether a node that stored it lost its disk.
+    pub(super) has_lost_copy: bool,
+}
+
+/// A message whose author every other node knew to be removed.
+#[derive(Clone, Default)]
+pub(super) struct VoidMessage {
+    /// The nodes that knew it or were yet to be invited, and have lost no data since.
+    pub(super) informed_nodes: BTreeSet<NodeId>,
+    /// One of them that has shown the message.
+    pub(super) informed_reader: Option<NodeId>,
+    /// Whether a new or restored device of another user has shown it.
+    pub(super) has_uninformed_reader: bool,
 }
 
 impl EntryModel {
@@ -150,11 +173,51 @@ impl Model {
 
     /// Whether `node` replicates the public log `purpose` of `author`.
     pub(super) fn is_following(&self, node: NodeId, author: UserIndex, purpose: &String) -> bool {
+        let purposes = self.users[&self.nodes[&node].user].follows.get(&author);
+        self.is_following_all(node, author)
+            || purposes.is_some_and(|purposes| purposes.contains(purpose))
+    }
+
+    /// Whether `node` replicates every public log of `author`.
+    pub(super) fn is_following_all(&self, node: NodeId, author: UserIndex) -> bool {
         let NodeModel { user, is_relay, .. } = self.nodes[&node];
         let purposes = self.users[&user].follows.get(&author);
-        is_relay
-            || user == author
-            || purposes.is_some_and(|purposes| purposes.is_empty() || purposes.contains(purpose))
+        is_relay || user == author || purposes.is_some_and(Vec::is_empty)
+    }
+
+    pub(super) fn are_neighbours(&self, left: NodeId, right: NodeId) -> bool {
+        self.edges.contains(&(left, right)) || self.edges.contains(&(right, left))
+    }
+
+    /// Returns `None` unless every device of another user that lists `group` knows that `author`
+    /// was removed from it.
+    pub(super) fn describe_void_message(
+        &self,
+        group: GroupIndex,
+        author: UserIndex,
+    ) -> Option<VoidMessage> {
+        let (model, mut void) = (&self.groups[&group], VoidMessage::default());
+        for (&node, state) in self.nodes.iter().filter(|(_, state)| state.user != author) {
+            let is_invited =
+                state.user == model.founder || model.invite_codes.contains_key(&state.user);
+            match state.view.groups.get(&group) {
+                Some(view) if !view.former_members.contains(&author) => return None,
+                None if is_invited => {}
+                _ => drop(void.informed_nodes.insert(node)),
+            }
+        }
+        model.has_removal(author).then_some(void)
+    }
+
+    /// Notes that `node` has started to show an entry.
+    pub(super) fn record_reader(&mut self, node: NodeId, index: EntryIndex) {
+        let entry = &mut self.entries[index];
+        match &mut entry.void_message {
+            _ if entry.author.user == self.nodes[&node].user => {}
+            Some(void) if void.informed_nodes.contains(&node) => void.informed_reader = Some(node),
+            Some(void) => void.has_uninformed_reader = true,
+            None => {}
+        }
     }
 
     /// Forgets what `node` showed, except the entries in `retained`.
@@ -167,22 +230,11 @@ impl Model {
         };
         let device_id = state.get_device_id();
         self.doubt_links(|linker| linker == device_id);
-        for entry in &mut self.entries {
-            entry.is_void = false;
+        let entries = self.entries.iter_mut();
+        for void in entries.filter_map(|entry| entry.void_message.as_mut()) {
+            void.informed_nodes.remove(&node);
         }
         self.remove_holder(node);
-    }
-
-    /// Records that a new device of `user` knows of no exclusion, so it may accept what others wrote
-    /// after theirs.
-    pub(super) fn add_uninformed_device(&mut self, user: UserIndex) {
-        for entry in &mut self.entries {
-            if let Feed::Group(group) = entry.feed {
-                let group = &self.groups[&group];
-                let is_invited = user == group.founder || group.invite_codes.contains_key(&user);
-                entry.is_void &= entry.author.user == user || !is_invited;
-            }
-        }
     }
 
     /// Expects nothing more of the devices whose link is made or not made by a selected device.

@@ -58,7 +58,6 @@ impl Simulation<'_> {
             user_id: (self.network).call(self.get_index(node), |app| Ok(app.get_user_id()))?,
             phrase,
             follows: Default::default(),
-            may_fork: false,
         };
         self.model.users.insert(self.model.nodes[&node].user, user);
         Ok(())
@@ -126,12 +125,10 @@ impl Simulation<'_> {
             linker: None,
             is_doubtful: false,
             is_impaired: false,
-            has_misbehaved: false,
             has_lost_data: false,
             view: NodeView::default(),
         };
         self.model.nodes.insert(node, state);
-        self.model.add_uninformed_device(user);
         Ok(())
     }
 

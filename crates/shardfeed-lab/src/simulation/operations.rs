@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use anyhow::{Context, Result};
 use serde_json::json;
-use shardfeed_node::app::feed::{Audience, NewEntry, PageRequest};
+use shardfeed_node::app::feed::{Audience, NewEntry, PageRequest, PublishedEntry};
 use shardfeed_node::app::groups::NewGroup;
 use shardfeed_node::app::identity::LateKind;
 use shardfeed_node::{App, ErrorKind};
@@ -50,7 +50,9 @@ impl Simulation<'_> {
                 self.change_roster(node, group, ChangeKind::Lifting, user)
             }
             Operation::Hide { group, age } => self.hide_message(node, group, age),
-            Operation::KeepLateEntries => self.keep_late_entries(node),
+            Operation::KeepLateEntries => {
+                self.keep_late_entries(node, &[LateKind::Entry, LateKind::Deletion])
+            }
             Operation::Leave { group } => {
                 self.change_roster(node, group, ChangeKind::Departure, own_user)
             }
@@ -209,7 +211,10 @@ impl Simulation<'_> {
             && self.model.is_live(node)
         {
             self.doubt_pending_links(user);
-            self.try_call(node, |app| app.claim_primary(&phrase))?;
+            if (self.try_call(node, |app| app.claim_primary(&phrase))?).is_some() {
+                let device_id = self.model.nodes[&node].get_device_id();
+                self.model.primary_claims.push(device_id);
+            }
         }
         Ok(())
     }
@@ -228,7 +233,14 @@ impl Simulation<'_> {
         };
         let entry_id = self.model.entries[index].receipt.entry_id;
         let result = self.try_call(node, |app| app.delete_entry(entry_id))?;
-        self.model.entries[index].deleter = result.map(|()| actor);
+        // A deletion names a sequence, so it also erases that entry on another branch of the log.
+        let get_address = |entry: &EntryModel| (entry.receipt.log_id, entry.receipt.sequence);
+        let address = get_address(&self.model.entries[index]);
+        for entry in &mut self.model.entries {
+            if result.is_some() && get_address(entry) == address {
+                entry.deleter = Some(actor);
+            }
+        }
         Ok(())
     }
 
@@ -246,10 +258,10 @@ impl Simulation<'_> {
         Ok(())
     }
 
-    fn keep_late_entries(&mut self, node: NodeId) -> Result<()> {
+    pub(super) fn keep_late_entries(&mut self, node: NodeId, kinds: &[LateKind]) -> Result<()> {
         let entry_ids = self.try_call(node, |app| {
             let mut late = app.list_late_entries(&PageRequest::default())?.entries;
-            late.retain(|item| matches!(item.kind, LateKind::Entry | LateKind::Deletion));
+            late.retain(|item| kinds.contains(&item.kind));
             let entry_ids: Vec<_> = late.iter().map(|item| item.entry.entry_id).collect();
             if !entry_ids.is_empty() {
                 app.keep_late_entries(&entry_ids)?;
@@ -274,7 +286,7 @@ impl Simulation<'_> {
     ) -> Result<std::ops::Range<EntryIndex>> {
         let (first_index, state) = (self.model.entries.len(), &self.model.nodes[&node]);
         let author = self.model.get_actor(node);
-        let (mut hidden_from_users, mut is_void) = (BTreeSet::new(), false);
+        let (mut hidden_from_users, mut void_message) = (BTreeSet::new(), None);
         let audience = match &feed {
             Feed::Public(purpose) => Audience::Public(purpose.clone()),
             &Feed::Group(group) => {
@@ -282,9 +294,7 @@ impl Simulation<'_> {
                     return Ok(first_index..first_index);
                 };
                 hidden_from_users.clone_from(&view.former_members);
-                let others = (self.model.nodes.values()).filter(|other| other.user != author.user);
-                let mut views = others.filter_map(|other| other.view.groups.get(&group));
-                is_void = views.all(|view| view.former_members.contains(&author.user));
+                void_message = self.model.describe_void_message(group, author.user);
                 Audience::Group(self.model.groups[&group].group_id)
             }
         };
@@ -302,25 +312,45 @@ impl Simulation<'_> {
         let receipts = self.try_call(node, |app| app.publish_entries(&entries))?;
         for (receipt, content) in receipts.into_iter().flatten().zip(contents) {
             let index = self.model.entries.len();
+            let parent = self.find_parent(node, &receipt)?;
             self.model.entry_indexes.insert(receipt.entry_id, index);
             self.model.entries.push(EntryModel {
                 receipt,
                 author,
                 feed: feed.clone(),
                 content,
+                parent,
                 causal_past: causal_past.clone(),
                 deleter: None,
                 keeper: None,
                 hidden_from_users: hidden_from_users.clone(),
                 hidden_from_devices: hidden_from_devices.clone(),
-                is_void,
+                void_message: void_message.clone(),
+                leavers: Vec::new(),
                 is_within_cutoff: self.model.is_live(node),
                 stored_on: BTreeSet::new(),
                 is_marked_stored: false,
+                may_have_false_receipt: false,
+                may_be_evicted: false,
+                has_lost_copy: false,
             });
             self.model.get_node_mut(node).view.shown.insert(index);
             causal_past.push(index);
         }
+        self.record_receipt_faults();
         Ok(first_index..self.model.entries.len())
+    }
+
+    /// Returns the newest entry of the same log that the author `node` stores. After a rollback
+    /// that is not the newest that it wrote.
+    fn find_parent(&mut self, node: NodeId, child: &PublishedEntry) -> Result<Option<EntryIndex>> {
+        for index in (0..self.model.entries.len()).rev() {
+            if self.model.entries[index].receipt.log_id == child.log_id
+                && (!self.model.may_be_on_branch(index) || self.is_entry_stored(node, index)?)
+            {
+                return Ok(Some(index));
+            }
+        }
+        Ok(None)
     }
 }

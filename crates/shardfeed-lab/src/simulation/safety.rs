@@ -6,9 +6,7 @@ use anyhow::Result;
 use shardfeed_core::replica::Replica;
 use shardfeed_core::{LogId, Topic};
 use shardfeed_node::App;
-use shardfeed_node::app::feed::{
-    EntryQuery, MAX_PAGE_LIMIT, PageRequest, TimelineEntry, TimelineQuery,
-};
+use shardfeed_node::app::feed::{EntryQuery, MAX_PAGE_LIMIT, TimelineEntry, TimelineQuery};
 use shardfeed_node::app::groups::{GroupState, MemberRole};
 use shardfeed_node::app::identity::DeviceState;
 
@@ -43,6 +41,7 @@ impl Simulation<'_> {
         self.check_devices(node)?;
         self.check_rosters(node)?;
         self.model.add_holder(node);
+        self.check_forks(node)?;
         self.check_entries(node)?;
         self.check_timelines(node)?;
         self.record_stored_entries(node)?;
@@ -130,27 +129,26 @@ impl Simulation<'_> {
         Ok(())
     }
 
-    fn check_entries(&mut self, node: NodeId) -> Result<()> {
+    /// Returns each listed entry and whether it is an excerpt, after checking that it is intact.
+    fn read_entries(
+        &mut self,
+        node: NodeId,
+        include_excerpts: bool,
+    ) -> Result<BTreeMap<EntryIndex, bool>> {
+        let query = EntryQuery {
+            include_excerpts,
+            ..EntryQuery::default()
+        };
         let mut entries = Vec::new();
-        let forks = self.network.call(self.get_index(node), |app| {
+        self.network.call(self.get_index(node), |app| {
             read_pages(MAX_PAGE_LIMIT, |page| {
-                let list = app.list_entries(&EntryQuery::default(), page)?;
+                let list = app.list_entries(&query, page)?;
                 entries.extend(list.entries);
                 Ok(list.next)
-            })?;
-            app.list_forks(&PageRequest::default())
+            })
         })?;
-        for fork in forks.forks {
-            let author = self.model.find_user(fork.author);
-            require!(
-                self,
-                Integrity,
-                author.is_some_and(|author| self.model.users[&author].may_fork),
-                "node {node} reports {fork:?} of an author that did not fork"
-            );
-        }
         entries.retain(|entry| entry.purpose.as_deref() != Some(FLOOD_PURPOSE));
-        let (mut shown, mut logs) = (BTreeSet::new(), BTreeMap::<LogId, Vec<_>>::new());
+        let mut listed = BTreeMap::new();
         for entry in entries {
             let index = self.model.entry_indexes.get(&entry.entry_id).copied();
             let is_intact = index.is_some_and(|index| {
@@ -159,7 +157,7 @@ impl Simulation<'_> {
                     && entry.log_id == expected.receipt.log_id
                     && entry.sequence == expected.receipt.sequence
                     && entry.parse_content() == expected.content
-                    && shown.insert(index)
+                    && listed.insert(index, entry.is_excerpt).is_none()
             });
             require!(
                 self,
@@ -167,53 +165,35 @@ impl Simulation<'_> {
                 is_intact,
                 "node {node} shows {entry:?} twice, altered or without its acknowledgement"
             );
-            logs.entry(entry.log_id).or_default().extend(index);
+        }
+        Ok(listed)
+    }
+
+    fn check_entries(&mut self, node: NodeId) -> Result<()> {
+        let mut listed = self.read_entries(node, true)?;
+        for &index in listed.keys() {
+            if !self.model.nodes[&node].view.shown.contains(&index) {
+                self.check_audience(node, &self.model.entries[index])?;
+                self.model.record_reader(node, index);
+            }
+        }
+        if listed.values().any(|&is_excerpt| is_excerpt) {
+            listed = self.read_entries(node, false)?;
+        }
+        let shown: BTreeSet<_> = listed.into_keys().collect();
+        let mut logs = BTreeMap::<LogId, Vec<_>>::new();
+        for &index in &shown {
+            let log_id = self.model.entries[index].receipt.log_id;
+            logs.entry(log_id).or_default().push(index);
         }
         for log in logs.into_values() {
             self.check_chain(node, log)?;
         }
-        let previous = &self.model.nodes[&node].view.shown;
-        for &index in shown.difference(previous) {
-            self.check_audience(node, &self.model.entries[index])?;
-        }
+        let previous = std::mem::take(&mut self.model.get_node_mut(node).view.shown);
         for &index in previous.difference(&shown) {
-            let entry = &self.model.entries[index];
-            let has_left = matches!(entry.feed, Feed::Group(group) if self.model.groups[&group]
-                .has_change(self.model.nodes[&node].user, ChangeKind::Departure));
-            let is_evictable =
-                self.has_budget(node) && entry.author.user != self.model.nodes[&node].user;
-            require!(
-                self,
-                Withdrawal,
-                is_evictable
-                    || entry.is_deleted()
-                    || has_left
-                    || self.model.users[&entry.author.user].may_fork,
-                "node {node} no longer shows {entry}"
-            );
+            self.check_withdrawal(node, index)?;
         }
         self.model.get_node_mut(node).view.shown = shown;
-        Ok(())
-    }
-
-    /// Checks that each shown entry of one log is the successor that its author wrote.
-    fn check_chain(&self, node: NodeId, mut log: Vec<EntryIndex>) -> Result<()> {
-        let entries = &self.model.entries;
-        log.sort_by_key(|&index| entries[index].receipt.sequence);
-        for pair in log.windows(2) {
-            let (earlier, later) = (&entries[pair[0]], &entries[pair[1]]);
-            let ancestors = later.causal_past.iter().copied().filter(|&index| {
-                entries[index].receipt.log_id == later.receipt.log_id
-                    && (index == pair[0] || !entries[index].is_deleted())
-            });
-            let parent = ancestors.max_by_key(|&index| entries[index].receipt.sequence);
-            require!(
-                self,
-                Integrity,
-                parent == Some(pair[0]) || (earlier.is_deleted() && parent < Some(pair[0])),
-                "node {node} shows {later} directly after {earlier}, which is not its predecessor"
-            );
-        }
         Ok(())
     }
 
@@ -243,15 +223,6 @@ impl Simulation<'_> {
             !is_barred,
             "node {node} shows {entry}, whose author knew that it was removed or is a mirror"
         );
-        require!(
-            self,
-            Removal,
-            !(entry.is_void
-                && self.model.is_steady(group, node)
-                && self.model.groups[&group].has_change(entry.author.user, ChangeKind::Exclusion)
-                && self.model.is_securely_removed(group, entry.author.user)),
-            "node {node} shows {entry}, which was written after all members knew of its exclusion"
-        );
         Ok(())
     }
 
@@ -261,6 +232,7 @@ impl Simulation<'_> {
             author: Some(user_id),
             ..TimelineQuery::default()
         };
+        self.model.get_node_mut(node).view.marked_stored.clear();
         self.read_timeline(node, &own_posts)?;
         let groups = self.model.nodes[&node].view.groups.keys().copied();
         for group in groups.collect::<Vec<_>>() {
@@ -290,56 +262,15 @@ impl Simulation<'_> {
             let index = self.model.entry_indexes[&item.entry.entry_id];
             indexes.push(index);
             let entry = &self.model.entries[index];
-            if !item.stored_elsewhere
-                || entry.is_marked_stored
-                || entry.author != self.model.get_actor(node)
-            {
-                continue;
+            if item.stored_elsewhere && entry.author == self.model.get_actor(node) {
+                if !entry.is_marked_stored {
+                    self.check_new_mark(index)?;
+                }
+                let view = &mut self.model.get_node_mut(node).view;
+                view.marked_stored.insert(index);
             }
-            for other in self.list_nodes_with_engine() {
-                self.record_stored_entries(other)?;
-            }
-            let entry = &self.model.entries[index];
-            require!(
-                self,
-                StoredElsewhere,
-                !entry.stored_on.is_empty()
-                    || self.model.has_liar
-                    || self.model.nodes[&node].has_misbehaved
-                    || self.model.users[&entry.author.user].may_fork,
-                "node {node} marks {entry} as stored elsewhere, and no other node has stored it"
-            );
-            self.model.entries[index].is_marked_stored = true;
         }
         Ok(indexes)
-    }
-
-    /// Notes the entries of other nodes, not yet marked as stored, that `node` stores.
-    fn record_stored_entries(&mut self, node: NodeId) -> Result<()> {
-        let has_budget = self.has_budget(node);
-        let store = self.network.get_store(self.model.nodes[&node].index);
-        for entry in &mut self.model.entries {
-            if entry.is_marked_stored
-                || entry.author.node == node
-                || entry.stored_on.contains(&node)
-            {
-                continue;
-            }
-            let topic = match entry.feed {
-                Feed::Public(_) => Topic::User(self.model.users[&entry.author.user].user_id),
-                Feed::Group(group) => Topic::Group(self.model.groups[&group].group_id),
-            };
-            let hash =
-                store.get_head_hash(&topic, &entry.receipt.log_id, entry.receipt.sequence)?;
-            // A node with a budget may evict an entry between two checks.
-            let is_evicted = has_budget
-                && (store.get_log(&topic, &entry.receipt.log_id)?)
-                    .is_some_and(|log| log.head.sequence >= entry.receipt.sequence);
-            if hash.is_some() || is_evicted {
-                entry.stored_on.insert(node);
-            }
-        }
-        Ok(())
     }
 
     /// Checks that `chat` is causal, and agrees with every order that a node has shown.

@@ -3,6 +3,7 @@
 //! A step that names a missing or stopped node does nothing, so any subset of a script is a script.
 
 use anyhow::Result;
+use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
 
 use super::FaultKind;
@@ -153,18 +154,22 @@ impl Script {
     }
 
     /// Removes steps while `is_failing` holds, until no single step can be removed.
-    pub fn minimize(mut self, is_failing: impl Fn(&Self) -> bool) -> Self {
+    pub fn minimize(mut self, is_failing: impl Fn(&Self) -> bool + Sync) -> Self {
         let mut chunk_length = self.steps.len().div_ceil(4).max(1);
         loop {
             let (previous_length, mut end) = (self.steps.len(), self.steps.len());
+            let try_removal = |script: &Self, start: usize, end: usize| {
+                let mut candidate = script.clone();
+                candidate.steps.drain(start..end.min(start + chunk_length));
+                is_failing(&candidate).then_some((candidate, start))
+            };
             while end > 0 {
-                let start = end.saturating_sub(chunk_length);
-                let mut candidate = self.clone();
-                candidate.steps.drain(start..end);
-                if is_failing(&candidate) {
-                    self = candidate;
+                let starts = (0..end).step_by(chunk_length).rev();
+                let starts: Vec<_> = starts.take(rayon::current_num_threads()).collect();
+                match (starts.par_iter()).find_map_first(|&start| try_removal(&self, start, end)) {
+                    Some(shorter) => (self, end) = shorter,
+                    None => end = starts[starts.len() - 1],
                 }
-                end = start;
             }
             if chunk_length == 1 && self.steps.len() == previous_length {
                 return self;
