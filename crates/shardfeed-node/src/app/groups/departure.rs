@@ -65,18 +65,22 @@ impl App {
     }
 
     pub(super) fn leave_single_group(&mut self, group_id: GroupId) -> Result<()> {
-        let state = self.get_record(group_id)?.state;
+        if self.get_record(group_id)?.state != GroupState::Left {
+            self.mark_departure_pending(group_id)?;
+        }
+        self.share_group(group_id)?;
+        self.review_group(group_id)
+    }
+
+    /// Makes this device append the departure, unless a member answers with its notice.
+    pub(super) fn mark_departure_pending(&mut self, group_id: GroupId) -> Result<()> {
         let author = self.get_own_author(group_id)?;
         self.update_record(group_id, |record| {
             record.state = GroupState::Left;
-            if state != GroupState::Left {
-                record.remover = Some(author);
-                record.removal_check_count = 0;
-                record.is_checking_removal = true;
-            }
-        })?;
-        self.share_group(group_id)?;
-        self.review_group(group_id)
+            record.remover = Some(author);
+            record.removal_check_count = 0;
+            record.is_checking_removal = true;
+        })
     }
 
     /// Whether the user left on this device and no held operation ends the membership.

@@ -408,6 +408,10 @@ impl App {
             (record.remover, record.is_checking_removal) = (None, false);
             record.has_synced = false;
         })?;
+        // The departure may have been pending in the part of this store that was lost.
+        if state == GroupState::Left && self.is_rolled_back() {
+            self.mark_departure_pending(group_id)?;
+        }
         self.review_group(group_id)?;
         Ok(true)
     }

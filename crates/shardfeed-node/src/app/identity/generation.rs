@@ -40,6 +40,11 @@ impl App {
         self.save_identity()
     }
 
+    /// Whether the store was found to be restored or rolled back since the node started.
+    pub(crate) fn is_rolled_back(&self) -> bool {
+        self.identity.is_rolled_back
+    }
+
     /// Remembers the logs of `topic` that this device wrote, before they are deleted. Peers keep
     /// them, so writing one again from its start would fork it.
     pub(crate) fn mark_own_logs_deleted(&mut self, topic: &Topic) -> Result<()> {

@@ -118,3 +118,18 @@ fn unsent_exclusion_is_delivered_after_leaving_on_another_device() {
     fixture.end_partition();
     fixture.assert_agreement(&[member]);
 }
+
+#[test]
+fn departure_is_appended_although_a_rollback_lost_it() {
+    let mut fixture = Fixture::new(7);
+    let phone = fixture.add_member(RIGHT_RELAY);
+    let laptop = fixture.link_device(phone, RIGHT_RELAY);
+    fixture.start_partition();
+    let snapshot = fixture.network.get_store(phone).copy_to_memory().unwrap();
+    fixture.call(phone, App::leave_group);
+    fixture.wait_for_state(laptop, GroupState::Left);
+    fixture.network.stop_node(phone);
+    fixture.network.start_node(phone, snapshot).unwrap();
+    fixture.end_partition();
+    fixture.assert_agreement(&[FOUNDER]);
+}
