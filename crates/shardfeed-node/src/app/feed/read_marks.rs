@@ -14,6 +14,8 @@ use crate::app::Action;
 use crate::{App, Event, Result};
 
 const NAMESPACE: &str = "volatile/read marks";
+/// Has the groups whose stored marks are all in the own-devices group.
+const SHARED_NAMESPACE: &str = "volatile/shared read marks";
 /// Starts an entry of the own-devices group that holds marks. Settings start with their version.
 const ENTRY_TAG: u8 = u8::MAX;
 const MAX_MARKS_PER_ENTRY: usize = 4096;
@@ -59,8 +61,18 @@ impl App {
             let sequence = self.store.find_sequence_through(log, through)?;
             marks.push((compute_prefix(log), sequence));
         }
-        let advanced = self.merge_read_marks(group_id, marks)?;
-        self.append_read_marks(group_id, &advanced)
+        let mut unshared = self.merge_read_marks(group_id, marks)?;
+        if !self.shares_read_state() {
+            self.store.delete_value(SHARED_NAMESPACE, &group_id.0)?;
+        } else if self
+            .store
+            .get_value::<()>(SHARED_NAMESPACE, &group_id.0)?
+            .is_none()
+        {
+            self.store.put_value(SHARED_NAMESPACE, &group_id.0, &())?;
+            unshared = Vec::from_iter(self.load_read_marks(group_id)?.0);
+        }
+        self.append_read_marks(group_id, &unshared)
     }
 
     /// Publishes the marks of every group, for a device that was just linked.

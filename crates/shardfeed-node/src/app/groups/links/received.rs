@@ -311,3 +311,36 @@ impl App {
         self.send_notice(request.user_id, envelope)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn request_of_release_0_2_is_kept() {
+        let mut store =
+            Store::open_in_memory(&mut shardfeed_core::SeededRng::from_system()).unwrap();
+        let (group_id, user_id) = (GroupId([1; 32]), UserId([2; 32]));
+        let legacy = (user_id, 3_u64, 4_u32, true);
+        store
+            .put_value(
+                LEGACY_NAMESPACE,
+                [group_id.0, user_id.0].as_flattened(),
+                &legacy,
+            )
+            .unwrap();
+        migrate_requests(&mut store).unwrap();
+        let request = ReceivedRequest::load(&store, group_id, user_id)
+            .unwrap()
+            .unwrap();
+        assert_eq!(
+            (
+                request.user_id,
+                request.nonce,
+                request.admission,
+                request.is_refused
+            ),
+            legacy
+        );
+    }
+}

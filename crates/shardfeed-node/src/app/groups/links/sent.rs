@@ -241,3 +241,25 @@ impl App {
         self.groups.sent_requests.insert(&mut self.store, request)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn request_of_release_0_2_is_kept_and_sent_again() {
+        let mut store =
+            Store::open_in_memory(&mut shardfeed_core::SeededRng::from_system()).unwrap();
+        let (group_id, issuer) = (GroupId([1; 32]), UserId([2; 32]));
+        let legacy = ((group_id, issuer, [3_u8; 16], "Tea"), true, 4_u64);
+        store
+            .put_value(LEGACY_NAMESPACE, &group_id.0, &legacy)
+            .unwrap();
+        for _ in 0..2 {
+            let requests = SentRequests::load(&mut store).unwrap();
+            assert_eq!(requests.get_view(group_id).unwrap().name, "Tea");
+            assert_eq!(requests.get_creation_time(group_id), Some(4));
+            assert!(requests.needs_root(issuer));
+        }
+    }
+}
