@@ -68,11 +68,11 @@ export class ShapedProxy {
     source.on("data", (bytes) => {
       freeAt = Math.max(freeAt, performance.now()) + (bytes.length * 1000) / this.bytesPerSecond;
       queue.push(Buffer.from(bytes));
-      runWhenFree(() => destination.write(queue.shift() ?? ""));
+      runWhenFree(() => queue.length > 0 && destination.write(queue.shift() ?? ""));
     });
     source.on("close", () => {
       this.#sockets.delete(source);
-      runWhenFree(() => destination.end());
+      runWhenFree(() => destination.end(Buffer.concat(queue.splice(0))));
     });
   }
 }

@@ -200,15 +200,17 @@ test("a reader at the top stays with the newest post through a catch-up", async 
   await expect(page.locator("main")).toHaveJSProperty("scrollTop", 0);
 });
 
-test("a like fetches only the posts around it, however many are loaded", async ({ cluster }) => {
-  const postCount = Number(process.env.POST_COUNT ?? 300);
+test("a like fetches only the posts around it, however far the reader has scrolled", async ({
+  cluster,
+}) => {
+  const postCount = Number(process.env.POST_COUNT ?? 500);
   const node = await cluster.startMember("Mei");
   const texts = createTexts("Post", postCount);
   while (texts.length > 0) await node.publishTexts({ purpose: "posts" }, texts.splice(0, 1000));
   const page = await cluster.openApp(node);
   await expect(async () => {
     await page.locator("main").evaluate((main) => main.scrollTo(0, main.scrollHeight));
-    await expect(page.locator("article")).toHaveCount(postCount, { timeout: 50 });
+    await expect(page.locator(".text").last()).toHaveText("Post 0.", { timeout: 50 });
   }).toPass({ intervals: [20] });
   /** @type {number[]} */
   const limits = [];
@@ -228,12 +230,17 @@ test("a like fetches only the posts around it, however many are loaded", async (
   });
   console.log(`a like among ${postCount} posts took ${Math.round(durationMs)} ms`);
   expect(Math.max(...limits)).toBe(30);
+  expect(await page.locator("article").count()).toBeLessThan(400);
 
-  const [distant] = (await node.callApi("GET", "/v1/timeline?limit=100")).entries.slice(-1);
+  const [distant] = (
+    await node.callApi("GET", "/v1/timeline?order=oldest&limit=200")
+  ).entries.slice(-1);
   await node.publishEntry("likes", { target: distant.entry_id });
   const post = page.locator(`[data-key="${distant.entry_id}"]`);
   await post.scrollIntoViewIfNeeded();
   await expect(post.locator("[aria-pressed=true]")).toBeVisible();
+  await clickButton(page, "↑ Newest");
+  await expect(page.getByText(`Post ${postCount - 1}.`)).toBeInViewport();
 });
 
 test("a direct reply opens on the screen below a long post", async ({ cluster }) => {

@@ -7,6 +7,8 @@ import { useQuery } from "../session.js";
 import { html, useEffect, useMemo, useRef, useState } from "../ui.js";
 
 const PAGE_SIZE = 30;
+/** Entries farther than this from the last reload are dropped, which bounds the cost of a render. */
+const MAX_KEPT_DISTANCE = 350;
 
 /**
  * The loaded part of a list, first item first.
@@ -76,11 +78,21 @@ class TimelineRange {
   reload(selectCenter) {
     const reload = this.#lastReload.then(async () => {
       this.centerId = await this.#fetchAround(selectCenter());
+      this.#dropDistantEntries();
       if (!this.hasNewer && this.findIndex(this.centerId) >= PAGE_SIZE)
         await this.#fetchAround(this.entries?.[0].entry_id ?? null);
     });
     this.#lastReload = reload.catch(() => {});
     return reload;
+  }
+
+  #dropDistantEntries() {
+    const { entries = [] } = this;
+    const index = this.findIndex(this.centerId);
+    const [start, end] = [Math.max(index - MAX_KEPT_DISTANCE, 0), index + MAX_KEPT_DISTANCE];
+    this.hasNewer ||= start > 0;
+    this.hasOlder ||= end < entries.length;
+    this.entries = entries.slice(start, end);
   }
 
   /**

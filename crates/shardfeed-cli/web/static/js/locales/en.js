@@ -306,6 +306,7 @@ export default {
   newChat: "New chat",
   newGroup: "New group",
   newPosts: "Show new posts",
+  newestPosts: "↑ Newest",
   noMessages: "No messages yet",
   notification_follow: "started following you",
   notification_like: "liked your post",

@@ -271,6 +271,7 @@ const messages = {
   newChat: "发起聊天",
   newGroup: "新建群聊",
   newPosts: "查看新动态",
+  newestPosts: "↑ 回到最新",
   noMessages: "还没有消息",
   notification_follow: "关注了你",
   notification_like: "赞了你的动态",

@@ -45,18 +45,19 @@ export function TimelineView() {
   const posts = useTimeline({});
   const keeper = useMemo(getScrollKeeper, []);
   const [isScrolled, setScrolled] = useState(keeper.position !== "top");
-  /** The newest post when the user was last at the top. */
-  const seen = getViewState("seen", { entryId: "" });
-  const newestId = posts.items?.[0]?.entry_id ?? "";
-  if (keeper.position === "top" || keeper.listVisibleKeys().has(newestId)) seen.entryId = newestId;
+  /** The time of the newest post when the user was last at the top. */
+  const seen = getViewState("seen", { clock: 0 });
+  const { entry_id: entryId = "", logical_clock: clock = 0 } = posts.items?.[0] ?? {};
+  if (keeper.position === "top" || keeper.listVisibleKeys().has(entryId)) seen.clock = clock;
+  const hasNewPosts = clock > seen.clock;
   const showNewest = () => {
     if (posts.loadPrevious) posts.moveTo(null);
     keeper.scrollTo("top");
   };
   const footer =
     isScrolled &&
-    (seen.entryId !== newestId || posts.loadPrevious) &&
-    renderButton(translate("newPosts"), showNewest, "primary");
+    (hasNewPosts || posts.loadPrevious) &&
+    renderButton(translate(hasNewPosts ? "newPosts" : "newestPosts"), showNewest, "primary");
   const empty = [translate("emptyTimeline"), renderLink(translate("findPeopleAction"), "#/people")];
   return html`
     <${Screen} title=${translate("timeline")} actions=${renderIconLink("search", translate("search"), "#/search")} footer=${footer}
