@@ -10,7 +10,8 @@ with 100,000 entries, a catch-up within 1.5 times the native time, and 150 MiB o
 Synchronous file handles exist only in a dedicated worker, which rules out a service worker or a shared worker as the
 host. Every tab therefore starts a worker, and a Web Lock picks the one that opens the store. Requests travel over a
 `BroadcastChannel`, also from the leader's own tab, so there is one path to test. A write whose node ended before the
-reply fails and is not repeated, because it may have been committed.
+reply is repeated only if that is harmless, which an `Idempotency-Key` ensures for entries. The key is saved with a draft's first
+character, not at the send, because a killed browser loses its last writes to local storage.
 
 The screens call `fetch` and know nothing of the host. The tests of the screens passed on the browser host unchanged.
 
@@ -44,6 +45,22 @@ The gain is not known: the screens were rewritten at the same time, and the mach
 modules is the next thing to try.
 
 Chromium's own CPU throttling does not reach workers, so the benchmark stops and continues the whole browser instead.
+
+## Files and long timelines
+
+The file database flushed a commit for every 32 KiB block. It now has a write-ahead log and 16 KiB pages, and flushes once per file.
+Adding 6 MB went from 827-852 ms to 217-269 ms, and the slowest call meanwhile from 164-298 ms to 64-78 ms (three alternating
+runs; the two changes were not measured apart). A database of release 0.2.0 keeps its small pages and took 653 ms in one run.
+
+A refresh fetched every loaded post again. Fetching 60 around the screen and rendering only changed rows still left a like among
+2,000 posts at 600-660 ms: the profile was the diff of unchanged rows, style recalculation and painting. `contain: content` gained
+about 10%. Dropping the posts that are more than 350 from the screen gave 185-204 ms. The machine's load average was about 40.
+
+## Other browsers
+
+Playwright drives an unmodified Firefox only up to 1.64; later versions send a command that Firefox 153 and 157 lack. WebKitGTK 2.50
+compiles the engine, but has no file system under WebDriver and no synchronous file handles without it. The store has therefore never
+run in WebKit. ESLint's rules come straight from MDN's compatibility data, because the current plug-ins for that need Node.js 22.
 
 ## Checks
 
