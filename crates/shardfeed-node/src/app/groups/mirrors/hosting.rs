@@ -69,13 +69,16 @@ pub(super) struct Hosting {
 
 impl App {
     /// Makes this node the mirror of a group whose logs were inserted into the store directly. It
-    /// keeps only the mirror's form of `descriptor` and `key`, and appends nothing.
+    /// keeps only the mirror's form of `descriptor` and `key`, and appends nothing. Every member
+    /// must have `key`, so no key package is needed.
     pub fn provision_mirror(
         &mut self,
         descriptor: &GroupDescriptor,
         key: &EpochKey,
     ) -> Result<GroupId> {
-        self.provision_group(descriptor.to_mirror_form(), key.to_sync_only())
+        let group_id = self.provision_group(descriptor.to_mirror_form(), key.to_sync_only())?;
+        self.save_packaged_epochs(group_id, &[key.compute_epoch_id()].into())?;
+        Ok(group_id)
     }
 
     pub(super) fn start_hosting(&mut self) -> Result<()> {

@@ -262,6 +262,17 @@ impl App {
         Ok(recipients)
     }
 
+    pub(super) fn save_packaged_epochs(
+        &mut self,
+        group_id: GroupId,
+        epoch_ids: &BTreeSet<EpochId>,
+    ) -> Result<()> {
+        let owner = RecordOwner::Topic(Topic::Group(group_id));
+        Ok(self
+            .store
+            .put_record(owner, EPOCHS_RECORD, &encode_value(epoch_ids))?)
+    }
+
     /// Replaces the packages of its partition that hold no other epoch.
     fn store_key_package(&mut self, group_id: GroupId, package: KeyPackage) -> Result<()> {
         let (owner, name) = (
@@ -276,8 +287,7 @@ impl App {
                 .iter()
                 .filter(|epoch_id| record.keys.get(epoch_id).is_some()),
         );
-        self.store
-            .put_record(owner, EPOCHS_RECORD, &encode_value(&epoch_ids))?;
+        self.save_packaged_epochs(group_id, &epoch_ids)?;
         let mut packages = self.read_key_packages(group_id, &name)?;
         packages.retain(|held| !held.epoch_ids.is_subset(&package.epoch_ids));
         packages.insert(0, package);
