@@ -184,12 +184,34 @@ impl Store {
 
     /// Applies the tombstones of `log` that a new visible limit covers.
     pub(crate) fn resume_tombstones(&mut self, log: &LogRow) -> Result<(), StoreError> {
+        self.apply_suspended_tombstones(log, |sequence, _| {
+            log.visible_limit.is_none_or(|limit| sequence <= limit)
+        })
+    }
+
+    /// Applies the stored tombstones of `log` that name its own entries after `cut_off`, whatever
+    /// its visible limit is.
+    pub fn apply_late_tombstones(&mut self, log: &LogRow, cut_off: u64) -> Result<(), StoreError> {
+        self.apply_suspended_tombstones(log, |sequence, target| {
+            sequence <= log.head.sequence
+                && target.log_id == log.head.log_id
+                && target.sequence > cut_off
+        })
+    }
+
+    /// Applies each suspended tombstone of `log` that `is_selected`, given its own sequence.
+    fn apply_suspended_tombstones(
+        &mut self,
+        log: &LogRow,
+        is_selected: impl Fn(u64, &Tombstone) -> bool,
+    ) -> Result<(), StoreError> {
         let owner = RecordOwner::Log(log.key);
         for (name, bytes) in self.list_records(owner, SUSPENDED_PREFIX)? {
+            let tombstone = Tombstone::from_bytes(&bytes)?;
             if let Some(sequence) = name.last_chunk().copied().map(u64::from_be_bytes)
-                && log.visible_limit.is_none_or(|limit| sequence <= limit)
+                && is_selected(sequence, &tombstone)
             {
-                self.apply_tombstone(log, sequence, &Tombstone::from_bytes(&bytes)?)?;
+                self.apply_tombstone(log, sequence, &tombstone)?;
                 self.delete_record(owner, &name)?;
             }
         }
