@@ -214,6 +214,18 @@ impl Node {
     async fn notify_network_change(&self) -> Result<()> {
         Ok(self.0.notify_network_change().await?)
     }
+
+    /// Sends what is unsent for at most `flush_timeout_ms`, up to a minute, and closes all links.
+    /// Call it before the system stops the app. Local calls keep working.
+    async fn suspend_sync(&self, flush_timeout_ms: u64) -> Result<()> {
+        let flush_timeout = std::time::Duration::from_millis(flush_timeout_ms);
+        Ok(self.0.suspend(flush_timeout).await?)
+    }
+
+    /// Ends or cancels `suspend_sync`, and dials all peers at once.
+    async fn resume_sync(&self) -> Result<()> {
+        Ok(self.0.resume().await?)
+    }
 }
 
 #[uniffi::export(async_runtime = "tokio")]

@@ -60,6 +60,16 @@ class BindingsTest(unittest.IsolatedAsyncioTestCase):
             (await follower.list_follows(PageRequest())).follows[0].purposes, ["posts"]
         )
 
+    async def test_post_written_while_suspended_is_sent_after_resume(self) -> None:
+        follower = await self.start_node()
+        author = await self.start_node(follower)
+        await follower.follow_user((await author.get_status()).user_id, ["posts"])
+        await author.suspend_sync(100)
+        self.assertFalse(any(peer.connected for peer in (await author.get_status()).peers))
+        await author.publish_entry(NewEntry(purpose="posts", content='{"text": "Awake"}'))
+        await author.resume_sync()
+        await wait_for_text(follower, "Awake")
+
     async def test_group_message_and_file_reach_a_member(self) -> None:
         admin = await self.start_node()
         member = await self.start_node(admin)

@@ -2,12 +2,15 @@
 
 use std::net::SocketAddr;
 use std::sync::Arc;
+use std::time::Duration;
 
 use shardfeed_core::PeerKey;
 use shardfeed_store::StoreError;
 use tokio::sync::{broadcast, mpsc, oneshot};
 
-use crate::engine::{Engine, PeerAddress, PeerSource, PeerStatus, TrafficCounters};
+use crate::engine::{
+    Engine, FLUSH_POLL_INTERVAL, PeerAddress, PeerSource, PeerStatus, TrafficCounters,
+};
 use crate::{App, Error, Event, Result};
 
 const REQUEST_QUEUE_LENGTH: usize = 1024;
@@ -198,6 +201,30 @@ impl Node {
         .await
     }
 
+    /// Sends what is unsent for at most `flush_timeout`, closes all links, and returns once the state
+    /// for a cheap reconnection is durable. Call it before the host stops the app. Local calls keep
+    /// working, but the node has no links until [`resume`](Self::resume).
+    pub async fn suspend(&self, flush_timeout: Duration) -> Result<()> {
+        self.call_engine(move |engine| {
+            engine.suspend(flush_timeout);
+            Ok(())
+        })
+        .await?;
+        while self.call_engine(|engine| Ok(engine.is_flushing())).await? {
+            sleep(FLUSH_POLL_INTERVAL).await;
+        }
+        Ok(())
+    }
+
+    /// Ends or cancels [`suspend`](Self::suspend), and dials all peers at once.
+    pub async fn resume(&self) -> Result<()> {
+        self.call_engine(|engine| {
+            engine.resume();
+            Ok(())
+        })
+        .await
+    }
+
     /// Limits the bytes forwarded for other nodes, until the next start. Call it when the device
     /// moves to or from a metered network. `None` removes the limit.
     pub async fn set_forwarding_limit(&self, bytes_per_hour: Option<u64>) -> Result<()> {
@@ -271,7 +298,7 @@ pub async fn run_blocking<T>(work: impl FnOnce() -> T) -> Option<T> {
 }
 
 /// Waits on the host's timer.
-pub(crate) async fn sleep(duration: std::time::Duration) {
+pub(crate) async fn sleep(duration: Duration) {
     #[cfg(not(target_family = "wasm"))]
     tokio::time::sleep(duration).await;
     #[cfg(target_family = "wasm")]

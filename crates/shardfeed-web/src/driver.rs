@@ -140,6 +140,17 @@ impl Device {
         spawn_local(async move { drop(node.notify_network_change().await) });
     }
 
+    /// Saves the state that makes the next catch-up cheap, because the worker may be ended soon.
+    #[wasm_bindgen(js_name = saveCheckpoints)]
+    pub fn save_checkpoints(&self) {
+        let node = self.node.clone();
+        let operation = |engine: &mut Engine| {
+            engine.save_checkpoints();
+            Ok(())
+        };
+        spawn_local(async move { drop(node.call_engine(operation).await) });
+    }
+
     fn push_input(&self, link: u64, input: Input) {
         drop(self.inputs.send((LinkId(link), input)));
     }

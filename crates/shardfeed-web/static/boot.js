@@ -85,7 +85,11 @@ function startNode() {
   document.addEventListener("freeze", stopWorker);
   addEventListener("pagehide", stopWorker);
   document.addEventListener("resume", resumeNode);
-  document.addEventListener("visibilitychange", () => document.hidden || resumeNode());
+  // A hidden page keeps its links, so that uploads finish. It may be frozen without time to save.
+  document.addEventListener("visibilitychange", () => {
+    if (document.hidden) client.sendMessage({ type: "hidden" });
+    else resumeNode();
+  });
   addEventListener("online", resumeNode);
   return client;
 }

@@ -31,6 +31,7 @@ interface Device {
   handleBytes(link: bigint, bytes: Uint8Array): void;
   handleClose(link: bigint, reason: string): void;
   handleNetworkChange(): void;
+  saveCheckpoints(): void;
 }
 
 /** The module that `scripts/build-browser-engine` generates. */
@@ -61,7 +62,9 @@ interface RequestMessage {
 
 /** From a page to the worker that runs the node. */
 type PageMessage =
-  RequestMessage | { type: "hello" | "network" } | { type: "pull" | "cancel"; requestId: string };
+  | RequestMessage
+  | { type: "hello" | "network" | "hidden" }
+  | { type: "pull" | "cancel"; requestId: string };
 
 /** From that worker to one page. */
 type ResponseMessage = { requestId: string } & (

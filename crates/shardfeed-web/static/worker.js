@@ -149,6 +149,7 @@ function servePages(device) {
   new BroadcastChannel(REQUEST_CHANNEL).onmessage = ({ data: message }) => {
     if (message.type === "hello") announceNode({ nodeId });
     if (message.type === "network") device.handleNetworkChange();
+    if (message.type === "hidden") device.saveCheckpoints();
     if (message.type === "pull" || message.type === "cancel") {
       for (const page of pages.values()) page.requests.get(message.requestId)?.[message.type]();
     }

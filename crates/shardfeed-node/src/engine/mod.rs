@@ -29,6 +29,7 @@ mod status;
 mod step;
 mod storer;
 mod subscriber;
+mod suspension;
 mod transmit;
 mod tunnels;
 mod versions;
@@ -70,6 +71,9 @@ pub use self::status::{PeerStatus, TrafficCounters};
 use self::step::Steps;
 pub use self::storer::Storer;
 use self::storer::{SessionInput, StorerOutcome};
+pub(crate) use self::suspension::FLUSH_POLL_INTERVAL;
+pub use self::suspension::MAX_FLUSH_TIMEOUT;
+use self::suspension::Suspension;
 pub use self::transmit::MessageFilter;
 pub use self::versions::{IncompatibleHosts, UpgradeSide};
 use crate::app::AppConfig;
@@ -139,6 +143,7 @@ pub struct Engine {
     /// Whether a peer that the user added is a relay, or may be one.
     has_chosen_relay: bool,
     refused_hosts: versions::RefusedHosts,
+    suspension: Suspension,
     dial_config: DialConfig,
     session_config: SessionConfig,
     relay_info_config: RelayInfoConfig,
@@ -187,6 +192,7 @@ impl Engine {
             are_peers_modified: true,
             has_chosen_relay: false,
             refused_hosts: Default::default(),
+            suspension: Suspension::default(),
             dial_config: config.dial,
             session_config: config.session,
             relay_info_config: config.relay_info,
@@ -277,6 +283,7 @@ impl Engine {
             self.router.poll_timeout(),
             self.poll_file_timeout(),
             self.poll_dial_timeout(),
+            self.suspension.poll_timeout(self.app.now),
         ]
         .into_iter()
         .flatten()
@@ -286,11 +293,7 @@ impl Engine {
     /// Closes every link and saves the per-peer state that makes the next connection cheap.
     pub fn shut_down(&mut self) -> Result<(), StoreError> {
         self.peers.clear();
-        for link in self.connections.list_links() {
-            self.close_link(link, &"the node is shutting down");
-        }
-        self.dispatch_events();
-        self.run_subscribers(|subscribers, context| subscribers.save_checkpoints(context, true));
+        self.close_all_links("the node is shutting down");
         let result = self.run_step();
         self.app.store.save_key_copy();
         result
@@ -319,6 +322,7 @@ impl Engine {
         self.run_file_step();
         self.run_subscribers(|subscribers, context| subscribers.save_checkpoints(context, false));
         self.open_receipt_circuits();
+        self.advance_suspension();
         self.run_dial_timers();
     }
 

@@ -9,7 +9,7 @@ use shardfeed_sync::{LinkId, LinkKind};
 use super::connections::DialRequirements;
 use super::peer::{DialState, Peer, PeerRecord};
 use super::relay_info::RelayInfo;
-use super::{Engine, Output, PeerAddress, PeerSource, log_failure};
+use super::{Engine, Output, PeerAddress, PeerSource, Suspension, log_failure};
 use crate::{Error, Result};
 
 /// The largest number of peers that one node dials.
@@ -304,6 +304,7 @@ impl Engine {
     fn get_dial_deadline(&self, peer: &Peer) -> Option<Instant> {
         let config = &self.dial_config;
         match peer.state {
+            _ if self.suspension == Suspension::Suspended => None,
             DialState::Waiting(deadline) => Some(deadline),
             DialState::Dialling(link, started_at) => {
                 match (peer.is_failing, self.connections.is_stream_open(link)) {

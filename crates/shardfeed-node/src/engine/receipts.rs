@@ -39,6 +39,13 @@ impl Receipts {
         self.schedule_attempt(channel, now, 0);
     }
 
+    /// Makes every scheduled attempt due.
+    pub(super) fn expedite_attempts(&mut self, now: Instant) {
+        for channel in Vec::from_iter(self.attempts.keys().copied()) {
+            self.schedule_attempt(channel, now, 0);
+        }
+    }
+
     fn schedule_attempt(&mut self, channel: ChannelId, deadline: Instant, attempt_count: u32) {
         let (scheduled, count) = self.attempts.entry(channel).or_insert((deadline, 0));
         self.deadlines.remove(&(*scheduled, channel));

@@ -10,4 +10,5 @@ mod limits;
 mod namespaces;
 mod refusals;
 mod social;
+mod suspension;
 mod village;

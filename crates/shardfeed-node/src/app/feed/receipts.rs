@@ -168,6 +168,10 @@ impl App {
         self.feed.unconfirmed.positions.contains_key(topic)
     }
 
+    pub(crate) fn has_any_unconfirmed_writes(&self) -> bool {
+        !self.feed.unconfirmed.positions.is_empty()
+    }
+
     pub(crate) fn clear_unconfirmed(&mut self, topic: Topic) -> Result<()> {
         if self.feed.unconfirmed.positions.remove(&topic).is_some() {
             self.store.delete_value(NAMESPACE, &encode_value(&topic))?;
