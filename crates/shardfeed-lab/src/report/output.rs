@@ -68,12 +68,13 @@ impl fmt::Display for Report {
             overhead_bytes,
             undelivered_share,
             undelivered_direct_share,
+            ..
         } = self.wakes
         {
             writeln!(
                 formatter,
                 "wakes: {count}, {missed_count} missed, p50 {p50_s:.2} s, p99 {p99_s:.2} s, \
-                 {overhead_bytes} bytes of overhead each; undelivered at the end: {:.1}% of \
+                 {overhead_bytes} bytes of overhead each; undelivered: {:.1}% of available \
                  messages, {:.1}% in direct chats",
                 100.0 * undelivered_share,
                 100.0 * undelivered_direct_share,

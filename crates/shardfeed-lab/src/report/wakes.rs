@@ -44,11 +44,15 @@ pub struct WakeReport {
     pub missed_count: usize,
     /// The mean bytes received in a wake beyond contents, files and one signature per run.
     pub overhead_bytes: u64,
-    /// Of the deliveries of group messages to sleeping devices, the share that had not happened
-    /// when the sleep ended.
+    /// Of the group messages that a reachable holder had at a wake of a device, the share that the
+    /// device lacked when the sleep ended.
     pub undelivered_share: f64,
     /// The same for direct chats alone.
     pub undelivered_direct_share: f64,
+    /// Like `undelivered_share`, but of all group messages, whether or not a wake could fetch them.
+    pub outstanding_share: f64,
+    /// The same for direct chats alone.
+    pub outstanding_direct_share: f64,
 }
 
 impl WakeRecord {
@@ -143,12 +147,28 @@ impl Share {
     }
 }
 
+/// The deliveries that some wake could have made, and all of them.
+#[derive(Default)]
+struct Deliveries {
+    available: Share,
+    all: Share,
+}
+
+impl Deliveries {
+    fn add_delivery(&mut self, was_available: bool, is_missing: bool) {
+        self.all.add_delivery(is_missing);
+        if was_available {
+            self.available.add_delivery(is_missing);
+        }
+    }
+}
+
 pub(super) fn summarize_wakes(plan: &Plan, record: &WakeRecord, stop_s: f64) -> WakeReport {
     let Some(period) = plan.scenario.find_sleep_period() else {
         return WakeReport::default();
     };
     let (mut durations, mut missed_count, mut useful_bytes) = (Vec::new(), 0, 0);
-    let (mut messages, mut direct_messages) = (Share::default(), Share::default());
+    let (mut messages, mut direct_messages) = (Deliveries::default(), Deliveries::default());
     for node in plan.topology.devices.clone() {
         let Some(wakes) = &plan.faults.get_node(node).wakes else {
             continue;
@@ -174,11 +194,13 @@ pub(super) fn summarize_wakes(plan: &Plan, record: &WakeRecord, stop_s: f64) -> 
             missed_count += usize::from(end_s > wake.end);
             useful_bytes += count_useful_bytes(&entries, wake);
         }
-        for (_, entry, arrival_s) in &entries {
+        for &(index, entry, arrival_s) in &entries {
             if let Some(group) = entry.target.as_group() {
-                messages.add_delivery(*arrival_s > period.end);
+                let was_available =
+                    (wakes.iter()).any(|wake| record.is_available(plan, index, node, wake.start));
+                messages.add_delivery(was_available, arrival_s > period.end);
                 if plan.population.is_direct_chat(group) {
-                    direct_messages.add_delivery(*arrival_s > period.end);
+                    direct_messages.add_delivery(was_available, arrival_s > period.end);
                 }
             }
         }
@@ -195,8 +217,10 @@ pub(super) fn summarize_wakes(plan: &Plan, record: &WakeRecord, stop_s: f64) -> 
         p99_s: compute_percentile(durations.iter().copied(), 99),
         missed_count,
         overhead_bytes: overhead_bytes / durations.len().max(1) as u64,
-        undelivered_share: messages.compute_ratio(),
-        undelivered_direct_share: direct_messages.compute_ratio(),
+        undelivered_share: messages.available.compute_ratio(),
+        undelivered_direct_share: direct_messages.available.compute_ratio(),
+        outstanding_share: messages.all.compute_ratio(),
+        outstanding_direct_share: direct_messages.all.compute_ratio(),
     }
 }
 
@@ -241,6 +265,13 @@ mod tests {
         let report = summarize_run(1.5);
         assert!(report.count >= 12, "{report:?}");
         assert_eq!((report.p99_s, report.missed_count), (1.5, 0));
+    }
+
+    #[test]
+    fn message_written_after_the_last_wake_is_outstanding_but_not_undelivered() {
+        let report = summarize_run(1.5);
+        assert_eq!(report.undelivered_share, 0.0);
+        assert!(report.outstanding_share > 0.0, "{report:?}");
     }
 
     #[test]
