@@ -42,7 +42,9 @@ pub struct NodeFaults {
     pub offline: Intervals,
     /// In a `sleep` event, the periods in which the node is online between two offline ones.
     pub wakes: Option<Vec<Range<f64>>>,
-    /// The node is suspended.
+    /// The offline periods that the node announces by calling `suspend`.
+    pub suspended: Intervals,
+    /// The node's process is paused.
     pub paused: Intervals,
     /// The node does not run.
     pub stopped: Intervals,
@@ -55,16 +57,29 @@ pub struct NodeFaults {
 impl NodeFaults {
     /// Makes the node offline in `period` except for wakes, of which the first starts `phase_s`
     /// into it. A wake that would outlast `period` does not happen.
-    fn add_sleep(&mut self, period: &Range<f64>, phase_s: f64, awake_s: f64, asleep_s: f64) {
+    fn add_sleep(
+        &mut self,
+        period: &Range<f64>,
+        phase_s: f64,
+        awake_s: f64,
+        asleep_s: f64,
+        is_silent: bool,
+    ) {
+        let mut add_offline_period = |period: Range<f64>| {
+            if !is_silent {
+                self.suspended.insert(period.clone());
+            }
+            self.offline.insert(period);
+        };
         let (mut asleep_since_s, mut wake_s) = (period.start, period.start + phase_s);
         let wakes = self.wakes.get_or_insert_default();
         while wake_s + awake_s < period.end {
-            self.offline.insert(asleep_since_s..wake_s);
+            add_offline_period(asleep_since_s..wake_s);
             wakes.push(wake_s..wake_s + awake_s);
             asleep_since_s = wake_s + awake_s;
             wake_s = asleep_since_s + asleep_s;
         }
-        self.offline.insert(asleep_since_s..period.end);
+        add_offline_period(asleep_since_s..period.end);
     }
 
     /// Returns the earliest time from `time_s` on at which the node executes calls.
@@ -141,6 +156,7 @@ impl Faults {
                     share,
                     awake_s,
                     asleep_s,
+                    silent,
                     ..
                 } => {
                     let mut members = topology.list_running_members();
@@ -149,7 +165,7 @@ impl Faults {
                         let phase_s = rng.random_range(0.0..awake_s + asleep_s);
                         for node in topology.get_member_nodes(member) {
                             let node = &mut faults.nodes[node as usize];
-                            node.add_sleep(&period, phase_s, awake_s, asleep_s);
+                            node.add_sleep(&period, phase_s, awake_s, asleep_s, silent);
                         }
                     }
                 }

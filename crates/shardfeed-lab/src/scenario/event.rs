@@ -137,6 +137,9 @@ pub enum EventKind {
         awake_s: f64,
         /// The disconnected part of a cycle.
         asleep_s: f64,
+        /// Whether devices lose their links without calling `suspend` first.
+        #[serde(default)]
+        silent: bool,
         /// The time until the links stay up.
         duration_s: f64,
     },

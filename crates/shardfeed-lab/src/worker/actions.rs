@@ -1,5 +1,7 @@
 //! Executes the steps of a node.
 
+use std::time::Duration;
+
 use super::runner::NodeRunner;
 use super::running_node::RunningNode;
 use super::steps::Action;
@@ -23,6 +25,11 @@ impl NodeRunner {
                     .pause_until(worker.clock.to_instant(until_s))
                     .await?
             }
+            Action::Suspend { flush_timeout_s } => {
+                let flush_timeout = Duration::from_secs_f64(flush_timeout_s);
+                self.get_local_node()?.suspend(flush_timeout).await?
+            }
+            Action::Resume => self.get_local_node()?.resume().await?,
             Action::NotifyNetworkChange => self.get_local_node()?.notify_network_change().await?,
             Action::AcceptKey(relay) => {
                 replacement::accept_key(&worker, self.get_node()?, relay).await?

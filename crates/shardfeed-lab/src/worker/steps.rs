@@ -1,10 +1,16 @@
 //! The timed actions of each node.
 
 use std::collections::VecDeque;
+use std::ops::Range;
 
 use super::Worker;
 use crate::plan::{Delivery, EntryIndex, MembershipChange, NodeIndex, Plan, Role};
 use crate::run::timeline::Stage;
+
+/// A device calls `suspend` this long before it loses its links, or halfway through a shorter wake.
+const SUSPEND_LEAD_S: f64 = 1.0;
+/// The share of that time for flushing. In the rest, the closes reach the peers.
+const FLUSH_SHARE: f64 = 0.75;
 
 /// Something that the lab does to a node.
 #[derive(Debug, Clone, Copy)]
@@ -18,6 +24,10 @@ pub(super) enum Action {
     Pause {
         until_s: f64,
     },
+    Suspend {
+        flush_timeout_s: f64,
+    },
+    Resume,
     NotifyNetworkChange,
     /// Pin the new key of this replaced relay.
     AcceptKey(NodeIndex),
@@ -89,12 +99,21 @@ fn list_event_steps(plan: &Plan, node: NodeIndex) -> Steps {
             },
         )
     }));
-    steps.extend(faults.offline.iter().map(|period| {
-        (
-            faults.find_running_time(period.end),
-            Action::NotifyNetworkChange,
-        )
-    }));
+    let mut awake_since_s = 0.0;
+    for period in faults.suspended.iter() {
+        let lead_s = SUSPEND_LEAD_S.min((period.start - awake_since_s) / 2.0);
+        let (at_s, flush_timeout_s) = (period.start - lead_s, lead_s * FLUSH_SHARE);
+        if faults.find_running_time(at_s) == at_s {
+            steps.push_back((at_s, Action::Suspend { flush_timeout_s }));
+        }
+        steps.push_back((faults.find_running_time(period.end), Action::Resume));
+        awake_since_s = period.end;
+    }
+    for Range { end, .. } in faults.offline.iter() {
+        if faults.suspended.iter().all(|period| period.end != end) {
+            steps.push_back((faults.find_running_time(end), Action::NotifyNetworkChange));
+        }
+    }
     steps.extend(
         planned
             .added_at_s
