@@ -74,12 +74,20 @@ fn create_chats(founder: &LoopbackNode) -> Result<()> {
         let partner_id = (index % 10 != 0).then(|| json!(UserKeys::generate(rng).user_id()));
         create_chat(founder, partner_id)?;
     }
-    wait_until("the mirror has stored every message", || {
-        // The founders share the mirror's cores.
-        thread::sleep(Duration::from_secs(1));
-        let groups = founder.get_client().list_all("/v1/groups", "groups")?;
-        Ok(groups.iter().all(|group| group["waiting_for"].is_null()))
-    })
+    let mut waiting_count = usize::MAX;
+    while waiting_count > 0 {
+        wait_until("the mirror has stored another chat", || {
+            // The founders share the mirror's cores.
+            thread::sleep(Duration::from_secs(3));
+            let groups = founder.get_client().list_all("/v1/groups", "groups")?;
+            let count = groups
+                .iter()
+                .filter(|group| !group["waiting_for"].is_null())
+                .count();
+            Ok(count < std::mem::replace(&mut waiting_count, count))
+        })?;
+    }
+    Ok(())
 }
 
 pub(super) fn measure_mirror(arguments: &BenchArguments, table: &mut Table) -> Result<()> {
