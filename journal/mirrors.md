@@ -37,7 +37,5 @@ Single runs of `shardfeed-lab bench mirror` at a load average of 90 to 160, so t
 
 ## Left open
 
-The router also repairs every new control channel, up to 128 per link. That probably causes the remaining overload, but was not tested.
-
 A device whose root was on no relay when its user was invited has no envelope. It gets the secrets of the invitation, and
 later ones when a member next comes online.

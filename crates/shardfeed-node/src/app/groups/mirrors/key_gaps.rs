@@ -6,9 +6,9 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
-use shardfeed_core::group::Role;
+use shardfeed_core::group::{Author, Membership, Role};
 use shardfeed_core::tree::DeviceCertificate;
-use shardfeed_core::{DeviceId, GroupId, UserId};
+use shardfeed_core::{DeviceId, GroupId};
 
 use super::key_packages::{MAX_NAMED_RECIPIENTS, build_record_name, compute_partition};
 use crate::{App, Result};
@@ -16,9 +16,10 @@ use crate::{App, Result};
 /// A set of partitions, with bit `n` for partition `n`.
 pub(super) type PartitionMask = u16;
 
-/// The partitions in which some device lacks an envelope.
+/// The first partition in which some device lacks an envelope.
 #[derive(Default, Serialize, Deserialize)]
 pub(super) struct KeyGaps {
+    /// That partition and the later ones, which were not checked.
     pub(super) partitions: PartitionMask,
     /// The devices of the first partition that a member may not know. They are omitted if the answer
     /// would be too long.
@@ -33,84 +34,87 @@ impl App {
     pub(super) fn find_key_gaps(
         &mut self,
         group_id: GroupId,
-        partitions: PartitionMask,
+        mut partitions: PartitionMask,
     ) -> Result<KeyGaps> {
-        let mut gaps = KeyGaps::default();
-        if partitions == 0 {
-            return Ok(gaps);
-        }
-        let epoch_ids = BTreeSet::from_iter(
-            self.get_record(group_id)?
-                .keys
-                .iter()
-                .map(|(epoch_id, _)| *epoch_id),
-        );
-        for (partition, users) in self.list_partition_devices(group_id, partitions)? {
-            let packages = self.read_key_packages(group_id, &build_record_name(partition))?;
-            let (covered, uncovered): (Vec<_>, Vec<_>) =
-                users.into_iter().partition(|(user_id, devices)| {
-                    let complete = packages.iter().filter(|package| {
-                        package.ciphertext.count_envelopes(&user_id.0) >= devices.len()
-                    });
-                    epoch_ids.is_subset(
-                        &complete
-                            .flat_map(|package| package.epoch_ids.iter().copied())
-                            .collect(),
-                    )
+        while partitions != 0 {
+            let recipients =
+                self.list_gap_recipients(group_id, partitions.trailing_zeros() as u8)?;
+            if !recipients.is_empty() {
+                return Ok(KeyGaps {
+                    partitions,
+                    recipients,
                 });
-            if uncovered.is_empty() {
-                continue;
             }
-            if gaps.partitions == 0 {
-                for (user_id, devices) in uncovered {
-                    for (device_id, certificate) in devices {
-                        gaps.recipients.extend(match certificate {
-                            None => self.store.read_member_certificate(&user_id, &device_id)?,
-                            certificate => certificate,
-                        });
-                    }
-                }
-                // The new package replaces the one that has their envelopes.
-                gaps.recipients.extend(
-                    covered
-                        .into_iter()
-                        .flat_map(|(_, devices)| devices.into_values().flatten()),
-                );
-                gaps.recipients.truncate(MAX_NAMED_RECIPIENTS);
-            }
-            gaps.partitions |= 1 << partition;
+            partitions &= partitions - 1;
         }
-        Ok(gaps)
+        Ok(KeyGaps::default())
     }
 
-    fn list_partition_devices(
+    /// Returns nothing if every device of `partition` has an envelope for every epoch.
+    fn list_gap_recipients(
         &mut self,
         group_id: GroupId,
-        partitions: PartitionMask,
-    ) -> Result<BTreeMap<u8, BTreeMap<UserId, Devices>>> {
-        let mut by_partition = BTreeMap::<_, BTreeMap<_, _>>::new();
+        partition: u8,
+    ) -> Result<Vec<DeviceCertificate>> {
+        let keys = self.get_record(group_id)?.keys.iter();
+        let epoch_ids = BTreeSet::from_iter(keys.map(|(epoch_id, _)| *epoch_id));
+        let packages = self.read_key_packages(group_id, &build_record_name(partition))?;
+        let (mut recipients, mut covered) = (Vec::new(), Vec::new());
         for (membership, role) in self.load_ledger(group_id)?.roster.iter_members() {
-            let (user_id, partition) = (membership.user_id, compute_partition(&membership.user_id));
-            if role != Role::Mirror && partitions & 1 << partition != 0 {
-                let recipients = self.store.certify_recipients(&user_id)?;
-                let devices = recipients
-                    .iter()
-                    .map(|recipient| (recipient.proof().device_id(), Some(recipient.into())));
-                by_partition
-                    .entry(partition)
-                    .or_default()
-                    .insert(user_id, Devices::from_iter(devices));
+            let user_id = membership.user_id;
+            if role == Role::Mirror || compute_partition(&user_id) != partition {
+                continue;
+            }
+            let devices = self.list_member_devices(group_id, membership)?;
+            let complete = packages
+                .iter()
+                .filter(|package| package.ciphertext.count_envelopes(&user_id.0) >= devices.len());
+            let is_covered = epoch_ids.is_subset(
+                &complete
+                    .flat_map(|package| package.epoch_ids.iter().copied())
+                    .collect(),
+            );
+            for (device_id, certificate) in devices {
+                match certificate {
+                    _ if is_covered => covered.extend(certificate),
+                    Some(certificate) => recipients.push(certificate),
+                    None => {
+                        recipients.extend(self.store.read_member_certificate(&user_id, &device_id)?)
+                    }
+                }
             }
         }
-        for author in self.list_log_authors(group_id)? {
-            let user_id = author.membership.user_id;
-            if let Some(users) = by_partition.get_mut(&compute_partition(&user_id))
-                && let Some(devices) = users.get_mut(&user_id)
-                && self.find_recipient_role(group_id, &author)?.is_some()
+        if !recipients.is_empty() {
+            // The new package replaces the one that has their envelopes.
+            recipients.append(&mut covered);
+        }
+        recipients.truncate(MAX_NAMED_RECIPIENTS);
+        Ok(recipients)
+    }
+
+    fn list_member_devices(
+        &mut self,
+        group_id: GroupId,
+        membership: Membership,
+    ) -> Result<Devices> {
+        let mut devices = Devices::new();
+        for recipient in self.store.certify_recipients(&membership.user_id)? {
+            devices.insert(recipient.proof().device_id(), Some((&recipient).into()));
+        }
+        for device_id in self.list_joined_devices(group_id, membership.user_id)? {
+            if self
+                .find_recipient_role(
+                    group_id,
+                    &Author {
+                        membership,
+                        device_id,
+                    },
+                )?
+                .is_some()
             {
-                devices.insert(author.device_id, None);
+                devices.insert(device_id, None);
             }
         }
-        Ok(by_partition)
+        Ok(devices)
     }
 }
