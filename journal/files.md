@@ -55,9 +55,9 @@ posts on each change instead of keeping a queue, which needs no index and retrie
 Deleting an entry's files by id alone would lose data, because equal files share an id and anyone can name any id. Uploads
 are therefore deleted only for the user's own entries, after a scan of the user's other entries.
 
-## Transfer times with release 0.2.0
+## Transfer times at `3f23f89`
 
-On a 32-core AMD EPYC VM that other work held at a load average of 80 to 100, a public file of 512 MiB on tmpfs
+On a 32-core AMD EPYC virtual machine under a load average of 80 to 100, a public file of 512 MiB on tmpfs
 takes 1.2-1.3 s to upload through the HTTP API, and 5.8-7.4 s to fetch through a relay on loopback (three runs).
 Six parallel downloads of 200 kB at 64 kbit/s and a 600 ms round trip take 154 s, against a floor of 150 s.
 

@@ -100,3 +100,33 @@ overwriting the database alone, remains undetected.
 `VACUUM INTO` would block the engine for the whole copy, and exclusive locking rules out a second
 connection. In WAL mode only a checkpoint writes to the database file, so a backup suspends
 checkpoints and copies the file on another thread.
+
+## Queries and an aged store at `9b88125`
+
+Single runs on a shared 32-core AMD EPYC virtual machine under a load average of about 100, with the
+database in the operating system's page cache.
+
+`cargo bench -p shardfeed-node --bench queries` has 1,000,000 posts and pages of 50 entries:
+
+| Case | Result |
+|---|---|
+| Open the store and list the first timeline page | 16 ms |
+| Timeline page | p50 0.2 ms, max 4.3 ms |
+| Timeline page whose posts have 300 likes each | p50 4.5 ms, max 28 ms |
+| Search page, 396 queries checked against a linear scan | p50 2.5 ms, p99 31 ms, max 42 ms |
+| Building the search index | 27 s in slices of p50 12 ms, max 44 ms |
+| Size | 338 MB, of which 83 MB is the search index |
+
+`cargo bench -p shardfeed-store --bench aged -- 15000000` has a relay's store of 60,000 authors with 4 logs each. Every entry has
+120 B of content and its own signature, and is written without verification. These runs used 2 KiB pages.
+
+| Entries | 600,000 | 15,000,000 |
+|---|--:|--:|
+| Bytes per entry, with content and log rows | 380 | 316 |
+| Opening | 24 ms | 6 ms |
+| Appends to random logs, 2,000 per commit | 7,880/s | 7,850/s |
+| Store reads for one rejoin with 300 follows, p50 and p99 | 31, 111 ms | 44, 85 ms |
+| Resident memory, with a 256 MiB cache and what loading left allocated | 276 MB | 561 MB |
+
+A relay's import is no slower without the AVX-512 signatures and SQLite options of `.cargo/config.toml`: 7.4-8.4 s against 7.8-8.3 s
+in the `import` benchmark on four verifying threads, measured separately.
