@@ -3,7 +3,7 @@
 //! The root's row holds the chain with the best head. One unlisted row holds the latest competing
 //! branch; the two swap their entries when that branch overtakes the chain.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::BTreeMap;
 use std::ops::ControlFlow;
 
 use shardfeed_core::replica::{Head, Origin};
@@ -18,33 +18,48 @@ use super::root_head::{find_root_conflict, split_rank};
 use super::{Insertion, build_empty_head};
 use crate::{EntryRow, LogKind, LogRow, NewLog, Scope, Store, StoreError};
 
-const CACHED_STATE_COUNT: usize = 8;
-/// A shorter root is replayed on every use, so that it does not evict a long one.
-const CACHED_SEQUENCE_MIN: u64 = 16;
+/// The size of each half of the cache, in root entries. An entry takes a few hundred bytes.
+const CACHE_WEIGHT_MAX: u64 = 32_768;
+/// What a state takes apart from its entries, in the same unit.
+const STATE_WEIGHT: u64 = 4;
+/// Shorter roots have their own half of the cache, so that they do not evict a long one.
+const LONG_SEQUENCE_MIN: u64 = 16;
 const REPLAY_PAGE_ENTRIES: u64 = 1024;
 
-/// The states of recently used long roots. The key is the head's hash, so an element stays valid
-/// after a rollback.
+/// The states of recently used short and long roots, each half with its total weight. The key is the
+/// head's hash, so an element stays valid after a rollback.
 #[derive(Default)]
-pub(crate) struct RootStateCache(VecDeque<RootState>);
+pub(crate) struct RootStateCache([(BTreeMap<Hash, RootState>, u64); 2]);
+
+fn compute_weight(state: &RootState) -> u64 {
+    STATE_WEIGHT + state.head().map_or(0, |head| head.sequence)
+}
 
 impl RootStateCache {
     fn take_state(&mut self, head_hash: Hash) -> Option<RootState> {
-        let index = self
-            .0
-            .iter()
-            .position(|state| state.head().map(Verified::hash) == Some(head_hash))?;
-        self.0.remove(index)
+        self.0.iter_mut().find_map(|(states, weight)| {
+            states
+                .remove(&head_hash)
+                .inspect(|state| *weight -= compute_weight(state))
+        })
     }
 
+    /// Evicts the states with the next hashes. That choice is random, so a mirror's repeated scan of
+    /// more members than fit still finds some.
     fn insert_state(&mut self, state: &RootState) {
-        if state
-            .head()
-            .is_some_and(|head| head.sequence >= CACHED_SEQUENCE_MIN)
+        let Some(head) = state.head() else {
+            return;
+        };
+        self.take_state(head.hash());
+        let (states, weight) = &mut self.0[usize::from(head.sequence >= LONG_SEQUENCE_MIN)];
+        *weight += compute_weight(state);
+        while *weight > CACHE_WEIGHT_MAX
+            && let Some((&hash, evicted)) = states.range(head.hash()..).chain(&*states).next()
         {
-            self.0.push_front(state.clone());
-            self.0.truncate(CACHED_STATE_COUNT);
+            *weight -= compute_weight(evicted);
+            states.remove(&hash);
         }
+        states.insert(head.hash(), state.clone());
     }
 }
 
