@@ -214,7 +214,12 @@ fn check_all_promises(arguments: &HistoryArguments, driver: &mut Driver) -> Resu
     driver.check_deletion()?;
     driver.check_fork()?;
     driver.network.kill_nodes(&layout::NODES)?;
-    let secrecy = secrecy::check_secrecy(&driver.network.paths, driver.manifest, &mut driver.rng)?;
+    let secrecy = secrecy::check_secrecy(
+        &driver.network.paths,
+        driver.manifest,
+        &driver.history.lock_checker(),
+        &mut driver.rng,
+    )?;
     let link_bytes = driver.network.count_link_bytes();
     ensure!(
         secrecy.link_message_bytes as u64 * 100 >= link_bytes * TRACED_PERCENT_MIN,

@@ -14,6 +14,7 @@ use shardfeed_core::{SeededRng, Topic};
 use shardfeed_store::{LogKind, Store};
 use walkdir::WalkDir;
 
+use super::checker::Checker;
 use super::layout::{Group, MIRROR, NODES, Node, REMOVED_NODES};
 use super::network::Paths;
 use super::setup::{GroupManifest, Manifest};
@@ -82,12 +83,13 @@ struct Scanner {
 pub(super) fn check_secrecy(
     paths: &Paths,
     manifest: &Manifest,
+    checker: &Checker,
     rng: &mut SeededRng,
 ) -> Result<SecrecyCoverage> {
+    // This node is in every group, so opening its store destroys no evidence.
+    let store = Store::open(&paths.get_node_directory(Node::Member), rng)?;
     let mut fragments = Fragments::new();
     for (&group, manifest) in &manifest.groups {
-        // This node is in every group, so opening its store destroys no evidence.
-        let store = Store::open(&paths.get_node_directory(Node::Member), rng)?;
         let secrets = list_secrets(&store, manifest)?.into_iter();
         fragments.extend(secrets.map(|(kind, fragment)| (fragment, (group, kind))));
     }
@@ -120,7 +122,49 @@ pub(super) fn check_secrecy(
         }
     }
     ensure!(violations.is_empty(), "{}", violations.join("\n"));
+    for node in REMOVED_NODES {
+        let fragments = list_hidden_messages(&store, manifest, checker, node)?;
+        check_removed_node(paths, node, fragments)?;
+    }
     Ok(scanner.coverage)
+}
+
+/// Lists a fragment of the ciphertext of each message whose author knew of the removal of `node`.
+fn list_hidden_messages(
+    store: &Store,
+    manifest: &Manifest,
+    checker: &Checker,
+    node: Node,
+) -> Result<Fragments> {
+    let topic = Topic::Group(manifest.groups[&Group::Large].group_id.parse()?);
+    let mut fragments = Fragments::new();
+    for log in store.list_topic_logs(&topic)? {
+        for entry in store.read_entries(log.key, 0..=u64::MAX)? {
+            if checker.is_hidden_from(node, log.head.log_id.to_string(), entry.sequence) {
+                let fragment = get_last_fragment(&entry.payload)?;
+                fragments.insert(fragment.to_vec(), (Group::Large, Ciphertext));
+            }
+        }
+    }
+    Ok(fragments)
+}
+
+/// Checks that `node`, which was removed under load, neither received nor stored any of `fragments`.
+fn check_removed_node(paths: &Paths, node: Node, fragments: Fragments) -> Result<()> {
+    let mut scanner = Scanner::new(fragments)?;
+    for (source, findings) in [
+        ("links", scanner.scan_log(&paths.get_log_path(node))?),
+        (
+            "files",
+            scanner.scan_directory(&paths.get_node_directory(node))?,
+        ),
+    ] {
+        ensure!(
+            findings.is_empty(),
+            "P3: the {source} of {node:?} contain a message whose author knew of its removal"
+        );
+    }
+    Ok(())
 }
 
 /// Describes a leak to a non-member, or a failed positive control on a member.
@@ -136,7 +180,7 @@ fn check_findings(
     if is_mirror && let Some(kind) = readable.find(|&kind| findings.contains(&(group, kind))) {
         return Some(format!("P3: the {source} of the mirror contain {kind:?}"));
     }
-    // The history shows which messages a removed node could read.
+    // These hold earlier messages. `check_removed_node` searches them for the later ones.
     if REMOVED_NODES.contains(&node) && group == Group::Large {
         return None;
     }

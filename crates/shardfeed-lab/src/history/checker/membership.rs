@@ -12,6 +12,19 @@ impl Checker {
         !ADDED_NODES.contains(&node) || self.admitted.contains(&node)
     }
 
+    /// Whether the author of the entry at `sequence` of `log_id` knew of the removal of `node`.
+    pub(in super::super) fn is_hidden_from(
+        &self,
+        node: Node,
+        log_id: String,
+        sequence: u64,
+    ) -> bool {
+        self.by_sequence
+            .get(&(log_id, sequence))
+            .and_then(|&index| self.writes.get(&self.entries[index].digest))
+            .is_some_and(|write| write.hidden_from.contains(&node))
+    }
+
     /// Checks that every change has reached every member.
     pub(in super::super) fn check_changes(&self) -> Result<(), String> {
         for node in Group::Large.list_members() {
