@@ -61,7 +61,7 @@ pub(super) enum StorageCommand {
 
 #[derive(Args)]
 pub(super) struct LimitArguments {
-    /// The size of the store at which new public data is refused, such as 20GiB
+    /// The budget for logs and files, such as 20GiB; above it, other users' public logs are evicted
     #[arg(long, value_name = "SIZE")]
     store_bytes_max: Option<ByteSize>,
     /// The most data stored for one author, such as 200MiB

@@ -8,7 +8,8 @@ use std::{
 
 use anyhow::{Context, Result};
 use clap::{Args, ValueEnum};
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize, de::IntoDeserializer};
+use shardfeed_core::normalize_code;
 use shardfeed_node::{NodeConfig, app::groups::MirrorPolicy, engine::PeerAddress};
 
 pub(super) const CONFIG_FILE_NAME: &str = "config.toml";
@@ -28,9 +29,11 @@ pub(crate) struct Config {
     pub(crate) relay: bool,
     /// Accept peers on this address; port 0 picks a free port [default: 0.0.0.0:7655]
     #[arg(long, value_name = "ADDR")]
+    #[serde(deserialize_with = "deserialize_normalized")]
     pub(crate) listen: Option<String>,
     /// Serve the HTTP API and the web app on this address [default: 127.0.0.1:7656]
     #[arg(long, value_name = "ADDR")]
+    #[serde(deserialize_with = "deserialize_normalized")]
     pub(crate) api: Option<String>,
     /// The HOST:PORT that others dial, if it is not this machine's own address
     #[arg(long, value_name = "ADDR")]
@@ -40,6 +43,7 @@ pub(crate) struct Config {
     pub(crate) web_url: Option<String>,
     /// Serve the browser app and its links on this address [default with --web-url: 127.0.0.1:7657]
     #[arg(long, value_name = "ADDR")]
+    #[serde(deserialize_with = "deserialize_normalized")]
     pub(crate) web_listen: Option<String>,
     /// Use TLS on the web port, with the certificate chain in this PEM file
     #[arg(long, value_name = "FILE", value_parser = parse_absolute_path)]
@@ -66,12 +70,14 @@ pub(crate) struct Config {
     pub(crate) file_cache_mib: Option<u32>,
     /// Whether a relay accepts requests to mirror a group by itself [default: auto]
     #[arg(long, value_name = "auto|manual", value_parser = parse_mirror_policy)]
+    #[serde(deserialize_with = "deserialize_normalized")]
     pub(crate) mirror_policy: Option<MirrorPolicy>,
     /// The quota of the groups that one user asked this node to mirror [default: 1024]
     #[arg(long, value_name = "MIB")]
     pub(crate) mirror_quota_mib: Option<u32>,
     /// The format of the log on standard error [default: text]
-    #[arg(long)]
+    #[arg(long, ignore_case = true)]
+    #[serde(deserialize_with = "deserialize_normalized")]
     pub(crate) log_format: Option<LogFormat>,
     /// The log level or filter, such as "debug" or "info,shardfeed_sync=debug" [default: $RUST_LOG or info]
     #[arg(long, value_name = "FILTER")]
@@ -86,7 +92,15 @@ pub(crate) enum LogFormat {
 }
 
 fn parse_mirror_policy(text: &str) -> Result<MirrorPolicy> {
-    Ok(toml::Value::from(text).try_into()?)
+    Ok(toml::Value::from(normalize_code(text)).try_into()?)
+}
+
+/// Deserializes a string value, ignoring letter case, white space and full-width forms.
+fn deserialize_normalized<'de, D: Deserializer<'de>, T: Deserialize<'de>>(
+    deserializer: D,
+) -> Result<Option<T>, D::Error> {
+    let text = normalize_code(&String::deserialize(deserializer)?);
+    T::deserialize(text.into_deserializer()).map(Some)
 }
 
 impl Config {
@@ -178,6 +192,24 @@ mod tests {
     #[test]
     fn unset_options_do_not_override_the_file() {
         assert_eq!(toml::to_string(&Config::default()).unwrap(), "");
+    }
+
+    #[test]
+    fn addresses_and_keywords_are_normalized() {
+        let text = "listen = ' [::]：7655'\nmirror_policy = 'Manual'\nlog_format = 'ＪＳＯＮ'";
+        let options = Config {
+            api: Some("127。0。0。1：7656 ".into()),
+            ..Config::default()
+        };
+        let expected = Config {
+            listen: Some("[::]:7655".into()),
+            api: Some("127.0.0.1:7656".into()),
+            mirror_policy: Some(MirrorPolicy::Manual),
+            log_format: Some(LogFormat::Json),
+            ..Config::default()
+        };
+        let file: Config = toml::from_str(text).unwrap();
+        assert_eq!(file.merge(&options).unwrap(), expected);
     }
 
     #[test]

@@ -123,7 +123,7 @@ async fn serve_api(
         .api
         .clone()
         .map_or_else(|| select_free_address(DEFAULT_API_ADDRESS), Ok)?;
-    let listener = TcpListener::bind(api_address.trim())
+    let listener = TcpListener::bind(&api_address)
         .await
         .with_context(|| format!("cannot serve the API on {api_address}"))?;
     let listen_address = node

@@ -86,7 +86,6 @@ pub(super) fn set_up_relay(context: &Context, overrides: Config) -> Result<()> {
 fn get_public_address(config: &Config) -> Result<String> {
     let listen = config.listen.as_deref().unwrap_or(DEFAULT_LISTEN_ADDRESS);
     let address = listen
-        .trim()
         .to_socket_addrs()
         .ok()
         .and_then(|mut addresses| addresses.next());
