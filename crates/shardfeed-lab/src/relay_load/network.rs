@@ -156,10 +156,10 @@ impl Endpoint {
             .or_else(|| retried.pop_first().map(get_session))
             && let Some(end) = self.links.get_mut(&(link.0 as NodeIndex))
         {
-            let has_room = |end: &LinkEnd| end.idle_at <= now + STEP_INTERVAL;
+            let has_capacity = |end: &LinkEnd| end.idle_at <= now + STEP_INTERVAL;
             while let Some((_, bytes)) =
                 self.replicator
-                    .poll_transmit(now, replica, session, has_room(end))
+                    .poll_transmit(now, replica, session, has_capacity(end))
             {
                 let bit_rate = end.profile.kbit_s.unwrap_or(f64::INFINITY) * 1e3;
                 end.idle_at = end.idle_at.max(now)
@@ -173,7 +173,7 @@ impl Endpoint {
                     bytes,
                 });
             }
-            if !has_room(end) {
+            if !has_capacity(end) {
                 self.congested.insert(end.peer);
             }
         }

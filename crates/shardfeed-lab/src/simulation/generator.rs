@@ -374,13 +374,13 @@ impl Generator {
     fn generate_device_change(&mut self, simulation: &Simulation, node: NodeId) -> Option<Step> {
         let (model, choice) = (&simulation.model, self.rng.random_range(0..8));
         let state = &model.nodes[&node];
-        let has_room = self.node_count < MAX_NODE_COUNT;
+        let has_capacity = self.node_count < MAX_NODE_COUNT;
         let step = match choice {
-            0 if has_room => Step::Recover {
+            0 if has_capacity => Step::Recover {
                 node: self.allocate_node(),
                 user: state.user,
             },
-            1 | 2 if has_room && state.view.is_primary => Step::LinkDevice {
+            1 | 2 if has_capacity && state.view.is_primary => Step::LinkDevice {
                 node: self.allocate_node(),
                 primary: node,
             },

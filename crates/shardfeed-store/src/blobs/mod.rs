@@ -213,18 +213,18 @@ impl BlobStore {
     }
 
     /// Evicts the least recently used files until `area` uses at most `area_bytes_max`, and returns
-    /// their ids. It evicts none of `spared_ids`.
+    /// their ids. It evicts none of `excluded_ids`.
     pub fn evict_files(
         &self,
         area: BlobArea,
         area_bytes_max: u64,
-        spared_ids: &[BlobId],
+        excluded_ids: &[BlobId],
     ) -> Result<Vec<BlobId>, StoreError> {
         let mut evicted_ids = Vec::new();
         loop {
             let index = self.lock_index();
             let mut files = index.by_last_use.range((area, 0)..=(area, u64::MAX));
-            let oldest = files.find(|(_, blob_id)| !spared_ids.contains(blob_id));
+            let oldest = files.find(|(_, blob_id)| !excluded_ids.contains(blob_id));
             let is_over_quota = index.get_area_bytes(area) > area_bytes_max;
             let Some((_, &blob_id)) = oldest.filter(|_| is_over_quota) else {
                 return Ok(evicted_ids);

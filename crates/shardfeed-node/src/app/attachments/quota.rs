@@ -17,7 +17,7 @@ impl App {
     }
 
     /// Whether this node may keep a file of `size` bytes for `reference`.
-    pub(crate) fn has_room_for_file(&self, reference: &Reference, size: u64) -> Result<bool> {
+    pub(crate) fn has_capacity_for_file(&self, reference: &Reference, size: u64) -> Result<bool> {
         if reference.is_own {
             return Ok(size <= self.get_free_own_bytes());
         }
@@ -58,7 +58,7 @@ impl App {
     }
 
     /// Whether an eighth of the budget and of the space for other users' files is free.
-    pub(crate) fn has_spare_file_space(&self) -> Result<bool> {
+    pub(crate) fn has_free_file_space(&self) -> Result<bool> {
         let replica_bytes = self.store.get_blobs().get_area_bytes(BlobArea::Replica);
         Ok(replica_bytes < self.get_area_limit() / 8 * 7
             && self.store.get_budget_usage()? < self.store.get_policy().store_bytes_max / 8 * 7)

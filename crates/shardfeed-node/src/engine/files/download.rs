@@ -154,9 +154,9 @@ impl Download {
             // Read-ahead stops where another block of hashes is needed.
             Some(&(Block::Node { level: 0, index }, _)) if !(index + 1).is_multiple_of(FANOUT) => {
                 let offset = u64::from(index + 1) * BLOCK_BYTES as u64;
-                let has_room =
+                let has_capacity =
                     transfer.pending.len() < MAX_WINDOW && self.buffer.len() < BUFFER_BYTES_MAX;
-                (has_room && offset < self.range.end).then(|| Block::at_offset(offset))
+                (has_capacity && offset < self.range.end).then(|| Block::at_offset(offset))
             }
             Some(_) => None,
         }

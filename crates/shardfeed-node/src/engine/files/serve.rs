@@ -214,7 +214,9 @@ impl Engine {
         if !matches!(audience, Audience::Mirrors(_)) {
             self.app
                 .charge_file(reference.clone(), Some(durable_size.unwrap_or(query.size)))?;
-        } else if durable_size.is_some() || self.app.has_room_for_file(&reference, query.size)? {
+        } else if durable_size.is_some()
+            || self.app.has_capacity_for_file(&reference, query.size)?
+        {
             // An upload that never ends must not take quota, so a mirror charges only complete files.
             self.app.save_reference(&reference)?;
             self.app.charge_sealed_copy(reference.blob_id)?;
@@ -305,7 +307,7 @@ impl Engine {
         let is_admitted = copy.read_durable_size().is_some()
             || !is_busy
                 && (matches!(audience, Audience::Mirrors(_))
-                    || self.app.has_room_for_file(&reference, query.size)?);
+                    || self.app.has_capacity_for_file(&reference, query.size)?);
         Ok(is_admitted.then_some(reference))
     }
 }

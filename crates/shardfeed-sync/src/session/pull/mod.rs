@@ -250,9 +250,10 @@ impl Session {
         };
         while self.outbox.has_capacity() && !self.pulls.budget.is_exhausted(node.now) {
             let free_count = self.get_pull_limit() - self.pulls.active.len();
-            let has_room = free_count > RESERVED_PULLS && self.pulls.active_bytes < window_bytes;
+            let has_capacity =
+                free_count > RESERVED_PULLS && self.pulls.active_bytes < window_bytes;
             let is_eligible =
-                |class| has_room || (class == PullClass::Interactive && free_count > 0);
+                |class| has_capacity || (class == PullClass::Interactive && free_count > 0);
             let Some(target) = self.pulls.queue.pop_target(is_eligible) else {
                 break;
             };

@@ -63,8 +63,11 @@ export function ProfileView({ id }) {
     !status.is_relay;
   const fetchUser = () =>
     sendJson("POST", `/v1/profiles/${id}/fetch`).then(() => setFetching(true));
-  const fetchesUnasked = canFetch && relation.isUnknown && !isOpenedFromChat();
-  useEffect(() => void (fetchesUnasked && fetchUser().catch(reportError)), [fetchesUnasked]);
+  const fetchesAutomatically = canFetch && relation.isUnknown && !isOpenedFromChat();
+  useEffect(
+    () => void (fetchesAutomatically && fetchUser().catch(reportError)),
+    [fetchesAutomatically],
+  );
   const empty = [
     translate("emptyProfile"),
     canFetch && renderButton(translate("fetchPosts"), fetchUser),

@@ -84,7 +84,7 @@ impl SealedFile {
     }
 
     pub(super) fn has_capacity(&self, app: &App) -> Result<bool> {
-        app.has_room_for_file(&self.reference, self.size)
+        app.has_capacity_for_file(&self.reference, self.size)
     }
 
     /// Returns the length of the prefix that an earlier session or a download left here.

@@ -192,9 +192,9 @@ impl App {
             self.handle_lost_group(audit.group_id, record)?;
         }
         record.copy_id = Some(inventory.copy_id);
-        let has_new_room = (is_new_copy || inventory.spare_bytes > record.declined_bytes)
+        let has_new_capacity = (is_new_copy || inventory.spare_bytes > record.declined_bytes)
             && std::mem::take(&mut record.declined_position) > 0;
-        let is_inconclusive = has_new_room || audit.is_sample && (is_new_copy || lacks_files);
+        let is_inconclusive = has_new_capacity || audit.is_sample && (is_new_copy || lacks_files);
         record.are_files_compared = !is_inconclusive && !lacks_files;
         // The first gap is closed by the next request if its recipients were named.
         let gaps = &inventory.key_gaps;

@@ -225,7 +225,7 @@ impl App {
         let free_bytes = account.map_or(0, |account| {
             quota_bytes.saturating_sub(account.get_used_bytes())
         });
-        let is_spare = free_bytes >= quota_bytes / SPARE_DIVISOR && self.has_spare_file_space()?;
+        let is_spare = free_bytes >= quota_bytes / SPARE_DIVISOR && self.has_free_file_space()?;
         Ok(if is_spare { free_bytes } else { 0 })
     }
 

@@ -99,7 +99,7 @@ impl App {
             contact.contains_group(group_id) && !admissions.contains_key(mirror_id)
         });
         for mirror_id in Vec::from_iter(removed.map(|(mirror_id, _)| *mirror_id)) {
-            self.forget_mirror(group_id, mirror_id)?;
+            self.remove_mirror_state(group_id, mirror_id)?;
             if self.get_contact_mut(mirror_id).is_empty() {
                 self.groups.mirrors.contacts.0.remove(&mirror_id);
                 self.push_action(Action::RemoveService(Service::Mirror(mirror_id)));
@@ -125,7 +125,7 @@ impl App {
         group_id: GroupId,
         mirror_id: UserId,
     ) -> Result<()> {
-        self.ask_mirror(group_id, mirror_id);
+        self.schedule_immediate_request(group_id, mirror_id);
         self.save_decryption_key()
     }
 
@@ -148,7 +148,7 @@ impl App {
             .get_contact_mut(mirror_id)
             .has_recent_answer(now, group_id)
         {
-            self.ask_mirror(group_id, mirror_id);
+            self.schedule_immediate_request(group_id, mirror_id);
         }
         Ok(self.get_contact_mut(mirror_id).get_state(group_id))
     }
@@ -246,7 +246,7 @@ impl App {
         let (mut audits, mut requests, mut byte_count) = (Vec::new(), Vec::new(), 0);
         for group_id in self.get_contact_mut(mirror_id).get_unanswered_ids().clone() {
             if !self.is_reader(group_id) {
-                self.forget_mirror(group_id, mirror_id)?;
+                self.remove_mirror_state(group_id, mirror_id)?;
                 continue;
             }
             if requests.len() == MAX_REQUESTED_GROUPS || byte_count >= REQUEST_TARGET_BYTES {
@@ -368,7 +368,9 @@ impl App {
             outcome == Some(AuditOutcome::Complete),
         );
         match outcome {
-            Some(AuditOutcome::Inconclusive) => self.ask_mirror(group_id, mirror_id),
+            Some(AuditOutcome::Inconclusive) => {
+                self.schedule_immediate_request(group_id, mirror_id)
+            }
             Some(AuditOutcome::Complete) => {
                 self.schedule_periodic_audit(group_id, mirror_id, &record)
             }
@@ -411,7 +413,7 @@ impl App {
         }
     }
 
-    fn forget_mirror(&mut self, group_id: GroupId, mirror_id: UserId) -> Result<()> {
+    fn remove_mirror_state(&mut self, group_id: GroupId, mirror_id: UserId) -> Result<()> {
         self.get_contact_mut(mirror_id).remove_group(group_id);
         self.save_audit_record(group_id, mirror_id, &AuditRecord::default())
     }
@@ -450,7 +452,7 @@ impl App {
             )
     }
 
-    fn ask_mirror(&mut self, group_id: GroupId, mirror_id: UserId) {
+    fn schedule_immediate_request(&mut self, group_id: GroupId, mirror_id: UserId) {
         let now = self.now;
         let contact = self.get_contact_mut(mirror_id);
         contact.schedule_request(group_id, now);
