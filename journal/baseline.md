@@ -22,8 +22,8 @@ shardfeed-lab run scenarios/valley-rejoin-1k.toml --report valley-rejoin-1k.json
 | Relay peak / per device, MB | 41.8 / 3.7 | 272.2 / 6.2 |
 | Set-up, s | 18 | 153 |
 
-These are single runs of a release build on a 32-core AMD EPYC virtual machine that other work kept
-at a load average of 65 to 140. The 41 GB of stores of the larger run were on tmpfs, where fsync is
+These are single runs of a release build on a 32-core AMD EPYC virtual machine
+under a load average of 65 to 140. The 41 GB of stores of the larger run were on tmpfs, where fsync is
 free, and `omit_idle_logs` was on.
 
 The times vary widely under that load. Shortly before, commit `8f14053` gave a p99 of 133.3 s

@@ -59,7 +59,7 @@ page), started the binary beside a peer, and required the same user and entries 
 Each round found rarer cases, so more probably remain. Stores above 8 MiB, which are not checked in
 full at start-up, were not part of these trials.
 
-## A second reviewer
+## Exclusion under load
 
 At `e87d2d9` a model that had written none of the code repeated the history check and added exclusion
 under write load, with a relay and a member killed twice, in six trials. The remaining members held all

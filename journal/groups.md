@@ -31,7 +31,7 @@ concurrently; nothing in the graph tells that from a real partition. Juniors can
 The first idea was to ask whether every removal is a causal ancestor of the epoch. That needs reachability, and it is blind to a removal that later
 becomes void. An epoch now states the hash of the removals that its author considered valid; safety is one comparison.
 
-The starting design wrapped each epoch's predecessors in its entry. A control session hands over every missing key anyway, at 33 bytes each, and must
+One option wrapped each epoch's predecessors in its entry. A control session hands over every missing key anyway, at 33 bytes each, and must
 also hand over void epochs under which honest members wrote. The wrapping was dropped.
 
 ## Who proves its identity first

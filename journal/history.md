@@ -77,7 +77,7 @@ The first sweeps halved the remaining excess each time, and every sweep reads al
 
 ## Not solved
 
-- **Long eviction slices.** In that run p99 was 76 ms, but the longest slice with its commit took 2.8 s, on a disk shared with other builds. It was not traced.
+- **Long eviction slices.** In that run p99 was 76 ms, but the longest slice with its commit took 2.8 s, on a busy disk. It was not traced.
 - **Bytes per entry.** With 36 Chinese characters per post, a phone stores about 250 B beyond the content; it was about 415 B. The target is 200 B.
   The entry's row takes about 75 B, of which the hash is 32, the search index about 80 B, and the two other indexes about 45 B. The rest is unused space in pages.
 - **Linking and revoking a device.** In a simulated network with 40 shared groups, the other member's traffic is 189 kB the first time and 1.31 MB the

@@ -30,7 +30,7 @@ had nothing left to gain.
 
 **Claims across non-members** (5fe7315). Group claims flood the whole LAN, and the data follows through circuits. The
 p99 fell by 27%. Devices receive 48% more bytes over all links and use 23% more processor time, and phones forward for
-neighbours that have their own relay link, which the starting design excluded. A forwarding limit of 0 takes a phone
+neighbours that have their own relay link. A forwarding limit of 0 takes a phone
 out. Public topics are left out: anyone could test which user a claim names, and most are too small to pay for a flood.
 
 **Flooding the fetched batches** was not built: every phone would receive every group of its village.

@@ -1,6 +1,6 @@
 # The router at 8,000 devices
 
-A run of 8,000 devices needs a cluster, and smaller runs have no large channels. The lab's `router_model` example runs a scenario's group
+A run of 8,000 devices needs many machines, and smaller runs have no large channels. The lab's `router_model` example runs a scenario's group
 traffic through the real routers on one core and a simulated clock:
 
 ```sh
@@ -9,7 +9,7 @@ cargo run --release -p shardfeed-lab --example router_model -- scenarios/valley-
 ```
 
 It models sessions and LANs, and omits public logs, joins, packet loss, processing delay and devices without a relay link. For the router of
-4d5fa1b it gave 617 MB of batches where the cluster measured 595 MB. Counts and simulated times repeat exactly. Processor times are single runs
+4d5fa1b it gave 617 MB of batches where a real run measured 595 MB. Counts and simulated times repeat exactly. Processor times are single runs
 on a 32-core VM under load averages of 80 to 120.
 
 ## Steps
@@ -41,7 +41,7 @@ each report scanned its channel's ports four times.
 
 ## The backhaul
 
-The tree used one link into each relay, with 27 and 50 MB. On the cluster, under 2% loss, one tree took all 57 MB through a single link for 85 s.
+The tree used one link into each relay, with 27 and 50 MB. In a real run, under 2% loss, one tree took all 57 MB through a single link for 85 s.
 
 | Option | Result |
 |---|---|

@@ -55,7 +55,7 @@ A relay whose store is behind stops reading a link. The driver therefore always 
 
 ## Failover
 
-The design had relays sign their lists. A peer key cannot sign, and nothing needs it: the list arrives on a link that the key authenticates, and
+One option had relays sign their lists. A peer key cannot sign, and nothing needs it: the list arrives on a link that the key authenticates, and
 a listed address must prove its key. A sibling's list is trusted only for the address of a key that the device already pins, or for
 a key that has replaced it at an address without a required key.
 

@@ -7,7 +7,7 @@ cost more than the missing entries. The phone may also have four links that offe
 
 ## Pull instead of push from a cursor
 
-The starting design had a known peer stream everything that arrived since a cursor. That was not built: the sender
+One option had a known peer stream everything that arrived since a cursor. That was not built: the sender
 cannot know what the receiver gets from others, so five peers would send five copies. A peer advertises instead, and the
 receiver pulls each topic from one peer. The cursor survives as the cheapest kind of pull. The price is one round trip
 and at most 18 B per changed topic (`a_known_peer_pulls_from_the_cursor`). Live entries are still pushed.
