@@ -413,6 +413,7 @@ impl Channel {
             format,
             is_urgent,
         };
+        tracing::trace!(source = ?source.id, ?request, "requesting a delta");
         host.send_to_port(
             source.id,
             source.alias,

@@ -159,6 +159,7 @@ impl Channel {
         report: Report,
     ) {
         if let Err(index) = self.ports.binary_search_by_key(&id, |port| port.id) {
+            tracing::trace!(port = ?id, ?kind, ?report, "adding a port");
             // Ports are most of a relay's routing state, so doubling would waste too much.
             if self.ports.len() == self.ports.capacity() {
                 self.ports.reserve_exact(1 + self.ports.len() / 4);
@@ -231,6 +232,7 @@ impl Channel {
 
     fn handle_report(&mut self, now: Instant, index: usize, report: Report) {
         let port = &mut self.ports[index];
+        tracing::trace!(port = ?port.id, ?report, "a port reported");
         let previous = std::mem::replace(&mut port.report, report);
         if previous.update_count != report.update_count {
             port.counted_at = now;

@@ -291,6 +291,7 @@ impl Channel {
             };
         let (target, is_urgent) = (Some(target.id), target.is_urgent());
         for &partner in &partners {
+            tracing::trace!(?target, ?partner, round, "pairing two ports");
             let partner_index = partner.and_then(|id| self.find_port(id));
             let is_urgent =
                 is_urgent || partner_index.is_some_and(|index| self.ports[index].is_urgent());
