@@ -289,7 +289,7 @@ impl Channel {
     /// Sends one turn of what the port lacks, and returns whether more could follow at once.
     fn send_backlog(&mut self, index: usize, priority: Priority, host: &mut impl Host) -> bool {
         let port = &mut self.ports[index];
-        let mut sent_bytes = 0;
+        let (previous_version, mut sent_bytes) = (port.version, 0);
         let mut send_update = |port: &mut Port, source, hop_count, sealed: &[u8]| {
             if !port.holds_chunk(ChunkId::from_sealed(sealed))
                 && admit_update(source, Some(port.id), sealed, host)
@@ -331,6 +331,10 @@ impl Channel {
             {
                 return true;
             }
+        }
+        // No report follows, so nothing else would compare its digest with the head's.
+        if port.version != previous_version && port.is_acknowledged() {
+            host.schedule_evaluation(host.get_time());
         }
         port.delivery = Delivery::Unconfirmed;
         if port.version == Some(newest) {
