@@ -95,10 +95,9 @@ impl Simulation<'_> {
                 continue;
             }
             let author = entry.author;
-            let has_faulty_link = faulty.iter().any(|&node| {
-                node == author.node
-                    || (self.is_lying(node) && self.model.are_neighbours(node, author.node))
-            });
+            let has_faulty_link = faulty
+                .iter()
+                .any(|&node| node == author.node || self.model.are_neighbours(node, author.node));
             let is_evictable = budgeted.iter().any(|&node| {
                 matches!(&entry.feed, Feed::Public(purpose)
                     if self.model.is_following(node, author.user, purpose))

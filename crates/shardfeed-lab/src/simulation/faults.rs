@@ -88,7 +88,7 @@ enum Recovery {
     FreeDisk,
     RaiseBudget,
     /// Restarts the node without its message filter.
-    Repair(Misbehaviour),
+    Repair,
 }
 
 impl Simulation<'_> {
@@ -106,12 +106,7 @@ impl Simulation<'_> {
     }
 
     pub(super) fn is_misbehaving(&self, node: NodeId) -> bool {
-        matches!(self.find_recovery(node), Some(Recovery::Repair(_)))
-    }
-
-    pub(super) fn is_lying(&self, node: NodeId) -> bool {
-        let recovery = self.find_recovery(node);
-        matches!(recovery, Some(Recovery::Repair(Misbehaviour::Corrupt)))
+        matches!(self.find_recovery(node), Some(Recovery::Repair))
     }
 
     fn set_budget(&mut self, node: NodeId, store_bytes_max: u64) -> Result<()> {
@@ -287,7 +282,7 @@ impl Simulation<'_> {
             }
             Recovery::FreeDisk => self.network.get_store(index).set_size_limit(None)?,
             Recovery::RaiseBudget => self.set_budget(node, 1 << 40)?,
-            Recovery::Repair(_) => self.restart_node(index)?,
+            Recovery::Repair => self.restart_node(index)?,
         }
         Ok(())
     }
@@ -350,7 +345,7 @@ impl Simulation<'_> {
             engine.set_message_filter(Some(filter));
             Ok(())
         })?;
-        Ok(Recovery::Repair(misbehaviour))
+        Ok(Recovery::Repair)
     }
 
     pub(super) fn impair_node(&mut self, node: NodeId, impairment: Impairment) -> Result<()> {

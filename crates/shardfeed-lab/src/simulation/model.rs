@@ -223,6 +223,7 @@ impl Model {
     /// Forgets what `node` showed, except the entries in `retained`.
     pub(super) fn record_data_loss(&mut self, node: NodeId, retained: &BTreeSet<EntryIndex>) {
         let state = self.get_node_mut(node);
+        let was_linked = state.view.is_linked;
         state.has_lost_data = true;
         state.view = NodeView {
             shown: &state.view.shown & retained,
@@ -230,6 +231,11 @@ impl Model {
         };
         let device_id = state.get_device_id();
         self.doubt_links(|linker| linker == device_id);
+        // The node's own link is lost if its linker was restored too.
+        let is_listed =
+            (self.nodes.values()).any(|other| other.view.listed_devices.contains(&device_id));
+        let state = self.get_node_mut(node);
+        state.is_doubtful |= state.linker.is_some() && was_linked && !is_listed;
         let entries = self.entries.iter_mut();
         for void in entries.filter_map(|entry| entry.void_message.as_mut()) {
             void.informed_nodes.remove(&node);
