@@ -219,3 +219,62 @@ Five of those seeds were examined later.
 
 Those delays also keep routes to a vanished root in circulation. Remembering feasibility distances for 120 s instead of 8 s
 ended that in both seeds, but 271 failed with it too, so it was dropped. Without it, 499 of the seeds 0 to 499 pass.
+
+## Exemptions
+
+By `f8e484f` the checks had gained exemptions that let failing runs pass. A model that wrote neither those nor the
+product changes that they excused compared each with the words of the promises. Before logs became prefixes again, the restored
+rule of sequence 1 alone failed 28 of 100 seeds.
+
+### Removed or narrowed
+
+| Exemption | Now |
+|---|---|
+| A log could be shown from any sequence, in both checkers | It starts at its first entry. The simulation records each entry's predecessor when it is written. |
+| `withdrawal` trusted the product's `first_sequence` | Removed |
+| A budget excused the loss of group messages, and counted as a lost disk | It excuses only another user's posts on that node, while it applies. |
+| One liar turned `stored-elsewhere` off for all nodes; a node that had once misbehaved was exempt for good | Only entries that were unconfirmed while an end of one of their author's links misbehaved |
+| A mark was checked only when it appeared | It must also be true of the settled network. |
+| A new device or any lost disk let every member show what an excluded user wrote afterwards | A node that knew of the exclusion may show it only if such a device did show it. A mirror does not count. |
+| A rollback excused all entries of its user, flagged or not | Only that device's entries since the backup, on a node that flags a fork. Every subscriber must flag it. |
+| A deletion by a device that forked or was removed could apply on some nodes only | Nodes must agree; on a late deletion of a post, after its user has reviewed it. |
+| Any earlier departure excused withdrawals for good | Only while the node is no member, or if its user was invited again |
+| Only a leaver's own messages had to survive | All that it showed, by authors who stayed or likewise left |
+| Rosters were not compared if every member had once lost data | Removed |
+| A lost removal excused any roster of its target | Only a device in the state `excluded` |
+| History checker: the marks of removed nodes, and all posts of the lost device | Marks are compared with every node's disk. A post that the revoking device shows must spread. |
+| History checker: a node "without links" could fail over to a sibling relay and refill before it was listed | It starts without peers. This also ended the runs in which a rollback caused no fork, 4 of 6 with a ring of relays. |
+
+### Kept
+
+| Exemption | Reason |
+|---|---|
+| A neighbour that alters, drops or repeats messages can cause a false mark | "Any peer may lie", and P1 starts "after any other peer has stored it". Circuits are sealed, so other nodes cannot. |
+| A peer with a budget may confirm a post and evict it between two checks | The check cannot observe that. The settled network is still checked. |
+| A mark or a handover whose copy was on a wiped or restored disk | P1 covers a "crash or restart", not the loss of every disk that held the entry. |
+| The marks of a former member are not rechecked | P3: "A removed party gets nothing more", so it cannot learn of a later loss. |
+| A late post is shown on some nodes only, until its user keeps it | P1 forbids withdrawing it, and the revocation is its user's request not to show more. |
+| A device that accepted an exclusion which every member then lost may stay `excluded` beyond 60 s | It is no subscriber, so P4 does not apply. |
+| A primary that is restored from a backup may fork the root | It did sign two chains. P2 requires the flag, which is checked. |
+| A revocation by a primary that its target had already replaced, and racing roster changes | No promise names the winner. Agreement is still required of the other devices. |
+| A roster does not show which of two equal changes a node holds | A limit of observation: only the change's author then counts as its holder. |
+| Nothing is required of a revoked or impaired node, or of one whose link a restore or a rival primary voided | P4 binds peers that share a connected path and subscribe. Safety checks still cover all but impaired nodes. |
+| Users repeat their follows after a revocation or a lost disk | The only copy may be lost or late; P4 concerns the logs that a node subscribes to. |
+| A clock that leads by at most 10 minutes misorders posts for that long | Order is none of the four promises. The check waits out the lead. |
+
+One exemption does not follow from the promises: the simulated devices add every relay that they have a link to. P4 says "any path",
+and a relay that the user did not add carries no public logs. docs/guarantees.md lists that as a shortfall.
+
+### What the stricter checks found
+
+| Script | Fault |
+|---|---|
+| `eviction_of_a_forked_author` | An eviction kept the keys of deleted branch rows, so a refill wrote into other logs. |
+| `budget_raised_behind_another_relay` | A relay never refetched an evicted author from another relay. |
+| `deletion_on_a_branch` | A deletion on a branch applied only where it preceded the fork's proof. |
+| `revocation_repeated_by_a_later_primary` | The repetition dropped the first revocation's cut-offs. |
+| `witness_after_a_restore` | One witness per removal was too few for a restored member. Two are allowed; a second restore in the same race would still split the members. |
+| `last_member_leaves_after_an_exclusion`, `handover_precedes_its_departure` | False `stored_elsewhere` |
+| `exclusion_by_a_demoted_admin` | The excluded member refused the notice for ever. |
+| `delta_ends_after_its_acknowledgement` | A forwarder never compared two digests, so an entry was never delivered. |
+| `clock_jump_on_a_full_disk` | A list failed. |
