@@ -24,6 +24,8 @@ pub(crate) const MEMBER: usize = 1;
 pub(crate) const JOINER: usize = 2;
 /// A device that holds only a link code of the author.
 pub(crate) const NEW_DEVICE: usize = 3;
+/// A member that has left and has yet to hand over its last message.
+pub(crate) const LEAVER: usize = 4;
 
 const SYNC_DURATION: Duration = Duration::from_secs(30);
 const WALL_CLOCK_MS: u64 = 1_800_001_000_000;
@@ -93,6 +95,7 @@ impl Fixture {
         let mut network = Network::new(1);
         let [primary, member, joiner] = [(); 3].map(|()| network.add_device());
         let (new_device, link_code) = add_unlinked_device(&mut network)?;
+        let leaver = network.add_device();
         let (secondary, _) = add_unlinked_device(&mut network)?;
         let (author, group_id) = network.call(primary, |app| {
             let group_id = app.create_group(NewGroup {
@@ -106,18 +109,28 @@ impl Fixture {
         })?;
         network.call(member, |app| app.follow_user(author, None))?;
         start_join(&mut network, group_id, member)?;
+        start_join(&mut network, group_id, leaver)?;
         network.connect(member, primary);
+        network.connect(leaver, primary);
         network.connect(secondary, primary);
         network.run_for(SYNC_DURATION);
         network.call(secondary, |app| publish_post(app, "Tea harvest"))?;
         network.run_for(SYNC_DURATION);
         network.disconnect(member, primary);
+        network.disconnect(leaver, primary);
+        network.call(leaver, |app| {
+            publish_text(app, Audience::Group(group_id), "farewell")?;
+            app.leave_group(group_id)
+        })?;
 
         fork_posts(&mut network, secondary)?;
         let device_id = network.call(secondary, |app| Ok(app.get_device_id()))?;
         network.call(primary, |app| {
             publish_text(app, Audience::Group(group_id), "second message")?;
-            publish_text(app, Audience::Public("notes".into()), "note")?;
+            // The log is long enough to be sent with an excerpt.
+            for _ in 0..41 {
+                publish_text(app, Audience::Public("notes".into()), "note")?;
+            }
             let entry_id = publish_post(app, "deleted post")?;
             app.delete_entry(entry_id)?;
             app.revoke_device(device_id)
@@ -128,7 +141,8 @@ impl Fixture {
         network.run_for(SYNC_DURATION);
         let invite_code = start_join(&mut network, group_id, joiner)?;
         network.call(primary, App::update_search_index)?;
-        let stores = [primary, member, joiner, new_device].map(|node| network.stop_node(node));
+        let stores =
+            [primary, member, joiner, new_device, leaver].map(|node| network.stop_node(node));
         Ok(Self {
             stores: stores.into(),
             author,
@@ -208,6 +222,6 @@ pub(crate) fn export_difference(
     let mut export = sender
         .start_export(subscription, requests.unwrap(), is_explicit)
         .unwrap();
-    export.excerpts.add_logs(1, ExcerptMode::BeforePrefix);
+    export.excerpts.add_logs(20, ExcerptMode::BeforePrefix);
     std::iter::from_fn(|| sender.export_batch(&mut export, 4096).unwrap()).collect()
 }

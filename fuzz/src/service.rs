@@ -1,10 +1,10 @@
-//! The plaintext messages of group control and device pairing, fed to the application.
+//! The plaintext messages of group control, handovers and device pairing, fed to the application.
 
 use shardfeed_node::testing::ServiceEnd;
 use shardfeed_sync::Role;
 
 use crate::Seeds;
-use crate::fixture::{AUTHOR, FIXTURE, Fixture, JOINER, MEMBER, NEW_DEVICE, open_app};
+use crate::fixture::{AUTHOR, FIXTURE, Fixture, JOINER, LEAVER, MEMBER, NEW_DEVICE, open_app};
 use crate::script::{iter_steps, write_step};
 
 fn get_role(store_index: usize) -> Role {
@@ -68,7 +68,7 @@ fn record_exchange(
 
 pub(crate) fn create_seeds() -> Seeds {
     FIXTURE.with_borrow(|fixture| {
-        let services = [MEMBER, JOINER, NEW_DEVICE]
+        let services = [MEMBER, JOINER, NEW_DEVICE, LEAVER]
             .into_iter()
             .flat_map(|store_index| (0..4).map(move |service_index| (store_index, service_index)));
         services
