@@ -190,6 +190,7 @@ pub(crate) fn create_envelope_seeds() -> Seeds {
             descriptor: DESCRIPTOR.clone(),
             attestation,
             preview: Default::default(),
+            removed_parties: Default::default(),
         },
         keys: vec![EpochKey::generate(rng)],
     };

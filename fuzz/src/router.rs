@@ -155,17 +155,13 @@ impl RouterNode {
             RouterEvent::CircuitMessage { circuit, .. } => {
                 router.close_circuit(now, circuit, CloseReason::Finished)
             }
-            RouterEvent::Update {
-                channel,
-                kind,
-                batch,
-                ..
-            } if kind != UpdateKind::Preview => {
-                router.acknowledge_update(now, channel, !batch.is_empty())
+            RouterEvent::Update { channel, update } if update.kind != UpdateKind::Preview => {
+                router.acknowledge_update(now, channel, !update.batch.is_empty());
+                router.report_chunks(now, channel, update.chunks);
             }
             RouterEvent::Offer { channel, .. } => router.set_demand(now, channel, Demand::Ready),
             RouterEvent::DeltaRequested { channel, query } => {
-                router.send_delta(now, channel, query, Some(&[b"delta".into()]))
+                router.send_delta(now, channel, query, Some(&[b"delta".into()]), &[])
             }
             RouterEvent::PublicInterest {
                 subscription,
