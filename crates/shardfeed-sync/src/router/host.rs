@@ -26,6 +26,7 @@ pub(super) struct ChannelHost<'a> {
     now: Instant,
     config: RepairConfig,
     is_relay: bool,
+    is_congested: bool,
     rng: &'a mut SeededRng,
     neighbours: &'a BTreeMap<LinkId, Neighbour>,
     /// `None` also for a public channel that is not declared.
@@ -64,6 +65,7 @@ impl Router {
         operation: impl FnOnce(&mut Channel, &mut ChannelHost<'_>),
     ) {
         let (config, held_bytes) = (self.get_repair_config(), self.channels.count_held_bytes());
+        let is_congested = self.is_congested();
         let Some(entry) = self.channels.get_mut(id) else {
             return;
         };
@@ -74,6 +76,7 @@ impl Router {
             now: self.now,
             config,
             is_relay: self.config.is_relay,
+            is_congested,
             rng: &mut self.rng,
             neighbours: &self.neighbours,
             uplink: self.uplinks.find_uplink(&entry.name).filter(|uplink| {
@@ -151,6 +154,10 @@ impl Host for ChannelHost<'_> {
 
     fn is_relay(&self) -> bool {
         self.is_relay
+    }
+
+    fn is_congested(&self) -> bool {
+        self.is_congested
     }
 
     fn get_declaration(&self) -> Declaration {

@@ -156,7 +156,7 @@ impl Deltas {
 impl Channel {
     pub(super) fn update_deltas(&mut self, host: &mut impl Host) {
         self.remove_ended_deltas(host);
-        let (now, config) = (host.get_time(), *host.get_config());
+        let now = host.get_time();
         let mut awaited_bases = Vec::new();
         let is_head_outdated = host.is_relay() && self.is_head_outdated(host.get_declaration());
         self.is_head_awaited = false;
@@ -204,7 +204,7 @@ impl Channel {
             }
             // The first port with a base is repaired early enough to supply the others.
             let is_next = is_first && !self.is_base_in_repair(base);
-            let timeout = config.max_stall_extension * (2 - u32::from(is_next));
+            let timeout = host.divide_stall_extension(2) * (2 - u32::from(is_next));
             awaited_bases.extend(is_first.then_some(base));
             host.schedule_evaluation(now + ROUND_INTERVAL);
             if host.has_passed(self.ports[index].counted_at + timeout) {

@@ -58,6 +58,8 @@ pub(super) trait Host {
     fn get_config(&self) -> &RepairConfig;
     fn get_rng(&mut self) -> &mut SeededRng;
     fn is_relay(&self) -> bool;
+    /// Whether this node or its relay is congested.
+    fn is_congested(&self) -> bool;
     fn get_declaration(&self) -> Declaration;
     fn get_activity(&self, port: PortId) -> LinkActivity;
     /// Whether memory allows another delta to be requested.
@@ -82,6 +84,11 @@ pub(super) trait Host {
     fn splice_circuit(&mut self, pairing: Pairing);
     /// Requests a call of [`Channel::evaluate`] no later than `deadline`.
     fn schedule_evaluation(&mut self, deadline: Instant);
+
+    /// Divides `max_stall_extension` by `divisor`, unless an earlier repair would add to congestion.
+    fn divide_stall_extension(&self, divisor: u32) -> Duration {
+        self.get_config().max_stall_extension / if self.is_congested() { 1 } else { divisor }
+    }
 
     /// Whether `deadline` has passed. If not, the channel is evaluated again then.
     fn has_passed(&mut self, deadline: Instant) -> bool {

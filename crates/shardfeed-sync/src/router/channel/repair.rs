@@ -163,8 +163,11 @@ impl Channel {
             || port.report.demand == Demand::Urgent && repair.round == 0;
         let is_due = if repair.circuit_count > 0 {
             let timeout = config.stall_timeout + 4 * activity.round_trip_time;
+            // In later rounds, the link's activity is mostly that of circuits to stalling ports.
+            let max_duration = (host.divide_stall_extension(1 << repair.round.min(2)))
+                .max(timeout.min(config.max_stall_extension));
             let deadline = (repair.changed_at.max(activity.active_at) + timeout)
-                .min(repair.changed_at + config.max_stall_extension);
+                .min(repair.changed_at + max_duration);
             // The circuits stay open, in case their paths are merely slow.
             let is_stalled = host.has_passed(deadline)
                 && (!activity.is_congested || host.has_passed(now + config.stall_timeout));
