@@ -73,6 +73,11 @@ impl Network {
         self.nodes[node.0].store_delay = delay;
     }
 
+    /// Makes `node` handle the input of up to `delay` in one step, as a busy process does.
+    pub fn set_input_delay(&mut self, node: NodeIndex, delay: std::time::Duration) {
+        self.nodes[node.0].input_delay = delay;
+    }
+
     /// Makes `node` listen at `address` instead. Dials to its old address get no answer.
     pub fn move_node(&mut self, node: NodeIndex, address: &str) {
         self.addresses.retain(|_, listener| *listener != node);

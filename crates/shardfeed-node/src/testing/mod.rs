@@ -47,6 +47,8 @@ struct SimulatedNode {
     /// `None` while the node is down.
     engine: Option<Engine>,
     is_paused: bool,
+    /// How long received input may wait for its step.
+    input_delay: Duration,
     /// How long an early commit takes.
     store_delay: Duration,
     /// The end of the early commit in progress. Until then the node only forwards.
@@ -105,6 +107,7 @@ impl Network {
             config,
             engine: None,
             is_paused: false,
+            input_delay: Duration::ZERO,
             store_delay: Duration::ZERO,
             busy_until: None,
             wall_clock_origin_ms: INITIAL_WALL_CLOCK_MS,
@@ -256,7 +259,19 @@ impl Network {
                 Input::Disconnected(std::io::ErrorKind::ConnectionReset.into()),
             ),
         }
-        self.start_step(node);
+        let simulated = &self.nodes[node.0];
+        if simulated.input_delay.is_zero() || simulated.busy_until.is_some() {
+            return self.start_step(node);
+        }
+        let step_at = now + simulated.input_delay;
+        self.set_deadline(
+            node,
+            Some(
+                simulated
+                    .deadline
+                    .map_or(step_at, |deadline| deadline.min(step_at)),
+            ),
+        );
     }
 
     /// Runs a step as the tokio driver does, or only a round of forwarding during an early commit.
@@ -359,17 +374,23 @@ impl Network {
                 Output::Event(event) => simulated.events.push(event),
             }
         }
-        if let Some(deadline) = simulated.deadline {
-            self.deadlines.remove(&(deadline, node));
-        }
         let deadline = simulated
             .engine
             .as_ref()
             .filter(|_| !simulated.is_paused)
             .and_then(|engine| simulated.busy_until.or(engine.poll_timeout()));
-        simulated.deadline = deadline.map(|deadline| deadline.max(self.now + MIN_STEP_INTERVAL));
+        self.set_deadline(
+            node,
+            deadline.map(|deadline| deadline.max(self.now + MIN_STEP_INTERVAL)),
+        );
+    }
+
+    fn set_deadline(&mut self, node: NodeIndex, deadline: Option<Instant>) {
+        if let Some(previous) = std::mem::replace(&mut self.nodes[node.0].deadline, deadline) {
+            self.deadlines.remove(&(previous, node));
+        }
         self.deadlines
-            .extend(simulated.deadline.map(|deadline| (deadline, node)));
+            .extend(deadline.map(|deadline| (deadline, node)));
     }
 }
 

@@ -69,7 +69,7 @@ impl Fixture {
         self.call(node, |app, _| app.publish_entry(&entry)).entry_id
     }
 
-    fn add_follower(&mut self, relay: NodeIndex) -> NodeIndex {
+    pub(super) fn add_follower(&mut self, relay: NodeIndex) -> NodeIndex {
         let (node, author) = (
             self.add_device(relay, IdentitySource::NewUser),
             self.get_user_id(FOUNDER),
@@ -516,19 +516,25 @@ fn a_post_overtakes_queued_file_blocks() {
     assert!(fixture.read_stored_elsewhere(follower, &post).is_some());
 }
 
+/// With an input delay, the member handles the message and the offer of its file in one step.
 #[test]
 fn attachment_sent_offline_is_delivered_after_leaving() {
-    let mut fixture = Fixture::new(1);
-    let member = fixture.add_member(RIGHT_RELAY);
-    fixture.start_partition();
-    let file = fixture.attach_file(FOUNDER, Visibility::Group, PHOTO_BYTES);
-    fixture.call(FOUNDER, App::leave_group);
-    assert_eq!(fixture.get_view(FOUNDER).unwrap().state, GroupState::Left);
-    assert_eq!(fixture.read_stored_elsewhere(FOUNDER, &file), None);
-    let store = fixture.network.crash_node(FOUNDER);
-    fixture.network.start_node(FOUNDER, store).unwrap();
-    fixture.end_partition();
-    fixture.assert_agreement(&[member]);
-    fixture.wait_until_files_deleted(&[FOUNDER]);
-    fixture.assert_readable(member, &file);
+    for input_delay_ms in [0, 5, 100] {
+        let mut fixture = Fixture::new(1);
+        let member = fixture.add_member(RIGHT_RELAY);
+        fixture
+            .network
+            .set_input_delay(member, Duration::from_millis(input_delay_ms));
+        fixture.start_partition();
+        let file = fixture.attach_file(FOUNDER, Visibility::Group, PHOTO_BYTES);
+        fixture.call(FOUNDER, App::leave_group);
+        assert_eq!(fixture.get_view(FOUNDER).unwrap().state, GroupState::Left);
+        assert_eq!(fixture.read_stored_elsewhere(FOUNDER, &file), None);
+        let store = fixture.network.crash_node(FOUNDER);
+        fixture.network.start_node(FOUNDER, store).unwrap();
+        fixture.end_partition();
+        fixture.assert_agreement(&[member]);
+        fixture.wait_until_files_deleted(&[FOUNDER]);
+        fixture.assert_readable(member, &file);
+    }
 }

@@ -6,8 +6,9 @@ use std::collections::{BTreeMap, VecDeque};
 
 use shardfeed_core::blob::{BLOCK_BYTES, BlobSeal, Block, FANOUT};
 use shardfeed_core::{BlobId, GroupId, Topic};
-use shardfeed_store::{BlobArea, ContentEntry};
+use shardfeed_store::{BlobArea, ContentEntry, LogRow};
 
+use super::find_shown_limit;
 use super::message::OfferedFile;
 use crate::app::attachments::{EntryAddress, LocalCopy, MAX_REPLICA_BYTES, Reference};
 use crate::{App, Result};
@@ -23,7 +24,7 @@ pub(super) struct SealedFile {
     seal: Option<BlobSeal>,
     reference: Reference,
     size: u64,
-    is_shown: bool,
+    log: LogRow,
 }
 
 /// The blocks of a file that have yet to be sent.
@@ -61,7 +62,7 @@ impl SealedFile {
             seal: app.derive_blob_seal(&item, blob_id),
             reference: app.load_reference(&item, blob_id)?,
             size: file.size,
-            is_shown: file.sequence <= item.log.get_visible_length(),
+            log: item.log,
         }))
     }
 
@@ -75,12 +76,22 @@ impl SealedFile {
         }
     }
 
-    /// Prepares to receive the file. Returns `None` if it is durable here or its entry is not shown.
-    pub(super) fn into_download(mut self) -> Option<Self> {
-        (self.is_shown && self.copy.read_durable_size().is_none()).then(|| Self {
-            copy: self.copy.into_retained(),
-            ..self
-        })
+    /// Prepares to receive the file. Returns `None` if it is durable here or no member shows its entry.
+    pub(super) fn into_download(
+        mut self,
+        app: &mut App,
+        group_id: GroupId,
+    ) -> Result<Option<Self>> {
+        // The log's visible length omits the entries that arrived in this step.
+        let (author, ledger) = (app.get_log_author(&self.log)?, app.load_ledger(group_id)?);
+        let limit = find_shown_limit(&ledger.roster, &author, &self.log.head.log_id);
+        let is_shown = self.reference.entry.sequence <= limit.max(self.log.get_visible_length());
+        Ok(
+            (is_shown && self.copy.read_durable_size().is_none()).then(|| Self {
+                copy: self.copy.into_retained(),
+                ..self
+            }),
+        )
     }
 
     pub(super) fn has_capacity(&self, app: &App) -> Result<bool> {

@@ -48,6 +48,9 @@ pub(in crate::app::groups) struct Receiver {
     downloads: BTreeMap<usize, Download>,
     /// Whether an item of an earlier offer was not stored.
     is_incomplete: bool,
+    /// The number of readable epochs when an offered file first matched no entry. A key that arrives
+    /// later may open an entry that names it.
+    epoch_count_at_mismatch: Option<usize>,
 }
 
 impl App {
@@ -155,6 +158,10 @@ impl Receiver {
             },
             HandoverMessage::Finish(epoch_ids) => {
                 self.finish_downloads(app, session)?;
+                let epoch_count = app.count_readable_epochs(session.group_id);
+                self.is_incomplete |= self
+                    .epoch_count_at_mismatch
+                    .is_some_and(|count| count != epoch_count);
                 let is_complete = !self.is_incomplete && has_keys(app, session, peer, &epoch_ids)?;
                 if is_complete {
                     // The sender may now delete its copy, before its departure arrives here.
@@ -185,8 +192,12 @@ impl Receiver {
                 Item::Log(head) => (find_gap(app, session, &logs, &head)?, Download::Log(head)),
                 Item::Marker(head) => (find_gap(app, session, &logs, &head)?, Download::Marker),
                 Item::File(offered) => {
-                    let file = SealedFile::open(app, session.group_id, &offered)?;
-                    let Some(mut file) = file.and_then(SealedFile::into_download) else {
+                    let Some(file) = SealedFile::open(app, session.group_id, &offered)? else {
+                        self.epoch_count_at_mismatch
+                            .get_or_insert(app.count_readable_epochs(session.group_id));
+                        continue;
+                    };
+                    let Some(mut file) = file.into_download(app, session.group_id)? else {
                         continue;
                     };
                     if !file.has_capacity(app)? {
