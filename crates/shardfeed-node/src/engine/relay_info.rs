@@ -41,15 +41,16 @@ pub(super) struct RelayInfo {
 }
 
 impl RelayInfo {
-    fn decode(message: &[u8]) -> Result<(Self, Vec<StartHint>), DecodeError> {
-        let (relay_info, hints): (Self, _) = decode_value(message)?;
+    /// Also returns the sender's store id and start hints.
+    fn decode(message: &[u8]) -> Result<(Self, u32, Vec<StartHint>), DecodeError> {
+        let (relay_info, store_id, hints): (Self, _, _) = decode_value(message)?;
         let is_valid = |listed: &RelayAddress| split_address(&listed.address).is_some();
         if relay_info.addresses.len() > MAX_ADDRESS_COUNT
             || !relay_info.addresses.iter().all(is_valid)
         {
             return Err(DecodeError::Invalid("relay info"));
         }
-        Ok((relay_info, hints))
+        Ok((relay_info, store_id, hints))
     }
 
     pub(super) fn load(store: &Store, key: PeerKey) -> Result<Option<Self>> {
@@ -129,7 +130,9 @@ impl Engine {
         if !self.app.config.is_relay {
             return;
         }
-        let message = encode_value(&self.compile_relay_info());
+        // Every restore renews the lower 32 bits.
+        let store_id = self.app.store.read_cursor().incarnation as u32;
+        let message = encode_value(&(self.compile_relay_info(), store_id));
         if message != self.relay_info_message {
             self.relay_info_message = message;
             for link in self.connections.list_links() {
@@ -166,9 +169,13 @@ impl Engine {
 
     pub(super) fn handle_relay_info(&mut self, link: LinkId, message: &[u8]) {
         match RelayInfo::decode(message) {
-            Ok((relay_info, hints)) => {
+            Ok((relay_info, store_id, hints)) => {
                 if let Some(peer) = self.connections.get_peer(link) {
                     self.app.handle_start_hints(link, peer.kind, hints);
+                    if peer.kind.is_trusted() {
+                        let result = self.app.reset_receipts_after_restore(peer.key, store_id);
+                        log_failure("reset receipts", result);
+                    }
                 }
                 self.apply_relay_info(link, relay_info)
             }

@@ -1,6 +1,6 @@
 //! The sealed copies on a mirror, and the members' files that replace lost ones.
 
-use shardfeed_core::BlobId;
+use shardfeed_core::{BlobId, Topic};
 use shardfeed_store::BlobArea;
 
 use super::{Keeper, LocalCopy, MAX_REPLICA_BYTES, Reference};
@@ -68,6 +68,16 @@ impl App {
         copy.has_last_block()
             && copy.get_size() <= Some(MAX_REPLICA_BYTES)
             && (durable_bytes.is_some() || cached_bytes >= copy.get_size())
+    }
+
+    /// Discards the confirmations of `keeper` for this user's files in `topic`, or in all topics.
+    pub(crate) fn remove_keeper(&mut self, topic: Option<Topic>, keeper: Keeper) -> Result<()> {
+        for reference in self.list_topic_references(true, topic)? {
+            if reference.keepers.contains(&keeper) {
+                self.handle_lost_copy(&reference.encode_key(), keeper)?;
+            }
+        }
+        Ok(())
     }
 
     /// Records that `keeper` lacks the file of the reference at `key`, and queues its transfer.

@@ -9,15 +9,18 @@ use std::time::Duration;
 
 use rand::RngExt;
 use shardfeed_core::codec::encode_value;
-use shardfeed_core::{GroupId, Hash, Topic};
+use shardfeed_core::{GroupId, Hash, PeerKey, Topic};
 use shardfeed_store::{ContentEntry, LogKind};
 
 use crate::app::Action;
+use crate::app::attachments::Keeper;
 use crate::{App, Event, Result};
 
 const NAMESPACE: &str = "volatile/unconfirmed";
 /// Maps a group to the digest of the removals that its receipts follow.
 const REMOVALS_NAMESPACE: &str = "volatile/receipt removals";
+/// Maps the key of a relay to the id of the store that its receipts refer to.
+const RELAY_STORES_NAMESPACE: &str = "volatile/receipt relay stores";
 /// The first unconfirmed position after a reset. No entry has it.
 const RESET_POSITION: u64 = 0;
 /// Every member of a group needs a new receipt after a removal. Each waits a random time of up to
@@ -136,8 +139,30 @@ impl App {
             .put_value(REMOVALS_NAMESPACE, &group_id.0, &removal_digest)?;
         if self.get_own_devices_group_id() == Some(group_id) {
             self.reset_receipts(Topic::User(self.get_user_id()))?;
+            self.remove_keeper(None, Keeper::Device)?;
         }
         self.reset_receipts(Topic::Group(group_id))
+    }
+
+    /// Resets the receipts for this user's posts and public files if `store_id` shows that the relay
+    /// with `key` was restored or rebuilt since the last call.
+    pub(crate) fn reset_receipts_after_restore(
+        &mut self,
+        key: PeerKey,
+        store_id: u32,
+    ) -> Result<()> {
+        let previous = self.store.get_value(RELAY_STORES_NAMESPACE, &key.0)?;
+        if previous == Some(store_id) {
+            return Ok(());
+        }
+        if previous.is_some() {
+            let topic = Topic::User(self.get_user_id());
+            self.reset_receipts(topic)?;
+            self.remove_keeper(Some(topic), Keeper::Relay(key))?;
+        }
+        Ok(self
+            .store
+            .put_value(RELAY_STORES_NAMESPACE, &key.0, &store_id)?)
     }
 
     /// Requests a receipt for `topic` if none has arrived since [`Self::reset_receipts`].

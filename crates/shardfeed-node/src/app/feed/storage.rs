@@ -210,6 +210,9 @@ impl App {
             self.update_user_subscription(user_id);
             self.purge_topic(Topic::User(user_id))?;
             self.purge_topic(Topic::Inbox(user_id))?;
+            if self.config.is_relay {
+                self.push_action(Action::AnnounceRefusal(Topic::User(user_id)));
+            }
         } else {
             self.update_mirror_capacities()?;
             self.restore_contact(user_id)?;

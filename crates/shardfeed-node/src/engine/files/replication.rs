@@ -260,15 +260,10 @@ impl Engine {
         topic: Topic,
     ) -> Result<()> {
         let relay_key = self.files.routes.get_trusted_relay(link);
-        let Some(keeper) = relay_key.filter(|_| topic.is_public()).map(Keeper::Relay) else {
-            return Ok(());
-        };
-        for reference in self.app.list_topic_references(true, Some(topic))? {
-            if reference.keepers.contains(&keeper) {
-                self.app.handle_lost_copy(&reference.encode_key(), keeper)?;
-            }
+        match relay_key.filter(|_| topic.is_public()) {
+            Some(key) => self.app.remove_keeper(Some(topic), Keeper::Relay(key)),
+            None => Ok(()),
         }
-        Ok(())
     }
 
     pub(super) fn handle_replication_event(

@@ -17,6 +17,7 @@ mod inboxes;
 mod lan_sharing;
 mod late;
 mod links;
+mod lost_copies;
 mod membership;
 mod mirror_quotas;
 mod mirror_refills;

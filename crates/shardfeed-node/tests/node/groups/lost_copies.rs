@@ -1,0 +1,80 @@
+//! A node that confirmed a post or an attachment no longer holds it.
+
+use rand::SeedableRng;
+use shardfeed_core::SeededRng;
+
+use super::devices::revoke_device;
+use super::files::{PHOTO_BYTES, Visibility};
+use super::fixture::{DELIVERY_TIMEOUT, FOUNDER, Fixture, LEFT_RELAY, RIGHT_RELAY};
+
+#[test]
+fn author_uploads_its_files_again_to_a_restored_relay() {
+    let mut fixture = Fixture::new(1);
+    fixture.network.run_for(DELIVERY_TIMEOUT);
+    let mut backup = fixture
+        .network
+        .get_store(LEFT_RELAY)
+        .copy_to_memory()
+        .unwrap();
+    backup
+        .renew_incarnation(&mut SeededRng::seed_from_u64(1))
+        .unwrap();
+    let file = fixture.attach_file(FOUNDER, Visibility::Public, PHOTO_BYTES);
+    fixture.wait_until_stored(FOUNDER, &file);
+    let store = fixture.network.stop_node(FOUNDER);
+    fixture.network.stop_node(LEFT_RELAY);
+    fixture.network.start_node(LEFT_RELAY, backup).unwrap();
+    fixture.network.start_node(FOUNDER, store).unwrap();
+
+    fixture.network.run_for(DELIVERY_TIMEOUT);
+    assert_eq!(fixture.read_stored_elsewhere(FOUNDER, &file), Some(true));
+    fixture.network.disconnect(FOUNDER, LEFT_RELAY);
+    let follower = fixture.add_follower(RIGHT_RELAY);
+    fixture.assert_readable(follower, &file);
+}
+
+#[test]
+fn block_on_the_relay_clears_stored_elsewhere_until_it_ends() {
+    for is_author_online in [true, false] {
+        let mut fixture = Fixture::new(2);
+        fixture.start_partition();
+        let author = fixture.get_user_id(FOUNDER);
+        let file = fixture.attach_file(FOUNDER, Visibility::Public, PHOTO_BYTES);
+        fixture.wait_until_stored(FOUNDER, &file);
+        fixture.network.run_for(DELIVERY_TIMEOUT);
+        if !is_author_online {
+            fixture.network.disconnect(FOUNDER, LEFT_RELAY);
+        }
+        fixture.call(LEFT_RELAY, |app, _| app.block_user(author));
+        fixture.network.run_for(DELIVERY_TIMEOUT);
+        if !is_author_online {
+            fixture.network.connect(FOUNDER, LEFT_RELAY);
+            fixture.network.run_for(DELIVERY_TIMEOUT);
+        }
+        assert_eq!(fixture.read_stored_elsewhere(FOUNDER, &file), Some(false));
+
+        fixture.call(LEFT_RELAY, |app, _| app.unblock_user(author));
+        fixture.wait_until_stored(FOUNDER, &file);
+        assert!(fixture.get_file_bytes(LEFT_RELAY) >= PHOTO_BYTES as u64);
+    }
+}
+
+#[test]
+fn file_that_only_a_revoked_device_kept_goes_to_a_member() {
+    let mut fixture = Fixture::new(3);
+    let member = fixture.add_member(RIGHT_RELAY);
+    let tablet = fixture.link_device(FOUNDER, LEFT_RELAY);
+    fixture.start_partition();
+    let file = fixture.attach_file(FOUNDER, Visibility::Group, PHOTO_BYTES);
+    let received = fixture.attach_file(tablet, Visibility::Group, PHOTO_BYTES + 1);
+    fixture.network.run_for(DELIVERY_TIMEOUT);
+    fixture.network.disconnect(tablet, LEFT_RELAY);
+    revoke_device(&mut fixture, FOUNDER, tablet);
+    fixture.end_partition();
+
+    fixture.wait_until_stored(FOUNDER, &file);
+    fixture.wait_until_stored(FOUNDER, &received);
+    fixture.network.disconnect(FOUNDER, LEFT_RELAY);
+    fixture.assert_readable(member, &file);
+    fixture.assert_readable(member, &received);
+}
