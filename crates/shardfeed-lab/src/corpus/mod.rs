@@ -334,7 +334,8 @@ impl Corpus {
         })
     }
 
-    /// Runs `operation` as one step of the node, without links.
+    /// Runs `operation`, and then one step of the node without links. An earlier step would review
+    /// the history of groups that are not provisioned yet.
     fn modify_app(
         &self,
         node: NodeIndex,
@@ -348,14 +349,18 @@ impl Corpus {
             now: Instant::ZERO,
             wall_clock_ms: START_WALL_CLOCK_MS,
         };
-        let mut engine = Engine::open(
-            config,
-            open_store(directory, false)?,
-            SeededRng::from_rng(&mut rand::rng()),
-            clock,
+        let create_rng = || SeededRng::from_rng(&mut rand::rng());
+        let store = open_store(directory, false)?;
+        let mut app = App::open(
+            config.app.clone(),
+            store,
+            create_rng(),
+            clock.now,
+            clock.wall_clock_ms,
         )?;
-        engine.call(|app| Ok(operation(app)))??;
-        Ok(engine.run_step()?)
+        operation(&mut app)?;
+        Engine::open(config, app.into_store(), create_rng(), clock)?;
+        Ok(())
     }
 }
 
