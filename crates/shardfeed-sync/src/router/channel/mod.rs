@@ -198,6 +198,7 @@ impl Channel {
 
     pub(super) fn remove_port(&mut self, id: PortId) {
         if let Some(index) = self.find_port(id) {
+            self.abandon_partner(index);
             self.ports.remove(index);
             self.deltas.fail_source(id);
         }

@@ -64,7 +64,11 @@ impl Parent {
 
     /// Starts over from the `founder`'s state. No port holds the updates after `head_version`.
     pub(super) fn restart(&mut self, head_version: Version, founder: Report) {
-        self.report.loss_parity ^= head_version < self.counted_version;
+        // The parent takes a confirmed port to only grow, and would make an older state the head.
+        let may_regress = self.has_answered
+            && founder.digest != self.report.digest
+            && founder.base != self.report.base;
+        self.report.loss_parity ^= may_regress || head_version < self.counted_version;
         (self.report.digest, self.report.base) = (founder.digest, founder.base);
         if let Supply::Complete(_) = self.supply {
             self.supply = Supply::Confirmed;

@@ -130,6 +130,25 @@ fn an_unknown_base_costs_one_circuit_for_all_ports_that_have_it() {
 }
 
 #[test]
+fn a_port_waits_for_no_timer_when_the_only_source_at_its_relay_leaves() {
+    for (seed, delay_ms) in (0..6).flat_map(|seed| (0..20).map(move |index| (seed, 10 * index))) {
+        let (mut network, relay, remote_member) = create_valley(seed, 10);
+        let source = network.add_member(&[relay], &[0]);
+        network.run_for(seconds(10));
+        network.nodes[source].clear_history(0);
+        let member = network.add_member(&[relay], &[0]);
+        network.run_for(seconds(delay_ms) / 1000);
+        network.close_link(network.list_links(source)[0]);
+        network.run_for(seconds(1));
+        assert_eq!(
+            network.count_entries(member),
+            network.count_entries(remote_member),
+            "seed {seed}, delay_ms {delay_ms}"
+        );
+    }
+}
+
+#[test]
 fn entries_that_came_without_an_update_spread_as_deltas() {
     let (mut network, relay, _) = create_valley(1, 0);
     let members: Vec<_> = (0..50)
