@@ -53,6 +53,7 @@ pub(crate) fn route_messages(script: &[u8]) -> Option<()> {
     }
     router.close_route(OWN_ROUTE);
     LINKS.iter().for_each(|link| router.handle_link_down(*link));
+    while router.poll_output().is_some() {}
     assert_eq!(router.poll_timeout(), None, "a route outlived its links");
     Some(())
 }
