@@ -30,6 +30,10 @@ impl Channel {
             }
             self.set_head(index, self.log.get_version());
             self.infer_versions(host.get_time());
+            // A port whose base is the new head has a version again, and has yet to be compared.
+            if self.ports.len() > 1 {
+                host.schedule_evaluation(host.get_time() + host.get_config().divergence_timeout);
+            }
         }
     }
 

@@ -19,6 +19,8 @@ const ROUND_GROWTH: u32 = 4;
 const MAX_PARTNER_COUNT: u16 = 2;
 /// After this many rounds, the digest of a port is taken to be as valid as any other.
 const PERSISTENT_ROUND: u8 = 4;
+/// With more ports, a repair may need many rounds to find a working partner, so later ones are shorter.
+const MAX_SMALL_PORT_COUNT: usize = 8;
 /// How often a repair that waits for capacity is reconsidered, and the pause between urgent rounds.
 const RECHECK_INTERVAL: Duration = Duration::from_millis(250);
 
@@ -150,9 +152,38 @@ impl Channel {
         }
     }
 
+    /// Returns when the port's round counts as stalled, if it has open circuits.
+    fn compute_round_deadline(&self, index: usize, host: &impl Host) -> Option<Instant> {
+        let (port, config) = (&self.ports[index], host.get_config());
+        let repair = match &port.standing {
+            Standing::Repairing(repair) if repair.circuit_count > 0 => repair,
+            _ => return None,
+        };
+        // The local port has no link whose activity would show progress.
+        let partner = repair.partner.filter(|_| port.id == PortId::Local);
+        let activity = host.get_activity(partner.unwrap_or(port.id));
+        let timeout = config.stall_timeout + 4 * activity.round_trip_time;
+        let max_duration = match &self.ports[..] {
+            // Another round would only repeat the transfer between the same two subscribers.
+            [left, right]
+                if !left.is_forwarder()
+                    && !right.is_forwarder()
+                    && host.get_declaration() == Declaration::None =>
+            {
+                config.retry_interval
+            }
+            ports if ports.len() <= MAX_SMALL_PORT_COUNT => config.max_stall_extension,
+            _ => (host.divide_stall_extension(1 << repair.round.min(2)))
+                .max(timeout.min(config.max_stall_extension)),
+        };
+        let deadline = repair.changed_at.max(activity.active_at) + timeout;
+        Some(deadline.min(repair.changed_at + max_duration))
+    }
+
     /// Ends the port's round if it has stalled, and returns whether the next one may start.
     fn is_round_due(&mut self, index: usize, host: &mut impl Host) -> bool {
         let (now, config) = (host.get_time(), *host.get_config());
+        let round_deadline = self.compute_round_deadline(index, host);
         let port = &mut self.ports[index];
         let awaits_updates = port.version < Some(self.log.get_version()) || !port.is_acknowledged();
         let Standing::Repairing(repair) = &mut port.standing else {
@@ -161,13 +192,7 @@ impl Channel {
         let activity = host.get_activity(port.id);
         let has_capacity = activity.has_repair_capacity
             || port.report.demand == Demand::Urgent && repair.round == 0;
-        let is_due = if repair.circuit_count > 0 {
-            let timeout = config.stall_timeout + 4 * activity.round_trip_time;
-            // In later rounds, the link's activity is mostly that of circuits to stalling ports.
-            let max_duration = (host.divide_stall_extension(1 << repair.round.min(2)))
-                .max(timeout.min(config.max_stall_extension));
-            let deadline = (repair.changed_at.max(activity.active_at) + timeout)
-                .min(repair.changed_at + max_duration);
+        let is_due = if let Some(deadline) = round_deadline {
             // The circuits stay open, in case their paths are merely slow.
             let is_stalled = host.has_passed(deadline)
                 && (!activity.is_congested || host.has_passed(now + config.stall_timeout));
