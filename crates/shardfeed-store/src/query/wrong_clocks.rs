@@ -29,7 +29,7 @@ pub(crate) struct WallClock {
     start_ms: u64,
     /// The marked logs from this key on were not examined since they or the clock changed.
     unreviewed_key: Option<LogKey>,
-    /// Whether the logs were searched for future entries since the clock was last set back.
+    /// Whether the logs were searched for future entries since the clock last jumped.
     has_searched_future: bool,
 }
 
@@ -47,11 +47,11 @@ impl Store {
         let clock = &mut self.wall_clock;
         if clock.now_ms.abs_diff(wall_clock_ms) > TOLERANCE_MS {
             (clock.start_ms, clock.unreviewed_key) = (wall_clock_ms, Some(LogKey(0)));
+            // A search under a clock that was behind found too many authors in the future.
+            clock.has_searched_future = false;
         }
         // An unset clock limits no order time.
-        clock.has_searched_future &= (PLAUSIBLE_CLOCK_MS_MIN
-            ..=wall_clock_ms.saturating_add(TOLERANCE_MS))
-            .contains(&clock.now_ms);
+        clock.has_searched_future &= clock.now_ms >= PLAUSIBLE_CLOCK_MS_MIN;
         clock.now_ms = wall_clock_ms;
     }
 
