@@ -120,11 +120,17 @@ impl Simulation<'_> {
         Ok(())
     }
 
-    /// Each user keeps the devices that a revoked one had linked, and its late deletions.
+    /// Each user keeps the devices that a revoked one had linked, and its late deletions. It also
+    /// keeps the late posts if a repeated revocation can have made further ones late.
     fn review_devices(&mut self) -> Result<()> {
         for node in self.list_live_nodes() {
             if !self.model.nodes[&node].view.revoked_devices.is_empty() {
-                self.keep_late_entries(node, &[LateKind::Deletion])?;
+                let user = self.model.nodes[&node].user;
+                let may_be_repeated = (self.model.revocations.iter())
+                    .any(|revocation| revocation.actor.user == user && revocation.may_be_repeated);
+                let mut kinds = vec![LateKind::Deletion];
+                kinds.extend(may_be_repeated.then_some(LateKind::Entry));
+                self.keep_late_entries(node, &kinds)?;
             }
             let devices = (self.network).call(self.get_index(node), |app| app.list_devices())?;
             for device in devices.iter().filter(|device| device.needs_review) {

@@ -43,6 +43,8 @@ pub(super) struct Revocation {
     pub(super) target: DeviceId,
     /// Whether `target` had replaced `actor` as the primary, which `actor` did not know yet.
     is_overruled: bool,
+    /// Whether a recovered or restored primary may repeat it while it lacks some of the target's posts.
+    pub(super) may_be_repeated: bool,
     pub(super) holders: BTreeSet<NodeId>,
 }
 
@@ -144,11 +146,19 @@ impl Model {
         }
         let find_claim = |device_id| self.primary_claims.iter().rposition(|id| *id == device_id);
         self.revocations.push(Revocation {
+            may_be_repeated: false,
             is_overruled: find_claim(target) > find_claim(actor.device_id),
             actor,
             target,
             holders: BTreeSet::from([actor.node]),
         });
+    }
+
+    /// Records that a device of `user` starts from the recovery phrase or from a backup.
+    pub(super) fn record_recovery(&mut self, user: UserIndex) {
+        for revocation in &mut self.revocations {
+            revocation.may_be_repeated |= revocation.actor.user == user;
+        }
     }
 
     /// Notes which changes the current view of `node` shows.

@@ -241,6 +241,7 @@ impl Model {
             void.informed_nodes.remove(&node);
         }
         self.remove_holder(node);
+        self.record_recovery(self.nodes[&node].user);
     }
 
     /// Expects nothing more of the devices whose link is made or not made by a selected device.

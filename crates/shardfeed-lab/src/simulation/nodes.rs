@@ -98,6 +98,7 @@ impl Simulation<'_> {
             ..AppConfig::default()
         };
         self.doubt_pending_links(user);
+        self.model.record_recovery(user);
         self.start_new_node(node, user, config)
     }
 
