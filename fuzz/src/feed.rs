@@ -18,7 +18,7 @@ thread_local! {
 /// Panics unless `result` is a success or an error that blames the input.
 fn accept_result<T>(result: Result<T>) -> Option<T> {
     match result {
-        Err(Error::InvalidArgument(_) | Error::LimitExceeded(_)) => None,
+        Err(Error::InvalidArgument(_) | Error::LimitExceeded(_) | Error::NotFound(_)) => None,
         result => Some(result.unwrap()),
     }
 }

@@ -79,6 +79,7 @@ impl PeerCode {
 pub(super) fn split_address(address: &str) -> Option<(&str, u16)> {
     let (host, port) = address.rsplit_once(':')?;
     let is_valid_host = (1..=255).contains(&host.len())
+        && host.starts_with(|first: char| first.is_ascii_alphanumeric() || "[:_".contains(first))
         && host
             .bytes()
             .all(|byte| byte.is_ascii_alphanumeric() || b".-_:[]%".contains(&byte));
@@ -184,6 +185,7 @@ mod tests {
             "a:0",
             "https://",
             "https://a:99999",
+            "https://.a",
             "https://user@a",
             "https://a/#peer=",
             "ftp://a:1",

@@ -334,7 +334,7 @@ impl Channel {
         }
         // No report follows, so nothing else would compare its digest with the head's.
         if port.version != previous_version && port.is_acknowledged() {
-            host.schedule_evaluation(host.get_time());
+            host.schedule_evaluation(host.get_time() + host.get_config().divergence_timeout);
         }
         port.delivery = Delivery::Unconfirmed;
         if port.version == Some(newest) {

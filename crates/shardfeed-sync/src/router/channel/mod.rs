@@ -82,7 +82,7 @@ pub(super) trait Host {
     fn request_turn(&mut self, link: LinkId, class: Class);
     /// Requests a circuit, and a call of [`Channel::end_circuit`] after it.
     fn splice_circuit(&mut self, pairing: Pairing);
-    /// Requests a call of [`Channel::evaluate`] no later than `deadline`.
+    /// Requests a call of [`Channel::evaluate`] no later than `deadline`, which must be in the future.
     fn schedule_evaluation(&mut self, deadline: Instant);
 
     /// Divides `max_stall_extension` by `divisor`, unless an earlier repair would add to congestion.
