@@ -56,6 +56,8 @@ const EXPECTED_ON_DISK: [SecretKind; 7] = [
 #[derive(Debug, Default, Serialize)]
 pub(super) struct SecrecyCoverage {
     fragment_count: usize,
+    /// The messages that removed nodes must not have, summed over those nodes.
+    hidden_message_count: usize,
     disk_bytes: usize,
     /// The decrypted messages of links.
     pub link_message_bytes: usize,
@@ -124,6 +126,7 @@ pub(super) fn check_secrecy(
     ensure!(violations.is_empty(), "{}", violations.join("\n"));
     for node in REMOVED_NODES {
         let fragments = list_hidden_messages(&store, manifest, checker, node)?;
+        scanner.coverage.hidden_message_count += fragments.len();
         check_removed_node(paths, node, fragments)?;
     }
     Ok(scanner.coverage)

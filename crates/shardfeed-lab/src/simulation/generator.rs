@@ -56,6 +56,9 @@ impl Generator {
             remaining_count: rng.random_range(20..80),
             rng,
         };
+        generator
+            .pending
+            .push_back(Step::SetInputDelay([0, 0, 5, 20][seed as usize % 4]));
         generator.generate_limits();
         if has_crowd {
             generator.generate_crowd();

@@ -103,6 +103,7 @@ struct Simulation<'a> {
     rng: SeededRng,
     /// The settings of the nodes that start next.
     config: EngineConfig,
+    input_delay: Duration,
     model: Model,
     active_faults: Vec<ActiveFault>,
     fault_count: usize,
@@ -139,6 +140,7 @@ fn run_steps(
         network: Network::new(seed),
         rng: SeededRng::seed_from_u64(!seed),
         config: EngineConfig::default(),
+        input_delay: Duration::ZERO,
         model: Model::default(),
         active_faults: Vec::new(),
         fault_count: 0,
@@ -175,6 +177,10 @@ impl Simulation<'_> {
                 node,
                 bytes_per_second,
             } => self.set_uplink(node, bytes_per_second),
+            Step::SetInputDelay(delay_ms) => {
+                self.input_delay = Duration::from_millis(delay_ms);
+                Ok(())
+            }
             Step::Impair(node, impairment) => self.impair_node(node, impairment),
             Step::AddRelay {
                 node,

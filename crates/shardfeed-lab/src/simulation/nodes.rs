@@ -113,6 +113,7 @@ impl Simulation<'_> {
     fn start_new_node(&mut self, node: NodeId, user: UserIndex, config: AppConfig) -> Result<()> {
         let is_relay = config.is_relay;
         let index = self.network.add_node(config.clone());
+        self.network.set_input_delay(index, self.input_delay);
         *self.network.get_config_mut(index) = EngineConfig {
             app: config,
             ..self.config.clone()

@@ -30,6 +30,8 @@ pub struct Script {
 pub enum Step {
     /// Nodes that start later have this value in the named field of their configuration.
     SetLimit(String, u32),
+    /// Nodes that start later handle the input of up to this time in one step.
+    SetInputDelay(u64),
     /// Starts a relay whose store answers after `store_delay_ms`.
     AddRelay { node: NodeId, store_delay_ms: u64 },
     /// Restarts `node` with a limit on the bytes that it sends per second over all links.
