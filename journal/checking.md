@@ -278,3 +278,35 @@ and a relay that the user did not add carries no public logs. docs/guarantees.md
 | `exclusion_by_a_demoted_admin` | The excluded member refused the notice for ever. |
 | `delta_ends_after_its_acknowledgement` | A forwarder never compared two digests, so an entry was never delivered. |
 | `clock_jump_on_a_full_disk` | A list failed. |
+
+## Independent check of release 0.3.0
+
+A model that wrote none of the release ran these on a shared 32-core virtual machine, at load averages of 14 to 72.
+
+At `b27a389`, 75 black-box scripts and 9 simulation scripts for earlier faults passed. So did eight history runs there and at `34b39ad`
+(559 faults, 41,435 acknowledged entries, slowest delivery 22.8 s), one with wrong clocks and one that upgraded from release 0.2.0.
+Every fault below was in something that those checks omit.
+
+| The checks omitted | Added | Result |
+|---|---|---|
+| Ciphertext that reaches a node after its removal under load. Only what it showed was checked. | A search of its links and files | None found in five runs |
+| Attachments, deletions, mirror changes and rejoining under faults | 12 processes with kills, pauses and cuts; seven of 15 seeds restored relays, or devices too | Members always agreed, and the 11 seeds without restored devices lost nothing. Two seeds lost files of restored devices, and did not mark them `stored_elsewhere`. |
+| Members that are seldom online together, and leave one by one | 7 processes; the last member must end with every photo | 5 of 24 seeds lost photos; after the fix, none of 84 |
+| Steps with several inputs. The simulated network ran one step per segment. | An input delay of 5 or 20 ms in half of the seeds | It reproduces the lost photos. 600 seeds at 20 ms and 300 mixed ones passed. |
+| Whether `stored_elsewhere` covers attachments | Directed sequences | Three false marks, below |
+
+| Fault | Cause | Fix |
+|---|---|---|
+| A leaver or a removed mirror deleted the only copy of a photo | The receiver skipped the files of entries that it did not show, and a new log is shown only at the end of its step | The roster decides. A key that arrives after a skipped file also repeats the handover; no test covers that. |
+| A restored relay never got public files again | Its confirmations named only its key, which survives a restore | A store id in the relay info |
+| A file on a revoked device stayed confirmed, so nobody else was asked | A device's confirmation names no device | A revocation discards them all |
+| A relay's block left the author's posts confirmed | The refusal was announced only at the next offer | It is announced at once |
+
+Pausing the simulated receiver did not reproduce the first fault, because the segments still arrived in separate steps.
+Confirming all files again after every start of a relay would also cover a rollback that the relay cannot detect. It was not built,
+because it costs a round trip per file just when all devices reconnect. That case, an unfollow by the only holder, and a restored
+phone that kept another user's file still leave a false mark.
+
+Twelve data directories of release 0.2.0, with two mirrors, linked and revoked devices, 21 attachments and an undelivered departure,
+listed the same entries after the upgrade, as did two backups; a bundle was imported. Four responses differed: `mirror_state` is `pending`
+until the first audit, notifications have another order, and a group that the user left has one event fewer and may wait for `delivery`.

@@ -355,6 +355,10 @@ fn run_random_departures(seed: u64) {
     fixture.network.disconnect(stayer, RELAYS[stayer_index % 2]);
     let mut online = Vec::from_iter(nodes.iter().map(|node| *node != stayer));
     let (mut messages, mut excluded_ids) = (Vec::new(), Vec::new());
+    for &node in nodes.iter().chain(&RELAYS) {
+        let input_delay = Duration::from_millis(seed % 2 * 20);
+        fixture.network.set_input_delay(node, input_delay);
+    }
     for step in 0..40 {
         let index = rng.random_range(0..nodes.len());
         let (node, relay) = (nodes[index], RELAYS[index % 2]);
@@ -363,7 +367,8 @@ fn run_random_departures(seed: u64) {
             0..4 if view.can_post => {
                 let text = format!("step {step}");
                 fixture.send_message(node, &text);
-                messages.push((fixture.get_user_id(node), text));
+                let file = fixture.attach_file(node, Visibility::Group, 1_000 + step);
+                messages.push((fixture.get_user_id(node), text, file));
             }
             4..6 if std::mem::take(&mut online[index]) => fixture.network.disconnect(node, relay),
             4..6 => {
@@ -400,12 +405,16 @@ fn run_random_departures(seed: u64) {
     }
     println!("seed {seed}");
     // An exclusion cuts off the messages that it raced with.
-    messages.retain(|(author, _)| !excluded_ids.contains(author));
+    messages.retain(|(author, ..)| !excluded_ids.contains(author));
     fixture.wait_for_value(Vec::new(), |fixture| {
         let shown = fixture.list_texts(stayer);
-        Vec::from_iter(messages.iter().filter(|(_, text)| !shown.contains(text)))
+        let texts = messages.iter().map(|(_, text, _)| text);
+        Vec::from_iter(texts.filter(|text| !shown.contains(*text)))
     });
     fixture.network.run_for(DELIVERY_TIMEOUT);
+    for (.., file) in &messages {
+        fixture.assert_readable(stayer, file);
+    }
     for node in nodes.into_iter().chain(RELAYS) {
         let state = fixture.get_view(node).map(|view| view.state);
         if state == Some(GroupState::Left)
@@ -417,6 +426,6 @@ fn run_random_departures(seed: u64) {
 }
 
 #[test]
-fn random_departures_and_mirror_changes_lose_no_message() {
+fn random_departures_and_mirror_changes_lose_no_message_or_file() {
     (0..20).for_each(run_random_departures);
 }
