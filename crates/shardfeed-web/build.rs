@@ -16,6 +16,9 @@ fn main() {
     println!("cargo::rerun-if-env-changed={PREBUILT_VARIABLE}");
     println!("cargo::rerun-if-env-changed={REQUIRED_VARIABLE}");
     let is_required = env::var_os(REQUIRED_VARIABLE).is_some();
+    // Cargo reports every profile that inherits from `release` as that, also an unoptimised one.
+    let is_release = env::var("PROFILE").as_deref() == Ok("release")
+        && env::var("OPT_LEVEL").as_deref() != Ok("0");
     let is_native = env::var("CARGO_CFG_TARGET_FAMILY").as_deref() != Ok("wasm");
     let directory = match env::var_os(PREBUILT_VARIABLE) {
         Some(directory) => {
@@ -27,7 +30,7 @@ fn main() {
                 Path::new(&env::var_os("OUT_DIR").expect("cargo sets OUT_DIR")).join("engine");
             drop(fs::remove_dir_all(&directory));
             fs::create_dir(&directory).expect("OUT_DIR is writable");
-            if is_native && (is_required || env::var("PROFILE").as_deref() == Ok("release")) {
+            if is_native && (is_required || is_release) {
                 build_engine(&directory, is_required);
             }
             directory
