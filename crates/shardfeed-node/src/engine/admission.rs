@@ -7,7 +7,7 @@ use std::time::Duration;
 use shardfeed_sync::LinkId;
 
 /// The router messages of a link count as its declarations for this time after the handshake.
-pub(super) const OPENING_DURATION: Duration = Duration::from_secs(4);
+pub(super) const OPENING_DURATION: Duration = Duration::from_secs(15);
 /// With more bytes waiting for one link or for all, the link is admitted at once.
 const MAX_LINK_BYTES: usize = 64 * 1024;
 const MAX_TOTAL_BYTES: usize = 64 << 20;

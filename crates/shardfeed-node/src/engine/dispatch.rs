@@ -209,9 +209,7 @@ impl Engine {
             RouterEvent::Offer {
                 channel,
                 byte_count,
-            } => self.run_subscribers(|subscribers, context| {
-                subscribers.handle_offer(context, channel, byte_count)
-            }),
+            } => self.subscribers.handle_offer(channel, byte_count),
             RouterEvent::DeltaRequested { channel, query } => {
                 self.subscribers.handle_delta_request(channel, query)
             }

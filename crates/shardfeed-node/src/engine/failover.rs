@@ -29,12 +29,10 @@ impl Engine {
                 .filter(|other| other.address != *address)
                 .find(is_usable);
             let selected = match (self.find_answering_link(peer), in_use) {
-                // The sibling stays until the relay has caught up with this device.
+                // The relay may be answering at another of its addresses.
                 (Some(link), Some(alternative)) => {
                     let is_link_owner = self.peers[&alternative.address].get_link() == Some(link);
-                    Vec::from_iter(
-                        (is_link_owner || !self.is_link_synced(link)).then_some(alternative),
-                    )
+                    Vec::from_iter(is_link_owner.then_some(alternative))
                 }
                 (None, Some(alternative)) => {
                     replaced.push(address.clone());

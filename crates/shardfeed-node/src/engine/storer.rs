@@ -12,6 +12,11 @@ use super::log_failure;
 use super::step::Steps;
 use crate::App;
 
+/// A step gets one more budget for this many waiting links. The forwarder's rounds are long then, and the
+/// storer would idle for most of each.
+const LINKS_PER_BUDGET: usize = 256;
+const MAX_BUDGET_COUNT: usize = 4;
+
 /// The session messages of one read. They share a buffer, so tiny ones take little memory in a queue.
 #[derive(Default)]
 pub(super) struct SessionMessages {
@@ -74,7 +79,12 @@ pub struct Storer<'a> {
 impl Storer<'_> {
     /// Handles one step's session messages and commits them.
     pub fn store_and_commit(mut self) {
-        self.store_input(&mut self.steps.create_budget());
+        let budget_count = 1 + self.inputs.count_links() / LINKS_PER_BUDGET;
+        for _ in 0..budget_count.min(MAX_BUDGET_COUNT) {
+            if self.outcome.input_bytes < self.max_input_bytes {
+                self.store_input(&mut self.steps.create_budget());
+            }
+        }
         self.outcome.commit_result = Some(self.commit_writes());
     }
 

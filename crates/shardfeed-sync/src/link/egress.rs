@@ -20,7 +20,9 @@ pub enum Producer {
     Session,
 }
 
-const MAX_PROBE_CANDIDATE_COUNT: usize = 32;
+/// Only the oldest links are probed. A delay counts from the link's fastest sample, and a link that came up
+/// in a rush, or is seldom probed, has no fast one.
+const PROBED_LINK_COUNT: usize = 64;
 const PRODUCERS: [Producer; 2] = [Producer::Router, Producer::Session];
 
 /// An output of [`EgressScheduler::poll_event`].
@@ -329,16 +331,16 @@ impl EgressScheduler {
         if !self.uplink.start_probe(now, &self.config) {
             return None;
         }
-        for _ in 0..self.probe_order.len().min(MAX_PROBE_CANDIDATE_COUNT) {
-            let id = self.probe_order.pop_front()?;
-            if let Some(scheduled) = self.links.get(&id) {
-                self.probe_order.push_back(id);
-                if !scheduled.is_backhaul && scheduled.share.is_idle(&scheduled.link.window) {
-                    return Some(id);
-                }
-            }
-        }
-        None
+        let is_idle = |id| {
+            (self.links.get(id)).is_some_and(|scheduled| {
+                !scheduled.is_backhaul && scheduled.share.is_idle(&scheduled.link.window)
+            })
+        };
+        let index = self.probe_order.iter().position(is_idle)?;
+        let id = self.probe_order.remove(index)?;
+        let last_index = (index + PROBED_LINK_COUNT - 1).min(self.probe_order.len());
+        self.probe_order.insert(last_index, id);
+        Some(id)
     }
 
     fn write_probe(

@@ -10,16 +10,18 @@ pub struct RepairConfig {
     pub divergence_timeout: Duration,
     /// How long a delta's source or a repair's partner may make no progress.
     pub stall_timeout: Duration,
-    /// Replaces both timeouts above while a relay is congested.
-    pub congested_timeout: Duration,
     /// How long progress on other channels of the same link may extend `stall_timeout`.
     pub max_stall_extension: Duration,
+    /// What the three timeouts above gain while a relay is congested.
+    pub congestion_extension: Duration,
     /// The pause between the repairs of a port that has been paired with every other one.
     pub retry_interval: Duration,
     /// How long a device may leave an update unacknowledged, and a pinned relay a delta unfinished.
     pub answer_timeout: Duration,
     /// The limit on sealed updates and deltas in memory. Above half of it, deltas are not requested.
     pub max_held_bytes: usize,
+    /// A relay that is not congested sends a backlog of up to this size without an offer, which saves a round trip.
+    pub max_unoffered_bytes: usize,
     /// With this many updates for this many ports, a forwarder requests them as one delta.
     pub merge_threshold: usize,
     /// The most circuits of one round of a repair.
@@ -35,11 +37,13 @@ impl Default for RepairConfig {
         Self {
             divergence_timeout: Duration::from_millis(1500),
             stall_timeout: Duration::from_secs(4),
-            congested_timeout: Duration::from_secs(12),
+
             max_stall_extension: Duration::from_secs(16),
+            congestion_extension: Duration::from_secs(20),
             retry_interval: Duration::from_secs(40),
             answer_timeout: Duration::from_secs(60),
             max_held_bytes: 128 << 20,
+            max_unoffered_bytes: 2048,
             merge_threshold: 4,
             max_round_circuits: 64,
             max_link_repairs: 128,

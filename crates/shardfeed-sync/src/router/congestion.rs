@@ -1,5 +1,5 @@
-//! A relay tells its devices when it is congested. They then wait for a neighbour's slow fetch instead
-//! of repeating it, which would only add to the load.
+//! While a relay is congested, updates and answers are late. A repair, or a second fetch by a phone
+//! that waits for its neighbour, would be just as late and would add to the load. Both are postponed.
 
 use std::time::Duration;
 
@@ -11,39 +11,67 @@ use crate::{LinkId, LinkKind};
 
 /// A relay is congested if this many links wait for its uplink or its processor.
 const MIN_WAITING_LINK_COUNT: usize = 64;
-const ANNOUNCEMENT_INTERVAL: Duration = Duration::from_secs(10);
-/// How long a device believes an announcement. It covers a change of relays.
-pub(super) const ANNOUNCEMENT_LIFETIME: Duration = Duration::from_secs(20);
+/// How long the count must stay on the other side of that limit for the state to change.
+const CHANGE_DELAY: Duration = Duration::from_millis(1500);
+
+#[derive(Default)]
+pub(super) struct Congestion {
+    is_active: bool,
+    change_at: Option<Instant>,
+}
+
+impl Congestion {
+    pub(super) fn poll_timeout(&self) -> Option<Instant> {
+        self.change_at
+    }
+}
 
 impl Router {
     /// Takes the number of links that wait for this node's uplink or processor.
     pub fn set_waiting_link_count(&mut self, now: Instant, link_count: usize) {
-        self.now = now;
-        if link_count >= MIN_WAITING_LINK_COUNT && self.congested_until <= now {
-            self.congested_until = now + ANNOUNCEMENT_INTERVAL;
-            for link in Vec::from_iter(self.neighbours.keys().copied()) {
-                self.announce_congestion(link);
-            }
+        let Congestion {
+            is_active,
+            change_at,
+        } = &mut self.congestion;
+        *change_at = ((link_count >= MIN_WAITING_LINK_COUNT) != *is_active)
+            .then(|| change_at.unwrap_or(now + CHANGE_DELAY));
+    }
+
+    pub(super) fn update_congestion(&mut self) {
+        if !self.is_due(self.congestion.change_at) {
+            return;
+        }
+        self.congestion = Congestion {
+            is_active: !self.is_congested(),
+            change_at: None,
+        };
+        for link in Vec::from_iter(self.neighbours.keys().copied()) {
+            self.announce_congestion(link);
+        }
+        if !self.is_congested() {
+            self.channels.advance_evaluations(self.now);
         }
     }
 
     pub(super) fn is_congested(&self) -> bool {
-        self.now < self.congested_until
+        self.congestion.is_active
     }
 
-    /// Under congestion, updates and answers are late, and a repair would only add to the load.
     pub(super) fn get_repair_config(&self) -> RepairConfig {
         let mut config = self.config.repair;
         if self.is_congested() {
-            config.divergence_timeout = config.congested_timeout;
-            config.stall_timeout = config.congested_timeout;
+            config.divergence_timeout += config.congestion_extension;
+            config.max_unoffered_bytes = 0;
+            config.stall_timeout += config.congestion_extension;
+            config.max_stall_extension += config.congestion_extension;
         }
         config
     }
 
     pub(super) fn announce_congestion(&mut self, link: LinkId) {
-        if self.is_congested() && self.neighbours[&link].kind == LinkKind::Downlink {
-            self.outbox.send_control(link, &Frame::Congested);
+        if self.neighbours[&link].kind == LinkKind::Downlink {
+            self.outbox
+                .send_control(link, &Frame::Congested(self.is_congested()));
         }
     }
 }

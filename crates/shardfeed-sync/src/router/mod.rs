@@ -90,8 +90,7 @@ pub struct Router {
     tunnel: Tunnel,
     meter: ForwardingMeter,
     access_bytes: BytesByCause,
-    /// Until when new devices are told that this relay is congested.
-    congested_until: Instant,
+    congestion: congestion::Congestion,
     /// When each link must have answered a request. It may have done so.
     answer_deadlines: BTreeSet<(Instant, LinkId)>,
     saves: SaveSchedule,
@@ -123,7 +122,7 @@ impl Router {
             tunnel: Tunnel::Unneeded,
             meter: ForwardingMeter::default(),
             access_bytes: BytesByCause::default(),
-            congested_until: Instant::ZERO,
+            congestion: Default::default(),
             answer_deadlines: BTreeSet::new(),
             saves: SaveSchedule::default(),
             outbox: Outbox::default(),
@@ -180,7 +179,9 @@ impl Router {
         self.neighbours.insert(link, neighbour);
         self.send_join_requests(link);
         self.add_lan_link(link);
-        self.announce_congestion(link);
+        if self.is_congested() {
+            self.announce_congestion(link);
+        }
     }
 
     /// Removes a link and returns the state to save for its peer.
@@ -240,6 +241,7 @@ impl Router {
     pub fn handle_timeout(&mut self, now: Instant) {
         self.now = now;
         self.update_tree();
+        self.update_congestion();
         if self.is_due(self.tunnel.poll_timeout()) {
             self.open_tunnel();
         }
@@ -260,6 +262,7 @@ impl Router {
             self.circuits.poll_timeout(),
             self.unmatched.first().map(|_| self.now),
             self.answer_deadlines.first().map(|(deadline, _)| *deadline),
+            self.congestion.poll_timeout(),
             self.lan.poll_timeout(),
             self.channels.poll_timeout(),
             self.uplinks.poll_timeout(),
@@ -352,7 +355,7 @@ impl Router {
                 proof,
             } => self.handle_proof(link, binding, tags, proof),
             Frame::Solicit { alias, selection } => self.handle_solicit(link, alias, selection),
-            Frame::Congested => self.handle_congestion(link),
+            Frame::Congested(is_congested) => self.handle_congestion(link, is_congested),
             Frame::LanRoute(route) => self.handle_lan_route(link, route),
             Frame::Claim { token, signal } => self.handle_claim_signal(link, token, signal),
             Frame::JoinRequest {

@@ -103,12 +103,13 @@ impl Router {
     }
 
     pub(super) fn schedule_save(&mut self, link: LinkId, change: TableChange) {
+        let is_congested = self.is_congested();
         let Some((up_since, scheduled)) = self.saves.links.get_mut(&link) else {
             return;
         };
         let min_delay = match change {
-            TableChange::Aliases => MIN_SAVE_DELAY,
-            TableChange::Reports => MIN_REPORT_SAVE_DELAY,
+            TableChange::Aliases if !is_congested => MIN_SAVE_DELAY,
+            _ => MIN_REPORT_SAVE_DELAY,
         };
         let deadline = self.now + ((self.now - *up_since) / 2).clamp(min_delay, MAX_SAVE_DELAY);
         if scheduled.is_none_or(|scheduled| deadline < scheduled) {

@@ -182,6 +182,13 @@ impl ChannelTable {
         }
     }
 
+    /// Evaluates every channel that waits for a timeout, because the timeouts have become shorter.
+    pub(super) fn advance_evaluations(&mut self, now: Instant) {
+        for (_, id) in self.evaluations.clone() {
+            self.request_evaluation(now, id);
+        }
+    }
+
     /// Evaluates a channel at `deadline` at the latest.
     pub(super) fn schedule_evaluation(&mut self, id: ChannelId, deadline: Instant) {
         if let Some(entry) = self.entries.get_mut(&id)

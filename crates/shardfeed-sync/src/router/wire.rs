@@ -126,7 +126,7 @@ pub(super) enum Frame<'a> {
         is_active: bool,
     },
     /// The sender, a relay, serves backlogs more slowly than the links of its devices allow.
-    Congested,
+    Congested(bool),
     /// Answers a request at once, so that the sender is not taken for silent.
     Received,
 }

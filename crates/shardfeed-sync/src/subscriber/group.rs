@@ -232,8 +232,8 @@ impl GroupSubscriber {
         std::mem::take(&mut self.backlog_bytes) > 0 || is_joining
     }
 
+    /// A claim stays, because the neighbours that wait for it are losing their relay too.
     pub(super) fn handle_parent_change(&mut self, context: &mut Context<'_>) {
-        self.end_fetch(context);
         if std::mem::take(&mut self.backlog_bytes) >= PART_BYTES / 2
             && std::mem::replace(&mut self.was_interrupted, true)
         {

@@ -73,7 +73,13 @@ pub enum ReceiptCause {
 
 /// What must wait for the next commit.
 enum Deferred {
-    Acknowledge { is_stored: bool },
+    Acknowledge {
+        is_stored: bool,
+    },
+    /// It must not overtake the `Confirm` of an earlier fetch.
+    Claim {
+        byte_count: usize,
+    },
     Confirm,
     Export(DeltaQuery),
     ReportChunks,
@@ -317,15 +323,9 @@ impl Subscribers {
     }
 
     /// Handles [`RouterEvent::Offer`](crate::router::RouterEvent::Offer).
-    pub fn handle_offer(
-        &mut self,
-        context: &mut Context<'_>,
-        channel: ChannelId,
-        byte_count: usize,
-    ) {
-        if let Some(group) = self.groups.get_mut(&channel) {
-            group.handle_offer(context, byte_count);
-        }
+    pub fn handle_offer(&mut self, channel: ChannelId, byte_count: usize) {
+        self.deferred
+            .push((channel, Deferred::Claim { byte_count }));
     }
 
     /// Handles [`RouterEvent::InStep`](crate::router::RouterEvent::InStep).
@@ -342,6 +342,11 @@ impl Subscribers {
     pub fn handle_parent_change(&mut self, context: &mut Context<'_>) {
         for (channel, group) in &mut self.groups {
             group.handle_parent_change(context);
+            self.deferred.extend(
+                group
+                    .is_fetching()
+                    .then_some((*channel, Deferred::ReportChunks)),
+            );
             if group.republish_writes(context) {
                 self.receipt_requests.push((*channel, ReceiptCause::Sent));
             }
@@ -362,6 +367,9 @@ impl Subscribers {
                 (_, None) => {}
 
                 (Deferred::ReportChunks, Some(group)) => group.report_chunks(context),
+                (Deferred::Claim { byte_count }, Some(group)) => {
+                    group.handle_offer(context, byte_count)
+                }
                 (Deferred::Save, Some(group)) => group.save_checkpoints(context, true),
                 (Deferred::Export(query), Some(group)) => {
                     group.send_delta(context, query, &mut self.delta_tokens);

@@ -26,9 +26,9 @@ pub(super) fn admit_update(
 }
 
 fn select_class(port: &Port) -> Class {
-    if port.is_urgent() {
+    if port.is_urgent() || port.is_awaited {
         Class::Urgent
-    } else if port.report.weight >= MIN_SHARED_WEIGHT || port.is_awaited {
+    } else if port.report.weight >= MIN_SHARED_WEIGHT {
         Class::Shared
     } else {
         Class::Backlog
@@ -130,7 +130,7 @@ impl Channel {
                 }
                 continue;
             }
-            let is_urgent = port.is_urgent();
+            let is_urgent = select_class(port) == Class::Urgent;
             let is_waiting = match (port.delivery, port.report.demand) {
                 _ if port.kind == PortKind::Shared => true,
                 _ if port.id == PortId::Local => false,
@@ -154,6 +154,13 @@ impl Channel {
                 (Some(0), _) | (_, PortId::Local) => {
                     while self.send_backlog(index, priority, host) {}
                 }
+                (Some(byte_count), _)
+                    if byte_count <= host.get_config().max_unoffered_bytes
+                        && needs_offer(port, host) =>
+                {
+                    while self.send_backlog(index, Priority::CatchUp, host) {}
+                }
+                _ if needs_offer(port, host) && !self.parent.is_settled() => {}
                 (Some(byte_count), _) if needs_offer(port, host) => {
                     let offer = ParentMessage::Offer(byte_count as u32);
                     host.send_to_port(port.id, port.alias, Priority::Interactive, offer);
@@ -334,7 +341,7 @@ impl Channel {
         }
         // No report follows, so nothing else would compare its digest with the head's.
         if port.version != previous_version && port.is_acknowledged() {
-            host.schedule_evaluation(host.get_time() + host.get_config().divergence_timeout);
+            host.schedule_evaluation(host.get_time() + super::repair::ROUND_INTERVAL);
         }
         port.delivery = Delivery::Unconfirmed;
         if port.version == Some(newest) {

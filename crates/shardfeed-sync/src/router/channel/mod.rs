@@ -294,6 +294,7 @@ impl Channel {
 
     /// Starts whatever the ports need, and drops the data that none of them needs any more.
     pub(super) fn evaluate(&mut self, host: &mut impl Host) {
+        self.parent.review_wait(host);
         self.update_head(host);
         self.update_deltas(host);
         self.start_repairs(host);

@@ -1,5 +1,7 @@
 //! The parent's side of a channel, to which all ports together are one port.
 
+use shardfeed_core::Instant;
+
 use super::delivery::{TURN_BYTES, admit_update};
 use super::delta::Progress;
 use super::log::Version;
@@ -35,6 +37,11 @@ pub(super) struct Parent {
     received_version: Version,
     supply: Supply,
     has_answered: bool,
+    /// When this node began to wait for that.
+    requested_at: Option<Instant>,
+    /// Until its parent's first `InStep`, a congested relay neither offers nor confirms anything. A LAN
+    /// would fetch twice, and take a base that no subscriber elsewhere has had.
+    is_awaited: bool,
     /// Whether the head may include entries that came without an update, and that the parent lacks.
     is_behind_gap: bool,
     /// The chunks to name once the report has the digest of their port.
@@ -52,14 +59,26 @@ impl Parent {
         self.received_version
     }
 
-    /// Whether ports that have the newest version may be told that they are in step. A relay serves
-    /// its valley also while its parent has not answered.
+    /// Whether ports that have the newest version may be told that they are in step. A relay does not
+    /// wait for its parent to confirm each update.
     pub(super) fn is_in_step(&self, is_relay: bool) -> bool {
         match self.supply {
-            Supply::Unknown => is_relay,
+            Supply::Unknown => is_relay && self.is_settled(),
             Supply::Pending => false,
             Supply::Complete(_) | Supply::Confirmed => true,
         }
+    }
+
+    pub(super) fn is_settled(&self) -> bool {
+        !self.is_awaited
+    }
+
+    pub(super) fn review_wait(&mut self, host: &mut impl Host) {
+        let requested_at = *self.requested_at.get_or_insert(host.get_time());
+        self.is_awaited = !self.has_answered
+            && host.is_congested()
+            && host.get_declaration() != Declaration::None
+            && !host.has_passed(requested_at + host.get_config().max_stall_extension);
     }
 
     /// Starts over from the `founder`'s state. No port holds the updates after `head_version`.
@@ -184,7 +203,8 @@ impl Channel {
                 }
             }
             ParentMessage::InStep(head) => {
-                (self.parent.supply, self.parent.has_answered) = (Supply::Complete(newest), true);
+                self.parent.supply = Supply::Complete(newest);
+                self.parent.has_answered = true;
                 self.parent.is_behind_gap &=
                     head.is_none_or(|(digest, _)| digest != self.head.digest);
                 let has_sent_all = !self.parent.is_behind_gap

@@ -11,7 +11,7 @@ mod table;
 mod tree;
 mod types;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use hashlink::LinkedHashMap;
@@ -59,6 +59,8 @@ pub(super) struct LanSharing {
     /// The circuits that this phone opened to a holder.
     circuits: BTreeMap<CircuitId, ChannelId>,
     rate_limits: BTreeMap<LinkId, TokenBucket>,
+    /// The links to relays that are congested.
+    congested_links: BTreeSet<LinkId>,
 }
 
 impl LanSharing {
@@ -72,6 +74,7 @@ impl LanSharing {
             generations: BTreeMap::new(),
             circuits: BTreeMap::new(),
             rate_limits: BTreeMap::new(),
+            congested_links: BTreeSet::new(),
         }
     }
 
@@ -79,6 +82,12 @@ impl LanSharing {
         (self.own.poll_timeout().into_iter())
             .chain(self.tree.poll_timeout())
             .min()
+    }
+
+    fn end_congestion(&mut self, link: LinkId, deadline: Instant) {
+        if self.congested_links.remove(&link) && self.congested_links.is_empty() {
+            self.own.set_congestion_end(Some(deadline));
+        }
     }
 
     fn get_generation(&self, now: Instant, channel: ChannelId) -> Option<u32> {
@@ -115,8 +124,6 @@ impl Router {
                 .and_then(|entry| entry.local.as_ref()))
             .is_some_and(|local| local.is_urgent);
             let mut claim = OwnClaim::new(now, request.byte_count, request.position);
-            let key = self.channels.get_key(channel);
-            claim.rank = key.map_or(0, |key| u64::from_le_bytes(key.compute_claim_token(&[])));
             claim.scope = is_joining.then_some(request.user_id.0);
             claim.is_paced = !is_joining && !matches!(claimant, Claimant::Circuit(_));
             self.lan.own.insert_claim(channel, claim);
@@ -144,9 +151,12 @@ impl Router {
 
     /// Lets a requested claim pass the ones that wait for the window, because a user waits for it.
     pub fn expedite_claim(&mut self, channel: ChannelId) {
+        let is_congested = self.lan.own.is_congested(self.now);
         let claim = self.lan.own.get_claim_mut(channel);
         if let Some(claim) = claim.filter(|claim| claim.get_state() == ClaimState::Queued) {
-            claim.is_paced = false;
+            // In a rush of messages, nearly every large backlog is expedited.
+            claim.is_paced &= is_congested && claim.byte_count > self.lan.config.min_window_bytes;
+            claim.is_expedited = true;
             self.lan
                 .own
                 .set_state(self.now, channel, ClaimState::Queued, None);
@@ -225,6 +235,9 @@ impl Router {
     }
 
     pub(super) fn remove_lan_link(&mut self, link: LinkId) {
+        // The sibling will be as congested.
+        self.lan
+            .end_congestion(link, self.now + super::topology::FAILOVER_DELAY);
         if self.lan.rate_limits.remove(&link).is_some() {
             self.lan.tree.remove_link(link);
             self.lan.table.remove_link(link);
@@ -233,11 +246,13 @@ impl Router {
         }
     }
 
-    pub(super) fn handle_congestion(&mut self, link: LinkId) {
-        if self.neighbours[&link].is_trusted() {
+    pub(super) fn handle_congestion(&mut self, link: LinkId, is_congested: bool) {
+        if is_congested && self.neighbours[&link].is_trusted() {
+            self.lan.congested_links.insert(link);
+            self.lan.own.set_congestion_end(None);
+        } else {
             self.lan
-                .own
-                .set_congested_until(self.now + super::congestion::ANNOUNCEMENT_LIFETIME);
+                .end_congestion(link, self.now + self.lan.config.min_wait);
         }
     }
 
@@ -480,7 +495,8 @@ impl Router {
         if now >= wait_deadline && !is_link_busy {
             tracing::debug!(token = ?claim.token, state = ?claim.get_state(), "claim timed out");
             // One of the phones that wait takes over.
-            if claim.is_paced
+            if claim.scope.is_none()
+                && !claim.is_deferring
                 && !std::mem::replace(&mut claim.has_timed_out, true)
                 && let Some(round) = self.lan.rounds.get(&claim.token)
             {
@@ -558,8 +574,11 @@ impl Router {
             if has_holder_data {
                 self.lan.table.adopt_claim(&claim.token);
             }
-            // The relay answers the new state with `InStep` or with another offer.
-            let awaits_relay = has_holder_data && claim.claimants == [Claimant::Offer];
+            // The relay answers the new state with `InStep` or with another offer. Unless it is
+            // congested, a needless claim costs less than that round trip.
+            let awaits_relay = has_holder_data
+                && claim.claimants == [Claimant::Offer]
+                && self.lan.own.is_congested(self.now);
             let delay = if awaits_relay {
                 self.lan.config.min_wait
             } else {

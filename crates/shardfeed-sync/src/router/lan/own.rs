@@ -33,6 +33,8 @@ pub(super) struct OwnClaim {
     pub(super) scope: Option<[u8; 32]>,
     /// Whether the claim counts against the window.
     pub(super) is_paced: bool,
+    /// Whether the claim passes the others in the queue.
+    pub(super) is_expedited: bool,
     /// Whether a circuit was declined, so that repairs must be held back until the claim ends.
     pub(super) is_deferring: bool,
     /// Whether other phones wait for the end of this one's fetch.
@@ -40,12 +42,8 @@ pub(super) struct OwnClaim {
     /// Names the current round.
     pub(super) token: Token,
     pub(super) round_count: usize,
-    /// Orders the queue. It is the same on every phone, so that they need each channel at the same time.
-    pub(super) rank: u64,
     /// Whether a holder has taken too long.
     pub(super) has_timed_out: bool,
-    /// Whether the claim stays in the window while another phone fetches.
-    is_wait_counted: bool,
     state: ClaimState,
     /// When the first round began, or when the claim was granted.
     started_at: Instant,
@@ -60,13 +58,14 @@ impl OwnClaim {
             position,
             scope: None,
             is_paced: true,
+            is_expedited: false,
             is_deferring: false,
             is_requested: false,
             token: Token::default(),
             round_count: 0,
-            rank: 0,
+
             has_timed_out: false,
-            is_wait_counted: false,
+
             state: ClaimState::Queued,
             started_at: now,
             deadline: None,
@@ -89,12 +88,7 @@ impl OwnClaim {
     }
 
     fn count_window_bytes(&self) -> usize {
-        let is_open = self.is_paced
-            && match self.state {
-                ClaimState::Sent | ClaimState::Granted => true,
-                ClaimState::Waiting => self.is_wait_counted,
-                ClaimState::Queued | ClaimState::Delivered => false,
-            };
+        let is_open = self.is_paced && matches!(self.state, ClaimState::Sent | ClaimState::Granted);
         if is_open { self.byte_count } else { 0 }
     }
 }
@@ -116,7 +110,8 @@ pub(super) struct OwnClaims {
     fetch_duration: Duration,
     /// When `fetch_duration` was last updated.
     fetched_at: Instant,
-    congested_until: Instant,
+    /// `None` while the relay is congested.
+    congestion_end: Option<Instant>,
 }
 
 impl OwnClaims {
@@ -133,7 +128,7 @@ impl OwnClaims {
             is_alone: true,
             fetch_duration: Duration::ZERO,
             fetched_at: Instant::ZERO,
-            congested_until: Instant::ZERO,
+            congestion_end: Some(Instant::ZERO),
         }
     }
 
@@ -142,8 +137,12 @@ impl OwnClaims {
         self.set_window(self.window_bytes);
     }
 
-    pub(super) fn set_congested_until(&mut self, deadline: Instant) {
-        self.congested_until = deadline;
+    pub(super) fn set_congestion_end(&mut self, deadline: Option<Instant>) {
+        self.congestion_end = deadline;
+    }
+
+    pub(super) fn is_congested(&self, now: Instant) -> bool {
+        self.congestion_end.is_none_or(|end| now < end)
     }
 
     fn set_window(&mut self, byte_count: usize) {
@@ -184,18 +183,16 @@ impl OwnClaims {
             return;
         };
         (claim.state, claim.deadline) = (state, deadline);
-        // More requests would only lengthen the queue of a congested relay.
-        claim.is_wait_counted = self.fetch_duration >= self.config.target_fetch_duration;
         self.open_bytes += claim.count_window_bytes();
         self.deadlines
             .extend(deadline.map(|deadline| (deadline, channel)));
         match state {
             ClaimState::Queued => {
                 self.queued_count += 1;
-                let rank = match (claim.is_paced, self.is_alone) {
-                    (false, _) => 0,
-                    (true, true) => self.queued_count,
-                    (true, false) => claim.rank,
+                let rank = if claim.is_paced && !claim.is_expedited {
+                    self.queued_count
+                } else {
+                    0
                 };
                 self.queue.insert((rank, channel));
             }
@@ -241,8 +238,8 @@ impl OwnClaims {
         let Some(claim) = self.claims.get(&channel) else {
             return now;
         };
-        if now < self.congested_until && claim.scope.is_none() && !claim.has_timed_out {
-            return claim.started_at + self.config.max_wait;
+        if self.is_congested(now) && claim.scope.is_none() {
+            return claim.started_at + self.config.lifetime / 2;
         }
         let transfer_time = Duration::from_millis(
             claim.byte_count as u64 * 1000 / self.config.min_bytes_per_second.max(1),
@@ -274,14 +271,21 @@ impl OwnClaims {
     }
 
     /// Takes a long fetch out of the window, so that one that never ends does not hold up the others.
+    /// At a congested relay all are long, and further requests would only make them longer.
     pub(super) fn leave_window(&mut self, now: Instant, channel: ChannelId) {
         let Some(claim) = self.claims.get(&channel) else {
             return;
         };
         let (started_at, byte_count) = (claim.started_at, claim.byte_count);
+        let deadline = started_at + self.config.lifetime / 2;
+        if self.is_congested(now) && now < deadline {
+            let review_at = now + self.config.answer_timeout;
+            self.deadlines.insert((review_at, channel));
+            (self.claims.entry(channel)).and_modify(|claim| claim.deadline = Some(review_at));
+            return;
+        }
         self.detach_claim(channel);
         self.record_fetch(now, started_at, byte_count);
-        let deadline = started_at + self.config.lifetime / 2;
         self.deadlines.insert((deadline, channel));
         (self.claims.entry(channel))
             .and_modify(|claim| (claim.is_paced, claim.deadline) = (false, Some(deadline)));

@@ -50,6 +50,8 @@ impl ClaimSignal {
 struct Entry {
     /// The direction of the holder; `None` until the parent has answered.
     holder: Option<Port>,
+    /// Another direction in which a holder has been announced. It replaces one that fails.
+    alternative: Option<LinkId>,
     waiters: Vec<Port>,
     /// Whether a `Reply` is due from the holder's direction.
     is_requested: bool,
@@ -127,6 +129,7 @@ impl ClaimTable {
                 let entry = Entry {
                     holder: None,
                     waiters: vec![source],
+                    alternative: None,
                     is_requested: false,
                     announced_links: Vec::new(),
                     expiry,
@@ -142,12 +145,19 @@ impl ClaimTable {
                 let entry = Entry {
                     holder: Some(source),
                     waiters: Vec::new(),
+                    alternative: None,
                     is_requested: false,
                     announced_links: Vec::new(),
                     expiry,
                 };
                 self.entries.insert(token, entry);
                 self.announce_holder(token, source);
+            }
+            (ClaimSignal::Held, Some(Some(holder))) if holder != source => {
+                self.entries
+                    .get_mut(&token)
+                    .into_iter()
+                    .for_each(|entry| entry.alternative = source);
             }
             // A claim that was repeated to a new parent may have been told to wait for its own grant.
             (ClaimSignal::Grant, Some(holder))
@@ -189,6 +199,9 @@ impl ClaimTable {
     pub(super) fn remove_link(&mut self, link: LinkId) {
         for entry in self.entries.values_mut() {
             entry.waiters.retain(|waiter| *waiter != Some(link));
+            entry
+                .alternative
+                .take_if(|alternative| *alternative == link);
         }
         let entries = self
             .entries
@@ -272,11 +285,39 @@ impl ClaimTable {
             return;
         };
         (entry.holder, entry.is_requested) = (Some(source), false);
+        if let Some(link) = entry.alternative.take_if(|_| sealed.is_none())
+            && !entry.waiters.contains(&Some(link))
+        {
+            entry.holder = Some(Some(link));
+            return self.request_reply(token);
+        }
         let waiters = entry.waiters.drain(..).filter(|waiter| *waiter != source);
         self.output
             .extend(waiters.map(|waiter| (waiter, token, ClaimSignal::Reply(sealed.clone()))));
         if sealed.is_none() {
             self.entries.remove(&token);
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_request_follows_a_holder_that_has_moved_to_another_link() {
+        let (mut table, token) = (ClaimTable::default(), Token::default());
+        let [old, waiter, new] = [1, 2, 3].map(|id| Some(LinkId(id)));
+        table.handle_signal(old, token, ClaimSignal::Claim, Instant::ZERO);
+        table.handle_signal(waiter, token, ClaimSignal::Claim, Instant::ZERO);
+        table.handle_signal(new, token, ClaimSignal::Held, Instant::ZERO);
+        table.output.clear();
+        table.remove_link(LinkId(1));
+        let reply = ClaimSignal::Reply(Some(vec![7]));
+        table.handle_signal(new, token, reply.clone(), Instant::ZERO);
+        assert_eq!(
+            table.output,
+            [(new, token, ClaimSignal::Request), (waiter, token, reply)]
+        );
     }
 }

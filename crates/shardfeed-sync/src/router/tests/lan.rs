@@ -203,3 +203,35 @@ fn a_phone_holds_no_more_claims_than_its_window() {
         ClaimConfig::default().initial_window_bytes
     );
 }
+
+#[test]
+fn a_phone_waits_for_a_slow_holder_only_while_its_relay_is_congested() {
+    let (mut network, phones) = create_chain(1);
+    let relay = phones[4] - 1;
+    network.nodes[relay]
+        .router
+        .set_waiting_link_count(network.now, 1000);
+    network.run_for(seconds(2));
+    for index in [0, 4] {
+        request_claim(&mut network, phones[index], 0, Claimant::Offer);
+        network.run_for(seconds(5));
+    }
+    network.run_for(seconds(50));
+    assert_eq!(list_answers(&network, phones[4]), [false; 0]);
+    network.nodes[relay]
+        .router
+        .set_waiting_link_count(network.now, 0);
+    network.run_for(seconds(10));
+    assert_eq!(list_answers(&network, phones[4]), [true]);
+}
+
+#[test]
+fn one_of_the_waiting_phones_takes_over_from_a_stalling_holder() {
+    let (mut network, phones) = create_waiting_chain(1, Claimant::Offer);
+    request_claim(&mut network, phones[2], 0, Claimant::Offer);
+    network.run_for(ClaimConfig::default().min_wait + seconds(1));
+    assert_eq!(
+        [2, 4].map(|index| list_answers(&network, phones[index])),
+        [vec![], vec![true]]
+    );
+}

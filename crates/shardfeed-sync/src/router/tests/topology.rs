@@ -183,3 +183,34 @@ fn separated_relays_use_one_bridge_and_one_tunnel_until_they_are_linked() {
         );
     }
 }
+
+#[test]
+fn groups_cross_every_link_of_a_ring_of_relays() {
+    const CHANNEL_COUNT: u32 = 100;
+    for seed in 0..5 {
+        let mut network = Network::new(seed);
+        let relays = [(); 4].map(|()| network.add_relay(&[]));
+        let links = relays.map(|relay| network.connect_nodes(relay, (relay + 1) % 4));
+        let members = [0, 2].map(|relay| network.add_phone(&[relay]));
+        for group in 0..CHANNEL_COUNT {
+            members
+                .iter()
+                .for_each(|member| network.add_entries(*member, group, &[]));
+        }
+        network.run_for(seconds(10));
+        network.sent_bytes.clear();
+        for group in 0..CHANNEL_COUNT {
+            network.add_entries(members[0], group, &Vec::from_iter(0..2000));
+        }
+        network.run_for(seconds(10));
+        assert!((0..CHANNEL_COUNT).all(|group| network.is_converged(group)));
+        let byte_counts = links.map(|link| network.sent_bytes[&link]);
+        let total_bytes: usize = byte_counts.iter().sum();
+        assert!(
+            byte_counts
+                .iter()
+                .all(|byte_count| *byte_count > total_bytes / 30),
+            "seed {seed}: {byte_counts:?}"
+        );
+    }
+}

@@ -31,7 +31,7 @@ use crate::{LinkId, LinkKind, TokenBucket};
 const DEVICE_ATTACH_DELAY: Duration = Duration::from_secs(2);
 /// A device that has lost its relay waits this long for it or a sibling. Through a phone it would
 /// declare every public topic, and thousands of devices at once would overload the sibling.
-const FAILOVER_DELAY: Duration = Duration::from_secs(8);
+pub(super) const FAILOVER_DELAY: Duration = Duration::from_secs(8);
 /// Each change of parent declares every channel again, and a neighbour can cause one.
 const SECONDS_PER_ATTACHMENT: u64 = 2;
 const ATTACHMENT_BURST: u64 = 4;
