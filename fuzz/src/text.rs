@@ -37,7 +37,7 @@ pub(crate) fn create_code_seeds() -> Seeds {
     let codes = FIXTURE.with_borrow_mut(|fixture| {
         let group_id = fixture.group_id;
         [
-fixture.run_app(AUTHOR, |app| app.create_group_link(group_id).unwrap()),
+            fixture.run_app(AUTHOR, |app| app.create_group_link(group_id).unwrap()),
             fixture.invite_code.clone(),
             fixture.link_code.clone(),
             fixture.author.to_string(),

@@ -224,9 +224,9 @@ test("a file that no relay keeps has a warning, and unplayable audio a download"
   expect(await readFile(await download.path(), "utf8")).toBe("another codec");
 });
 
-test("a video loses its location, and a file that cannot is sent only after asking", async ({
-  cluster,
-}) => {
+test("a video loses its location, and a file that cannot is sent only after asking", {
+  tag: "@chromium",
+}, async ({ cluster }) => {
   const page = await cluster.openApp(await cluster.startMember("Mei"));
   const location = "+27.1234+100.5000/";
   const media = `\0\x20\0\x08mdat${"v".repeat(2 << 20)}`;
