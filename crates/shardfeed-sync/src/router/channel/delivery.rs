@@ -42,6 +42,16 @@ fn needs_offer(port: &Port, host: &impl Host) -> bool {
         && port.report.format != DeltaFormat::Unsupported
 }
 
+/// A subscriber drops an offer that has overtaken an `InStep`, and its report need not show that.
+fn is_offer_expired(port: &Port, host: &mut impl Host) -> bool {
+    let since = if host.is_congested() {
+        host.get_time()
+    } else {
+        port.lagged_at
+    };
+    host.has_passed(since + host.get_config().max_stall_extension)
+}
+
 impl Channel {
     /// Adds an update from `source` to the log, and passes it on at once if it is live.
     pub(super) fn forward_update(
@@ -141,7 +151,7 @@ impl Channel {
                     _,
                 ) => was_urgent || !is_urgent,
                 (_, Demand::Deferred) => true,
-                (Delivery::Offered, _) => needs_offer(port, host),
+                (Delivery::Offered, _) => needs_offer(port, host) && !is_offer_expired(port, host),
                 _ => false,
             };
             if is_waiting {

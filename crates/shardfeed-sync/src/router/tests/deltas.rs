@@ -248,6 +248,18 @@ fn nobody_waits_for_the_stall_timeout_of_a_sleeping_phone() {
 }
 
 #[test]
+fn an_offer_that_was_dropped_is_repeated() {
+    let (mut network, relay, _) = create_valley(1, 2000);
+    let member = network.add_member(&[relay], &[0]);
+    network.nodes[member].dropped_offer_count = 1;
+    for is_converged in [false, true] {
+        network.run_for(seconds(10));
+        assert_eq!(network.is_converged(0), is_converged);
+    }
+    assert_eq!(network.count_circuits(), 0);
+}
+
+#[test]
 fn two_honest_members_meet_whatever_the_others_do() {
     for seed in 0..12 {
         let rng = &mut SeededRng::seed_from_u64(seed);

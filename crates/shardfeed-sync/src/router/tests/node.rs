@@ -51,6 +51,8 @@ pub(super) struct Node {
     pub(super) format: DeltaFormat,
     pub(super) exported_delta_count: usize,
     pub(super) offer_count: usize,
+    /// How many offers it ignores at first.
+    pub(super) dropped_offer_count: usize,
     /// The entries that updates and deltas have delivered, duplicates included.
     pub(super) received_entry_count: usize,
     pub(super) config: RouterConfig,
@@ -79,6 +81,7 @@ impl Node {
             format: DeltaFormat::Packed,
             exported_delta_count: 0,
             offer_count: 0,
+            dropped_offer_count: 0,
             received_entry_count: 0,
             channels: BTreeMap::new(),
             opened_circuit_count: 0,
@@ -225,7 +228,9 @@ impl Node {
             RouterEvent::InStep { channel } => self.confirm_state(now, channel),
             RouterEvent::Offer { channel, .. } => {
                 self.offer_count += 1;
-                self.router.set_demand(now, channel, Demand::Ready);
+                if self.offer_count > self.dropped_offer_count {
+                    self.router.set_demand(now, channel, Demand::Ready);
+                }
             }
             RouterEvent::DeltaRequested { channel, query } => {
                 self.export_delta(now, channel, query)
