@@ -260,6 +260,7 @@ rule of sequence 1 alone failed 28 of 100 seeds.
 | A roster does not show which of two equal changes a node holds | A limit of observation: only the change's author then counts as its holder. |
 | Nothing is required of a revoked or impaired node, or of one whose link a restore or a rival primary voided | P4 binds peers that share a connected path and subscribe. Safety checks still cover all but impaired nodes. |
 | Users repeat their follows after a revocation or a lost disk | The only copy may be lost or late; P4 concerns the logs that a node subscribes to. |
+| A recovered or restored primary may repeat a revocation with lower cut-offs | The posts between them are late, not lost. That user then keeps all late posts, and every subscriber must show them. |
 | A clock that leads by at most 10 minutes misorders posts for that long | Order is none of the four promises. The check waits out the lead. |
 
 One exemption does not follow from the promises: the simulated devices add every relay that they have a link to. P4 says "any path",
@@ -277,7 +278,48 @@ and a relay that the user did not add carries no public logs. docs/guarantees.md
 | `last_member_leaves_after_an_exclusion`, `handover_precedes_its_departure` | False `stored_elsewhere` |
 | `exclusion_by_a_demoted_admin` | The excluded member refused the notice for ever. |
 | `delta_ends_after_its_acknowledgement` | A forwarder never compared two digests, so an entry was never delivered. |
+| `restored_port_becomes_the_head` | The same after the head had moved without an update |
+| `long_transfer_over_a_slow_link` | A repair opened a further circuit every 4 s, so a transfer of 12 s took over 60 s. |
 | `clock_jump_on_a_full_disk` | A list failed. |
+| `clock_ahead_and_then_behind` | Posts stayed in the future. |
+
+The first fix of `delta_ends_after_its_acknowledgement` asked for another evaluation at the same instant. About 10,000 seeds ended
+with it, but the `router` fuzz target found messages after which the evaluations never did. In 10 minutes for each of the
+23 targets, fuzzing found only that and a host name with a leading dot, whose printed form parsed as another host.
+
+### Deliberate defects again
+
+Each cell counts failures other than the one delivery failure that most of these runs shared. The history checker ran once, with
+`--seed 2 --rounds 1 --round-duration-s 10`.
+
+| Defect | Of 300 seeds | History checker |
+|---|--:|---|
+| `attach_run` does not compare the previous hash | 6 | Missed |
+| Lists always include excerpts | 40 | Missed |
+| A conflicting run counts as a duplicate | 38 | Caught |
+| A fork's proof is not passed on | 1 | Missed |
+| `stored_elsewhere` is always true | 300 | Caught |
+| Receipts are never reset | 2 | Missed |
+| A leaver purges without a handover | 7 | Caught |
+| A removal withdraws late messages | 17 | Missed |
+| A member shows every late message that it stores | 0 | Missed |
+
+The last defect is missed by both; why was not examined.
+
+### Repairs behind stalling members
+
+`simulate --faults crowd --seed 130 --count 300`. The last two rows ran only the first 130 seeds, of which 20 were slow or failed before.
+
+| Change | 30 s or more, or failed | Failed |
+|---|--:|--:|
+| None | 41 | 2 |
+| Rounds last 16, 8 and then 4 s, and the wait for a delta is halved; neither under congestion (kept) | 22 | 1 |
+| That, and a new repair resumes at the last one's round | 22 | 1 |
+| Only the shorter rounds | 9 of 130 | 1 |
+| Only: try first the partners that have supplied the most bytes | 11 of 130 | 1 |
+
+The last gained nothing on top of the shorter rounds. Those repeat a long transfer sooner, so they apply only to channels with
+more than 8 ports. Most remaining failures draw a `max_round_circuits` far below the number of stalling members.
 
 ## Independent check of release 0.3.0
 
