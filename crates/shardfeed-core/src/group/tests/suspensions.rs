@@ -143,7 +143,10 @@ fn each_removal_allows_a_device_two_witnesses() {
         [1, 2, 2]
     );
     view.remove_user(FOUNDER, 3);
-    assert_eq!(append_witness(&mut view, 4), 3);
+    assert_eq!(
+        [4, 5].map(|sequence| append_witness(&mut view, sequence)),
+        [4, 4]
+    );
 }
 
 #[test]
