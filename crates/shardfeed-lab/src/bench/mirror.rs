@@ -4,7 +4,6 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
-use rayon::prelude::*;
 use serde_json::{Value, json};
 use shardfeed_cli::poll_until;
 use shardfeed_core::SeededRng;
@@ -16,8 +15,6 @@ use super::table::{Metric, Table, Target};
 
 const DEVICE_COUNT: usize = 100;
 const GROUPS_PER_DEVICE: usize = 300;
-/// This many devices create their groups at a time.
-const CONCURRENT_FOUNDER_COUNT: usize = 10;
 pub(super) const MESSAGES_PER_GROUP: usize = 3;
 /// Longer than the delays after which a node saves peer states and retries a repair.
 const SETTLING_TIME: Duration = Duration::from_secs(60);
@@ -70,6 +67,29 @@ pub(super) fn wait_until(
     .with_context(|| format!("timed out after {TIMEOUT:?} waiting until {description}"))?
 }
 
+/// Creates [`GROUPS_PER_DEVICE`] chats, and waits until the mirror has their messages.
+fn create_chats(founder: &LoopbackNode) -> Result<()> {
+    let rng = &mut rand::make_rng::<SeededRng>();
+    for index in 0..GROUPS_PER_DEVICE {
+        let partner_id = (index % 10 != 0).then(|| json!(UserKeys::generate(rng).user_id()));
+        create_chat(founder, partner_id)?;
+    }
+    let mut waiting_count = usize::MAX;
+    while waiting_count > 0 {
+        wait_until("the mirror has stored another chat", || {
+            // The founders share the mirror's cores.
+            thread::sleep(Duration::from_secs(3));
+            let groups = founder.get_client().list_all("/v1/groups", "groups")?;
+            let count = groups
+                .iter()
+                .filter(|group| !group["waiting_for"].is_null())
+                .count();
+            Ok(count < std::mem::replace(&mut waiting_count, count))
+        })?;
+    }
+    Ok(())
+}
+
 pub(super) fn measure_mirror(arguments: &BenchArguments, table: &mut Table) -> Result<()> {
     let directory = tempfile::tempdir()?;
     let relay = LoopbackNode::start_relay(&directory.path().join("relay"))?;
@@ -90,20 +110,16 @@ pub(super) fn measure_mirror(arguments: &BenchArguments, table: &mut Table) -> R
 
     let start = Instant::now();
     let group_id = create_chat(&founders[0], Some(get_user_id(&invitee)?))?;
-    for batch in founders.chunks(CONCURRENT_FOUNDER_COUNT) {
-        batch.par_iter().try_for_each(|founder| {
-            let rng = &mut rand::make_rng::<SeededRng>();
-            for index in 0..GROUPS_PER_DEVICE {
-                let partner_id =
-                    (index % 10 != 0).then(|| json!(UserKeys::generate(rng).user_id()));
-                create_chat(founder, partner_id)?;
-            }
-            wait_until("the mirror has stored every message", || {
-                let groups = founder.get_client().list_all("/v1/groups", "groups")?;
-                Ok(groups.iter().all(|group| group["waiting_for"].is_null()))
-            })
-        })?;
-    }
+    thread::scope(|scope| {
+        let threads = Vec::from_iter(
+            founders
+                .iter()
+                .map(|founder| scope.spawn(|| create_chats(founder))),
+        );
+        threads
+            .into_iter()
+            .try_for_each(|thread| thread.join().expect("create_chats does not panic"))
+    })?;
     let group_count = device_count * GROUPS_PER_DEVICE;
     table.add_sample(
         ACCEPTANCE,
