@@ -110,6 +110,7 @@ impl Store {
             }
         }
         if row_count > 0 {
+            self.uncommitted_authors.insert(log.author);
             self.update_topic(&log.topic, content_count)?;
             self.add_usage(log.author_key, stored_bytes, 0);
             self.mirrored_groups.add_log_bytes(&log.topic, stored_bytes);

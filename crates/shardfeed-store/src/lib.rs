@@ -85,6 +85,8 @@ pub struct Store {
     blobs: std::sync::Arc<BlobStore>,
     /// The logs of which an entry was erased or deleted.
     shrunk_logs: std::collections::BTreeMap<(shardfeed_core::Topic, shardfeed_core::LogId), LogRow>,
+    /// Contains the author of every entry after `committed_position`.
+    uncommitted_authors: std::collections::BTreeSet<shardfeed_core::UserId>,
     new_forks: Vec<shardfeed_core::LogId>,
     policy: StoragePolicy,
     budget: policy::BudgetState,

@@ -221,6 +221,7 @@ impl Store {
             needs_maintenance: true,
             blobs: crate::BlobStore::new(crate::DatabaseStorage::in_memory()),
             shrunk_logs: Default::default(),
+            uncommitted_authors: Default::default(),
             may_have_excerpts: false,
             excerpt_topics: Default::default(),
             committed_position: 0,

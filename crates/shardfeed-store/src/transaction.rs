@@ -52,6 +52,7 @@ impl Store {
             return Err(error);
         }
         self.committed_position = self.counters.position;
+        self.uncommitted_authors.clear();
         self.run_pending_checkpoint();
         if self.key_copy == KeyCopyState::IdentityStale {
             self.save_key_copy();

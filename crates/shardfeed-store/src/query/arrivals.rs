@@ -37,15 +37,21 @@ impl Store {
         position: u64,
         author: Option<UserId>,
     ) -> Result<(Vec<ContentEntry>, u64), StoreError> {
+        if position >= self.committed_position
+            && author.is_some_and(|author| !self.uncommitted_authors.contains(&author))
+        {
+            return Ok((Vec::new(), self.counters.position));
+        }
         let end = self
             .counters
             .position
             .min(position + SCANNED_POSITION_COUNT);
+        // An `IN` subquery would read all logs of `author`, and a mirror has one in every group.
         let sql = format!(
-            "{SELECT_ENTRIES} WHERE position > ?1 AND position <= ?2
-                AND (?3 IS NULL OR +log IN (SELECT key FROM logs
-                    WHERE author = (SELECT key FROM authors WHERE user_id = ?3)))
-                AND order_ms IS NOT NULL ORDER BY position"
+            "{SELECT_ENTRIES} WHERE position > ?1 AND position <= ?2 AND order_ms IS NOT NULL
+                AND (?3 IS NULL OR (SELECT author FROM logs WHERE key = log)
+                    = (SELECT key FROM authors WHERE user_id = ?3))
+                ORDER BY position"
         );
         let (mut builder, mut cache) = (PageBuilder::new(ENTRY_COUNT_MAX), LogCache::default());
         self.database.visit_rows(

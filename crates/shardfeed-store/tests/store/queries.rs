@@ -39,6 +39,26 @@ fn list_visible(store: &mut Store) -> Vec<(LogKey, u64)> {
 }
 
 #[test]
+fn arrivals_of_one_author_are_listed_before_and_after_their_commit() {
+    let list_logs = |store: &Store, position| {
+        let (items, end) = store.list_arrivals(position, Some(AUTHOR)).unwrap();
+        assert_eq!(end, store.get_last_position());
+        Vec::from_iter(items.iter().map(|item| item.log.key))
+    };
+    let mut store = create_store();
+    let mut own = insert_log(&mut store, 0, AUTHOR, "posts");
+    let mut other = insert_log(&mut store, 1, OTHER_AUTHOR, "posts");
+    append_entry(&mut store, &mut own, 1);
+    append_entry(&mut store, &mut other, 2);
+    assert_eq!(list_logs(&store, 0), [own.key]);
+    store.commit().unwrap();
+    let position = store.get_last_position();
+    append_entry(&mut store, &mut other, 3);
+    assert_eq!(list_logs(&store, 0), [own.key]);
+    assert_eq!(list_logs(&store, position), []);
+}
+
+#[test]
 fn future_timestamp_is_ordered_by_arrival() {
     const NOW_MS: u64 = 1_800_000_000_000;
     let mut store = create_store();
