@@ -39,13 +39,19 @@ pub(super) enum Binding {
 /// A local topic or service that a tagged slot can name.
 struct Candidate {
     binding: Binding,
-    /// The proof that an answer must carry; `None` for a public topic.
-    proof: Option<Tag>,
+    /// `None` for a public topic.
+    key: Option<Secret>,
 }
 
 type Candidates = BTreeMap<Tag, Candidate>;
 
 impl Candidate {
+    /// Returns the proof that an answer must carry.
+    fn compute_proof(&self, salt: &Hash) -> Option<Tag> {
+        let key = self.key.as_ref()?;
+        Some(truncate_hash(&key.compute_mac("session answer", &salt.0)))
+    }
+
     fn get_selection(&self) -> &Selection {
         match &self.binding {
             Binding::Topic(subscription) => &subscription.selection,
@@ -179,14 +185,11 @@ impl Session {
         let salt = &self.table.salt.0;
         let create_candidate = |key: &Secret, binding| Candidate {
             binding,
-            proof: Some(truncate_hash(&key.compute_mac("session answer", salt))),
+            key: Some(key.clone()),
         };
         if self.kind == SessionKind::Downlink {
-            let tags = self
-                .table
-                .list_slots()
-                .iter()
-                .filter_map(|slot| slot.offer.get_tag());
+            let unbound = self.table.list_slots().iter().filter(|slot| !slot.is_bound);
+            let tags = unbound.filter_map(|slot| slot.offer.get_tag());
             let known = tags.filter_map(|tag| node.relay_tags.get_key_value(tag));
             return known
                 .map(|(tag, (key, binding))| (*tag, create_candidate(key, binding.clone())))
@@ -222,7 +225,7 @@ impl Session {
                     tag,
                     Candidate {
                         binding: Binding::Topic(local.subscription.clone()),
-                        proof: None,
+                        key: None,
                     },
                 );
             }
@@ -244,7 +247,7 @@ impl Session {
         }
         let private_count = candidates
             .values()
-            .filter(|candidate| candidate.proof.is_some())
+            .filter(|candidate| candidate.key.is_some())
             .count();
         let mut padding_count =
             private_count.next_multiple_of(TAG_PADDING_MULTIPLE) - private_count;
@@ -299,7 +302,7 @@ impl Session {
             .filter(|(_, tag, _)| used_tags.insert(*tag))
         {
             let answer = Answer {
-                proof: candidate.proof,
+                proof: candidate.compute_proof(&self.table.salt),
                 selection: candidate.get_selection().clone(),
             };
             self.table.insert_answer(id, answer.clone())?;
@@ -359,7 +362,7 @@ impl Session {
             return Ok(None);
         };
         // One wrong guess ends the session, so the comparison need not take constant time.
-        if answer.proof != candidate.proof {
+        if answer.proof != candidate.compute_proof(&self.table.salt) {
             return Err(SessionError::ProtocolViolation(
                 "answer without proof of the key",
             ));

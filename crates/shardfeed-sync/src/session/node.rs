@@ -1,6 +1,6 @@
 //! The state that all sessions of a node share.
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, HashMap, VecDeque};
 use std::sync::Arc;
 
 use hashlink::{LinkedHashMap, LruCache};
@@ -41,7 +41,7 @@ pub(super) struct NodeState {
     pub(super) topics: BTreeMap<Topic, LocalTopic>,
     pub(super) services: BTreeMap<ServiceId, LocalService>,
     /// On a relay, its private topics and services by the tags with which devices offer them.
-    pub(super) relay_tags: BTreeMap<Tag, (Secret, Binding)>,
+    pub(super) relay_tags: HashMap<Tag, (Secret, Binding)>,
     pub(super) index: TopicIndex,
     /// On a relay, the topics that have just got their first subscribing device.
     pub(super) newly_followed_topics: Vec<Topic>,
@@ -76,7 +76,7 @@ impl NodeState {
             now: Instant::ZERO,
             topics: BTreeMap::new(),
             services: BTreeMap::new(),
-            relay_tags: BTreeMap::new(),
+            relay_tags: HashMap::new(),
             index: TopicIndex::default(),
             newly_followed_topics: Vec::new(),
             locks: TopicLocks::default(),
