@@ -6,7 +6,7 @@ use std::io::Write;
 use std::ops::ControlFlow;
 use std::path::Path;
 
-use shardfeed_core::codec::{decode_value, encode_value};
+use shardfeed_core::codec::{decode_value, encode_value, write_bytes};
 
 use crate::database::{compute_checksum, verify_checksum};
 use crate::directory::replace_file;
@@ -59,12 +59,18 @@ impl Store {
         let Some(directory) = self.get_directory() else {
             return Ok(());
         };
-        let mut values = Values::new();
-        self.read_values(&mut values)?;
-        let mut content = encode_value(&(FORMAT_VERSION, &values));
+        // Encodes `Values` without building it: a mirror has several values for each of its groups.
+        let (mut content, mut value_count, mut has_identity) = (Vec::new(), 0_u64, false);
+        self.visit_values(|namespace, key, value| {
+            for field in [namespace.as_bytes(), &key, &value] {
+                write_bytes(&mut content, field);
+            }
+            value_count += 1;
+            has_identity |= namespace == IDENTITY_NAMESPACE;
+        })?;
+        content.splice(..0, encode_value(&(FORMAT_VERSION, value_count)));
         content.extend(compute_checksum(&[&content]).to_le_bytes());
-        if !has_identity(&values)
-            || fs::read(directory.join(FILE_NAME)).is_ok_and(|saved| saved == content)
+        if !has_identity || fs::read(directory.join(FILE_NAME)).is_ok_and(|saved| saved == content)
         {
             return Ok(());
         }
@@ -74,7 +80,10 @@ impl Store {
     /// Returns the values of this damaged store, completed from the copy in `directory`.
     pub(super) fn salvage_values(&self, directory: &Path) -> Result<Values, StoreError> {
         let mut values = Values::new();
-        if self.read_values(&mut values).is_err() || !has_identity(&values) {
+        let result = self.visit_values(|namespace, key, value| {
+            values.insert((namespace, key), value);
+        });
+        if result.is_err() || !has_identity(&values) {
             values = read_key_copy(directory)
                 .unwrap_or_default()
                 .into_iter()
@@ -94,10 +103,14 @@ impl Store {
     /// Checks every value. A lookup would take one with a damaged key for absent, and a node
     /// without device keys creates a new user.
     pub(crate) fn check_values(&self) -> Result<(), StoreError> {
-        self.read_values(&mut Values::new())
+        self.visit_values(|_, _, _| {})
     }
 
-    fn read_values(&self, values: &mut Values) -> Result<(), StoreError> {
+    /// Checks every value, and calls `visit` with the namespace, key and value of those that are not volatile.
+    fn visit_values(
+        &self,
+        mut visit: impl FnMut(String, Vec<u8>, Vec<u8>),
+    ) -> Result<(), StoreError> {
         self.database.visit_rows(
             "SELECT value, checksum, namespace, name, namespace_checksum FROM key_values",
             [],
@@ -110,7 +123,7 @@ impl Store {
                 )?;
                 let value = decode_checked(row, &key)?;
                 if !namespace.starts_with(VOLATILE_NAMESPACE_PREFIX) {
-                    values.insert((namespace, key), value);
+                    visit(namespace, key, value);
                 }
                 Ok(ControlFlow::Continue(()))
             },
