@@ -165,6 +165,9 @@ impl App {
         if !session.has_refusal {
             // The peer may have just returned, with a data digest that causes no circuit.
             self.renew_receipt(Topic::Group(group_id));
+            if let Some(peer) = session.peer {
+                self.expedite_audit(group_id, peer.membership.user_id);
+            }
         }
         if let Some(refusal) = &session.peer_refusal {
             self.apply_refusal(group_id, refusal, session.peer)?;

@@ -152,6 +152,17 @@ impl Contact {
             })
     }
 
+    /// Resets the retry delay of a pending group. Returns whether its retry is scheduled.
+    pub(super) fn reset_retry_delay(&mut self, group_id: GroupId) -> bool {
+        self.groups
+            .get_mut(&group_id)
+            .filter(|group| group.state == MirrorState::Pending)
+            .is_some_and(|group| {
+                group.retry_delay = RETRY_DELAY_MIN;
+                group.due_at.is_some()
+            })
+    }
+
     /// Learns the start id at `poll_at`, unless it is then younger than `max_age` or a hint comes first.
     pub(super) fn schedule_poll(&mut self, poll_at: Instant, max_age: Duration) {
         if self

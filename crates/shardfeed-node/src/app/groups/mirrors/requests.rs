@@ -224,6 +224,16 @@ impl App {
         self.schedule_mirror_request(group_id, mirror_id, delay);
     }
 
+    /// Called after a control session with `user_id`. If that is a busy mirror, it has joined long
+    /// after the first request, and the retry delay has grown to minutes.
+    pub(in crate::app::groups) fn expedite_audit(&mut self, group_id: GroupId, user_id: UserId) {
+        if let Some(contact) = self.groups.mirrors.contacts.0.get_mut(&user_id)
+            && contact.reset_retry_delay(group_id)
+        {
+            self.schedule_mirror_request(group_id, user_id, REQUEST_DELAY);
+        }
+    }
+
     /// Called when this device has sealed key packages, which mirrors also pass to each other.
     pub(super) fn schedule_key_audits(&mut self, group_id: GroupId) -> Result<()> {
         if !self.is_reader(group_id) {
