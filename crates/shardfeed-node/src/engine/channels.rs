@@ -4,9 +4,10 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use rand::RngExt;
+use rayon::prelude::*;
 use shardfeed_core::replica::{Origin, Replica, ReplicaError, TopicChange};
 use shardfeed_core::{Hash, Instant, Secret, Subscription, Topic, UserId};
-use shardfeed_sync::router::{ChannelId, ChannelSpec, CloseReason};
+use shardfeed_sync::router::{ChannelId, ChannelSpec, CloseReason, NamedChannel};
 use shardfeed_sync::{CircuitId, LinkId};
 
 use super::tunnels::Tunnels;
@@ -20,6 +21,8 @@ const MAX_FINGERPRINT_DELAY: Duration = Duration::from_secs(1);
 /// Once the fingerprints of served channels have read this many rows, the others wait for the next
 /// step. A neighbour chooses the selections, and each one scans its topic.
 const MAX_FINGERPRINT_ROWS: usize = 250_000;
+/// With this many actions, as at a mirror's start, the names of channels are derived on all cores.
+const MIN_PARALLEL_ACTION_COUNT: usize = 4_096;
 
 /// What a channel carries.
 #[derive(Clone, PartialEq)]
@@ -45,6 +48,8 @@ pub(super) struct Channels {
     services: BTreeMap<Service, ChannelId>,
     /// Indexed by [`hash_service_key`]. A mirror has a service for each of its groups.
     services_by_key: BTreeMap<Hash, ChannelId>,
+    /// The private channels of the actions that are being applied, by [`hash_service_key`].
+    named_by_key: BTreeMap<Hash, NamedChannel>,
     pub(super) circuits: BTreeMap<CircuitId, ChannelId>,
     /// Service circuits that are owed a `CircuitInput::Writable`.
     pub(super) awaiting_writable: BTreeSet<CircuitId>,
@@ -116,7 +121,11 @@ impl Engine {
 
     pub(super) fn apply_actions(&mut self) {
         let now = self.app.now;
-        for action in self.app.take_actions() {
+        let actions = self.app.take_actions();
+        if actions.len() >= MIN_PARALLEL_ACTION_COUNT {
+            self.channels.named_by_key = derive_channel_names(&actions);
+        }
+        for action in actions {
             match action {
                 Action::Subscribe { subscription, key } => self.subscribe(subscription, key),
                 Action::Unsubscribe(topic) => {
@@ -172,6 +181,7 @@ impl Engine {
                 Action::Emit(event) => self.outputs.push_back(Output::Event(event)),
             }
         }
+        self.channels.named_by_key.clear();
     }
 
     pub(super) fn set_urgent(&mut self, channel: Option<ChannelId>, is_urgent: bool) {
@@ -372,7 +382,11 @@ impl Engine {
         content: Content,
         key: Option<Secret>,
     ) -> ChannelId {
-        let channel = self.router.subscribe(self.app.now, spec);
+        let named = key
+            .as_ref()
+            .and_then(|key| self.channels.named_by_key.remove(&hash_service_key(key)))
+            .unwrap_or_else(|| spec.into());
+        let channel = self.router.subscribe(self.app.now, named);
         self.channels
             .by_id
             .entry(channel)
@@ -408,6 +422,21 @@ impl Engine {
         }
         self.router.unsubscribe(self.app.now, id);
     }
+}
+
+fn derive_channel_names(actions: &[Action]) -> BTreeMap<Hash, NamedChannel> {
+    let keys = actions.par_iter().filter_map(|action| match action {
+        Action::Subscribe { key, .. } => key.as_ref(),
+        Action::SetService { key, .. } => Some(key),
+        _ => None,
+    });
+    keys.map(|key| {
+        (
+            hash_service_key(key),
+            ChannelSpec::Private(key.clone()).into(),
+        )
+    })
+    .collect()
 }
 
 fn hash_service_key(key: &Secret) -> Hash {

@@ -43,6 +43,16 @@ impl ChannelName {
     }
 }
 
+/// A [`ChannelSpec`] with its name, which takes a scalar multiplication for a private channel.
+pub struct NamedChannel(pub(super) ChannelName, pub(super) ChannelKey);
+
+impl From<ChannelSpec> for NamedChannel {
+    fn from(spec: ChannelSpec) -> Self {
+        let (name, key) = ChannelKey::from_spec(spec);
+        Self(name, key)
+    }
+}
+
 /// The key shared by a channel's subscribers. Anyone can compute that of a public channel.
 #[derive(Clone)]
 pub(super) struct ChannelKey(Secret);

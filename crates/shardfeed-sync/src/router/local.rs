@@ -3,11 +3,9 @@
 use shardfeed_core::Instant;
 
 use super::channel::{ChildMessage, PortId, PortKind, Report, Update};
-use super::keys::ChannelKey;
+use super::keys::{ChannelKey, NamedChannel};
 use super::limits::MAX_UPDATE_BYTES;
-use super::{
-    ChannelId, ChannelSpec, ChunkId, DeltaFormat, DeltaQuery, Demand, Router, StateId, UpdateKind,
-};
+use super::{ChannelId, ChunkId, DeltaFormat, DeltaQuery, Demand, Router, StateId, UpdateKind};
 use crate::LinkId;
 
 pub(super) struct LocalSubscription {
@@ -23,9 +21,9 @@ pub(super) struct LocalSubscription {
 impl Router {
     /// Subscribes to a channel. Calls are counted: an equal `spec` returns the same id, which stays
     /// valid until as many [`Self::unsubscribe`] calls. [`Self::set_state`] must follow.
-    pub fn subscribe(&mut self, now: Instant, spec: ChannelSpec) -> ChannelId {
+    pub fn subscribe(&mut self, now: Instant, spec: impl Into<NamedChannel>) -> ChannelId {
         self.now = now;
-        let (name, key) = ChannelKey::from_spec(spec);
+        let NamedChannel(name, key) = spec.into();
         let (id, channel) = self.channels.intern_channel(name);
         let local = channel.local.get_or_insert_with(|| {
             self.local_channel_count += 1;

@@ -45,6 +45,7 @@ use crate::{BytesByCause, LinkId, PeerInfo, Priority};
 pub use channel::{ChunkId, DeltaFormat, Demand, UpdateKind};
 use circuit::Circuits;
 pub use config::RepairConfig;
+pub use keys::NamedChannel;
 pub use lan::{ClaimConfig, ClaimEvent, ClaimRequest, Claimant, MAX_SHARED_BYTES, SharedChanges};
 pub use limits::{MAX_DELTA_BYTES, MAX_HELD_CHUNKS, MAX_UPDATE_BYTES};
 use meter::ForwardingMeter;
