@@ -15,6 +15,8 @@ use crate::{LogRow, Store, StoreError};
 
 /// The number of logs against which a run with an ambiguous prefix is verified.
 const MAX_CANDIDATES: usize = 4;
+/// A message holds only a few long runs. Each gets a chunk of its own, so that the pool hashes them.
+const ENTRIES_PER_WEIGHT: usize = 4;
 
 /// A run with its log, or the reason to drop it.
 type Resolution = Result<(LogRow, Run), Insertion>;
@@ -35,7 +37,8 @@ pub(super) fn import_runs(
             match importer.admit_run(run)? {
                 Ok((log, mut run)) => {
                     importer.store.restore_payloads(&log, &mut run)?;
-                    queue.push_item((importer.store.read_leaf_key(&log)?, run));
+                    let weight = 1 + run.entries.len() / ENTRIES_PER_WEIGHT;
+                    queue.push_weighted_item((importer.store.read_leaf_key(&log)?, run), weight);
                     targets.push((batch_index, log, is_explicit, is_detached));
                 }
                 Err(insertion) => importer.count_insertion(insertion),

@@ -17,6 +17,7 @@ pub(super) struct VerificationQueue<Item, Output> {
     verified: std::vec::IntoIter<Output>,
     offered: VecDeque<Arc<Mutex<Chunk<Item, Output>>>>,
     unoffered: Vec<Item>,
+    unoffered_weight: usize,
 }
 
 struct Chunk<Item, Output> {
@@ -40,19 +41,31 @@ impl<Item: Send + 'static, Output: Send + 'static> VerificationQueue<Item, Outpu
             verified: Default::default(),
             offered: VecDeque::new(),
             unoffered: Vec::new(),
+            unoffered_weight: 0,
         }
     }
 
     pub(super) fn push_item(&mut self, item: Item) {
-        if self.unoffered.len() == CHUNK_ITEM_COUNT {
+        self.push_weighted_item(item, 1);
+    }
+
+    /// Pushes an `item` that counts as `weight` items toward the size of its chunk.
+    pub(super) fn push_weighted_item(&mut self, item: Item, weight: usize) {
+        if self.unoffered_weight >= CHUNK_ITEM_COUNT {
             self.offer_chunk();
         }
         self.unoffered.push(item);
+        self.unoffered_weight += weight;
+    }
+
+    fn take_unoffered(&mut self) -> Vec<Item> {
+        self.unoffered_weight = 0;
+        std::mem::take(&mut self.unoffered)
     }
 
     fn offer_chunk(&mut self) {
         let chunk = Arc::new(Mutex::new(Chunk {
-            items: std::mem::take(&mut self.unoffered),
+            items: self.take_unoffered(),
             outputs: Vec::new(),
         }));
         // A caller on the pool would only queue the job behind its own.
@@ -89,7 +102,7 @@ impl<Item: Send + 'static, Output: Send + 'static> Iterator for VerificationQueu
                 chunk.verify_once(self.verify_items);
                 std::mem::take(&mut chunk.outputs)
             }
-            None => (self.verify_items)(std::mem::take(&mut self.unoffered)),
+            None => (self.verify_items)(self.take_unoffered()),
         };
         self.verified = outputs.into_iter();
         self.verified.next()
@@ -106,7 +119,7 @@ mod tests {
 
     fn check_order(item_count: usize) {
         let mut queue = VerificationQueue::new(double_items);
-        (0..item_count).for_each(|item| queue.push_item(item));
+        (0..item_count).for_each(|item| queue.push_weighted_item(item, 1 + item / 4));
         let expected = double_items((0..item_count).collect());
         assert_eq!(queue.collect::<Vec<_>>(), expected);
     }
