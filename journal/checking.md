@@ -352,3 +352,19 @@ phone that kept another user's file still leave a false mark.
 Twelve data directories of release 0.2.0, with two mirrors, linked and revoked devices, 21 attachments and an undelivered departure,
 listed the same entries after the upgrade, as did two backups; a bundle was imported. Four responses differed: `mirror_state` is `pending`
 until the first audit, notifications have another order, and a group that the user left has one event fewer and may wait for `delivery`.
+
+## Open failures
+
+At `f61ea3e`, seeds 0 to 499 pass, and 23 of the seeds 1100000 to 1119999 fail. They have not been diagnosed, and some may be errors of the model.
+
+| Check | Seeds |
+|---|---|
+| Delivery | 1102109, 1103374, 1105066, 1106391, 1107246, 1107689, 1108706, 1111981, 1113924, 1115783, 1116492 |
+| Devices | 1109208 |
+| Integrity | 1115593 |
+| Order | 1101348, 1106048 |
+| Roster | 1103179, 1104466, 1105706, 1110873, 1117553 |
+| Withdrawal | 1105271, 1105846, 1108955 |
+
+One cause is known from an earlier sweep. A device leaves a group while its user recovers on another device and revokes it. If a
+member gets the departure first, it can fail to take the revocation, and the user's devices then remain members in their own view only.
