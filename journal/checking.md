@@ -368,3 +368,11 @@ At `f61ea3e`, seeds 0 to 499 pass, and 23 of the seeds 1100000 to 1119999 fail. 
 
 One cause is known from an earlier sweep. A device leaves a group while its user recovers on another device and revokes it. If a
 member gets the departure first, it can fail to take the revocation, and the user's devices then remain members in their own view only.
+
+| Seed | Minimized to |
+|---|---|
+| 1105271 | A recovered primary revokes the former one, which suspends a linked device. That device posts before it learns of this, and then stops showing its own post. |
+| 1103179 | A user is excluded, invited again and joins at once. The device that joined stays `invited`. |
+| 1115593 | A recovered device is rolled back, and does not flag the fork that its user's other device flags. |
+| 1102109, 1105066 | Both devices of a user are wiped and recover without a relay. One then lacks a post that the other shows. |
+| 1101348 | An author's clock leads by just over the tolerance of 10 minutes, and the relay's by hours. |
