@@ -1,0 +1,80 @@
+# Catch-up when the relays are saturated
+
+At f8e484f, `valley-rejoin` took more than twice its bound, and `valley-storm` collapsed. Every figure here is one run on virtual
+machines that share their hosts with other work, so differences below 10% mean little. A run takes six minutes, and most rows
+therefore hold several changes: no row isolates one.
+
+## Prototypes
+
+Switches on f8e484f, `valley-rejoin` with seed 77031, sixteen 8-core machines.
+
+| Change, added to those above | p99 | Down | Up |
+|---|--:|--:|--:|
+| None | 121 s | 1,291 MB | 302 MB |
+| Chunk ids, no expiry, no collector, no merging, every fetch claimed | 112 s | 1,267 MB | 210 MB |
+| Phones push no backlog back | 113 s | 1,250 MB | 78 MB |
+| No multicast of backlog, equal weights, a claim wait of 90 s | 110 s | 1,000 MB | 71 MB |
+| Offers village by village | 137 s | 1,008 MB | 114 MB |
+| The same with a claim wait of 30 s | 102 s | 991 MB | 99 MB |
+
+## `valley-rejoin`, seed 77031, bound 55 s
+
+| Change, added to those above | Device hosts | p99 | Down | Repeats |
+|---|---|--:|--:|--:|
+| f8e484f | 11 of 8 cores | 129 s | 1,474 MB | |
+| Chunk ids, no expiry, stripes; collector, gathering, first receiver and second delta deleted | the same | 102 s | 1,218 MB | 193 MB |
+| One waiter takes over a slow claim; hearsay is not pushed; waits count against the claim window | the same | 102 s | 1,078 MB | 80 MB |
+| Claims wait 30 s under congestion; refused bases try other sources | 12 of 8 | 116 s | 1,180 MB | 203 MB |
+| Bases adopted from the LAN; merged deltas chosen by bytes; forwarding phones name chunks; admission queue | 12 of 8 | 123 s | 1,095 MB | 71 MB |
+| The same code | 18 of 8 | 98 s | 1,055 MB | 83 MB |
+| Waits no longer count against the window | 22 of 4 | 94 s | 1,086 MB | 82 MB |
+| Probes on the oldest links; further turns weigh 32; a longer budget for the storer | 22 of 4 | 93 s | 1,015 MB | |
+| Congestion has a beginning and an end; claims wait throughout | 22 of 4 | 93 s | 998 MB | 37 MB |
+| No offer before the parent's first answer; expedited claims stay in the window | 17 of 8 | 82 s | 947 MB | 24 MB |
+
+With 670 devices on one disk, a device's commit took 86 ms on average, and with 440 it took 8 ms. That alone moved p99 from 123 s to 98 s.
+
+The uplink window grew to 15 MB, more than two seconds of data, so a join got 6 to 13 kB/s. Each link was probed once in 90 s and
+compared with a sample from the rush, which hid the queue. With probes on the oldest links, a threshold of 25 ms left the uplink up
+to a fifth idle, and 50 ms slowed joins from 28 s to 40 s. It is 35 ms.
+
+## `valley-storm`
+
+These runs ended at 145 or 160 s, so "over" means that devices were still catching up.
+
+| Change | Long; short backlogs | What limited it |
+|---|--:|---|
+| f8e484f | 371 s; 360 s | Phones that lost their relay attached to other phones and declared every public topic. Each withdrawal then scanned all circuits: 44% of the relay's processor. |
+| Chunk ids and stripes; circuits indexed; 8 s before a phone becomes the parent | about 199 s | Writes published twice; circuits |
+| Relays drop repeated chunks; an offer confirms writes | over 150 s | After two refusals, all ports with a base were repaired at once: 16,000 circuits. |
+| Sources that have the base go first; longer timeouts under congestion | over 135 s | Input waited for more than 24 s, and the relay closed 4,500 links as idle. |
+| Waiting input keeps a link alive; admission queue | over 135 s | Phones stayed with the sibling, and the restarted relay's uplink was 12% used. |
+| Phones return at once, and keep their claims | over 135 s | Fetches outlasted the 30 s wait: 175 MB were second copies. |
+| Claims wait throughout congestion | over 135 s | A burst of messages expedited most claims past the window, so fetches took up to 90 s. |
+| Expedited claims stay in the window | 116 s; 106 s | The forwarding thread, for the 40 s in which 3,600 phones move there and back |
+
+## What was kept, and what it costs
+
+| Mechanism | Without it | With it |
+|---|--:|--:|
+| Backlogs of up to 2 KiB sent without an offer, while not congested: `short-outage` | 8.4 s | 4.9 s |
+| The same: `relay-loss` | 19.0 s | 14.3 s |
+| The same: `thin-links` | 17.2 s | 16.1 s |
+
+Those runs withheld offers until the parent's first answer even without congestion; an earlier build without either rule took 4.2 s in
+`short-outage`. That wait now applies only under congestion. Merged deltas carry 110 to 350 MB of `valley-rejoin`, and were not measured by themselves.
+
+In `thin-links` and `relay-loss`, single groups arrive several seconds after all others. In `thin-links` this goes with repairs across the
+backhaul, for a base that only one valley has had. Disabling stripes did not remove it: 16.1 and 21.1 s, against 14.3 to 21.9 s.
+
+## Undelivered entries
+
+Four runs ended with one member lacking entries of one topic. Two faults that can cause this were found and fixed: a port that held every
+chunk was not compared with the head again, and a dropped offer was never repeated. Neither was traced in those runs. One of the four
+concerned a public topic, which neither explains.
+
+## Not tried
+
+- Verifying declarations on other threads, or sharding the forwarder. Proofs take 14% of that thread in `valley-storm`, evaluations 18% and reports 13%.
+- Serving short backlogs first. They wait for the claims of neighbours with long ones.
+- Requesting a delta from the parent when no local subscriber knows a base.
