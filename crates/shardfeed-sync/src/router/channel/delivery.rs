@@ -175,6 +175,7 @@ impl Channel {
                     let offer = ParentMessage::Offer(byte_count as u32);
                     host.send_to_port(port.id, port.alias, Priority::Interactive, offer);
                     self.ports[index].delivery = Delivery::Offered;
+                    host.schedule_evaluation(now + host.get_config().max_stall_extension);
                 }
                 (_, PortId::Link(link)) => {
                     host.request_turn(link, select_class(port));
