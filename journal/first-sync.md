@@ -47,6 +47,28 @@ Neither was committed: a pool of 3 threads instead of 4, and a caller that verif
 The receiver writes 46 MB for 4 MB of content. The next steps would change the schema: a log's certificate repeats its announcement,
 and a log row is inserted empty and then grows. Postponing checkpoints was not tried, because it only moves work behind the timer.
 
+## The slowdown since `aebb704`
+
+Seconds for one first sync on a 4-core machine: medians and ranges of seven alternating runs from saved data directories.
+
+| | `aebb704` | `08f673c` | With `0c7bf38` and `8ee0b09` |
+|---|--:|--:|--:|
+| Long logs, 300 users | 0.86 (0.76 to 0.90) | 0.94 (0.89 to 1.07) | 0.90 (0.83 to 0.95) |
+| Long logs, one user | 0.77 (0.70 to 0.78) | 0.85 (0.82 to 0.95) | 0.81 (0.71 to 0.89) |
+| Short logs, 300 users | 1.07 (0.99 to 1.09) | 1.14 (1.08 to 1.20) | 1.19 (1.05 to 1.24) |
+| Short logs, one user | 1.15 (1.11 to 1.22) | 1.28 (1.13 to 1.37) | 1.24 (1.22 to 1.33) |
+
+Alternating with the runs in [benchmarks.md](../docs/benchmarks.md), `aebb704` had medians of 159,249 and 168,821 entries/s and 23,878 and 23,152 logs/s in three runs.
+
+In a profile of the short logs, the storing thread grew from 1,391 to 1,515 samples. B-tree balancing grew from 64 to 127, and `pwrite` from 111 to 150.
+That points to the devices' pages of 2 KiB; no run changed the page size alone. They stay, because 4 KiB would about double the 21 kB written per live entry.
+This case has no relay, so it does not measure the claim window. Neither the budget's check nor the announcement of names showed in the profile.
+
+A message holds fewer long runs than a verification chunk, so the storing thread verified them itself, in 23% of its time. `8ee0b09` gives each long run its own chunk.
+That saves 4 to 5% of the time, and costs 16 to 17% more CPU time.
+
+A page cache of 8 MiB, a WAL of 16 MiB, both together, and steps of 100 ms were tried on the short logs. In five alternating runs, no median was more than 1 ms below the range of the unchanged build.
+
 ## The newest entries on a new phone
 
 [replication.md](replication.md) has the earlier steps. The table has the seconds until the 20 newest entries of

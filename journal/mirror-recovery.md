@@ -55,7 +55,7 @@ The first version checked all partitions in each of the 16 rounds. The lab's mir
 |---|---|
 | None | The rate fell from 120 to 20 groups/s, with 9,000 stored after 150 s and 489 MiB. Circuit bookkeeping led the profile. |
 | 128 joins at a time; a repeated request changes nothing | 27,300 stored after 370 s, with 320 MiB. Scans of every session's slots took 7% of the profile, and now go through a Bloom filter. |
-| The same with the filter, the first key check and the rewritten router, in `shardfeed-lab bench` with all devices at once | 97% stored after 1,070 s and 792 CPU-seconds on the relay; then one device saw no progress for 180 s. SQLite reads led a 6 s profile. The cause was not found, and the benchmark keeps 10 devices at a time. |
+| The same with the filter, the first key check and the rewritten router, in `shardfeed-lab bench` with all devices at once | 97% stored after 1,070 s and 792 CPU-seconds on the relay; then one device saw no progress for 180 s. SQLite reads led a 6 s profile. That was a development build on an overloaded machine; [mirrors.md](mirrors.md) has the release builds. |
 
 ## Left open
 

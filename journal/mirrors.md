@@ -35,6 +35,26 @@ Single runs of `shardfeed-lab bench mirror` at a load average of 90 to 160, so t
 | The same | At most 8 direct circuits per link | Timeout |
 | 30,000, from 10 devices at a time | The same | 82 groups/s, 632 MiB, restart to first message 5.7 s, 13 kB/h per idle device |
 
+### All devices at once
+
+Release builds on an otherwise idle 4-core machine, one run per row. The relay's CPU time ends when it has stored every group.
+
+| Change | Groups/s | Relay CPU-seconds | Peak MiB | Restart, s | Idle device, kB/h |
+|---|--:|--:|--:|--:|--:|
+| None (`08f673c`) | 124 | 153 | 436 | 4.85 | 49.4 |
+| `0c7bf38`, `232901b`, `df92253` and `6160cef` | 139 | 131 | 405 | 2.30 | 31.6 |
+| And `3342ad4` | 133 | 133 | 401 | 3.07 | 12.9 |
+
+Two costs grew with the number of groups. Refreshing a device's slot table looked up and hashed all of its tags: 10% of the relay's time at 90 s, and 21% at 160 s.
+The scan for attachments listed all of the relay's own logs in every commit: 1%, then 5%. Without them, control sessions lead the profile with 28%.
+
+A restart spent 29% on the names of 60,000 channels, which it now derives on all cores, and 23% on checking and copying the key-value table, which no longer builds a map.
+
+The idle traffic was audits whose retry delay had grown while their group waited for its join. A control session with the mirror now resets that delay.
+
+With the relay and all devices on one core, the last build had stored 81% of the entries after 815 s and was still progressing, when one device had seen no confirmation for 180 s.
+The cause was not traced. By reading, a join that outlasts its timeout waits for a request with a delay of minutes, and a device stops opening receipt circuits after seven attempts.
+
 ## Left open
 
 A device whose root was on no relay when its user was invited has no envelope. It gets the secrets of the invitation, and
