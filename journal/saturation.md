@@ -67,6 +67,13 @@ Those runs withheld offers until the parent's first answer even without congesti
 In `thin-links` and `relay-loss`, single groups arrive several seconds after all others. In `thin-links` this goes with repairs across the
 backhaul, for a base that only one valley has had. Disabling stripes did not remove it: 16.1 and 21.1 s, against 14.3 to 21.9 s.
 
+Adopting a neighbour's base only under congestion gave 15.1, 15.2 and 19.4 s in `thin-links`, and no change in `short-outage` or
+`relay-loss`. That is within the spread, so it was not kept.
+
+Two results were better on earlier builds, for reasons that were not traced. Without a LAN, 1,000 devices took 380 s with 15 MB of circuits,
+and later 425 s with 55 MB. Long backlogs in `valley-storm` took 116 s, and later 155 s at the same median; the late devices that the
+report lists have adjacent numbers, which suggests a slow host.
+
 ## Undelivered entries
 
 Four runs ended with one member lacking entries of one topic. Two faults that can cause this were found and fixed: a port that held every
