@@ -376,3 +376,5 @@ member gets the departure first, it can fail to take the revocation, and the use
 | 1115593 | A recovered device is rolled back, and does not flag the fork that its user's other device flags. |
 | 1102109, 1105066 | Both devices of a user are wiped and recover without a relay. One then lacks a post that the other shows. |
 | 1101348 | An author's clock leads by just over the tolerance of 10 minutes, and the relay's by hours. |
+
+Minimized scripts of seven open failures are in [failing-scripts/](failing-scripts/). Run one with `shardfeed-lab simulate --scripts FILE`.
