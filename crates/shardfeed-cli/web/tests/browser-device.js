@@ -1,5 +1,7 @@
 /** A device that runs inside a browser, with a profile directory that outlives the process. */
 
+import { randomInt } from "node:crypto";
+import { createSocket } from "node:dgram";
 import { once } from "node:events";
 import { mkdir } from "node:fs/promises";
 import { connect, createServer } from "node:net";
@@ -8,13 +10,27 @@ import config from "../playwright.config.js";
 
 /** @typedef {import("@playwright/test").Page} Page */
 
-/** Returns a TCP port that was free a moment ago, for an origin that must survive restarts. */
-export async function findFreePort() {
-  const server = createServer().listen(0, "127.0.0.1");
-  await once(server, "listening");
-  const { port } = /** @type {import("node:net").AddressInfo} */ (server.address());
-  await new Promise((resolve) => server.close(resolve));
-  return port;
+/** Below the ephemeral ports, which the kernel gives to other processes while their owner is down. */
+const RESERVED_PORT_RANGE = { start: 20_000, end: 32_000 };
+
+/**
+ * Returns a TCP port that no other test uses until this process ends, also while nothing listens on
+ * it. The UDP port with the same number is the lock.
+ */
+export async function reservePort() {
+  for (;;) {
+    const port = randomInt(RESERVED_PORT_RANGE.start, RESERVED_PORT_RANGE.end);
+    const [lock, probe] = [createSocket("udp4").unref(), createServer()];
+    try {
+      await once(lock.bind(port, "127.0.0.1"), "listening");
+      await once(probe.listen(port, "127.0.0.1"), "listening");
+      await once(probe.close(), "close");
+      return port;
+    } catch (error) {
+      lock.close();
+      if (/** @type {NodeJS.ErrnoException} */ (error).code !== "EADDRINUSE") throw error;
+    }
+  }
 }
 
 /** Forwards a local port to `targetPort`, and limits the rate of each direction. */
@@ -41,8 +57,8 @@ export class ShapedProxy {
   }
 
   async start() {
+    this.port ||= await reservePort();
     await once(this.#server.listen(this.port, "127.0.0.1"), "listening");
-    this.port = /** @type {import("node:net").AddressInfo} */ (this.#server.address()).port;
   }
 
   async stop() {

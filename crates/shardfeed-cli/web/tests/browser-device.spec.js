@@ -4,7 +4,7 @@ import { execFileSync } from "node:child_process";
 import { once } from "node:events";
 import { createServer, request } from "node:http";
 import { join } from "node:path";
-import { BrowserDevice, callPageApi, findFreePort } from "./browser-device.js";
+import { BrowserDevice, callPageApi, reservePort } from "./browser-device.js";
 import { clickButton, test as clusterTest, expect } from "./fixtures.js";
 
 const KILL_COUNT = Number(process.env.KILL_COUNT ?? 12);
@@ -16,7 +16,7 @@ const WRITER_COUNT = 4;
 /** @type {import("@playwright/test").Fixtures<Fixtures, {}, {cluster: any}>} */
 const fixtures = {
   async relay({ cluster }, use) {
-    await use(await cluster.startNode("--relay", `--web-listen=127.0.0.1:${await findFreePort()}`));
+    await use(await cluster.startNode("--relay", `--web-listen=127.0.0.1:${await reservePort()}`));
   },
   async device({ cluster, relay }, use) {
     const { browser_app_url } = await relay.callApi("GET", "/v1/status");
@@ -335,7 +335,7 @@ test("an update applies whole, and only once no other tab runs the old release",
         .writeHead(response.statusCode ?? 500, headers)
         .end(text.replaceAll(version, version + suffix), "latin1");
     }).end();
-  }).listen(await findFreePort(), "127.0.0.1");
+  }).listen(await reservePort(), "127.0.0.1");
   await once(proxy, "listening");
   const { port } = /** @type {import("node:net").AddressInfo} */ (proxy.address());
   const phone = new BrowserDevice(join(cluster.directory, "phone"), `http://127.0.0.1:${port}`);

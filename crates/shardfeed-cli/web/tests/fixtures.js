@@ -7,7 +7,7 @@ import { mkdtemp, readFile, rm } from "node:fs/promises";
 import { tmpdir } from "node:os";
 import { join } from "node:path";
 import { test as baseTest, expect } from "@playwright/test";
-import { BrowserDevice, findFreePort, ShapedProxy } from "./browser-device.js";
+import { BrowserDevice, reservePort, ShapedProxy } from "./browser-device.js";
 
 export { expect };
 
@@ -32,7 +32,7 @@ function createClockEnvironment(offsetSeconds) {
 }
 
 export class TestNode {
-  endpoint = { url: "http://127.0.0.1:0", token: "", listen: "127.0.0.1:0" };
+  endpoint = { url: "", token: "", listen: "" };
   userId = "";
   /** How far the wall clock of the next start is ahead. */
   clockOffsetSeconds = 0;
@@ -51,6 +51,8 @@ export class TestNode {
 
   /** Starts the process. A restart reuses the ports. */
   async start() {
+    this.endpoint.listen ||= `127.0.0.1:${await reservePort()}`;
+    this.endpoint.url ||= `http://127.0.0.1:${await reservePort()}`;
     const addresses = [
       `--listen=${this.endpoint.listen}`,
       `--api=${new URL(this.endpoint.url).host}`,
@@ -208,7 +210,7 @@ class Cluster {
   async startNode(...options) {
     const node = new TestNode(join(this.directory, String(this.nodes.length)), options);
     this.nodes.push(node);
-    if (this.hasBrowserHost) node.webPort = await findFreePort();
+    if (this.hasBrowserHost) node.webPort = await reservePort();
     await node.start();
     return node;
   }

@@ -4,7 +4,7 @@ import { once } from "node:events";
 import { rm } from "node:fs/promises";
 import { createServer } from "node:net";
 import { join } from "node:path";
-import { BrowserDevice, findFreePort } from "./browser-device.js";
+import { BrowserDevice, reservePort } from "./browser-device.js";
 import {
   clickButton,
   completeDialog,
@@ -95,7 +95,7 @@ test("a browser fails over to a sibling, and any device adds any code of a relay
   cluster,
 }) => {
   const startRelay = async (/** @type {string[]} */ ...options) => {
-    const webAddress = `127.0.0.1:${await findFreePort()}`;
+    const webAddress = `127.0.0.1:${await reservePort()}`;
     const node = await cluster.startNode("--relay", `--web-listen=${webAddress}`, ...options);
     return { node, webAddress, ...(await node.callApi("GET", "/v1/status")) };
   };
@@ -122,7 +122,7 @@ test("the app says which side must upgrade", async ({ cluster }) => {
     { wireVersion: 3, advice: "Its owner must update it" },
     { wireVersion: 19, advice: "Update Shardfeed here" },
   ]) {
-    const port = await findFreePort();
+    const port = await reservePort();
     const server = createServer((socket) =>
       socket
         .on("error", () => {})

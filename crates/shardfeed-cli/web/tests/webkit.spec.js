@@ -4,7 +4,7 @@
  */
 
 import { spawn } from "node:child_process";
-import { findFreePort } from "./browser-device.js";
+import { reservePort } from "./browser-device.js";
 import { expect, test } from "./fixtures.js";
 
 test.skip(!process.env.TEST_WEBKIT, "needs TEST_WEBKIT=1, WebKitWebDriver and a display");
@@ -12,7 +12,7 @@ test.skip(!process.env.TEST_WEBKIT, "needs TEST_WEBKIT=1, WebKitWebDriver and a 
 test("WebKit completes the first start, and sends and shows a picture", async ({ cluster }) => {
   const relay = await cluster.startNode("--relay");
   const { url, token } = (await cluster.startNode("--peer", relay.endpoint.listen)).endpoint;
-  const port = await findFreePort();
+  const port = await reservePort();
   const driver = spawn("WebKitWebDriver", [`--port=${port}`], { stdio: "inherit" });
   /** @type {(path: string, body?: object) => Promise<any>} */
   const sendCommand = async (path, body) => {
