@@ -182,6 +182,7 @@ test("a second device replaces a lost primary and keeps its last post", async ({
   const { phrase } = await phone.callApi("GET", "/v1/recovery-phrase");
   const tablet = await cluster.startNode("--link", code, "--peer", relay.endpoint.listen);
   await phone.publishEntry("posts", { text: "Early" });
+  await tablet.waitUntilLinked();
   await tablet.waitForEntries("purpose=posts", 1);
   await relay.stop();
   await phone.publishEntry("posts", { text: "Written before the loss" });
@@ -208,6 +209,7 @@ test("a typed name, a wrong phrase and a used code each have a way out", async (
   const createCode = async () => (await phone.callApi("POST", "/v1/devices/link-codes", {})).code;
   const usedCode = await createCode();
   const tablet = await cluster.startNode("--link", usedCode, "--peer", phone.endpoint.listen);
+  await tablet.waitUntilLinked();
   await tablet.waitForEntries("purpose=posts", 1);
   const node = await cluster.startNode("--peer", phone.endpoint.listen);
   const page = await cluster.openApp(node);

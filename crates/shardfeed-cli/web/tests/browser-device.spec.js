@@ -268,6 +268,10 @@ test("a group's messages and files travel both ways, and files survive a kill", 
   await device.kill();
   await device.start();
   await waitForTexts(member, ["list"], `group_id=${group_id}`);
+  // The search for a file's holder has a timeout, which must not include the device's start.
+  await expect
+    .poll(async () => (await device.callApi("GET", "/v1/status")).peers)
+    .toMatchObject([{ synced: true }]);
 
   const { url, token } = member.endpoint;
   const headers = { authorization: `Bearer ${token}` };

@@ -132,6 +132,20 @@ export class TestNode {
     return expect.poll(listEntries).toHaveLength(entryCount);
   }
 
+  /** Waits until the device has completed its pairing or recovery. */
+  waitUntilLinked() {
+    return expect.poll(() => this.callApi("GET", "/v1/status")).toMatchObject({ is_linked: true });
+  }
+
+  /**
+   * Waits until the node has the profile of each of `users`.
+   * @param {TestNode[]} users
+   */
+  async waitForProfiles(...users) {
+    for (const { userId } of users)
+      await this.waitForEntries(`purpose=profile&author=${userId}`, 1);
+  }
+
   /**
    * Creates a group that all of `members` have joined, and returns its id.
    * @param {string} name
@@ -177,6 +191,8 @@ class BrowserNode extends TestNode {
     this.device.url = this.endpoint.url = `http://127.0.0.1:${this.proxy.port}`;
     await this.device.start({ viewport: PHONE_VIEWPORT });
     await this.device.page.locator(".host-notice button").click();
+    // A tab that found a profile would start the app, which prefetches files.
+    await this.device.page.getByLabel("Your name").waitFor();
     await this.device.waitUntilInstalled();
     this.userId = this.device.userId;
   }
@@ -339,6 +355,20 @@ export async function selectUser(page, name, text) {
   await dialog.getByRole("searchbox").fill(text);
   await clickButton(dialog, "Search");
   await dialog.locator(".choice").first().click();
+}
+
+/**
+ * Scrolls to the end of a list that loads in pages, until its last item has `text`.
+ * @param {Page} page
+ * @param {string} text
+ */
+export function scrollToLastItem(page, text) {
+  const readLastText = () =>
+    page.locator("main").evaluate((main) => {
+      main.scrollTo(0, main.scrollHeight);
+      return [...main.querySelectorAll(".text")].at(-1)?.textContent;
+    });
+  return expect.poll(readLastText, { intervals: [50] }).toBe(text);
 }
 
 /**

@@ -6,6 +6,7 @@ import {
   expect,
   followLinks,
   runMenuCommand,
+  scrollToLastItem,
   selectUser,
   submitComposer,
   submitDialog,
@@ -22,6 +23,7 @@ test("a group goes through invitation, unread messages and exclusion", async ({ 
   await followLinks(mei, "Chats");
   await submitDialog(mei, "New group", { "Group name": "Tea growers" });
   await followLinks(mei, "Members");
+  await relay.waitForProfiles(lanNode);
   await selectUser(mei, "Invite", "lan");
   await clickButton(mei, "Close");
   await expect(mei.getByText("Invited, has not joined yet")).toBeVisible();
@@ -75,6 +77,10 @@ test("a direct conversation with a mirror delivers while the author is offline",
   await expect(operator.getByRole("button", { name: "Stop mirroring" })).toBeVisible();
   await expect(operator.getByRole("button", { name: "New group" })).toHaveCount(0);
   await expect(lan.getByRole("textbox")).toBeVisible();
+  await expect(lan.locator("article .text")).toHaveText(["Hello"]);
+  await expect
+    .poll(async () => (await lanNode.callApi("GET", "/v1/groups")).groups)
+    .toMatchObject([{ mirror_ids: [relay.userId] }]);
 
   await lanNode.stop();
   await submitComposer(mei, "See you at the market");
@@ -91,11 +97,7 @@ test("a member who joins by code reads the history, sees its picture, and leaves
   const meiNode = await cluster.startMember("Mei");
   const lanNode = await cluster.startMember("Lan", meiNode);
   const { group_id } = await meiNode.callApi("POST", "/v1/groups", { name: "Market" });
-  const entries = Array.from({ length: 40 }, (_, index) => ({
-    group_id,
-    content: { text: `Message ${index}` },
-  }));
-  await meiNode.callApi("POST", "/v1/entries/batch", { entries });
+  await meiNode.publishTexts({ group_id }, createTexts("Message", 40));
   const { invite_code } = await meiNode.callApi("POST", `/v1/groups/${group_id}/members`, {
     user_id: lanNode.userId,
   });
@@ -104,10 +106,8 @@ test("a member who joins by code reads the history, sees its picture, and leaves
   await followLinks(lan, "Chats");
   await submitDialog(lan, "Enter code", { "Invite code": invite_code });
   await lanNode.waitForEntries(`group_id=${group_id}`, 40);
-  await expect(async () => {
-    await lan.locator("main").evaluate((main) => main.scrollTo(0, main.scrollHeight));
-    await expect(lan.getByText("Message 39")).toBeInViewport({ timeout: 1000 });
-  }).toPass();
+  await scrollToLastItem(lan, "Message 39.");
+  await expect(lan.getByText("Message 39.")).toBeInViewport();
   const mei = await cluster.openApp(meiNode);
   await followLinks(mei, "Chats", "Market");
   await submitComposer(mei, "Hills", [await createPicture(mei)]);

@@ -41,7 +41,7 @@ test("uploaded HTML and SVG files are downloaded, never rendered", async ({ clus
   for (const { name } of files) {
     const [download] = await Promise.all([
       page.waitForEvent("download"),
-      page.getByRole("button", { name }).click(),
+      page.locator("button.attachment", { hasText: name }).click(),
     ]);
     expect(download.suggestedFilename()).toBe(name);
     expect(await readFile(await download.path())).toEqual(buffer);

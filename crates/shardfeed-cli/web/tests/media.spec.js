@@ -29,6 +29,24 @@ async function createPhoto(page) {
   };
 }
 
+/**
+ * Waits until the pending writes of draft files are committed. Closing `page` would abort them.
+ * @param {import("./fixtures.js").Page} page
+ */
+function waitForDraftWrites(page) {
+  return page.evaluate(
+    () =>
+      new Promise((resolve) => {
+        const opening = indexedDB.open("shardfeed.drafts");
+        // A transaction starts after the earlier ones on its object store.
+        opening.onsuccess = () => {
+          opening.result.transaction("files").objectStore("files").count().onsuccess = () =>
+            resolve(null);
+        };
+      }),
+  );
+}
+
 test("a photo is resized, and its original travels only on request", { tag: "@chromium" }, async ({
   cluster,
 }) => {
@@ -139,6 +157,7 @@ test("a draft outlives its screen and the page, and is sent once without a remov
     .setInputFiles([{ ...picture, name: "removed.png" }, picture]);
   await followLinks(firstPage, "Chats", "Timeline");
   await expect(firstPage.locator(".chosen bdi")).toHaveCount(2);
+  await waitForDraftWrites(firstPage);
   const page = await firstPage.context().newPage();
   await firstPage.close();
   await page.goto("/");

@@ -4,6 +4,7 @@ import {
   expect,
   followLinks,
   runMenuCommand,
+  scrollToLastItem,
   submitComposer,
   submitDialog,
   test,
@@ -66,6 +67,7 @@ test("a new member finds a neighbour on the relay and reads a thread of stranger
   const { entry_id } = await meiNode.publishEntry("posts", { text: "Question" });
   await lanNode.followUser(meiNode);
   await lanNode.waitForEntries("purpose=posts", 1);
+  await relay.waitForProfiles(meiNode, lanNode);
   await meiNode.stop();
   for (const text of ["First", "Second"])
     await lanNode.publishEntry("posts", { text, reply_to: entry_id });
@@ -98,10 +100,7 @@ test("the timeline keeps the reader's position across a thread and arriving post
   await reader.waitForEntries("purpose=posts", 320);
   const page = await cluster.openApp(reader);
   const post = page.locator("article", { hasText: "Post 20." });
-  await expect(async () => {
-    await page.locator("main").evaluate((main) => main.scrollTo(0, main.scrollHeight));
-    await expect(page.getByText("Post 0.")).toBeAttached({ timeout: 200 });
-  }).toPass({ intervals: [50] });
+  await scrollToLastItem(page, "Post 0.");
   await post.evaluate((element) => element.scrollIntoView({ block: "center" }));
   const measureTop = async () => Math.round((await post.boundingBox())?.y ?? 0);
   const top = await measureTop();
@@ -152,7 +151,7 @@ test("the timeline pages, search finds Chinese words, and a block hides the auth
   await follower.followUser(author);
   await expect(page.getByRole("article").first()).toContainText("Post 33");
   await expect(page.getByRole("textbox")).toBeFocused();
-  await page.locator("main").evaluate((main) => main.scrollTo(0, main.scrollHeight));
+  await scrollToLastItem(page, "明早六点开始采茶。");
   await expect(page.getByRole("article")).toHaveCount(35);
 
   await followLinks(page, "Search");
@@ -208,10 +207,7 @@ test("a like fetches only the posts around it, however far the reader has scroll
   const texts = createTexts("Post", postCount);
   while (texts.length > 0) await node.publishTexts({ purpose: "posts" }, texts.splice(0, 1000));
   const page = await cluster.openApp(node);
-  await expect(async () => {
-    await page.locator("main").evaluate((main) => main.scrollTo(0, main.scrollHeight));
-    await expect(page.locator(".text").last()).toHaveText("Post 0.", { timeout: 50 });
-  }).toPass({ intervals: [20] });
+  await scrollToLastItem(page, "Post 0.");
   /** @type {number[]} */
   const limits = [];
   page.on("request", (request) => {
