@@ -53,7 +53,8 @@ impl Simulation<'_> {
     /// Records the forks that `node` flags, and checks that their authors were rolled back.
     pub(super) fn check_forks(&mut self, node: NodeId) -> Result<()> {
         let index = self.get_index(node);
-        let list = (self.network).call(index, |app| app.list_forks(&PageRequest::default()))?;
+        let list =
+            (self.network).run_query(index, |app| app.list_forks(&PageRequest::default()))?;
         let mut forks = BTreeMap::new();
         for fork in list.forks {
             let is_root = fork.log_id == compute_root_id(&fork.author);

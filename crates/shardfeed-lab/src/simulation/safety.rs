@@ -38,6 +38,8 @@ impl Simulation<'_> {
     }
 
     pub(super) fn check_safety(&mut self, node: NodeId) -> Result<()> {
+        // The node handles its pending input first, so that all checks observe one state.
+        self.network.call(self.get_index(node), |_| Ok(()))?;
         self.check_devices(node)?;
         self.check_rosters(node)?;
         self.model.add_holder(node);
@@ -49,7 +51,7 @@ impl Simulation<'_> {
     }
 
     fn check_devices(&mut self, node: NodeId) -> Result<()> {
-        let (is_linked, devices) = (self.network).call(self.get_index(node), |app| {
+        let (is_linked, devices) = (self.network).run_query(self.get_index(node), |app| {
             Ok((app.is_device_linked(), app.list_devices()?))
         })?;
         let revoked: BTreeSet<_> = (devices.iter())
@@ -89,7 +91,7 @@ impl Simulation<'_> {
 
     fn check_rosters(&mut self, node: NodeId) -> Result<()> {
         let index = self.get_index(node);
-        let listed = self.network.call(index, |app| app.list_groups())?;
+        let listed = self.network.run_query(index, |app| app.list_groups())?;
         let mut views = std::mem::take(&mut self.model.get_node_mut(node).view.groups);
         for (&group, model) in &self.model.groups {
             let Some(listed) = listed.iter().find(|view| view.group_id == model.group_id) else {
@@ -107,7 +109,7 @@ impl Simulation<'_> {
             if listed.state != GroupState::Member {
                 continue;
             }
-            for member in (self.network).call(index, |app| app.list_members(model.group_id))? {
+            for member in (self.network).run_query(index, |app| app.list_members(model.group_id))? {
                 // A wiped relay has another user.
                 let Some(user) = self.model.find_user(member.user_id) else {
                     continue;
@@ -140,7 +142,7 @@ impl Simulation<'_> {
             ..EntryQuery::default()
         };
         let mut entries = Vec::new();
-        self.network.call(self.get_index(node), |app| {
+        self.network.run_query(self.get_index(node), |app| {
             read_pages(MAX_PAGE_LIMIT, |page| {
                 let list = app.list_entries(&query, page)?;
                 entries.extend(list.entries);
@@ -256,7 +258,8 @@ impl Simulation<'_> {
         node: NodeId,
         query: &TimelineQuery,
     ) -> Result<Vec<EntryIndex>> {
-        let items = (self.network).call(self.get_index(node), |app| list_timeline(app, query))?;
+        let items =
+            (self.network).run_query(self.get_index(node), |app| list_timeline(app, query))?;
         let mut indexes = Vec::new();
         for item in items.iter().rev() {
             let index = self.model.entry_indexes[&item.entry.entry_id];

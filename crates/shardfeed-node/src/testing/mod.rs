@@ -154,6 +154,23 @@ impl Network {
         self.call_engine(node, |engine| engine.call(operation))
     }
 
+    /// Like [`call`](Self::call), but it handles no pending input unless `operation` writes. Consecutive
+    /// queries therefore see one state.
+    pub fn run_query<T>(
+        &mut self,
+        node: NodeIndex,
+        operation: impl FnOnce(&mut App) -> Result<T>,
+    ) -> Result<T> {
+        self.finish_early_commit(node);
+        let engine = self.prepare_engine(node);
+        let result = engine.call(operation);
+        if engine.has_uncommitted_writes() {
+            self.call(node, |_| result)
+        } else {
+            result
+        }
+    }
+
     /// Like [`call`](Self::call), with access to the whole engine.
     pub fn call_engine<T>(
         &mut self,
