@@ -126,6 +126,10 @@ impl Store {
             if let Some(status) = self.resolve_device_status(&log.author, device_id, origin)? {
                 self.apply_cutoff(log, &status)?;
             }
+            // A device whose linker is revoked writes until it learns of its suspension.
+            if origin == Origin::Local && log.visible_limit.is_some() {
+                self.set_visible_limit(log, Some(log.head.sequence))?;
+            }
         }
         Ok(insertion)
     }
