@@ -25,7 +25,7 @@ const CORRECTED_ENTRY_COUNT_MAX: usize = 20_000;
 #[derive(Debug, Default)]
 pub(crate) struct WallClock {
     pub(crate) now_ms: u64,
-    /// The first reading after the start or the last jump.
+    /// The first reading after the start, the last jump or the last step back.
     start_ms: u64,
     /// The marked logs from this key on were not examined since they or the clock changed.
     unreviewed_key: Option<LogKey>,
@@ -49,6 +49,9 @@ impl Store {
             (clock.start_ms, clock.unreviewed_key) = (wall_clock_ms, Some(LogKey(0)));
             // A search under a clock that was behind found too many authors in the future.
             clock.has_searched_future = false;
+        }
+        if wall_clock_ms < clock.now_ms {
+            clock.start_ms = wall_clock_ms;
         }
         // An unset clock limits no order time.
         clock.has_searched_future &= clock.now_ms >= PLAUSIBLE_CLOCK_MS_MIN;
@@ -83,13 +86,15 @@ impl Store {
     /// Marks the public logs that are ordered in the future, which happens only before the clock is
     /// set back.
     fn mark_future_logs(&mut self) -> Result<(), StoreError> {
-        let logs: Vec<(i64, i64, u64)> = self.database.query_rows(
-            "SELECT key, author, sequence FROM logs WHERE kind = ? AND activity_ms > ?",
-            (LogKind::Public as u8, self.wall_clock.now_ms + TOLERANCE_MS),
+        let now_ms = self.wall_clock.now_ms;
+        let logs: Vec<(i64, i64, u64, u64)> = self.database.query_rows(
+"SELECT key, author, sequence, activity_ms FROM logs WHERE kind = ? AND activity_ms > ?",
+(LogKind::Public as u8, now_ms),
             |row| Ok(row.try_into()?),
         )?;
-        if BTreeSet::from_iter(logs.iter().map(|log| log.1)).len() <= FUTURE_AUTHOR_COUNT_MAX {
-            for (key, _, sequence) in logs {
+        let distant_logs = logs.iter().filter(|log| log.3 > now_ms + TOLERANCE_MS);
+        if BTreeSet::from_iter(distant_logs.map(|log| log.1)).len() <= FUTURE_AUTHOR_COUNT_MAX {
+            for (key, _, sequence, _) in logs {
                 self.mark_log(LogKey(key), sequence)?;
             }
         }
@@ -185,7 +190,7 @@ impl Store {
             (log.key.0, log.head.sequence),
             |row| {
                 let (sequence, position, order_ms, payload): (_, _, _, Vec<u8>) = row.try_into()?;
-                if sequence < first_sequence && order_ms <= self.wall_clock.now_ms + TOLERANCE_MS {
+                if sequence < first_sequence && order_ms <= self.wall_clock.now_ms {
                     previous_ms = order_ms;
                     return Ok(std::ops::ControlFlow::Break(()));
                 }
@@ -202,7 +207,8 @@ impl Store {
         Ok((previous_ms, entries))
     }
 
-    /// Gives `entries`, which are newest first, the times that are plausible now.
+    /// Gives `entries`, which are newest first, the times that are plausible now. None is in the
+    /// future, where it would stay above newer entries.
     fn sort_entries(
         &mut self,
         log: &LogRow,
@@ -241,7 +247,11 @@ impl Store {
             .collect();
         let (mut has_moved, mut first_early_sequence) = (false, None);
         for (entry, target_ms) in entries.iter().zip(targets).rev() {
-            previous_ms = previous_ms.max(target_ms);
+            previous_ms = previous_ms.max(match entry.order_ms {
+                _ if target_ms <= now_ms => target_ms,
+                order_ms if order_ms <= now_ms => order_ms.max(start_ms),
+                _ => start_ms,
+            });
             if previous_ms != entry.order_ms {
                 has_moved = true;
                 self.move_entry(
