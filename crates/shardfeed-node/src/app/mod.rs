@@ -98,7 +98,8 @@ impl App {
 
     /// Discards all state in memory and loads it again, after the store rolled back.
     pub(crate) fn reload_state(&mut self) -> Result<()> {
-        self.identity = Identity::open(&self.config, &mut self.store, &mut self.rng)?;
+        self.identity
+            .reload(&self.config, &mut self.store, &mut self.rng)?;
         self.feed = feed::Feed::default();
         self.groups = groups::Groups::default();
         self.start_modules()

@@ -135,11 +135,9 @@ impl App {
     pub fn keep_late_entries(&mut self, entry_ids: &[Hash]) -> Result<()> {
         let (items, settings) = self.find_late_entries(entry_ids)?;
         let mut heads_by_device = BTreeMap::<_, BTreeMap<_, _>>::new();
-        for item in &items {
-            if item.target.is_some() {
-                self.delete_subject(item)?;
-                continue;
-            }
+        let (deletions, items): (Vec<_>, Vec<_>) =
+            items.iter().partition(|item| item.target.is_some());
+        for item in items {
             let LateSource {
                 device_id,
                 log_id,
@@ -164,6 +162,7 @@ impl App {
         } in self.list_public_items()?
         {
             if target.is_some()
+                && deletions.iter().all(|deletion| deletion.target != target)
                 && let Some(heads) = heads_by_device.get(&source.device_id)
                 && let Some(head) = heads.get(&source.log_id)
                 && head.sequence > source.sequence
@@ -176,6 +175,9 @@ impl App {
         }
         for (device_id, heads) in heads_by_device {
             self.extend_cutoffs(device_id, heads.into_values().collect())?;
+        }
+        for deletion in deletions {
+            self.delete_subject(deletion)?;
         }
         self.keep_late_settings(settings)
     }

@@ -71,6 +71,22 @@ impl Identity {
         })
     }
 
+    /// Opens the identity again. A failed call neither restarts the timeout of a recovery nor hides
+    /// that the store was rolled back.
+    pub(crate) fn reload(
+        &mut self,
+        config: &AppConfig,
+        store: &mut Store,
+        rng: &mut SeededRng,
+    ) -> Result<()> {
+        let previous = std::mem::replace(self, Self::open(config, store, rng)?);
+        if previous.device.device_id() == self.device.device_id() {
+            self.recovery_position = previous.recovery_position;
+            self.is_rolled_back |= previous.is_rolled_back;
+        }
+        Ok(())
+    }
+
     pub(crate) fn get_transport_secret(&self) -> Secret {
         self.record.transport_secret.clone()
     }
@@ -94,6 +110,11 @@ impl App {
     /// Whether the user's root lists this device as live.
     pub fn is_device_linked(&self) -> bool {
         self.get_live_certificate().is_some()
+    }
+
+    /// Returns the hash of the root entry that certifies this device, or `None` until it is linked.
+    pub(crate) fn get_certificate_hash(&self) -> Option<Hash> {
+        Some(self.get_live_certificate()?.root_entry().hash())
     }
 
     pub(crate) fn get_device_keys(&self) -> &DeviceKeys {
@@ -161,6 +182,7 @@ impl App {
         self.expire_keyring_key(EXPIRY_INTERVAL)?;
         if self.identity.record.is_catching_up {
             self.check_stalled_root_fetch()?;
+            self.update_issued_channels();
         }
         self.save_identity()
     }
@@ -170,6 +192,7 @@ impl App {
             self.detect_rollback(change)?;
             if change.topic == Topic::User(self.get_user_id()) {
                 self.review_own_root(change)?;
+                self.update_issued_channels();
                 self.witness_settings()?;
                 self.review_keyring(change)?;
             }
@@ -200,6 +223,7 @@ impl App {
             self.complete_recovery()?;
         }
         self.settle_root_fork()?;
+        self.update_issued_channels();
         self.witness_settings()
     }
 

@@ -25,6 +25,8 @@ pub const MAX_LINK_CODES: usize = 32;
 /// The two sides report different digests, which makes the network connect them.
 const ISSUER_DIGEST: Hash = Hash([1; 32]);
 const NEW_DEVICE_DIGEST: Hash = Hash([2; 32]);
+/// The issuer's digest while it cannot write the root. Its change makes the network connect them again.
+const BLOCKED_ISSUER_DIGEST: Hash = Hash([3; 32]);
 
 /// A code that this device issued.
 #[derive(Debug, Serialize, Deserialize)]
@@ -83,21 +85,25 @@ impl App {
             self.close_pairing_channel(&replaced.code);
         }
         self.save_identity()?;
-        self.open_pairing_channel(&code, ISSUER_DIGEST);
+        self.update_issued_channels();
         Ok(code)
     }
 
     pub(super) fn start_pairing(&mut self) {
-        let record = &self.identity.record;
-        let mut channels: Vec<_> = record
-            .issued_codes
-            .iter()
-            .map(|issued| (issued.code.clone(), ISSUER_DIGEST))
-            .collect();
-        if let Credential::LinkCode(code) = &record.credential {
-            channels.push((code.clone(), NEW_DEVICE_DIGEST));
+        self.update_issued_channels();
+        if let Ok(code) = self.get_pending_code() {
+            self.open_pairing_channel(&code, NEW_DEVICE_DIGEST);
         }
-        for (code, digest) in channels {
+    }
+
+    /// Opens the channel of each issued code, or updates its digest.
+    pub(super) fn update_issued_channels(&mut self) {
+        let issued_codes = self.identity.record.issued_codes.iter();
+        for code in Vec::from_iter(issued_codes.map(|issued| issued.code.clone())) {
+            let digest = match self.require_primary().and(self.require_current_root()) {
+                Ok(()) => ISSUER_DIGEST,
+                Err(_) => BLOCKED_ISSUER_DIGEST,
+            };
             self.open_pairing_channel(&code, digest);
         }
     }
