@@ -37,8 +37,8 @@ fn list_inviters(
     inviter.into_iter().chain(inviters).collect()
 }
 
-/// Whether the sender of `hello` holds a valid removal of `inviter`. It then accepts no notice of a
-/// second one, which a removed inviter could sign at any time.
+/// Whether the sender of `hello` holds a valid removal of `inviter` or its device. It then accepts no
+/// notice of a second one, which a removed inviter could sign at any time.
 fn holds_removal(
     session: &ControlSession,
     hello: &Hello,
@@ -47,7 +47,14 @@ fn holds_removal(
 ) -> bool {
     let mut operations = ledger.roster.iter_valid_operations(&ledger.graph);
     operations.any(|operation| {
-        matches!(operation.change, Change::Remove { membership, .. } if membership == inviter.membership) && {
+        let is_removal = match &operation.change {
+            Change::Remove { membership, .. } => *membership == inviter.membership,
+            Change::RevokeDevice(revocation) => {
+                revocation.device_id == inviter.device_id && revocation.cut_offs.is_some()
+            }
+            _ => false,
+        };
+        is_removal && {
             let log_id = blind_id(&session.handshake_hash, &operation.source.log_id.0);
             let mut heads = hello.heads.iter();
             heads.any(|head| head.log_id == log_id && head.sequence >= operation.source.sequence)

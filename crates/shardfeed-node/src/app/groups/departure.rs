@@ -5,12 +5,15 @@
 //! after the peer's membership logs have arrived.
 
 use shardfeed_core::group::{Claim, Membership, Role, Standing};
-use shardfeed_core::{GroupId, Topic};
+use shardfeed_core::{DeviceId, GroupId, Topic};
 
 use super::GroupState;
 use super::control::ControlSession;
 use super::control_message::Verdict;
 use crate::{App, Error, Result};
+
+/// Maps a group and a device to the admission that the device shared as left.
+const SHARERS_NAMESPACE: &str = "departure sharers/v1";
 
 impl App {
     /// Declines an invitation, which removes this user from the group's roster. An earlier direct
@@ -66,10 +69,55 @@ impl App {
 
     pub(super) fn leave_single_group(&mut self, group_id: GroupId) -> Result<()> {
         if self.get_record(group_id)?.state != GroupState::Left {
+            // A departure from an earlier admission would not replace that one in the user's settings.
+            if let Some(group) = self.read_later_admission(group_id)? {
+                self.update_record(group_id, |record| record.membership = group.membership)?;
+            }
             self.mark_departure_pending(group_id)?;
         }
         self.share_group(group_id)?;
         self.review_group(group_id)
+    }
+
+    /// Records that `writer_id` shared the departure from `membership`. If that is this device before
+    /// a rollback, the departure may have been pending in the part of the store that was lost.
+    pub(super) fn review_shared_departure(
+        &mut self,
+        group_id: GroupId,
+        membership: Membership,
+        writer_id: DeviceId,
+    ) -> Result<()> {
+        let expected = (GroupState::Left, membership, None);
+        if !self
+            .get_record(group_id)
+            .is_ok_and(|record| (record.state, record.membership, record.remover) == expected)
+        {
+            return Ok(());
+        }
+        if writer_id != self.get_device_id() {
+            let (name, value) = ([group_id.0, writer_id.0], (writer_id, membership.admission));
+            self.store
+                .put_value(SHARERS_NAMESPACE, name.as_flattened(), &value)?;
+        } else if self.is_rolled_back() {
+            self.mark_departure_pending(group_id)?;
+            self.review_group(group_id)?;
+        }
+        Ok(())
+    }
+
+    /// Whether this device left only on the word of other devices, all of which are live. It then does
+    /// not repeat the departure, because cut-offs from its older view would void their operations.
+    pub(super) fn has_live_leavers(&self, group_id: GroupId) -> Result<bool> {
+        let (record, inactive_ids) = (self.get_record(group_id)?, self.list_inactive_device_ids());
+        let mut sharers = self
+            .store
+            .list_values::<(DeviceId, u32)>(SHARERS_NAMESPACE, &group_id.0)?;
+        sharers.retain(|(_, (_, admission))| *admission == record.membership.admission);
+        Ok(record.remover.is_none()
+            && !sharers.is_empty()
+            && sharers
+                .iter()
+                .all(|(_, (device_id, _))| !inactive_ids.contains(device_id)))
     }
 
     /// Makes this device append the departure, unless a member answers with its notice.

@@ -73,7 +73,9 @@ impl App {
                     GroupState::Excluded => {
                         (record.state, record.is_checking_removal) = (GroupState::Joining, false)
                     }
-                    GroupState::Left => record.is_checking_removal = holds_departure,
+                    GroupState::Left => {
+                        record.is_checking_removal = holds_departure || record.remover.is_some()
+                    }
                     _ => {}
                 }
             }

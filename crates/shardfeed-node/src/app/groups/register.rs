@@ -62,6 +62,10 @@ impl Settings {
         Self(registers)
     }
 
+    pub(crate) fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
     pub(crate) fn extend(&mut self, other: Self) {
         self.0.extend(other.0);
     }
@@ -78,6 +82,20 @@ impl Settings {
         }
         entries.extend((!registers.is_empty()).then_some(registers));
         entries
+    }
+
+    /// Lists the memberships that the registers show as left.
+    pub(super) fn list_departures(&self) -> Vec<(GroupId, Membership)> {
+        let departures = self
+            .0
+            .iter()
+            .filter_map(|register| match &register.setting {
+                Setting::Group(group) if group.state == GroupState::Left => {
+                    Some((group.descriptor.compute_group_id(), group.membership))
+                }
+                _ => None,
+            });
+        departures.collect()
     }
 
     /// Lists the groups whose control secrets the registers hold.

@@ -47,6 +47,7 @@ impl App {
             let record = self.get_record(group_id)?;
             if record.state != GroupState::Left
                 || record.keys.is_empty() && record.remover.is_none()
+                || self.has_live_leavers(group_id)?
             {
                 continue;
             }
@@ -71,13 +72,14 @@ impl App {
 
     /// Makes the departure that a removed device signed final, if this device is the primary. A
     /// primary that has left names no cut-offs, and the user's other devices refuse that signer's notice.
-    fn share_revoked_departure(&mut self, group_id: GroupId) -> Result<()> {
-        let ledger = self.load_ledger(group_id)?;
+    pub(super) fn share_revoked_departure(&mut self, group_id: GroupId) -> Result<()> {
         let record = self.get_record(group_id)?;
+        let (membership, remover) = (record.membership, record.remover);
         if record.state == GroupState::Left
-            && let Some(leaver) = record.remover.or(ledger.find_leaver(record.membership))
             && self.is_primary()
             && self.is_device_linked()
+            && !self.is_departure_shared(group_id, membership)?
+            && let Some(leaver) = remover.or(self.load_ledger(group_id)?.find_leaver(membership))
             && self.list_inactive_device_ids().contains(&leaver.device_id)
         {
             self.share_group(group_id)?;
@@ -198,13 +200,19 @@ impl App {
             _ => (None, None),
         };
         let Some(remover) = excluder.or(inviter).filter(|_| record.is_active()) else {
-            // The peer may hold a revoked device's departure. No member then syncs with this device
-            // until the cut-offs that void it are named.
+            // Another device's departure is recorded, so this one no longer appends its own.
+            if let Some(leaver) = excluder.filter(|leaver| leaver.membership == membership)
+                && !self.list_inactive_device_ids().contains(&leaver.device_id)
+                && record.state == GroupState::Left
+                && record.remover.is_some()
+                && !roster.is_removed(&membership)
+            {
+                return self.update_record(group_id, |record| record.remover = Some(leaver));
+            }
             if matches!(refusal, Verdict::Removed(notice) if notice.is_departure(&group_id, membership))
                 && record.state == GroupState::Member
-                && !record.has_synced
             {
-                return self.mark_group_synced(group_id);
+                return self.void_late_departure(group_id);
             }
             return Ok(());
         };

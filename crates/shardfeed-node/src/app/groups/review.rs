@@ -107,6 +107,9 @@ impl App {
                 record.state == GroupState::Member && record.membership > previous,
             )
         })?;
+        if self.review_later_admission(group_id)? {
+            return Ok(());
+        }
         // This device missed a removal and the addition after it. The user's others follow it.
         if is_readmitted && self.require_active_device().is_ok() {
             self.share_group(group_id)?;
@@ -175,7 +178,8 @@ impl App {
             Action::SetService {
                 service,
                 key: record.descriptor.derive_channel_key(),
-                digest: record.compute_control_digest(self.get_device_id()),
+                digest: record
+                    .compute_control_digest(self.get_device_id(), self.get_certificate_hash()),
             }
         } else {
             Action::RemoveService(service)
@@ -340,12 +344,18 @@ impl GroupRecord {
     }
 
     /// Devices with equal digests have nothing to exchange on the control channel.
-    /// Each non-member needs a verdict of its own, so its digest is unique.
-    fn compute_control_digest(&self, device_id: DeviceId) -> Hash {
-        let applicant = (self.state != GroupState::Member).then_some((
+    /// A non-member needs a verdict of its own, and a member may need secrets of which it has only the
+    /// sync keys. Such a digest is unique, and changes with whatever can change the verdict.
+    fn compute_control_digest(&self, device_id: DeviceId, certificate_hash: Option<Hash>) -> Hash {
+        let lacks_secret =
+            self.role != Role::Mirror && self.keys.iter().any(|(_, key)| !key.can_read());
+        let applicant = (self.state != GroupState::Member || lacks_secret).then_some((
             device_id,
             self.state,
             self.removal_check_count,
+            self.membership,
+            self.invitation.is_some(),
+            certificate_hash,
         ));
         let epoch_ids: Vec<_> = self.keys.iter().map(|(epoch_id, _)| epoch_id).collect();
         compute_hash(

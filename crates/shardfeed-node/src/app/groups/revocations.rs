@@ -249,6 +249,7 @@ impl App {
                 self.review_group(group_id)?;
             }
             if !self.get_record(group_id)?.is_active() {
+                self.share_revoked_departure(group_id)?;
                 continue;
             }
             self.check_revocations(group_id, user_id, &device_ids)?;
@@ -365,18 +366,28 @@ impl App {
             std::mem::take(&mut record.uncopied_revocations)
         })?;
         uncopied.into_iter().try_for_each(|(user_id, device_id)| {
-            self.append_revocation(group_id, user_id, device_id)
+            let has_cut_offs = self.may_name_cut_offs(group_id, user_id, device_id)?;
+            self.append_revocation(group_id, user_id, device_id, has_cut_offs)
         })
     }
 
     pub(super) fn mark_group_synced(&mut self, group_id: GroupId) -> Result<()> {
         self.update_record(group_id, |record| record.has_synced = true)?;
-        self.append_deferred_cut_offs(group_id)
+        self.append_deferred_cut_offs(group_id, false)
+    }
+
+    /// Handles a member that holds a departure by a barred device of this user. No member syncs with
+    /// the user's devices until cut-offs void it. The primary names them even if another one revoked
+    /// the device, because that one may be lost and can no longer sign a certificate.
+    pub(super) fn void_late_departure(&mut self, group_id: GroupId) -> Result<()> {
+        self.update_record(group_id, |record| record.has_synced = true)?;
+        self.append_deferred_cut_offs(group_id, true)
     }
 
     /// Names the cut-offs that were deferred until this device had synced the group. A device that
-    /// was just recovered would otherwise cut the logs of the lost one at zero.
-    fn append_deferred_cut_offs(&mut self, group_id: GroupId) -> Result<()> {
+    /// was just recovered would otherwise cut the logs of the lost one at zero. With `is_inherited`,
+    /// it includes the devices that a former primary revoked.
+    fn append_deferred_cut_offs(&mut self, group_id: GroupId, is_inherited: bool) -> Result<()> {
         let user_id = self.get_user_id();
         let ledger = self.load_ledger(group_id)?;
         let iter_revocations = || ledger.roster.iter_revocations(&user_id);
@@ -386,16 +397,30 @@ impl App {
             let has_cut_offs = iter_revocations().any(|revocation| {
                 revocation.device_id == revoked_id && revocation.cut_offs.is_some()
             });
-            if !has_cut_offs && self.may_name_cut_offs(group_id, user_id, revoked_id)? {
-                self.append_revocation(group_id, user_id, revoked_id)?;
+            if !has_cut_offs
+                && (self.may_name_cut_offs(group_id, user_id, revoked_id)?
+                    || is_inherited && self.is_revocation_signer(revoked_id)?)
+            {
+                self.append_revocation(group_id, user_id, revoked_id, true)?;
                 self.start_epoch(group_id)?;
             }
         }
         Ok(())
     }
 
+    /// Whether this device signed the certificate that shows `device_id` as revoked. A roster ignores
+    /// the cut-offs of any other device.
+    fn is_revocation_signer(&mut self, device_id: DeviceId) -> Result<bool> {
+        let certificate = self.store.certify_device(&self.get_user_id(), device_id)?;
+        Ok(certificate.is_some_and(|certificate| {
+            let status = certificate.record().map(|record| &record.status);
+            certificate.root_entry().delegation.primary == self.get_device_id()
+                && matches!(status, Some(DeviceStatus::Revoked(_)))
+        }))
+    }
+
     fn may_name_cut_offs(
-        &self,
+        &mut self,
         group_id: GroupId,
         user_id: UserId,
         device_id: DeviceId,
@@ -407,7 +432,8 @@ impl App {
             && self
                 .store
                 .get_value::<()>(REVOKED_NAMESPACE, &device_id.0)?
-                .is_some())
+                .is_some()
+            && self.is_revocation_signer(device_id)?)
     }
 
     fn append_revocation(
@@ -415,6 +441,7 @@ impl App {
         group_id: GroupId,
         user_id: UserId,
         device_id: DeviceId,
+        has_cut_offs: bool,
     ) -> Result<()> {
         let certificate = self.store.certify_device(&user_id, device_id)?;
         let Some(certificate) = certificate.filter(|certificate| !certificate.is_live()) else {
@@ -433,10 +460,7 @@ impl App {
                 !confirmed_devices.contains(&author.device_id)
             })
         };
-        let cut_offs = self
-            .may_name_cut_offs(group_id, user_id, device_id)?
-            .then(list_cut_offs)
-            .transpose()?;
+        let cut_offs = has_cut_offs.then(list_cut_offs).transpose()?;
         self.append_operation(
             group_id,
             OperationBody::RevokeDevice {

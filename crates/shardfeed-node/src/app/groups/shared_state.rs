@@ -312,12 +312,27 @@ impl App {
         settings.0.truncate(limit);
     }
 
-    /// Merges an entry of the own-devices group.
-    pub(crate) fn import_shared_state(&mut self, bytes: &[u8]) -> Result<()> {
+    /// Merges an entry that `writer_id` appended to the own-devices group.
+    pub(crate) fn import_shared_state(&mut self, writer_id: DeviceId, bytes: &[u8]) -> Result<()> {
         if self.import_read_marks(bytes)? || self.import_notifications(bytes)? {
             return Ok(());
         }
-        self.merge_settings(Settings::decode(bytes)).map(drop)
+        self.import_settings(writer_id, Settings::decode(bytes))
+            .map(drop)
+    }
+
+    /// Like [`Self::merge_settings`], for an entry by `writer_id`.
+    pub(crate) fn import_settings(
+        &mut self,
+        writer_id: DeviceId,
+        settings: Settings,
+    ) -> Result<Settings> {
+        let departures = settings.list_departures();
+        let changed = self.merge_settings(settings)?;
+        for (group_id, membership) in departures {
+            self.review_shared_departure(group_id, membership, writer_id)?;
+        }
+        Ok(changed)
     }
 
     /// Applies and returns those of `settings` that win over the stored ones.
@@ -364,7 +379,42 @@ impl App {
         if self.advance_membership(group)? && !self.has_joined_group() {
             self.prioritize_pending_join(group_id)?;
         }
-        Ok(())
+        self.review_later_admission(group_id).map(drop)
+    }
+
+    /// Returns the group's register if it names a later admission than the record. A member follows
+    /// the roster, which may lack that admission or the end of the earlier one.
+    pub(super) fn read_later_admission(&self, group_id: GroupId) -> Result<Option<SharedGroup>> {
+        let admission = self.get_record(group_id)?.membership.admission;
+        let key = encode_value(&(GROUP_SETTING_TAG, group_id.0));
+        let register = self.store.get_value::<Register>(REGISTER_NAMESPACE, &key)?;
+        Ok(match register.map(|register| register.setting) {
+            Some(Setting::Group(group)) if group.membership.admission > admission => Some(*group),
+            _ => None,
+        })
+    }
+
+    /// Moves to the later admission in the user's settings once the present one has ended, and returns
+    /// whether it did. Until then the user is a member, so its other devices need not accept it.
+    pub(super) fn review_later_admission(&mut self, group_id: GroupId) -> Result<bool> {
+        let Some(mut group) = self.read_later_admission(group_id)? else {
+            return Ok(false);
+        };
+        let record = self.get_record(group_id)?;
+        if record.has_ended() {
+            return self.advance_membership(group);
+        }
+        if record.state == GroupState::Member
+            && group.state == GroupState::Invited
+            && self.is_device_linked()
+        {
+            group.state = GroupState::Joining;
+            self.publish_registers(vec![Register {
+                version: compute_progress(group.membership, group.state),
+                setting: Setting::Group(Box::new(group)),
+            }])?;
+        }
+        Ok(false)
     }
 
     /// Whether this device is a member of any group other than that of its user's devices.
@@ -403,15 +453,15 @@ impl App {
             Err(_) => _ = self.insert_record(GroupRecord::new(descriptor, state, membership))?,
         }
         self.update_record(group_id, |record| {
+            // The keyring's copy of a register has no invitation.
+            if invitation.is_some() || record.membership != membership {
+                record.invitation = invitation;
+            }
             (record.state, record.membership, record.role) = (state, membership, role);
-            record.invitation = invitation;
             (record.remover, record.is_checking_removal) = (None, false);
             record.has_synced = false;
         })?;
-        // The departure may have been pending in the part of this store that was lost.
-        if state == GroupState::Left && self.is_rolled_back() {
-            self.mark_departure_pending(group_id)?;
-        }
+
         self.review_group(group_id)?;
         Ok(true)
     }

@@ -57,7 +57,7 @@ impl App {
         // Settings merge in any order, so those on the branches of a fork apply too.
         if limit.is_none() && log.fork_sequence.is_some() && self.is_own_devices_group(group_id) {
             for change in self.open_branch_entries(group_id, log)? {
-                self.import_shared_state(&change)?;
+                self.import_shared_state(author.device_id, &change)?;
             }
         }
         Ok(())
@@ -110,7 +110,7 @@ impl App {
             self.apply_annotation(group_id, author, header, &content)?;
         }
         for change in shared_changes {
-            self.import_shared_state(&change)?;
+            self.import_shared_state(self.get_log_author(log)?.device_id, &change)?;
         }
         Ok(unreadable_sequence)
     }

@@ -242,6 +242,7 @@ impl App {
         let mut unshared = Settings::default();
         for log in self.list_keyring_logs()? {
             self.import_keyring_log(&log, &mut unshared)?;
+            self.import_keyring_branches(&log, &mut unshared)?;
         }
         self.publish_settings(unshared)
     }
@@ -273,44 +274,93 @@ impl App {
             self.store
                 .put_value(LATE_PROGRESS_NAMESPACE, name, &log.head.sequence)?;
         }
-        let recipients = self.store.list_recipient_devices(&self.get_user_id())?;
         for sequence in (imported_count + 1..=valid_count).chain(late_sequences) {
-            let Some(entry) = self.open_keyring_entry(log, sequence)? else {
-                continue;
-            };
-            if let Ok((DEVICE_KEY_TAG, key)) = decode_value(&entry.plaintext) {
-                self.insert_recovered_key(writer_id, key)?;
-                continue;
-            }
-            if let Ok((EPOCH_KEYS_TAG, keys)) = decode_value::<(_, Vec<_>)>(&entry.plaintext) {
-                for (group_id, key) in keys.into_iter().filter(|_| sequence <= valid_count) {
-                    self.insert_unconfirmed_keys(group_id, vec![key])?;
+            if let Some(entry) = self.open_keyring_entry(log, sequence)? {
+                let is_visible = sequence <= visible_count;
+                let changed =
+                    self.import_keyring_entry(&entry, writer_id, sequence > valid_count)?;
+                if !changed.is_empty() && self.must_repeat_entry(&entry, is_visible)? {
+                    unshared.extend(changed);
                 }
-                continue;
-            }
-            let mut settings = Settings::decode(&entry.plaintext);
-            if sequence > valid_count {
-                self.limit_late_settings(writer_id, &mut settings)?;
-            }
-            let group_ids = settings.list_group_ids();
-            let changed = self.merge_settings(settings)?;
-            if !group_ids.is_empty() && self.is_primary() {
-                let mut device_ids = self.list_inactive_device_ids();
-                device_ids
-                    .retain(|device_id| *device_id == writer_id || entry.is_sealed_to(*device_id));
-                self.bar_devices(&group_ids, &device_ids)?;
-            }
-            let is_readable_by_all = sequence <= visible_count
-                && entry.is_sealed_to(self.get_device_id())
-                && recipients
-                    .iter()
-                    .all(|device| entry.is_sealed_to(device.device_id));
-            let is_responsible = self.is_primary() || self.identity.record.keyring_access.is_some();
-            if !is_readable_by_all && is_responsible {
-                unshared.extend(changed);
             }
         }
         Ok(())
+    }
+
+    /// Imports the branches of a forked `log`. Another device may have applied one of them before
+    /// the fork's proof arrived, and settings merge in any order.
+    fn import_keyring_branches(&mut self, log: &LogRow, unshared: &mut Settings) -> Result<()> {
+        let (Some(fork_sequence), None) = (log.fork_sequence, log.visible_limit) else {
+            return Ok(());
+        };
+        let writer_id = self.store.describe_leaf(log)?.shard.device_id;
+        for branch in self.store.list_branches(log)? {
+            // The id of a branch changes with its last entry.
+            let (name, last_sequence) = (&branch.head.log_id.0, branch.head.sequence);
+            if self
+                .store
+                .get_value::<u64>(PROGRESS_NAMESPACE, name)?
+                .is_some()
+            {
+                continue;
+            }
+            self.store
+                .put_value(PROGRESS_NAMESPACE, name, &last_sequence)?;
+            for sequence in fork_sequence..=last_sequence {
+                if let Some(entry) = self.open_keyring_entry(&branch, sequence)? {
+                    let changed = self.import_keyring_entry(&entry, writer_id, false)?;
+                    if !changed.is_empty() && self.must_repeat_entry(&entry, true)? {
+                        unshared.extend(changed);
+                    }
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// Applies `entry`, which lies beyond a cut-off if `is_late`. Returns the settings that changed.
+    fn import_keyring_entry(
+        &mut self,
+        entry: &OpenedEntry,
+        writer_id: DeviceId,
+        is_late: bool,
+    ) -> Result<Settings> {
+        if let Ok((DEVICE_KEY_TAG, key)) = decode_value(&entry.plaintext) {
+            self.insert_recovered_key(writer_id, key)?;
+            return Ok(Settings::default());
+        }
+        if let Ok((EPOCH_KEYS_TAG, keys)) = decode_value::<(_, Vec<_>)>(&entry.plaintext) {
+            for (group_id, key) in keys.into_iter().filter(|_| !is_late) {
+                self.insert_unconfirmed_keys(group_id, vec![key])?;
+            }
+            return Ok(Settings::default());
+        }
+        let mut settings = Settings::decode(&entry.plaintext);
+        if is_late {
+            self.limit_late_settings(writer_id, &mut settings)?;
+        }
+        let group_ids = settings.list_group_ids();
+        let changed = self.import_settings(writer_id, settings)?;
+        if !group_ids.is_empty() && self.is_primary() {
+            let mut device_ids = self.list_inactive_device_ids();
+            device_ids
+                .retain(|device_id| *device_id == writer_id || entry.is_sealed_to(*device_id));
+            self.bar_devices(&group_ids, &device_ids)?;
+        }
+        Ok(changed)
+    }
+
+    /// Whether some live device cannot read `entry`, and this one repeats settings for the others.
+    fn must_repeat_entry(&mut self, entry: &OpenedEntry, is_visible: bool) -> Result<bool> {
+        if !self.is_primary() && self.identity.record.keyring_access.is_none() {
+            return Ok(false);
+        }
+        let recipients = self.store.list_recipient_devices(&self.get_user_id())?;
+        let mut device_ids = recipients
+            .iter()
+            .map(|device| device.device_id)
+            .chain([self.get_device_id()]);
+        Ok(!is_visible || !device_ids.all(|device_id| entry.is_sealed_to(device_id)))
     }
 
     /// Reads the settings in the keyring entries that this device can open: those beyond a cut-off

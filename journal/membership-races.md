@@ -1,0 +1,41 @@
+# Races between membership, devices and faults
+
+About one simulated run in a thousand failed. This page records the failures of the checks other than `delivery`, each with
+its cause and the script in `crates/shardfeed-lab/tests/lab/scripts` that failed before the fix.
+
+Most causes have one of three forms:
+
+1. A decision was made once, when a record arrived, and not again when the state that it depended on changed.
+2. A duty belonged to one device, which was then lost or replaced.
+3. A circuit failed for a reason that its channel's digest does not reflect, so nothing caused a retry in time.
+
+Seeds above 9,000,000,000 come from an uncommitted generator that draws 30% to 70% roster changes and 5% to 30% device changes,
+with default limits and no misbehaving peers.
+
+## Faults of the product
+
+| Seeds | Cause | Fix | Script |
+|---|---|---|---|
+| 1105271 | A device whose linker is revoked counts as not linked and may write, but its logs already had a cut-off at zero. | A device shows what it writes. | `post_before_a_suspension_arrives` |
+| 738256, 1117553 | Only the revoking device named cut-offs. If it was wiped or replaced first, members accepted the revoked device's departure while the user's devices refused its notice. | The present primary names them when it gets that notice. | `departure_and_a_replaced_revoker`, `departure_and_a_wiped_revoker` |
+| 1104466 | An invitee that held one revocation of its inviter refused the proof of a second one with lower cut-offs. | An admin answers `Unconfirmed`, as it did for a second exclusion. | `invitee_holds_another_revocation` |
+| 1103179 | A stale roster moved a device back to its earlier admission. The register of the later one had already been merged, and was not applied again. | It applies when the earlier admission ends. | `second_join_through_a_stale_member` |
+| 1110873 | A second invitation moved one device to `invited`, and a rollback then lost the exclusion before it. | A device that is still a member accepts it for the others. | `lost_second_invitation` |
+| 1105706 | One device applied a keyring entry that a fork then moved to a branch, where no other device read it. | Branches of a keyring are imported. | `departure_on_a_keyring_branch` |
+| 2004373, 9000000972 | After a rollback or any revocation, a device repeated another's departure. Its older cut-offs voided that device's invitations. | It repeats only its own, or that of a device which is no longer live. | `departure_seen_by_a_restored_device`, `departure_before_an_unrelated_revocation` |
+| 1109208 | `keep_late_entries` wrote before it found that the device was not the primary. Each such rollback restarted the timeout of a recovery. | It checks first, and a reload keeps the timeout. | `refused_calls_during_a_recovery` |
+| 9000001107 | A restored primary refused three pairing requests while it lacked its root. The fourth came after more than 50 s. | The issuer's digest changes once it can link. That of a joining device includes its certificate. | `link_code_of_a_restored_primary` |
+| 9000000975 | A member had sync keys without secrets. A leaver then gave the mirror their packages, but equal digests caused no session. | A member that lacks a secret has a digest of its own. | `key_package_after_the_sync_keys` |
+| 1101348, 1106048 | A post that was 10 to 12 minutes ahead came within the tolerance, and was then left at, or moved to, its signed time in the future. | A correction puts no entry in the future. | `clock_lead_just_above_the_tolerance`, `post_leaves_the_distant_future` |
+
+Rejected for 738256: a rule of the roster that a revocation without cut-offs voids concurrent departures. It needs no primary, but it
+would return users to stored groups that they had left.
+
+Rejected for 1110873: ignoring a later invitation while joining. A device that had not yet read its user's departure would then join
+again without consent.
+
+## Faults of the model
+
+| Seeds | Cause | Fix |
+|---|---|---|
+| 1105846, 1108955, 2002555 | Every query ran a step of the engine. A fork or a departure that arrived between two queries of one check withdrew an entry whose reason the earlier query had not shown. | One step precedes the queries, which then see one state. |
