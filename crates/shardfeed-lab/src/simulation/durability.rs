@@ -39,13 +39,18 @@ impl Simulation<'_> {
             self.record_stored_entry(node, index)?;
         }
         let entry = &self.model.entries[index];
+        // A node may store an entry, confirm it and delete it between two checks.
+        let was_committed = self.model.nodes.iter().any(|(&node, state)| {
+            node != entry.author.node
+                && self
+                    .network
+                    .get_committed_sequence(state.index, &entry.receipt.log_id)
+                    >= entry.receipt.sequence
+        });
         require!(
             self,
             StoredElsewhere,
-            !entry.stored_on.is_empty()
-                || entry.may_have_false_receipt
-                || entry.may_be_evicted
-                || self.model.may_be_on_branch(index),
+            was_committed || entry.may_have_false_receipt || self.model.may_be_on_branch(index),
             "{entry} is marked as stored elsewhere, and no other node has stored it"
         );
         self.model.entries[index].is_marked_stored = true;
@@ -80,15 +85,11 @@ impl Simulation<'_> {
         Ok(hash == Some(entry.receipt.entry_id))
     }
 
-    /// Notes the unconfirmed entries whose receipt an active fault can falsify or outdate. Only the
+    /// Notes the unconfirmed entries whose receipt an active fault can falsify. Only the
     /// two ends of a link can falsify one, because circuits are sealed.
     pub(super) fn record_receipt_faults(&mut self) {
         let nodes = self.model.nodes.keys().copied();
-        let faulty: Vec<_> = nodes
-            .clone()
-            .filter(|&node| self.is_misbehaving(node))
-            .collect();
-        let budgeted: Vec<_> = nodes.filter(|&node| self.has_budget(node)).collect();
+        let faulty: Vec<_> = nodes.filter(|&node| self.is_misbehaving(node)).collect();
         for index in 0..self.model.entries.len() {
             let entry = &self.model.entries[index];
             if entry.is_marked_stored {
@@ -98,14 +99,7 @@ impl Simulation<'_> {
             let has_faulty_link = faulty
                 .iter()
                 .any(|&node| node == author.node || self.model.are_neighbours(node, author.node));
-            let is_evictable = budgeted.iter().any(|&node| {
-                matches!(&entry.feed, Feed::Public(purpose)
-                    if self.model.is_following(node, author.user, purpose))
-                    && self.model.nodes[&node].user != author.user
-            });
-            let entry = &mut self.model.entries[index];
-            entry.may_have_false_receipt |= has_faulty_link;
-            entry.may_be_evicted |= is_evictable;
+            self.model.entries[index].may_have_false_receipt |= has_faulty_link;
         }
     }
 

@@ -118,8 +118,6 @@ pub(super) struct EntryModel {
     pub(super) is_marked_stored: bool,
     /// Whether an end of one of its author's links misbehaved while it was unconfirmed.
     pub(super) may_have_false_receipt: bool,
-    /// Whether a subscriber with a budget could confirm and evict it between two checks.
-    pub(super) may_be_evicted: bool,
     /// Whether a node that stored it lost its disk.
     pub(super) has_lost_copy: bool,
 }

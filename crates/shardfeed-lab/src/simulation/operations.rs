@@ -331,7 +331,6 @@ impl Simulation<'_> {
                 stored_on: BTreeSet::new(),
                 is_marked_stored: false,
                 may_have_false_receipt: false,
-                may_be_evicted: false,
                 has_lost_copy: false,
             });
             self.model.get_node_mut(node).view.shown.insert(index);

@@ -21,7 +21,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use rand::SeedableRng;
-use shardfeed_core::{Instant, SeededRng};
+use shardfeed_core::replica::HeadChange;
+use shardfeed_core::{Instant, LogId, SeededRng};
 use shardfeed_store::StoreError;
 
 pub use self::files::Download;
@@ -56,6 +57,8 @@ struct SimulatedNode {
     wall_clock_origin_ms: u64,
     deadline: Option<Instant>,
     events: Vec<Event>,
+    /// The greatest sequence of each log that the node has committed, even if it deleted it since.
+    committed_sequences: BTreeMap<LogId, u64>,
 }
 
 /// Engines joined by simulated TCP streams. Methods panic if they need a node that is down.
@@ -113,6 +116,7 @@ impl Network {
             wall_clock_origin_ms: INITIAL_WALL_CLOCK_MS,
             deadline: None,
             events: Vec::new(),
+            committed_sequences: BTreeMap::new(),
         });
         self.addresses.insert(format_address(node), node);
         let store = self.create_store();
@@ -189,6 +193,12 @@ impl Network {
     /// Returns the engine of `node` for inspection.
     pub fn get_engine(&self, node: NodeIndex) -> &Engine {
         self.nodes[node.0].engine.as_ref().expect("the node is up")
+    }
+
+    /// Returns the greatest sequence of `log_id` that `node` has ever committed, or 0.
+    pub fn get_committed_sequence(&self, node: NodeIndex, log_id: &LogId) -> u64 {
+        let sequences = &self.nodes[node.0].committed_sequences;
+        sequences.get(log_id).copied().unwrap_or(0)
     }
 
     /// Returns the events that `node` emitted since the last call.
@@ -387,7 +397,15 @@ impl Network {
                     self.streams.send_bytes(self.now, (node, link), bytes)
                 }
                 Output::Close(link) => self.streams.close_stream(self.now, (node, link)),
-                Output::Committed(_) => {}
+                Output::Committed(changes) => {
+                    for HeadChange { head, .. } in changes.iter().flat_map(|change| &change.heads) {
+                        let sequence = simulated
+                            .committed_sequences
+                            .entry(head.log_id)
+                            .or_default();
+                        *sequence = head.sequence.max(*sequence);
+                    }
+                }
                 Output::Event(event) => simulated.events.push(event),
             }
         }
