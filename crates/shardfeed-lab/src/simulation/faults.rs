@@ -278,6 +278,12 @@ impl Simulation<'_> {
                 }
                 self.model.rollbacks.push(rollback);
                 self.replace_store(node, *backup, &entries)?;
+                if self
+                    .network
+                    .run_query(index, |app| Ok(app.is_recovering()))?
+                {
+                    self.model.record_repeated_recovery(node);
+                }
                 self.write_before_sync(node)?;
             }
             Recovery::FreeDisk => self.network.get_store(index).set_size_limit(None)?,

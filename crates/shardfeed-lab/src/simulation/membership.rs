@@ -161,6 +161,16 @@ impl Model {
         }
     }
 
+    /// Records that `node` was restored to before its recovery completed. The backup holds the
+    /// phrase, with which it replaces the primary again, even one that revoked it meanwhile.
+    pub(super) fn record_repeated_recovery(&mut self, node: NodeId) {
+        let device_id = self.nodes[&node].get_device_id();
+        self.primary_claims.push(device_id);
+        for revocation in &mut self.revocations {
+            revocation.is_overruled |= revocation.target == device_id;
+        }
+    }
+
     /// Notes which changes the current view of `node` shows.
     pub(super) fn add_holder(&mut self, node: NodeId) {
         let state = &self.nodes[&node];
