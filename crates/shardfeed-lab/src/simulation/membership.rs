@@ -4,6 +4,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use shardfeed_core::replica::Head;
 use shardfeed_core::{DeviceId, GroupId};
 
 use super::model::{Actor, Model};
@@ -36,6 +37,8 @@ pub(super) struct Change {
     pub(super) holders: BTreeSet<NodeId>,
     /// Whether its actor was removed by a node that had not shown its effect.
     pub(super) is_past_cutoff: bool,
+    /// The head of the actor's membership log after an exclusion, which it wrote in one transaction.
+    pub(super) head: Option<Head>,
 }
 
 pub(super) struct Revocation {
@@ -73,6 +76,12 @@ impl GroupModel {
         self.list_removals(target).next().is_some()
     }
 
+    /// Whether a departure of `user` may lie beyond a cut-off.
+    pub(super) fn has_void_departure(&self, user: UserIndex) -> bool {
+        (self.list_changes(user))
+            .any(|change| change.kind == ChangeKind::Departure && change.is_past_cutoff)
+    }
+
     /// Whether `user` was invited after a removal.
     pub(super) fn is_readmitted(&self, user: UserIndex) -> bool {
         self.list_changes(user)
@@ -94,6 +103,7 @@ impl Model {
         actor: Actor,
         kind: ChangeKind,
         target: UserIndex,
+        head: Option<Head>,
     ) {
         let is_past_cutoff = self.is_device_named(actor.device_id)
             || self.groups[&group].has_removal(actor.user)
@@ -102,6 +112,7 @@ impl Model {
             kind,
             actor,
             target,
+            head,
             holders: BTreeSet::from([actor.node]),
             is_past_cutoff: is_past_cutoff || self.nodes[&actor.node].is_doubtful,
         };
@@ -307,8 +318,7 @@ impl Model {
         };
         // A departure that a revocation voids also removes the user from a roster for a while, so
         // that roster does not show whether the node holds another device's removal.
-        let is_ambiguous = (group.list_changes(user))
-            .any(|change| change.kind == ChangeKind::Departure && change.is_past_cutoff);
+        let is_ambiguous = group.has_void_departure(user);
         let is_effective = |(position, change): (usize, &Change)| {
             let is_opposed = match change.kind {
                 ChangeKind::Exclusion => {

@@ -115,11 +115,23 @@ impl Simulation<'_> {
                     continue;
                 };
                 view.roster.insert(user, member.role == MemberRole::Admin);
+                let is_returned = view.former_members.remove(&user)
+                    && self.model.is_securely_removed(group, user);
+                // A void departure takes a user off the roster of a node that has no exclusion yet.
+                let mut is_known = !model.has_void_departure(user);
+                for removal in model.list_removals(user).filter(|_| is_returned) {
+                    let (store, topic) =
+                        (self.network.get_store(index), Topic::Group(model.group_id));
+
+                    if let Some(head) = removal.head {
+                        is_known |= store.get_head_hash(&topic, &head.log_id, head.sequence)?
+                            == Some(head.hash);
+                    }
+                }
                 require!(
                     self,
                     Removal,
-                    !(view.former_members.remove(&user)
-                        && self.model.is_securely_removed(group, user)),
+                    !(is_returned && is_known),
                     "node {node} lists the removed user {user} in group {group} again"
                 );
             }
