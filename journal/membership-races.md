@@ -26,6 +26,9 @@ with default limits and no misbehaving peers.
 | 1109208 | `keep_late_entries` wrote before it found that the device was not the primary. Each such rollback restarted the timeout of a recovery. | It checks first, and a reload keeps the timeout. | `refused_calls_during_a_recovery` |
 | 9000001107 | A restored primary refused three pairing requests while it lacked its root. The fourth came after more than 50 s. | The issuer's digest changes once it can link. That of a joining device includes its certificate. | `link_code_of_a_restored_primary` |
 | 9000000975 | A member had sync keys without secrets. A leaver then gave the mirror their packages, but equal digests caused no session. | A member that lacks a secret has a digest of its own. | `key_package_after_the_sync_keys` |
+| 9000001925 | A new device waited for a second admission that was void, although the first was active. | It joins in whichever admission the roster has. | `new_device_with_a_void_admission` |
+| 9000002381 | A demoted admin refused the notice of an admin that it had excluded, although that exclusion was only a suspension, which its target can end. | A suspension overrules nothing. | `suspended_admin_excludes_its_remover` |
+| 9000004044 | A refused invitee returned only if its inviter was still removed, and not if that removal had ended. | It returns if the accepting peer holds the removal, in force or not. So does an excluded member. | `addition_outlasts_a_suspension` |
 | 1101348, 1106048 | A post that was 10 to 12 minutes ahead came within the tolerance, and was then left at, or moved to, its signed time in the future. | A correction puts no entry in the future. | `clock_lead_just_above_the_tolerance`, `post_leaves_the_distant_future` |
 
 Rejected for 738256: a rule of the roster that a revocation without cut-offs voids concurrent departures. It needs no primary, but it
@@ -39,3 +42,6 @@ again without consent.
 | Seeds | Cause | Fix |
 |---|---|---|
 | 1105846, 1108955, 2002555 | Every query ran a step of the engine. A fork or a departure that arrived between two queries of one check withdrew an entry whose reason the earlier query had not shown. | One step precedes the queries, which then see one state. |
+| 9000001454 | The model polled the stores. The holders of a message confirmed it, left and deleted it between two polls. | It reads every commit. The exemption for a peer with a budget had the same cause, and is gone. |
+| 9000002182, 9000002351 | A node listed a user again when a revocation voided a departure. The model took that for a return after an exclusion, which the node did not hold yet. | After a void departure, the check looks for the exclusion in the node's store. |
+| 9000003464 | A backup from during a recovery holds the phrase. Restored, it replaced the primary that had just revoked it. | That counts as a claim of the primary role. |

@@ -215,9 +215,14 @@ impl Roster {
         target: &Membership,
     ) -> bool {
         self.iter_valid_operations(graph).any(|removal| {
-            // Any member may copy a revocation, but only its signer names cut-offs.
             let is_remover = removal.source.author.membership.user_id == target.user_id
-                && !matches!(&removal.change, Change::RevokeDevice(revocation) if revocation.cut_offs.is_none());
+&& match &removal.change {
+// Any member may copy a revocation, but only its signer names cut-offs.
+Change::RevokeDevice(revocation) => revocation.cut_offs.is_some(),
+// A suspension ends if its target removes its author.
+Change::Remove { membership, .. } => self.suspensions.iter().all(|suspension| suspension.membership != *membership),
+_ => true,
+};
             let is_demoted = matches!(removal.change, Change::Administer(AdminAction::Demote(admin)) if admin == author.membership)
                 && self.get_role(&author.membership) != Some(Role::Admin);
             (is_demoted || removal.removes(author, &self.confirmations))

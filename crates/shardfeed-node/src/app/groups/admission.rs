@@ -210,24 +210,15 @@ impl App {
     fn complete_join(&mut self, group_id: GroupId) -> Result<()> {
         let ledger = self.load_ledger(group_id)?;
         self.update_record(group_id, |record| {
-            // An earlier membership may look active only because the peer is behind. It applies
-            // if the invitation that replaces it has no authority.
-            let roster = &ledger.roster;
-            let inviter = record
-                .invitation
-                .as_ref()
-                .map(|invitation| invitation.get_signer());
-            let is_invitation_void = inviter.is_some_and(|inviter| {
-                roster.is_removed(&inviter) || roster.get_role(&inviter).is_none()
-            });
+            // The addition to a later admission may be void or lost. If the peer is only behind, the
+            // device moves to that admission when the earlier one ends.
+            let (roster, membership) = (&ledger.roster, &record.membership);
             let is_active = matches!(
-                roster.get_user_standing(&record.membership.user_id),
+                roster.get_user_standing(&membership.user_id),
                 Standing::Active(..)
             );
-            if (roster.get_role(&record.membership).is_some() || is_invitation_void && is_active)
-                && !record.keys.is_empty()
-            {
-                record.state = GroupState::Member;
+            if (is_active || roster.get_role(membership).is_some()) && !record.keys.is_empty() {
+                (record.state, record.remover) = (GroupState::Member, None);
             }
         })?;
         self.review_group(group_id)?;

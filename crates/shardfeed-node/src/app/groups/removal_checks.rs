@@ -6,7 +6,7 @@
 use std::time::Duration;
 
 use shardfeed_core::GroupId;
-use shardfeed_core::group::{Author, Standing, Visibility};
+use shardfeed_core::group::{AdminAction, Author, Change, OperationGraph, Standing, Visibility};
 
 use super::GroupState;
 use super::control_message::Verdict;
@@ -17,6 +17,17 @@ use crate::app::App;
 const FIRST_CHECK_DELAY: Duration = Duration::from_secs(30);
 /// The last check follows the removal by about six days.
 const MAX_REMOVAL_CHECKS: u32 = 14;
+
+/// Whether an operation of `graph`, in force or not, removes or demotes `author` or bars its device.
+fn has_removal(graph: &OperationGraph, author: &Author) -> bool {
+    graph.iter().any(|operation| match &operation.change {
+        Change::Remove { membership, .. } | Change::Administer(AdminAction::Demote(membership)) => {
+            *membership == author.membership
+        }
+        Change::RevokeDevice(revocation) => revocation.device_id == author.device_id,
+        _ => false,
+    })
+}
 
 impl App {
     /// Sets the time of the next check, if the membership has ended and checks remain.
@@ -99,8 +110,8 @@ impl App {
     }
 
     /// Handles a verdict on a former member. A peer that accepts it may just be behind, so the
-    /// membership resumes only if the roster shows a new one, that an admin lifted the exclusion,
-    /// that the departure is void, or that the addition outlasted its inviter.
+    /// membership resumes only if the roster shows a new one, that the exclusion or the departure
+    /// is void, or that the addition outlasted a removal of its inviter.
     pub(super) fn finish_removal_check(
         &mut self,
         group_id: GroupId,
@@ -124,13 +135,14 @@ impl App {
         let is_invitation_void = self.get_details(group_id)?.is_invitation_void;
         let is_void = !ledger.roster.is_removed(&record.membership)
             && record.remover.is_some_and(|remover| {
-                if is_invitation_void {
-                    !ledger.roster.may_hold_keys(&remover)
-                } else {
-                    ledger
-                        .roster
-                        .is_overruled(&ledger.graph, &remover, &record.membership)
-                }
+                let Ledger { roster, graph, .. } = &*ledger;
+if is_invitation_void {
+let inviters = graph.list_inviters(record.membership, |_| true);
+!roster.may_hold_keys(&remover) || inviters.iter().any(|inviter| has_removal(graph, inviter))
+} else {
+roster.is_overruled(graph, &remover, &record.membership)
+|| graph.iter().any(|operation| operation.source.author == remover && matches!(operation.change, Change::Remove { membership, .. } if membership == record.membership))
+}
             });
         let is_added_again = matches!(ledger.roster.get_user_standing(&record.membership.user_id), Standing::Active(membership, _) if membership != record.membership);
         self.update_record(group_id, |record| {
