@@ -90,7 +90,10 @@ impl Simulation<'_> {
             self.review_devices()?;
             self.check_changed_nodes()?;
             let elapsed = self.network.get_elapsed_time() - start;
-            if elapsed < DELIVERY_BOUND && self.check_convergence().is_err() {
+            if elapsed < DELIVERY_BOUND
+                && let Err(error) = self.check_convergence()
+            {
+                self.log_step(format_args!("not converged: {error}"));
                 continue;
             }
             self.check_running_nodes()?;

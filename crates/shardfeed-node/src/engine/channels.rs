@@ -25,7 +25,7 @@ const MAX_FINGERPRINT_ROWS: usize = 250_000;
 const MIN_PARALLEL_ACTION_COUNT: usize = 4_096;
 
 /// What a channel carries.
-#[derive(Clone, PartialEq)]
+#[derive(Debug, Clone, PartialEq)]
 pub(super) enum Content {
     Topic(Subscription),
     Service(Service),
@@ -387,6 +387,7 @@ impl Engine {
             .and_then(|key| self.channels.named_by_key.remove(&hash_service_key(key)))
             .unwrap_or_else(|| spec.into());
         let channel = self.router.subscribe(self.app.now, named);
+        tracing::trace!(channel = channel.0, ?content, "subscribed");
         self.channels
             .by_id
             .entry(channel)

@@ -262,7 +262,7 @@ impl Engine {
         connection.established = Some((peer.clone(), now));
         self.connections.pending_handshakes.remove(&link);
         self.connections.by_key.insert((peer.key, link));
-        tracing::debug!(address, key = %peer.key, kind = ?peer.kind, "link established");
+        tracing::debug!(link = link.0, address, key = %peer.key, kind = ?peer.kind, "link established");
         if peer.kind == LinkKind::Backhaul {
             self.links.mark_backhaul(link);
         }

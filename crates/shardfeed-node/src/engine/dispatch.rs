@@ -155,6 +155,7 @@ impl Engine {
                         .router
                         .close_circuit(self.app.now, circuit, CloseReason::Failed);
                 };
+                tracing::trace!(circuit = circuit.0, channel = channel.0, ?role, %handshake_hash, "circuit opened");
                 self.traffic.circuit_count += 1;
                 self.traffic.service_circuit_count +=
                     u64::from(matches!(content, Content::Service(_)));
@@ -243,6 +244,7 @@ impl Engine {
     }
 
     fn remove_circuit(&mut self, circuit: CircuitId, reason: CloseReason) {
+        tracing::trace!(circuit = circuit.0, ?reason, "circuit closed");
         let service = self.channels.get_circuit_service(circuit);
         let channel = self.channels.circuits.remove(&circuit);
         self.channels.awaiting_writable.remove(&circuit);

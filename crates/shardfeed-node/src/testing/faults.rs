@@ -31,6 +31,7 @@ impl Network {
             "{node:?} is already up"
         );
         let rng = SeededRng::from_rng(&mut self.rng);
+        let _span = self.enter_span(node);
         self.nodes[node.0].engine = Some(Engine::open(
             self.nodes[node.0].config.clone(),
             store,

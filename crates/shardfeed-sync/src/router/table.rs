@@ -114,6 +114,7 @@ impl ChannelTable {
     pub(super) fn intern_channel(&mut self, name: ChannelName) -> (ChannelId, &mut ChannelEntry) {
         let id = *self.ids.entry(name.clone()).or_insert_with(|| {
             self.last_id += 1;
+            tracing::trace!(channel = self.last_id, ?name, "adding a channel");
             ChannelId(self.last_id)
         });
         let entry = self.entries.entry(id).or_insert_with(|| {
