@@ -26,6 +26,8 @@ pub struct SessionConfig {
     pub lock_review_interval: Duration,
     /// For this many reviews any new record counts as progress, because a congested relay is slow.
     pub lenient_review_count: u32,
+    /// During those reviews, so do this many bytes of an incomplete batch.
+    pub min_fragment_bytes: u64,
     /// The new bytes per review that count as progress afterwards.
     pub min_review_bytes: u64,
     /// The size of a session's first message of batches. It then doubles, so a link that soon drops delivers
@@ -69,6 +71,7 @@ impl Default for SessionConfig {
             max_circuit_pull_count: 6,
             lock_review_interval: Duration::from_secs(5),
             lenient_review_count: 3,
+            min_fragment_bytes: 16 * 1024,
             min_review_bytes: 128 * 1024,
             first_message_bytes: 4 * 1024,
             slow_message_bytes: 16 * 1024,

@@ -15,14 +15,18 @@ struct Lock {
     /// A woken session stays here until it gets the lock or gives up, which keeps the reviews running
     /// while a peer repeatedly releases and retakes the lock.
     waiters: BTreeSet<SessionId>,
-    /// The last holder, and its stored bytes at the start of the interval.
-    provider: (SessionId, u64),
+    /// The holders, or else the last one, each with its stored bytes at the start of the interval.
+    providers: BTreeMap<SessionId, u64>,
+    /// Whether a session has taken the lock over after its release. The first gets a whole interval.
+    was_taken_over: bool,
     review_at: Instant,
     review_count: u32,
     /// The consecutive reviews without any new data.
     idle_review_count: u32,
     /// The stored bytes of all sessions at the start of the interval.
     total_bytes: u64,
+    /// The bytes of incomplete batches that the holders have sent in the interval. They are unverified.
+    fragment_bytes: u64,
     is_ignored: bool,
 }
 
@@ -45,28 +49,33 @@ impl TopicLocks {
 
     /// `review_at` applies if the topic has no lock yet.
     pub(super) fn acquire_lock(&mut self, topic: Topic, session: SessionId, review_at: Instant) {
-        let provider = (
-            session,
-            self.stored_bytes.get(&session).copied().unwrap_or(0),
-        );
         let lock = self.locks.entry(topic).or_insert_with(|| {
             self.reviews.insert((review_at, topic));
             Lock {
                 holders: Vec::new(),
                 waiters: BTreeSet::new(),
-                provider,
+                providers: BTreeMap::new(),
+                was_taken_over: false,
                 review_at,
                 review_count: 0,
                 idle_review_count: 0,
                 total_bytes: self.total_bytes,
+                fragment_bytes: 0,
                 is_ignored: false,
             }
         });
         lock.waiters.remove(&session);
-        lock.holders.push(session);
-        if lock.provider.0 != session {
-            lock.provider = provider;
+        if lock.holders.is_empty() && !lock.providers.contains_key(&session) {
+            let is_takeover = !std::mem::take(&mut lock.providers).is_empty();
+            if is_takeover && !std::mem::replace(&mut lock.was_taken_over, true) {
+                self.reviews.remove(&(lock.review_at, topic));
+                self.reviews.insert((review_at, topic));
+                (lock.review_at, lock.is_ignored) = (review_at, false);
+            }
         }
+        lock.holders.push(session);
+        let stored_bytes = self.stored_bytes.get(&session).copied().unwrap_or(0);
+        lock.providers.entry(session).or_insert(stored_bytes);
     }
 
     /// Ends the session's lock or wait.
@@ -90,9 +99,24 @@ impl TopicLocks {
         }
     }
 
+    /// Returns whether another session holds the lock too. If so, the lock applies again until its review.
+    pub(super) fn yield_lock(&mut self, topic: &Topic) -> bool {
+        let lock = self
+            .locks
+            .get_mut(topic)
+            .filter(|lock| lock.holders.len() > 1);
+        lock.map(|lock| lock.is_ignored = false).is_some()
+    }
+
     pub(super) fn record_progress(&mut self, session: SessionId, stored_bytes: u64) {
         *self.stored_bytes.entry(session).or_default() += stored_bytes;
         self.total_bytes += stored_bytes;
+    }
+
+    pub(super) fn record_fragment(&mut self, topic: &Topic, byte_count: usize) {
+        if let Some(lock) = self.locks.get_mut(topic) {
+            lock.fragment_bytes += byte_count as u64;
+        }
     }
 
     /// Drops the progress record of a session whose locks have been released.
@@ -116,20 +140,21 @@ impl TopicLocks {
             && let Some((_, topic)) = self.reviews.pop_first()
             && let Some(lock) = self.locks.get_mut(&topic)
         {
-            let stored_bytes = self
-                .stored_bytes
-                .get(&lock.provider.0)
-                .copied()
-                .unwrap_or(0);
-            let new_bytes =
-                stored_bytes.saturating_sub(std::mem::replace(&mut lock.provider.1, stored_bytes));
+            let mut new_bytes = 0;
+            lock.providers.retain(|session, previous_bytes| {
+                let stored_bytes = self.stored_bytes.get(session).copied().unwrap_or(0);
+                new_bytes +=
+                    stored_bytes.saturating_sub(std::mem::replace(previous_bytes, stored_bytes));
+                lock.holders.contains(session)
+            });
             let is_lenient = lock.review_count < config.lenient_review_count;
-            lock.is_ignored = new_bytes
-                < if is_lenient {
-                    1
-                } else {
-                    config.min_review_bytes
-                };
+            // One batch can take several intervals on a slow path, and a second pull would double that.
+            let is_receiving =
+                std::mem::take(&mut lock.fragment_bytes) >= config.min_fragment_bytes;
+            lock.is_ignored = match is_lenient {
+                true => new_bytes == 0 && !is_receiving,
+                false => new_bytes < config.min_review_bytes,
+            };
             let total_bytes =
                 self.total_bytes - std::mem::replace(&mut lock.total_bytes, self.total_bytes);
             let is_link_busy = !is_relay && total_bytes >= config.min_review_bytes / 2;
@@ -175,6 +200,35 @@ mod tests {
             );
             !locks.take_wakeups().is_empty()
         })
+    }
+
+    #[test]
+    fn a_lock_applies_while_its_first_batch_arrives_or_any_holder_delivers() {
+        let (config, topic) = (SessionConfig::default(), Topic::User(UserId([1; 32])));
+        let [claim, first, second, waiter] =
+            [0, 1, 2, 3].map(|id| SessionId::Circuit(CircuitId(id)));
+        let at_seconds = |seconds| Instant::ZERO + std::time::Duration::from_secs(seconds);
+        let mut locks = TopicLocks::default();
+        let is_locked_at = |locks: &mut TopicLocks, seconds| {
+            locks.handle_timeout(at_seconds(seconds), &config, false);
+            locks.wait_if_locked(&topic, waiter)
+        };
+        locks.acquire_lock(topic, claim, at_seconds(5));
+        assert!(is_locked_at(&mut locks, 4));
+        locks.release_lock(topic, claim);
+        locks.acquire_lock(topic, first, at_seconds(9));
+        assert!(is_locked_at(&mut locks, 8));
+        locks.record_fragment(&topic, 20_000);
+        assert!(is_locked_at(&mut locks, 9));
+        assert!(!is_locked_at(&mut locks, 14));
+        locks.acquire_lock(topic, second, at_seconds(19));
+        locks.record_progress(first, 60_000);
+        assert!(is_locked_at(&mut locks, 19));
+        // Fragments are unverified, so they count only in the lenient reviews.
+        locks.record_fragment(&topic, 200_000);
+        assert!(!is_locked_at(&mut locks, 24));
+        assert!(locks.yield_lock(&topic));
+        assert!(is_locked_at(&mut locks, 28));
     }
 
     #[test]

@@ -69,6 +69,7 @@ impl Session {
         recency: Option<RecencyLimit>,
     ) -> Result {
         let topic = shared.subscription.topic;
+        tracing::trace!(session = ?self.id, ?topic, local.weight, remote.weight, "starting a pull");
         let weight_difference = remote.weight.saturating_sub(local.weight);
         let byte_count =
             estimate_missing_bytes(node, local, remote).min(node.tuning.slow_message_bytes);
@@ -194,6 +195,25 @@ impl Session {
         Ok(())
     }
 
+    /// Cancels a response that only repeats another session's. The two may share a slow link.
+    fn cancel_if_overtaken(
+        &mut self,
+        node: &mut NodeState,
+        shared: &SharedTopic,
+        outcome: ImportOutcome,
+    ) -> Result {
+        let (active, _) = self.pulls.get_active(shared)?;
+        if outcome.duplicate_count > 0
+            && active.is_local_changed
+            && !active.is_cancelled
+            && node.locks.yield_lock(&shared.subscription.topic)
+        {
+            active.is_cancelled = true;
+            self.outbox.queue_frame(&Frame::Cancel(shared.target));
+        }
+        Ok(())
+    }
+
     pub(in crate::session) fn handle_retry(
         &mut self,
         node: &mut NodeState,
@@ -256,13 +276,14 @@ impl Session {
 
     pub(in crate::session) fn handle_fragment(
         &mut self,
-        node: &NodeState,
+        node: &mut NodeState,
         shared: &SharedTopic,
         offset: usize,
         bytes: &[u8],
     ) -> Result {
         self.pulls.get_active(shared)?;
         self.progressed_at = node.now;
+        (node.locks).record_fragment(&shared.subscription.topic, bytes.len());
         let batches = &mut self.pulls.partial_batches;
         batches
             .entry(shared.subscription.topic)
@@ -314,6 +335,7 @@ impl Session {
             {
                 self.handle_done(node, replica, shared, is_requester_ahead, digest)?;
             } else if outcome.stored_count == 0 {
+                self.cancel_if_overtaken(node, shared, outcome)?;
                 // The prefix may have reached an excerpt from an earlier pull.
                 self.cancel_if_satisfied(replica, shared)?;
             }
