@@ -14,7 +14,8 @@ pub struct RepairConfig {
     pub max_stall_extension: Duration,
     /// What the three timeouts above gain while a relay is congested.
     pub congestion_extension: Duration,
-    /// The pause between the repairs of a port that has been paired with every other one.
+    /// The longest pause between the repairs of a port that has been paired with every other one. The
+    /// pauses double from `stall_timeout`.
     pub retry_interval: Duration,
     /// How long a device may leave an update unacknowledged, and a pinned relay a delta unfinished.
     pub answer_timeout: Duration,

@@ -12,6 +12,7 @@ use super::keys::ChannelKey;
 use super::meter::ForwardingMeter;
 use super::neighbour::Neighbour;
 use super::outbox::{Class, Outbox};
+use super::progress::ProgressMeter;
 use super::uplink::Uplink;
 use super::wire::{Alias, Frame};
 use super::{ChannelId, DeltaQuery, RepairConfig, Router, RouterEvent};
@@ -182,9 +183,18 @@ impl Host for ChannelHost<'_> {
             1
         };
         let limit = factor * self.config.max_link_repairs;
+        let active_at = neighbour.active_at.max(circuits.active_at);
+        // Behind a congested relay every transfer is slow, and a phone's paths may cross one.
+        let read_meter = |meter: &ProgressMeter| match self.is_relay && !self.is_congested {
+            true => meter.get_progress_time(),
+            false => active_at,
+        };
         LinkActivity {
             round_trip_time: neighbour.round_trip_time,
-            active_at: neighbour.active_at.max(circuits.active_at),
+            active_at,
+            has_sent_burst: neighbour.upload_meter.has_burst(),
+            uploaded_at: read_meter(&neighbour.upload_meter),
+            repaired_at: read_meter(&circuits.repair_meter),
             is_congested: self.outbox.is_backlogged(link),
             has_repair_capacity: circuits.repair_count < limit,
         }

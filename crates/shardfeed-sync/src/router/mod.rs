@@ -21,6 +21,7 @@ mod meter;
 mod neighbour;
 mod outbox;
 mod possession;
+mod progress;
 mod provider;
 mod public;
 mod refusal;
@@ -221,6 +222,9 @@ impl Router {
         mut bytes: &[u8],
     ) -> Result<(), RouterError> {
         self.handle_link_activity(now, link);
+        if let Some(neighbour) = self.neighbours.get_mut(&link) {
+            neighbour.upload_meter.add_bytes(now, bytes.len());
+        }
         while !bytes.is_empty()
             && let Some(neighbour) = self.neighbours.get(&link)
         {

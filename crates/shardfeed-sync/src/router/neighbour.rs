@@ -13,6 +13,7 @@ use super::limits::{
     MAX_CIRCUITS_PER_LINK, MAX_CIRCUITS_PER_UNTRUSTED_PARENT, MAX_CIRCUITS_PER_UPLINK,
     OPENS_PER_SECOND, UPDATE_BURST_BYTES, UPDATE_BYTES_PER_SECOND,
 };
+use super::progress::ProgressMeter;
 use super::resume::SavedTables;
 use super::silence::Responsiveness;
 use super::wire::Alias;
@@ -42,6 +43,8 @@ pub(super) struct Neighbour {
     pub(super) queued_direct_channels: BTreeSet<ChannelId>,
     /// When the neighbour last sent part of a delta.
     pub(super) active_at: Instant,
+    /// Counts the router messages from the neighbour.
+    pub(super) upload_meter: ProgressMeter,
     pub(super) responsiveness: Responsiveness,
 
     pub(super) update_tokens: TokenBucket,
@@ -66,6 +69,7 @@ impl Neighbour {
             direct_circuits: Vec::new(),
             queued_direct_channels: BTreeSet::new(),
             active_at: now,
+            upload_meter: ProgressMeter::default(),
             open_tokens: TokenBucket::new(OPENS_PER_SECOND, 2 * MAX_CIRCUITS_PER_LINK as u64),
             update_tokens: TokenBucket::new(UPDATE_BYTES_PER_SECOND, UPDATE_BURST_BYTES),
             saved,

@@ -144,6 +144,7 @@ impl Channel {
             let is_waiting = match (port.delivery, port.report.demand) {
                 _ if port.kind == PortKind::Shared => true,
                 _ if port.id == PortId::Local => false,
+                _ if self.is_withheld(port, host) => true,
                 (
                     Delivery::Queued {
                         is_urgent: was_urgent,
@@ -183,6 +184,15 @@ impl Channel {
                 }
             }
         }
+    }
+
+    /// Whether `port` gets no further backlog until it acknowledges some, because it may be one of the
+    /// ports that stall.
+    fn is_withheld(&self, port: &Port, host: &impl Host) -> bool {
+        !port.is_acknowledged()
+            && port.kind != PortKind::Backhaul
+            && port.counted_at + host.get_config().stall_timeout <= host.get_time()
+            && self.stalls.are_frequent(host)
     }
 
     /// Takes the chunks that a port has got from its LAN.
@@ -293,11 +303,12 @@ impl Channel {
         let Some(index) = self.find_port(PortId::Link(link)) else {
             return;
         };
+        let is_withheld = self.is_withheld(&self.ports[index], host);
         let (port, is_urgent) = (&mut self.ports[index], class == Class::Urgent);
         if port.delivery != (Delivery::Queued { is_urgent }) {
             return;
         }
-        if port.report.demand == Demand::Deferred || needs_offer(port, host) {
+        if port.report.demand == Demand::Deferred || needs_offer(port, host) || is_withheld {
             port.delivery = Delivery::Unconfirmed;
         } else if self.send_backlog(index, class.get_priority(), host) {
             host.request_turn(link, class);

@@ -160,6 +160,7 @@ impl Channel {
         let mut awaited_bases = Vec::new();
         let is_head_outdated = host.is_relay() && self.is_head_outdated(host.get_declaration());
         self.is_head_awaited = false;
+        let has_stalls = self.stalls.are_frequent(host);
         for index in 0..self.ports.len() {
             let port = &self.ports[index];
             if port.version.is_some()
@@ -170,7 +171,12 @@ impl Channel {
             }
             let (base, is_urgent) = (port.report.base, port.is_urgent());
             let is_possible = port.report.format != DeltaFormat::Unsupported
-                && port.delta_failure_count < if is_urgent { 1 } else { MAX_FAILURE_COUNT }
+                && port.delta_failure_count
+                    < if is_urgent || has_stalls {
+                        1
+                    } else {
+                        MAX_FAILURE_COUNT
+                    }
                 && self.deltas.deltas.len() < MAX_DELTAS_PER_CHANNEL;
             if !is_possible {
                 self.ports[index].start_repair(now, "no delta is possible");
@@ -207,7 +213,7 @@ impl Channel {
             let timeout = host.divide_stall_extension(2) * (2 - u32::from(is_next));
             awaited_bases.extend(is_first.then_some(base));
             host.schedule_evaluation(now + ROUND_INTERVAL);
-            if host.has_passed(self.ports[index].counted_at + timeout) {
+            if has_stalls || host.has_passed(self.ports[index].counted_at + timeout) {
                 self.ports[index].start_repair(now, "no delta could be requested");
             }
         }
@@ -234,10 +240,11 @@ impl Channel {
             {
                 let activity = host.get_activity(delta.source);
                 let timeout = config.stall_timeout + 2 * activity.round_trip_time;
-                let deadline = (delta.active_at.max(activity.active_at) + timeout)
+                let deadline = (delta.active_at.max(activity.uploaded_at) + timeout)
                     .min(delta.requested_at + timeout + config.max_stall_extension);
                 if host.has_passed(deadline) {
                     delta.progress = Progress::Failed;
+                    self.stalls.record_stall(host);
                     self.ports[source].start_repair(now, "its delta stalled");
                 }
             }
@@ -377,8 +384,10 @@ impl Channel {
                 && (may_guess || port.first_base == base)
                 && (can_forward || port.id == PortId::Local)
         });
+        let has_stalls = self.stalls.are_frequent(host);
         let source = sources.min_by_key(|(_, port)| {
             (
+                has_stalls && !host.get_activity(port.id).has_sent_burst,
                 Reverse(port.acknowledged_version),
                 port.report.digest != self.head.digest,
                 port.first_base != base,

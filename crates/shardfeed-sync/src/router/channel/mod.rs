@@ -13,6 +13,7 @@ mod message;
 mod parent;
 mod port;
 mod repair;
+mod stalls;
 
 use std::time::Duration;
 
@@ -26,6 +27,7 @@ use self::parent::Parent;
 use self::port::{Delivery, Port, Standing};
 pub(super) use self::port::{PortId, PortKind};
 pub(super) use self::repair::{Pairing, PartnerChoice};
+use self::stalls::Stalls;
 use super::RepairConfig;
 use super::outbox::Class;
 use super::wire::Alias;
@@ -46,6 +48,11 @@ pub(super) struct LinkActivity {
     pub(super) round_trip_time: Duration,
     /// When it last carried part of a delta or a circuit's record.
     pub(super) active_at: Instant,
+    /// When it last made progress at a useful rate: as a source, and as the target of repairs.
+    pub(super) uploaded_at: Instant,
+    pub(super) repaired_at: Instant,
+    /// Whether it has ever sent faster than a link that is too slow to be a source.
+    pub(super) has_sent_burst: bool,
     /// Whether a backlog or records of circuits wait for it at this node.
     pub(super) is_congested: bool,
     /// Whether it may be the target of another repair.
@@ -125,6 +132,7 @@ pub(super) struct Channel {
     parent: Parent,
     /// When a port last got entries from a circuit or its LAN, which explains a change of its digest.
     synced_at: Option<Instant>,
+    stalls: Stalls,
 }
 
 impl Channel {
@@ -266,17 +274,23 @@ impl Channel {
                 _ => {}
             }
         }
+        let mut has_declined =
+            previous.demand == Demand::Deferred && report.demand != previous.demand;
         if previous.loss_parity != report.loss_parity {
             port.start_repair(now, "it lost an update");
-            // Without updates, a loss means that earlier circuits were refused. The port counts as
-            // new, here and at every ancestor, because any of them may have paired it.
+            // Without updates, a loss means that earlier circuits were refused. Any ancestor may
+            // have spliced them.
             if report.format == DeltaFormat::Unsupported {
-                if let Standing::Repairing(repair) = &mut port.standing {
-                    repair.retry_partners();
-                }
-                (port.inserted_at, self.last_inserted_at) = (now, now);
+                has_declined = true;
                 self.parent.report_loss();
             }
+        }
+        // The port counts as new, because it took nothing from its circuits as target or as partner.
+        if has_declined {
+            if let Standing::Repairing(repair) = &mut port.standing {
+                repair.rewind_partners();
+            }
+            (port.inserted_at, self.last_inserted_at) = (now, now);
         }
         self.record_acknowledgement(index);
     }

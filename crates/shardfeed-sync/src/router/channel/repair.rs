@@ -13,8 +13,11 @@ use super::log::Version;
 use super::message::Demand;
 use super::port::{Port, PortId, PortKind, Standing};
 use super::{Channel, Declaration, Host};
+use crate::LinkId;
 
 const ROUND_GROWTH: u32 = 4;
+/// The number of partners that a repair tries per stall timeout once its rounds have stopped growing.
+const FULL_ROUND_PARTNERS: u32 = 64;
 /// A port that serves this many circuits is avoided for one stall timeout. Repaired ports take over.
 const MAX_PARTNER_COUNT: u16 = 2;
 /// After this many rounds, the digest of a port is taken to be as valid as any other.
@@ -38,6 +41,13 @@ pub(in crate::router) struct Pairing {
     pub(in crate::router) is_urgent: bool,
 }
 
+impl Pairing {
+    /// Returns the link that shows the repair's progress. The local port has none of its own.
+    pub(in crate::router) fn find_metered_link(&self) -> Option<LinkId> {
+        (self.target?.as_link()).or_else(|| self.partner?.as_link())
+    }
+}
+
 /// Which subscriber a forwarder connects a circuit to.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
 pub(in crate::router) enum PartnerChoice {
@@ -48,6 +58,9 @@ pub(in crate::router) enum PartnerChoice {
     /// Each in turn.
     Any,
 }
+
+/// The sort key of a partner within one pass over all.
+type Position = (u32, u64);
 
 pub(super) struct Repair {
     /// The circuits must bring the port to this version. Updates bring the rest.
@@ -62,8 +75,11 @@ pub(super) struct Repair {
     circuit_count: u32,
     /// The partner in the current round, if it has only one.
     partner: Option<PortId>,
-    /// How many partners have been tried, in the order that `seed` gives; `None` after all of them.
-    tried_count: Option<u32>,
+    /// The next partner in the order that `seed` gives; `None` after all of them. Unlike an index, it
+    /// skips nobody when ports come and go.
+    next_partner: Option<Position>,
+    /// The rounds since all partners were tried.
+    retry_count: u8,
     /// Ports that were inserted after this time may not have been tried.
     listed_at: Instant,
     seed: u64,
@@ -75,7 +91,19 @@ impl Repair {
     }
 
     pub(super) fn retry_partners(&mut self) {
-        self.tried_count.get_or_insert(0);
+        self.next_partner.get_or_insert_default();
+    }
+
+    /// Like [`Self::retry_partners`], also if some partners have yet to be tried.
+    pub(super) fn rewind_partners(&mut self) {
+        self.next_partner = Some(Position::default());
+    }
+
+    /// Returns how many times more partners the round is due than `max_round_circuits`. It is shorter by
+    /// that factor, so that the limit on a burst of circuits does not delay the last partner.
+    fn compute_speedup(&self, max_round_circuits: u32) -> u32 {
+        let due_count = ROUND_GROWTH.saturating_pow(self.round.saturating_sub(1).into());
+        (due_count.min(FULL_ROUND_PARTNERS)).div_ceil(max_round_circuits.max(1))
     }
 
     fn end_round(&mut self, now: Instant) {
@@ -95,7 +123,8 @@ impl Port {
                 changed_at: now,
                 circuit_count: 0,
                 partner: None,
-                tried_count: Some(0),
+                next_partner: Some(Position::default()),
+                retry_count: 0,
                 listed_at: now,
                 seed: 0,
             }));
@@ -136,6 +165,7 @@ impl Channel {
             }
             if self.is_round_due(index, host) {
                 let may_wait = !self.ports[index].is_urgent()
+                    && !self.stalls.are_frequent(host)
                     && matches!(&self.ports[index].standing, Standing::Repairing(repair)
                     if repair.round == 0 && now < repair.changed_at + config.stall_timeout);
                 if may_wait && are_partners_busy || !self.start_round(index, may_wait, host) {
@@ -163,34 +193,64 @@ impl Channel {
         let partner = repair.partner.filter(|_| port.id == PortId::Local);
         let activity = host.get_activity(partner.unwrap_or(port.id));
         let timeout = config.stall_timeout + 4 * activity.round_trip_time;
-        let max_duration = match &self.ports[..] {
+        let speedup = repair.compute_speedup(config.max_round_circuits);
+        let repaired_at = match self.is_round_remote(index) {
+            true => activity.active_at,
+            false => activity.repaired_at,
+        };
+        let (active_at, max_duration) = match &self.ports[..] {
             // Another round would only repeat the transfer between the same two subscribers.
             [left, right]
                 if !left.is_forwarder()
                     && !right.is_forwarder()
                     && host.get_declaration() == Declaration::None =>
             {
-                config.retry_interval
+                (activity.active_at, config.retry_interval)
             }
-            ports if ports.len() <= MAX_SMALL_PORT_COUNT => config.max_stall_extension,
-            _ => (host.divide_stall_extension(1 << repair.round.min(2)))
-                .max(timeout.min(config.max_stall_extension)),
+            ports if ports.len() <= MAX_SMALL_PORT_COUNT => {
+                (repaired_at, config.max_stall_extension)
+            }
+            _ => {
+                let duration = (host.divide_stall_extension(1 << repair.round.min(2)))
+                    .max(timeout.min(config.max_stall_extension));
+                (repaired_at, (duration / speedup).max(RECHECK_INTERVAL))
+            }
         };
-        let deadline = repair.changed_at.max(activity.active_at) + timeout;
+        let deadline = repair.changed_at.max(active_at) + timeout;
         Some(deadline.min(repair.changed_at + max_duration))
+    }
+
+    /// Whether the port's round crosses a link between relays, which may be busy although this relay is not.
+    fn is_round_remote(&self, index: usize) -> bool {
+        let port = &self.ports[index];
+        let Standing::Repairing(repair) = &port.standing else {
+            return false;
+        };
+        let partner = repair.partner.and_then(|id| self.find_port(id));
+        port.kind == PortKind::Backhaul
+            || partner.map_or(repair.circuit_count == 1, |index| {
+                self.ports[index].kind == PortKind::Backhaul
+            })
     }
 
     /// Ends the port's round if it has stalled, and returns whether the next one may start.
     fn is_round_due(&mut self, index: usize, host: &mut impl Host) -> bool {
         let (now, config) = (host.get_time(), *host.get_config());
         let round_deadline = self.compute_round_deadline(index, host);
+        let is_remote = self.is_round_remote(index);
+        let is_large = self.ports.len() > MAX_SMALL_PORT_COUNT;
         let port = &mut self.ports[index];
         let awaits_updates = port.version < Some(self.log.get_version()) || !port.is_acknowledged();
         let Standing::Repairing(repair) = &mut port.standing else {
             return false;
         };
         let activity = host.get_activity(port.id);
+        let speedup = match is_large && repair.next_partner.is_some() {
+            true => repair.compute_speedup(config.max_round_circuits),
+            false => 1,
+        };
         let has_capacity = activity.has_repair_capacity
+            || speedup > 1 && !activity.is_congested
             || port.report.demand == Demand::Urgent && repair.round == 0;
         let is_due = if let Some(deadline) = round_deadline {
             // The circuits stay open, in case their paths are merely slow.
@@ -198,18 +258,27 @@ impl Channel {
                 && (!activity.is_congested || host.has_passed(now + config.stall_timeout));
             if is_stalled {
                 repair.end_round(now);
+                if !is_remote {
+                    self.stalls.record_stall(host);
+                }
+                // Round 1 has one partner too, which suits a first round that has finished.
+                if repair.round == 1 && is_large && !is_remote && !host.is_congested() {
+                    repair.round += 1;
+                }
             }
             is_stalled
         } else {
             let pause = match port.report.demand {
                 Demand::Deferred => config.max_stall_extension,
                 _ if repair.round == 0 => Duration::ZERO,
-                _ if repair.tried_count.is_none() && self.last_inserted_at <= repair.listed_at => {
-                    config.retry_interval
+                // A circuit may have failed, or an end declined it, for a reason that no report shows.
+                _ if repair.next_partner.is_none() && self.last_inserted_at <= repair.listed_at => {
+                    (config.stall_timeout * (1 << repair.retry_count.min(8)))
+                        .min(config.retry_interval)
                 }
                 _ if awaits_updates => config.max_stall_extension,
                 Demand::Urgent => RECHECK_INTERVAL,
-                _ => ROUND_INTERVAL,
+                _ => ROUND_INTERVAL / speedup,
             };
             host.has_passed(repair.changed_at + pause)
         };
@@ -230,17 +299,18 @@ impl Channel {
         };
         let Repair {
             round,
-            mut tried_count,
+            mut next_partner,
             mut listed_at,
             ..
         } = **repair;
         // More partners cannot complete it, so it meets only the new ones.
-        tried_count.take_if(|_| target.kind == PortKind::Partial);
-        let seed = if round == 0 || tried_count.is_none() {
+        next_partner.take_if(|_| target.kind == PortKind::Partial);
+        let seed = if round == 0 || next_partner.is_none() {
             random
         } else {
             repair.seed
         };
+        let has_stalls = self.stalls.are_frequent(host);
         let can_forward = target.id == PortId::Local || host.can_forward();
         let others = self.ports.iter().filter(|port| {
             port.report.digest != target.report.digest
@@ -249,74 +319,77 @@ impl Channel {
                 && (can_forward || port.id == PortId::Local)
         });
         let has_parent = can_forward && matches!(host.get_declaration(), Declaration::Declared(_));
-        let partners: Vec<Option<PortId>> =
-            if round == 0 && has_parent && self.is_parent_ahead(target.id) {
-                vec![None]
-            } else if round == 0 {
-                let is_free = |port: &&Port| {
-                    !avoids_busy_partners
-                        || port.is_reliable()
-                            && port.version.is_some()
-                            && (port.id == PortId::Local || port.partner_count < MAX_PARTNER_COUNT)
-                };
-                let best = others.filter(is_free).min_by_key(|port| {
-                    let is_behind = port.report.digest != self.head.digest;
-                    (
-                        port.id != PortId::Local,
-                        is_behind,
-                        port.kind,
-                        port.partner_count,
-                        port.shuffle(seed),
-                    )
-                });
-                best.map(|port| Some(port.id)).into_iter().collect()
-            } else {
-                // Each subscriber behind a port gets a chance, at both ends.
-                let is_untried =
-                    |port: &Port| tried_count.is_none() && port.inserted_at > listed_at;
-                let mut candidates: Vec<_> = others
-                    .flat_map(|port| {
-                        let count = (2 << port.report.weight.max(target.report.weight)) - 1;
-                        (0..count).map(move |copy| {
-                            (!is_untried(port), copy, port.shuffle(seed), Some(port.id))
-                        })
-                    })
-                    .collect();
-                if has_parent && !candidates.is_empty() {
-                    let copies = 0..host.get_config().max_round_circuits;
-                    candidates.extend(copies.map(|copy| (true, copy, seed, None)));
-                }
-                candidates.sort_unstable();
-                let count = match tried_count {
-                    Some(_) => ROUND_GROWTH.saturating_pow((round - 1).into()),
-                    None => candidates
-                        .iter()
-                        .filter(|(is_tried, ..)| !is_tried)
-                        .count()
-                        .max(1) as u32,
-                };
-                let count = count
-                    .min(host.get_config().max_round_circuits)
-                    .min(candidates.len() as u32);
-                let first = tried_count.unwrap_or(0);
-                if tried_count.is_none() {
-                    listed_at = now;
-                }
-                tried_count =
-                    tried_count
-                        .map(|tried_count| tried_count + count)
-                        .filter(|tried_count| {
-                            (*tried_count as usize) < candidates.len() || round < PERSISTENT_ROUND
-                        });
-                let rotated = candidates
-                    .iter()
-                    .cycle()
-                    .skip(first as usize % candidates.len().max(1));
-                rotated
-                    .take(count as usize)
-                    .map(|(.., partner)| *partner)
-                    .collect()
+        let partners: Vec<Option<PortId>> = if round == 0
+            && has_parent
+            && self.is_parent_ahead(target.id)
+        {
+            vec![None]
+        } else if round == 0 {
+            let is_free = |port: &&Port| {
+                !avoids_busy_partners
+                    || port.is_reliable()
+                        && port.version.is_some()
+                        && (port.id == PortId::Local || port.partner_count < MAX_PARTNER_COUNT)
             };
+            let best = others.filter(is_free).min_by_key(|port| {
+                let is_behind = port.report.digest != self.head.digest;
+                (
+                    port.id != PortId::Local,
+                    has_stalls && !host.get_activity(port.id).has_sent_burst,
+                    is_behind,
+                    port.kind,
+                    port.partner_count,
+                    port.shuffle(seed),
+                )
+            });
+            best.map(|port| Some(port.id)).into_iter().collect()
+        } else {
+            // Each subscriber behind a port gets a chance, at both ends.
+            let is_untried = |port: &Port| next_partner.is_none() && port.inserted_at > listed_at;
+            let mut candidates: Vec<_> = others
+                .clone()
+                .flat_map(|port| {
+                    let count = (2 << port.report.weight.max(target.report.weight)) - 1;
+                    (0..count).map(move |copy| {
+                        (!is_untried(port), copy, port.shuffle(seed), Some(port.id))
+                    })
+                })
+                .collect();
+            if has_parent && !candidates.is_empty() {
+                let copies = 0..host.get_config().max_round_circuits;
+                candidates.extend(copies.map(|copy| (true, copy, seed, None)));
+            }
+            candidates.sort_unstable();
+            let (first, count) = match next_partner {
+                Some(position) => (
+                    candidates.partition_point(|(_, copy, key, _)| (*copy, *key) < position),
+                    ROUND_GROWTH.saturating_pow((round - 1).into()) as usize,
+                ),
+                None => {
+                    listed_at = now;
+                    let untried = candidates.iter().filter(|(is_tried, ..)| !is_tried);
+                    (0, untried.count().max(1))
+                }
+            };
+            let count =
+                (count.min(host.get_config().max_round_circuits as usize)).min(candidates.len());
+            let rotated = candidates.iter().cycle().skip(first);
+            next_partner = next_partner
+                .filter(|_| first + count < candidates.len() || round < PERSISTENT_ROUND)
+                .map(|position| {
+                    let next = rotated.clone().nth(count);
+                    next.map_or(position, |(_, copy, key, _)| (*copy, *key))
+                });
+            let mut partners = Vec::from_iter(rotated.take(count).map(|(.., partner)| *partner));
+            if has_stalls {
+                let fast_ports = others.filter(|port| {
+                    host.get_activity(port.id).has_sent_burst && !partners.contains(&Some(port.id))
+                });
+                let fast_port = fast_ports.min_by_key(|port| port.shuffle(random));
+                partners.extend(fast_port.map(|port| Some(port.id)));
+            }
+            partners
+        };
         let (target, is_urgent) = (Some(target.id), target.is_urgent());
         for &partner in &partners {
             tracing::trace!(?target, ?partner, round, "pairing two ports");
@@ -340,7 +413,9 @@ impl Channel {
                 changed_at: now,
                 circuit_count,
                 partner: partners[0].filter(|_| circuit_count == 1),
-                tried_count,
+                next_partner,
+                retry_count: (repair.next_partner)
+                    .map_or(repair.retry_count.saturating_add(1), |_| 0),
                 listed_at,
                 seed,
                 ..**repair

@@ -16,6 +16,7 @@ use super::channel::Pairing;
 use super::limits::MAX_QUEUED_BYTES;
 use super::meter::ForwardingMeter;
 use super::outbox::{Class, Outbox};
+use super::progress::ProgressMeter;
 use super::wire::{CircuitNumber, Frame, OpenRequest, Signal};
 use super::{ChannelId, CloseReason, RouterEvent};
 use crate::{CircuitId, LinkId, Priority, Role};
@@ -120,6 +121,8 @@ pub(super) struct LinkCircuits {
     pub(super) repair_count: usize,
     /// When a record last crossed the link.
     pub(super) active_at: Instant,
+    /// Counts the records of the circuits that repair a port of the link.
+    pub(super) repair_meter: ProgressMeter,
 }
 
 impl LinkCircuits {
@@ -363,6 +366,12 @@ impl Circuits {
         circuit.active_at = io.now;
         if !circuit.admit_signal(sender, signal) {
             return self.reset_circuit(io, id, (signal == Signal::Reset).then_some(sender));
+        }
+        if let (Signal::Data(record), Some((_, pairing))) = (signal, circuit.repair)
+            && let Some(link) = pairing.find_metered_link()
+            && let Some(circuits) = self.links.get_mut(&link)
+        {
+            circuits.repair_meter.add_bytes(io.now, record.len());
         }
         let is_complete = circuit.is_finished == [true; 2];
         let is_delivered = match (&circuit.sides, signal) {

@@ -98,10 +98,13 @@ impl LanSharing {
         current.map_or(Some(0), |(generation, _)| *generation)
     }
 
+    /// A reply that arrives after its claim timed out must not make the next claim wait again.
     fn advance_generation(&mut self, now: Instant, channel: ChannelId, generation: u32) {
-        let generation = self.get_generation(now, channel).max(Some(generation));
-        self.generations
-            .insert(channel, (generation, now + self.config.lifetime));
+        if let Some(current) = self.get_generation(now, channel) {
+            let expiry = now + self.config.lifetime;
+            self.generations
+                .insert(channel, (Some(current.max(generation)), expiry));
+        }
     }
 
     fn handle_signal(&mut self, now: Instant, source: Port, token: Token, signal: ClaimSignal) {
@@ -435,6 +438,7 @@ impl Router {
             return;
         };
         tracing::debug!(
+            channel = channel.0,
             ?token,
             generation,
             signal = signal.get_name(),
@@ -493,7 +497,7 @@ impl Router {
             return;
         };
         if now >= wait_deadline && !is_link_busy {
-            tracing::debug!(token = ?claim.token, state = ?claim.get_state(), "claim timed out");
+            tracing::debug!(channel = channel.0, token = ?claim.token, state = ?claim.get_state(), "claim timed out");
             // One of the phones that wait takes over.
             if claim.scope.is_none()
                 && !claim.is_deferring

@@ -1,5 +1,7 @@
 //! The cost and order of repairs over circuits.
 
+use std::time::Duration;
+
 use super::network::{Network, NodeIndex};
 use super::node::Behaviour;
 use super::seconds;
@@ -197,6 +199,71 @@ fn a_deferred_subscriber_that_gains_nothing_is_retried_every_few_seconds() {
         "{} circuits",
         network.count_circuits()
     );
+}
+
+/// Returns a star whose second member has declined every circuit for `duration`, and that member.
+fn create_declining_member(duration: Duration) -> (Network, NodeIndex) {
+    let mut network = Network::new(1);
+    network.format = DeltaFormat::Unsupported;
+    let relay = network.add_relay(&[]);
+    let member = network.add_member(&[relay], &[]);
+    network.nodes[member].behaviour = Behaviour::Declining;
+    network.run_for(seconds(1));
+    // The later port is the target of the repair, so `member` is only its partner.
+    network.add_member(&[relay], &[1]);
+    network.run_for(duration);
+    (network, member)
+}
+
+#[test]
+fn the_end_of_a_partners_deferral_repeats_a_repair_that_has_tried_every_port() {
+    let (mut network, member) = create_declining_member(seconds(80));
+    for is_deferred in [true, false] {
+        assert_eq!(network.count_entries(member), 0);
+        let node = &mut network.nodes[member];
+        node.router
+            .set_deferred(network.now, node.channels[&0], is_deferred);
+        if !is_deferred {
+            node.behaviour = Behaviour::Honest;
+        }
+        network.run_for(seconds(2));
+    }
+    assert_eq!(network.count_entries(member), 1);
+}
+
+#[test]
+fn a_repair_that_has_tried_every_port_is_repeated_at_doubling_intervals() {
+    let (mut network, member) = create_declining_member(seconds(12));
+    network.nodes[member].behaviour = Behaviour::Honest;
+    network.run_for(seconds(10));
+    assert_eq!(network.count_entries(member), 1);
+    let circuit_count = create_declining_member(seconds(600)).0.count_circuits();
+    assert!(circuit_count < 25, "{circuit_count} circuits");
+}
+
+#[test]
+fn a_member_is_repaired_behind_40_that_stall_whatever_the_limits_on_circuits() {
+    for max_circuit_count in [2, 64] {
+        let (mut network, relay, members) = create_star(41);
+        let config = &mut network.nodes[relay].router.config.repair;
+        config.max_round_circuits = max_circuit_count;
+        config.max_link_repairs = max_circuit_count as usize;
+        network.publish_entry(members[0], 0, 1);
+        network.run_for(seconds(5));
+        for &member in &members[1..] {
+            network.nodes[member].behaviour = Behaviour::Stalling;
+        }
+        let returning =
+            Vec::from_iter((0..8).map(|entry| network.add_member(&[relay], &[100 + entry])));
+        network.run_for(seconds(30));
+        for member in returning {
+            let entries = network.nodes[member].get_entries(0).unwrap();
+            assert!(
+                entries.contains(&1),
+                "max_circuit_count is {max_circuit_count}"
+            );
+        }
+    }
 }
 
 #[test]

@@ -23,6 +23,9 @@ use super::{ReplicatorEvent, Result};
 
 /// Other classes leave this much of the peer's limit on concurrent pulls to interactive ones.
 const RESERVED_PULLS: usize = 4;
+/// A greater difference in weight comes from a head whose sequence is not a length, such as that of a
+/// delegation, a revocation or an envelope. It says nothing about the size of the pull.
+const MAX_ESTIMATED_ENTRY_COUNT: u32 = 1 << 20;
 
 #[derive(Default)]
 pub(super) struct Pulls {
@@ -124,8 +127,10 @@ impl Pulls {
 }
 
 fn estimate_missing_bytes(node: &NodeState, local: TopicState, remote: TopicState) -> usize {
-    (remote.weight.saturating_sub(local.weight).max(1) as usize)
-        .saturating_mul(node.tuning.entry_bytes)
+    match remote.weight.saturating_sub(local.weight) {
+        count @ ..=MAX_ESTIMATED_ENTRY_COUNT => count.max(1) as usize * node.tuning.entry_bytes,
+        _ => node.tuning.slow_message_bytes,
+    }
 }
 
 impl Session {
@@ -369,6 +374,7 @@ impl Session {
     }
 
     fn decline_pull(&mut self, node: &mut NodeState, shared: &SharedTopic) {
+        tracing::trace!(session = ?self.id, topic = ?shared.subscription.topic, "declining a pull");
         self.remove_pull(node, shared);
         self.announce_refusal(node, shared);
         self.outbox
