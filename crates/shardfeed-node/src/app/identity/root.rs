@@ -166,7 +166,32 @@ impl App {
             return Ok(());
         }
         self.reload_root()?;
+        self.extend_root_from_certificates()?;
         self.settle_root_fork()
+    }
+
+    /// Appends the entries that continue the stored chain and arrived only inside certificates. After
+    /// a rollback of the primary, followers may hold their only copies.
+    fn extend_root_from_certificates(&mut self) -> Result<()> {
+        if self.identity.root.head().is_none() || self.has_whole_root()? {
+            return Ok(());
+        }
+        let user_id = self.get_user_id();
+        let certificates = self.store.list_tracked_certificates(&user_id)?;
+        let mut entries = Vec::from_iter(certificates.iter().map(|held| held.root_entry().clone()));
+        entries.extend(self.store.get_root_head(&user_id)?);
+        entries.sort_by_key(|entry| entry.sequence);
+        for entry in entries {
+            let root = &self.identity.root;
+            if root
+                .head()
+                .is_some_and(|head| head.sequence + 1 == entry.sequence)
+                && root.clone().apply_entry(&entry).is_ok()
+            {
+                self.insert_own_root_entry(&entry)?;
+            }
+        }
+        Ok(())
     }
 
     /// Carries the links and removals of losing branches over to the best chain.
