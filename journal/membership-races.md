@@ -18,13 +18,14 @@ with default limits and no misbehaving peers.
 |---|---|---|---|
 | 1105271 | A device whose linker is revoked counts as not linked and may write, but its logs already had a cut-off at zero. | A device shows what it writes. | `post_before_a_suspension_arrives` |
 | 738256, 1117553 | Only the revoking device named cut-offs. If it was wiped or replaced first, members accepted the revoked device's departure while the user's devices refused its notice. | The present primary names them when it gets that notice. | `departure_and_a_replaced_revoker`, `departure_and_a_wiped_revoker` |
-| 1104466 | An invitee that held one revocation of its inviter refused the proof of a second one with lower cut-offs. | An admin answers `Unconfirmed`, as it did for a second exclusion. | `invitee_holds_another_revocation` |
+| 1104466, 9000005253 | An invitee rejected the proof that its addition was void: it held another revocation of its inviter, or knew the signer as suspended. | It accepts any such refusal from an admin. That replaced a special case for a second exclusion. | `invitee_holds_another_revocation`, `invitee_cannot_verify_its_refusal` |
 | 1103179 | A stale roster moved a device back to its earlier admission. The register of the later one had already been merged, and was not applied again. | It applies when the earlier admission ends. | `second_join_through_a_stale_member` |
 | 1110873 | A second invitation moved one device to `invited`, and a rollback then lost the exclusion before it. | A device that is still a member accepts it for the others. | `lost_second_invitation` |
 | 1105706 | One device applied a keyring entry that a fork then moved to a branch, where no other device read it. | Branches of a keyring are imported. | `departure_on_a_keyring_branch` |
 | 2004373, 9000000972 | After a rollback or any revocation, a device repeated another's departure. Its older cut-offs voided that device's invitations. | It repeats only its own, or that of a device which is no longer live. | `departure_seen_by_a_restored_device`, `departure_before_an_unrelated_revocation` |
 | 1109208 | `keep_late_entries` wrote before it found that the device was not the primary. Each such rollback restarted the timeout of a recovery. | It checks first, and a reload keeps the timeout. | `refused_calls_during_a_recovery` |
 | 9000001107 | A restored primary refused three pairing requests while it lacked its root. The fourth came after more than 50 s. | The issuer's digest changes once it can link. That of a joining device includes its certificate. | `link_code_of_a_restored_primary` |
+| 2008737 | A restored primary got its last root entry back only as a head, and could never write the root again. | Entries inside certificates extend the chain. If an entry survives nowhere, the user still has to claim the primary role. | `root_entry_held_only_by_a_follower` |
 | 9000000975 | A member had sync keys without secrets. A leaver then gave the mirror their packages, but equal digests caused no session. | A member that lacks a secret has a digest of its own. | `key_package_after_the_sync_keys` |
 | 9000001925 | A new device waited for a second admission that was void, although the first was active. | It joins in whichever admission the roster has. | `new_device_with_a_void_admission` |
 | 9000002381 | A demoted admin refused the notice of an admin that it had excluded, although that exclusion was only a suspension, which its target can end. | A suspension overrules nothing. | `suspended_admin_excludes_its_remover` |

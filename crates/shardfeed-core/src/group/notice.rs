@@ -85,6 +85,11 @@ impl RemovalNotice {
                 .is_ok_and(|signer| signer.membership == membership)
     }
 
+    /// Whether the notice claims the removal of `membership`. It checks no signature.
+    pub fn names_membership(&self, membership: Membership) -> bool {
+        self.removal.claim == Claim::Removed(membership)
+    }
+
     /// Whether `graph` holds the operation that this notice was built from.
     pub fn is_recorded(&self, graph: &OperationGraph) -> bool {
         graph

@@ -36,7 +36,8 @@ pub(super) struct ControlSession {
     is_initiator: bool,
     /// Whether the peer holds the key of any epoch that this side holds. `None` before its proofs.
     shares_epoch: Option<bool>,
-    has_sent_hello: bool,
+    /// The membership that this side's hello named, which the peer's verdict concerns.
+    claimed_membership: Option<Membership>,
     pub(super) peer: Option<Author>,
     pub(super) is_peer_primary: bool,
     /// The peer's hello, until this side has given its verdict.
@@ -60,6 +61,10 @@ pub(super) struct ControlSession {
 }
 
 impl ControlSession {
+    fn has_sent_hello(&self) -> bool {
+        self.claimed_membership.is_some()
+    }
+
     fn compute_own_challenge(&self) -> Hash {
         compute_challenge(self.group_id, &self.handshake_hash, self.is_initiator)
     }
@@ -169,7 +174,9 @@ impl App {
                 self.expedite_audit(group_id, peer.membership.user_id);
             }
         }
-        if let Some(refusal) = &session.peer_refusal {
+        if let Some(refusal) = &session.peer_refusal
+            && session.claimed_membership == Some(self.get_record(group_id)?.membership)
+        {
             self.apply_refusal(group_id, refusal, session.peer)?;
         }
         self.finish_removal_check(group_id, session.peer_refusal.is_none())
@@ -188,7 +195,7 @@ impl App {
             handshake_hash,
             is_initiator,
             shares_epoch: None,
-            has_sent_hello: false,
+            claimed_membership: None,
             peer: None,
             is_peer_primary: false,
             unanswered_hello: None,
@@ -221,7 +228,7 @@ impl App {
 
     /// Queues this device's identity, unless it was sent.
     fn send_hello(&mut self, session: &mut ControlSession) -> Result<()> {
-        if session.has_sent_hello {
+        if session.has_sent_hello() {
             return Ok(());
         }
         let heads = self.list_blinded_heads(session)?;
@@ -233,12 +240,13 @@ impl App {
         session: &mut ControlSession,
         heads: Vec<BlindedHead>,
     ) -> Result<()> {
-        if std::mem::replace(&mut session.has_sent_hello, true) {
+        if session.has_sent_hello() {
             return Ok(());
         }
         let proof = self.prove_authority(&session.compute_own_challenge())?;
         let available_epochs = self.list_available_epochs(session.group_id)?;
         let record = self.get_record(session.group_id)?;
+        session.claimed_membership = Some(record.membership);
         let hello = Hello {
             is_handing_over: self.is_handing_over(session.group_id)?,
             proof,
@@ -292,7 +300,7 @@ impl App {
             }
             // After a rekey on both sides of a partition, neither side is behind.
             (ControlMessage::Deferred, None)
-                if session.has_sent_hello || session.shares_epoch == Some(true) =>
+                if session.has_sent_hello() || session.shares_epoch == Some(true) =>
             {
                 self.send_hello(session)
             }
@@ -302,7 +310,7 @@ impl App {
             (ControlMessage::Hello(hello), None) => self.handle_hello(session, hello),
             (ControlMessage::Undecided, Some(peer)) => self.send_verdict(session, &peer, None),
             (ControlMessage::Batch(batch), Some(_))
-                if session.has_sent_hello && !session.has_peer_verdict =>
+                if session.has_sent_hello() && !session.has_peer_verdict =>
             {
                 session.received_batches.push(batch);
                 self.charge_buffer(session, bytes)
@@ -312,7 +320,7 @@ impl App {
                 self.charge_buffer(session, bytes)
             }
             (ControlMessage::KeyPackage(package), Some(_))
-                if session.has_sent_hello && !session.has_peer_verdict =>
+                if session.has_sent_hello() && !session.has_peer_verdict =>
             {
                 session.received_packages.push(package);
                 self.charge_buffer(session, bytes)
@@ -325,7 +333,7 @@ impl App {
                 Ok(())
             }
             (ControlMessage::Verdict(verdict), _)
-                if session.has_sent_hello && !session.has_peer_verdict =>
+                if session.has_sent_hello() && !session.has_peer_verdict =>
             {
                 self.handle_verdict(session, verdict)
             }
@@ -351,7 +359,7 @@ impl App {
                 .outgoing
                 .push_back(ControlMessage::Recipients(certificates));
         }
-        if session.has_sent_hello || is_current {
+        if session.has_sent_hello() || is_current {
             return self.send_hello(session);
         }
         session.outgoing.push_back(ControlMessage::Deferred);
@@ -449,7 +457,7 @@ impl App {
         session.peer = Some(peer);
         session.is_peer_primary = certifier == peer;
         session.unanswered_hello = Some(hello);
-        if session.has_sent_hello && standing == Standing::Unknown
+        if session.has_sent_hello() && standing == Standing::Unknown
             || self.is_departure_pending(session.group_id)?
         {
             session.outgoing.push_back(ControlMessage::Undecided);

@@ -37,31 +37,6 @@ fn list_inviters(
     inviter.into_iter().chain(inviters).collect()
 }
 
-/// Whether the sender of `hello` holds a valid removal of `inviter` or its device. It then accepts no
-/// notice of a second one, which a removed inviter could sign at any time.
-fn holds_removal(
-    session: &ControlSession,
-    hello: &Hello,
-    ledger: &Ledger,
-    inviter: &Author,
-) -> bool {
-    let mut operations = ledger.roster.iter_valid_operations(&ledger.graph);
-    operations.any(|operation| {
-        let is_removal = match &operation.change {
-            Change::Remove { membership, .. } => *membership == inviter.membership,
-            Change::RevokeDevice(revocation) => {
-                revocation.device_id == inviter.device_id && revocation.cut_offs.is_some()
-            }
-            _ => false,
-        };
-        is_removal && {
-            let log_id = blind_id(&session.handshake_hash, &operation.source.log_id.0);
-            let mut heads = hello.heads.iter();
-            heads.any(|head| head.log_id == log_id && head.sequence >= operation.source.sequence)
-        }
-    })
-}
-
 impl App {
     /// Proves the removal of `peer`, or of one of the `inviters` with which its addition became void.
     fn build_refusal(
@@ -120,13 +95,7 @@ impl App {
                 Verdict::Accepted(self.list_missing_keys(session, &hello, &ledger.roster, role)?)
             }
             _ => {
-                let mut inviters =
-                    list_inviters(session.group_id, &ledger, additions, peer, &hello);
-                if self.get_record(session.group_id)?.role == Role::Admin
-                    && ledger.is_unconfirmed(peer)
-                {
-                    inviters.retain(|inviter| !holds_removal(session, &hello, &ledger, inviter));
-                }
+                let inviters = list_inviters(session.group_id, &ledger, additions, peer, &hello);
                 match self.build_refusal(session.group_id, &ledger, peer, &inviters)? {
                     Verdict::Refused if merged_ledger.unwrap_or(&ledger).is_unconfirmed(peer) => {
                         Verdict::Unconfirmed

@@ -203,14 +203,20 @@ roster.is_overruled(graph, &remover, &record.membership)
                 };
                 (None, inviters.find(is_revoked))
             }
-            Verdict::Unconfirmed => {
-                let is_admin = |peer: &Author| {
-                    roster.may_hold_keys(peer) && roster.can_exclude(&peer.membership, &membership)
-                };
-                (None, peer.filter(is_admin))
-            }
             _ => (None, None),
         };
+        // An admin refuses an addition only after it has merged this device's operations, and could
+        // exclude the user anyway. Its word therefore counts where the proof does not convince.
+        let is_addition_refused = match refusal {
+            Verdict::Removed(notice) => !notice.names_membership(membership),
+            Verdict::InviterRevoked(_) | Verdict::Unconfirmed => true,
+            _ => false,
+        };
+        let inviter = inviter.or(peer.filter(|peer| {
+            is_addition_refused
+                && roster.may_hold_keys(peer)
+                && roster.can_exclude(&peer.membership, &membership)
+        }));
         let Some(remover) = excluder.or(inviter).filter(|_| record.is_active()) else {
             // Another device's departure is recorded, so this one no longer appends its own.
             if let Some(leaver) = excluder.filter(|leaver| leaver.membership == membership)
