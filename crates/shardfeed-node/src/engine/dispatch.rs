@@ -228,7 +228,9 @@ impl Engine {
             SessionId::Link(link) if error.is_storage_failure() => self.close_link(link, error),
             SessionId::Link(link) => self.reject_link(link, error),
             SessionId::Circuit(circuit) => {
-                tracing::warn!(circuit = circuit.0, %error, "closing a circuit");
+                if !matches!(error, SessionError::Overtaken) {
+                    tracing::warn!(circuit = circuit.0, %error, "closing a circuit");
+                }
                 self.close_circuit(circuit, CloseReason::Failed);
             }
         }

@@ -3,6 +3,9 @@
 //! A lock is not trusted. At each review its holder must have delivered new data; otherwise the lock is
 //! ignored until the next review. Less is expected while other sessions fill a device's link, because a
 //! second pull would then only fetch a second copy.
+//!
+//! An ignored lock starts a race. If its pulls share a slow link, each slows the others, so the next
+//! review ends all but the fastest, which then counts as a new holder.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -10,13 +13,23 @@ use shardfeed_core::{Instant, Topic};
 
 use super::{SessionConfig, SessionId};
 
+/// What a holder has delivered in the current interval.
+struct Provider {
+    /// Its stored bytes at the start of the interval.
+    initial_bytes: u64,
+    /// The bytes of incomplete batches, which are unverified.
+    fragment_bytes: u64,
+    /// When it has held the lock for one interval.
+    review_at: Instant,
+}
+
 struct Lock {
     holders: Vec<SessionId>,
     /// A woken session stays here until it gets the lock or gives up, which keeps the reviews running
     /// while a peer repeatedly releases and retakes the lock.
     waiters: BTreeSet<SessionId>,
-    /// The holders, or else the last one, each with its stored bytes at the start of the interval.
-    providers: BTreeMap<SessionId, u64>,
+    /// The holders, and those that have released the lock in this interval.
+    providers: BTreeMap<SessionId, Provider>,
     /// Whether a session has taken the lock over after its release. The first gets a whole interval.
     was_taken_over: bool,
     review_at: Instant,
@@ -25,9 +38,33 @@ struct Lock {
     idle_review_count: u32,
     /// The stored bytes of all sessions at the start of the interval.
     total_bytes: u64,
-    /// The bytes of incomplete batches that the holders have sent in the interval. They are unverified.
-    fragment_bytes: u64,
     is_ignored: bool,
+}
+
+impl Lock {
+    /// Lists the holders that have used the link for half an interval or more, have stored nothing, and are not the fastest.
+    fn list_losers(
+        &self,
+        new_bytes: &BTreeMap<SessionId, u64>,
+        joined_by: Instant,
+    ) -> Vec<SessionId> {
+        // The first holder has the most of its batch, so it wins unless another is twice as fast.
+        let winner = self.providers.iter().max_by_key(|(session, provider)| {
+            let is_first = self.holders.first() == Some(session);
+            (
+                new_bytes[session],
+                provider.fragment_bytes << u8::from(is_first),
+            )
+        });
+        let losers = self.providers.iter().filter(|(session, provider)| {
+            winner.is_some_and(|(winner, _)| winner != *session)
+                && self.holders.contains(session)
+                && new_bytes[session] == 0
+                && provider.fragment_bytes > 0
+                && provider.review_at <= joined_by
+        });
+        losers.map(|(session, _)| *session).collect()
+    }
 }
 
 #[derive(Default)]
@@ -37,6 +74,7 @@ pub(super) struct TopicLocks {
     stored_bytes: BTreeMap<SessionId, u64>,
     total_bytes: u64,
     wakeups: Vec<(SessionId, Topic)>,
+    losers: Vec<(SessionId, Topic)>,
 }
 
 impl TopicLocks {
@@ -60,7 +98,6 @@ impl TopicLocks {
                 review_count: 0,
                 idle_review_count: 0,
                 total_bytes: self.total_bytes,
-                fragment_bytes: 0,
                 is_ignored: false,
             }
         });
@@ -75,7 +112,11 @@ impl TopicLocks {
         }
         lock.holders.push(session);
         let stored_bytes = self.stored_bytes.get(&session).copied().unwrap_or(0);
-        lock.providers.entry(session).or_insert(stored_bytes);
+        lock.providers.entry(session).or_insert(Provider {
+            initial_bytes: stored_bytes,
+            fragment_bytes: 0,
+            review_at,
+        });
     }
 
     /// Ends the session's lock or wait.
@@ -99,13 +140,17 @@ impl TopicLocks {
         }
     }
 
-    /// Returns whether another session holds the lock too. If so, the lock applies again until its review.
-    pub(super) fn yield_lock(&mut self, topic: &Topic) -> bool {
-        let lock = self
-            .locks
-            .get_mut(topic)
-            .filter(|lock| lock.holders.len() > 1);
-        lock.map(|lock| lock.is_ignored = false).is_some()
+    /// Ends the race for `session`, whose batch only repeated stored entries, if it has a competitor.
+    pub(super) fn record_repetition(&mut self, topic: Topic, session: SessionId) {
+        if let Some(lock) = (self.locks.get_mut(&topic)).filter(|lock| lock.holders.len() > 1) {
+            lock.is_ignored = false;
+            self.losers.push((session, topic));
+        }
+    }
+
+    /// Returns the sessions whose pull of a topic is to end, because another is faster.
+    pub(super) fn take_losers(&mut self) -> Vec<(SessionId, Topic)> {
+        std::mem::take(&mut self.losers)
     }
 
     pub(super) fn record_progress(&mut self, session: SessionId, stored_bytes: u64) {
@@ -113,9 +158,11 @@ impl TopicLocks {
         self.total_bytes += stored_bytes;
     }
 
-    pub(super) fn record_fragment(&mut self, topic: &Topic, byte_count: usize) {
-        if let Some(lock) = self.locks.get_mut(topic) {
-            lock.fragment_bytes += byte_count as u64;
+    pub(super) fn record_fragment(&mut self, topic: &Topic, session: SessionId, byte_count: usize) {
+        if let Some(provider) =
+            (self.locks.get_mut(topic)).and_then(|lock| lock.providers.get_mut(&session))
+        {
+            provider.fragment_bytes += byte_count as u64;
         }
     }
 
@@ -140,17 +187,26 @@ impl TopicLocks {
             && let Some((_, topic)) = self.reviews.pop_first()
             && let Some(lock) = self.locks.get_mut(&topic)
         {
-            let mut new_bytes = 0;
-            lock.providers.retain(|session, previous_bytes| {
-                let stored_bytes = self.stored_bytes.get(session).copied().unwrap_or(0);
-                new_bytes +=
-                    stored_bytes.saturating_sub(std::mem::replace(previous_bytes, stored_bytes));
+            let new_bytes =
+                BTreeMap::from_iter(lock.providers.iter_mut().map(|(session, provider)| {
+                    let stored_bytes = self.stored_bytes.get(session).copied().unwrap_or(0);
+                    let initial_bytes =
+                        std::mem::replace(&mut provider.initial_bytes, stored_bytes);
+                    (*session, stored_bytes.saturating_sub(initial_bytes))
+                }));
+            let losers = lock.list_losers(&new_bytes, now + config.lock_review_interval / 2);
+            let (new_bytes, mut fragment_bytes) = (new_bytes.values().sum::<u64>(), 0);
+            lock.providers.retain(|session, provider| {
+                fragment_bytes += std::mem::take(&mut provider.fragment_bytes);
                 lock.holders.contains(session)
             });
-            let is_lenient = lock.review_count < config.lenient_review_count;
             // One batch can take several intervals on a slow path, and a second pull would double that.
-            let is_receiving =
-                std::mem::take(&mut lock.fragment_bytes) >= config.min_fragment_bytes;
+            let is_receiving = fragment_bytes >= config.min_fragment_bytes;
+            if !losers.is_empty() && (is_receiving || new_bytes > 0) {
+                lock.review_count = 0;
+                (self.losers).extend(losers.into_iter().map(|session| (session, topic)));
+            }
+            let is_lenient = lock.review_count < config.lenient_review_count;
             lock.is_ignored = match is_lenient {
                 true => new_bytes == 0 && !is_receiving,
                 false => new_bytes < config.min_review_bytes,
@@ -218,17 +274,25 @@ mod tests {
         locks.release_lock(topic, claim);
         locks.acquire_lock(topic, first, at_seconds(9));
         assert!(is_locked_at(&mut locks, 8));
-        locks.record_fragment(&topic, 20_000);
+        locks.record_fragment(&topic, first, 20_000);
         assert!(is_locked_at(&mut locks, 9));
         assert!(!is_locked_at(&mut locks, 14));
         locks.acquire_lock(topic, second, at_seconds(19));
         locks.record_progress(first, 60_000);
         assert!(is_locked_at(&mut locks, 19));
         // Fragments are unverified, so they count only in the lenient reviews.
-        locks.record_fragment(&topic, 200_000);
+        locks.record_fragment(&topic, first, 200_000);
         assert!(!is_locked_at(&mut locks, 24));
-        assert!(locks.yield_lock(&topic));
-        assert!(is_locked_at(&mut locks, 28));
+        assert_eq!(locks.take_losers(), []);
+        // Two pulls share the link. The second ends, and the first counts as a new holder.
+        locks.record_fragment(&topic, first, 20_000);
+        locks.record_fragment(&topic, second, 30_000);
+        assert!(is_locked_at(&mut locks, 29));
+        assert_eq!(locks.take_losers(), [(second, topic)]);
+        locks.record_fragment(&topic, first, 20_000);
+        locks.record_fragment(&topic, second, 50_000);
+        assert!(is_locked_at(&mut locks, 34));
+        assert_eq!(locks.take_losers(), [(first, topic)]);
     }
 
     #[test]

@@ -59,6 +59,9 @@ pub enum SessionError {
     /// The peer left a pull unanswered or a circuit silent.
     #[error("peer made no progress for {} s", .0.as_secs())]
     Stalled(std::time::Duration),
+    /// Another session delivers the circuit's topic faster. The peer is not at fault.
+    #[error("another session delivers the same topic faster")]
+    Overtaken,
     /// The peer sent forged data, or local storage failed.
     #[error(transparent)]
     Replica(#[from] ReplicaError),

@@ -195,20 +195,16 @@ impl Session {
         Ok(())
     }
 
-    /// Cancels a response that only repeats another session's. The two may share a slow link.
-    fn cancel_if_overtaken(
-        &mut self,
-        node: &mut NodeState,
-        shared: &SharedTopic,
-        outcome: ImportOutcome,
-    ) -> Result {
-        let (active, _) = self.pulls.get_active(shared)?;
-        if outcome.duplicate_count > 0
-            && active.is_local_changed
-            && !active.is_cancelled
-            && node.locks.yield_lock(&shared.subscription.topic)
-        {
-            active.is_cancelled = true;
+    /// Ends a pull that another session has overtaken. Only a reset drops what the hops of a circuit have
+    /// queued, so a circuit fails unless it also serves the peer.
+    pub(in crate::session) fn abandon_pull(&mut self, shared: &SharedTopic) -> Result {
+        let Some(active) = self.pulls.active.get_mut(&shared.subscription.topic) else {
+            return Ok(());
+        };
+        if self.kind == SessionKind::Circuit && self.responses.is_empty() {
+            return Err(SessionError::Overtaken);
+        }
+        if !std::mem::replace(&mut active.is_cancelled, true) {
             self.outbox.queue_frame(&Frame::Cancel(shared.target));
         }
         Ok(())
@@ -283,7 +279,7 @@ impl Session {
     ) -> Result {
         self.pulls.get_active(shared)?;
         self.progressed_at = node.now;
-        (node.locks).record_fragment(&shared.subscription.topic, bytes.len());
+        (node.locks).record_fragment(&shared.subscription.topic, self.id, bytes.len());
         let batches = &mut self.pulls.partial_batches;
         batches
             .entry(shared.subscription.topic)
@@ -335,7 +331,10 @@ impl Session {
             {
                 self.handle_done(node, replica, shared, is_requester_ahead, digest)?;
             } else if outcome.stored_count == 0 {
-                self.cancel_if_overtaken(node, shared, outcome)?;
+                if outcome.duplicate_count > 0 && self.pulls.get_active(shared)?.0.is_local_changed
+                {
+                    (node.locks).record_repetition(shared.subscription.topic, self.id);
+                }
                 // The prefix may have reached an excerpt from an earlier pull.
                 self.cancel_if_satisfied(replica, shared)?;
             }

@@ -482,6 +482,13 @@ impl Replicator {
         self.announce_refusals();
         let wakeups = self.node.locks.take_wakeups();
         self.wake_pulls(wakeups);
+        for (id, topic) in self.node.locks.take_losers() {
+            let result = self.run_or_report(id, |session, node| {
+                (session.find_topic(node, &topic))
+                    .map_or(Ok(()), |shared| session.abandon_pull(&shared))
+            });
+            self.ready.extend(result.map(|()| id));
+        }
         for topic in std::mem::take(&mut self.node.newly_followed_topics) {
             for link in &self.mesh_links {
                 if let Some(session) = self.sessions.get_mut(&SessionId::Link(*link)) {
