@@ -25,7 +25,11 @@ impl Simulation<'_> {
         for node in self.list_running_nodes() {
             let user = self.model.nodes[&node].user;
             let mut revocations = self.model.revocations.iter();
-            if revocations.any(|revocation| revocation.actor.user == user) {
+            // A device whose link a rival primary or a restore has voided passes no follow on.
+            let mut devices = self.model.nodes.values().filter(|state| state.user == user);
+            if revocations.any(|revocation| revocation.actor.user == user)
+                || devices.any(|state| state.is_doubtful)
+            {
                 self.repeat_follows(node)?;
             }
         }
