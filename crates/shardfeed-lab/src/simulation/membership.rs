@@ -156,8 +156,14 @@ impl Model {
             }
         }
         let find_claim = |device_id| self.primary_claims.iter().rposition(|id| *id == device_id);
+        // A device that recovered earlier may still be the primary in its own view.
+        let has_rival = self.nodes.values().any(|node| {
+            node.user == actor.user
+                && ![actor.device_id, target].contains(&node.get_device_id())
+                && (node.view.is_primary || (node.linker.is_none() && !node.view.is_linked))
+        });
         self.revocations.push(Revocation {
-            may_be_repeated: false,
+            may_be_repeated: has_rival,
             is_overruled: find_claim(target) > find_claim(actor.device_id),
             actor,
             target,
