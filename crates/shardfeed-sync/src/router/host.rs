@@ -192,6 +192,9 @@ impl Host for ChannelHost<'_> {
         LinkActivity {
             round_trip_time: neighbour.round_trip_time,
             active_at,
+            is_sending: neighbour
+                .upload_meter
+                .has_progressed(self.now, self.config.stall_timeout),
             has_sent_burst: neighbour.upload_meter.has_burst(),
             uploaded_at: read_meter(&neighbour.upload_meter),
             repaired_at: read_meter(&circuits.repair_meter),

@@ -37,6 +37,10 @@ impl ProgressMeter {
         self.burst_bytes >= BURST_BYTES
     }
 
+    pub(super) fn has_progressed(&self, now: Instant, duration: Duration) -> bool {
+        self.progressed_at > Instant::ZERO && now - self.progressed_at < duration
+    }
+
     pub(super) fn get_progress_time(&self) -> Instant {
         self.progressed_at
     }

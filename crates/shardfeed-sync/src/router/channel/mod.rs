@@ -51,6 +51,8 @@ pub(super) struct LinkActivity {
     /// When it last made progress at a useful rate: as a source, and as the target of repairs.
     pub(super) uploaded_at: Instant,
     pub(super) repaired_at: Instant,
+    /// Whether it is sending at a useful rate, whatever the congestion.
+    pub(super) is_sending: bool,
     /// Whether it has ever sent faster than a link that is too slow to be a source.
     pub(super) has_sent_burst: bool,
     /// Whether a backlog or records of circuits wait for it at this node.

@@ -80,6 +80,8 @@ pub(super) struct Repair {
     next_partner: Option<Position>,
     /// The rounds since all partners were tried.
     retry_count: u8,
+    /// Whether the last round omitted circuits through the parent, because its link was busy.
+    was_parent_busy: bool,
     /// Ports that were inserted after this time may not have been tried.
     listed_at: Instant,
     seed: u64,
@@ -125,6 +127,7 @@ impl Port {
                 partner: None,
                 next_partner: Some(Position::default()),
                 retry_count: 0,
+                was_parent_busy: false,
                 listed_at: now,
                 seed: 0,
             }));
@@ -303,6 +306,12 @@ impl Channel {
             mut listed_at,
             ..
         } = **repair;
+        // Further circuits would only take a share of a phone's busy link. They follow once it is idle.
+        let is_parent_busy = !host.is_relay()
+            && matches!(host.get_declaration(), Declaration::Declared(link) if host.get_activity(PortId::Link(link)).is_sending);
+        if repair.was_parent_busy && !is_parent_busy {
+            next_partner.get_or_insert_default();
+        }
         // More partners cannot complete it, so it meets only the new ones.
         next_partner.take_if(|_| target.kind == PortKind::Partial);
         let seed = if round == 0 || next_partner.is_none() {
@@ -356,7 +365,11 @@ impl Channel {
                 })
                 .collect();
             if has_parent && !candidates.is_empty() {
-                let copies = 0..host.get_config().max_round_circuits;
+                let copies = if is_parent_busy {
+                    0..1
+                } else {
+                    0..host.get_config().max_round_circuits
+                };
                 candidates.extend(copies.map(|copy| (true, copy, seed, None)));
             }
             candidates.sort_unstable();
@@ -416,6 +429,7 @@ impl Channel {
                 next_partner,
                 retry_count: (repair.next_partner)
                     .map_or(repair.retry_count.saturating_add(1), |_| 0),
+                was_parent_busy: is_parent_busy,
                 listed_at,
                 seed,
                 ..**repair
