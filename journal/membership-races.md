@@ -46,3 +46,16 @@ again without consent.
 | 9000001454 | The model polled the stores. The holders of a message confirmed it, left and deleted it between two polls. | It reads every commit. The exemption for a peer with a budget had the same cause, and is gone. |
 | 9000002182, 9000002351 | A node listed a user again when a revocation voided a departure. The model took that for a return after an exclusion, which the node did not hold yet. | After a void departure, the check looks for the exclusion in the node's store. |
 | 9000003464 | A backup from during a recovery holds the phrase. Restored, it replaced the primary that had just revoked it. | That counts as a claim of the primary role. |
+
+## Marks that outlived their holder
+
+`stored_elsewhere` stayed set in three known cases. The author cannot observe any of them, so the holder has to report it.
+
+| Case | Outcome |
+|---|---|
+| The only holder unfollows | It sends an anonymous loss notice. It sends none while a relay is connected and it keeps no file, so most unfollows stay silent. A block sends none. |
+| A restored phone loses a file | It sends that notice to each followed user, and announces a new log in each group. A rollback that the phone cannot detect remains. |
+| A relay's whole disk is rolled back | Open. The relay cannot detect it, and confirming every file after each start costs a round trip per file. |
+
+Neither report adds a message to an ordinary catch-up. Expiring every phone's confirmation was rejected: the mark would clear whenever
+the holder is merely offline.

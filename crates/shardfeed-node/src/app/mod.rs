@@ -222,6 +222,7 @@ impl App {
     pub(crate) fn handle_topic_synced(&mut self, topic: Topic) -> Result<()> {
         self.handle_identity_topic_synced(topic)
             .and(self.handle_groups_topic_synced(topic))
+            .and(self.handle_social_topic_synced(topic))
     }
 
     /// Whether a sync of `topic` with any other subscriber would confirm a write or complete a join.

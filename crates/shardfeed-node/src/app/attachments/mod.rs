@@ -10,6 +10,7 @@ mod scan;
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use shardfeed_core::group::Author;
 use shardfeed_core::{GroupId, Hash, Instant, Topic};
 
 pub(crate) use self::copy::LocalCopy;
@@ -50,6 +51,18 @@ impl App {
         for group_id in Vec::from_iter(changed.map(|(group_id, _)| *group_id)) {
             self.attachments.rosters.remove(&group_id);
             self.review_own_references(Some(Topic::Group(group_id)))?;
+        }
+        Ok(())
+    }
+
+    /// Discards the confirmations of the device of `author`, which starts a new log after a restore.
+    pub(crate) fn handle_new_member_log(
+        &mut self,
+        group_id: GroupId,
+        author: Author,
+    ) -> Result<()> {
+        if self.attachments.rosters.contains_key(&group_id) {
+            self.remove_keeper(Some(Topic::Group(group_id)), Keeper::Member(author))?;
         }
         Ok(())
     }

@@ -114,6 +114,9 @@ impl App {
             self.remove_contact(user_id)?;
         }
         if was_followed {
+            if !self.follows_all_purposes(&user_id) {
+                self.report_unfollow(user_id)?;
+            }
             self.restore_contact(user_id)?;
             self.purge_user(user_id)?;
         } else {

@@ -65,6 +65,22 @@ impl App {
             .map(drop)
     }
 
+    /// After a restore, announces the log of the new generation. It tells the other members that this
+    /// device may have lost the files that it kept for them.
+    pub(super) fn announce_restore(&mut self, group_id: GroupId) -> Result<()> {
+        if self.is_rolled_back()
+            && self.is_device_linked()
+            && !self.is_own_devices_group(group_id)
+            && self
+                .get_record(group_id)?
+                .require_role(Role::Member)
+                .is_ok()
+        {
+            self.announce_message_log(group_id)?;
+        }
+        Ok(())
+    }
+
     fn get_message_log_spec(&self, group_id: GroupId) -> Result<LeafSpec> {
         let record = self.get_record(group_id)?;
         Ok(

@@ -169,6 +169,7 @@ impl App {
             && self.groups.registry.contains(&group_id)
         {
             self.announce_name(group_id, NameUpdate::IfMissing)?;
+            self.announce_restore(group_id)?;
         }
         match topic {
             Topic::Group(group_id) if self.awaits_first_sync(group_id) => {

@@ -56,6 +56,7 @@ impl App {
                     if change.previous_sequence.is_none() {
                         self.emit_group_event(group_id);
                         self.review_direct_group(group_id)?;
+                        self.handle_new_member_log(group_id, author)?;
                         self.check_revocations(group_id, log.author, &[author.device_id])?;
                     }
                 }
@@ -64,6 +65,7 @@ impl App {
         }
         if has_arrival {
             self.record_arrival(group_id)?;
+            self.announce_restore(group_id)?;
         }
         if needs_review {
             self.review_changed_roster(group_id)?;

@@ -8,6 +8,7 @@ mod contacts;
 mod delivery;
 mod directory;
 mod former_follows;
+mod losses;
 mod notice;
 mod notifications;
 mod outbox;
@@ -46,6 +47,8 @@ pub(crate) struct Social {
     threads: threads::OpenThreads,
     /// The users whose inbox another module needs.
     inbox_interests: BTreeSet<UserId>,
+    /// The followed users who were told of this device's restore since its start.
+    notified_authors: BTreeSet<UserId>,
 }
 
 impl Social {
@@ -208,11 +211,12 @@ impl App {
         if !is_own && !self.social.threads.contains_author(&owner) {
             return Ok(());
         }
-        let key = self.get_device_keys().derive_decryption_key();
+        let (key, mut has_loss) = (self.get_device_keys().derive_decryption_key(), false);
         for change in heads {
             let Some(envelope) = self.store.get_envelope(&owner, &change.head.log_id)? else {
                 continue;
             };
+            has_loss |= is_own && notice::is_loss(&envelope);
             if let Some(hint) = Hint::decode(&envelope) {
                 if is_own || self.social.threads.matches_hint(owner, &hint) {
                     self.add_contact(hint.author)?;
@@ -223,6 +227,9 @@ impl App {
             {
                 self.save_known_name(user_id, name)?;
             }
+        }
+        if has_loss {
+            self.handle_loss_notice()?;
         }
         Ok(())
     }

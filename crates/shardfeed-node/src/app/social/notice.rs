@@ -1,4 +1,4 @@
-//! Notices: the inbox envelopes that tell a user of replies, likes and follows.
+//! Notices: the inbox envelopes that tell a user of replies, likes, follows and lost copies.
 
 use serde::{Deserialize, Serialize};
 use shardfeed_core::codec::{decode_value, encode_value};
@@ -7,9 +7,10 @@ use shardfeed_core::group::{open_envelope, seal_envelope};
 use shardfeed_core::tree::AuthorityProof;
 use shardfeed_core::{Hash, SeededRng, UserId};
 
-/// The first bytes of the two kinds. Invitations use values below 0x80.
+/// The first bytes of the three kinds. Invitations use values below 0x80.
 const HINT_TAG: u8 = 0x80;
 const FOLLOW_TAG: u8 = 0x81;
+const LOSS_TAG: u8 = 0x82;
 const DAY_MS: u64 = 86_400_000;
 
 /// An envelope on its way to an inbox.
@@ -22,6 +23,15 @@ pub(crate) struct Notice {
 /// Computes what a relay returns for an envelope that it holds.
 pub(super) fn compute_receipt(envelope: &[u8]) -> Hash {
     compute_hash("shardfeed v1 notice receipt", &[envelope])
+}
+
+/// Encodes a loss notice. An inbox ignores an envelope that it holds, so `nonce` must be new.
+pub(super) fn encode_loss(nonce: [u8; 8]) -> Vec<u8> {
+    encode_value(&(LOSS_TAG, nonce))
+}
+
+pub(super) fn is_loss(envelope: &[u8]) -> bool {
+    envelope.first() == Some(&LOSS_TAG)
 }
 
 /// The start of the id of a thread's first post.

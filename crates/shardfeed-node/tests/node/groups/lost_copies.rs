@@ -2,23 +2,75 @@
 
 use rand::SeedableRng;
 use shardfeed_core::SeededRng;
+use shardfeed_node::testing::NodeIndex;
+use shardfeed_store::Store;
 
 use super::devices::revoke_device;
 use super::files::{PHOTO_BYTES, Visibility};
 use super::fixture::{DELIVERY_TIMEOUT, FOUNDER, Fixture, LEFT_RELAY, RIGHT_RELAY};
 
+fn create_backup(fixture: &mut Fixture, node: NodeIndex) -> Store {
+    let mut backup = fixture.network.get_store(node).copy_to_memory().unwrap();
+    backup
+        .renew_incarnation(&mut SeededRng::seed_from_u64(1))
+        .unwrap();
+    backup
+}
+
+/// Adds a follower of the founder. The two have a link to each other and none to a relay.
+fn add_isolated_follower(fixture: &mut Fixture) -> NodeIndex {
+    fixture.network.disconnect(FOUNDER, LEFT_RELAY);
+    fixture.add_follower(FOUNDER)
+}
+
+#[test]
+fn unfollow_by_the_only_holder_clears_stored_elsewhere() {
+    let mut fixture = Fixture::new(4);
+    let (follower, author) = (
+        add_isolated_follower(&mut fixture),
+        fixture.get_user_id(FOUNDER),
+    );
+    let file = fixture.attach_file(FOUNDER, Visibility::Public, PHOTO_BYTES);
+    fixture.wait_until_stored(FOUNDER, &file);
+    fixture.network.disconnect(follower, FOUNDER);
+    fixture.call(follower, |app, _| app.unfollow_user(author));
+    fixture.network.run_for(DELIVERY_TIMEOUT);
+    fixture.network.connect(follower, FOUNDER);
+    fixture.network.run_for(DELIVERY_TIMEOUT);
+    assert_eq!(fixture.read_stored_elsewhere(FOUNDER, &file), Some(false));
+
+    fixture.call(follower, |app, _| app.follow_user(author, None));
+    fixture.wait_until_stored(FOUNDER, &file);
+    assert!(fixture.get_file_bytes(follower) >= PHOTO_BYTES as u64);
+}
+
+#[test]
+fn restored_phone_gets_the_file_that_it_kept_again() {
+    for visibility in [Visibility::Public, Visibility::Group] {
+        let mut fixture = Fixture::new(5);
+        let keeper = match visibility {
+            Visibility::Public => add_isolated_follower(&mut fixture),
+            Visibility::Group => fixture.add_member(LEFT_RELAY),
+        };
+        fixture.network.run_for(DELIVERY_TIMEOUT);
+        let backup = create_backup(&mut fixture, keeper);
+        let file = fixture.attach_file(FOUNDER, visibility, PHOTO_BYTES);
+        fixture.wait_until_stored(FOUNDER, &file);
+        fixture.network.stop_node(keeper);
+        fixture.network.start_node(keeper, backup).unwrap();
+        assert_eq!(fixture.get_file_bytes(keeper), 0);
+
+        fixture.network.run_for(DELIVERY_TIMEOUT);
+        assert_eq!(fixture.read_stored_elsewhere(FOUNDER, &file), Some(true));
+        assert!(fixture.get_file_bytes(keeper) >= PHOTO_BYTES as u64);
+    }
+}
+
 #[test]
 fn author_uploads_its_files_again_to_a_restored_relay() {
     let mut fixture = Fixture::new(1);
     fixture.network.run_for(DELIVERY_TIMEOUT);
-    let mut backup = fixture
-        .network
-        .get_store(LEFT_RELAY)
-        .copy_to_memory()
-        .unwrap();
-    backup
-        .renew_incarnation(&mut SeededRng::seed_from_u64(1))
-        .unwrap();
+    let backup = create_backup(&mut fixture, LEFT_RELAY);
     let file = fixture.attach_file(FOUNDER, Visibility::Public, PHOTO_BYTES);
     fixture.wait_until_stored(FOUNDER, &file);
     let store = fixture.network.stop_node(FOUNDER);

@@ -63,6 +63,11 @@ impl StartIds {
         self.own_id
     }
 
+    /// Whether a relay that the user chose is connected.
+    pub(crate) fn has_trusted_relay(&self) -> bool {
+        self.received.values().any(|(is_trusted, _)| *is_trusted)
+    }
+
     pub(super) fn has_links(&self) -> bool {
         self.link_count > 0
     }
