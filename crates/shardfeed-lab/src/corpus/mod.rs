@@ -313,9 +313,10 @@ impl Corpus {
                 app.share_provisioned_settings(&user_ids, &group_ids)?;
             }
             // A sleep outlasts the indexer's delay, after which all devices of a host would index
-            // their whole history at once.
-            let is_sleeper = plan.faults.get_node(node).wakes.is_some();
-            while is_sleeper && !app.update_search_index()? {}
+            // their whole history at once. So would they for the timelines that check a replacement.
+            let needs_index = plan.faults.get_node(node).wakes.is_some()
+                || plan.iter_replacements().next().is_some();
+            while needs_index && !app.update_search_index()? {}
             Ok(())
         })
     }
