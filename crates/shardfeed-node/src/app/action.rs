@@ -97,6 +97,7 @@ pub(crate) enum Timer {
     Feed,
     Storage,
     Groups,
+    SecretRequests,
     Witnesses,
     Social,
 }

@@ -194,6 +194,7 @@ impl App {
             Timer::Storage => self.handle_storage_timeout(),
             Timer::Social => self.review_social_limits(),
             Timer::Groups => self.handle_groups_timeout(),
+            Timer::SecretRequests => self.handle_secret_requests_timeout(),
             Timer::Witnesses => self.append_pending_witnesses(),
         });
         results.reduce(Result::and).unwrap_or(Ok(()))

@@ -10,6 +10,7 @@ use shardfeed_core::{Hash, Instant, Secret, Subscription, Topic, UserId};
 use shardfeed_sync::router::{ChannelId, ChannelSpec, CloseReason, NamedChannel};
 use shardfeed_sync::{CircuitId, LinkId};
 
+use super::first_sync::DeferredJoins;
 use super::tunnels::Tunnels;
 use super::{Engine, Output, log_failure};
 use crate::app::{Action, Service};
@@ -58,6 +59,7 @@ pub(super) struct Channels {
     /// Channels whose topic is in a large transfer. Every commit of it would rehash all heads.
     deferred_fingerprints: BTreeMap<ChannelId, DeferredFingerprint>,
     pub(super) tunnels: Tunnels,
+    pub(super) deferred_joins: DeferredJoins,
 }
 
 struct DeferredFingerprint {
@@ -152,15 +154,7 @@ impl Engine {
                     key,
                     is_retry,
                 } => self.connect_mirror(mirror_id, &key, is_retry),
-                Action::PrioritizeTopic(topic) => {
-                    let channel = self.channels.subscribed.get(&topic).copied();
-                    self.set_urgent(channel, true);
-                    channel.inspect(|channel| {
-                        self.run_subscribers(|subscribers, context| {
-                            subscribers.start_join(context, *channel)
-                        })
-                    });
-                }
+                Action::PrioritizeTopic(topic) => self.start_first_sync(topic),
                 Action::PrioritizeService(service) => {
                     self.set_urgent(self.channels.services.get(&service).copied(), true)
                 }

@@ -1,8 +1,8 @@
 //! Passes events between the router, the replicator and the application.
 
-use shardfeed_sync::CircuitId;
-use shardfeed_sync::router::{CloseReason, RouterEvent};
+use shardfeed_sync::router::{ChannelId, CloseReason, RouterEvent};
 use shardfeed_sync::session::{ReplicatorEvent, SessionError, SessionId};
+use shardfeed_sync::{CircuitId, LinkId};
 
 use super::channels::Content;
 use super::{Engine, log_failure};
@@ -76,7 +76,9 @@ impl Engine {
                 self.handle_session_failure(session, &error)
             }
             ReplicatorEvent::ServiceMismatch { link, key } => {
-                if let Some(channel) = self.channels.find_service_channel(&key) {
+                if let Some(channel) = self.channels.find_service_channel(&key)
+                    && !self.is_repaired_by_router(link, channel)
+                {
                     self.router.open_direct_circuit(now, link, channel);
                 }
             }
@@ -128,6 +130,7 @@ impl Engine {
                 let channel = (self.channels.subscribed.get(&topic).copied())
                     .filter(|channel| is_remote || !self.subscribers.is_fetching(*channel));
                 self.set_urgent(channel, false);
+                self.cancel_deferred_join(topic);
                 log_failure(
                     "process a synced topic",
                     self.app.handle_topic_synced(topic),
@@ -140,6 +143,17 @@ impl Engine {
                     .and(self.app.handle_root_compared(topic)),
             ),
         }
+    }
+
+    /// Whether a direct circuit of the service `channel` on `link` would repeat a mirror's repair. Each
+    /// member that met a joining mirror would seal and send it all key packages.
+    fn is_repaired_by_router(&self, link: LinkId, channel: ChannelId) -> bool {
+        self.app.config.is_relay
+            && (self.router.has_channel_circuit(channel, link)
+                || matches!(
+                    self.channels.get_content(channel),
+                    Some(Content::Service(Service::GroupControl(group_id))) if self.app.is_joining(*group_id)
+                ))
     }
 
     fn handle_router_event(&mut self, event: RouterEvent) {

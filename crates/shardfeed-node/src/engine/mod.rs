@@ -13,6 +13,7 @@ mod dispatch;
 mod failover;
 mod failure;
 mod files;
+mod first_sync;
 mod forwarder;
 mod identity;
 mod input;
@@ -275,6 +276,7 @@ impl Engine {
             has_input.then_some(self.app.now),
             self.reload_at,
             self.channels.poll_timeout(self.app.now),
+            self.channels.deferred_joins.poll_timeout(),
             self.subscribers.poll_timeout(),
             self.receipts.poll_timeout(),
             self.app.poll_timeout(),
@@ -321,6 +323,7 @@ impl Engine {
         self.split().0.handle_timeout(now);
         self.run_file_step();
         self.run_subscribers(|subscribers, context| subscribers.save_checkpoints(context, false));
+        self.review_deferred_joins();
         self.open_receipt_circuits();
         self.advance_suspension();
         self.run_dial_timers();

@@ -14,8 +14,11 @@ use super::channels::Content;
 
 /// Lets an update arrive first, and lets one receipt cover a burst of entries. Each retry doubles it.
 const FIRST_DELAY: Duration = Duration::from_secs(1);
-/// Later attempts start when a subscriber appears and needs something from this node.
-const MAX_ATTEMPT_COUNT: u32 = 7;
+/// The delay doubles this often. Attempts never end, because a holder that was too busy to answer
+/// needs nothing from this node afterwards, and so causes no new request.
+const MAX_DOUBLING_COUNT: u32 = 11;
+/// After this many attempts, the next one is so far away that a reconnect starts them again.
+const PROMPT_ATTEMPT_COUNT: u32 = 7;
 
 #[derive(Default)]
 pub(super) struct Receipts {
@@ -71,7 +74,8 @@ impl Engine {
     /// Subscribers with equal digests get no circuit, so a node that returns has to ask again.
     pub(super) fn retry_receipt_renewal(&mut self, channel: ChannelId) {
         if let Some(Content::Topic(subscription)) = self.channels.get_content(channel)
-            && !self.receipts.attempts.contains_key(&channel)
+            && (self.receipts.attempts.get(&channel))
+                .is_none_or(|(_, count)| *count >= PROMPT_ATTEMPT_COUNT)
         {
             self.app.renew_receipt(subscription.topic);
         }
@@ -83,12 +87,12 @@ impl Engine {
             if let Some(Content::Topic(subscription)) = self.channels.get_content(channel)
                 && self.app.needs_receipt(&subscription.topic)
             {
-                self.router.open_receipt_circuit(now, channel);
-                if attempt_count + 1 < MAX_ATTEMPT_COUNT {
-                    let deadline = now + FIRST_DELAY * (2 << attempt_count);
-                    self.receipts
-                        .schedule_attempt(channel, deadline, attempt_count + 1);
-                }
+                let is_retry = attempt_count > 0 && !subscription.topic.is_public();
+                self.router.open_receipt_circuit(now, channel, is_retry);
+                let attempt_count = MAX_DOUBLING_COUNT.min(attempt_count + 1);
+                let deadline = now + FIRST_DELAY * (1 << attempt_count);
+                self.receipts
+                    .schedule_attempt(channel, deadline, attempt_count);
             }
         }
     }

@@ -29,6 +29,11 @@ impl Router {
         self.circuits.list_channel_circuits(channel)
     }
 
+    /// Whether a circuit of the local subscription to `channel` leaves on `link` and has not been closed.
+    pub fn has_channel_circuit(&self, channel: ChannelId, link: LinkId) -> bool {
+        self.circuits.has_channel_circuit(channel, link)
+    }
+
     /// Closes a circuit. Events that are already queued may still name it.
     pub fn close_circuit(&mut self, now: Instant, circuit: CircuitId, reason: CloseReason) {
         self.now = now;
@@ -184,7 +189,10 @@ impl Router {
 
     /// Opens a circuit to the nearest other subscriber with the same digest. A session over it proves
     /// that a holder of the key has this node's entries, and that this node has the holder's.
-    pub fn open_receipt_circuit(&mut self, now: Instant, channel: ChannelId) {
+    ///
+    /// A link session that covers the channel proves the same. A relay's session does so only after it
+    /// has pulled every other topic too, so with `is_retry` this node does not wait for it.
+    pub fn open_receipt_circuit(&mut self, now: Instant, channel: ChannelId, is_retry: bool) {
         self.now = now;
         let request = OpenRequest {
             destination: Destination::NearestRelay,
@@ -193,7 +201,9 @@ impl Router {
             is_urgent: true,
         };
         let is_shared = (self.sharing_links.iter())
-            .any(|link| self.neighbours[link].shared_channels.contains(&channel));
+            .map(|link| &self.neighbours[link])
+            .filter(|neighbour| !(is_retry && neighbour.is_relay()))
+            .any(|neighbour| neighbour.shared_channels.contains(&channel));
         if !is_shared
             && let Some(far_side) =
                 self.create_outward_side(channel, PortId::Local, PartnerChoice::SameDigest, request)

@@ -24,9 +24,9 @@ const RELAY_STORES_NAMESPACE: &str = "volatile/receipt relay stores";
 /// The first unconfirmed position after a reset. No entry has it.
 const RESET_POSITION: u64 = 0;
 /// Every member of a group needs a new receipt after a removal. Each waits a random time of up to
-/// this much per member.
-const RENEWAL_JITTER_PER_MEMBER: Duration = Duration::from_millis(100);
-const RENEWAL_JITTER_MAX: Duration = Duration::from_secs(30);
+/// this much per member. The limit fits a phone's wake of 10 s.
+const RENEWAL_JITTER_PER_MEMBER: Duration = Duration::from_millis(10);
+const RENEWAL_JITTER_MAX: Duration = Duration::from_secs(2);
 
 /// The local writes that no peer has confirmed.
 #[derive(Default)]

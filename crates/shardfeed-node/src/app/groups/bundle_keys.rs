@@ -97,7 +97,7 @@ impl App {
             return Ok((control_key, Vec::new()));
         };
         let mut sealed_keys = Vec::new();
-        for (_, encryption_key, role) in self.list_key_recipients(group_id)? {
+        for (_, encryption_key, role) in self.list_key_recipients(group_id, |_| true)? {
             let key = if role == Role::Mirror {
                 current_key.to_sync_only()
             } else {

@@ -12,7 +12,7 @@ use shardfeed_core::{GroupId, UserId};
 use super::record::GroupRecord;
 use super::settings::parse_group_name;
 use super::{GroupState, NameUpdate};
-use crate::app::App;
+use crate::app::{Action, App, Service};
 use crate::{Error, Reason, Result};
 
 /// The roster size at which this device refuses to invite.
@@ -249,6 +249,8 @@ impl App {
             self.append_removal(group_id, membership)?;
         }
         self.start_epoch(group_id)?;
+        // No update can carry the removal, so forwarders need not wait for one.
+        self.push_action(Action::PrioritizeService(Service::GroupControl(group_id)));
         self.share_own_removals(group_id)
     }
 

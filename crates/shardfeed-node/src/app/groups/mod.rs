@@ -86,6 +86,7 @@ pub(crate) struct Groups {
     root_watches: root_watches::RootWatches,
     /// When a member starts an epoch, a former member checks its removal or a group restarts.
     deadlines: BTreeMap<GroupId, Instant>,
+    secret_deadlines: secret_requests::RequestDeadlines,
 }
 
 impl App {
@@ -94,6 +95,7 @@ impl App {
         self.groups.registry = registry::Registry::load(&self.store)?;
         let group_ids = self.groups.registry.list_ids();
         self.start_own_devices_group()?;
+        self.start_secret_requests();
         for group_id in group_ids {
             self.update_group_channels(group_id)?;
         }
@@ -173,6 +175,7 @@ impl App {
         }
         match topic {
             Topic::Group(group_id) if self.awaits_first_sync(group_id) => {
+                self.finish_hosted_join(group_id);
                 self.infer_read_marks(group_id)?;
                 self.mark_group_synced(group_id)
             }

@@ -1,21 +1,29 @@
 //! Passes epoch secrets to a device for which no key package on a mirror was sealed.
 //!
-//! The device records a request in its membership log, and the next member to see it answers with
-//! the secrets sealed to the requester.
+//! A member who is online gives it the secrets in a control session. If none does, the device records a
+//! request in its membership log, and each member that sees it without a grant answers with the secrets
+//! sealed to the requester.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
 use shardfeed_core::codec::{decode_value, encode_value};
 use shardfeed_core::crypto::EncryptionKey;
 use shardfeed_core::group::{Author, Change, EpochId, EpochKey, OperationBody, Role};
-use shardfeed_core::{GroupId, Topic, UserId};
+use shardfeed_core::{GroupId, Instant, Topic, UserId};
 
 use super::ledger::{Ledger, is_leaf};
 use crate::Result;
-use crate::app::App;
+use crate::app::{App, Timer};
 
 /// The most epochs that one request or grant names.
 const MAX_EPOCHS_PER_REQUEST: usize = 256;
+/// How long a device waits for a session before it appends a request. With `n` members online, each
+/// request costs up to `n` grants, which every member stores.
+const REQUEST_DELAY: Duration = Duration::from_secs(4);
+
+/// When each group with unrequested secrets appends its request.
+pub(super) type RequestDeadlines = BTreeMap<GroupId, Instant>;
 
 /// Epochs by the key that their secrets are sealed to.
 type EpochsByKey = BTreeMap<EncryptionKey, BTreeSet<EpochId>>;
@@ -64,22 +72,66 @@ impl App {
             if self.insert_epoch_keys(group_id, granted_keys)? {
                 return self.review_group(group_id);
             }
-            if !missing.is_empty() {
-                let epoch_ids = missing.into_iter().take(MAX_EPOCHS_PER_REQUEST).collect();
-                self.append_operation(
-                    group_id,
-                    OperationBody::RequestSecrets {
-                        epoch_ids,
-                        encryption_key: own_key,
-                    },
-                )?;
-            }
         }
+        self.request_secrets(group_id, missing)?;
         self.list_open_requests(group_id, ledger)?
             .into_iter()
             .try_for_each(|(encryption_key, epoch_ids)| {
                 self.grant_secrets(group_id, encryption_key, &epoch_ids)
             })
+    }
+
+    /// Starts or ends the wait for the `missing` secrets, and requests them once it is over.
+    fn request_secrets(&mut self, group_id: GroupId, missing: BTreeSet<EpochId>) -> Result<()> {
+        match self.groups.secret_deadlines.get(&group_id) {
+            _ if missing.is_empty() => drop(self.groups.secret_deadlines.remove(&group_id)),
+            None => self.schedule_secret_request(group_id),
+            Some(deadline) if self.now < *deadline => {}
+            Some(_) => {
+                self.groups.secret_deadlines.remove(&group_id);
+                let decryption_key = self.get_device_keys().derive_decryption_key();
+                let body = OperationBody::RequestSecrets {
+                    epoch_ids: missing.into_iter().take(MAX_EPOCHS_PER_REQUEST).collect(),
+                    encryption_key: decryption_key.encryption_key(),
+                };
+                self.append_operation(group_id, body)?;
+            }
+        }
+        Ok(())
+    }
+
+    fn schedule_secret_request(&mut self, group_id: GroupId) {
+        (self.groups.secret_deadlines).insert(group_id, self.now + REQUEST_DELAY);
+        if !self.has_timer(Timer::SecretRequests) {
+            self.set_timer(Timer::SecretRequests, REQUEST_DELAY);
+        }
+    }
+
+    /// Resumes the waits that a restart has interrupted.
+    pub(super) fn start_secret_requests(&mut self) {
+        let lacking = self.groups.registry.iter().filter(|(_, record)| {
+            record.require_role(Role::Member).is_ok()
+                && record.keys.iter().any(|(_, key)| !key.can_read())
+        });
+        for group_id in Vec::from_iter(lacking.map(|(group_id, _)| group_id)) {
+            self.schedule_secret_request(group_id);
+        }
+    }
+
+    pub(in crate::app) fn handle_secret_requests_timeout(&mut self) -> Result<()> {
+        let (now, mut result) = (self.now, Ok(()));
+        for (group_id, deadline) in self.groups.secret_deadlines.clone() {
+            if deadline <= now && self.groups.registry.contains(&group_id) {
+                result = result.and(self.review_group(group_id));
+            }
+        }
+        // The groups that this device has left remain.
+        let deadlines = &mut self.groups.secret_deadlines;
+        deadlines.retain(|_, deadline| *deadline > now);
+        if let Some(&deadline) = deadlines.values().min() {
+            self.set_timer(Timer::SecretRequests, deadline - now);
+        }
+        result
     }
 
     /// Lists the writers of the group's logs.
@@ -91,14 +143,17 @@ impl App {
             .collect()
     }
 
-    /// Lists the user, key and role of each device on the roster that has a log in the group.
+    /// Lists the user, key and role of each device on the roster that has a log in the group, and whose
+    /// user passes `is_selected`.
     pub(super) fn list_key_recipients(
         &mut self,
         group_id: GroupId,
+        is_selected: impl Fn(&UserId) -> bool,
     ) -> Result<Vec<(UserId, EncryptionKey, Role)>> {
         let mut recipients = Vec::new();
         for author in self.list_log_authors(group_id)? {
-            if let Some(role) = self.find_recipient_role(group_id, &author)?
+            if is_selected(&author.membership.user_id)
+                && let Some(role) = self.find_recipient_role(group_id, &author)?
                 && let Some(certificate) = self
                     .store
                     .read_member_certificate(&author.membership.user_id, &author.device_id)?

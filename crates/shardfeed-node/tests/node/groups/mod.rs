@@ -19,6 +19,7 @@ mod late;
 mod links;
 mod lost_copies;
 mod membership;
+mod mirror_load;
 mod mirror_quotas;
 mod mirror_refills;
 mod mirror_replacement;

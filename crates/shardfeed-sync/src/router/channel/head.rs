@@ -198,7 +198,10 @@ impl Channel {
                     port.start_repair(now, "its digest differs")
                 }
                 Standing::Ahead(since)
-                    if is_unanimous || is_explained || host.has_passed(since + timeout) =>
+                    if is_unanimous
+                        || is_explained
+                        || port.has_urgent_change()
+                        || host.has_passed(since + timeout) =>
                 {
                     successor = successor.or(is_newest.then_some(index));
                 }

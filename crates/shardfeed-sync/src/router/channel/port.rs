@@ -3,7 +3,7 @@
 use shardfeed_core::Instant;
 
 use super::log::Version;
-use super::message::{ChunkId, Demand, Digest, Report};
+use super::message::{ChunkId, DeltaFormat, Demand, Digest, Report};
 use super::repair::Repair;
 use crate::LinkId;
 use crate::router::wire::Alias;
@@ -151,6 +151,11 @@ impl Port {
 
     pub(super) fn is_urgent(&self) -> bool {
         self.report.demand == Demand::Urgent
+    }
+
+    /// Whether its change is urgent, and no update can bring it to the other ports.
+    pub(super) fn has_urgent_change(&self) -> bool {
+        self.is_urgent() && self.report.format == DeltaFormat::Unsupported
     }
 
     pub(super) fn is_repairing(&self) -> bool {

@@ -108,6 +108,14 @@ impl Circuits {
         })
     }
 
+    pub(in crate::router) fn has_channel_circuit(&self, channel: ChannelId, link: LinkId) -> bool {
+        self.list_channel_circuits(channel).iter().any(|id| {
+            let circuit = &self.circuits[id];
+            circuit.has_local_end(|end| !end.is_closed)
+                && circuit.iter_legs().any(|leg| leg.link == link)
+        })
+    }
+
     pub(in crate::router) fn close_circuit(
         &mut self,
         io: &mut CircuitIo<'_>,

@@ -54,7 +54,7 @@ fn a_receipt_costs_one_circuit_to_the_nearest_subscriber() {
     network.run_for(seconds(1));
     let node = &mut network.nodes[author];
     node.router
-        .open_receipt_circuit(network.now, node.channels[&0]);
+        .open_receipt_circuit(network.now, node.channels[&0], false);
     network.run_for(seconds(10));
     let answer_count: usize = members
         .iter()

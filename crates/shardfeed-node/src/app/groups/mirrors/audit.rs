@@ -93,6 +93,7 @@ pub(super) enum AuditOutcome {
 }
 
 impl App {
+    /// The caller adds the key gaps.
     pub(super) fn build_inventory(
         &mut self,
         group_id: GroupId,
@@ -108,7 +109,7 @@ impl App {
             spare_bytes: self.compute_spare_bytes(group_id)?,
             copy_id: self.store.read_cursor().incarnation ^ self.get_details(group_id)?.created_ms,
             totals: self.compute_totals(group_id)?,
-            key_gaps: self.find_key_gaps(group_id, request.key_partitions)?,
+            key_gaps: KeyGaps::default(),
         })
     }
 
@@ -207,10 +208,11 @@ impl App {
             true => PartitionMask::MAX,
             false => record.unchecked_partitions & (open_gaps | !audit.key_partitions),
         };
+        let has_gaps = gaps.partitions & audit.key_partitions != 0;
         Ok(
-            if is_inconclusive || gaps.partitions & audit.key_partitions != 0 {
+            if is_inconclusive || has_gaps && !gaps.recipients.is_empty() {
                 AuditOutcome::Inconclusive
-            } else if lacks_files || lacks_entries && !inventory.is_full || lacks_keys {
+            } else if lacks_files || lacks_entries && !inventory.is_full || lacks_keys || has_gaps {
                 AuditOutcome::Incomplete
             } else if record.declined_position > 0 {
                 AuditOutcome::FilesDeclined

@@ -199,12 +199,12 @@ impl Contact {
         group_id: GroupId,
         start_id: StartId,
         state: MirrorState,
-        is_final: bool,
+        has_progressed: bool,
     ) {
         self.unanswered_ids.remove(&group_id);
         if let Some(group) = self.groups.get_mut(&group_id) {
             (group.state, group.start_id, group.answered_at) = (state, Some(start_id), Some(now));
-            if is_final {
+            if has_progressed {
                 group.retry_delay = RETRY_DELAY_MIN;
             }
         }

@@ -8,7 +8,7 @@ use shardfeed_core::group::{Author, EpochKey, GroupDescriptor, Membership, Role,
 use shardfeed_core::{GroupId, Instant, Topic, UserId};
 use shardfeed_store::Refusal;
 
-use super::join_queue::{Join, JoinQueue};
+use super::join_queue::{Join, JoinQueue, is_large};
 use super::protocol::{Decision, GroupRequest};
 use crate::app::groups::GroupState;
 use crate::app::groups::record::GroupRecord;
@@ -120,13 +120,20 @@ impl App {
         requester: &Author,
         request: &GroupRequest,
     ) -> Result<Decision> {
-        let descriptor = request.descriptor.to_mirror_form();
-        let (user_id, group_id) = (requester.membership.user_id, descriptor.compute_group_id());
+        let join = Join {
+            descriptor: request.descriptor.to_mirror_form(),
+            admission: request.admission,
+            member_count: request.member_count as usize,
+        };
+        let (user_id, group_id) = (
+            requester.membership.user_id,
+            join.descriptor.compute_group_id(),
+        );
         let Ok(record) = self.get_record(group_id) else {
-            return self.decide_new_group(user_id, (descriptor, request.admission));
+            return self.decide_new_group(user_id, join);
         };
         // Only an id that a mirror cannot verify can have two descriptors.
-        let is_same_group = record.descriptor.to_mirror_form() == descriptor;
+        let is_same_group = record.descriptor.to_mirror_form() == join.descriptor;
         let is_repeated = is_same_group && record.membership.admission == request.admission;
         match record.state {
             _ if record.role != Role::Mirror => Ok(Decision::Refused),
@@ -144,7 +151,7 @@ impl App {
             }
             _ => match self.check_sponsor(user_id)? {
                 Some(refusal) => Ok(refusal),
-                None => self.record_request(user_id, (descriptor, request.admission)),
+                None => self.record_request(user_id, join),
             },
         }
     }
@@ -153,7 +160,10 @@ impl App {
     pub(in crate::app) fn start_waiting_joins(&mut self) -> Result<()> {
         while let Some((user_id, join)) = self.groups.mirrors.hosting.joins.pop_join(self.now) {
             if self.check_new_group(user_id)?.is_none()
-                && !self.groups.registry.contains(&join.0.compute_group_id())
+                && !self
+                    .groups
+                    .registry
+                    .contains(&join.descriptor.compute_group_id())
             {
                 self.record_request(user_id, join)?;
             }
@@ -208,7 +218,11 @@ impl App {
     fn record_request(
         &mut self,
         user_id: UserId,
-        (descriptor, admission): Join,
+        Join {
+            descriptor,
+            admission,
+            member_count,
+        }: Join,
     ) -> Result<Decision> {
         let group_id = descriptor.compute_group_id();
         let membership = Membership {
@@ -244,14 +258,16 @@ impl App {
             })?;
         }
         self.review_group(group_id)?;
-        self.prioritize_pending_join(group_id)?;
+        if !is_large(member_count) {
+            self.prioritize_pending_join(group_id)?;
+        }
         self.extend_request(group_id);
         if self.accepts_automatically() {
             self.groups
                 .mirrors
                 .hosting
                 .joins
-                .start_join(self.now, user_id, group_id);
+                .start_join(self.now, user_id, group_id, member_count);
             self.set_joins_timer();
         }
         Ok(decision)
@@ -347,11 +363,19 @@ impl App {
             self.charge_group(group_id, founder_id, None)?;
             self.open_mirror_service();
         }
-        if !self.is_joining(group_id) && self.groups.mirrors.hosting.joins.finish_join(group_id) {
-            self.set_timer(Timer::MirrorJoins, Duration::ZERO);
+        let record = self.get_record(group_id)?;
+        if !record.is_active() || record.state == GroupState::Member && record.has_synced {
+            self.finish_hosted_join(group_id);
         }
         self.mark_hosted_group_changed(group_id);
         Ok(())
+    }
+
+    /// Gives the turn of a group whose join has ended, with its first sync, to a waiting one.
+    pub(in crate::app::groups) fn finish_hosted_join(&mut self, group_id: GroupId) {
+        if self.groups.mirrors.hosting.joins.finish_join(group_id) {
+            self.set_timer(Timer::MirrorJoins, Duration::ZERO);
+        }
     }
 
     /// Schedules [`Self::handle_hosting_timeout`] for the group, if this node mirrors it.

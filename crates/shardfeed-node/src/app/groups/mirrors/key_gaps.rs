@@ -9,9 +9,26 @@ use serde::{Deserialize, Serialize};
 use shardfeed_core::group::{Author, Membership, Role};
 use shardfeed_core::tree::DeviceCertificate;
 use shardfeed_core::{DeviceId, GroupId};
+use shardfeed_sync::TokenBucket;
 
 use super::key_packages::{MAX_NAMED_RECIPIENTS, build_record_name, compute_partition};
 use crate::{App, Result};
+
+/// A mirror checks the devices of this many members per second, which takes about a tenth of a core.
+const CHECKED_MEMBERS_PER_SECOND: u64 = 512;
+const CHECKED_MEMBER_BURST: u64 = 4_096;
+
+/// Limits the checks. A mirror that takes over many groups is asked for all of their members at once.
+pub(super) struct CheckBudget(TokenBucket);
+
+impl Default for CheckBudget {
+    fn default() -> Self {
+        Self(TokenBucket::new(
+            CHECKED_MEMBERS_PER_SECOND,
+            CHECKED_MEMBER_BURST,
+        ))
+    }
+}
 
 /// A set of partitions, with bit `n` for partition `n`.
 pub(super) type PartitionMask = u16;
@@ -21,8 +38,8 @@ pub(super) type PartitionMask = u16;
 pub(super) struct KeyGaps {
     /// That partition and the later ones, which were not checked.
     pub(super) partitions: PartitionMask,
-    /// The devices of the first partition that a member may not know. They are omitted if the answer
-    /// would be too long.
+    /// The devices of the first partition that a member may not know. Without any, that partition was
+    /// not checked either, and the member asks again later.
     pub(super) recipients: Vec<DeviceCertificate>,
 }
 
@@ -30,24 +47,33 @@ pub(super) struct KeyGaps {
 type Devices = BTreeMap<DeviceId, Option<DeviceCertificate>>;
 
 impl App {
-    /// Checks the packages of `partitions` against the devices that this mirror knows.
+    /// Checks the packages of `partitions` against the devices that this mirror knows. `recipient_budget` is
+    /// the number of certificates that still fit the answer.
     pub(super) fn find_key_gaps(
         &mut self,
         group_id: GroupId,
         mut partitions: PartitionMask,
+        recipient_budget: &mut usize,
     ) -> Result<KeyGaps> {
-        while partitions != 0 {
-            let recipients =
-                self.list_gap_recipients(group_id, partitions.trailing_zeros() as u8)?;
-            if !recipients.is_empty() {
-                return Ok(KeyGaps {
-                    partitions,
-                    recipients,
-                });
+        let mut recipients = Vec::new();
+        while partitions != 0
+            && recipients.is_empty()
+            && *recipient_budget > 0
+            && self.groups.mirrors.check_budget.0.has_tokens(self.now)
+        {
+            recipients = self.list_gap_recipients(group_id, partitions.trailing_zeros() as u8)?;
+            if recipients.is_empty() {
+                partitions &= partitions - 1;
             }
-            partitions &= partitions - 1;
         }
-        Ok(KeyGaps::default())
+        if recipients.len() > *recipient_budget {
+            (recipients, *recipient_budget) = (Vec::new(), 0);
+        }
+        *recipient_budget -= recipients.len();
+        Ok(KeyGaps {
+            partitions,
+            recipients,
+        })
     }
 
     /// Returns nothing if every device of `partition` has an envelope for every epoch.
@@ -65,6 +91,11 @@ impl App {
             if role == Role::Mirror || compute_partition(&user_id) != partition {
                 continue;
             }
+            self.groups
+                .mirrors
+                .check_budget
+                .0
+                .consume_tokens(self.now, 1);
             let devices = self.list_member_devices(group_id, membership)?;
             let complete = packages
                 .iter()

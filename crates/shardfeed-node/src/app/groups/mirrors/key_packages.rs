@@ -199,7 +199,7 @@ impl App {
         let keys = Vec::from_iter(epoch_ids.iter().filter_map(|epoch_id| keys.get(epoch_id)));
         let (plaintext, context) = (Zeroizing::new(encode_value(&keys)), build_context(group_id));
         let mut by_partition = BTreeMap::<_, Vec<_>>::new();
-        for (user_id, key) in self.list_package_recipients(group_id, certificates)? {
+        for (user_id, key) in self.list_package_recipients(group_id, partitions, certificates)? {
             by_partition
                 .entry(compute_partition(&user_id))
                 .or_default()
@@ -221,15 +221,17 @@ impl App {
         Ok(packages.collect())
     }
 
-    /// Lists the devices with a log in the group, those of this user and of its invitees, and those
+    /// Lists the devices of `partitions` with a log in the group, those of this user and of its invitees, and those
     /// of `offered` that the roster admits.
     fn list_package_recipients(
         &mut self,
         group_id: GroupId,
+        partitions: PartitionMask,
         offered: Vec<DeviceCertificate>,
     ) -> Result<BTreeSet<(UserId, EncryptionKey)>> {
         let mut recipients = BTreeSet::new();
-        for (user_id, key, role) in self.list_key_recipients(group_id)? {
+        let is_selected = |user_id: &UserId| partitions & 1 << compute_partition(user_id) != 0;
+        for (user_id, key, role) in self.list_key_recipients(group_id, is_selected)? {
             recipients.extend((role != Role::Mirror).then_some((user_id, key)));
         }
         let offered = offered.into_iter().take(MAX_NAMED_RECIPIENTS);

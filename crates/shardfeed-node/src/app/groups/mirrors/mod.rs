@@ -34,6 +34,7 @@ use crate::{App, Result};
 pub(super) struct Mirrors {
     hosting: hosting::Hosting,
     quotas: quota::Quotas,
+    check_budget: key_gaps::CheckBudget,
     contacts: requests::Contacts,
     circuits: protocol::Circuits,
 }

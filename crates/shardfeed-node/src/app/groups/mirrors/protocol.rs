@@ -31,6 +31,8 @@ pub(super) struct GroupRequest {
     pub(super) descriptor: GroupDescriptor,
     /// The admission of the mirror's membership.
     pub(super) admission: u32,
+    /// The size of the roster, by which the mirror paces its joins.
+    pub(super) member_count: u32,
     /// The files that the member asks about.
     pub(super) file_tags: Vec<FileTag>,
     /// The partitions whose key packages the mirror should check.
@@ -70,19 +72,6 @@ pub(super) struct Circuits(BTreeMap<CircuitId, Circuit>);
 
 fn derive_service_key(mirror_id: UserId) -> Secret {
     Secret::from_bytes(compute_hash("shardfeed v1 mirror service", &[&mirror_id.0]).0)
-}
-
-/// Keeps an answer within one message.
-fn limit_recipients(decisions: &mut [Decision]) {
-    let mut remaining_count = MAX_NAMED_RECIPIENTS;
-    for decision in decisions {
-        if let Decision::Holding(Inventory { key_gaps, .. }) = decision {
-            match remaining_count.checked_sub(key_gaps.recipients.len()) {
-                Some(count) => remaining_count = count,
-                None => key_gaps.recipients.clear(),
-            }
-        }
-    }
 }
 
 fn compute_challenge(handshake_hash: &Hash, is_mirror: bool) -> Hash {
@@ -168,11 +157,18 @@ impl App {
             {
                 let requester =
                     self.verify_peer(&proof, &compute_challenge(&handshake_hash, false))?;
-                let mut decisions: Vec<_> = groups
-                    .into_iter()
-                    .map(|group| self.decide_mirror_request(&requester, &group))
-                    .collect::<Result<_>>()?;
-                limit_recipients(&mut decisions);
+                let (mut decisions, mut recipient_budget) = (Vec::new(), MAX_NAMED_RECIPIENTS);
+                for group in groups {
+                    let mut decision = self.decide_mirror_request(&requester, &group)?;
+                    if let Decision::Holding(inventory) = &mut decision {
+                        inventory.key_gaps = self.find_key_gaps(
+                            group.descriptor.compute_group_id(),
+                            group.key_partitions,
+                            &mut recipient_budget,
+                        )?;
+                    }
+                    decisions.push(decision);
+                }
                 let answer = Message::Answer(self.start_ids.get_own_id(), decisions);
                 self.send_mirror_message(circuit, &answer);
                 return Ok(());

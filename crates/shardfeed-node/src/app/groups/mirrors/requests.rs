@@ -13,6 +13,7 @@ use shardfeed_core::{GroupId, Instant, UserId};
 
 use super::audit::{Audit, AuditOutcome, AuditRecord};
 use super::contact::Contact;
+use super::join_queue::is_large;
 use super::key_gaps::PartitionMask;
 use super::protocol::{Decision, GroupRequest, MAX_REQUESTED_GROUPS};
 use super::start_ids::StartId;
@@ -28,6 +29,8 @@ const REQUEST_TARGET_BYTES: usize = 48 << 10;
 /// Requests that no user waits for are sent at multiples of this interval. That batches them, and
 /// spreads those of different devices.
 const BATCH_INTERVAL_MS: u64 = 2_000;
+/// The same for a large group, whose many members would otherwise keep a mirror from joining it.
+const LARGE_BATCH_INTERVAL_MS: u64 = 8 * BATCH_INTERVAL_MS;
 /// Lets a catch-up, an upload or a relay's hints go first.
 const REQUEST_DELAY: Duration = Duration::from_secs(2);
 /// Lets a new link get its routes.
@@ -243,7 +246,7 @@ impl App {
             let mut record = self.load_audit_record(group_id, mirror_id)?;
             (record.unchecked_partitions, record.verified_start_id) = (PartitionMask::MAX, None);
             self.save_audit_record(group_id, mirror_id, &record)?;
-            self.schedule_mirror_request(group_id, mirror_id, REQUEST_DELAY);
+            self.schedule_batched_request(group_id, mirror_id, REQUEST_DELAY, BATCH_INTERVAL_MS);
         }
         Ok(())
     }
@@ -266,6 +269,7 @@ impl App {
             let request = GroupRequest {
                 descriptor: self.get_record(group_id)?.descriptor.to_mirror_form(),
                 admission: self.load_audit_record(group_id, mirror_id)?.admission,
+                member_count: self.count_group_members(group_id) as u32,
                 file_tags,
                 key_partitions: audit.key_partitions,
                 key_package: self
@@ -375,7 +379,10 @@ impl App {
             group_id,
             start_id,
             state,
-            outcome == Some(AuditOutcome::Complete),
+            matches!(
+                outcome,
+                Some(AuditOutcome::Complete | AuditOutcome::Inconclusive)
+            ),
         );
         match outcome {
             Some(AuditOutcome::Inconclusive) => {
@@ -394,7 +401,10 @@ impl App {
     }
 
     fn handle_start_id(&mut self, mirror_id: UserId, start_id: StartId) {
-        let (now, due_at) = (self.now, self.compute_batch_time(REQUEST_DELAY));
+        let (now, due_at) = (
+            self.now,
+            self.compute_batch_time(REQUEST_DELAY, BATCH_INTERVAL_MS),
+        );
         for group_id in self
             .get_contact_mut(mirror_id)
             .handle_start_id(now, start_id, due_at)
@@ -445,21 +455,33 @@ impl App {
     }
 
     fn schedule_mirror_request(&mut self, group_id: GroupId, mirror_id: UserId, delay: Duration) {
-        let due_at = self.compute_batch_time(delay);
+        let interval_ms = match is_large(self.count_group_members(group_id)) {
+            true => LARGE_BATCH_INTERVAL_MS,
+            false => BATCH_INTERVAL_MS,
+        };
+        self.schedule_batched_request(group_id, mirror_id, delay, interval_ms);
+    }
+
+    fn schedule_batched_request(
+        &mut self,
+        group_id: GroupId,
+        mirror_id: UserId,
+        delay: Duration,
+        interval_ms: u64,
+    ) {
+        let due_at = self.compute_batch_time(delay, interval_ms);
         self.get_contact_mut(mirror_id)
             .schedule_request(group_id, due_at);
         self.set_requests_timer();
     }
 
     /// Returns the time of the first batch after `delay`.
-    fn compute_batch_time(&self, delay: Duration) -> Instant {
+    fn compute_batch_time(&self, delay: Duration, interval_ms: u64) -> Instant {
         let [low, high, _] = self.start_ids.get_own_id();
         let phase_ms = u64::from(u16::from_le_bytes([low, high]));
         let due_ms = (self.now + delay - Instant::ZERO).as_millis() as u64;
         Instant::ZERO
-            + Duration::from_millis(
-                (due_ms + phase_ms).next_multiple_of(BATCH_INTERVAL_MS) - phase_ms,
-            )
+            + Duration::from_millis((due_ms + phase_ms).next_multiple_of(interval_ms) - phase_ms)
     }
 
     fn schedule_immediate_request(&mut self, group_id: GroupId, mirror_id: UserId) {

@@ -44,6 +44,7 @@ fn request_as_stranger(network: &mut Network, descriptor: GroupDescriptor) -> De
     let request = GroupRequest {
         descriptor,
         admission: 7,
+        member_count: 2,
         file_tags: Vec::new(),
         key_partitions: 0,
         key_package: None,

@@ -1,0 +1,184 @@
+//! What it costs to move many groups, or a group with many members, to another mirror.
+
+use std::time::Duration;
+
+use serde_json::json;
+use shardfeed_core::Topic;
+use shardfeed_node::App;
+use shardfeed_node::app::feed::{Audience, NewEntry};
+use shardfeed_node::app::groups::WaitingFor;
+use shardfeed_node::app::identity::IdentitySource;
+use shardfeed_node::testing::{NodeIndex, PathConditions};
+use shardfeed_store::LogKind;
+
+use super::fixture::{DELIVERY_TIMEOUT, FOUNDER, Fixture, LEFT_RELAY, RIGHT_RELAY};
+use super::mirrors::create_mirrored_group;
+
+const ACCESS_LINK: PathConditions = PathConditions {
+    delay: Duration::from_millis(50),
+    jitter: Duration::from_millis(1),
+    bytes_per_second: 125_000,
+};
+
+fn set_mirror(fixture: &mut Fixture, mirror: NodeIndex) {
+    let mirror_id = fixture.get_user_id(mirror);
+    fixture.call(FOUNDER, |app, group_id| {
+        app.set_mirrors(group_id, &[mirror_id])
+    });
+}
+
+/// Moves `group_count` groups of one admin over 1 Mbit/s, and returns the time until all are confirmed.
+fn move_groups(group_count: usize) -> Duration {
+    let mut fixture = Fixture::new(1);
+    let member = fixture.add_device(RIGHT_RELAY, IdentitySource::NewUser);
+    let group_ids = Vec::from_iter((0..group_count).map(|_| {
+        create_mirrored_group(&mut fixture, &[RIGHT_RELAY]);
+        let code = fixture.call_with_user(FOUNDER, App::invite_member, member);
+        fixture.call(member, |app, _| app.join_group_by_code(&code));
+        for _ in 0..3 {
+            fixture.send_message(FOUNDER, &"x".repeat(200));
+        }
+        fixture.group_id
+    }));
+    fixture.network.run_for(2 * DELIVERY_TIMEOUT);
+    fixture.network.stop_node(member);
+    fixture.network.stop_node(RIGHT_RELAY);
+    fixture
+        .network
+        .set_conditions(FOUNDER, LEFT_RELAY, ACCESS_LINK);
+    fixture.network.disconnect(FOUNDER, LEFT_RELAY);
+    fixture.network.connect(FOUNDER, LEFT_RELAY);
+    fixture.network.run_for(DELIVERY_TIMEOUT);
+    let start = fixture.network.get_elapsed_time();
+    let initial = fixture.network.get_engine(LEFT_RELAY).get_traffic();
+    let mirror_id = fixture.get_user_id(LEFT_RELAY);
+    for chunk in group_ids.chunks(32) {
+        fixture.call(FOUNDER, |app, _| {
+            (chunk.iter()).try_for_each(|group_id| app.set_mirrors(*group_id, &[mirror_id]))
+        });
+    }
+    let mut waiting_ids = group_ids;
+    while !waiting_ids.is_empty() {
+        fixture.network.run_for(Duration::from_secs(1));
+        fixture.call(FOUNDER, |app, _| {
+            waiting_ids.retain(|id| app.get_group(*id).unwrap().waiting_for.is_some());
+            Ok(())
+        });
+        assert!(fixture.network.get_elapsed_time() < start + 5 * DELIVERY_TIMEOUT);
+    }
+    let duration = fixture.network.get_elapsed_time() - start;
+    let traffic = fixture.network.get_engine(LEFT_RELAY).get_traffic();
+    println!(
+        "{duration:?}, {} bytes uploaded, {} circuits",
+        traffic.bytes_received - initial.bytes_received,
+        traffic.circuit_count - initial.circuit_count
+    );
+    duration
+}
+
+#[test]
+fn hundred_groups_move_over_a_slow_link_in_8_s() {
+    assert!(move_groups(100) <= Duration::from_secs(8));
+}
+
+#[test]
+fn mirror_gets_one_copy_of_the_keys_and_of_the_history() {
+    const TEXT_BYTES: usize = 2_000;
+    let mut fixture = Fixture::new(2);
+    let members = Vec::from_iter(
+        [LEFT_RELAY, RIGHT_RELAY]
+            .repeat(6)
+            .into_iter()
+            .map(|relay| {
+                let member = fixture.add_member(relay);
+                fixture.network.set_conditions(member, relay, ACCESS_LINK);
+                member
+            }),
+    );
+    for (index, member) in members.iter().enumerate() {
+        let text =
+            (0..TEXT_BYTES / 64).map(|part| blake3::hash(&[index as u8, part as u8]).to_string());
+        fixture.send_message(*member, &String::from_iter(text));
+    }
+    fixture.network.run_for(DELIVERY_TIMEOUT);
+    set_mirror(&mut fixture, LEFT_RELAY);
+    fixture.network.run_for(DELIVERY_TIMEOUT);
+    assert_eq!(fixture.count_ciphertexts(LEFT_RELAY), members.len() as u64);
+    let traffic = fixture.network.get_engine(LEFT_RELAY).get_traffic();
+    assert_eq!(traffic.subscriber.delta_bytes_received, 0);
+    // One join has about 5 kB, and each member's request 0.6 kB.
+    assert!(traffic.service_bytes_received < 15_000, "{traffic:?}");
+}
+
+#[test]
+fn device_without_an_envelope_gets_the_secret_from_online_members_without_an_operation() {
+    let mut fixture = Fixture::new(3);
+    create_mirrored_group(&mut fixture, &[LEFT_RELAY]);
+    let members = [LEFT_RELAY; 8].map(|relay| fixture.add_member(relay));
+    // No relay has its root, so no package names it.
+    let member = fixture.network.add_device();
+    let code = fixture.call_with_user(FOUNDER, App::invite_member, member);
+    fixture.network.run_for(DELIVERY_TIMEOUT);
+    fixture.network.stop_node(FOUNDER);
+    let count_operations = |fixture: &mut Fixture| -> u64 {
+        let logs =
+            fixture.call(members[0], |app, group_id| {
+                Ok((app.get_store())
+                    .list_logs_of_kind(&Topic::Group(group_id), LogKind::Membership)?)
+            });
+        logs.iter().map(|log| log.head.sequence).sum()
+    };
+    let operation_count = count_operations(&mut fixture);
+    fixture.network.connect(member, LEFT_RELAY);
+    fixture.call(member, |app, _| app.join_group_by_code(&code));
+    fixture.wait_for_texts(member, &["history"]);
+    fixture.network.run_for(DELIVERY_TIMEOUT);
+    assert_eq!(count_operations(&mut fixture), operation_count);
+}
+
+#[test]
+fn receipt_does_not_wait_for_the_public_backlog_of_an_empty_mirror() {
+    let mut fixture = Fixture::new(4);
+    let author = fixture.add_device(LEFT_RELAY, IdentitySource::NewUser);
+    create_mirrored_group(&mut fixture, &[LEFT_RELAY]);
+    fixture.call_with_user(FOUNDER, App::invite_member, author);
+    fixture.accept_invitation(author);
+    fixture
+        .network
+        .set_conditions(author, LEFT_RELAY, ACCESS_LINK);
+    fixture.network.run_for(DELIVERY_TIMEOUT);
+    fixture.network.disconnect(author, LEFT_RELAY);
+    fixture.call(author, |app, _| {
+        (0..2_000_u32).try_for_each(|index| {
+            let text = (0..32_u8).map(|part| {
+                blake3::hash(&[&index.to_le_bytes()[..], &[part]].concat()).to_string()
+            });
+            let content = json!({"text": String::from_iter(text)});
+            app.publish_entry(&NewEntry::new(Audience::Public("posts".into()), &content))
+                .map(drop)
+        })
+    });
+    fixture.network.connect(author, LEFT_RELAY);
+    fixture.network.run_for(Duration::from_secs(2));
+    fixture.send_message(author, "urgent");
+    fixture.network.run_for(Duration::from_secs(6));
+    assert_eq!(fixture.get_view(author).unwrap().waiting_for, None);
+}
+
+#[test]
+fn author_gets_a_receipt_from_a_member_that_was_unreachable_for_all_early_attempts() {
+    let mut fixture = Fixture::new(5);
+    let member = fixture.add_member(LEFT_RELAY);
+    fixture.network.run_for(DELIVERY_TIMEOUT);
+    fixture.send_message(FOUNDER, "hello");
+    fixture.wait_for_texts(member, &["hello"]);
+    fixture.network.disconnect(member, LEFT_RELAY);
+    fixture.network.run_for(3 * DELIVERY_TIMEOUT);
+    assert_eq!(
+        fixture.get_view(FOUNDER).unwrap().waiting_for,
+        Some(WaitingFor::Delivery)
+    );
+    fixture.network.connect(member, LEFT_RELAY);
+    fixture.network.run_for(2 * DELIVERY_TIMEOUT);
+    assert_eq!(fixture.get_view(FOUNDER).unwrap().waiting_for, None);
+}
