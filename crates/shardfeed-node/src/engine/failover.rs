@@ -53,8 +53,11 @@ impl Engine {
                     .map(|listed| (listed.address.clone(), listed.key)),
             );
         }
+        let is_retained = self.review_sibling_retention();
         let unneeded = self.peers.iter().filter(|(address, peer)| {
-            peer.source == PeerSource::Failover && !needed.contains_key(*address)
+            peer.source == PeerSource::Failover
+                && !needed.contains_key(*address)
+                && !(is_retained && self.is_answering(peer))
         });
         for address in Vec::from_iter(unneeded.map(|(address, _)| address.clone())) {
             self.stop_dialling(&address);
@@ -72,6 +75,33 @@ impl Engine {
         for address in replaced {
             self.close_replaced_link(&address);
         }
+    }
+
+    /// Keeps the sibling as the parent for a while. A relay with a new key is empty, all of its devices
+    /// refill it at once, and their admins are about to send every member a new epoch.
+    pub(super) fn retain_sibling(&mut self) {
+        let delay = (self.dial_config.failback_delay).mul_f64(self.app.rng.random_range(0.5..1.0));
+        self.sibling_retention_end = Some(self.app.now + delay);
+    }
+
+    /// Returns whether the sibling is still kept, and tells the router which parents to avoid.
+    fn review_sibling_retention(&mut self) -> bool {
+        let Some(end) = self.sibling_retention_end else {
+            return false;
+        };
+        let is_retained = self.app.now < end
+            && (self.peers.values())
+                .any(|peer| peer.source == PeerSource::Failover && self.is_answering(peer));
+        self.sibling_retention_end = is_retained.then_some(end);
+        let chosen = self
+            .peers
+            .values()
+            .filter(|peer| peer.source.is_chosen_by_user());
+        for link in Vec::from_iter(chosen.filter_map(|peer| self.find_answering_link(peer))) {
+            self.router
+                .set_parent_avoided(self.app.now, link, is_retained);
+        }
+        is_retained
     }
 
     /// Makes a relay that a sibling has just replaced wait, so that a slow one does not get a second link.

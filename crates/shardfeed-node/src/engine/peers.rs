@@ -44,7 +44,12 @@ impl Engine {
             is_key_required: key.is_some(),
             is_saved: stored.is_saved || source == PeerSource::Saved,
         };
-        self.stop_dialling(&address);
+        let previous = self.stop_dialling(&address);
+        if previous
+            .is_some_and(|peer| peer.is_failing && peer.record.pinned_key != record.pinned_key)
+        {
+            self.retain_sibling();
+        }
         let mut peer = Peer::new(self.app.now, record, source);
         if source.is_chosen_by_user() {
             if peer.record != stored {
@@ -143,6 +148,7 @@ impl Engine {
             .filter_map(|peer| self.get_dial_deadline(peer));
         deadlines
             .chain(self.are_peers_modified.then_some(self.app.now))
+            .chain(self.sibling_retention_end)
             .min()
     }
 
@@ -150,7 +156,8 @@ impl Engine {
     pub(super) fn run_dial_timers(&mut self) {
         let now = self.app.now;
         loop {
-            if std::mem::take(&mut self.are_peers_modified) {
+            let is_retention_over = self.sibling_retention_end.is_some_and(|end| end <= now);
+            if std::mem::take(&mut self.are_peers_modified) || is_retention_over {
                 self.update_failover();
                 self.update_relay_choice();
                 self.publish_relay_info();

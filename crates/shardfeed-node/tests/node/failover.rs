@@ -481,3 +481,31 @@ fn another_relay_is_suggested_and_not_synced_while_the_users_relay_is_unreachabl
     assert_eq!(wait_for_status(&mut valley), (true, None));
     assert_eq!(valley.count_posts(other_relay), 1);
 }
+
+#[test]
+fn a_device_keeps_the_sibling_for_a_while_after_it_accepts_a_new_key() {
+    let mut valley = Valley::new(1, 2);
+    let relay = valley.relays[0];
+    valley.network.stop_node(relay);
+    valley.network.run_for(seconds(10));
+    let store = valley.network.create_store();
+    valley.network.start_node(relay, store).unwrap();
+    let key = valley.network.get_engine(relay).get_peer_key();
+    let address = format!("{key}@{}", format_address(relay)).parse().unwrap();
+    valley
+        .network
+        .call_engine(valley.author, |engine| {
+            engine.add_peer(address, PeerSource::Saved)
+        })
+        .unwrap();
+    let link_counts = [5, 20].map(|duration_s| {
+        valley.network.run_for(seconds(duration_s));
+        valley
+            .list_peers()
+            .iter()
+            .filter(|peer| peer.connected)
+            .count()
+    });
+    assert_eq!(link_counts, [2, 1]);
+    assert!(valley.is_post_delivered(relay, seconds(1)));
+}

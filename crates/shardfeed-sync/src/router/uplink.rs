@@ -139,6 +139,11 @@ impl Router {
         self.uplinks.parents[0]
     }
 
+    /// Prefers other parents to the neighbour on `link`, until its link stalls or recovers.
+    pub fn set_parent_avoided(&mut self, now: Instant, link: LinkId, is_avoided: bool) {
+        self.topology.set_stalled(now, link, is_avoided);
+    }
+
     /// Returns the channel that `alias` names in a frame from the parent on `link`.
     pub(super) fn resolve_uplink_alias(&self, link: LinkId, alias: Alias) -> Option<ChannelId> {
         self.uplinks
