@@ -213,7 +213,9 @@ impl TopicLocks {
             };
             let total_bytes =
                 self.total_bytes - std::mem::replace(&mut lock.total_bytes, self.total_bytes);
-            let is_link_busy = !is_relay && total_bytes >= config.min_review_bytes / 2;
+            // A mirror that fills thousands of groups is the bottleneck of their pulls, like a device's link.
+            let is_link_busy = (!is_relay || matches!(topic, Topic::Group(_)))
+                && total_bytes >= config.min_review_bytes / 2;
             lock.idle_review_count = if new_bytes == 0 {
                 lock.idle_review_count.saturating_add(1)
             } else {
@@ -234,14 +236,24 @@ impl TopicLocks {
 
 #[cfg(test)]
 mod tests {
-    use shardfeed_core::UserId;
+    use shardfeed_core::{GroupId, UserId};
 
     use super::*;
     use crate::CircuitId;
 
     /// Returns the number of reviews after which a waiting session is woken, if that is at most 20.
     fn count_reviews(holder_bytes: u64, other_bytes: u64, is_relay: bool) -> Option<u32> {
-        let (config, topic) = (SessionConfig::default(), Topic::User(UserId([1; 32])));
+        let topic = Topic::User(UserId([1; 32]));
+        count_topic_reviews(topic, holder_bytes, other_bytes, is_relay)
+    }
+
+    fn count_topic_reviews(
+        topic: Topic,
+        holder_bytes: u64,
+        other_bytes: u64,
+        is_relay: bool,
+    ) -> Option<u32> {
+        let config = SessionConfig::default();
         let [holder, waiter, other] = [0, 1, 2].map(|id| SessionId::Circuit(CircuitId(id)));
         let mut locks = TopicLocks::default();
         locks.acquire_lock(topic, holder, Instant::ZERO + config.lock_review_interval);
@@ -302,5 +314,13 @@ mod tests {
         assert_eq!(count_reviews(10_000, 0, false), Some(4));
         assert_eq!(count_reviews(0, 500_000, false), Some(4));
         assert_eq!(count_reviews(0, 0, false), Some(1));
+    }
+
+    #[test]
+    fn a_slow_holder_keeps_the_lock_of_a_group_while_the_mirror_is_busy() {
+        let topic = Topic::Group(GroupId([1; 32]));
+        assert_eq!(count_topic_reviews(topic, 10_000, 500_000, true), None);
+        assert_eq!(count_topic_reviews(topic, 10_000, 0, true), Some(4));
+        assert_eq!(count_topic_reviews(topic, 0, 500_000, true), Some(4));
     }
 }
