@@ -23,6 +23,9 @@ with default limits and no misbehaving peers.
 | 1110873 | A second invitation moved one device to `invited`, and a rollback then lost the exclusion before it. | A device that is still a member accepts it for the others. | `lost_second_invitation` |
 | 1105706 | One device applied a keyring entry that a fork then moved to a branch, where no other device read it. | Branches of a keyring are imported. | `departure_on_a_keyring_branch` |
 | 2004373, 9000000972 | After a rollback or any revocation, a device repeated another's departure. Its older cut-offs voided that device's invitations. | It repeats only its own, or that of a device which is no longer live. | `departure_seen_by_a_restored_device`, `departure_before_an_unrelated_revocation` |
+| 2012370 | A restored device took the notice of its own departure for a pending one, and appended a second that voided its lost invitation. | That notice ends the departure. After a rollback, a device also waits 30 s for it before it repeats one. | `notice_of_an_own_departure` |
+| 2014894 | An admin that had missed its demotion refused its exclusion by a junior admin for ever. | An admin that was always senior signs the notice anew. If none remains, the device still refuses it. | `exclusion_after_an_unseen_demotion` |
+| 2011337 | A device claimed the primary role while the former primary suspended it. No confirmation followed, so rosters kept the suspension and refused its certificates. | A later delegation ends the suspension of its primary. | `suspended_device_becomes_the_primary` |
 | 1109208 | `keep_late_entries` wrote before it found that the device was not the primary. Each such rollback restarted the timeout of a recovery. | It checks first, and a reload keeps the timeout. | `refused_calls_during_a_recovery` |
 | 9000001107 | A restored primary refused three pairing requests while it lacked its root. The fourth came after more than 50 s. | The issuer's digest changes once it can link. That of a joining device includes its certificate. | `link_code_of_a_restored_primary` |
 | 2008737 | A restored primary got its last root entry back only as a head, and could never write the root again. | Entries inside certificates extend the chain. If an entry survives nowhere, the user still has to claim the primary role. | `root_entry_held_only_by_a_follower` |

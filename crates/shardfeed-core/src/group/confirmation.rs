@@ -46,18 +46,24 @@ impl Resumption {
         resumption.ok_or(OperationError::DeviceNotConfirmed)
     }
 
-    /// Returns `None` unless `certificate` shows a confirmed device. It checks no signature.
+    /// Returns `None` unless `certificate` shows a confirmed device or its own signer. It checks no
+    /// signature.
     pub(super) fn from_certificate(certificate: &DeviceCertificate) -> Option<Self> {
         let (certifier, record) = (Certifier::from(certificate), certificate.proof.record()?);
-        match record.status {
-            DeviceStatus::Confirmed(number) => Some(Self {
-                user_id: certificate.root_entry.user_id,
-                device_id: record.device_id,
-                delegation: certifier.delegation.min(number),
-                certifier,
-            }),
-            _ => None,
-        }
+        let delegation = match record.status {
+            // The user key itself vouches for the primary device.
+            _ if record.device_id == certifier.device_id && record.status.is_live() => {
+                certifier.delegation
+            }
+            DeviceStatus::Confirmed(number) => certifier.delegation.min(number),
+            _ => return None,
+        };
+        Some(Self {
+            user_id: certificate.root_entry.user_id,
+            device_id: record.device_id,
+            delegation,
+            certifier,
+        })
     }
 }
 

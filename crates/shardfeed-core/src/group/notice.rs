@@ -20,25 +20,37 @@ pub struct RemovalNotice {
     removal: Attestation,
 }
 
+/// Returns the attestation of the first valid operation with `claim`.
+fn find_claim(roster: &Roster, graph: &OperationGraph, claim: Claim) -> Option<Attestation> {
+    let mut attestations = roster
+        .iter_valid_operations(graph)
+        .filter_map(|operation| operation.attestation.as_deref());
+    attestations
+        .find(|attestation| attestation.claim == claim)
+        .cloned()
+}
+
 impl RemovalNotice {
     /// Builds the notice for `membership`, if a valid operation removed it.
     pub fn build(roster: &Roster, graph: &OperationGraph, membership: Membership) -> Option<Self> {
-        let find_claim = |claim: Claim| {
-            roster.iter_valid_operations(graph).find_map(|operation| {
-                let attestation = operation
-                    .attestation
-                    .as_deref()
-                    .filter(|attestation| attestation.claim == claim)?;
-                Some((attestation.clone(), operation.source.author.membership))
-            })
-        };
-        let (removal, mut signer) = find_claim(Claim::Removed(membership))?;
+        let removal = find_claim(roster, graph, Claim::Removed(membership))?;
+        Some(Self::from_removal(roster, graph, membership, removal))
+    }
+
+    /// Builds the notice around `removal`, which ends `membership`.
+    pub fn from_removal(
+        roster: &Roster,
+        graph: &OperationGraph,
+        membership: Membership,
+        removal: Attestation,
+    ) -> Self {
+        let mut signer = removal.get_signer();
         let mut appointments = Vec::new();
         while appointments.len() < MAX_APPOINTMENT_CHAIN
-            && let Some((appointment, appointer)) = find_claim(Claim::Appointed(signer))
+            && let Some(appointment) = find_claim(roster, graph, Claim::Appointed(signer))
         {
+            signer = appointment.get_signer();
             appointments.push(appointment);
-            signer = appointer;
         }
         let is_successor = signer != membership && !roster.is_first_admin(&signer);
         let mut departures = Vec::from_iter(
@@ -51,11 +63,16 @@ impl RemovalNotice {
         let departures = departures
             .iter()
             .filter_map(|departure| departure.attestation.as_deref().cloned());
-        Some(Self {
+        Self {
             appointments,
             departures: departures.take(MAX_APPOINTMENT_CHAIN).collect(),
             removal,
-        })
+        }
+    }
+
+    /// Returns the membership that signed the removal, without verifying it.
+    pub fn get_remover(&self) -> Membership {
+        self.removal.get_signer()
     }
 
     /// Returns the most senior member of `roster` that the notice does not show to have left.

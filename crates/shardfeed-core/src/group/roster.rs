@@ -248,6 +248,12 @@ _ => true,
         grant.is_some_and(|grant| grant.can_exclude(self.grants.get(target)))
     }
 
+    /// Whether `author` could exclude `target` before either was demoted. `target` may know of no demotion.
+    pub fn was_senior(&self, author: &Membership, target: &Membership) -> bool {
+        let grant = self.past_admins.get(author);
+        grant.is_some_and(|grant| grant.can_exclude(self.past_admins.get(target)))
+    }
+
     /// Whether the device of `author` was retired, and is barred for no other reason.
     pub(super) fn is_only_retired(&self, author: &Author) -> bool {
         self.is_device_barred(author)

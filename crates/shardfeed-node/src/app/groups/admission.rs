@@ -5,7 +5,7 @@ use std::sync::Arc;
 use shardfeed_core::group::{Attestation, Author, Claim, EpochKey, OperationBody, Role, Standing};
 use shardfeed_core::replica::{Origin, Replica};
 use shardfeed_core::tree::Authority;
-use shardfeed_core::{GroupId, Topic};
+use shardfeed_core::{DeviceId, GroupId, Topic};
 
 use super::ledger::{Ledger, get_membership_subscription};
 use super::{GroupState, NameUpdate};
@@ -97,19 +97,22 @@ impl App {
         )
     }
 
-    /// Whether the primary with `authority` replaced every primary that removed it on the roster. Its
-    /// own operations may void those removals.
+    /// Whether `primary_id`, which signed the certificate of `authority`, replaced every primary that
+    /// removed it on the roster. That ends a suspension. Its own operations may void any other removal,
+    /// so it then vouches only for itself.
     pub(super) fn outranks_revokers(
         &mut self,
         group_id: GroupId,
+        primary_id: DeviceId,
         authority: &Authority,
     ) -> Result<bool> {
         let ledger = self.load_ledger(group_id)?;
         let mut revocations = ledger.roster.iter_revocations(&authority.user_id);
         Ok(revocations.all(|revocation| {
-            revocation.device_id != authority.device_id
+            revocation.device_id != primary_id
                 || revocation.certifier.delegation < authority.delegation_number
-        }) && !self.is_device_removed(&authority.user_id, &authority.device_id)?)
+                    && (revocation.is_suspension || primary_id == authority.device_id)
+        }) && !self.is_device_removed(&authority.user_id, &primary_id)?)
     }
 
     /// Returns the role in which keys may be sealed to the writer of a log.

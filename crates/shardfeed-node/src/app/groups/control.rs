@@ -425,7 +425,7 @@ impl App {
             ..peer
         };
         if self.get_peer_standing(session.group_id, &certifier)? == Standing::Revoked
-            && !(certifier == peer && self.outranks_revokers(session.group_id, &authority)?)
+            && !self.outranks_revokers(session.group_id, certifier.device_id, &authority)?
         {
             return Err(Error::Forbidden(format!(
                 "the peer's certificate was signed by the revoked device {}",

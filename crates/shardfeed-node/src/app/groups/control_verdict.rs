@@ -3,8 +3,8 @@
 use std::collections::BTreeMap;
 
 use shardfeed_core::group::{
-    Author, Change, Claim, EpochKey, Operation, OperationBody, OperationGraph, RemovalNotice, Role,
-    Roster, Standing,
+    Author, Change, Claim, EpochKey, Membership, Operation, OperationBody, OperationGraph,
+    RemovalNotice, Role, Roster, Standing,
 };
 use shardfeed_core::log::PayloadHeader;
 use shardfeed_core::replica::{LogRequest, Replica};
@@ -40,7 +40,7 @@ fn list_inviters(
 impl App {
     /// Proves the removal of `peer`, or of one of the `inviters` with which its addition became void.
     fn build_refusal(
-        &self,
+        &mut self,
         group_id: GroupId,
         ledger: &Ledger,
         peer: &Author,
@@ -50,6 +50,10 @@ impl App {
             if let Some(notice) =
                 RemovalNotice::build(&ledger.roster, &ledger.graph, author.membership)
             {
+                let notice = match author == peer {
+                    true => self.strengthen_notice(group_id, ledger, peer.membership, notice)?,
+                    false => notice,
+                };
                 return Ok(Verdict::Removed(Box::new(notice)));
             }
         }
@@ -70,6 +74,37 @@ impl App {
             }
         }
         Ok(Verdict::Refused)
+    }
+
+    /// Signs the exclusion of `target` again if it rests on a demotion, and this user was senior to
+    /// `target` before that. A notice cannot prove a demotion, and `target` may not have heard of it.
+    fn strengthen_notice(
+        &mut self,
+        group_id: GroupId,
+        ledger: &Ledger,
+        target: Membership,
+        notice: RemovalNotice,
+    ) -> Result<RemovalNotice> {
+        let (roster, remover, record) = (
+            &ledger.roster,
+            notice.get_remover(),
+            self.get_record(group_id)?,
+        );
+        if remover == target
+            || !roster.was_admin(&target)
+            || roster.was_senior(&remover, &target)
+            || record.require_role(Role::Admin).is_err()
+            || !roster.was_senior(&record.membership, &target)
+        {
+            return Ok(notice);
+        }
+        let removal = self.sign_claim(group_id, Claim::Removed(target))?;
+        Ok(RemovalNotice::from_removal(
+            roster,
+            &ledger.graph,
+            target,
+            removal,
+        ))
     }
 
     /// Queues what `peer` may get, unless this side has already answered. `merged_ledger` includes

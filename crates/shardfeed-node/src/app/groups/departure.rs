@@ -94,15 +94,32 @@ impl App {
         {
             return Ok(());
         }
-        if writer_id != self.get_device_id() {
+        let is_own = writer_id == self.get_device_id();
+        if !is_own || self.is_rolled_back() {
             let (name, value) = ([group_id.0, writer_id.0], (writer_id, membership.admission));
             self.store
                 .put_value(SHARERS_NAMESPACE, name.as_flattened(), &value)?;
-        } else if self.is_rolled_back() {
+        }
+        if is_own && self.is_rolled_back() {
             self.mark_departure_pending(group_id)?;
             self.review_group(group_id)?;
         }
         Ok(())
+    }
+
+    /// Whether this device got its own departure back after a rollback, and waits until the first
+    /// removal check for its notice. A second departure would void the operations that the store lost.
+    pub(super) fn is_departure_deferred(&self, group_id: GroupId) -> Result<bool> {
+        let (record, name) = (
+            self.get_record(group_id)?,
+            [group_id.0, self.get_device_id().0],
+        );
+        Ok(record.state == GroupState::Left
+            && record.removal_check_count == 0
+            && self
+                .store
+                .get_value(SHARERS_NAMESPACE, name.as_flattened())?
+                == Some((self.get_device_id(), record.membership.admission)))
     }
 
     /// Whether this device left only on the word of other devices, all of which are live. It then does
@@ -173,7 +190,7 @@ impl App {
 
     /// Appends the departure, if one is pending and this device has the authority.
     pub(super) fn append_pending_departure(&mut self, group_id: GroupId) -> Result<()> {
-        if !self.is_departure_pending(group_id)? {
+        if !self.is_departure_pending(group_id)? || self.is_departure_deferred(group_id)? {
             return Ok(());
         }
         self.confirm_own_device(group_id)?;

@@ -141,7 +141,7 @@ let inviters = graph.list_inviters(record.membership, |_| true);
 !roster.may_hold_keys(&remover) || inviters.iter().any(|inviter| has_removal(graph, inviter))
 } else {
 roster.is_overruled(graph, &remover, &record.membership)
-|| graph.iter().any(|operation| operation.source.author == remover && matches!(operation.change, Change::Remove { membership, .. } if membership == record.membership))
+|| graph.iter().any(|operation| matches!(operation.change, Change::Remove { membership, .. } if membership == record.membership))
 }
             });
         let is_added_again = matches!(ledger.roster.get_user_standing(&record.membership.user_id), Standing::Active(membership, _) if membership != record.membership);
@@ -218,14 +218,15 @@ roster.is_overruled(graph, &remover, &record.membership)
                 && roster.can_exclude(&peer.membership, &membership)
         }));
         let Some(remover) = excluder.or(inviter).filter(|_| record.is_active()) else {
-            // Another device's departure is recorded, so this one no longer appends its own.
+            // A departure that this device lacks is recorded, so it no longer appends one.
             if let Some(leaver) = excluder.filter(|leaver| leaver.membership == membership)
                 && !self.list_inactive_device_ids().contains(&leaver.device_id)
                 && record.state == GroupState::Left
                 && record.remover.is_some()
                 && !roster.is_removed(&membership)
             {
-                return self.update_record(group_id, |record| record.remover = Some(leaver));
+                let remover = (leaver.device_id != self.get_device_id()).then_some(leaver);
+                return self.update_record(group_id, |record| record.remover = remover);
             }
             if matches!(refusal, Verdict::Removed(notice) if notice.is_departure(&group_id, membership))
                 && record.state == GroupState::Member
@@ -234,8 +235,10 @@ roster.is_overruled(graph, &remover, &record.membership)
             }
             return Ok(());
         };
+        // As its own remover, a restored device would append the departure again.
+        let is_own = remover == self.get_own_author(group_id)?;
         self.update_record(group_id, |record| {
-            (record.remover, record.removal_check_count) = (Some(remover), 0);
+            (record.remover, record.removal_check_count) = ((!is_own).then_some(remover), 0);
             record.state = if remover.membership == membership {
                 GroupState::Left
             } else {

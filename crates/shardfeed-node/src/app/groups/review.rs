@@ -212,7 +212,7 @@ impl App {
         actions
             .into_iter()
             .for_each(|action| self.push_action(action));
-        if !needs_verdict {
+        if !needs_verdict || self.is_departure_deferred(group_id)? {
             return self.schedule_removal_check(group_id);
         }
         if needs_epoch && self.is_device_linked() {

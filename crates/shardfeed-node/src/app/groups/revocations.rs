@@ -233,7 +233,8 @@ impl App {
             Vec::from_iter(writers.iter().map(|writer| writer.proof().device_id()));
         device_ids.extend(self.list_devices()?.iter().map(|device| device.device_id));
         for group_id in self.groups.registry.list_ids() {
-            let is_resumed = is_confirmed(self.get_device_id());
+            let is_resumed =
+                is_confirmed(self.get_device_id()) || self.is_suspension_outranked(group_id)?;
             let is_changed = self.update_record(group_id, |record| {
                 let previous = (record.state, record.uncopied_revocations.len());
                 record
@@ -261,6 +262,20 @@ impl App {
             self.prioritize_pending_join(group_id)?;
         }
         Ok(())
+    }
+
+    /// Whether this device is excluded from the group by a suspension that its primary role ends.
+    fn is_suspension_outranked(&mut self, group_id: GroupId) -> Result<bool> {
+        if self.get_record(group_id)?.state != GroupState::Excluded || !self.is_successor_primary()
+        {
+            return Ok(false);
+        }
+        let certificate = self
+            .store
+            .certify_device(&self.get_user_id(), self.get_device_id())?;
+        let ledger = self.load_ledger(group_id)?;
+        Ok(certificate
+            .is_some_and(|held| ledger.roster.is_resumed_by(&DeviceCertificate::from(&held))))
     }
 
     /// A root's head and its fork markers are marker rows. The entries behind a head, which may link
