@@ -123,7 +123,8 @@ impl RouterNode {
                     self.router.multicast(self.now, public, None, b"entry");
                 }
                 for channel in &self.channels {
-                    self.router.open_receipt_circuit(self.now, *channel);
+                    self.router
+                        .open_receipt_circuit(self.now, *channel, argument % 2 == 1);
                     self.router
                         .set_state(self.now, *channel, Hash([argument; 32]).into());
                 }
