@@ -10,7 +10,7 @@ use shardfeed_node::app::groups::GroupState;
 use shardfeed_node::testing::NodeIndex;
 
 use super::Feed;
-use super::membership::{GroupModel, Revocation};
+use super::membership::{ChangeKind, GroupModel, Revocation};
 use super::prefix::{ForkView, Rollback};
 use super::script::{GroupIndex, NodeId, UserIndex};
 
@@ -195,11 +195,24 @@ impl Model {
         author: UserIndex,
     ) -> Option<VoidMessage> {
         let (model, mut void) = (&self.groups[&group], VoidMessage::default());
+        let is_added_earlier = |user| {
+            let mut earlier = model.changes.iter().take_while(|change| {
+                (change.kind, change.target) != (ChangeKind::Exclusion, author)
+            });
+            earlier.any(|change| (change.kind, change.target) == (ChangeKind::Invitation, user))
+        };
         for (&node, state) in self.nodes.iter().filter(|(_, state)| state.user != author) {
             let is_invited =
                 state.user == model.founder || model.invite_codes.contains_key(&state.user);
             match state.view.groups.get(&group) {
                 Some(view) if !view.former_members.contains(&author) => return None,
+                // Its invitation could not name the removal, and a mirror shows nothing that it accepts.
+                None if state.is_relay
+                    && !model.has_removal(state.user)
+                    && is_added_earlier(state.user) =>
+                {
+                    return None;
+                }
                 None if is_invited => {}
                 _ => drop(void.informed_nodes.insert(node)),
             }
