@@ -10,7 +10,7 @@ Most causes have one of three forms:
 3. A circuit failed for a reason that its channel's digest does not reflect, so nothing caused a retry in time.
 
 Seeds above 9,000,000,000 come from an uncommitted generator that draws 30% to 70% roster changes and 5% to 30% device changes,
-with default limits and no misbehaving peers.
+with default limits and no misbehaving peers. From 9,100,000,000 on, it also prefers admins, demotions and stopped nodes.
 
 ## Faults of the product
 
@@ -24,7 +24,9 @@ with default limits and no misbehaving peers.
 | 1105706 | One device applied a keyring entry that a fork then moved to a branch, where no other device read it. | Branches of a keyring are imported. | `departure_on_a_keyring_branch` |
 | 2004373, 9000000972 | After a rollback or any revocation, a device repeated another's departure. Its older cut-offs voided that device's invitations. | It repeats only its own, or that of a device which is no longer live. | `departure_seen_by_a_restored_device`, `departure_before_an_unrelated_revocation` |
 | 2012370 | A restored device took the notice of its own departure for a pending one, and appended a second that voided its lost invitation. | That notice ends the departure. After a rollback, a device also waits 30 s for it before it repeats one. | `notice_of_an_own_departure` |
-| 2014894 | An admin that had missed its demotion refused its exclusion by a junior admin for ever. | An admin that was always senior signs the notice anew. If none remains, the device still refuses it. | `exclusion_after_an_unseen_demotion` |
+| 2014894, 9100000150 | An admin that had missed its demotion refused its exclusion by a junior admin for ever. | A demotion is an attestation, which the notice carries. | `exclusion_after_an_unseen_demotion`, `exclusion_after_the_demoter_left` |
+| By reading | The same for a member whose appointment had proved void | An admin that was always senior signs the notice anew. | `exclusion_after_a_void_appointment` |
+| 9100000288 | A successor excluded a member and left. The notice listed that departure, so its recipient skipped the successor. | The notice omits it. | `exclusion_by_a_successor_that_left` |
 | 2011337 | A device claimed the primary role while the former primary suspended it. No confirmation followed, so rosters kept the suspension and refused its certificates. | A later delegation ends the suspension of its primary. | `suspended_device_becomes_the_primary` |
 | 1109208 | `keep_late_entries` wrote before it found that the device was not the primary. Each such rollback restarted the timeout of a recovery. | It checks first, and a reload keeps the timeout. | `refused_calls_during_a_recovery` |
 | 9000001107 | A restored primary refused three pairing requests while it lacked its root. The fourth came after more than 50 s. | The issuer's digest changes once it can link. That of a joining device includes its certificate. | `link_code_of_a_restored_primary` |
@@ -49,6 +51,16 @@ again without consent.
 | 9000001454 | The model polled the stores. The holders of a message confirmed it, left and deleted it between two polls. | It reads every commit. The exemption for a peer with a budget had the same cause, and is gone. |
 | 9000002182, 9000002351 | A node listed a user again when a revocation voided a departure. The model took that for a return after an exclusion, which the node did not hold yet. | After a void departure, the check looks for the exclusion in the node's store. |
 | 9000003464 | A backup from during a recovery holds the phrase. Restored, it replaced the primary that had just revoked it. | That counts as a claim of the primary role. |
+| 2026974 | A mirror that was added before an exclusion joined through the excluded member, and witnessed its messages. The model took it for informed. | Until that mirror lists the group, not all members know of the exclusion. |
+
+## Open
+
+A removed device gets a notice and not the membership logs, so it judges the notice by its own roster. It stays a member in its own view,
+without receiving anything, where that roster contradicts the notice and no admin that it knows can vouch for it. In seed 9100000831 it
+held a lifting of its suspension, which a departure from an older view then voided.
+
+Two general fixes were rejected. Sending the operations before the exclusion breaks P3. Returning to `joining` on any signed notice lets
+every member stop another from writing while that one is offline.
 
 ## Marks that outlived their holder
 

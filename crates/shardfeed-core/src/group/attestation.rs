@@ -17,6 +17,8 @@ pub enum Claim {
     Appointed(Membership),
     /// The signer excluded the member, or is the member and left.
     Removed(Membership),
+    /// The signer made the admin an ordinary member.
+    Demoted(Membership),
 }
 
 impl Claim {

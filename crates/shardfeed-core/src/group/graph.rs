@@ -186,7 +186,7 @@ pub struct VerifiedOperation {
     pub predecessors: Vec<Hash>,
     /// What it does.
     pub change: Change,
-    /// The signed claim behind an admission, an appointment or a removal.
+    /// The signed claim behind an admission, an appointment, a demotion or a removal.
     pub attestation: Option<Box<Attestation>>,
 }
 
@@ -214,6 +214,9 @@ impl VerifiedOperation {
                     },
                     _ if signer != source.author => return Err(OperationError::WrongAuthor),
                     Claim::Appointed(membership) => Change::Appoint(membership),
+                    Claim::Demoted(membership) => {
+                        Change::Administer(AdminAction::Demote(membership))
+                    }
                     Claim::Removed(membership) => Change::Remove {
                         membership,
                         cut_offs,

@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use super::{Attestation, Author, Claim, Membership, OperationGraph, Role, Roster};
 use crate::GroupId;
 
-/// The most appointments, and the most departures, that a notice carries.
+/// The most appointments, departures and demotions that a notice carries, each.
 const MAX_APPOINTMENT_CHAIN: usize = 8;
 
 /// A signed removal, with the appointments that made its signer an admin.
@@ -17,6 +17,8 @@ pub struct RemovalNotice {
     appointments: Vec<Attestation>,
     /// The departures through which the last of those appointers may have succeeded as an admin.
     departures: Vec<Attestation>,
+    /// The demotions of the removed member, and those through which that appointer may have succeeded.
+    demotions: Vec<Attestation>,
     removal: Attestation,
 }
 
@@ -28,6 +30,12 @@ fn find_claim(roster: &Roster, graph: &OperationGraph, claim: Claim) -> Option<A
     attestations
         .find(|attestation| attestation.claim == claim)
         .cloned()
+}
+
+fn contains_attestation(graph: &OperationGraph, attestation: &Attestation) -> bool {
+    graph
+        .iter()
+        .any(|operation| operation.attestation.as_deref() == Some(attestation))
 }
 
 impl RemovalNotice {
@@ -56,15 +64,26 @@ impl RemovalNotice {
         let mut departures = Vec::from_iter(
             roster
                 .iter_valid_operations(graph)
-                .filter(|operation| is_successor && operation.is_departure()),
+                .filter(|operation| is_successor && operation.is_departure())
+                // The successor may have left since.
+                .filter(|departure| departure.source.author.membership != signer),
         );
         departures
             .sort_by_key(|departure| roster.get_precedence(&departure.source.author.membership));
         let departures = departures
             .iter()
             .filter_map(|departure| departure.attestation.as_deref().cloned());
+        let attestations = roster
+            .iter_valid_operations(graph)
+            .rev()
+            .filter_map(|operation| operation.attestation.as_deref());
+        let demotions = attestations.filter(|attestation| match attestation.claim {
+            Claim::Demoted(admin) => admin == membership || is_successor,
+            _ => false,
+        });
         Self {
             appointments,
+            demotions: demotions.take(MAX_APPOINTMENT_CHAIN).cloned().collect(),
             departures: departures.take(MAX_APPOINTMENT_CHAIN).collect(),
             removal,
         }
@@ -75,8 +94,36 @@ impl RemovalNotice {
         self.removal.get_signer()
     }
 
+    /// Collects the admins of `roster` whose demotion the notice proves. A demotion in `graph` is
+    /// skipped, because `roster` reflects it and any later appointment.
+    fn collect_demoted(
+        &self,
+        group_id: &GroupId,
+        roster: &Roster,
+        graph: &OperationGraph,
+    ) -> BTreeSet<Membership> {
+        let demoted = self.demotions.iter().filter_map(|demotion| {
+            let Claim::Demoted(admin) = demotion.claim else {
+                return None;
+            };
+            let signer = demotion.verify_signer(group_id).ok()?;
+            let has_authority =
+                signer.membership == admin || roster.could_exclude(&signer.membership, &admin);
+            (has_authority
+                && !roster.is_overruled(graph, &signer, &admin)
+                && !contains_attestation(graph, demotion))
+            .then_some(admin)
+        });
+        demoted.collect()
+    }
+
     /// Returns the most senior member of `roster` that the notice does not show to have left.
-    fn find_successor(&self, group_id: &GroupId, roster: &Roster) -> Option<Membership> {
+    fn find_successor(
+        &self,
+        group_id: &GroupId,
+        roster: &Roster,
+        demoted: &BTreeSet<Membership>,
+    ) -> Option<Membership> {
         let departed: BTreeSet<_> = self
             .departures
             .iter()
@@ -90,7 +137,12 @@ impl RemovalNotice {
             .filter(|(membership, role)| *role >= Role::Member && !departed.contains(membership));
         members
             .map(|(membership, _)| membership)
-            .min_by_key(|membership| roster.get_precedence(membership))
+            .min_by_key(|membership| {
+                (
+                    demoted.contains(membership),
+                    roster.get_precedence(membership),
+                )
+            })
     }
 
     /// Whether a device of `membership`, with or without authority, signed its removal.
@@ -109,9 +161,7 @@ impl RemovalNotice {
 
     /// Whether `graph` holds the operation that this notice was built from.
     pub fn is_recorded(&self, graph: &OperationGraph) -> bool {
-        graph
-            .iter()
-            .any(|operation| operation.attestation.as_deref() == Some(&self.removal))
+        contains_attestation(graph, &self.removal)
     }
 
     /// Returns who removed `membership`, if the notice is convincing given the recipient's own,
@@ -124,11 +174,14 @@ impl RemovalNotice {
         membership: Membership,
     ) -> Option<Author> {
         if self.removal.claim != Claim::Removed(membership)
-            || self.appointments.len().max(self.departures.len()) > MAX_APPOINTMENT_CHAIN
+            || [&self.appointments, &self.departures, &self.demotions]
+                .iter()
+                .any(|list| list.len() > MAX_APPOINTMENT_CHAIN)
         {
             return None;
         }
-        let mut appointed = BTreeSet::from_iter(self.find_successor(group_id, roster));
+        let demoted = self.collect_demoted(group_id, roster, graph);
+        let mut appointed = BTreeSet::from_iter(self.find_successor(group_id, roster, &demoted));
         let is_admin = |signer: &Author, appointed: &BTreeSet<Membership>| {
             roster.was_admin(&signer.membership) || appointed.contains(&signer.membership)
         };
@@ -151,7 +204,9 @@ impl RemovalNotice {
             }
         }
         let signer = verify_signer(&self.removal)?;
-        let has_authority = if roster.get_role(&membership) == Some(Role::Admin) {
+        let has_authority = if roster.get_role(&membership) == Some(Role::Admin)
+            && !demoted.contains(&membership)
+        {
             roster.could_exclude(&signer.membership, &membership)
         } else {
             is_admin(&signer, &appointed)

@@ -76,8 +76,8 @@ impl App {
         Ok(Verdict::Refused)
     }
 
-    /// Signs the exclusion of `target` again if it rests on a demotion, and this user was senior to
-    /// `target` before that. A notice cannot prove a demotion, and `target` may not have heard of it.
+    /// Signs the exclusion of `target` again if `target` may take itself for senior to its remover, and
+    /// this user is senior to both. A notice proves no void appointment, and no demotion by release 0.2.0.
     fn strengthen_notice(
         &mut self,
         group_id: GroupId,
@@ -90,11 +90,18 @@ impl App {
             notice.get_remover(),
             self.get_record(group_id)?,
         );
+        let may_be_senior = if roster.was_admin(&target) {
+            !roster.was_senior(&remover, &target)
+        } else {
+            let mut changes = ledger.graph.iter().map(|operation| &operation.change);
+            changes.any(|change| matches!(change, Change::Appoint(admin) if *admin == target))
+        };
+        let is_senior = |other| roster.was_senior(&record.membership, other);
         if remover == target
-            || !roster.was_admin(&target)
-            || roster.was_senior(&remover, &target)
+            || !may_be_senior
             || record.require_role(Role::Admin).is_err()
-            || !roster.was_senior(&record.membership, &target)
+            || !is_senior(&target)
+            || !is_senior(&remover)
         {
             return Ok(notice);
         }

@@ -2,7 +2,8 @@
 
 use serde::{Deserialize, Serialize};
 use shardfeed_core::group::{
-    AdminAction, Change, GroupKind, MAX_GROUP_NAME_BYTES, Role, Roster, Standing, VerifiedOperation,
+    AdminAction, Change, Claim, GroupKind, MAX_GROUP_NAME_BYTES, Role, Roster, Standing,
+    VerifiedOperation,
 };
 use shardfeed_core::{GroupId, UserId};
 
@@ -83,7 +84,8 @@ impl App {
                 "user_id {user_id} is the only admin of group {group_id}; appoint another one first"
             )));
         }
-        self.administer_group(group_id, AdminAction::Demote(target))
+        self.append_claim(group_id, Claim::Demoted(target), Vec::new())?;
+        self.review_group(group_id)
     }
 
     /// Sets whether the member `user_id`, such as a bot, may write although only admins may.
