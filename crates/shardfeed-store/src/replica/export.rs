@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 use std::ops::{ControlFlow, RangeInclusive};
 
 use shardfeed_core::batch::{BatchLength, BatchWriter, DeltaAnnouncement, MAX_BATCH_BYTES};
+use shardfeed_core::log::Run;
 use shardfeed_core::log::SIGNATURE_INTERVAL_BYTES;
 use shardfeed_core::replica::{ExcerptMode, Export, LogRequest};
 use shardfeed_core::tree::{
@@ -186,6 +187,13 @@ impl Exporter<'_> {
             Marker::DisplacedHead(entry) => self.writer.write_displaced_head(&entry),
             Marker::InboxCeiling(ceiling) => self.writer.write_inbox_ceiling(&ceiling),
             Marker::Fork(proof) => self.export_fork_proof(&proof)?,
+            Marker::Orphan(proof) => {
+                let proof = Run::from_bytes(&proof)?;
+                if let Some(log) = self.find_log(&proof.log_id)? {
+                    self.export_announcement(&log)?;
+                    self.writer.write_tombstone(&proof);
+                }
+            }
             Marker::Branch(log_id) => {
                 if let Some(log) = self.find_log(&log_id)? {
                     return self.export_run(

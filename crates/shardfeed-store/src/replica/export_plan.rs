@@ -128,7 +128,7 @@ impl Store {
                 Marker::RootHead(_) | Marker::InboxCeiling(_) => Stage::RootHead,
                 Marker::DeviceStatus(_) | Marker::SupersededRemoval(_) => Stage::DeviceStatus,
                 Marker::Fork(_) | Marker::DisplacedHead(_) => Stage::Fork,
-                Marker::Branch(_) => Stage::Branch,
+                Marker::Branch(_) | Marker::Orphan(_) => Stage::Branch,
                 Marker::ChainDelegation => Stage::WholeRoot,
             },
         })

@@ -70,6 +70,7 @@ pub(super) fn import_batches(
             outcome: ImportOutcome::default(),
             admissions: BTreeMap::new(),
             last_device: None,
+            deletion_proofs: Vec::new(),
         })
         .collect();
     for (batch, dependencies) in states.iter_mut().zip(&dependencies) {
@@ -79,6 +80,13 @@ pub(super) fn import_batches(
         Importer { store, batch }.import_dependencies(dependencies, &mut queues)?;
     }
     import_runs(store, &mut states, runs)?;
+    for batch in &states {
+        for proof in &batch.deletion_proofs {
+            if let Some(log) = store.get_log(&batch.topic, &proof.log_id)? {
+                store.mark_orphan(&log, proof, origin)?;
+            }
+        }
+    }
     Ok(states.iter().map(|batch| batch.outcome).collect())
 }
 
@@ -92,6 +100,8 @@ pub(super) struct BatchState<'a> {
     admissions: BTreeMap<(UserId, bool), bool>,
     /// The device of the last shard. Its status is final, because certificates precede shards.
     last_device: Option<(DeviceId, Option<DeviceStatus>)>,
+    /// The accepted proofs. Their entries may follow in the batch.
+    deletion_proofs: Vec<Run>,
 }
 
 /// Stores the records of one batch.
@@ -475,7 +485,11 @@ impl Importer<'_, '_> {
             .clone()
             .verify(self.store.read_leaf_key(&log)?)
             .map_err(ImportError::from)?;
-        Ok(self.store.insert_deletion_proof(&log, &proof)?)
+        let insertion = self.store.insert_deletion_proof(&log, &proof)?;
+        if insertion != Insertion::Refused {
+            self.batch.deletion_proofs.push(Run::clone(&proof));
+        }
+        Ok(insertion)
     }
 
     fn import_inbox_ceiling(&mut self, ceiling: &InboxCeiling) -> Result<Insertion, ReplicaError> {

@@ -30,6 +30,8 @@ pub(super) enum Marker {
     DisplacedHead(Box<RootEntry>),
     /// The highest ceiling of an inbox.
     InboxCeiling(Box<InboxCeiling>),
+    /// An encoded deletion proof whose tombstone entry is not stored.
+    Orphan(Vec<u8>),
 }
 
 /// The topic, scope and author of a marker row.

@@ -21,6 +21,7 @@ mod inbox;
 mod leaves;
 mod markers;
 pub(crate) mod new_topics;
+mod orphans;
 mod parse;
 mod refusals;
 mod removal;

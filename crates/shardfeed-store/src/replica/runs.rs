@@ -118,6 +118,9 @@ impl Store {
         } else {
             Insertion::Unlinked
         };
+        if insertion == Insertion::Stored {
+            self.review_orphans(log)?;
+        }
         if insertion == Insertion::Stored
             && log.kind == LogKind::Public
             && log.visible_limit.is_some()

@@ -20,7 +20,7 @@ use crate::{EntryRow, LogKind, LogRow, RecordOwner, Store, StoreError};
 /// A topic's record of a tombstone's proof.
 const PROOF_PREFIX: u8 = b't';
 /// A topic's record of a tombstone whose target has not arrived.
-const PENDING_PREFIX: u8 = b'p';
+pub(super) const PENDING_PREFIX: u8 = b'p';
 /// A log's record of a tombstone beyond its visible limit.
 const SUSPENDED_PREFIX: &[u8] = b"suspended";
 

@@ -44,6 +44,35 @@ fn deleted_payload_leaves_holders_and_never_reaches_a_new_follower() {
 }
 
 #[test]
+fn deletion_spreads_although_a_transfer_ended_between_its_proof_and_its_entry() {
+    let mut author = Author::create_user(1);
+    let log_id = author.write_public("posts", &["a", "secret"]);
+    let subscription = author.select_purpose("posts");
+    let (mut holder, mut follower) = (create_store(), create_store());
+    pull_compact(&mut holder, &mut author.store, &subscription);
+    author.write_tombstone(&LeafSpec::for_purpose("posts"), log_id, 2);
+    let batches = export_batches(&mut follower, &mut author.store, &subscription, false, 1);
+    import_batches(&mut follower, &subscription, &batches[..batches.len() - 1]);
+    assert_eq!(
+        get_log(&follower, subscription.topic, log_id).head.sequence,
+        2
+    );
+
+    sync_stores(&mut holder, &mut follower, &subscription);
+    assert_eq!(
+        read_visible_texts(&holder, subscription.topic, log_id),
+        ["a"]
+    );
+    // The entry replaces the marker.
+    pull_compact(&mut holder, &mut author.store, &subscription);
+    assert_eq!(
+        holder.get_fingerprint(&subscription).unwrap(),
+        author.store.get_fingerprint(&subscription).unwrap()
+    );
+    sync_stores(&mut holder, &mut follower, &subscription);
+}
+
+#[test]
 fn tombstone_that_arrives_first_erases_its_target_on_arrival() {
     let mut primary = Author::create_user(1);
     let mut deleter = primary.link_device(2);
