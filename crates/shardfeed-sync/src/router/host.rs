@@ -16,7 +16,7 @@ use super::progress::ProgressMeter;
 use super::uplink::Uplink;
 use super::wire::{Alias, Frame};
 use super::{ChannelId, DeltaQuery, RepairConfig, Router, RouterEvent};
-use crate::{LinkId, Priority};
+use crate::{LinkId, LinkKind, Priority};
 
 /// A pinned relay acts for many devices, so it may be the target of this many times more repairs.
 const BACKHAUL_REPAIR_FACTOR: usize = 16;
@@ -192,9 +192,10 @@ impl Host for ChannelHost<'_> {
         LinkActivity {
             round_trip_time: neighbour.round_trip_time,
             active_at,
-            is_sending: neighbour
-                .upload_meter
-                .has_progressed(self.now, self.config.stall_timeout),
+            is_sending: neighbour.kind != LinkKind::Backhaul
+                && neighbour
+                    .upload_meter
+                    .has_progressed(self.now, self.config.stall_timeout),
             has_sent_burst: neighbour.upload_meter.has_burst(),
             uploaded_at: read_meter(&neighbour.upload_meter),
             repaired_at: read_meter(&circuits.repair_meter),

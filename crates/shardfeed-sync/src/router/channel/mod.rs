@@ -51,7 +51,7 @@ pub(super) struct LinkActivity {
     /// When it last made progress at a useful rate: as a source, and as the target of repairs.
     pub(super) uploaded_at: Instant,
     pub(super) repaired_at: Instant,
-    /// Whether it is sending at a useful rate, whatever the congestion.
+    /// Whether it is sending at a useful rate, unless it is backhaul, which nearly always does.
     pub(super) is_sending: bool,
     /// Whether it has ever sent faster than a link that is too slow to be a source.
     pub(super) has_sent_burst: bool,

@@ -306,9 +306,8 @@ impl Channel {
             mut listed_at,
             ..
         } = **repair;
-        // Further circuits would only take a share of a phone's busy link. They follow once it is idle.
-        let is_parent_busy = !host.is_relay()
-            && matches!(host.get_declaration(), Declaration::Declared(link) if host.get_activity(PortId::Link(link)).is_sending);
+        // Further circuits would only take a share of a busy link. They follow once it is idle.
+        let is_parent_busy = matches!(host.get_declaration(), Declaration::Declared(link) if host.get_activity(PortId::Link(link)).is_sending);
         if repair.was_parent_busy && !is_parent_busy {
             next_partner.get_or_insert_default();
         }
