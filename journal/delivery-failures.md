@@ -1,0 +1,93 @@
+# Delivery failures in the simulation
+
+Eleven of the seeds 1100000 to 1119999 failed the delivery check (P4), and a twelfth had the same cause under another check.
+Later sweeps added three. All times are simulated. Each figure is one deterministic run; a change of timing reshuffles a seed,
+so a single seed shows a cause but not a gain.
+
+| Cause | Seeds | Test |
+|---|---|---|
+| [A declined circuit counted as a try](#claims-and-exhausted-repairs) | 1102109, 1103374, 1105066, 1113924, 1115593, 1115783 | `lost_claim_request_after_a_recovery.ron`, `deferring_partner_of_an_exhausted_repair.ron`, `fork_proof_behind_a_lost_claim.ron`, `router::tests::repairs` |
+| [Duplicate pulls on a slow link](#duplicate-pulls-on-a-slow-link) | 1107689, 1108706, 2010073 | `session::locks::tests`, `many_subscribers_behind_a_slow_bridge.ron` |
+| [Timeouts added up behind stalling members](#members-that-stall) | 1106391, 1107246, 1116492 | `a_member_is_repaired_behind_40_that_stall_whatever_the_limits_on_circuits` |
+| [A deletion proof outlived its entry](#orphan-proofs) | 2005436 | `deletion_proof_outlives_its_entry.ron` |
+| [Errors of the model](#errors-of-the-model) | 1111981, 2007077 | `follow_on_a_device_that_is_never_linked.ron` |
+
+Failures are too rare to steer by, so an uncommitted patch printed every run that took 20 s or more. To follow one, run its seed with
+`RUST_LOG=trace,shardfeed_wire=off`; the line `adding a channel` relates the channel ids of different nodes.
+
+## Claims and exhausted repairs
+
+Three faults combined:
+
+1. The wait for a LAN claim follows the expected size, which follows the difference in weight. A recovered user's weight includes
+   a delegation number of about 30 million, so every wait for that user had the maximum of 30 s.
+2. The waiting phone declines its circuits and reports `Deferred`. The forwarder took each for a try, ran out of partners, and paused for 40 s.
+   It did not react when the deferral ended.
+3. A reply that arrived after the timeout cancelled the exemption of the next circuit, which then waited again.
+
+A difference above 2^20 now estimates nothing, and the end of a deferral makes a port new. A forwarder cannot see every reason for a
+declined circuit, so an exhausted repair also retries after 4, 8, 16 and 32 s. The six seeds then converged in 1 to 21 s.
+
+In 1102109 the claim's request was never answered. By reading, `Held` can form a cycle of holder directions after a phone restarts.
+That was left, because it now costs one timeout of about 3 s.
+
+## Duplicate pulls on a slow link
+
+A transfer of 10 s over a 32 kB/s link took over 60 s. A lock review saw no progress, further pulls started over the same link, and the next review saw less.
+Meanwhile each forwarder below that link took the slow round for a stall and opened up to 64 circuits through its parent, which all
+led to the same subscriber. One run opened 950 circuit ends in a minute.
+
+| Change | 1107689 | 1108706 |
+|---|--:|--:|
+| None | >60 s | >60 s |
+| Fragments count as progress in the lenient reviews | >60 s | 42 s |
+| A new holder gets a whole interval, all holders count, and a pull that repeats another is cancelled | 42 s | about 60 s |
+| The review keeps the fastest pull and resets the other circuits | 42 s | >60 s |
+| One circuit a round through a parent whose link is busy (all kept) | 26 s | 29 s |
+| That, and only twice as many pulls at each review while the holders are alive (dropped) | 26 s | 42 s |
+
+Four times as many pulls per review changed none of 14 slow seeds, and a threshold of 4 KiB for fragments none of 13; both were dropped. Limiting the
+circuits through backhaul too failed `two_honest_members_meet_whatever_the_others_do`, where the repairs themselves keep that link busy.
+
+## Members that stall
+
+Any byte on a link extended a delta to 20 s and a round to 16 s, and a crawling peer always sends some. Worse, each move of the head left every port without a
+version, so it waited up to 16 s for a delta and began again at round 0. Faulty members move the head often.
+
+`simulate --faults crowd --seed 0`, without the final probe. Cells count the runs that had not converged at that time.
+
+| Change | Seeds | 20 s | 25 s | 32 s | 41 s |
+|---|--:|--:|--:|--:|--:|
+| None of these | 200 | 37 | 25 | 17 | 5 |
+| Progress needs 16 KiB per 4 s; a stalled round 0 skips round 1; truncated rounds are shorter | 240 | 30 | 16 | 3 | 1 |
+| That, and no waits once a channel's stalls are frequent | 240 | 19 | 7 | 2 | 1 |
+| That, and repairs then start at round 2 (dropped) | 240 | 10 | 4 | 2 | 1 |
+| Instead, links that have sent a burst go first | 240 | 8 | 4 | 2 | 1 |
+| That, and no backlog for a port that does not acknowledge (kept) | 400 | 11 | 4 | 2 | 0 |
+| The same on the seeds 1000 to 1999 | 1,000 | 45 | 17 | 6 | 2 |
+
+None of the last 1,000 failed; the slowest took 53 s. Shortening truncated rounds has no effect at the default `max_round_circuits`.
+All of this applies only at a relay that is not congested, and was not measured in a scenario.
+
+The slowest runs that remain have a relay whose 125 kB/s are full of traffic for faulty peers. Sessions have a weight of 3 there, against 32 each for
+urgent circuits and continued transfers. In seed 1588 a pull of 13 kB from the relay waited 48 s. The weights were left, because they decide a mass catch-up.
+
+## Orphan proofs
+
+A deleted entry travels as a digest behind its deletion proof, and the tombstone entry follows in a later batch. In 2005436 the transfer ended between them,
+and both holders of the tombstone were rolled back. One node had erased the post and two showed it, with equal fingerprints.
+
+A proof whose entry is not stored now has a head, which the entry replaces. No record of the wire format changed. Refusing the digest until the tombstone has
+arrived was rejected, because a log arrives in order and the tombstone comes later.
+
+## Errors of the model
+
+| Seed | Error |
+|---|---|
+| 2007077 | A follow on a device whose link a recovery had voided counted as its user's. The user now repeats it, as after a revocation. |
+| 1111981 | A primary that had recovered before a revocation repeated it with lower cut-offs. The model expected that only of a later recovery. |
+
+## Not explained
+
+One large scenario once ended with a member that lacked entries of a public topic. Reading the session's pulls, locks and claims found no state that lasts,
+and that run was not reproduced.
