@@ -8,6 +8,8 @@
 
 mod own;
 mod table;
+#[cfg(test)]
+mod tests;
 mod tree;
 mod types;
 

@@ -55,10 +55,19 @@ struct Entry {
     waiters: Vec<Port>,
     /// Whether a `Reply` is due from the holder's direction.
     is_requested: bool,
+    /// Whether this phone has passed on a grant. A second one could make the holder's direction a cycle.
+    has_granted: bool,
     /// The parents that got `Held`. Repeating it at each change of parent floods a tree that counts to
     /// its maximum depth, which delays the routes that would end the count.
     announced_links: Vec<LinkId>,
     expiry: Instant,
+}
+
+impl Entry {
+    fn accepts_grant(&self) -> bool {
+        (self.holder)
+            .is_none_or(|holder| holder.is_some() && self.is_requested && !self.has_granted)
+    }
 }
 
 #[derive(Default)]
@@ -131,6 +140,7 @@ impl ClaimTable {
                     waiters: vec![source],
                     alternative: None,
                     is_requested: false,
+                    has_granted: false,
                     announced_links: Vec::new(),
                     expiry,
                 };
@@ -147,6 +157,7 @@ impl ClaimTable {
                     waiters: Vec::new(),
                     alternative: None,
                     is_requested: false,
+                    has_granted: false,
                     announced_links: Vec::new(),
                     expiry,
                 };
@@ -160,10 +171,7 @@ impl ClaimTable {
                     .for_each(|entry| entry.alternative = source);
             }
             // A claim that was repeated to a new parent may have been told to wait for its own grant.
-            (ClaimSignal::Grant, Some(holder))
-                if holder
-                    .is_none_or(|holder| holder.is_some() && self.entries[&token].is_requested) =>
-            {
+            (ClaimSignal::Grant, Some(_)) if self.entries[&token].accepts_grant() => {
                 self.grant_claim(token)
             }
             (ClaimSignal::Busy, Some(None)) if source == self.parent => {
@@ -260,6 +268,7 @@ impl ClaimTable {
         };
         entry.waiters.retain(|waiter| *waiter != holder);
         (entry.holder, entry.is_requested) = (Some(holder), !is_granted);
+        entry.has_granted |= is_granted;
         self.output
             .extend(is_granted.then_some((holder, token, ClaimSignal::Grant)));
         self.output.extend(
