@@ -284,15 +284,14 @@ impl Channel {
         let report = &mut parent.report;
         report.weight = (subscriber_count.ilog2() as u8).min(Report::MAX_WEIGHT);
         report.format = ports
-            .clone()
             .map(|port| port.report.format)
             .min()
             .unwrap_or_default();
-        report.demand = match ports
-            .map(|port| port.report.demand)
-            .max()
-            .unwrap_or_default()
-        {
+        // A neighbour that gets the channel in its session may hold the claim for which this node waits.
+        let demands = (self.ports.iter())
+            .filter(|port| port.kind != PortKind::Shared || port.report.demand == Demand::Ready)
+            .map(|port| port.report.demand);
+        report.demand = match demands.max().unwrap_or_default() {
             _ if first.id != PortId::Local && !host.can_forward() => {
                 host.schedule_evaluation(host.get_time() + host.get_config().stall_timeout);
                 Demand::Deferred

@@ -6,6 +6,7 @@ use shardfeed_core::SeededRng;
 use super::network::{Network, NodeIndex};
 use super::node::Behaviour;
 use super::seconds;
+use crate::router::Demand;
 
 /// Returns two relays in a row, and a member behind the first that has been online throughout and
 /// has gained `entry_count` entries since the state `[0]`.
@@ -284,4 +285,22 @@ fn two_honest_members_meet_whatever_the_others_do() {
             "seed {seed}"
         );
     }
+}
+
+#[test]
+fn a_phone_fetches_for_a_ready_neighbour_whose_session_covers_the_channel() {
+    let (mut network, relay, _) = create_valley(1, 2000);
+    let parent = network.add_member(&[relay], &[0]);
+    network.nodes[parent].dropped_offer_count = usize::MAX;
+    let holder = network.add_member(&[parent], &[0]);
+    let (link, node) = (network.list_links(holder)[0], &mut network.nodes[parent]);
+    node.router
+        .set_shared(network.now, link, node.channels[&0], true);
+    network.run_for(seconds(5));
+    assert_eq!(network.count_entries(parent), 1);
+    let node = &mut network.nodes[holder];
+    node.router
+        .set_demand(network.now, node.channels[&0], Demand::Ready);
+    network.run_for(seconds(1));
+    assert_eq!(network.count_entries(parent), 2001);
 }
