@@ -42,6 +42,8 @@ pub(super) struct Delta {
     pub(super) progress: Progress,
     /// The id of the parent's request, and the index of the next part for it.
     pub(super) parent_position: Option<(u8, usize)>,
+    /// How many sources have been asked for the parent's request.
+    attempt_count: u8,
     /// Whether it replaces updates that are also in the log.
     is_merged: bool,
     byte_count: usize,
@@ -228,6 +230,7 @@ impl Channel {
     /// Removes the deltas that have failed, or that nobody needs.
     fn remove_ended_deltas(&mut self, host: &mut impl Host) {
         let (now, config) = (host.get_time(), *host.get_config());
+        let mut failed_requests = Vec::new();
         // The newest come first, because they replace older ones from the same base.
         for mut delta in std::mem::take(&mut self.deltas.deltas).into_iter().rev() {
             let is_expired = delta.progress == Progress::Arriving
@@ -246,6 +249,12 @@ impl Channel {
                     delta.progress = Progress::Failed;
                     self.stalls.record_stall(host);
                     self.ports[source].start_repair(now, "its delta stalled");
+                } else if self.ports[source].is_silent
+                    && (delta.parent_position.is_none()
+                        || (self.select_source(delta.request.base, true, None, host)).is_some())
+                {
+                    // A lost segment looks like silence too, and the parent answers a refusal with a repair.
+                    delta.progress = Progress::Failed;
                 }
             }
             let is_failed = matches!(delta.progress, Progress::Refused | Progress::Failed);
@@ -263,13 +272,22 @@ impl Channel {
                 }
                 continue;
             }
-            if let Some((id, _)) = delta.parent_position {
-                let is_complete = false;
-                host.send_to_parent(
-                    Priority::Control,
-                    ChildMessage::DeltaEnd { id, is_complete },
-                );
-            }
+            failed_requests.extend(delta.parent_position.map(|(id, part_index)| {
+                let is_retryable =
+                    is_failed && part_index == 0 && now < delta.requested_at + config.stall_timeout;
+                let attempt_count = if is_retryable {
+                    delta.attempt_count
+                } else {
+                    MAX_GUESS_COUNT
+                };
+                (
+                    DeltaRequest {
+                        id,
+                        ..delta.request
+                    },
+                    attempt_count,
+                )
+            }));
             let mut failure_count = u8::from(is_failed);
             if let Some(source) = source.map(|index| &mut self.ports[index]) {
                 if delta.progress == Progress::Refused {
@@ -304,6 +322,9 @@ impl Channel {
                     }
                 }
             }
+        }
+        for (request, attempt_count) in failed_requests {
+            self.handle_delta_request(request, attempt_count, host);
         }
     }
 
@@ -344,19 +365,26 @@ impl Channel {
         }
     }
 
-    pub(super) fn handle_delta_request(&mut self, request: DeltaRequest, host: &mut impl Host) {
+    /// Passes the parent's `request` on to a source, after `attempt_count` others have failed.
+    pub(super) fn handle_delta_request(
+        &mut self,
+        request: DeltaRequest,
+        attempt_count: u8,
+        host: &mut impl Host,
+    ) {
         let DeltaRequest {
             id,
             base,
             format,
             is_urgent,
         } = request;
-        if self.deltas.deltas.len() < MAX_DELTAS_PER_CHANNEL
+        if attempt_count < MAX_GUESS_COUNT
+            && self.deltas.deltas.len() < MAX_DELTAS_PER_CHANNEL
             && (is_urgent || host.has_delta_capacity())
             && let Some(source) = self.select_source(base, true, None, host)
         {
-            self.request_delta(source, base, format, is_urgent, host)
-                .parent_position = Some((id, 0));
+            let delta = self.request_delta(source, base, format, is_urgent, host);
+            (delta.parent_position, delta.attempt_count) = (Some((id, 0)), attempt_count + 1);
         } else {
             let is_complete = false;
             host.send_to_parent(
@@ -437,6 +465,7 @@ impl Channel {
             parts: Vec::new(),
             progress: Progress::Arriving,
             parent_position: None,
+            attempt_count: 0,
             is_merged: false,
             byte_count: 0,
             requested_at: now,

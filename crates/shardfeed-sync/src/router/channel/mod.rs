@@ -200,7 +200,6 @@ impl Channel {
         if let Some(index) = self.find_port(id) {
             self.ports[index].is_silent = is_silent;
             if is_silent {
-                self.deltas.fail_source(id);
                 self.abandon_partner(index);
             }
         }

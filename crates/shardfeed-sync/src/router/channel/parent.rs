@@ -221,7 +221,7 @@ impl Channel {
                 self.parent.supply = Supply::Pending;
                 self.forward_offer(byte_count, host);
             }
-            ParentMessage::DeltaRequest(request) => self.handle_delta_request(request, host),
+            ParentMessage::DeltaRequest(request) => self.handle_delta_request(request, 0, host),
         }
     }
 

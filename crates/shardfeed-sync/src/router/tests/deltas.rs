@@ -230,6 +230,45 @@ fn a_source_that_refuses_a_base_is_replaced_by_one_that_knows_it() {
 }
 
 #[test]
+fn a_forwarder_tries_its_other_sources_before_it_refuses_a_base() {
+    for seed in 0..20 {
+        let (mut network, relay, remote_member) = create_valley(seed, 0);
+        let others = [(); 2].map(|()| network.add_member(&[0], &[0]));
+        network.run_for(seconds(5));
+        for entry in 1..3 {
+            network.publish_entry(remote_member, 0, entry);
+            network.run_for(seconds(5));
+        }
+        for other in others {
+            network.nodes[other].clear_history(0);
+        }
+        network.add_member(&[relay], &[0, 1]);
+        network.run_for(seconds(2));
+        assert!(network.is_converged(0), "seed {seed}");
+        assert_eq!(network.count_circuits(), 0, "seed {seed}");
+    }
+}
+
+#[test]
+fn a_late_answer_of_a_forwarders_only_source_costs_no_circuit() {
+    for seed in 0..6 {
+        let mut network = Network::new(seed);
+        let relay = network.add_relay(&[]);
+        let forwarder = network.add_phone(&[relay]);
+        let source = network.add_member(&[forwarder], &[0]);
+        network.run_for(seconds(5));
+        network.publish_entry(source, 0, 1);
+        network.run_for(seconds(5));
+        let link = network.list_links(source)[0];
+        network.link_delays.insert(link, seconds(1) / 2);
+        network.add_member(&[relay], &[0]);
+        network.run_for(seconds(2));
+        assert!(network.is_converged(0), "seed {seed}");
+        assert_eq!(network.count_circuits(), 0, "seed {seed}");
+    }
+}
+
+#[test]
 fn nobody_waits_for_the_stall_timeout_of_a_sleeping_phone() {
     for (seed, is_base_known) in (0..10).zip([true, false].into_iter().cycle()) {
         let mut network = Network::new(seed);

@@ -26,6 +26,8 @@ pub(super) struct Network {
     pub(super) black_holes: BTreeSet<NodeIndex>,
     /// Links that lose every message and stay open.
     pub(super) silent_links: BTreeSet<LinkId>,
+    /// What links take in addition to their usual delay.
+    pub(super) link_delays: BTreeMap<LinkId, Duration>,
     pub(super) unpinned_relays: BTreeSet<NodeIndex>,
     /// What the channels of new nodes import.
     pub(super) format: DeltaFormat,
@@ -233,7 +235,8 @@ impl Network {
             {
                 self.counter += 1;
                 *self.sent_bytes.entry(link).or_default() += message.len();
-                let arrival = self.now + DELAY_PER_PRIORITY * (1 + priority as u32);
+                let delay = self.link_delays.get(&link).copied().unwrap_or_default();
+                let arrival = self.now + delay + DELAY_PER_PRIORITY * (1 + priority as u32);
                 self.in_flight.insert(
                     (arrival, self.counter),
                     (link, self.get_peer(node, link), message),
