@@ -168,7 +168,12 @@ impl Engine {
                     .is_some_and(|deadline| deadline <= now)
             };
             let Some((address, peer)) = self.peers.iter().find(|(_, peer)| is_due(peer)) else {
-                return;
+                let is_dialling_relay = self.peers.values().any(|peer| {
+                    peer.relay_info.is_some() && matches!(peer.state, DialState::Dialling(..))
+                });
+                return self
+                    .router
+                    .set_dialling_relay(is_dialling_relay || self.app.config.is_relay);
             };
             let (address, mut state, mut is_failing) =
                 (address.clone(), peer.state, peer.is_failing);

@@ -137,6 +137,11 @@ impl Router {
         self.meter.set_limit(bytes_per_hour);
     }
 
+    /// Says whether a link to a relay may be about to come up. If not, a phone becomes the parent sooner.
+    pub fn set_dialling_relay(&mut self, is_dialling: bool) {
+        self.topology.set_dialling_relay(is_dialling);
+    }
+
     /// Returns gauges and counters for diagnostics.
     pub fn get_status(&self) -> RouterStatus {
         RouterStatus {

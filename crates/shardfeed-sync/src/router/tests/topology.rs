@@ -214,3 +214,24 @@ fn groups_cross_every_link_of_a_ring_of_relays() {
         );
     }
 }
+
+#[test]
+fn a_phone_attaches_at_once_only_to_a_similar_one_and_while_it_dials_no_relay() {
+    for (is_similar, is_dialling) in [(true, false), (true, true), (false, false)] {
+        let mut network = Network::new(1);
+        let relay = network.add_relay(&[]);
+        let parent = network.add_member(&[relay], &[]);
+        let phone = network.add_member(&[parent], &[]);
+        let (link, node) = (network.list_links(phone)[0], &mut network.nodes[phone]);
+        node.router.set_dialling_relay(is_dialling);
+        node.router
+            .set_shared(network.now, link, node.channels[&0], is_similar);
+        network.run_for(seconds(1));
+        assert_eq!(
+            network.get_parent(phone).is_some(),
+            is_similar && !is_dialling
+        );
+        network.run_for(seconds(2));
+        assert_eq!(network.get_parent(phone), Some(parent));
+    }
+}

@@ -20,14 +20,15 @@ pub(super) use self::island::IslandFrame;
 pub(super) use self::probe::Nonce;
 use self::probe::{ProbeStep, Prober};
 pub(super) use self::route::Route;
-use self::route::{EdgeKind, RootId};
+use self::route::{EdgeKind, RootId, is_relay_root};
 pub(super) use self::stripes::STRIPE_COUNT;
 use self::stripes::{StripeFrame, Stripes};
 use self::tree::Tree;
 use crate::{LinkId, LinkKind, TokenBucket};
 
 /// LAN links come up before relay links. Waiting this long before attaching to a device keeps a
-/// returning node from declaring its channels twice.
+/// returning node from declaring its channels twice. A similar phone with a route to a relay
+/// needs no wait unless a relay is being dialled, because no better parent can follow.
 const DEVICE_ATTACH_DELAY: Duration = Duration::from_secs(2);
 /// A device that has lost its relay waits this long for it or a sibling. Through a phone it would
 /// declare every public topic, and thousands of devices at once would overload the sibling.
@@ -70,6 +71,7 @@ pub(super) struct Topology {
     attachment_tokens: TokenBucket,
     /// Until when no phone becomes the parent.
     failover_deadline: Instant,
+    is_dialling_relay: bool,
     prober: Prober,
 }
 
@@ -82,6 +84,7 @@ impl Topology {
             parent: None,
             attach_at: None,
             failover_deadline: Instant::ZERO,
+            is_dialling_relay: true,
             attachment_tokens: TokenBucket::new(1, ATTACHMENT_BURST * SECONDS_PER_ATTACHMENT),
             prober: Prober::new(root_key, rng.fork()),
             stripes: Stripes::new(is_relay, rng),
@@ -130,6 +133,10 @@ impl Topology {
             self.parent = None;
             self.prober.stop_probing();
         }
+    }
+
+    pub(super) fn set_dialling_relay(&mut self, is_dialling: bool) {
+        self.is_dialling_relay = is_dialling;
     }
 
     /// Sets whether the device on `link` replicates most of this node's topics.
@@ -233,6 +240,12 @@ impl Topology {
         let deadline =
             if is_relay && (self.parent.is_none() || self.attachment_tokens.has_tokens(now)) {
                 now
+            } else if self.parent.is_none()
+                && kind == Some(EdgeKind::SimilarPhone)
+                && !self.is_dialling_relay
+                && is_relay_root(self.tree.get_root())
+            {
+                self.failover_deadline
             } else {
                 // A parent that keeps changing does not extend the deadline.
                 let earliest = if is_relay {

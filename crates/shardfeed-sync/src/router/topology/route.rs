@@ -17,6 +17,10 @@ pub(super) fn compute_root_id(key: &VerifyingKey, is_relay: bool) -> RootId {
     root
 }
 
+pub(super) fn is_relay_root(root: RootId) -> bool {
+    root[0] < 0x80
+}
+
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub(in crate::router) struct Route {
     pub(in crate::router) root: RootId,

@@ -13,7 +13,7 @@ use shardfeed_core::Instant;
 use shardfeed_core::crypto::VerifyingKey;
 
 use super::TopologyFrame;
-use super::route::{Distance, EdgeKind, RootId, Route, compute_root_id};
+use super::route::{Distance, EdgeKind, RootId, Route, compute_root_id, is_relay_root};
 use crate::LinkId;
 use crate::router::limits::MAX_TREE_DEPTH;
 
@@ -434,7 +434,7 @@ impl Tree {
         let Some(edge) = self.edges.get_mut(&link) else {
             return;
         };
-        let is_outranked = edge.kind <= EdgeKind::Relay && self.route.root[0] >= 0x80;
+        let is_outranked = edge.kind <= EdgeKind::Relay && !is_relay_root(self.route.root);
         let route = (self.allows_transit && !is_parent && !is_outranked).then_some(self.route);
         if std::mem::replace(&mut edge.sent_route, route) != route {
             let accepts_vouching = edge.kind == EdgeKind::PinnedRelay;
