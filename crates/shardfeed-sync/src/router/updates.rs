@@ -116,6 +116,16 @@ impl Router {
         }
     }
 
+    /// Says that a change of a public channel is not multicast, so that repairs need not wait for it
+    /// to arrive. Under congestion they do, because one repair then covers several changes.
+    pub fn record_backlog(&mut self, now: Instant, channel: ChannelId) {
+        if !self.is_congested()
+            && let Some(entry) = self.channels.get_mut(channel)
+        {
+            entry.state.record_backlog(now);
+        }
+    }
+
     fn handle_public_update(&mut self, link: LinkId, channel: ChannelId, update: Update<'_>) {
         if let Some(key) = self.channels.get_key(channel) {
             let event = key

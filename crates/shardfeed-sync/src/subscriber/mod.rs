@@ -220,6 +220,10 @@ impl Subscribers {
             Origin::Link(link) if is_public && context.replicator.has_live_entry(&change.topic) => {
                 Some(LinkId(link))
             }
+            _ if is_public => {
+                context.router.record_backlog(now, channel);
+                return Ok(());
+            }
             _ => return Ok(()),
         };
         if is_public && !context.router.has_multicast_receivers(channel, source) {

@@ -205,6 +205,11 @@ impl Channel {
         }
     }
 
+    /// Records that this node's digest has changed by entries that it does not send on as an update.
+    pub(super) fn record_backlog(&mut self, now: Instant) {
+        self.synced_at = Some(now);
+    }
+
     pub(super) fn remove_port(&mut self, id: PortId) {
         if let Some(index) = self.find_port(id) {
             self.abandon_partner(index);

@@ -395,3 +395,22 @@ fn the_forwarding_limit_stops_transit_but_not_the_phones_own_channels() {
     network.run_for(seconds(20));
     assert_eq!(network.count_entries(leaf), 2);
 }
+
+#[test]
+fn a_repair_waits_for_a_multicast_unless_the_change_was_a_backlog() {
+    for is_backlog in [false, true] {
+        let mut network = Network::new(1);
+        network.format = DeltaFormat::Unsupported;
+        let relay = network.add_relay(&[]);
+        network.add_entries(relay, 0, &[]);
+        network.add_member(&[relay], &[]);
+        network.run_for(seconds(10));
+        network.add_entries(relay, 0, &[1]);
+        if is_backlog {
+            let node = &mut network.nodes[relay];
+            node.router.record_backlog(network.now, node.channels[&0]);
+        }
+        network.run_for(seconds(1));
+        assert_eq!(network.is_converged(0), is_backlog);
+    }
+}
