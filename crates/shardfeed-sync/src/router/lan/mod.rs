@@ -160,12 +160,15 @@ impl Router {
         let claim = self.lan.own.get_claim_mut(channel);
         if let Some(claim) = claim.filter(|claim| claim.get_state() == ClaimState::Queued) {
             // In a rush of messages, nearly every large backlog is expedited.
+            let previous = (claim.is_paced, claim.is_expedited);
             claim.is_paced &= is_congested && claim.byte_count > self.lan.config.min_window_bytes;
             claim.is_expedited = true;
-            self.lan
-                .own
-                .set_state(self.now, channel, ClaimState::Queued, None);
-            self.flush_claims();
+            if previous != (claim.is_paced, true) {
+                self.lan
+                    .own
+                    .set_state(self.now, channel, ClaimState::Queued, None);
+                self.flush_claims();
+            }
         }
     }
 

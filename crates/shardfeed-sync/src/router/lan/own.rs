@@ -1,6 +1,6 @@
 //! This phone's own claims: how many it has open, and how long it waits for another holder.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use shardfeed_core::Instant;
@@ -96,9 +96,9 @@ impl OwnClaim {
 pub(super) struct OwnClaims {
     config: ClaimConfig,
     claims: BTreeMap<ChannelId, OwnClaim>,
-    /// It may name claims that are no longer queued.
-    queue: BTreeSet<(u64, ChannelId)>,
-    queued_count: u64,
+    /// The claims that need no room in the window, the expedited ones, and the others. They may name
+    /// claims that are no longer queued.
+    queues: [VecDeque<ChannelId>; 3],
     deadlines: BTreeSet<(Instant, ChannelId)>,
     /// The granted claims in the window, by their start.
     grants: BTreeSet<(Instant, ChannelId)>,
@@ -119,8 +119,7 @@ impl OwnClaims {
         Self {
             config,
             claims: BTreeMap::new(),
-            queue: BTreeSet::new(),
-            queued_count: 0,
+            queues: Default::default(),
             deadlines: BTreeSet::new(),
             grants: BTreeSet::new(),
             window_bytes: config.initial_window_bytes,
@@ -188,13 +187,12 @@ impl OwnClaims {
             .extend(deadline.map(|deadline| (deadline, channel)));
         match state {
             ClaimState::Queued => {
-                self.queued_count += 1;
-                let rank = if claim.is_paced && !claim.is_expedited {
-                    self.queued_count
-                } else {
-                    0
+                let index = match (claim.is_paced, claim.is_expedited) {
+                    (false, _) => 0,
+                    (true, true) => 1,
+                    (true, false) => 2,
                 };
-                self.queue.insert((rank, channel));
+                self.queues[index].push_back(channel);
             }
             ClaimState::Sent if claim.round_count == 1 => claim.started_at = now,
             ClaimState::Granted => {
@@ -205,31 +203,21 @@ impl OwnClaims {
         }
     }
 
-    fn has_room(&self, channel: ChannelId) -> bool {
+    fn has_room(&self) -> bool {
         self.open_bytes < self.window_bytes
-            || self
-                .claims
-                .get(&channel)
-                .is_none_or(|claim| !claim.is_paced)
     }
 
     /// Returns the next queued claim that the window admits.
     pub(super) fn pop_queued(&mut self) -> Option<ChannelId> {
-        while let Some(&(_, channel)) = self
-            .queue
-            .first()
-            .filter(|(_, channel)| self.has_room(*channel))
-        {
-            self.queue.pop_first();
-            if self
-                .claims
-                .get(&channel)
-                .is_some_and(|claim| claim.state == ClaimState::Queued)
-            {
-                return Some(channel);
-            }
-        }
-        None
+        let queue_count = if self.has_room() {
+            self.queues.len()
+        } else {
+            1
+        };
+        let queues = &mut self.queues[..queue_count];
+        std::iter::from_fn(|| queues.iter_mut().find_map(VecDeque::pop_front)).find(|channel| {
+            (self.claims.get(channel)).is_some_and(|claim| claim.state == ClaimState::Queued)
+        })
     }
 
     /// Returns when this phone stops waiting for another holder. While its own fetches are slow, the relay is
@@ -266,7 +254,7 @@ impl OwnClaims {
             .is_some_and(|claim| claim.is_paced);
         is_paced
             && !self.grants.is_empty()
-            && (!self.has_room(channel)
+            && (!self.has_room()
                 || self.get_oldest_grant_age(now) >= self.config.target_fetch_duration)
     }
 

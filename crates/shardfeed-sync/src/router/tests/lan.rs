@@ -205,6 +205,33 @@ fn a_phone_holds_no_more_claims_than_its_window() {
 }
 
 #[test]
+fn a_join_passes_an_expedited_claim_that_waits_for_the_window() {
+    let (mut network, phones) = create_chain(1);
+    let (phone, relay) = (phones[0], phones[0] - 1);
+    (network.nodes[relay].router).set_waiting_link_count(network.now, 1000);
+    network.run_for(seconds(2));
+    for group in 0..3 {
+        let node = &mut network.nodes[phone];
+        let channel = node.add_entries(network.now, group, &[]);
+        let request = ClaimRequest {
+            claimant: Claimant::Offer,
+            byte_count: 100_000,
+            position: 0,
+            user_id: UserId([0; 32]),
+        };
+        node.router.set_urgent(network.now, channel, group == 2);
+        node.router.request_claim(network.now, channel, request);
+        node.router.expedite_claim(channel);
+    }
+    network.run_for(seconds(1));
+    let node = &network.nodes[phone];
+    assert_eq!(
+        node.claim_answers,
+        [0, 2].map(|group| (node.channels[&group], true))
+    );
+}
+
+#[test]
 fn a_phone_waits_for_a_slow_holder_only_while_its_relay_is_congested() {
     let (mut network, phones) = create_chain(1);
     let relay = phones[4] - 1;
