@@ -117,11 +117,14 @@ impl Router {
         };
         self.unmatched
             .extend(channel.name.as_subscription().cloned());
+        let has_ports = channel.state.count_ports() > 0;
         if channel.local.is_none() && channel.alias_count == 0 {
             self.channels.remove_channel(id);
-            self.queue_report(id);
         } else {
             self.channels.request_evaluation(self.now, id);
+        }
+        if !has_ports {
+            self.withdraw_channel(id);
         }
     }
 }

@@ -30,6 +30,9 @@ pub(super) struct Neighbour {
     pub(super) binding: Hash,
     /// The channels that the neighbour declared as a child.
     pub(super) aliases: BTreeMap<Alias, ChannelId>,
+    /// Where this node's aliases continue when the neighbour becomes its parent again. Frames with
+    /// earlier ones may still be in flight.
+    pub(super) next_uplink_alias: Alias,
     /// How much of the per-link channel limit `aliases` uses.
     pub(super) channel_charge: usize,
     pub(super) has_exceeded_channel_limit: bool,
@@ -62,6 +65,7 @@ impl Neighbour {
             responsiveness: Responsiveness::new(peer.round_trip_time),
             round_trip_time: peer.round_trip_time,
             aliases: BTreeMap::new(),
+            next_uplink_alias: 0,
             channel_charge: 0,
             has_exceeded_channel_limit: false,
             expected_proof_count: 0,

@@ -36,12 +36,12 @@ pub(super) struct Uplink {
 }
 
 impl Uplink {
-    fn new(link: LinkId) -> Self {
+    fn new(link: LinkId, next_alias: Alias) -> Self {
         Self {
             link,
             declarations: BTreeMap::new(),
             channels_by_alias: BTreeMap::new(),
-            next_alias: 0,
+            next_alias,
             modified: BTreeSet::new(),
             flush_at: None,
             flushed_at: None,
@@ -167,6 +167,9 @@ impl Router {
             if !uplink.declarations.is_empty() || uplink.is_resuming {
                 self.outbox.send_control(link, &Frame::Detach);
             }
+            if let Some(neighbour) = self.neighbours.get_mut(&link) {
+                neighbour.next_uplink_alias = uplink.next_alias;
+            }
         }
         let moved = self.channels.reset_parent(self.now, |name| {
             parents[name.get_tree_index()] != previous[name.get_tree_index()]
@@ -176,7 +179,8 @@ impl Router {
             None => self.events.push_back(RouterEvent::ParentChanged),
         }
         for link in BTreeSet::from_iter(parents.into_iter().flatten()) {
-            let uplink = (self.uplinks.by_link.entry(link)).or_insert_with(|| Uplink::new(link));
+            let uplink = (self.uplinks.by_link.entry(link))
+                .or_insert_with(|| Uplink::new(link, self.neighbours[&link].next_uplink_alias));
             uplink.mark_modified(self.now, moved.iter().copied());
             if !previous.contains(&Some(link)) {
                 self.request_resumption(link);
@@ -225,6 +229,14 @@ impl Router {
     pub(super) fn queue_report(&mut self, id: ChannelId) {
         for link in Vec::from_iter(self.uplinks.by_link.keys().copied()) {
             self.queue_link_report(link, id);
+        }
+    }
+
+    /// Withdraws a channel without ports before another port can be added. The channel has lost its log
+    /// and its update count, so the parent's port must end too.
+    pub(super) fn withdraw_channel(&mut self, id: ChannelId) {
+        for link in Vec::from_iter(self.uplinks.by_link.keys().copied()) {
+            self.flush_channel(link, id);
         }
     }
 

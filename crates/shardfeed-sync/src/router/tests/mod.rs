@@ -1,6 +1,7 @@
 //! Tests of routers joined in memory. A replica is a set of numbers, and a session swaps two sets.
 
 mod deltas;
+mod failover;
 mod islands;
 mod lan;
 mod limits;
@@ -14,4 +15,8 @@ use std::time::Duration;
 
 fn seconds(count: u64) -> Duration {
     Duration::from_secs(count)
+}
+
+fn get_seed_count() -> u64 {
+    std::env::var("SHARDFEED_ROUTER_SEEDS").map_or(100, |count| count.parse().unwrap())
 }

@@ -9,7 +9,7 @@ use shardfeed_core::{Hash, Instant};
 use super::node::{GroupIndex, Node};
 use crate::router::DeltaFormat;
 use crate::router::wire::Frame;
-use crate::{LinkId, LinkKind, PeerInfo, Role};
+use crate::{LinkId, LinkKind, PeerInfo, Priority, Role};
 
 const DELAY_PER_PRIORITY: Duration = Duration::from_millis(25);
 
@@ -28,12 +28,18 @@ pub(super) struct Network {
     pub(super) silent_links: BTreeSet<LinkId>,
     /// What links take in addition to their usual delay.
     pub(super) link_delays: BTreeMap<LinkId, Duration>,
+    /// The time between two control frames of a link, as at a busy receiver.
+    pub(super) frame_interval: Duration,
+    /// The additional delay of catch-up messages.
+    pub(super) backlog_delay: Duration,
     pub(super) unpinned_relays: BTreeSet<NodeIndex>,
     /// What the channels of new nodes import.
     pub(super) format: DeltaFormat,
     pub(super) sent_bytes: BTreeMap<LinkId, usize>,
     saved_states: BTreeMap<[NodeIndex; 2], Vec<u8>>,
     in_flight: BTreeMap<(Instant, u64), (LinkId, NodeIndex, Vec<u8>)>,
+    /// When the last control frame arrives, by link and receiver.
+    control_arrivals: BTreeMap<(LinkId, NodeIndex), Instant>,
     counter: u64,
 }
 
@@ -233,15 +239,35 @@ impl Network {
         while let Some(link) = self.nodes[node].router.poll_ready() {
             while let Some((priority, message)) = self.nodes[node].router.poll_transmit(link, true)
             {
-                self.counter += 1;
-                *self.sent_bytes.entry(link).or_default() += message.len();
-                let delay = self.link_delays.get(&link).copied().unwrap_or_default();
-                let arrival = self.now + delay + DELAY_PER_PRIORITY * (1 + priority as u32);
-                self.in_flight.insert(
-                    (arrival, self.counter),
-                    (link, self.get_peer(node, link), message),
-                );
+                self.send_message(link, self.get_peer(node, link), priority, &message);
             }
+        }
+    }
+
+    fn send_message(
+        &mut self,
+        link: LinkId,
+        receiver: NodeIndex,
+        priority: Priority,
+        mut message: &[u8],
+    ) {
+        *self.sent_bytes.entry(link).or_default() += message.len();
+        let delay = self.link_delays.get(&link).copied().unwrap_or_default()
+            + self.backlog_delay * u32::from(priority == Priority::CatchUp);
+        let control_arrival = self.control_arrivals.entry((link, receiver)).or_default();
+        let mut arrival =
+            (self.now + delay + DELAY_PER_PRIORITY * (1 + priority as u32)).max(*control_arrival);
+        while !message.is_empty() {
+            let mut length = message.len();
+            if priority == Priority::Control && !self.frame_interval.is_zero() {
+                length -= Frame::decode(message).unwrap().1.len();
+                arrival = arrival + self.frame_interval;
+                *control_arrival = arrival;
+            }
+            self.counter += 1;
+            let bytes = message.split_off(..length).unwrap().to_vec();
+            self.in_flight
+                .insert((arrival, self.counter), (link, receiver, bytes));
         }
     }
 }

@@ -43,9 +43,7 @@ fn apply_random_change(network: &mut Network, rng: &mut SeededRng) {
 
 #[test]
 fn random_topologies_converge_after_churn_and_release_all_state() {
-    let seed_count =
-        std::env::var("SHARDFEED_ROUTER_SEEDS").map_or(100, |count| count.parse().unwrap());
-    for seed in 0..seed_count {
+    for seed in 0..super::get_seed_count() {
         let (mut network, mut rng) = (Network::new(seed), SeededRng::seed_from_u64(seed));
         for _ in 0..rng.random_range(0..5) {
             let relay = network.add_relay(&[]);
