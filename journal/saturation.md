@@ -74,11 +74,34 @@ Two results were better on earlier builds, for reasons that were not traced. Wit
 and later 425 s with 55 MB. Long backlogs in `valley-storm` took 116 s, and later 155 s at the same median; the late devices that the
 report lists have adjacent numbers, which suggests a slow host.
 
+## Waits found in traces
+
+Runs of 150 to 320 devices on one loaded machine, with uplinks scaled to the device count and a log line for every router message.
+
+| Wait | Fix | Effect |
+|---|---|---|
+| Two grants for one claim made the holder's direction a cycle | One grant per token | In a model of the claim tables, 1 to 4 of 20,000 runs stalled before |
+| A holder's parent, a device of the same member, waited for that holder | The parent fetches for it | Removed a stall of about 70 s for one LAN |
+| A forwarder refused a delta when its first source was silent or refused | It tries three sources | With the next two rows, `thin-links` with 150 devices went from 17.4 s to 11.6 s |
+| A device without a relay link waited 2 s before it attached to its member's other device | It attaches at once. Doing so for any phone doubled the bytes of circuits, from 1.0 to 2.2 MB. | |
+| A public backlog waited 1.5 s for a multicast that never comes | Repair at once | |
+| An expedited claim without room in the window blocked the queue | Three queues | Joins had waited up to 70 s |
+
+With all six, `valley-storm` at full size took 115 s and 107 s, from 155 s and 102 s, and its joins 35 s, from 67 s. That run had 12 violations.
+
 ## Undelivered entries
 
-Four runs ended with one member lacking entries of one topic. Two faults that can cause this were found and fixed: a port that held every
-chunk was not compared with the head again, and a dropped offer was never repeated. Neither was traced in those runs. One of the four
-concerned a public topic, which neither explains.
+Five runs ended with one or two members lacking entries of one topic, on an idle network. In the last, all devices of two members never got
+one group's backlog. A router test in which phones move between relays that read one frame at a time found two causes. Both leave
+the update counts of a child and its parent different. A parent waits for a relay's acknowledgement without a timeout, so it never repaired that port.
+
+| Cause | Failing seeds | After the fix |
+|---|--:|--:|
+| The last port left and another arrived within one report interval. The channel restarted its count, but was never withdrawn. | 5 of 4,000 | 0 of 20,000 |
+| After `Detach`, aliases restarted at 0, and updates still in flight counted for other channels. | 10 of 20,000 | 0 of 20,000 |
+
+The first fits the symptoms, but the large runs had no trace to confirm it. Two earlier fixes came from reading: a port that held every
+chunk was not compared with the head again, and a dropped offer was never repeated. One of the five runs concerned a public topic, which none of these explains.
 
 ## Not tried
 
