@@ -55,7 +55,7 @@ inviter's certificate instead. The same attestation type lets a removed device v
 
 ## What random histories found
 
-`random_membership_changes_converge` lets six users invite, appoint, exclude, leave and crash across two partitions, on whole nodes. Every hand-written scenario
+`random_membership_changes_converge` lets six users invite, appoint, exclude, leave and crash across two partitions, on whole nodes. Every directed scenario
 passed at commit `7352cba`, but 9 of 1,000 seeds ended with a device and the roster in disagreement. The wrong assumption was that a removed device can stop listening.
 
 | Cause | Fix |

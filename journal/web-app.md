@@ -10,7 +10,7 @@ cargo alone. The alternatives below were weighed, not built.
 | Question | Choice | Rejected |
 |---|---|---|
 | Toolchain | ES modules with JSDoc types, checked by `tsc` | A bundler needs Node.js at install time or a committed build product. Rust compiled to WebAssembly needs a second target |
-| Rendering | Preact and htm, vendored as ES modules (16.7 kB). It replaced hand-written DOM updates, in which each view had to preserve focus, input and scroll position | lit-html has no component state. JSX needs a compiler |
+| Rendering | Preact and htm, vendored as ES modules (16.7 kB). It replaced direct DOM updates, in which each view had to preserve focus, input and scroll position | lit-html has no component state. JSX needs a compiler |
 | Lists | One component pages, reloads and keeps the scroll position for every list | Paging in each view |
 | Drafts | One store, keyed by conversation, which survives a reload | State in the composer |
 | Errors | The node returns a stable `reason`, and a test requires a message for each in both languages | Matching English text |
