@@ -122,8 +122,8 @@ pub(super) struct Channel {
     /// Ordered by id.
     ports: Vec<Port>,
     last_inserted_at: Instant,
-    /// How many circuits from elsewhere have asked for any subscriber.
-    retry_count: u32,
+    /// The number of the current pass over the ports, for circuits that ask for any subscriber.
+    selection_pass: u16,
     /// The bytes in the log when the standing offers were made.
     offered_bytes: usize,
     head: Head,

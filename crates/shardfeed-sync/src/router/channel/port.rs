@@ -96,8 +96,8 @@ pub(super) struct Port {
     pub(super) held_bytes: u32,
     /// The circuits in which the port serves another one.
     pub(super) partner_count: u16,
-    /// The channel's retry count when a retry last led to the port.
-    pub(super) retry_index: u32,
+    /// The channel's last `selection_pass` in which a circuit led to the port.
+    pub(super) selected_pass: Option<u16>,
     pub(super) inserted_at: Instant,
     /// When it was last found to lack a backlog. It has had the states of the channel since.
     pub(super) lagged_at: Instant,
@@ -137,7 +137,7 @@ impl Port {
             held_chunks: Box::default(),
             held_bytes: 0,
             partner_count: 0,
-            retry_index: 0,
+            selected_pass: None,
             inserted_at: now,
             lagged_at: now,
             standing: Standing::Following,

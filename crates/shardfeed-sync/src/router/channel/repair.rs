@@ -55,7 +55,7 @@ pub(in crate::router) enum PartnerChoice {
     SameDigest,
     /// One that holds the head.
     Head,
-    /// Each in turn.
+    /// Each once per pass, in random order.
     Any,
 }
 
@@ -532,9 +532,15 @@ impl Channel {
     ) -> Option<PortId> {
         if choice == PartnerChoice::Any {
             let others = self.ports.iter_mut().filter(|port| Some(port.id) != origin);
-            let port = others.min_by_key(|port| (port.is_silent, port.retry_index))?;
-            self.retry_count = self.retry_count.wrapping_add(1);
-            port.retry_index = self.retry_count;
+            // With a fixed order, the rotation at the other end could always meet the same port.
+            let port = others.min_by_key(|port| {
+                let was_selected = port.selected_pass == Some(self.selection_pass);
+                (port.is_silent, was_selected, port.shuffle(seed))
+            })?;
+            if port.selected_pass == Some(self.selection_pass) {
+                self.selection_pass = self.selection_pass.wrapping_add(1);
+            }
+            port.selected_pass = Some(self.selection_pass);
             return Some(port.id);
         }
         let others = self.ports.iter().filter(|port| Some(port.id) != origin);
