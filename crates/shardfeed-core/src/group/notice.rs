@@ -110,7 +110,7 @@ impl RemovalNotice {
             let has_authority =
                 signer.membership == admin || roster.could_exclude(&signer.membership, &admin);
             (has_authority
-                && !roster.is_overruled(graph, &signer, &admin)
+                && !roster.would_overrule(graph, &signer, &admin)
                 && !contains_attestation(graph, demotion))
             .then_some(admin)
         });
@@ -192,7 +192,7 @@ impl RemovalNotice {
                     !roster.is_removed(&signer.membership)
                         && (!attestation.is_signer_barred(roster) || roster.is_only_retired(signer))
                 } else {
-                    !roster.is_overruled(graph, signer, &membership)
+                    !roster.would_overrule(graph, signer, &membership)
                 }
             })
         };

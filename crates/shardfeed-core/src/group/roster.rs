@@ -214,20 +214,61 @@ impl Roster {
         author: &Author,
         target: &Membership,
     ) -> bool {
-        self.iter_valid_operations(graph).any(|removal| {
-            let is_remover = removal.source.author.membership.user_id == target.user_id
-&& match &removal.change {
-// Any member may copy a revocation, but only its signer names cut-offs.
-Change::RevokeDevice(revocation) => revocation.cut_offs.is_some(),
-// A suspension ends if its target removes its author.
-Change::Remove { membership, .. } => self.suspensions.iter().all(|suspension| suspension.membership != *membership),
-_ => true,
-};
-            let is_demoted = matches!(removal.change, Change::Administer(AdminAction::Demote(admin)) if admin == author.membership)
-                && self.get_role(&author.membership) != Some(Role::Admin);
-            (is_demoted || removal.removes(author, &self.confirmations))
-                && (self.is_lifted(&removal.source.id) || is_remover)
+        self.iter_removals(graph, author).any(|removal| {
+            self.is_lifted(&removal.source.id) || self.is_removal_by(removal, target)
         })
+    }
+
+    /// Like [`Self::is_overruled`], for an exclusion that `graph` lacks. Its cut-offs may void a
+    /// lifting by `target`.
+    pub(super) fn would_overrule(
+        &self,
+        graph: &OperationGraph,
+        author: &Author,
+        target: &Membership,
+    ) -> bool {
+        let is_lifted_by_other = |removal_id| {
+            self.iter_valid_operations(graph)
+                .any(|lifting| match &lifting.change {
+                    Change::Administer(AdminAction::LiftSuspensions(ids)) => {
+                        lifting.source.author.membership != *target && ids.contains(removal_id)
+                    }
+                    _ => false,
+                })
+        };
+        self.iter_removals(graph, author).any(|removal| {
+            is_lifted_by_other(&removal.source.id) || self.is_removal_by(removal, target)
+        })
+    }
+
+    /// Iterates over the valid operations that remove `author`, or made it the ordinary member that it is.
+    fn iter_removals<'a>(
+        &'a self,
+        graph: &'a OperationGraph,
+        author: &Author,
+    ) -> impl Iterator<Item = &'a VerifiedOperation> {
+        self.iter_valid_operations(graph)
+            .filter(|operation| match operation.change {
+                Change::Administer(AdminAction::Demote(admin)) if admin == author.membership => {
+                    self.get_role(&admin) != Some(Role::Admin)
+                }
+                _ => operation.removes(author, &self.confirmations),
+            })
+    }
+
+    /// Whether the user of `remover` decided `removal`, and its target cannot end it.
+    fn is_removal_by(&self, removal: &VerifiedOperation, remover: &Membership) -> bool {
+        let is_decision = match &removal.change {
+            // Any member may copy a revocation, but only its signer names cut-offs.
+            Change::RevokeDevice(revocation) => revocation.cut_offs.is_some(),
+            // A suspension ends if its target removes its author.
+            Change::Remove { membership, .. } => {
+                let mut suspensions = self.suspensions.iter();
+                suspensions.all(|suspension| suspension.membership != *membership)
+            }
+            _ => true,
+        };
+        is_decision && removal.source.author.membership.user_id == remover.user_id
     }
 
     /// Whether `membership` is an admin without any operation.

@@ -133,18 +133,22 @@ impl App {
             return Ok(());
         }
         let is_invitation_void = self.get_details(group_id)?.is_invitation_void;
-        let is_void = !ledger.roster.is_removed(&record.membership)
-            && record.remover.is_some_and(|remover| {
-                let Ledger { roster, graph, .. } = &*ledger;
-if is_invitation_void {
-let inviters = graph.list_inviters(record.membership, |_| true);
-!roster.may_hold_keys(&remover) || inviters.iter().any(|inviter| has_removal(graph, inviter))
-} else {
-roster.is_overruled(graph, &remover, &record.membership)
-|| graph.iter().any(|operation| matches!(operation.change, Change::Remove { membership, .. } if membership == record.membership))
-}
-            });
-        let is_added_again = matches!(ledger.roster.get_user_standing(&record.membership.user_id), Standing::Active(membership, _) if membership != record.membership);
+        let (Ledger { roster, graph, .. }, own) = (&*ledger, record.membership);
+        let is_void_remover = |remover: Author| {
+            if is_invitation_void {
+                let inviters = graph.list_inviters(own, |_| true);
+                return !roster.may_hold_keys(&remover)
+                    || inviters.iter().any(|inviter| has_removal(graph, inviter));
+            }
+            roster.is_overruled(graph, &remover, &own)
+                || graph.iter().any(|operation| match operation.change {
+                    Change::Remove { membership, .. } => membership == own,
+                    _ => false,
+                })
+        };
+        let is_void = !roster.is_removed(&own) && record.remover.is_some_and(is_void_remover);
+        let standing = roster.get_user_standing(&own.user_id);
+        let is_added_again = matches!(standing, Standing::Active(active, _) if active != own);
         self.update_record(group_id, |record| {
             record.is_checking_removal = false;
             if is_accepted && (is_void || is_added_again) {
