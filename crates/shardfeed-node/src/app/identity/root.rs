@@ -6,6 +6,7 @@ use shardfeed_core::tree::{
     VerifiedRootEntry,
 };
 
+use super::DeviceState;
 use crate::app::{Action, App};
 use crate::{Error, Event, Reason, Result};
 
@@ -221,6 +222,10 @@ impl App {
                 branch_hash: entry.hash(),
                 records: vec![record.clone()],
             })?;
+        }
+        // A rival primary with the same delegation number suspended this device, and then lost.
+        if self.get_local_device_state() == Some(DeviceState::Suspended) {
+            self.confirm_device(self.get_device_id())?;
         }
         self.adopt_void_devices()?;
         self.suspend_unreviewed_devices()
