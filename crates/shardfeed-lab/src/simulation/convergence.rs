@@ -11,7 +11,7 @@ use shardfeed_node::app::identity::LateKind;
 
 use super::membership::ChangeKind;
 use super::model::EntryIndex;
-use super::script::{GroupIndex, NodeId};
+use super::script::{GroupIndex, NodeId, Operation};
 use super::{DELIVERY_BOUND, Feed, Simulation, require};
 
 const CHECK_INTERVAL: Duration = Duration::from_secs(1);
@@ -131,6 +131,18 @@ impl Simulation<'_> {
     /// keeps the late posts if a repeated revocation can have made further ones late.
     fn review_devices(&mut self) -> Result<()> {
         for node in self.list_live_nodes() {
+            // A restore lost the device's claim of the primary role, but not its revocation of its linker.
+            let state = &self.model.nodes[&node];
+            let has_revoked_linker = self.model.revocations.iter().any(|revocation| {
+                revocation.actor.device_id == state.get_device_id()
+                    && Some(revocation.target) == state.linker
+            });
+            if has_revoked_linker
+                && state.has_lost_data
+                && !(self.network).call(state.index, |app| Ok(app.is_device_linked()))?
+            {
+                self.execute_operation(node, Operation::ClaimPrimary)?;
+            }
             if !self.model.nodes[&node].view.revoked_devices.is_empty() {
                 let user = self.model.nodes[&node].user;
                 let may_be_repeated = (self.model.revocations.iter())
