@@ -55,6 +55,8 @@ pub(super) struct ControlSession {
     pub(super) peer_refusal: Option<Verdict>,
     has_sent_acknowledgement: bool,
     is_acknowledged: bool,
+    /// Whether the peer's certificate was rejected, so that its further messages are ignored.
+    is_peer_rejected: bool,
     pub(super) handover: Handover,
     /// Whether either side refused the other.
     pub(super) has_refusal: bool,
@@ -95,7 +97,7 @@ impl ControlSession {
         if self.needs_acknowledgement() {
             return self.is_acknowledged;
         }
-        self.is_decided() && self.outgoing.is_empty()
+        (self.is_decided() || self.is_peer_rejected) && self.outgoing.is_empty()
     }
 }
 
@@ -209,6 +211,7 @@ impl App {
             peer_refusal: None,
             has_sent_acknowledgement: false,
             is_acknowledged: false,
+            is_peer_rejected: false,
             handover: Handover::None,
             has_refusal: false,
         };
@@ -295,6 +298,10 @@ impl App {
     fn handle_control_message(&mut self, session: &mut ControlSession, bytes: &[u8]) -> Result<()> {
         let message = ControlMessage::decode(bytes).map_err(create_protocol_error)?;
         match (message, session.peer) {
+            _ if session.is_peer_rejected => Ok(()),
+            (ControlMessage::CertifierRemoved(certificate), _) if session.has_sent_hello() => {
+                self.import_certifier_removal(session, *certificate)
+            }
             (ControlMessage::EpochProofs(proofs), None) if session.shares_epoch.is_none() => {
                 self.handle_epoch_proofs(session, &proofs)
             }
@@ -427,10 +434,20 @@ impl App {
         if self.get_peer_standing(session.group_id, &certifier)? == Standing::Revoked
             && !self.outranks_revokers(session.group_id, certifier.device_id, &authority)?
         {
-            return Err(Error::Forbidden(format!(
-                "the peer's certificate was signed by the revoked device {}",
-                certifier.device_id
-            )));
+            let ledger = self.load_ledger(session.group_id)?;
+            let proof =
+                self.find_revocation_proof(session.group_id, &ledger, &[certifier.device_id])?;
+            let Some(proof) = proof.filter(|_| certifier != peer) else {
+                return Err(Error::Forbidden(format!(
+                    "the peer's certificate was signed by the revoked device {}",
+                    certifier.device_id
+                )));
+            };
+            session
+                .outgoing
+                .push_back(ControlMessage::CertifierRemoved(proof));
+            session.is_peer_rejected = true;
+            return Ok(());
         }
         self.resume_device(session.group_id, &hello.proof.certificate)?;
         if let Some(invitation) = hello.invitation.clone() {
@@ -464,6 +481,23 @@ impl App {
             return Ok(());
         }
         self.send_verdict(session, &peer, None)
+    }
+
+    /// Stores a removal from this user's root. After a rollback of its signer, a group may hold the only copy.
+    fn import_certifier_removal(
+        &mut self,
+        session: &ControlSession,
+        certificate: DeviceCertificate,
+    ) -> Result<()> {
+        let certificate = certificate.verify().map_err(create_protocol_error)?;
+        if certificate.authority().user_id != self.get_user_id() {
+            return Err(create_protocol_error(
+                "its certificate is that of another user",
+            ));
+        }
+        self.store
+            .insert_device_certificate(&certificate, session.get_origin())?;
+        Ok(())
     }
 
     fn charge_buffer(&self, session: &mut ControlSession, message: &[u8]) -> Result<()> {

@@ -40,6 +40,8 @@ pub(super) enum ControlMessage {
     KeyPackage(KeyPackage),
     /// The sender has the peer's verdict. It is sent only if either verdict was a refusal.
     Acknowledged,
+    /// The removal of the primary that certified the peer. It answers a `Hello` and ends the session.
+    CertifierRemoved(Box<DeviceCertificate>),
 }
 
 /// Who the sender is and what it holds.

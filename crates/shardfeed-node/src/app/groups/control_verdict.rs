@@ -8,7 +8,8 @@ use shardfeed_core::group::{
 };
 use shardfeed_core::log::PayloadHeader;
 use shardfeed_core::replica::{LogRequest, Replica};
-use shardfeed_core::{GroupId, Topic};
+use shardfeed_core::tree::DeviceCertificate;
+use shardfeed_core::{DeviceId, GroupId, Topic};
 
 use super::control::ControlSession;
 use super::control_message::{ControlMessage, Hello, Verdict, blind_id};
@@ -57,11 +58,21 @@ impl App {
                 return Ok(Verdict::Removed(Box::new(notice)));
             }
         }
+        let device_ids = Vec::from_iter(inviters.iter().map(|inviter| inviter.device_id));
+        let proof = self.find_revocation_proof(group_id, ledger, &device_ids)?;
+        Ok(proof.map_or(Verdict::Refused, Verdict::InviterRevoked))
+    }
+
+    /// Returns the certificate in the first valid operation that bars one of `device_ids`.
+    pub(super) fn find_revocation_proof(
+        &self,
+        group_id: GroupId,
+        ledger: &Ledger,
+        device_ids: &[DeviceId],
+    ) -> Result<Option<Box<DeviceCertificate>>> {
         for operation in ledger.roster.iter_valid_operations(&ledger.graph) {
             if let Change::RevokeDevice(revocation) = &operation.change
-                && inviters
-                    .iter()
-                    .any(|inviter| inviter.device_id == revocation.device_id)
+                && device_ids.contains(&revocation.device_id)
                 && let Some(log) = self
                     .store
                     .get_log(&Topic::Group(group_id), &operation.source.log_id)?
@@ -70,10 +81,10 @@ impl App {
                 && let Ok(OperationBody::RevokeDevice { proof, .. }) =
                     Operation::decode(body).map(|operation| operation.body)
             {
-                return Ok(Verdict::InviterRevoked(proof));
+                return Ok(Some(proof));
             }
         }
-        Ok(Verdict::Refused)
+        Ok(None)
     }
 
     /// Signs the exclusion of `target` again if `target` may take itself for senior to its remover, and
