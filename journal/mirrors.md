@@ -55,6 +55,65 @@ The idle traffic was audits whose retry delay had grown while their group waited
 With the relay and all devices on one core, the last build had stored 81% of the entries after 815 s and was still progressing, when one device had seen no confirmation for 180 s.
 The cause was not traced. By reading, a join that outlasts its timeout waits for a request with a delay of minutes, and a device stops opening receipt circuits after seven attempts.
 
+## A replacement under load
+
+`relay-replacement.toml` with `topology.relay_valleys=4` and `run.lead_time_s=10`. Single runs of release builds with additional log lines, on a shared 32-core machine.
+
+| Build | Devices | Sleep / run, s | Load average | Violations | Receipts p50 / p99 / max, s | Incomplete logs | Missed wakes |
+|---|--:|--:|--:|--:|--:|--:|--:|
+| `b3e229c`, on 10 cores, saturated for 101 s | 600 | 250 / 280 | | 1,347 | 11.2 / 160 / 262 | 1,150 | 102 of 404 |
+| The first fixes | 300 | 210 / 230 | 40 | 0 | 3.2 / 11.5 / 24.3 | 0 | 2 of 144 |
+| Two joins per user, batched audits, receipt circuits | 600 | 250 / 280 | 85 to 90 | 67 | 4.6 / 128 / | 0 | 27 of 404 |
+| About `7dd6390`; the run ended before the refill | 600 | 200 / 215 | 25 to 50 | Yes, none of them receipts | 3.6 / 14.3 / 29.7 | 4,372 | 20 of 306 |
+| `ac2b901`, seed 1, on 9 cores | 600 | 360 / 386 | 22 to 45 | 42 | 4.0 / 126 / 126 | 0 | 21 of 570 |
+| The same, seed 4127 | 600 | 360 / 386 | 22 to 45 | 14 | 3.7 / 121 / 123 | 0 | 22 of 613 |
+| `27f71ee` and the three trials below, seed 4127 | 600 | 360 / 386 | 29 to 53 | 11 | 3.6 / 22.5 / 123 | 0 | 34 of 613 |
+| The same, seed 1, with the devices at `nice 15` | 600 | 360 / 529 | 28 to 126 | 1,564 | 64 / 339 / 397 | 0 | 384 of 570 |
+
+The new mirror did most of its work several times, and all at once. Everything that it forwarded waited behind that work.
+
+| Cause | Evidence | Fix |
+|---|---|---|
+| Every online member answered each `RequestSecrets` with an operation, which every member then synced | One group: 4,255 control sessions and 65 MB in 20 s | The request waits 4 s for a control session |
+| About three members admitted the mirror to each group, and each sealed all key packages | 180 MB of service circuits; sealing took 40% of the devices' processor time | The router picks one |
+| Joins were not paced beyond their first circuit | 3,000 to 4,000 open circuits, and steps of seconds | A queue weighted by roster size, held until the first sync |
+| Each history came as a delta or through a circuit, and again in a link session | 90 MB of repeats on links, 55 MB in circuits | The delta waits while a link session covers the group |
+| The check for gaps in key packages had no limit | 16% of the mirror's processor time | 512 members per second |
+| A saturated mirror took slow pulls for stalled ones | 60 MB of repeated pulls in the fourth run | Group locks are lenient while it stores |
+| A receipt's renewal had 30 s of jitter, and a wake lasts 10 s | Receipts 120 s late | 2 s |
+| A relay's `Ack` waits for all of its pulls, so an empty relay confirmed nothing | | The second attempt opens a receipt circuit |
+| Receipt circuits ended after seven attempts | | They continue, at intervals of up to 34 min |
+| A device that accepted the new key left the sibling for the empty relay at once | The violations of the third run began in the first 12 s | It keeps the sibling for 10 to 20 s |
+
+### What still fails
+
+In a shortened, traced run of seed 1, every listed late receipt waited for the roster, and followed it within 2 s. A sleeping member's wake ended before
+the membership change reached it. No update may carry a removal, so the change spreads by control sessions, two per source at a time.
+
+| Observation | Evidence |
+|---|---|
+| About 1,000 control sessions end per second for 20 s | One across a relay takes 3 to 12 s, and awake members get the roster after up to 38 s |
+| The 9 cores are saturated at that time | Each of the two relays got 0.17 of a core. The report's `saturated_s` is 0, because it reads all 32 cores. |
+| Leaving the sibling resets the sessions in flight | In one group, five of the first six sessions across the relay ended that way |
+| An admin's first LAN session ends the channel's urgency | The relay then waits 1.5 s before it moves the head |
+| Neighbours run the same session twice | Two circuits open within 20 ms |
+
+Three trials were built together: 40 to 120 s on the sibling, no second direct circuit during a handshake, and fewer repeated requests for queued groups.
+They did not make the run pass, and one run does not show a gain. Lowering the devices' priority, to give the relays processor time, made everything worse;
+that run also had the trials, so its cause is not isolated. A run with the relays on their own cores has not been made.
+
+## A rejoin with every group mirrored
+
+`valley-rejoin-1k` at `ac2b901` with 300 devices, uplinks of 1,875 kbit/s, 6 invitations and `relay_valleys=4`. One run each, side by side on 9 cores, at a load average of up to 66.
+
+| `mirror_share` | p99, s | From relays, MB | Deltas and pulls | Repeats | Circuits | Service circuit ends on devices |
+|---|--:|--:|--:|--:|--:|--:|
+| 0 | 66.8 | 31.1 | 26.6 | 1.5 | 1.0 | 370 |
+| 1 | 78.3 | 36.6 | 28.3 | 3.3 | 2.5 | 3,973 |
+
+The uplinks are full throughout, so 18% more bytes take 17% longer. The causes are inferred from the code, and none was tested: a mirror has no read key and cannot pack
+batches; a LAN gets one group as a pull from the mirror and as a delta from its sibling; and every device audits each mirror during the catch-up.
+
 ## Left open
 
 A device whose root was on no relay when its user was invited has no envelope. It gets the secrets of the invitation, and

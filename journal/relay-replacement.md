@@ -36,9 +36,15 @@ Development builds on a 32-core AMD EPYC machine at a load average of 20 to 70.
 | Loopback, `bench mirror-replacement`, three runs | 5.7 s (5.4 to 6.4) | |
 | 1 Mbit/s, one run each at three commits | over 120 s, 102 s, 108 s | over 14.6, 12.7, 13.4 MB |
 | 1 Mbit/s, 300 groups | 25 s | 3.1 MB |
+| 1 Mbit/s and 100 ms through a proxy, release build of `ac2b901`, one run | 70 s | 8.4 MB |
+| The same, with a trial that delays a repeated request by 60 ms per group of the device | 65 s | 7.7 MB |
+| And a trial that pushes no update back to its relay, two runs; dropped | 66 s, 67 s | 7.9, 8.0 MB |
 
 The slow link is full throughout, but not with useful data. A trace of 600 groups had 1,315 complete join sessions of 2.2 kB, because
-several circuits for one group open before the first ends. Another 2 MB of 8.2 reached the relay's router and were not attributed. Neither was fixed.
+several circuits for one group open before the first ends. Another 2 MB of 8.2 reached the relay's router and were not attributed.
+[mirrors.md](mirrors.md#a-replacement-under-load) has the fixes, and the runs with 600 devices.
+
+At `ac2b901` each group has one join session, 2.2 MB in all. Requests take 1.0 MB, and 0.44 MB with the first trial. The mirror also gets one batch per group that it already has.
 
 ## Under load
 
