@@ -154,9 +154,28 @@ fn find_cut_operations(
         for &index in indexes_by_signer.get(&user_id).into_iter().flatten() {
             let source = &operations[index].source;
             let is_cut = match &operations[index].change {
-                // An invitation is in no log of its signer, so it stands only if the remover saw it.
-                Change::Admit { inviter, .. } => {
-                    removal.removes(inviter, confirmations) && !ancestors.contains(&source.id)
+                // An invitation is in no log of its signer, so it stands only if the remover saw it
+                // or the addition that it repeats.
+                Change::Admit {
+                    inviter,
+                    membership,
+                    role,
+                } => {
+                    let is_seen_record = |&other: &usize| match &operations[other].change {
+                        Change::Add {
+                            memberships,
+                            role: added_role,
+                        } => {
+                            let source = &operations[other].source;
+                            (&source.author, added_role) == (inviter, role)
+                                && memberships.contains(membership)
+                                && ancestors.contains(&source.id)
+                        }
+                        _ => false,
+                    };
+                    removal.removes(inviter, confirmations)
+                        && !ancestors.contains(&source.id)
+                        && !indexes_by_signer[&user_id].iter().any(is_seen_record)
                 }
                 _ if index == removal_index || !removal.removes(&source.author, confirmations) => {
                     false
