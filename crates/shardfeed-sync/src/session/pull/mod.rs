@@ -161,8 +161,9 @@ impl Session {
             pull.remote = remote;
             pull.is_remote_ahead |= is_remote_ahead;
         }
-        if !self.pulls.is_active(&topic)
-            && let Some((local, _)) = self.check_pull(node, replica, shared)?
+        if let Some(active) = self.pulls.active.get_mut(&topic) {
+            active.is_advertised_again = true;
+        } else if let Some((local, _)) = self.check_pull(node, replica, shared)?
             && is_new
         {
             let storage_index = match self.kind {

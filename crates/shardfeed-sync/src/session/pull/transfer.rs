@@ -40,6 +40,8 @@ pub(super) struct ActivePull {
     omitted_author_count: usize,
     /// Whether another origin changed the topic during the pull.
     is_local_changed: bool,
+    /// Whether the peer advertised the topic during the pull.
+    pub(super) is_advertised_again: bool,
     is_cancelled: bool,
 }
 
@@ -371,8 +373,8 @@ impl Session {
         let (active, pull) = self.pulls.get_active(shared)?;
         active.has_unlinked_records |= outcome.unlinked_count > 0;
         active.has_refused_records |= outcome.refused_count > 0;
-        // The policy began to refuse an author during the response. The next pull names that author.
-        if outcome.refused_author.is_some()
+        // An author or the whole group is newly refused. The next pull names that refusal.
+        if outcome.refused_count > 0
             && (node.refusals.refresh_topic(
                 replica,
                 shared.subscription.topic,
@@ -423,7 +425,7 @@ impl Session {
                 node.live_topics.insert(topic);
             }
             is_unlinked = outcome.unlinked_count > 0;
-            if outcome.refused_author.is_some() {
+            if outcome.refused_count > 0 {
                 node.refusals
                     .refresh_topic(replica, topic, outcome.refused_author)?;
             }
@@ -500,6 +502,7 @@ impl Session {
             has_refused_records,
             omitted_author_count,
             is_local_changed,
+            is_advertised_again,
             is_cancelled,
             recency,
             ..
@@ -507,8 +510,10 @@ impl Session {
         self.pulls
             .budget
             .charge_request(node.now, unproductive_head_count);
-        let is_remote_changed = latest_digest != expected_digest;
         let served_digest = digest.unwrap_or(expected_digest);
+        // A peer that evicts a topic and refills it returns to the expected digest.
+        let is_remote_changed = latest_digest != expected_digest
+            || is_advertised_again && latest_digest != served_digest;
         let remote_digest = if is_remote_changed {
             latest_digest
         } else {
