@@ -250,7 +250,6 @@ rule of sequence 1 alone failed 28 of 100 seeds.
 | Exemption | Reason |
 |---|---|
 | A neighbour that alters, drops or repeats messages can cause a false mark | "Any peer may lie", and P1 starts "after any other peer has stored it". Circuits are sealed, so other nodes cannot. |
-| A peer with a budget may confirm a post and evict it between two checks | The check cannot observe that. The settled network is still checked. |
 | A mark or a handover whose copy was on a wiped or restored disk | P1 covers a "crash or restart", not the loss of every disk that held the entry. |
 | The marks of a former member are not rechecked | P3: "A removed party gets nothing more", so it cannot learn of a later loss. |
 | A late post is shown on some nodes only, until its user keeps it | P1 forbids withdrawing it, and the revocation is its user's request not to show more. |
@@ -261,6 +260,10 @@ rule of sequence 1 alone failed 28 of 100 seeds.
 | Nothing is required of a revoked or impaired node, or of one whose link a restore or a rival primary voided | P4 binds peers that share a connected path and subscribe. Safety checks still cover all but impaired nodes. |
 | Users repeat their follows after a revocation or a lost disk | The only copy may be lost or late; P4 concerns the logs that a node subscribes to. |
 | A recovered or restored primary may repeat a revocation with lower cut-offs | The posts between them are late, not lost. That user then keeps all late posts, and every subscriber must show them. |
+| A device that is restored to before its recovery completed overrules its revocations | The backup holds the phrase. Wider than needed: it applies even if the device never becomes the primary again. |
+| A message is not void while a mirror that was added before the exclusion has yet to join | That mirror can join through the excluded member. Wider than needed: it applies even if the mirror never stores the message. |
+| A user with a device whose link may be void repeats its follows | That device passes none on. Wider than needed: all follows are repeated, on every device. |
+| After a void departure, only an exclusion forbids a user's return to a roster before the final check | The model records no head for a departure, which is appended later. |
 | A clock that leads by at most 10 minutes misorders posts for that long | Order is none of the four promises. The check waits out the lead. |
 
 One exemption does not follow from the promises: the simulated devices add every relay that they have a link to. P4 says "any path",

@@ -80,6 +80,14 @@ and both holders of the tombstone were rolled back. One node had erased the post
 A proof whose entry is not stored now has a head, which the entry replaces. No record of the wire format changed. Refusing the digest until the tombstone has
 arrived was rejected, because a log arrives in order and the tombstone comes later.
 
+## Budgets that end
+
+In 3024887 a full mirror declined a message just after a change of epoch. Such a refusal names no author, so the session did not record it and missed its end.
+Every refused record now refreshes the topic's refusals (`full_mirror_changes_its_epoch.ron`).
+
+In 3033569 a relay evicted a topic, answered a pull with what remained, and refilled it. By reading the trace, its next advertisement overtook the response, and equalled the one before
+the eviction, so the requester saw no change. Any advertisement during a pull now counts. Only that seed covered it.
+
 ## Errors of the model
 
 | Seed | Error |

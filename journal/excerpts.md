@@ -47,5 +47,8 @@ A head again means sequences 1 to n. The first page of a new phone or a joiner c
 - **The new phone misses its 10 s.** In a trace of the smaller run, the user's own topic takes the first 4 s, 262 kB of it a keyring whose older entries
   were not sealed to the phone. The control sessions of 41 groups take the next 3 s, and the excerpts about 2 s. Fetching only the keyring's last entries first would
   save about 2 s by calculation. It was not built, because settings would then be applied from something that is not a prefix.
+  A later trace of `aged-village` with 600 entries per member took 10.7 s: pairing 1 s, 337 kB of the own topic until 3.5 s, public surveys until 5 s,
+  control sessions until 9 s, and then the groups' surveys and excerpts. Only one group was surveyed before 9 s, although the first control sessions were answered at 5 s.
+  In that run the phone's user joined a group 25 s after the link, and the phone, still fetching history, lacked that group's newest message 65 s later. That was not diagnosed.
 - **A stranger's reply that is not among their 20 newest posts,** and lies beyond the 2 MiB that a hint fetches, waits for later hints or a follow.
 - **A rebuild of a damaged store drops its excerpts,** because it exports the old store like a peer.

@@ -36,6 +36,14 @@ with default limits and no misbehaving peers. From 9,100,000,000 on, it also pre
 | 9000002381 | A demoted admin refused the notice of an admin that it had excluded, although that exclusion was only a suspension, which its target can end. | A suspension overrules nothing. | `suspended_admin_excludes_its_remover` |
 | 9000004044 | A refused invitee returned only if its inviter was still removed, and not if that removal had ended. | It returns if the accepting peer holds the removal, in force or not. So does an excluded member. | `addition_outlasts_a_suspension` |
 | 1101348, 1106048 | A post that was 10 to 12 minutes ahead came within the tolerance, and was then left at, or moved to, its signed time in the future. | A correction puts no entry in the future. | `clock_lead_just_above_the_tolerance`, `post_leaves_the_distant_future` |
+| 3003239 | A relay rotated through two partners in step with the forwarder behind its target, so a recovered device always met the same excluded member. | Each pass over the ports has a random order. | `rotations_of_two_forwarders` |
+| 3004366 | A restore lost a claim of the primary role and a revocation. A group held the revocation, and its members closed every session. | They send it. The device then reports that it is not linked. | `revocation_held_only_by_a_group` |
+| 3005711 | A leaver purged on the receipt of a primary that another device had just replaced and revoked. | If the primary's user has another device in the group, a second receipt is needed. | `handover_to_a_replaced_primary` |
+| 3006631 | Of two primaries with one delegation number, the loser had suspended the winner. | The winner confirms itself. The script failed before, but no longer reaches that race, so no test covers this. | `primary_suspended_by_a_losing_rival` |
+| 3007106 | An admin refused its suspension because of its own lifting, which that suspension voids. | Only another admin's lifting refutes a notice. | `suspension_voids_the_lifting_by_its_target` |
+| 3018802 | Two devices of an inviter left. One had seen only its `Add`, the other only a member's record of the invitation, and each voided the other one. | The record survives a removal that saw the `Add`. | `two_departures_and_two_records_of_an_invitation` |
+
+Rejected for 3005711: a handover by revoked devices. Members would have to identify themselves to a thief and take its keys.
 
 Rejected for 738256: a rule of the roster that a revocation without cut-offs voids concurrent departures. It needs no primary, but it
 would return users to stored groups that they had left.
@@ -52,6 +60,7 @@ again without consent.
 | 9000002182, 9000002351 | A node listed a user again when a revocation voided a departure. The model took that for a return after an exclusion, which the node did not hold yet. | After a void departure, the check looks for the exclusion in the node's store. |
 | 9000003464 | A backup from during a recovery holds the phrase. Restored, it replaced the primary that had just revoked it. | That counts as a claim of the primary role. |
 | 2026974 | A mirror that was added before an exclusion joined through the excluded member, and witnessed its messages. The model took it for informed. | Until that mirror lists the group, not all members know of the exclusion. |
+| 3004366 | The simulated user never entered the phrase again after a restore had lost its claim. | It does if the device reports that it is not linked. |
 
 ## Open
 
