@@ -152,7 +152,7 @@ impl ExportState {
     }
 
     fn start_topic(&mut self, engine: &mut Engine, topic: Topic) -> Result<()> {
-        let key = engine.call(|app| Ok(app.find_sync_key(&topic)))?;
+        let key = engine.call(|app| Ok(app.find_bundle_key(&topic)))?;
         let private_subscription = key.as_ref().map(|_| topic.into());
         let Some(subscription) = private_subscription.or(engine.find_public_subscription(&topic))
         else {
@@ -189,7 +189,7 @@ impl ExportState {
     ) -> Result<()> {
         let topic = export.subscription.topic;
         // After a rekey, the previous key must not seal entries of the new epoch.
-        if app.find_sync_key(&topic) != key {
+        if app.find_bundle_key(&topic) != key {
             return Err(Error::Conflict(
                 "a group's key changed during the export; export again".into(),
             ));

@@ -68,12 +68,10 @@ impl Node {
         };
         let mut state = self.call_engine(store_all).await?;
         state.keys = self.call(|app| Ok(app.list_bundle_keys())).await?;
-        state.keys.extend(
-            state
-                .offered_key
-                .as_ref()
-                .map(|(_, key)| key.derive_sync_key()),
-        );
+        if let Some((_, key)) = &state.offered_key {
+            state.keys.push(key.derive_sync_key());
+            state.keys.extend(key.derive_shard_key());
+        }
         Ok(state)
     }
 }

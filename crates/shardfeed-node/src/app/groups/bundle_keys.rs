@@ -24,15 +24,18 @@ fn derive_wrapping_key(current_key: &EpochKey) -> Secret {
 }
 
 impl App {
-    /// Lists the control keys and sync keys of the groups that this device is a member of.
+    /// Lists the control keys and sync keys of this device's groups, and the keys of its private shards.
     pub(crate) fn list_bundle_keys(&self) -> Vec<Secret> {
         let records = self.groups.registry.iter().map(|(_, record)| record);
+        let own_record = self.find_member_record(&Topic::PrivateShards(self.get_user_id()));
+        let own_keys = own_record.into_iter().flat_map(|record| record.keys.iter());
         records
             .filter(|record| record.state == GroupState::Member)
             .flat_map(|record| {
                 let sync_keys = record.keys.iter().map(|(_, key)| key.derive_sync_key());
                 sync_keys.chain([record.descriptor.derive_control_key()])
             })
+            .chain(own_keys.filter_map(|(_, key)| key.derive_shard_key()))
             .collect()
     }
 
@@ -56,11 +59,13 @@ impl App {
         self.find_member_record(topic).is_some()
     }
 
-    /// Returns the current sync key of the private `topic`.
-    pub(crate) fn find_sync_key(&self, topic: &Topic) -> Option<Secret> {
-        self.find_member_record(topic)?
-            .get_current_key()
-            .map(EpochKey::derive_sync_key)
+    /// Returns the key that seals the private `topic`. A mirror cannot derive that of the private shards.
+    pub(crate) fn find_bundle_key(&self, topic: &Topic) -> Option<Secret> {
+        let key = self.find_member_record(topic)?.get_current_key()?;
+        match topic {
+            Topic::PrivateShards(_) => key.derive_shard_key(),
+            _ => Some(key.derive_sync_key()),
+        }
     }
 
     /// Lists the epoch secrets of each mirrored group. A new device cannot get those from the mirror.
@@ -165,5 +170,26 @@ impl App {
             self.review_group(group_id)?;
         }
         Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::testing::Network;
+
+    #[test]
+    fn private_shards_are_not_sealed_under_the_key_that_a_mirror_holds() {
+        let mut network = Network::new(1);
+        let device = network.add_device();
+        let result = network.call(device, |app| {
+            let own_group = Topic::Group(app.get_own_devices_group_id().unwrap());
+            let shards = Topic::PrivateShards(app.get_user_id());
+            let keys = [own_group, shards].map(|topic| app.find_bundle_key(&topic).unwrap());
+            Ok((keys, app.list_bundle_keys()))
+        });
+        let ([sync_key, shard_key], import_keys) = result.unwrap();
+        assert_ne!(shard_key, sync_key);
+        assert!(import_keys.contains(&shard_key) && import_keys.contains(&sync_key));
     }
 }
