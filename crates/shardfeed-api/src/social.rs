@@ -38,7 +38,7 @@ async fn list_notifications(
     Ok(Json(node.list_notifications(page).await?))
 }
 
-/// Mark every notification as read on this device.
+/// Mark every notification as read on all of this user's devices.
 #[utoipa::path(post, path = "/v1/notifications/read", tag = "timeline", responses((status = OK, body = Empty)))]
 async fn mark_notifications_read(State(node): State<Node>) -> ApiResult<Empty> {
     node.mark_notifications_read().await?;

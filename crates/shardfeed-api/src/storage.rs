@@ -109,7 +109,7 @@ async fn get_storage(State(node): State<Node>) -> ApiResult<StorageStatus> {
     Ok(Json(node.get_storage_status().await?))
 }
 
-/// Change storage limits. Stored data is kept.
+/// Change storage limits. A lower `store_bytes_max` evicts other users' public logs.
 #[utoipa::path(put, path = "/v1/storage", tag = "storage", request_body = StorageLimits,
     responses((status = OK, body = StorageStatus)))]
 async fn set_storage_limits(

@@ -89,7 +89,7 @@ struct ReadQuery {
     through: Option<Hash>,
 }
 
-/// Mark a group's messages as read on this device.
+/// Mark a group's messages as read on all of this user's devices.
 #[utoipa::path(delete, path = "/v1/unread/{group_id}", tag = "timeline", params(("group_id" = String, Path), ReadQuery),
     responses((status = OK, body = Empty)))]
 async fn mark_read(

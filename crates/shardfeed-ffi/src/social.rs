@@ -62,7 +62,7 @@ impl Node {
         Ok(self.0.list_notifications(page).await?)
     }
 
-    /// Marks every notification as read on this device.
+    /// Marks every notification as read on all of this user's devices.
     async fn mark_notifications_read(&self) -> Result<()> {
         Ok(self.0.mark_notifications_read().await?)
     }

@@ -234,6 +234,8 @@ mod tests {
     }
 
     proptest! {
+        #![proptest_config(ProptestConfig { rng_seed: proptest::test_runner::RngSeed::Fixed(1), ..ProptestConfig::default() })]
+
         /// The honest peer always has work. The others flood, pause to shed their debt, and choose sizes.
         #[test]
         fn an_honest_peer_gets_its_share_whatever_the_others_do(

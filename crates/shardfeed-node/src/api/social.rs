@@ -18,7 +18,7 @@ impl Node {
         self.call(move |app| app.list_notifications(&page)).await
     }
 
-    /// Marks every notification as read on this device.
+    /// Marks every notification as read on all of this user's devices.
     pub async fn mark_notifications_read(&self) -> Result<()> {
         self.call(|app| app.mark_notifications_read()).await
     }

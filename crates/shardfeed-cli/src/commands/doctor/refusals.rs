@@ -42,14 +42,14 @@ pub(super) fn check_local_refusals(refused: &[RefusedTopics]) -> Vec<Finding> {
         Finding::error(
             "store_full",
             format!("The store has reached its limit, so this node refuses the entries of some users or groups. Peers affected: {count}."),
-            "`shardfeed storage` shows the limits, and `shardfeed storage limit` raises them.",
+            "`shardfeed storage status` shows the limits, and `shardfeed storage limit` raises them.",
         )
     });
     let author_quota = count_peers(|topics| topics.author_quota).map(|count| {
         Finding::warning(
             "author_quota_reached",
             format!("This node refuses new entries of authors who have reached their quota. Peers affected: {count}."),
-            "`shardfeed storage` shows the quotas, and `shardfeed storage limit` raises them.",
+            "`shardfeed storage status` shows the quotas, and `shardfeed storage limit` raises them.",
         )
     });
     let not_admitted = count_peers(|topics| topics.not_admitted).map(|count| {
