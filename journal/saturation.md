@@ -103,6 +103,18 @@ the update counts of a child and its parent different. A parent waits for a rela
 The first fits the symptoms, but the large runs had no trace to confirm it. Two earlier fixes came from reading: a port that held every
 chunk was not compared with the head again, and a dropped offer was never repeated. One of the five runs concerned a public topic, which none of these explains.
 
+## Tried at reduced size and not kept
+
+One run each on 10 cores, with one seed. None was measured at full size, so none was kept.
+
+| Change or guess | Result |
+|---|---|
+| A claim's wait may shrink from 3 s to 1 s while the phone's own fetches are fast | Wake p99 of 150 sleeping devices: 3.7 s to 1.8 s, with 22.9 and 24.2 kB of overhead. The slow wakes were one event: four claims that got `Busy` and no reply while neighbours went to sleep. |
+| Refusing a `Request` from a neighbour that was never told of the entry | With links that close, the model of the claim tables stalls in 103 of 40,000 runs, on cycles of stale directions. This gives 62. Dropping the alternative direction too gives 20, for 3% more fetches. |
+| A claim stays expedited across rounds, a pull stays interactive until it was sent as one, and an early `InStep` keeps the expedition | `valley-rejoin` with 400 devices: live delivery during catch-up had a p99 of 23 s against 25 s, and a maximum of 30 s against 60 s. Catch-up took 67 s against 66 s, with a bound of 50 s. Most late entries wait for a large group's whole backlog. |
+| Several LAN trees, because the links at the root looked full | Wrong guess. Replaying a village's needs in `relay-loss` on random graphs puts 1.4 MB, or 1.2 s, on the busiest link. Four trees give 0.9 MB. |
+| Smaller encodings | Little is left. Without a LAN, 200 devices got 103.0 MB of deltas and pulls for 102.6 MB of contents with one signature per entry. They took 85 s, with a bound of 73 s. |
+
 ## Not tried
 
 - Verifying declarations on other threads, or sharding the forwarder. Proofs take 14% of that thread in `valley-storm`, evaluations 18% and reports 13%.
