@@ -1,0 +1,89 @@
+# Comparisons with earlier commits
+
+Single runs on different machines had suggested that first sync was 8 to 15% slower than at `aebb704`, and that the small
+rejoins were slower than at `f8e484f`. Each comparison here alternates the release builds of two commits for three rounds, the
+older first, on an otherwise idle 32-core AMD EPYC virtual machine with 128 GiB. Commas separate the rounds in order.
+
+## Small rejoins: `f8e484f` and `a475a70`
+
+```sh
+taskset -c 0-15 shardfeed-lab run scenarios/short-outage.toml --set topology.relay_valleys=4 \
+  --set run.lead_time_s=10 --set run.duration_s=25 --data-dir /dev/shm/lab --report report.json
+```
+
+`run.duration_s` was 55 for `morning-return` and `thin-links`, and 40 for `relay-loss`, which also had `events.1.duration_s=22`.
+Every scenario had seed 1, 600 devices and 8 relays. Two ran at a time, on 16 cores each. No run had a violation or an unfinished device.
+
+| Scenario, bound | Commit | p50, s | p99, s | Maximum, s | From relays, MB | All links, MB | CPU per device, s | Saturated, s |
+|---|---|---|---|---|---|---|---|---|
+| `short-outage`, 1.9 s | `f8e484f` | 2.5, 2.4, 2.6 | 3.9, 3.8, 4.3 | 4.4, 4.8, 4.4 | 9.0, 9.0, 8.9 | 33, 34, 32 | 0.11, 0.11, 0.12 | 0 |
+| | `a475a70` | 2.1, 2.3, 2.4 | 3.3, 3.4, 3.7 | 4.8, 3.5, 3.9 | 8.6, 8.7, 9.1 | 37, 40, 41 | 0.11, 0.12, 0.12 | 0 |
+| `morning-return`, 1.9 s | `f8e484f` | 3.8, 4.5, 3.8 | 4.9, 5.8, 5.7 | as p99 | 9.2, 8.3, 8.9 | 72, 68, 73 | 0.20, 0.19, 0.18 | 0 |
+| | `a475a70` | 5.0, 5.6, 4.6 | 7.6, 7.3, 6.7 | as p99 | 6.1, 6.2, 6.2 | 112, 105, 108 | 0.62, 0.64, 0.63 | 9, 11, 10 |
+| `relay-loss`, 3.0 s | `f8e484f` | 9.1, 7.8, 9.8 | 12.3, 10.3, 13.1 | 14.0, 11.7, 14.3 | 51.8, 50.6, 52.0 | 401, 364, 369 | 0.32, 0.29, 0.30 | 0 |
+| | `a475a70` | 9.4, 10.0, 9.5 | 12.0, 12.7, 13.8 | 13.9, 14.8, 15.4 | 44.2, 45.6, 41.6 | 466, 474, 398 | 0.34, 0.35, 0.34 | 8, 11, 10 |
+| `thin-links`, 9.8 s | `f8e484f` | 7.9, 7.5, 7.2 | 14.1, 13.2, 13.3 | 17.2, 15.3, 16.4 | 11.9, 11.0, 11.7 | 75, 71, 73 | 0.19, 0.19, 0.21 | 0 |
+| | `a475a70` | 7.3, 7.1, 8.0 | 13.7, 13.5, 14.2 | 16.1, 14.8, 15.0 | 10.6, 10.6, 10.7 | 76, 74, 76 | 0.20, 0.21, 0.20 | 0 |
+
+The slowest join of `thin-links` took 5.3, 13.5 and 5.8 s at `f8e484f`, and 11.5, 12.3 and 10.1 s at `a475a70`.
+
+Only `short-outage` is faster. `morning-return` is 28% slower and uses 3.4 times the processor time per device; the cause was not
+traced. Saturation may inflate the newer commit's times there and in `relay-loss`. The p99 ranges of `relay-loss` and `thin-links` overlap.
+
+## The baseline: `d8113c5` and `d6fbcd0`
+
+```sh
+shardfeed-lab run scenarios/village-rejoin.toml --set seed=6101 --data-dir /dev/shm/lab --report report.json
+```
+
+Three seeds ran at a time, with 150 devices each. No run had a violation or an unfinished device. With `d6fbcd0` the host was 16 to 17% busy
+and never saturated; the baseline reports neither that nor the bound. `valley-rejoin-1k` was not compared.
+
+| Seed, bound | Commit | p50, s | p99, s | Maximum, s | From relays, MB | All links, MB | CPU per device, s | Slowest join, s |
+|---|---|---|---|---|---|---|---|---|
+| 1, 2.2 s | `d8113c5` | 10.4, 15.6, 15.5 | 15.1, 20.3, 20.8 | 15.2, 20.7, 21.1 | 8.9, 9.2, 9.0 | 42, 42, 42 | 0.25, 0.24, 0.25 | 5.6, 5.2, 5.2 |
+| | `d6fbcd0` | 4.1, 3.8, 3.8 | 5.4, 5.3, 5.0 | 5.9, 5.3, 5.1 | 5.0, 4.6, 4.8 | 101, 93, 99 | 0.35, 0.33, 0.34 | 7.6, 8.5, 6.4 |
+| 6101, 1.9 s | `d8113c5` | 16.8, 15.7, 13.4 | 19.5, 19.6, 16.3 | 19.5, 19.6, 16.4 | 7.5, 7.5, 7.5 | 43, 43, 43 | 0.27, 0.24, 0.25 | 5.4, 5.6, 7.0 |
+| | `d6fbcd0` | 4.3, 4.5, 6.4 | 6.3, 6.2, 8.0 | 6.7, 6.4, 8.0 | 4.8, 5.1, 4.6 | 102, 104, 99 | 0.34, 0.34, 0.33 | 5.5, 5.5, 5.4 |
+| 6102, 2.6 s | `d8113c5` | 12.7, 10.5, 12.6 | 16.9, 17.5, 19.3 | 16.9, 17.5, 19.4 | 9.6, 9.5, 9.6 | 53, 53, 52 | 0.31, 0.28, 0.30 | 5.5, 6.6, 5.8 |
+| | `d6fbcd0` | 4.9, 5.1, 5.4 | 5.9, 6.7, 6.9 | 6.0, 7.1, 7.0 | 5.7, 6.1, 6.5 | 126, 129, 138 | 0.40, 0.41, 0.42 | 6.2, 7.1, 5.9 |
+
+The median p99 falls from 19.3 to 6.2 s. The bytes on all links, the LAN included, grow 2.4 times, and joins are no faster.
+
+## First sync: `aebb704` and `a475a70`
+
+`shardfeed-lab bench first-sync --no-peers --runs 1` ran up to three times per round, with the one-user variants deleted from
+`bench/first_sync.rs` in both commits. A timeout of 55 s per round left one sample of `aebb704`, and two or three of `a475a70`.
+
+| | `aebb704` | `a475a70` | Medians |
+|---|---|---|---|
+| 1,000 x 100, 1,000 entries/s | 122, 137, 146 | 134 / 162, 131 / 166 / 147, 160 / 143 / 140 | 137 and 145 |
+| 20,000 x 1, 1,000 logs/s | 17.4, 24.2, 20.4 | 21.6 / 22.5, 18.6 / 20.4 / 24.8, 17.9 / 18.7 / 22.5 | 20.4 and 21.0 |
+| 1,000 x 100, peak MiB | 27 to 30 | 37 to 39 | 28 and 38 |
+| 20,000 x 1, peak MiB | 29 to 31 | 41 to 46 | 30 and 45 |
+
+No slowdown is visible, but the samples vary by more than the 8 to 15% in question. Peak memory has grown by 10 to 15 MiB.
+
+## Scuttlebutt, Hypercore and `f921553`
+
+Each round ran `first-sync` twice and `reconnect,join,five-peers,restart` once, in 184 s, then five peer drivers at a time on 4 cores each.
+The peers thus shared the disk with each other, and Shardfeed did not. SSB's group join was not repeated.
+The same cases at `aebb704` exceeded a timeout of 480 s in all three rounds and left no figures; the slow step was not identified.
+
+| | Shardfeed | SSB | Hypercore |
+|---|---|---|---|
+| 1,000 x 100, 1,000 entries/s | 148 / 159, 143 / 156, 147 / 150 | 4.87, 5.82, 5.96 | 3.33, 3.99, 3.78 |
+| The same, one user | 165 / 176, 142 / 149, 157 / 167 | | |
+| The same, peak MiB | 35 to 40 | 380, 379, 381 | 956, 958, 914 |
+| 20,000 x 1, 1,000 logs/s | 17.1 / 19.4, 19.9 / 21.8, 19.9 / 20.1 | 3.83 / 3.66, 3.85 / 4.31, 4.03 / 4.23 | 1.09, 1.29, 1.21 |
+| The same, one user | 19.7 / 21.0, 19.5 / 19.9, 18.8 / 19.7 | | |
+| The same, peak MiB | 37 to 45 | 181 to 190 | 1,366 to 1,373 |
+| Known peer, B | 398, 399, 400 | 641 | 4,038,391 |
+| The same after a restart, B | 397, 398, 400 | | |
+| Stranger, B | 11,226 to 11,246 | 2,339,883 | 4,038,391 |
+| Overhead per changed log, known peer, B | 82 | 532 | 126 |
+| The same, stranger, B | 97, 94, 94 | 415 | 126 |
+| Join of 360 kB, ms | 94, 115, 123 | | |
+| Idle, kB/h | 13.5 | | |
+| Five peers, x bytes from one | 1.01 | | |
+| Restart, ms | 32, 33, 28 | | |
