@@ -358,26 +358,24 @@ until the first audit, notifications have another order, and a group that the us
 
 ## Open failures
 
-At `f61ea3e`, seeds 0 to 499 pass, and 23 of the seeds 1100000 to 1119999 fail. They have not been diagnosed, and some may be errors of the model.
+No sweep of 20,000 fresh seeds has passed yet. These are all that followed the 23 failures among the seeds 1100000 to 1119999 at `f61ea3e`, from seed 3000000 on.
+[membership-races.md](membership-races.md) and [delivery-failures.md](delivery-failures.md) have the causes that were fixed.
 
-| Check | Seeds |
-|---|---|
-| Delivery | 1102109, 1103374, 1105066, 1106391, 1107246, 1107689, 1108706, 1111981, 1113924, 1115783, 1116492 |
-| Devices | 1109208 |
-| Integrity | 1115593 |
-| Order | 1101348, 1106048 |
-| Roster | 1103179, 1104466, 1105706, 1110873, 1117553 |
-| Withdrawal | 1105271, 1105846, 1108955 |
+| Code | First seed | Seeds | Failed |
+|---|--:|--:|---|
+| `f921553` | 3000000 | 20,250 | 3003239, 3004366, 3005711, 3006631, 3007106, 3018802 |
+| `8a3fbe8` without the router's changes from `0b40f18` to `f904dae` | 3020250 | 19,500 | 3020595, 3024887, 3025471, 3028213, 3029788, 3031330, 3033569, 3035095, 3035948 |
+| `927008b` with an ineffective draft of `6ac1071` | 3039750 | 1,000 | None |
+| `927008b` | 3040750 | 14,250 | 3047199, 3052418, 3054109, 3054268 |
 
-One cause is known from an earlier sweep. A device leaves a group while its user recovers on another device and revokes it. If a
-member gets the departure first, it can fail to take the revocation, and the user's devices then remain members in their own view only.
+These earlier seeds still fail at `927008b`. Of the 23, only 1108706 does. `shardfeed-lab simulate --seed N --minimize DIR` writes a short script.
 
-| Seed | Minimized to |
-|---|---|
-| 1105271 | A recovered primary revokes the former one, which suspends a linked device. That device posts before it learns of this, and then stops showing its own post. |
-| 1103179 | A user is excluded, invited again and joins at once. The device that joined stays `invited`. |
-| 1115593 | A recovered device is rolled back, and does not flag the fork that its user's other device flags. |
-| 1102109, 1105066 | Both devices of a user are wiped and recover without a relay. One then lacks a post that the other shows. |
-| 1101348 | An author's clock leads by just over the tolerance of 10 minutes, and the relay's by hours. |
-
-Minimized scripts of seven open failures are in [failing-scripts/](failing-scripts/). Run one with `shardfeed-lab simulate --scripts FILE`.
+| Seed | Check | What is known |
+|---|---|---|
+| 1108706 | Delivery | Four subscribers pull 300 kB over one link of 32 kB/s. When a lock is ignored, every waiting circuit pulls: over 30 at once on one relay. Not tried: a responder that defers a pull while it serves the same requester over another circuit. |
+| 3028213 | Delivery | It follows writes of 315 and 265 kB. Not diagnosed. 3025471, with 377 kB behind 32 kB/s, now takes 33 s, and no change was aimed at it. |
+| 3035948 | Delivery | A group with stalling and flooding members. Not diagnosed. |
+| 3035095 | Delivery | A member deletes a message while it is being excluded. All members store the tombstone beyond the same limit, and two of five do not show its target. They probably got the proof before the exclusion, and the entry after it. |
+| 3020595 | Roster | A revoked device excludes a member, and its user lifts that suspension while being excluded. It resembles the [open case](membership-races.md#open) of a lifting that becomes void. |
+| 3029788 | Roster | An admin's device excludes a member and loses its disk, and the member recovers on a new device. A device of the member stays one in its own view. Not diagnosed. |
+| 3031330 | Roster | An invitee accepted that its addition was void, and the only holder of its inviter's exclusion then lost its disk. That device stays `excluded` while its user's other one joins. |
