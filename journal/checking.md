@@ -368,7 +368,7 @@ No sweep of 20,000 fresh seeds has passed yet. These are all that followed the 2
 | `927008b` with an ineffective draft of `6ac1071` | 3039750 | 1,000 | None |
 | `927008b` | 3040750 | 14,250 | 3047199, 3052418, 3054109, 3054268 |
 
-These earlier seeds still fail at `927008b`. Of the 23, only 1108706 does. `shardfeed-lab simulate --seed N --minimize DIR` writes a short script.
+The four failures of the last sweep have not been examined. These earlier seeds still fail at `927008b`. Of the 23, only 1108706 does. `shardfeed-lab simulate --seed N --minimize DIR` writes a short script.
 
 | Seed | Check | What is known |
 |---|---|---|
