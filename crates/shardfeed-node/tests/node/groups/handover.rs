@@ -152,6 +152,26 @@ fn message_outlives_the_revocation_of_the_linked_device_that_took_it() {
 }
 
 #[test]
+fn primary_with_another_device_is_no_sole_holder_however_long_the_leaver_waits() {
+    let mut fixture = Fixture::new(5);
+    let leaver = fixture.add_member(LEFT_RELAY);
+    let laptop = fixture.link_device(FOUNDER, RIGHT_RELAY);
+    fixture.network.run_for(DELIVERY_TIMEOUT);
+    fixture.start_partition();
+    let phrase = fixture.call(FOUNDER, |app, _| app.get_recovery_phrase());
+    fixture.call(laptop, |app, _| app.claim_primary(&phrase));
+    revoke_device(&mut fixture, laptop, FOUNDER);
+    fixture.send_message(leaver, "last");
+    fixture.call(leaver, App::leave_group);
+    fixture.wait_for_texts(FOUNDER, &["last"]);
+    fixture.network.run_for(Duration::from_secs(3600));
+    fixture.assert_handing_over(leaver);
+    fixture.end_partition();
+    fixture.wait_for_texts(laptop, &["last"]);
+    fixture.wait_until_purged(leaver);
+}
+
+#[test]
 fn excluded_member_delivers_a_leavers_message_and_none_of_its_own() {
     let mut fixture = Fixture::new(6);
     let [leaver, excluded] = [RIGHT_RELAY; 2].map(|relay| fixture.add_member(relay));

@@ -24,8 +24,6 @@ use crate::app::identity::DeviceState;
 use crate::{App, Reason, Result};
 
 const PROGRESS_NAMESPACE: &str = "handovers/v1";
-/// How long another device of a primary's user gets to confirm too, or to deliver the primary's revocation.
-const PRIMARY_RECEIPT_DELAY_MS: u64 = 10 * 60 * 1000;
 
 /// The durable state of a handover. It is deleted when the device becomes a member again.
 #[derive(Clone, Copy, Default, PartialEq, Serialize, Deserialize)]
@@ -35,8 +33,8 @@ struct Progress {
     is_complete: bool,
     /// Whether it is complete because every member has left.
     is_group_empty: bool,
-    /// The first device that confirmed everything, and the Unix time of that in milliseconds.
-    first_receipt: Option<(DeviceId, u64)>,
+    /// The first device that confirmed everything.
+    first_holder: Option<DeviceId>,
 }
 
 /// The handover in one control session.
@@ -244,18 +242,13 @@ impl App {
             is_only_device &=
                 sibling == peer || self.find_recipient_role(group_id, &sibling)?.is_none();
         }
-        let now_ms = self.wall_clock_ms;
         let has_changed = self.update_progress(group_id, |progress| match session.handover {
             Handover::GroupEmpty => (progress.is_complete, progress.is_group_empty) = (true, true),
             // Another device of its user may already have revoked the peer, which then passes nothing on.
             Handover::Confirmed(confirmed_position) if confirmed_position == position => {
-                let (first_id, first_ms) = *progress
-                    .first_receipt
-                    .get_or_insert((peer.device_id, now_ms));
-                let is_repeated = now_ms.abs_diff(first_ms) >= PRIMARY_RECEIPT_DELAY_MS;
                 progress.is_complete = role == Role::Mirror
-                    || first_id != peer.device_id
-                    || session.is_peer_primary && (is_only_device || is_repeated);
+                    || session.is_peer_primary && is_only_device
+                    || *progress.first_holder.get_or_insert(peer.device_id) != peer.device_id;
             }
             _ => {}
         })?;
