@@ -4,7 +4,6 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use shardfeed_core::replica::Head;
 use shardfeed_core::{DeviceId, GroupId};
 
 use super::model::{Actor, Model};
@@ -37,8 +36,6 @@ pub(super) struct Change {
     pub(super) holders: BTreeSet<NodeId>,
     /// Whether its actor was removed by a node that had not shown its effect.
     pub(super) is_past_cutoff: bool,
-    /// The head of the actor's membership log after an exclusion, which it wrote in one transaction.
-    pub(super) head: Option<Head>,
 }
 
 pub(super) struct Revocation {
@@ -103,7 +100,6 @@ impl Model {
         actor: Actor,
         kind: ChangeKind,
         target: UserIndex,
-        head: Option<Head>,
     ) {
         let is_past_cutoff = self.is_device_named(actor.device_id)
             || self.groups[&group].has_removal(actor.user)
@@ -112,7 +108,6 @@ impl Model {
             kind,
             actor,
             target,
-            head,
             holders: BTreeSet::from([actor.node]),
             is_past_cutoff: is_past_cutoff || self.nodes[&actor.node].is_doubtful,
         };

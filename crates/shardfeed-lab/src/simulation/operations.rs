@@ -4,13 +4,10 @@ use std::collections::BTreeSet;
 
 use anyhow::{Context, Result};
 use serde_json::json;
-use shardfeed_core::replica::Head;
-use shardfeed_core::{GroupId, Topic};
 use shardfeed_node::app::feed::{Audience, NewEntry, PageRequest, PublishedEntry};
 use shardfeed_node::app::groups::NewGroup;
 use shardfeed_node::app::identity::LateKind;
 use shardfeed_node::{App, ErrorKind};
-use shardfeed_store::LogKind;
 
 use super::membership::{ChangeKind, GroupModel};
 use super::model::{EntryIndex, EntryModel};
@@ -165,7 +162,6 @@ impl Simulation<'_> {
         }
         let (group_id, user_id) = (self.model.groups[&group].group_id, target.user_id);
         self.check_running_nodes()?;
-        let previous_heads = self.list_own_membership_heads(node, group_id)?;
         let result = self.try_call(node, |app| match kind {
             ChangeKind::Invitation if is_mirror => app.add_mirror(group_id, user_id).map(Some),
             ChangeKind::Invitation => app.invite_member(group_id, user_id).map(Some),
@@ -177,26 +173,11 @@ impl Simulation<'_> {
         })?;
         if let Some(code) = result {
             let actor = self.model.get_actor(node);
-            let mut heads = self.list_own_membership_heads(node, group_id)?.into_iter();
-            let head =
-                heads.find(|head| kind == ChangeKind::Exclusion && !previous_heads.contains(head));
-            self.model.add_change(group, actor, kind, user, head);
+            self.model.add_change(group, actor, kind, user);
             let group = self.model.groups.get_mut(&group).expect("it exists");
             group.invite_codes.extend(code.map(|code| (user, code)));
         }
         Ok(())
-    }
-
-    fn list_own_membership_heads(&mut self, node: NodeId, group_id: GroupId) -> Result<Vec<Head>> {
-        let actor = self.model.get_actor(node);
-        let store = self.network.get_store(self.model.nodes[&node].index);
-        let mut heads = Vec::new();
-        for log in store.list_logs_of_kind(&Topic::Group(group_id), LogKind::Membership)? {
-            if store.describe_leaf(&log)?.shard.device_id == actor.device_id {
-                heads.push(log.head);
-            }
-        }
-        Ok(heads)
     }
 
     fn join_group(&mut self, node: NodeId, group: GroupIndex) -> Result<()> {

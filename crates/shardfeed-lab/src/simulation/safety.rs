@@ -3,16 +3,19 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::Result;
+use shardfeed_core::group::{Claim, Operation, OperationBody};
+use shardfeed_core::log::PayloadHeader;
 use shardfeed_core::replica::Replica;
-use shardfeed_core::{LogId, Topic};
+use shardfeed_core::{GroupId, LogId, Topic, UserId};
 use shardfeed_node::App;
 use shardfeed_node::app::feed::{EntryQuery, MAX_PAGE_LIMIT, TimelineEntry, TimelineQuery};
 use shardfeed_node::app::groups::{GroupState, MemberRole};
 use shardfeed_node::app::identity::DeviceState;
+use shardfeed_store::{LogKind, Store};
 
 use super::faults::FLOOD_PURPOSE;
 use super::membership::ChangeKind;
-use super::model::{EntryIndex, EntryModel, GroupView};
+use super::model::{Actor, EntryIndex, EntryModel, GroupView};
 use super::script::{GroupIndex, NodeId};
 use super::{Feed, Simulation, require};
 use crate::node_view::read_pages;
@@ -117,16 +120,12 @@ impl Simulation<'_> {
                 view.roster.insert(user, member.role == MemberRole::Admin);
                 let is_returned = view.former_members.remove(&user)
                     && self.model.is_securely_removed(group, user);
-                // A void departure takes a user off the roster of a node that has no exclusion yet.
+                // A void departure takes a user off the roster of a node that has no other removal yet.
                 let mut is_known = !model.has_void_departure(user);
                 for removal in model.list_removals(user).filter(|_| is_returned) {
-                    let (store, topic) =
-                        (self.network.get_store(index), Topic::Group(model.group_id));
-
-                    if let Some(head) = removal.head {
-                        is_known |= store.get_head_hash(&topic, &head.log_id, head.sequence)?
-                            == Some(head.hash);
-                    }
+                    let store = self.network.get_store(index);
+                    is_known |= !(removal.kind == ChangeKind::Departure && removal.is_past_cutoff)
+                        && holds_removal(store, model.group_id, removal.actor, member.user_id)?;
                 }
                 require!(
                     self,
@@ -336,6 +335,25 @@ impl Simulation<'_> {
         }
         Ok(())
     }
+}
+
+/// Whether `store` holds an operation by which the device of `actor` removes `user_id`.
+fn holds_removal(store: &Store, group_id: GroupId, actor: Actor, user_id: UserId) -> Result<bool> {
+    for log in store.list_logs_of_kind(&Topic::Group(group_id), LogKind::Membership)? {
+        if store.describe_leaf(&log)?.shard.device_id != actor.device_id {
+            continue;
+        }
+        for entry in store.read_entries(log.key, 1..=log.head.sequence)? {
+            if let Ok((_, body)) = PayloadHeader::split_payload(&entry.payload)
+                && let Ok(operation) = Operation::decode(body)
+                && let OperationBody::Attest { attestation, .. } = operation.body
+                && matches!(attestation.claim, Claim::Removed(removed) if removed.user_id == user_id)
+            {
+                return Ok(true);
+            }
+        }
+    }
+    Ok(false)
 }
 
 fn list_timeline(
