@@ -129,6 +129,8 @@ pub(super) struct VoidMessage {
     pub(super) informed_nodes: BTreeSet<NodeId>,
     /// One of them that has shown the message.
     pub(super) informed_reader: Option<NodeId>,
+    /// The mirrors that were added before the exclusion and had yet to join.
+    pub(super) uninformed_mirrors: BTreeSet<NodeId>,
     /// Whether a new or restored device of another user has shown it.
     pub(super) has_uninformed_reader: bool,
 }
@@ -211,7 +213,7 @@ impl Model {
                     && !model.has_removal(state.user)
                     && is_added_earlier(state.user) =>
                 {
-                    return None;
+                    void.uninformed_mirrors.insert(node);
                 }
                 None if is_invited => {}
                 _ => drop(void.informed_nodes.insert(node)),
