@@ -25,12 +25,10 @@ impl Simulation<'_> {
         for node in self.list_running_nodes() {
             let user = self.model.nodes[&node].user;
             let mut revocations = self.model.revocations.iter();
-            // A device whose link a rival primary or a restore has voided passes no follow on.
-            let mut devices = self.model.nodes.values().filter(|state| state.user == user);
-            if revocations.any(|revocation| revocation.actor.user == user)
-                || devices.any(|state| state.is_doubtful)
-            {
+            if revocations.any(|revocation| revocation.actor.user == user) {
                 self.repeat_follows(node)?;
+            } else {
+                self.repeat_doubtful_follows(node)?;
             }
         }
         self.wait_for_convergence()

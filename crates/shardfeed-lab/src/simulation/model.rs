@@ -55,6 +55,8 @@ pub(super) struct NodeModel {
     pub(super) is_doubtful: bool,
     pub(super) is_impaired: bool,
     pub(super) has_lost_data: bool,
+    /// The users that a call on this node has followed.
+    pub(super) followed_users: BTreeSet<UserIndex>,
     pub(super) view: NodeView,
 }
 

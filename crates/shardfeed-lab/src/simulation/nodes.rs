@@ -128,6 +128,7 @@ impl Simulation<'_> {
             is_doubtful: false,
             is_impaired: false,
             has_lost_data: false,
+            followed_users: Default::default(),
             view: NodeView::default(),
         };
         self.model.nodes.insert(node, state);

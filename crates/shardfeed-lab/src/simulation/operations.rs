@@ -100,6 +100,7 @@ impl Simulation<'_> {
         if (self.try_call(node, |app| app.follow_user(user_id, selection))?).is_some() {
             let follower = self.model.users.get_mut(&follower).expect("it was added");
             follower.follows.insert(user, purposes);
+            self.model.get_node_mut(node).followed_users.insert(user);
         }
         Ok(())
     }
@@ -111,6 +112,20 @@ impl Simulation<'_> {
             .clone();
         (follows.into_iter())
             .try_for_each(|(user, purposes)| self.follow_user(node, user, purposes))
+    }
+
+    /// Repeats on `node` the follows that no device of its user has made except doubtful ones. A
+    /// device whose link a rival primary or a restore has voided passes no follow on.
+    pub(super) fn repeat_doubtful_follows(&mut self, node: NodeId) -> Result<()> {
+        let follower = self.model.nodes[&node].user;
+        for (user, purposes) in self.model.users[&follower].follows.clone() {
+            let mut callers = (self.model.nodes.values())
+                .filter(|state| state.user == follower && state.followed_users.contains(&user));
+            if callers.all(|state| state.is_doubtful) {
+                self.follow_user(node, user, purposes)?;
+            }
+        }
+        Ok(())
     }
 
     fn create_group(
