@@ -14,7 +14,7 @@ use shardfeed_node::testing::PathConditions;
 use shardfeed_store::Store;
 
 use super::misbehaviour::Misbehaviour;
-use super::model::EntryIndex;
+use super::model::{Actor, EntryIndex};
 use super::prefix::Rollback;
 use super::script::NodeId;
 use super::{Feed, Impairment, Simulation};
@@ -282,13 +282,47 @@ impl Simulation<'_> {
                     .network
                     .run_query(index, |app| Ok(app.is_recovering()))?
                 {
-                    self.model.record_repeated_recovery(node);
+                    let actor = self.model.get_actor(node);
+                    let numbers = self.list_delegation_numbers(actor)?;
+                    self.model.repeated_recoveries.push((actor, numbers));
                 }
                 self.write_before_sync(node)?;
             }
             Recovery::FreeDisk => self.network.get_store(index).set_size_limit(None)?,
             Recovery::RaiseBudget => self.set_budget(node, 1 << 40)?,
             Recovery::Repair => self.restart_node(index)?,
+        }
+        Ok(())
+    }
+
+    /// Returns the delegation numbers of the other nodes' root heads that name `actor` as the primary.
+    fn list_delegation_numbers(&mut self, actor: Actor) -> Result<BTreeSet<u32>> {
+        let (user_id, mut numbers) = (self.model.users[&actor.user].user_id, BTreeSet::new());
+        for node in self.list_nodes_with_engine() {
+            let store = self.network.get_store(self.model.nodes[&node].index);
+            if let Some(head) = store.get_root_head(&user_id)?
+                && node != actor.node
+                && head.delegation.primary == actor.device_id
+            {
+                numbers.insert(head.delegation.number);
+            }
+        }
+        Ok(numbers)
+    }
+
+    /// Records each repeated recovery whose new delegation has reached another node.
+    pub(super) fn review_repeated_recoveries(&mut self) -> Result<()> {
+        for (actor, previous_numbers) in std::mem::take(&mut self.model.repeated_recoveries) {
+            if self
+                .list_delegation_numbers(actor)?
+                .is_subset(&previous_numbers)
+            {
+                self.model
+                    .repeated_recoveries
+                    .push((actor, previous_numbers));
+            } else {
+                self.model.record_repeated_recovery(actor.device_id);
+            }
         }
         Ok(())
     }

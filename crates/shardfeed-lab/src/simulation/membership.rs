@@ -173,10 +173,9 @@ impl Model {
         }
     }
 
-    /// Records that `node` was restored to before its recovery completed. The backup holds the
-    /// phrase, with which it replaces the primary again, even one that revoked it meanwhile.
-    pub(super) fn record_repeated_recovery(&mut self, node: NodeId) {
-        let device_id = self.nodes[&node].get_device_id();
+    /// Records that `device_id` has replaced the primary with the phrase in a restored backup, even
+    /// a primary that revoked it meanwhile.
+    pub(super) fn record_repeated_recovery(&mut self, device_id: DeviceId) {
         self.primary_claims.push(device_id);
         for revocation in &mut self.revocations {
             revocation.is_overruled |= revocation.target == device_id;

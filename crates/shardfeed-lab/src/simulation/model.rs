@@ -28,6 +28,9 @@ pub(super) struct Model {
     pub(super) reinstalled_relays: BTreeSet<NodeId>,
     /// The devices that claimed the primary role with the recovery phrase, in that order.
     pub(super) primary_claims: Vec<DeviceId>,
+    /// The restored devices that hold the phrase again and have not yet shown a new claim to another
+    /// node, each with the numbers of the delegations to it that nodes held at the restore.
+    pub(super) repeated_recoveries: Vec<(Actor, BTreeSet<u32>)>,
     /// The largest lead of a wall clock that was too small for a node to correct.
     pub(super) uncorrected_clock_lead: Duration,
     pub(super) rollbacks: Vec<Rollback>,
