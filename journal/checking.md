@@ -260,10 +260,10 @@ rule of sequence 1 alone failed 28 of 100 seeds.
 | Nothing is required of a revoked or impaired node, or of one whose link a restore or a rival primary voided | P4 binds peers that share a connected path and subscribe. Safety checks still cover all but impaired nodes. |
 | Users repeat their follows after a revocation or a lost disk | The only copy may be lost or late; P4 concerns the logs that a node subscribes to. |
 | A recovered or restored primary may repeat a revocation with lower cut-offs | The posts between them are late, not lost. That user then keeps all late posts, and every subscriber must show them. |
-| A device that is restored to before its recovery completed overrules its revocations | The backup holds the phrase. Wider than needed: it applies even if the device never becomes the primary again. |
-| A message is not void while a mirror that was added before the exclusion has yet to join | That mirror can join through the excluded member. Wider than needed: it applies even if the mirror never stores the message. |
-| A user with a device whose link may be void repeats its follows | That device passes none on. Wider than needed: all follows are repeated, on every device. |
-| After a void departure, only an exclusion forbids a user's return to a roster before the final check | The model records no head for a departure, which is appended later. |
+| A device that is restored to before its recovery completed overrules its revocations, once another node holds its new delegation | The backup holds the phrase. |
+| A message is not void if a mirror that was added before the exclusion, and had yet to join, committed it | That mirror can join through the excluded member. |
+| One live device repeats the follows that only devices with a doubtful link have made | Such a device passes none on. |
+| After a void departure, a user may return to the roster of a node that stores no exclusion and no valid departure of it | That node has heard of no removal that is in force. |
 | A clock that leads by at most 10 minutes misorders posts for that long | Order is none of the four promises. The check waits out the lead. |
 
 One exemption does not follow from the promises: the simulated devices add every relay that they have a link to. P4 says "any path",
