@@ -35,7 +35,7 @@ pub(super) fn resolve_operations(
     operations: &[&VerifiedOperation],
     confirmations: &Confirmations,
 ) -> Resolution {
-    let cuts = find_cut_operations(graph, operations, confirmations);
+    let cuts = find_cut_operations(descriptor, graph, operations, confirmations);
     let mut accepted: BTreeSet<usize> = BTreeSet::new();
     let mut rejected: BTreeSet<usize> = BTreeSet::new();
     loop {
@@ -113,6 +113,7 @@ fn decide_conflicts<Key: Ord>(
 
 /// Maps each removal to the operations beyond its cut-offs. Most removals have none and are omitted.
 fn find_cut_operations(
+    descriptor: &GroupDescriptor,
     graph: &OperationGraph,
     operations: &[&VerifiedOperation],
     confirmations: &Confirmations,
@@ -151,11 +152,16 @@ fn find_cut_operations(
             continue;
         };
         let ancestors = std::cell::LazyCell::new(|| graph.collect_ancestors(removal));
+        let past = std::cell::LazyCell::new(|| {
+            Replay::run(descriptor, operations, |index| {
+                !ancestors.contains(&operations[index].source.id)
+            })
+        });
         for &index in indexes_by_signer.get(&user_id).into_iter().flatten() {
             let source = &operations[index].source;
             let is_cut = match &operations[index].change {
                 // An invitation is in no log of its signer, so it stands only if the remover saw it
-                // or the addition that it repeats.
+                // or the addition that it repeats. An addition without authority showed the remover no member.
                 Change::Admit {
                     inviter,
                     membership,
@@ -166,10 +172,9 @@ fn find_cut_operations(
                             memberships,
                             role: added_role,
                         } => {
-                            let source = &operations[other].source;
-                            (&source.author, added_role) == (inviter, role)
+                            (&operations[other].source.author, added_role) == (inviter, role)
                                 && memberships.contains(membership)
-                                && ancestors.contains(&source.id)
+                                && past.is_valid[other]
                         }
                         _ => false,
                     };

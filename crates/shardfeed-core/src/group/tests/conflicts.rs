@@ -190,6 +190,26 @@ fn invitation_stands_only_if_the_inviters_removal_saw_it() {
 }
 
 #[test]
+fn invitation_survives_a_removal_that_saw_its_addition_only_if_that_had_authority() {
+    for (role, expected) in [(Role::Member, &[0, 2, 5][..]), (Role::Mirror, &[0, 2])] {
+        let mut view = View::create_group(3, &[]);
+        let (inviter, membership) = (view.get_author(1), get_user_id(5).into());
+        // Only an admin may add a mirror.
+        let memberships = vec![membership];
+        view.append_change(inviter, Change::Add { memberships, role });
+        view.appoint_admin(FOUNDER, 1);
+        view.remove_user(FOUNDER, 1);
+        let admit = Change::Admit {
+            inviter,
+            membership,
+            role,
+        };
+        view.append_change(view.get_author(2), admit);
+        assert_eq!(view.list_users(Role::Mirror), expected);
+    }
+}
+
+#[test]
 fn revocation_voids_what_a_stolen_device_did_concurrently() {
     let (mut honest, mut stolen) = create_partition(3, &[]);
     let stolen_device = honest.get_author(FOUNDER);
