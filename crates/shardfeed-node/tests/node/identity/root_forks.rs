@@ -55,6 +55,37 @@ fn links_and_revocations_of_both_branches_hold() {
 }
 
 #[test]
+fn primary_ends_its_suspension_by_a_rival_that_lost() {
+    let mut fixture = Fixture::new(1);
+    let [winner, loser] = [(); 2].map(|()| fixture.pair_device());
+    let [former_id, winner_id] = [PRIMARY, winner].map(|node| fixture.get_device_id(node));
+    let phrase = fixture.call(PRIMARY, |app| app.get_recovery_phrase());
+    for node in [PRIMARY, winner, loser] {
+        fixture.network.disconnect(node, RELAY);
+    }
+    for node in [winner, loser] {
+        fixture.call(node, |app| app.claim_primary(&phrase));
+    }
+    fixture.call(loser, |app| app.revoke_device(former_id));
+    assert_eq!(
+        fixture.get_device_state(loser, winner_id),
+        Some(DeviceState::Suspended)
+    );
+    // Of two chains under one delegation number, the longer one wins.
+    for seed in 0..5 {
+        fixture.link_keys(winner, seed).unwrap();
+    }
+    fixture.connect_and_sync(loser, RELAY);
+    fixture.connect_and_sync(winner, RELAY);
+    for node in [winner, loser] {
+        assert_eq!(
+            fixture.get_device_state(node, winner_id),
+            Some(DeviceState::Live)
+        );
+    }
+}
+
+#[test]
 fn fork_whose_shorter_branch_only_a_follower_holds_is_flagged() {
     for (seed, new_link_count) in [(1, 3), (2, 40), (3, 40)] {
         let mut fixture = Fixture::new(seed);
