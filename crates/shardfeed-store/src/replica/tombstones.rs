@@ -184,38 +184,36 @@ impl Store {
 
     /// Applies the tombstones of `log` that a new visible limit covers.
     pub(crate) fn resume_tombstones(&mut self, log: &LogRow) -> Result<(), StoreError> {
-        self.apply_suspended_tombstones(log, |sequence, _| {
-            log.visible_limit.is_none_or(|limit| sequence <= limit)
-        })
-    }
-
-    /// Applies the stored tombstones of `log` that name its own entries after `cut_off`, whatever
-    /// its visible limit is.
-    pub fn apply_late_tombstones(&mut self, log: &LogRow, cut_off: u64) -> Result<(), StoreError> {
-        self.apply_suspended_tombstones(log, |sequence, target| {
-            sequence <= log.head.sequence
-                && target.log_id == log.head.log_id
-                && target.sequence > cut_off
-        })
-    }
-
-    /// Applies each suspended tombstone of `log` that `is_selected`, given its own sequence.
-    fn apply_suspended_tombstones(
-        &mut self,
-        log: &LogRow,
-        is_selected: impl Fn(u64, &Tombstone) -> bool,
-    ) -> Result<(), StoreError> {
-        let owner = RecordOwner::Log(log.key);
-        for (name, bytes) in self.list_records(owner, SUSPENDED_PREFIX)? {
-            let tombstone = Tombstone::from_bytes(&bytes)?;
-            if let Some(sequence) = name.last_chunk().copied().map(u64::from_be_bytes)
-                && is_selected(sequence, &tombstone)
-            {
+        for (name, sequence, tombstone) in self.list_suspended_tombstones(log)? {
+            if log.visible_limit.is_none_or(|limit| sequence <= limit) {
                 self.apply_tombstone(log, sequence, &tombstone)?;
-                self.delete_record(owner, &name)?;
+                self.delete_record(RecordOwner::Log(log.key), &name)?;
             }
         }
         Ok(())
+    }
+
+    /// Applies every tombstone of `log` whose proof is stored, whatever its visible limit is.
+    pub fn apply_late_tombstones(&mut self, log: &LogRow) -> Result<(), StoreError> {
+        for (name, _, tombstone) in self.list_suspended_tombstones(log)? {
+            self.erase_target(log, &tombstone)?;
+            self.delete_record(RecordOwner::Log(log.key), &name)?;
+        }
+        Ok(())
+    }
+
+    /// Lists the suspended tombstones of `log`, each with the name of its record and its own sequence.
+    fn list_suspended_tombstones(
+        &self,
+        log: &LogRow,
+    ) -> Result<Vec<(Vec<u8>, u64, Tombstone)>, StoreError> {
+        let mut tombstones = Vec::new();
+        for (name, bytes) in self.list_records(RecordOwner::Log(log.key), SUSPENDED_PREFIX)? {
+            if let Some(sequence) = name.last_chunk().copied().map(u64::from_be_bytes) {
+                tombstones.push((name, sequence, Tombstone::from_bytes(&bytes)?));
+            }
+        }
+        Ok(tombstones)
     }
 
     /// Applies the `tombstone` that was signed for `sequence` of `log`.
@@ -232,6 +230,11 @@ impl Store {
                 return Ok(());
             }
         }
+        self.erase_target(log, tombstone)
+    }
+
+    /// Erases the target of a `tombstone` of `log`, now or when it arrives.
+    fn erase_target(&mut self, log: &LogRow, tombstone: &Tombstone) -> Result<(), StoreError> {
         let name = build_name(PENDING_PREFIX, log, tombstone);
         match self.get_log(&log.topic, &tombstone.log_id)? {
             Some(target) if build_name(PENDING_PREFIX, &target, tombstone) != name => Ok(()),

@@ -117,9 +117,9 @@ impl App {
             self.store.put_value(ACCEPTED_NAMESPACE, &key, &accepted)?;
         }
         self.store.set_late_cut_off(log, Some(prefixes.cut_off))?;
-        // A former member may hand a late message to some members in its erased form only.
+        // Some members may have got a message in its erased form only, or the proof before the cut-off.
         if !roster.is_device_barred(author) {
-            self.store.apply_late_tombstones(log, prefixes.cut_off)?;
+            self.store.apply_late_tombstones(log)?;
         }
         if accepted.min(log.head.sequence) > prefixes.agreed
             && self.may_witness(group_id, roster)?

@@ -37,7 +37,7 @@ impl App {
         if has_left {
             self.review_handover(group_id)?;
         }
-        let (mut needs_review, mut has_arrival) = (false, false);
+        let (mut needs_review, mut has_arrival, mut has_marker) = (false, false, false);
         for change in heads {
             match self
                 .store
@@ -60,6 +60,10 @@ impl App {
                         self.check_revocations(group_id, log.author, &[author.device_id])?;
                     }
                 }
+                // The proof of a deletion that arrives without its entry has a marker.
+                Some(log) if log.kind == LogKind::Marker && !has_left => {
+                    (needs_review, has_marker) = (true, true);
+                }
                 _ => needs_review = true,
             }
         }
@@ -69,7 +73,9 @@ impl App {
         }
         if needs_review {
             self.review_changed_roster(group_id)?;
-            if self.is_own_devices_group(group_id) {
+            if self.is_own_devices_group(group_id)
+                || has_marker && !self.is_purge_requested(group_id)?
+            {
                 self.update_group_visibility(group_id)?;
             }
         }
