@@ -23,7 +23,8 @@ pub struct SimulateArguments {
     /// The number of consecutive seeds.
     #[arg(long, default_value_t = 1)]
     pub count: u64,
-    /// The faults that seeds choose from, separated by commas.
+    /// The faults that seeds choose from, separated by commas. Naming roster-change or device-change
+    /// N times makes it N times as frequent.
     #[arg(long, value_enum, value_delimiter = ',', ignore_case = true, default_values_t = FaultKind::value_variants().to_vec())]
     pub faults: Vec<FaultKind>,
     /// Checks to leave out, separated by commas, to see what else a failing run breaks.

@@ -36,8 +36,8 @@ impl Generator {
         let mut rng = SeededRng::seed_from_u64(seed);
         let mut fault_kinds = fault_kinds.to_vec();
         let mut draw_probability = |kind, values: [f64; 3]| {
-            let is_enabled = fault_kinds.extract_if(.., |other| *other == kind).count() > 0;
-            values[rng.random_range(0..3)] * f64::from(is_enabled)
+            let count = fault_kinds.extract_if(.., |other| *other == kind).count();
+            (values[rng.random_range(0..3)] * count as f64).min(1.0)
         };
         let membership_probability = draw_probability(FaultKind::RosterChange, [0.05, 0.15, 0.3]);
         let device_probability = draw_probability(FaultKind::DeviceChange, [0.0, 0.05, 0.15]);
