@@ -89,9 +89,9 @@ impl RemovalNotice {
         }
     }
 
-    /// Returns the membership that signed the removal, without verifying it.
-    pub fn get_remover(&self) -> Membership {
-        self.removal.get_signer()
+    /// Returns the attestation of the removal, without verifying it.
+    pub fn get_removal(&self) -> &Attestation {
+        &self.removal
     }
 
     /// Collects the admins of `roster` whose demotion the notice proves. A demotion in `graph` is

@@ -20,6 +20,7 @@ use super::control_message::{
 };
 use super::handover::Handover;
 use super::ledger::get_membership_subscription;
+use super::lost_removals::Signer;
 use super::mirrors::KeyPackage;
 use crate::app::{Action, App, CircuitInput};
 use crate::{Error, Result};
@@ -40,6 +41,7 @@ pub(super) struct ControlSession {
     claimed_membership: Option<Membership>,
     pub(super) peer: Option<Author>,
     pub(super) is_peer_primary: bool,
+    peer_delegation_number: u32,
     /// The peer's hello, until this side has given its verdict.
     pub(super) unanswered_hello: Option<Box<Hello>>,
     received_batches: Vec<Vec<u8>>,
@@ -176,12 +178,16 @@ impl App {
                 self.expedite_audit(group_id, peer.membership.user_id);
             }
         }
+        let peer = session.peer.map(|author| Signer {
+            author,
+            delegation_number: session.peer_delegation_number,
+        });
         if let Some(refusal) = &session.peer_refusal
             && session.claimed_membership == Some(self.get_record(group_id)?.membership)
         {
-            self.apply_refusal(group_id, refusal, session.peer)?;
+            self.apply_refusal(group_id, refusal, peer)?;
         }
-        self.finish_removal_check(group_id, session.peer_refusal.is_none())
+        self.finish_removal_check(group_id, peer.filter(|_| session.peer_refusal.is_none()))
     }
 
     fn open_control_session(
@@ -200,6 +206,7 @@ impl App {
             claimed_membership: None,
             peer: None,
             is_peer_primary: false,
+            peer_delegation_number: 0,
             unanswered_hello: None,
             received_batches: Vec::new(),
             received_packages: Vec::new(),
@@ -473,8 +480,10 @@ impl App {
         }
         session.peer = Some(peer);
         session.is_peer_primary = certifier == peer;
+        session.peer_delegation_number = authority.delegation_number;
         session.unanswered_hello = Some(hello);
         if session.has_sent_hello() && standing == Standing::Unknown
+            || is_behind && matches!(standing, Standing::Removed(_))
             || self.is_departure_pending(session.group_id)?
         {
             session.outgoing.push_back(ControlMessage::Undecided);

@@ -3,13 +3,13 @@
 use std::collections::BTreeMap;
 
 use shardfeed_core::group::{
-    Author, Change, Claim, EpochKey, Membership, Operation, OperationBody, OperationGraph,
-    RemovalNotice, Role, Roster, Standing,
+    AdminAction, Author, Change, Claim, EpochKey, Membership, Operation, OperationBody,
+    OperationGraph, RemovalNotice, Role, Roster, Standing, VerifiedOperation,
 };
 use shardfeed_core::log::PayloadHeader;
 use shardfeed_core::replica::{LogRequest, Replica};
 use shardfeed_core::tree::DeviceCertificate;
-use shardfeed_core::{DeviceId, GroupId, Topic};
+use shardfeed_core::{DeviceId, GroupId, Topic, UserId};
 
 use super::control::ControlSession;
 use super::control_message::{ControlMessage, Hello, Verdict, blind_id};
@@ -38,12 +38,27 @@ fn list_inviters(
     inviter.into_iter().chain(inviters).collect()
 }
 
+/// Whether some part of `graph` can overrule an exclusion of `target_id` by `remover_id`: it has a removal
+/// of the remover that is by the target, or whose suspensions were lifted. Void operations count too.
+fn may_be_overruled(graph: &OperationGraph, remover_id: UserId, target_id: UserId) -> bool {
+    let removes_remover =
+        |operation: &VerifiedOperation| operation.change.get_removed_user() == Some(remover_id);
+    graph.iter().any(|operation| match &operation.change {
+        Change::Administer(AdminAction::LiftSuspensions(ids)) => ids
+            .iter()
+            .filter_map(|id| graph.get(id))
+            .any(removes_remover),
+        _ => removes_remover(operation) && operation.source.author.membership.user_id == target_id,
+    })
+}
+
 impl App {
     /// Proves the removal of `peer`, or of one of the `inviters` with which its addition became void.
     fn build_refusal(
         &mut self,
         group_id: GroupId,
         ledger: &Ledger,
+        merged_graph: &OperationGraph,
         peer: &Author,
         inviters: &[Author],
     ) -> Result<Verdict> {
@@ -52,7 +67,13 @@ impl App {
                 RemovalNotice::build(&ledger.roster, &ledger.graph, author.membership)
             {
                 let notice = match author == peer {
-                    true => self.strengthen_notice(group_id, ledger, peer.membership, notice)?,
+                    true => self.strengthen_notice(
+                        group_id,
+                        ledger,
+                        merged_graph,
+                        peer.membership,
+                        notice,
+                    )?,
                     false => notice,
                 };
                 return Ok(Verdict::Removed(Box::new(notice)));
@@ -87,18 +108,20 @@ impl App {
         Ok(None)
     }
 
-    /// Signs the exclusion of `target` again if `target` may take itself for senior to its remover, and
-    /// this user is senior to both. A notice proves no void appointment, and no demotion by release 0.2.0.
+    /// Signs the exclusion of `target` again if this user is senior to `target`, and `target` may refuse
+    /// the notice: it may hold `merged_graph` only in part and take the remover for overruled, or take
+    /// itself for senior to it. A notice proves no void appointment, and no demotion by release 0.2.0.
     fn strengthen_notice(
         &mut self,
         group_id: GroupId,
         ledger: &Ledger,
+        merged_graph: &OperationGraph,
         target: Membership,
         notice: RemovalNotice,
     ) -> Result<RemovalNotice> {
         let (roster, remover, record) = (
             &ledger.roster,
-            notice.get_remover(),
+            notice.get_removal().get_signer(),
             self.get_record(group_id)?,
         );
         let may_be_senior = if roster.was_admin(&target) {
@@ -109,10 +132,10 @@ impl App {
         };
         let is_senior = |other| roster.was_senior(&record.membership, other);
         if remover == target
-            || !may_be_senior
             || record.require_role(Role::Admin).is_err()
             || !is_senior(&target)
-            || !is_senior(&remover)
+            || !(may_be_senior && is_senior(&remover)
+                || may_be_overruled(merged_graph, remover.user_id, target.user_id))
         {
             return Ok(notice);
         }
@@ -138,7 +161,7 @@ impl App {
         };
         let ledger = self.load_ledger(session.group_id)?;
         let standing = self.get_peer_standing(session.group_id, peer)?;
-        tracing::debug!(user_id = ?self.get_user_id(), peer = ?peer.membership, ?standing, "answering a control session");
+        tracing::debug!(group_id = ?session.group_id, device_id = ?self.get_device_id(), ?peer, ?standing, "answering a control session");
         let additions = &merged_ledger.unwrap_or(&ledger).graph;
         let verdict = match standing {
             Standing::Revoked => Verdict::Refused,
@@ -149,7 +172,7 @@ impl App {
             }
             _ => {
                 let inviters = list_inviters(session.group_id, &ledger, additions, peer, &hello);
-                match self.build_refusal(session.group_id, &ledger, peer, &inviters)? {
+                match self.build_refusal(session.group_id, &ledger, additions, peer, &inviters)? {
                     Verdict::Refused if merged_ledger.unwrap_or(&ledger).is_unconfirmed(peer) => {
                         Verdict::Unconfirmed
                     }

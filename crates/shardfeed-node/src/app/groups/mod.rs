@@ -28,6 +28,7 @@ mod ledger;
 #[cfg(test)]
 mod limit_tests;
 mod links;
+mod lost_removals;
 mod mirrors;
 mod names;
 mod record;

@@ -133,6 +133,7 @@ impl App {
     pub(super) fn delete_record(&mut self, group_id: GroupId) -> Result<()> {
         self.groups.deadlines.remove(&group_id);
         self.delete_handover_progress(group_id)?;
+        self.delete_refusal_source(group_id)?;
         self.emit_group_event(group_id);
         self.groups.registry.remove(&mut self.store, group_id)
     }

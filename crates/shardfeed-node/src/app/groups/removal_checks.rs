@@ -11,6 +11,7 @@ use shardfeed_core::group::{AdminAction, Author, Change, OperationGraph, Standin
 use super::GroupState;
 use super::control_message::Verdict;
 use super::ledger::Ledger;
+use super::lost_removals::Signer;
 use crate::Result;
 use crate::app::App;
 
@@ -26,6 +27,34 @@ fn has_removal(graph: &OperationGraph, author: &Author) -> bool {
         }
         Change::RevokeDevice(revocation) => revocation.device_id == author.device_id,
         _ => false,
+    })
+}
+
+/// Returns the device that signed the proof in `refusal`, which named `remover`.
+fn find_proof_signer(group_id: GroupId, refusal: &Verdict, remover: Author) -> Option<Signer> {
+    let (author, certificate) = match refusal {
+        Verdict::Removed(notice) => {
+            let removal = notice.get_removal();
+            (
+                removal.verify_signer(&group_id).ok()?,
+                &removal.proof.certificate,
+            )
+        }
+        Verdict::InviterRevoked(certificate) => {
+            let device_id = certificate.root_entry.delegation.primary;
+            (
+                Author {
+                    device_id,
+                    ..remover
+                },
+                &**certificate,
+            )
+        }
+        _ => return None,
+    };
+    Some(Signer {
+        author,
+        delegation_number: certificate.root_entry.delegation.number,
     })
 }
 
@@ -98,27 +127,34 @@ impl App {
         Ok(())
     }
 
-    /// Whether this device left only because of another device's departure that a revocation has cut.
-    fn is_departure_void(&self, group_id: GroupId, ledger: &Ledger) -> Result<bool> {
+    /// Whether this device left only because of another device's departure that a revocation has cut,
+    /// or that `is_lost`.
+    fn is_departure_void(&self, group_id: GroupId, ledger: &Ledger, is_lost: bool) -> Result<bool> {
         let (record, roster) = (self.get_record(group_id)?, &ledger.roster);
         Ok(record.state == GroupState::Left
             && !roster.is_removed(&record.membership)
             && record.remover.is_some_and(|leaver| {
-                roster.get_visibility(&leaver, &Default::default()) != Visibility::Visible
+                is_lost
+                    || roster.get_visibility(&leaver, &Default::default()) != Visibility::Visible
             })
             && !self.is_departure_shared(group_id, record.membership)?)
     }
 
     /// Handles a verdict on a former member. A peer that accepts it may just be behind, so the
     /// membership resumes only if the roster shows a new one, that the exclusion or the departure
-    /// is void, or that the addition outlasted a removal of its inviter.
+    /// is void, or that the addition outlasted a removal of its inviter. It also resumes if the removal
+    /// [is lost](Self::is_removal_lost). `accepting_peer` is `None` after a refusal.
     pub(super) fn finish_removal_check(
         &mut self,
         group_id: GroupId,
-        is_accepted: bool,
+        accepting_peer: Option<Signer>,
     ) -> Result<()> {
         let ledger = self.load_ledger(group_id)?;
-        if is_accepted && self.is_departure_void(group_id, &ledger)? {
+        let (is_accepted, is_lost) = match accepting_peer {
+            Some(peer) => (true, self.is_removal_lost(group_id, peer)?),
+            None => (false, false),
+        };
+        if is_accepted && self.is_departure_void(group_id, &ledger, is_lost)? {
             // Leaving may have deleted this device's message log, which a new entry would fork.
             self.start_generation()?;
             self.update_record(group_id, |record| {
@@ -134,24 +170,32 @@ impl App {
         }
         let is_invitation_void = self.get_details(group_id)?.is_invitation_void;
         let (Ledger { roster, graph, .. }, own) = (&*ledger, record.membership);
+        let has_removal_of = |removed| {
+            graph.iter().any(|operation| match operation.change {
+                Change::Remove { membership, .. } => membership == removed,
+                _ => false,
+            })
+        };
         let is_void_remover = |remover: Author| {
             if is_invitation_void {
                 let inviters = graph.list_inviters(own, |_| true);
                 return !roster.may_hold_keys(&remover)
                     || inviters.iter().any(|inviter| has_removal(graph, inviter));
             }
-            roster.is_overruled(graph, &remover, &own)
-                || graph.iter().any(|operation| match operation.change {
-                    Change::Remove { membership, .. } => membership == own,
-                    _ => false,
-                })
+            roster.is_overruled(graph, &remover, &own) || has_removal_of(own)
         };
         let is_void = !roster.is_removed(&own) && record.remover.is_some_and(is_void_remover);
         let standing = roster.get_user_standing(&own.user_id);
-        let is_added_again = matches!(standing, Standing::Active(active, _) if active != own);
+        // A roster that merely lacks the end of an earlier admission shows nothing new.
+        let is_added_again = matches!(standing, Standing::Active(active, _)
+            if active > own || active < own && (has_removal_of(active) || roster.is_removed(&own)));
+        let is_resumed = is_accepted && (is_void || is_added_again || is_lost);
+        if is_accepted && !is_resumed && self.count_inconclusive_acceptance(group_id)? {
+            return Ok(());
+        }
         self.update_record(group_id, |record| {
             record.is_checking_removal = false;
-            if is_accepted && (is_void || is_added_again) {
+            if is_resumed {
                 record.state = GroupState::Joining;
             }
         })?;
@@ -165,7 +209,7 @@ impl App {
         &mut self,
         group_id: GroupId,
         refusal: &Verdict,
-        peer: Option<Author>,
+        peer: Option<Signer>,
     ) -> Result<()> {
         let ledger = self.load_ledger(group_id)?;
         let Ledger { roster, graph, .. } = &*ledger;
@@ -216,12 +260,17 @@ impl App {
             Verdict::InviterRevoked(_) | Verdict::Unconfirmed => true,
             _ => false,
         };
-        let inviter = inviter.or(peer.filter(|peer| {
+        let admin = peer.filter(|Signer { author, .. }| {
             is_addition_refused
-                && roster.may_hold_keys(peer)
-                && roster.can_exclude(&peer.membership, &membership)
-        }));
-        let Some(remover) = excluder.or(inviter).filter(|_| record.is_active()) else {
+                && roster.may_hold_keys(author)
+                && roster.can_exclude(&author.membership, &membership)
+        });
+        let ending = match excluder.or(inviter) {
+            Some(remover) => Some((remover, find_proof_signer(group_id, refusal, remover))),
+            None => admin.map(|admin| (admin.author, Some(admin))),
+        };
+        tracing::debug!(?group_id, device_id = ?self.get_device_id(), state = ?record.state, ?excluder, ?inviter, "handling a refusal");
+        let Some((remover, signer)) = ending.filter(|_| record.is_active()) else {
             // A departure that this device lacks is recorded, so it no longer appends one.
             if let Some(leaver) = excluder.filter(|leaver| leaver.membership == membership)
                 && !self.list_inactive_device_ids().contains(&leaver.device_id)
@@ -252,6 +301,13 @@ impl App {
         self.update_details(group_id, |details| {
             details.is_invitation_void = excluder.is_none()
         })?;
+        if let Some(signer) = signer {
+            self.save_refusal_source(group_id, remover, signer)?;
+        }
+        // The rollback also lost the setting that tells the user's other devices of the departure.
+        if is_own && excluder.is_some() && self.require_active_device().is_ok() {
+            self.share_group(group_id)?;
+        }
         self.share_revoked_departure(group_id)?;
         self.review_group(group_id)
     }

@@ -1,0 +1,87 @@
+//! Removals that a device knows only from a refusal, and that the members have lost since.
+//!
+//! A wiped or restored disk can hold the only copy of a removal. No operation then shows that it is
+//! void, and a member that accepts the device may just be behind. Only the signer can tell the two apart.
+
+use serde::{Deserialize, Serialize};
+use shardfeed_core::GroupId;
+use shardfeed_core::group::Author;
+
+use crate::{App, Result};
+
+const SOURCE_NAMESPACE: &str = "refusal sources/v1";
+/// A removal check ends without a decision after this many acceptances by peers that may be behind.
+const MAX_INCONCLUSIVE_ACCEPTANCES: u32 = 32;
+
+/// A device, and the number of the delegation under which it was certified.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(super) struct Signer {
+    pub(super) author: Author,
+    pub(super) delegation_number: u32,
+}
+
+/// Who signed the refusal that ended the membership.
+#[derive(Serialize, Deserialize)]
+struct RefusalSource {
+    /// The `remover` that the refusal put into the group's record.
+    remover: Author,
+    signer: Signer,
+    inconclusive_count: u32,
+}
+
+impl App {
+    /// Records that the refusal which named `remover` rests on the word of `signer`.
+    pub(super) fn save_refusal_source(
+        &mut self,
+        group_id: GroupId,
+        remover: Author,
+        signer: Signer,
+    ) -> Result<()> {
+        let source = RefusalSource {
+            remover,
+            signer,
+            inconclusive_count: 0,
+        };
+        Ok(self
+            .store
+            .put_value(SOURCE_NAMESPACE, &group_id.0, &source)?)
+    }
+
+    pub(super) fn delete_refusal_source(&mut self, group_id: GroupId) -> Result<()> {
+        self.store.delete_value(SOURCE_NAMESPACE, &group_id.0)?;
+        Ok(())
+    }
+
+    /// Returns the source of the refusal that is in force, unless the roster confirms the removal.
+    fn find_unconfirmed_source(&mut self, group_id: GroupId) -> Result<Option<RefusalSource>> {
+        let (ledger, record) = (self.load_ledger(group_id)?, self.get_record(group_id)?);
+        let source: Option<RefusalSource> = self.store.get_value(SOURCE_NAMESPACE, &group_id.0)?;
+        Ok(source.filter(|source| {
+            record.remover == Some(source.remover) && !ledger.roster.is_removed(&record.membership)
+        }))
+    }
+
+    /// Whether an acceptance by `peer` shows that the removal is lost: `peer` signed it, or replaced
+    /// the signer in a recovery.
+    pub(super) fn is_removal_lost(&mut self, group_id: GroupId, peer: Signer) -> Result<bool> {
+        let Some(RefusalSource { signer, .. }) = self.find_unconfirmed_source(group_id)? else {
+            return Ok(false);
+        };
+        let roster = &self.load_ledger(group_id)?.roster;
+        let is_signer = peer.author == signer.author
+            || peer.author.membership == signer.author.membership
+                && peer.delegation_number > signer.delegation_number;
+        Ok(is_signer && roster.may_hold_keys(&peer.author))
+    }
+
+    /// Counts an acceptance that decided nothing, and returns whether the check asks further peers.
+    pub(super) fn count_inconclusive_acceptance(&mut self, group_id: GroupId) -> Result<bool> {
+        let Some(mut source) = self.find_unconfirmed_source(group_id)? else {
+            return Ok(false);
+        };
+        source.inconclusive_count = (source.inconclusive_count + 1) % MAX_INCONCLUSIVE_ACCEPTANCES;
+        self.store
+            .put_value(SOURCE_NAMESPACE, &group_id.0, &source)?;
+        Ok(source.inconclusive_count > 0)
+    }
+}
