@@ -236,11 +236,16 @@ impl Simulation<'_> {
                 Some(GroupState::Joining) => self.model.is_securely_member(group, user),
                 state => state == Some(GroupState::Member),
             });
-            // Every member lost the exclusion with its disk. The device that accepted the notice is
-            // no subscriber, and asks again at doubling intervals.
+            // Every member lost the exclusion, and its author is no member that could tell the device so.
+            // The device is no subscriber, and to any other member's acceptance it fails closed.
             let mut removals = self.model.groups[&group].list_removals(user);
             if get_state(node) == Some(GroupState::Excluded)
-                && removals.any(|removal| !removal.holders.iter().any(|node| nodes.contains(node)))
+                && removals.any(|removal| {
+                    let author = removal.actor.node;
+                    let has_author =
+                        self.model.is_steady(group, author) && get_view(&author).is_some();
+                    !has_author && !removal.holders.iter().any(|node| nodes.contains(node))
+                })
             {
                 continue;
             }
