@@ -210,7 +210,10 @@ impl App {
     }
 
     /// Makes this device a member if it now holds its own addition and a key.
-    fn complete_join(&mut self, group_id: GroupId) -> Result<()> {
+    pub(super) fn complete_join(&mut self, group_id: GroupId) -> Result<()> {
+        if self.would_resume_ended_admission(group_id)? {
+            return self.review_group(group_id);
+        }
         let ledger = self.load_ledger(group_id)?;
         self.update_record(group_id, |record| {
             // The addition to a later admission may be void or lost. If the peer is only behind, the
@@ -226,6 +229,7 @@ impl App {
         })?;
         self.review_group(group_id)?;
         if self.get_record(group_id)?.state == GroupState::Member {
+            self.delete_refusal_source(group_id)?;
             self.push_action(Action::PrioritizeTopic(Topic::Group(group_id)));
             self.announce_message_log(group_id)?;
             self.announce_name(group_id, NameUpdate::OnJoin)?;

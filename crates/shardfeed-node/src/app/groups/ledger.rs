@@ -4,8 +4,8 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use shardfeed_core::group::{
-    Attestation, Author, Claim, CutOff, Membership, Operation, OperationBody, OperationGraph,
-    OperationSource, Roster, VerifiedOperation, Visibility,
+    Attestation, Author, Change, Claim, CutOff, Membership, Operation, OperationBody,
+    OperationGraph, OperationSource, Roster, VerifiedOperation, Visibility,
 };
 use shardfeed_core::log::{EntryKind, PayloadHeader};
 use shardfeed_core::replica::Replica;
@@ -44,6 +44,13 @@ impl Ledger {
             .iter_departures()
             .map(|operation| operation.source.author);
         authors.find(|author| author.membership == membership)
+    }
+
+    /// Whether any operation, valid or void, removes `removed`.
+    pub(super) fn has_removal_of(&self, removed: Membership) -> bool {
+        self.graph.iter().any(|operation| {
+            matches!(operation.change, Change::Remove { membership, .. } if membership == removed)
+        })
     }
 
     /// Whether the addition of `author` is void and awaits an admin.

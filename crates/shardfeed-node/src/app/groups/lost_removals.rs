@@ -5,8 +5,9 @@
 
 use serde::{Deserialize, Serialize};
 use shardfeed_core::GroupId;
-use shardfeed_core::group::Author;
+use shardfeed_core::group::{Author, Membership, Standing};
 
+use super::GroupState;
 use crate::{App, Result};
 
 const SOURCE_NAMESPACE: &str = "refusal sources/v1";
@@ -23,6 +24,7 @@ pub(super) struct Signer {
 /// Who signed the refusal that ended the membership.
 #[derive(Serialize, Deserialize)]
 struct RefusalSource {
+    membership: Membership,
     /// The `remover` that the refusal put into the group's record.
     remover: Author,
     signer: Signer,
@@ -38,6 +40,7 @@ impl App {
         signer: Signer,
     ) -> Result<()> {
         let source = RefusalSource {
+            membership: self.get_record(group_id)?.membership,
             remover,
             signer,
             inconclusive_count: 0,
@@ -52,12 +55,18 @@ impl App {
         Ok(())
     }
 
-    /// Returns the source of the refusal that is in force, unless the roster confirms the removal.
+    /// Returns the source of the refusal that is in force, unless a held operation decides the matter.
     fn find_unconfirmed_source(&mut self, group_id: GroupId) -> Result<Option<RefusalSource>> {
         let (ledger, record) = (self.load_ledger(group_id)?, self.get_record(group_id)?);
         let source: Option<RefusalSource> = self.store.get_value(SOURCE_NAMESPACE, &group_id.0)?;
         Ok(source.filter(|source| {
-            record.remover == Some(source.remover) && !ledger.roster.is_removed(&record.membership)
+            let is_in_force = match record.state {
+                GroupState::Joining => record.membership > source.membership,
+                _ => {
+                    (record.membership, record.remover) == (source.membership, Some(source.remover))
+                }
+            };
+            is_in_force && !ledger.has_removal_of(source.membership)
         }))
     }
 
@@ -72,6 +81,17 @@ impl App {
             || peer.author.membership == signer.author.membership
                 && peer.delegation_number > signer.delegation_number;
         Ok(is_signer && roster.may_hold_keys(&peer.author))
+    }
+
+    /// Whether joining would move this device back to an admission whose end its roster merely lacks.
+    pub(super) fn would_resume_ended_admission(&mut self, group_id: GroupId) -> Result<bool> {
+        let standing = self
+            .load_ledger(group_id)?
+            .roster
+            .get_user_standing(&self.get_user_id());
+        Ok(self.find_unconfirmed_source(group_id)?.is_some_and(
+            |source| matches!(standing, Standing::Active(active, _) if active == source.membership),
+        ))
     }
 
     /// Counts an acceptance that decided nothing, and returns whether the check asks further peers.

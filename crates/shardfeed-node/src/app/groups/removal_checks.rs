@@ -164,31 +164,29 @@ impl App {
             return self.review_group(group_id);
         }
         let record = self.get_record(group_id)?;
+        if is_lost && record.state == GroupState::Joining {
+            self.delete_refusal_source(group_id)?;
+            return self.complete_join(group_id);
+        }
         // A peer that accepts a leaver has yet to confirm that it stored the departure.
         if !record.is_checking_removal || is_accepted && record.state == GroupState::Left {
             return Ok(());
         }
         let is_invitation_void = self.get_details(group_id)?.is_invitation_void;
         let (Ledger { roster, graph, .. }, own) = (&*ledger, record.membership);
-        let has_removal_of = |removed| {
-            graph.iter().any(|operation| match operation.change {
-                Change::Remove { membership, .. } => membership == removed,
-                _ => false,
-            })
-        };
         let is_void_remover = |remover: Author| {
             if is_invitation_void {
                 let inviters = graph.list_inviters(own, |_| true);
                 return !roster.may_hold_keys(&remover)
                     || inviters.iter().any(|inviter| has_removal(graph, inviter));
             }
-            roster.is_overruled(graph, &remover, &own) || has_removal_of(own)
+            roster.is_overruled(graph, &remover, &own) || ledger.has_removal_of(own)
         };
         let is_void = !roster.is_removed(&own) && record.remover.is_some_and(is_void_remover);
         let standing = roster.get_user_standing(&own.user_id);
         // A roster that merely lacks the end of an earlier admission shows nothing new.
         let is_added_again = matches!(standing, Standing::Active(active, _)
-            if active > own || active < own && (has_removal_of(active) || roster.is_removed(&own)));
+            if active > own || active < own && (ledger.has_removal_of(active) || roster.is_removed(&own)));
         let is_resumed = is_accepted && (is_void || is_added_again || is_lost);
         if is_accepted && !is_resumed && self.count_inconclusive_acceptance(group_id)? {
             return Ok(());
