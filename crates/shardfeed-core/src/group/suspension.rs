@@ -262,6 +262,17 @@ impl History<'_> {
                         .void_additions
                         .extend(invitees.map(|&membership| LateChange { membership, author }));
                 }
+                // A late restriction of its signer, or of one of its inviters, has voided it.
+                (change, None)
+                    if self.resolution.replay.is_valid[index]
+                        && !outcome.replay.is_valid[index] =>
+                {
+                    let author = operation.get_signer().membership.user_id;
+                    let invitees = change.get_invitees().iter();
+                    outcome
+                        .void_additions
+                        .extend(invitees.map(|&membership| LateChange { membership, author }));
+                }
                 _ => {}
             }
         }

@@ -466,7 +466,7 @@ impl App {
         // Operations that this device lacks may put the peer on the roster.
         if matches!(standing, Standing::Active(..))
             || is_behind
-            || shares_epoch && self.load_ledger(session.group_id)?.is_unconfirmed(&peer)
+            || shares_epoch && self.load_ledger(session.group_id)?.is_addition_void(&peer)
         {
             self.send_hello(session)?;
         }

@@ -173,7 +173,7 @@ impl App {
             _ => {
                 let inviters = list_inviters(session.group_id, &ledger, additions, peer, &hello);
                 match self.build_refusal(session.group_id, &ledger, additions, peer, &inviters)? {
-                    Verdict::Refused if merged_ledger.unwrap_or(&ledger).is_unconfirmed(peer) => {
+                    Verdict::Refused if merged_ledger.unwrap_or(&ledger).is_addition_void(peer) => {
                         Verdict::Unconfirmed
                     }
                     refusal => refusal,

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use shardfeed_core::group::{
-    Attestation, Author, Change, Claim, CutOff, Membership, Operation, OperationBody,
+    AdminAction, Attestation, Author, Change, Claim, CutOff, Membership, Operation, OperationBody,
     OperationGraph, OperationSource, Roster, VerifiedOperation, Visibility,
 };
 use shardfeed_core::log::{EntryKind, PayloadHeader};
@@ -58,6 +58,30 @@ impl Ledger {
         self.roster
             .iter_void_additions()
             .any(|addition| addition.membership == author.membership)
+    }
+
+    /// Whether a removal or demotion of an inviter has voided the addition of `author`. Unlike
+    /// [`Self::is_unconfirmed`], it also holds after a lifting has discarded that addition.
+    pub(super) fn is_addition_void(&self, author: &Author) -> bool {
+        self.is_unconfirmed(author)
+            || self.roster.get_role(&author.membership).is_none()
+                && self.has_removed_inviter(author.membership)
+    }
+
+    /// Whether an operation, in force or not, removes or demotes a direct or indirect inviter of
+    /// `invitee`, or bars its device.
+    pub(super) fn has_removed_inviter(&self, invitee: Membership) -> bool {
+        let inviters = self.graph.list_inviters(invitee, |_| true);
+        self.graph.iter().any(|operation| {
+            inviters.iter().any(|inviter| match &operation.change {
+                Change::Remove { membership, .. }
+                | Change::Administer(AdminAction::Demote(membership)) => {
+                    *membership == inviter.membership
+                }
+                Change::RevokeDevice(revocation) => revocation.device_id == inviter.device_id,
+                _ => false,
+            })
+        })
     }
 
     /// Whether more invitees await an admin than in `previous`, and at most [`MAX_VOID_ADDITIONS`].

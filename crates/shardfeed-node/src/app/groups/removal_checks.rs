@@ -6,7 +6,7 @@
 use std::time::Duration;
 
 use shardfeed_core::GroupId;
-use shardfeed_core::group::{AdminAction, Author, Change, OperationGraph, Standing, Visibility};
+use shardfeed_core::group::{Author, Standing, Visibility};
 
 use super::GroupState;
 use super::control_message::Verdict;
@@ -18,17 +18,6 @@ use crate::app::App;
 const FIRST_CHECK_DELAY: Duration = Duration::from_secs(30);
 /// The last check follows the removal by about six days.
 const MAX_REMOVAL_CHECKS: u32 = 14;
-
-/// Whether an operation of `graph`, in force or not, removes or demotes `author` or bars its device.
-fn has_removal(graph: &OperationGraph, author: &Author) -> bool {
-    graph.iter().any(|operation| match &operation.change {
-        Change::Remove { membership, .. } | Change::Administer(AdminAction::Demote(membership)) => {
-            *membership == author.membership
-        }
-        Change::RevokeDevice(revocation) => revocation.device_id == author.device_id,
-        _ => false,
-    })
-}
 
 /// Returns the device that signed the proof in `refusal`, which named `remover`.
 fn find_proof_signer(group_id: GroupId, refusal: &Verdict, remover: Author) -> Option<Signer> {
@@ -176,9 +165,7 @@ impl App {
         let (Ledger { roster, graph, .. }, own) = (&*ledger, record.membership);
         let is_void_remover = |remover: Author| {
             if is_invitation_void {
-                let inviters = graph.list_inviters(own, |_| true);
-                return !roster.may_hold_keys(&remover)
-                    || inviters.iter().any(|inviter| has_removal(graph, inviter));
+                return !roster.may_hold_keys(&remover) || ledger.has_removed_inviter(own);
             }
             roster.is_overruled(graph, &remover, &own) || ledger.has_removal_of(own)
         };
