@@ -84,6 +84,8 @@ pub(super) struct GroupView {
     pub(super) roster: BTreeMap<UserIndex, bool>,
     /// The users that were on `roster` and are no longer.
     pub(super) former_members: BTreeSet<UserIndex>,
+    /// Whether the node is a mirror that was removed or listed no member, and so deletes the group.
+    pub(super) may_be_deleted: bool,
     /// The messages, oldest first.
     pub(super) chat: Vec<EntryIndex>,
 }

@@ -106,10 +106,13 @@ impl Simulation<'_> {
                 state: listed.state,
                 roster: BTreeMap::new(),
                 former_members: BTreeSet::new(),
+                may_be_deleted: false,
                 chat: Vec::new(),
             });
             view.state = listed.state;
             let previous_roster = std::mem::take(&mut view.roster);
+            let is_relay = self.model.nodes[&node].is_relay;
+            view.may_be_deleted |= is_relay && listed.state == GroupState::Excluded;
             if listed.state != GroupState::Member {
                 continue;
             }
@@ -122,7 +125,8 @@ impl Simulation<'_> {
                 let is_returned = view.former_members.remove(&user)
                     && self.model.is_securely_removed(group, user);
                 // A void departure takes a user off the roster of a node that has no other removal yet.
-                let mut is_known = !model.has_void_departure(user);
+                // A mirror can delete the group and get it again between two checks.
+                let mut is_known = !model.has_void_departure(user) && !view.may_be_deleted;
                 for removal in model.list_removals(user).filter(|_| is_returned) {
                     let store = self.network.get_store(index);
                     is_known |= !(removal.kind == ChangeKind::Departure && removal.is_past_cutoff)
@@ -135,6 +139,8 @@ impl Simulation<'_> {
                     "node {node} lists the removed user {user} in group {group} again"
                 );
             }
+            view.may_be_deleted |= is_relay
+                && (view.roster.keys()).all(|user| self.model.users[user].phrase.is_none());
             let previous_members = previous_roster.into_keys();
             (view.former_members)
                 .extend(previous_members.filter(|user| !view.roster.contains_key(user)));
