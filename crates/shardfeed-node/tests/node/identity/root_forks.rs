@@ -77,6 +77,8 @@ fn primary_ends_its_suspension_by_a_rival_that_lost() {
     }
     fixture.connect_and_sync(loser, RELAY);
     fixture.connect_and_sync(winner, RELAY);
+    assert!(fixture.is_linked(winner));
+    fixture.publish_post(winner, "a");
     for node in [winner, loser] {
         assert_eq!(
             fixture.get_device_state(node, winner_id),
