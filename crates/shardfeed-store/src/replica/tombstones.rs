@@ -4,7 +4,7 @@
 //! holder of the target can verify it. Its proof is stored under a name that covers those fields.
 //! It erases the target once both are stored and the tombstone is within its log's visible limit.
 
-use std::ops::RangeInclusive;
+use std::ops::{ControlFlow, RangeInclusive};
 
 use shardfeed_core::LogId;
 use shardfeed_core::crypto::compute_hash;
@@ -200,6 +200,42 @@ impl Store {
             self.delete_record(RecordOwner::Log(log.key), &name)?;
         }
         Ok(())
+    }
+
+    /// Extends the prefix of `log` of `prefix_length` entries to each stored tombstone that has
+    /// already erased a shown entry, and returns the new length.
+    pub fn include_applied_tombstones(
+        &self,
+        log: &LogRow,
+        mut prefix_length: u64,
+    ) -> Result<u64, StoreError> {
+        if prefix_length >= log.head.sequence {
+            return Ok(prefix_length);
+        }
+        let mut tombstones = Vec::new();
+        self.visit_entries(log.key, prefix_length + 1..=log.head.sequence, |entry| {
+            tombstones.extend(parse_tombstone(&entry).map(|target| (entry.sequence, target)));
+            ControlFlow::Continue(())
+        })?;
+        for (sequence, tombstone) in tombstones {
+            let Some(target) = self.get_log(&log.topic, &tombstone.log_id)? else {
+                continue;
+            };
+            let shown_length = match target.key == log.key {
+                true => prefix_length,
+                false => target.get_visible_length(),
+            };
+            // A repetition of an earlier deletion has erased nothing.
+            if tombstone.sequence <= shown_length
+                && let Some(proof) = self.read_deletion_proof(log, &tombstone)?
+                && (proof.log_id, proof.first_sequence) == (log.head.log_id, sequence)
+                && let Some(entry) = self.get_entry(target.key, tombstone.sequence)?
+                && entry.is_erased
+            {
+                prefix_length = sequence;
+            }
+        }
+        Ok(prefix_length)
     }
 
     /// Lists the suspended tombstones of `log`, each with the name of its record and its own sequence.

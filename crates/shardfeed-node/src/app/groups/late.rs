@@ -112,15 +112,18 @@ impl App {
         // Entries that arrive in one transaction with their cut-off were never shown.
         let stored = self.store.get_value(ACCEPTED_NAMESPACE, &key)?;
         let previous = stored.unwrap_or_else(|| self.store.get_committed_sequence(log));
-        let accepted = previous.max(prefixes.agreed.min(log.head.sequence));
+        let mut accepted = previous.max(prefixes.agreed.min(log.head.sequence));
+        // A device may have got a message in its erased form only, or the proof before the cut-off. It
+        // cannot show that message, so all members must apply the deletion. A thief's needs a witness.
+        if roster.is_device_barred(author) {
+            accepted = self.store.include_applied_tombstones(log, accepted)?;
+        } else {
+            self.store.apply_late_tombstones(log)?;
+        }
         if stored != Some(accepted) {
             self.store.put_value(ACCEPTED_NAMESPACE, &key, &accepted)?;
         }
         self.store.set_late_cut_off(log, Some(prefixes.cut_off))?;
-        // Some members may have got a message in its erased form only, or the proof before the cut-off.
-        if !roster.is_device_barred(author) {
-            self.store.apply_late_tombstones(log)?;
-        }
         if accepted.min(log.head.sequence) > prefixes.agreed
             && self.may_witness(group_id, roster)?
         {
