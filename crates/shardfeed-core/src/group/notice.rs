@@ -32,6 +32,23 @@ fn find_claim(roster: &Roster, graph: &OperationGraph, claim: Claim) -> Option<A
         .cloned()
 }
 
+/// Returns the appointment of `admin`. The author of a suspension may have only a void one.
+fn find_appointment(
+    roster: &Roster,
+    graph: &OperationGraph,
+    admin: Membership,
+) -> Option<Attestation> {
+    let claim = Claim::Appointed(admin);
+    find_claim(roster, graph, claim).or_else(|| {
+        let mut attestations = graph
+            .iter()
+            .filter_map(|operation| operation.attestation.as_deref());
+        attestations
+            .find(|attestation| attestation.claim == claim && !roster.was_admin(&admin))
+            .cloned()
+    })
+}
+
 fn contains_attestation(graph: &OperationGraph, attestation: &Attestation) -> bool {
     graph
         .iter()
@@ -55,7 +72,7 @@ impl RemovalNotice {
         let mut signer = removal.get_signer();
         let mut appointments = Vec::new();
         while appointments.len() < MAX_APPOINTMENT_CHAIN
-            && let Some(appointment) = find_claim(roster, graph, Claim::Appointed(signer))
+            && let Some(appointment) = find_appointment(roster, graph, signer)
         {
             signer = appointment.get_signer();
             appointments.push(appointment);

@@ -135,7 +135,8 @@ impl App {
             || record.require_role(Role::Admin).is_err()
             || !is_senior(&target)
             || !(may_be_senior && is_senior(&remover)
-                || may_be_overruled(merged_graph, remover.user_id, target.user_id))
+                || may_be_overruled(merged_graph, remover.user_id, target.user_id)
+                || (notice.verify_remover(&group_id, roster, &ledger.graph, target)).is_none())
         {
             return Ok(notice);
         }
