@@ -4,7 +4,11 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use shardfeed_core::{DeviceId, GroupId};
+use anyhow::Result;
+use shardfeed_core::group::{Claim, Operation, OperationBody};
+use shardfeed_core::log::PayloadHeader;
+use shardfeed_core::{DeviceId, GroupId, Topic, UserId};
+use shardfeed_store::{LogKind, Store};
 
 use super::model::{Actor, Model};
 use super::script::{GroupIndex, NodeId, UserIndex};
@@ -46,6 +50,34 @@ pub(super) struct Revocation {
     /// Whether a recovered or restored primary may repeat it while it lacks some of the target's posts.
     pub(super) may_be_repeated: bool,
     pub(super) holders: BTreeSet<NodeId>,
+}
+
+/// Whether `store` holds an operation by which the device of `actor` removes `user_id`.
+pub(super) fn holds_removal(
+    store: &Store,
+    group_id: GroupId,
+    actor: Actor,
+    user_id: UserId,
+) -> Result<bool> {
+    for log in store.list_logs_of_kind(&Topic::Group(group_id), LogKind::Membership)? {
+        if store.describe_leaf(&log)?.shard.device_id != actor.device_id {
+            continue;
+        }
+        let mut entries = store.read_entries(log.key, 1..=log.head.sequence)?;
+        for branch in store.list_branches(&log)? {
+            entries.extend(store.read_entries(branch.key, 1..=u64::MAX)?);
+        }
+        for entry in entries {
+            if let Ok((_, body)) = PayloadHeader::split_payload(&entry.payload)
+                && let Ok(operation) = Operation::decode(body)
+                && let OperationBody::Attest { attestation, .. } = operation.body
+                && matches!(attestation.claim, Claim::Removed(removed) if removed.user_id == user_id)
+            {
+                return Ok(true);
+            }
+        }
+    }
+    Ok(false)
 }
 
 impl Change {
@@ -182,8 +214,9 @@ impl Model {
         }
     }
 
-    /// Notes which changes the current view of `node` shows.
-    pub(super) fn add_holder(&mut self, node: NodeId) {
+    /// Notes which changes the current view of `node` shows. A roster does not show which removal
+    /// took a user off it, so an exclusion also has to be in `store`.
+    pub(super) fn add_holder(&mut self, node: NodeId, store: &Store) -> Result<()> {
         let state = &self.nodes[&node];
         for (&index, group) in &mut self.groups {
             let Some(view) = state.get_member_view(index) else {
@@ -204,7 +237,13 @@ impl Model {
                     ChangeKind::Invitation => view.roster.contains_key(&change.target),
                     ChangeKind::Appointment => view.roster.get(&change.target) == Some(&true),
                     ChangeKind::Demotion | ChangeKind::Lifting => false,
-                    _ => view.former_members.contains(&change.target),
+                    ChangeKind::Departure => view.former_members.contains(&change.target),
+                    ChangeKind::Exclusion => {
+                        let user_id = self.users[&change.target].user_id;
+                        view.former_members.contains(&change.target)
+                            && !change.holders.contains(&node)
+                            && holds_removal(store, group.group_id, change.actor, user_id)?
+                    }
                 };
                 // A change that nobody holds is lost, whatever else has the same effect.
                 if is_shown && !change.holders.is_empty() {
@@ -217,6 +256,7 @@ impl Model {
                 revocation.holders.insert(node);
             }
         }
+        Ok(())
     }
 
     pub(super) fn remove_holder(&mut self, node: NodeId) {
@@ -317,7 +357,7 @@ impl Model {
             })
         };
         // A departure that a revocation voids also removes the user from a roster for a while, so
-        // that roster does not show whether the node holds another device's removal.
+        // that roster does not show whether the node holds another device's departure.
         let is_ambiguous = group.has_void_departure(user);
         let is_effective = |(position, change): (usize, &Change)| {
             let is_opposed = match change.kind {
@@ -332,7 +372,9 @@ impl Model {
             change.target == user
                 && !is_opposed
                 && change.holders.iter().any(|&node| {
-                    self.is_steady(index, node) && (!is_ambiguous || node == change.actor.node)
+                    let is_certain =
+                        change.kind == ChangeKind::Exclusion || node == change.actor.node;
+                    self.is_steady(index, node) && (is_certain || !is_ambiguous)
                 })
                 && self.has_secure_authority(group, position)
         };

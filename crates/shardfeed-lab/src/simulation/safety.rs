@@ -3,19 +3,16 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::Result;
-use shardfeed_core::group::{Claim, Operation, OperationBody};
-use shardfeed_core::log::PayloadHeader;
 use shardfeed_core::replica::Replica;
-use shardfeed_core::{GroupId, LogId, Topic, UserId};
+use shardfeed_core::{LogId, Topic};
 use shardfeed_node::App;
 use shardfeed_node::app::feed::{EntryQuery, MAX_PAGE_LIMIT, TimelineEntry, TimelineQuery};
 use shardfeed_node::app::groups::{GroupState, MemberRole};
 use shardfeed_node::app::identity::DeviceState;
-use shardfeed_store::{LogKind, Store};
 
 use super::faults::FLOOD_PURPOSE;
-use super::membership::ChangeKind;
-use super::model::{Actor, EntryIndex, EntryModel, GroupView};
+use super::membership::{ChangeKind, holds_removal};
+use super::model::{EntryIndex, EntryModel, GroupView};
 use super::script::{GroupIndex, NodeId};
 use super::{Feed, Simulation, require};
 use crate::node_view::read_pages;
@@ -46,7 +43,8 @@ impl Simulation<'_> {
         self.review_repeated_recoveries()?;
         self.check_devices(node)?;
         self.check_rosters(node)?;
-        self.model.add_holder(node);
+        let store = self.network.get_store(self.model.nodes[&node].index);
+        self.model.add_holder(node, store)?;
         self.check_forks(node)?;
         self.check_entries(node)?;
         self.check_timelines(node)?;
@@ -342,25 +340,6 @@ impl Simulation<'_> {
         }
         Ok(())
     }
-}
-
-/// Whether `store` holds an operation by which the device of `actor` removes `user_id`.
-fn holds_removal(store: &Store, group_id: GroupId, actor: Actor, user_id: UserId) -> Result<bool> {
-    for log in store.list_logs_of_kind(&Topic::Group(group_id), LogKind::Membership)? {
-        if store.describe_leaf(&log)?.shard.device_id != actor.device_id {
-            continue;
-        }
-        for entry in store.read_entries(log.key, 1..=log.head.sequence)? {
-            if let Ok((_, body)) = PayloadHeader::split_payload(&entry.payload)
-                && let Ok(operation) = Operation::decode(body)
-                && let OperationBody::Attest { attestation, .. } = operation.body
-                && matches!(attestation.claim, Claim::Removed(removed) if removed.user_id == user_id)
-            {
-                return Ok(true);
-            }
-        }
-    }
-    Ok(false)
 }
 
 fn list_timeline(
