@@ -126,10 +126,13 @@ async fn watch_receipt(
         return Ok(());
     };
     let [_, mirror_id] = derive_user_ids(worker, relay);
-    let has_receipt = move |app: &mut App| {
-        Ok(app.get_group(group_id)?.mirror_ids == [mirror_id]
-            && app.get_entry(entry_id)?.stored_elsewhere)
-    };
+    let has_mirror = move |app: &mut App| Ok(app.get_group(group_id)?.mirror_ids == [mirror_id]);
+    let has_receipt =
+        move |app: &mut App| Ok(has_mirror(app)? && app.get_entry(entry_id)?.stored_elsewhere);
+    while !worker.call_node(node, has_mirror).await? {
+        tokio::time::sleep(POLL_INTERVAL).await;
+    }
+    let roster_s = worker.clock.read_time_s() - contact_s;
     while !worker.call_node(node, has_receipt).await? {
         tokio::time::sleep(POLL_INTERVAL).await;
     }
@@ -142,7 +145,7 @@ async fn watch_receipt(
         .add_sample(duration_s);
     ensure!(
         duration_s <= DELIVERY_DEADLINE_S,
-        "it took {duration_s:.1} s"
+        "it took {duration_s:.1} s, and the roster named that mirror after {roster_s:.1} s"
     );
     Ok(())
 }
