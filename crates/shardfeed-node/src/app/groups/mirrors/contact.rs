@@ -17,6 +17,10 @@ const PENDING_ANSWER_LIFETIME: Duration = Duration::from_secs(1);
 /// The delay after an answer that leaves something to do. It grows by half with each such answer.
 const RETRY_DELAY_MIN: Duration = Duration::from_secs(2);
 const RETRY_DELAY_MAX: Duration = Duration::from_secs(6 * 3600);
+/// The least delay for a group that waits in the mirror's join queue, per group of this device. It
+/// limits repeated requests to about 2 kB/s.
+const QUEUED_DELAY_PER_GROUP: Duration = Duration::from_millis(60);
+const QUEUED_DELAY_MAX: Duration = Duration::from_secs(60);
 
 /// The wait for a circuit to the mirror before another is opened. It doubles with each attempt.
 const CONNECT_TIMEOUT_MIN: Duration = Duration::from_secs(2);
@@ -150,6 +154,11 @@ impl Contact {
                 let next_delay = RETRY_DELAY_MAX.min(group.retry_delay * 3 / 2);
                 std::mem::replace(&mut group.retry_delay, next_delay)
             })
+    }
+
+    /// Returns the least delay before a request for a group that the mirror has yet to join.
+    pub(super) fn compute_queued_delay(&self) -> Duration {
+        QUEUED_DELAY_MAX.min(QUEUED_DELAY_PER_GROUP * self.groups.len() as u32)
     }
 
     /// Resets the retry delay of a pending group. Returns whether its retry is scheduled.

@@ -392,7 +392,10 @@ impl App {
                 self.schedule_periodic_audit(group_id, mirror_id, &record)
             }
             _ => {
-                let delay = contact.take_retry_delay(group_id);
+                let mut delay = contact.take_retry_delay(group_id);
+                if matches!(decision, Decision::Accepted) {
+                    delay = delay.max(contact.compute_queued_delay());
+                }
                 self.schedule_mirror_request(group_id, mirror_id, delay);
             }
         }
