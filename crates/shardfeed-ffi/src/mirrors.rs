@@ -32,6 +32,7 @@ struct MirrorView {
     group_count: Count,
     administered_count: Count,
     replacement: Option<RelayView>,
+    other_mirror: Option<RelayView>,
 }
 
 #[uniffi::remote(Record)]

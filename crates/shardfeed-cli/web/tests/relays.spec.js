@@ -87,8 +87,20 @@ test("two mirrors cover the selected chats, and one that fails is left", async (
   await waitForMirrors(admin, diaryId);
 
   await relay.stop();
-  await submitDialog(page, "Move my chats");
+  await submitDialog(page, "Stop using it");
   await waitForMirrors(admin, teaId, sibling);
+});
+
+test("chats move from their only mirror to its sibling", async ({ cluster }) => {
+  const sibling = await cluster.startNode("--relay");
+  const relay = await cluster.startNode("--relay", `--peer=${sibling.endpoint.listen}`);
+  const admin = await cluster.startMember("Mei", relay);
+  await admin.callApi("PUT", "/v1/default-mirrors", { mirror_ids: [relay.userId] });
+  const groupId = await admin.createGroup("Tea");
+  await waitForSibling(admin);
+  await relay.stop();
+  await submitDialog(await cluster.openApp(admin), "Move my chats");
+  await waitForMirrors(admin, groupId, sibling);
 });
 
 test("a browser fails over to a sibling, and any device adds any code of a relay", async ({

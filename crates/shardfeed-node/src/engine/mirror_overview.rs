@@ -59,6 +59,9 @@ pub struct MirrorView {
     pub administered_count: usize,
     /// For a mirror that is replaced or unreachable, a relay to use instead.
     pub replacement: Option<RelayView>,
+    /// For an unreachable mirror, a relay that is already a mirror wherever the user could replace this
+    /// one. It is never the `replacement`: replacing this mirror by it only removes this mirror.
+    pub other_mirror: Option<RelayView>,
 }
 
 /// The mirrors that a user has, and those that the user could have.
@@ -85,7 +88,8 @@ impl Engine {
             address: relay.address.clone(),
         };
         let mut mirrors = Vec::new();
-        for (user_id, usage) in self.call(|app| app.list_mirror_usage())? {
+        let usages = self.call(|app| app.list_mirror_usage())?;
+        for (&user_id, usage) in &usages {
             let successor = relays.find_successor(user_id);
             let health = if is_neighbour(user_id) {
                 MirrorHealth::Available
@@ -112,6 +116,7 @@ impl Engine {
                 replacement: successor
                     .filter(|_| health == MirrorHealth::Replaced)
                     .map(describe_relay),
+                other_mirror: None,
             });
         }
         let find_mirror = |user_id| mirrors.iter().find(|mirror| mirror.user_id == user_id);
@@ -125,13 +130,17 @@ impl Engine {
                 .is_some_and(|mirror| mirror.health == MirrorHealth::Unreachable);
             neighbours.is_empty() || is_neighbour(relay.user_id) || !(has_failed || is_unreachable)
         });
-        let replacement = candidates
-            .iter()
-            .min_by_key(|relay| find_mirror(relay.user_id).is_some_and(|mirror| mirror.is_default))
-            .cloned();
-        for mirror in &mut mirrors {
+        for (mirror, usage) in mirrors.iter_mut().zip(usages.values()) {
             if mirror.health == MirrorHealth::Unreachable {
-                mirror.replacement = replacement.clone();
+                mirror.replacement = candidates
+                    .iter()
+                    .filter_map(|relay| Some((usage.count_overlaps(relay.user_id)?, relay)))
+                    .min_by_key(|(overlap_count, _)| *overlap_count)
+                    .map(|(_, relay)| relay.clone());
+                mirror.other_mirror = candidates
+                    .iter()
+                    .find(|relay| usage.count_overlaps(relay.user_id).is_none())
+                    .cloned();
             }
         }
         candidates.truncate(SUGGESTED_MIRROR_COUNT);

@@ -59,13 +59,18 @@ fn check_mirror(mirror: &MirrorView) -> Option<Finding> {
         "Chats that name it: {group_count}, of which you administer {administered_count}.{default_text}"
     );
     let can_replace = mirror.is_default || *administered_count > 0;
-    let remedy = match &mirror.replacement {
+    let remedy = match (&mirror.replacement, &mirror.other_mirror) {
         _ if !can_replace => "ask the admins of those chats to replace it".to_owned(),
-        Some(relay) => format!(
+        (Some(relay), _) => format!(
             "run `shardfeed mirror replace {user_id} {}`, which moves them to {}",
             relay.user_id, relay.address
         ),
-        None => format!("run `shardfeed mirror replace {user_id} NEW_USER_ID`"),
+        (None, Some(relay)) => format!(
+            "add a further relay with `shardfeed peer add` and run `shardfeed mirror replace {user_id}`. \
+             They also have the mirror {}; to keep only that one, run `shardfeed mirror replace {user_id} {}`",
+            relay.address, relay.user_id
+        ),
+        (None, None) => format!("run `shardfeed mirror replace {user_id} NEW_USER_ID`"),
     };
     match mirror.health {
         MirrorHealth::Replaced => Some(Finding {

@@ -195,6 +195,7 @@ interface Mirror {
   is_default: boolean;
   administered_count: number;
   replacement: Relay | null;
+  other_mirror: Relay | null;
 }
 
 interface MirrorOverview {

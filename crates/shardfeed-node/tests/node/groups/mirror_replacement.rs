@@ -137,6 +137,26 @@ fn member_learns_of_a_replaced_sibling_and_changes_no_group_of_another_admin() {
 }
 
 #[test]
+fn other_mirror_is_suggested_as_a_replacement_only_if_a_chat_lacks_it() {
+    let mut fixture = Fixture::new(5);
+    let mirror_ids = [LEFT_RELAY, RIGHT_RELAY].map(|relay| fixture.get_user_id(relay));
+    fixture.call(FOUNDER, |app, _| app.set_default_mirrors(&mirror_ids));
+    apply_change(&mut fixture, FOUNDER, MirrorChange::ApplyDefault);
+    fixture.network.run_for(DELIVERY_TIMEOUT);
+    fixture.network.stop_node(RIGHT_RELAY);
+    let get_replacement = |fixture: &mut Fixture| {
+        let mut mirrors = get_overview(fixture, FOUNDER).mirrors.into_iter();
+        let mirror = mirrors.find(|mirror| mirror.health == MirrorHealth::Unreachable)?;
+        Some([mirror.replacement, mirror.other_mirror].map(|relay| Some(relay?.user_id)))
+    };
+    fixture.wait_for_value(Some([None, Some(mirror_ids[0])]), get_replacement);
+    fixture.call(FOUNDER, |app, group_id| {
+        app.set_mirrors(group_id, &mirror_ids[1..])
+    });
+    fixture.wait_for_value(Some([Some(mirror_ids[0]), None]), get_replacement);
+}
+
+#[test]
 fn offline_device_does_not_report_its_mirror_as_unreachable() {
     let mut fixture = create_fixture(3, RIGHT_RELAY);
     fixture.network.stop_node(LEFT_RELAY);

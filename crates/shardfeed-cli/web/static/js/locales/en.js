@@ -283,6 +283,9 @@ export default {
   mirrorOffHint:
     "Chats that you start from now on get no mirror. Existing chats keep theirs; remove it under Members.",
   mirrorQuestion: "May your relay hold chats while people are away?",
+  mirrorRemove: "Stop using it",
+  mirrorRemoveHint:
+    "Do this if {relay} will not return. The chats that you administer ({count}) keep {replacement} as their mirror. To move them to a further relay instead, add that relay first.",
   mirrorReplaced:
     "The relay at {relay} was replaced, and the new one does not hold your chats. Use it for the chats that you administer ({count}), so that absent members get messages through it again.",
   mirrorReplacedAskAdmin:

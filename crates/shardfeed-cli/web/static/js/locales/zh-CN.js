@@ -249,6 +249,9 @@ const messages = {
     "如果 {relay} 不会再恢复，请迁移。{replacement} 将接替它代存你管理的 {count} 个聊天，并因此知道谁在聊天里。以前的消息由各成员的设备补传。",
   mirrorOffHint: "以后发起的聊天不再由中继站代存。已有的聊天不受影响，可在“成员”里移除。",
   mirrorQuestion: "有人不在线时，让中继站代存聊天吗？",
+  mirrorRemove: "不再使用它",
+  mirrorRemoveHint:
+    "如果 {relay} 不会再恢复，请停用它。你管理的 {count} 个聊天仍由 {replacement} 代存。如果想改用其他中继站，请先添加那个中继站。",
   mirrorReplaced:
     "{relay} 的中继站已更换，新中继站还没有代存你的聊天。让它代存你管理的 {count} 个聊天，不在线的成员才能再通过它收到消息。",
   mirrorReplacedAskAdmin:

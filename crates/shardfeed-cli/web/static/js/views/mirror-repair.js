@@ -47,10 +47,10 @@ function canReplace(mirror) {
 }
 
 /** @param {Mirror} mirror */
-function replaceMirror({ user_id, replacement }) {
+function replaceMirror({ user_id, replacement, other_mirror }) {
   return sendMirrorChange("/v1/mirrors/replace", {
     old_user_id: user_id,
-    new_user_id: replacement?.user_id,
+    new_user_id: (replacement ?? other_mirror)?.user_id,
   });
 }
 
@@ -75,9 +75,10 @@ async function adoptRelay(address, { user_id }) {
  */
 function renderProblem(mirror, isAdmin, showsOutage) {
   const { address, health, replacement } = mirror;
+  const target = replacement ?? mirror.other_mirror;
   const values = {
     relay: address ?? mirror.user_id.slice(0, 8),
-    replacement: replacement?.address ?? "",
+    replacement: target?.address ?? "",
     count: mirror.administered_count,
   };
   const changedPeer = status.peers.find((peer) => peer.key_changed && peer.address === address);
@@ -99,13 +100,13 @@ function renderProblem(mirror, isAdmin, showsOutage) {
   }
   if (health !== "unreachable" || !showsOutage) return null;
   const move = {
-    label: translate("mirrorMove"),
-    consequence: translate("mirrorMoveHint", values),
+    label: translate(replacement ? "mirrorMove" : "mirrorRemove"),
+    consequence: translate(replacement ? "mirrorMoveHint" : "mirrorRemoveHint", values),
     action: () => replaceMirror(mirror),
   };
   return renderNotice(
     translate("mirrorUnreachable", values),
-    isAdmin && replacement && renderCommand(move),
+    isAdmin && target && renderCommand(move),
   );
 }
 

@@ -20,11 +20,29 @@ pub(crate) struct MirrorUsage {
     pub(crate) is_default: bool,
     pub(crate) group_count: usize,
     pub(crate) administered_ids: Vec<GroupId>,
+    /// For each mirror, in how many of the default and `administered_ids` it is named too.
+    overlap_counts: BTreeMap<UserId, usize>,
     /// A group about which the mirror can be asked.
     probed_id: Option<GroupId>,
 }
 
 impl MirrorUsage {
+    /// Returns how many of the default and `administered_ids` would lose a mirror if `user_id` replaced
+    /// this one, because they name both. The result is `None` if all of them would.
+    pub(crate) fn count_overlaps(&self, user_id: UserId) -> Option<usize> {
+        let total_count = usize::from(self.is_default) + self.administered_ids.len();
+        match self.overlap_counts.get(&user_id) {
+            Some(&count) => (count < total_count).then_some(count),
+            None => Some(0),
+        }
+    }
+
+    fn add_overlaps(&mut self, mirror_ids: &[UserId]) {
+        for mirror_id in mirror_ids {
+            *self.overlap_counts.entry(*mirror_id).or_default() += 1;
+        }
+    }
+
     /// Asks the mirror and returns whether it answers, or `None` while that is unknown.
     pub(crate) fn probe_reachability(
         &self,
@@ -129,18 +147,22 @@ impl App {
     /// Lists the mirrors of the default and of the user's chats.
     pub(crate) fn list_mirror_usage(&self) -> Result<BTreeMap<UserId, MirrorUsage>> {
         let mut mirrors = BTreeMap::<UserId, MirrorUsage>::new();
-        for mirror_id in self.get_default_mirrors()?.mirror_ids {
-            let usage = mirrors.entry(mirror_id).or_default();
+        let default_ids = self.get_default_mirrors()?.mirror_ids;
+        for mirror_id in &default_ids {
+            let usage = mirrors.entry(*mirror_id).or_default();
+            usage.add_overlaps(&default_ids);
             (usage.is_default, usage.probed_id) = (true, self.get_own_devices_group_id());
         }
         for (group_id, role) in self.list_joined_chats()? {
-            for mirror_id in self.list_mirror_ids(group_id)? {
+            let mirror_ids = self.list_mirror_ids(group_id)?;
+            for mirror_id in mirror_ids {
                 let usage = mirrors.entry(*mirror_id).or_default();
                 usage.group_count += 1;
                 usage.probed_id = Some(group_id);
-                usage
-                    .administered_ids
-                    .extend((role == Role::Admin).then_some(group_id));
+                if role == Role::Admin {
+                    usage.administered_ids.push(group_id);
+                    usage.add_overlaps(mirror_ids);
+                }
             }
         }
         Ok(mirrors)
