@@ -1,7 +1,5 @@
 //! What the application asks of the network, and what the network reports back.
 
-use std::time::Duration;
-
 use shardfeed_core::{GroupId, Hash, Secret, Subscription, Topic, UserId};
 use shardfeed_sync::{CircuitId, Role};
 
@@ -30,11 +28,8 @@ pub(crate) enum Action {
     Unsubscribe(Topic),
     /// Requests again the data that the storage policy refused.
     RetryRefused,
-    /// Asks the neighbours for a receipt, and after `delay` a remote subscriber.
-    RequestReceipt {
-        topic: Topic,
-        delay: Duration,
-    },
+    /// Asks the neighbours for a receipt, and then a remote subscriber.
+    RequestReceipt(Topic),
     /// Tells the neighbours that the topic is refused, before they offer more of it.
     AnnounceRefusal(Topic),
     /// Adds a service or updates its digest.

@@ -5,13 +5,15 @@ use std::time::Duration;
 
 use rand::RngExt;
 use rayon::prelude::*;
-use shardfeed_core::replica::{Origin, Replica, ReplicaError, TopicChange};
+use shardfeed_core::replica::{HeadChange, Origin, Replica, ReplicaError, TopicChange};
 use shardfeed_core::{Hash, Instant, Secret, Subscription, Topic, UserId};
+use shardfeed_store::LogKind;
 use shardfeed_sync::router::{ChannelId, ChannelSpec, CloseReason, NamedChannel};
 use shardfeed_sync::{CircuitId, LinkId};
 
 use super::first_sync::DeferredJoins;
 use super::tunnels::Tunnels;
+use super::urgency::ServiceUrgency;
 use super::{Engine, Output, log_failure};
 use crate::app::{Action, Service};
 
@@ -60,6 +62,9 @@ pub(super) struct Channels {
     deferred_fingerprints: BTreeMap<ChannelId, DeferredFingerprint>,
     pub(super) tunnels: Tunnels,
     pub(super) deferred_joins: DeferredJoins,
+    pub(super) urgency: ServiceUrgency,
+    /// The groups whose channel the last actions have moved to another epoch.
+    rekeyed_topics: BTreeSet<Topic>,
 }
 
 struct DeferredFingerprint {
@@ -124,6 +129,7 @@ impl Engine {
     pub(super) fn apply_actions(&mut self) {
         let now = self.app.now;
         let actions = self.app.take_actions();
+        self.channels.rekeyed_topics.clear();
         if actions.len() >= MIN_PARALLEL_ACTION_COUNT {
             self.channels.named_by_key = derive_channel_names(&actions);
         }
@@ -142,7 +148,7 @@ impl Engine {
                     digest,
                 } => self.set_service(service, key, digest),
                 Action::RetryRefused => self.replicator.retry_refused(now, &mut self.app.store),
-                Action::RequestReceipt { topic, delay } => self.renew_receipt(topic, delay),
+                Action::RequestReceipt(topic) => self.renew_receipt(topic),
                 Action::AnnounceRefusal(topic) => {
                     self.replicator
                         .review_refusal(now, &mut self.app.store, topic)
@@ -156,7 +162,9 @@ impl Engine {
                 } => self.connect_mirror(mirror_id, &key, is_retry),
                 Action::PrioritizeTopic(topic) => self.start_first_sync(topic),
                 Action::PrioritizeService(service) => {
-                    self.set_urgent(self.channels.services.get(&service).copied(), true)
+                    if let Some(&channel) = self.channels.services.get(&service) {
+                        self.set_service_prioritized(channel, true);
+                    }
                 }
                 Action::SendCircuit { circuit, message } => {
                     if self.channels.circuits.contains_key(&circuit) {
@@ -184,6 +192,18 @@ impl Engine {
         }
     }
 
+    /// Does nothing unless `channel` is that of a service whose digest the sessions compare.
+    pub(super) fn set_service_busy(&mut self, channel: Option<ChannelId>, is_busy: bool) {
+        if let Some(Channel {
+            content: Content::Service(_),
+            key: Some(key),
+            ..
+        }) = channel.and_then(|channel| self.channels.by_id.get(&channel))
+        {
+            self.replicator.set_service_busy(self.app.now, key, is_busy);
+        }
+    }
+
     pub(super) fn set_public_interest(&mut self, subscription: Subscription, is_active: bool) {
         if !is_active {
             let channel = self.channels.served.remove(&subscription);
@@ -205,7 +225,9 @@ impl Engine {
                 .range((change.topic, ChannelId(0))..=(change.topic, ChannelId(u64::MAX)));
             for (_, channel) in channels {
                 changed_channels.insert(*channel, change);
-                publications.push((*channel, change));
+                if !self.is_rekey(change) {
+                    publications.push((*channel, change));
+                }
             }
         }
         for (channel, change) in publications {
@@ -235,6 +257,16 @@ impl Engine {
         Ok(())
     }
 
+    /// Whether `change` holds only the operations that come with a new epoch. Every subscriber of that
+    /// epoch's channel gets them in the control session that brings it the key.
+    fn is_rekey(&self, change: &TopicChange) -> bool {
+        self.channels.rekeyed_topics.contains(&change.topic)
+            && change.heads.iter().all(|HeadChange { head, .. }| {
+                let log = self.app.store.get_log(&change.topic, &head.log_id);
+                matches!(log, Ok(Some(log)) if log.kind == LogKind::Membership)
+            })
+    }
+
     fn subscribe(&mut self, subscription: Subscription, key: Option<Secret>) {
         let topic = subscription.topic;
         assert!(
@@ -247,6 +279,13 @@ impl Engine {
                 .is_unchanged(channel, &Content::Topic(subscription.clone()), key.as_ref())
         }) {
             return;
+        }
+        if let Topic::Group(group_id) = topic
+            && previous.is_some()
+            && let Some(&control) = self.channels.services.get(&Service::GroupControl(group_id))
+        {
+            self.channels.rekeyed_topics.insert(topic);
+            self.expedite_rekey(control);
         }
         self.remove_subscriber(topic, previous, true);
         self.release_channel(previous);
@@ -403,6 +442,7 @@ impl Engine {
         };
         channel.reference_count -= 1;
         if channel.reference_count == 0 {
+            self.channels.urgency.remove_channel(id);
             for circuit in self.router.list_channel_circuits(id) {
                 self.close_circuit(circuit, CloseReason::Finished);
             }

@@ -174,6 +174,7 @@ impl Engine {
                 self.traffic.service_circuit_count +=
                     u64::from(matches!(content, Content::Service(_)));
                 self.channels.circuits.insert(circuit, channel);
+                self.set_service_busy(Some(channel), true);
                 match content {
                     Content::Topic(subscription) => self.replicator.open_circuit_session(
                         self.app.now,
@@ -269,7 +270,10 @@ impl Engine {
                 // The other end may have been a joiner too.
                 let is_done = reason == CloseReason::Finished
                     && !matches!(service, Service::GroupControl(group_id) if self.app.is_joining(group_id));
-                self.set_urgent(channel.filter(|_| is_done), false);
+                if let Some(channel) = channel.filter(|_| is_done) {
+                    self.set_service_prioritized(channel, false);
+                }
+                self.set_service_busy(channel, false);
                 log_failure(
                     "close a service circuit",
                     self.app

@@ -33,6 +33,7 @@ mod subscriber;
 mod suspension;
 mod transmit;
 mod tunnels;
+mod urgency;
 mod versions;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -280,6 +281,7 @@ impl Engine {
             self.reload_at,
             self.channels.poll_timeout(self.app.now),
             self.channels.deferred_joins.poll_timeout(),
+            self.channels.urgency.poll_timeout(),
             self.subscribers.poll_timeout(),
             self.receipts.poll_timeout(),
             self.app.poll_timeout(),
@@ -327,6 +329,7 @@ impl Engine {
         self.run_file_step();
         self.run_subscribers(|subscribers, context| subscribers.save_checkpoints(context, false));
         self.review_deferred_joins();
+        self.expire_rekey_urgency();
         self.open_receipt_circuits();
         self.advance_suspension();
         self.run_dial_timers();

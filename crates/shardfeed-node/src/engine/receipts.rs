@@ -64,10 +64,10 @@ impl Receipts {
 }
 
 impl Engine {
-    pub(super) fn renew_receipt(&mut self, topic: Topic, delay: Duration) {
+    pub(super) fn renew_receipt(&mut self, topic: Topic) {
         self.replicator.advertise_topic(topic);
         if let Some(&channel) = self.channels.subscribed.get(&topic) {
-            self.receipts.request_receipt(self.app.now + delay, channel);
+            self.receipts.request_receipt(self.app.now, channel);
         }
     }
 

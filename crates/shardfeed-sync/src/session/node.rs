@@ -31,6 +31,8 @@ pub(super) type ServiceId = Hash;
 pub(super) struct LocalService {
     pub(super) key: Secret,
     pub(super) digest: Hash,
+    /// Until when a circuit in progress postpones comparisons on LAN links.
+    pub(super) busy_until: Option<Instant>,
 }
 
 pub(super) struct NodeState {

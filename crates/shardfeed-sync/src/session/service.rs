@@ -2,6 +2,9 @@
 //!
 //! Either end sends its digest when that changes. The offerer answers a differing digest with its
 //! own, and the other end reports the mismatch, so exactly one end opens the circuit.
+//!
+//! On a LAN, a node that has a circuit of the service postpones the comparison once. That circuit
+//! usually changes its digest, and one for each neighbour would bring the same change again.
 
 use std::time::Duration;
 
@@ -9,9 +12,12 @@ use shardfeed_core::Instant;
 
 use super::frame::{Digest, Target, TopicFrame};
 use super::node::{NodeState, ServiceId};
-use super::state::Session;
+use super::state::{Session, SessionKind};
 use super::table::SlotId;
 use super::{ReplicatorEvent, SessionId};
+
+/// How long a circuit that does not end postpones comparisons, plus at most one `maintenance_interval`.
+pub(super) const MAX_BUSY_DURATION: Duration = Duration::from_secs(1);
 
 pub(super) struct SharedService {
     id: ServiceId,
@@ -19,6 +25,9 @@ pub(super) struct SharedService {
     retry_at: Option<Instant>,
     /// Zero until the first retry.
     retry_interval: Duration,
+    /// Whether the last differing digest was ignored. The next one is not, so a peer that keeps the
+    /// service busy cannot keep two others apart.
+    is_postponed: bool,
 }
 
 impl SharedService {
@@ -27,6 +36,7 @@ impl SharedService {
             id,
             retry_at: None,
             retry_interval: Duration::ZERO,
+            is_postponed: false,
         }
     }
 }
@@ -62,7 +72,19 @@ impl Session {
 
     pub(super) fn handle_local_service_change(&mut self, node: &NodeState, id: ServiceId) {
         if let Some(slot) = self.find_service_slot(&id) {
-            self.services.insert(slot, SharedService::new(id));
+            self.services.entry(slot).and_modify(|service| {
+                (service.retry_at, service.retry_interval) = (None, Duration::ZERO)
+            });
+            self.send_service_digest(node, slot);
+        }
+    }
+
+    pub(super) fn resume_service_comparison(&mut self, node: &NodeState, id: ServiceId) {
+        let mut services = self.services.iter_mut();
+        if let Some((&slot, service)) = services.find(|(_, service)| service.id == id)
+            && service.is_postponed
+            && service.retry_at.take().is_some()
+        {
             self.send_service_digest(node, slot);
         }
     }
@@ -81,11 +103,19 @@ impl Session {
         let Some(service) = self.services.get_mut(&slot) else {
             return;
         };
+        let Some(local) = node.services.get_mut(&service.id) else {
+            return;
+        };
+        let was_postponed = std::mem::take(&mut service.is_postponed);
+        let may_postpone = self.kind == SessionKind::Lan && !was_postponed;
         if is_equal {
             *service = SharedService::new(service.id);
+        } else if may_postpone && local.busy_until > Some(node.now) {
+            (service.is_postponed, service.retry_at) = (true, local.busy_until);
         } else if is_offerer {
             self.send_service_digest(node, slot);
-        } else if let Some(local) = node.services.get(&service.id) {
+        } else {
+            local.busy_until = Some(node.now + MAX_BUSY_DURATION);
             let (min_interval, max_interval) = node.tuning.service_retry_interval;
             service.retry_interval = service.retry_interval.max(min_interval).min(max_interval);
             service

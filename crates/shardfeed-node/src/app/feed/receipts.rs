@@ -5,9 +5,7 @@
 
 use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
-use std::time::Duration;
 
-use rand::RngExt;
 use shardfeed_core::codec::encode_value;
 use shardfeed_core::{GroupId, Hash, PeerKey, Topic};
 use shardfeed_store::{ContentEntry, LogKind};
@@ -23,10 +21,6 @@ const REMOVALS_NAMESPACE: &str = "volatile/receipt removals";
 const RELAY_STORES_NAMESPACE: &str = "volatile/receipt relay stores";
 /// The first unconfirmed position after a reset. No entry has it.
 const RESET_POSITION: u64 = 0;
-/// Every member of a group needs a new receipt after a removal. Each waits a random time of up to
-/// this much per member. The limit fits a phone's wake of 10 s.
-const RENEWAL_JITTER_PER_MEMBER: Duration = Duration::from_millis(10);
-const RENEWAL_JITTER_MAX: Duration = Duration::from_secs(2);
 
 /// The local writes that no peer has confirmed.
 #[derive(Default)]
@@ -168,18 +162,9 @@ impl App {
     /// Requests a receipt for `topic` if none has arrived since [`Self::reset_receipts`].
     pub(crate) fn renew_receipt(&mut self, topic: Topic) {
         let positions = self.feed.unconfirmed.positions.get(&topic);
-        if positions.is_none_or(|positions| *positions.start() != RESET_POSITION) {
-            return;
+        if positions.is_some_and(|positions| *positions.start() == RESET_POSITION) {
+            self.push_action(Action::RequestReceipt(topic));
         }
-        let member_count = match topic {
-            Topic::Group(group_id) => self.count_group_members(group_id),
-            _ => 1,
-        };
-        let jitter_limit = RENEWAL_JITTER_PER_MEMBER * member_count as u32;
-        let delay = jitter_limit
-            .min(RENEWAL_JITTER_MAX)
-            .mul_f64(self.rng.random());
-        self.push_action(Action::RequestReceipt { topic, delay });
     }
 
     pub(super) fn is_stored_elsewhere(&self, item: &ContentEntry) -> bool {

@@ -27,8 +27,9 @@ fn set_mirror(fixture: &mut Fixture, mirror: NodeIndex) {
     });
 }
 
-/// Moves `group_count` groups of one admin over 1 Mbit/s, and returns the time until all are confirmed.
-fn move_groups(group_count: usize) -> Duration {
+/// Moves `group_count` groups of one admin over 1 Mbit/s, and returns the time until all are confirmed
+/// and the uploaded bytes.
+fn move_groups(group_count: usize) -> (Duration, u64) {
     let mut fixture = Fixture::new(1);
     let member = fixture.add_device(RIGHT_RELAY, IdentitySource::NewUser);
     let group_ids = Vec::from_iter((0..group_count).map(|_| {
@@ -68,17 +69,82 @@ fn move_groups(group_count: usize) -> Duration {
     }
     let duration = fixture.network.get_elapsed_time() - start;
     let traffic = fixture.network.get_engine(LEFT_RELAY).get_traffic();
-    println!(
-        "{duration:?}, {} bytes uploaded, {} circuits",
-        traffic.bytes_received - initial.bytes_received,
-        traffic.circuit_count - initial.circuit_count
-    );
-    duration
+    (duration, traffic.bytes_received - initial.bytes_received)
 }
 
 #[test]
-fn hundred_groups_move_over_a_slow_link_in_8_s() {
-    assert!(move_groups(100) <= Duration::from_secs(8));
+fn hundred_groups_move_over_a_slow_link_in_8_s_with_6_kb_each() {
+    let (duration, uploaded_bytes) = move_groups(100);
+    assert!(duration <= Duration::from_secs(8), "{duration:?}");
+    assert!(uploaded_bytes <= 600_000, "{uploaded_bytes} bytes");
+}
+
+/// Returns a member whose links are a LAN link to each of `neighbours`.
+fn add_lan_member(fixture: &mut Fixture, neighbours: &[NodeIndex]) -> NodeIndex {
+    let member = fixture.add_member(LEFT_RELAY);
+    fixture.network.disconnect(member, LEFT_RELAY);
+    for neighbour in neighbours {
+        fixture.network.connect(member, *neighbour);
+    }
+    member
+}
+
+#[test]
+fn new_epoch_waits_for_no_timeout_at_any_forwarder() {
+    for seed in 0..4 {
+        let mut fixture = Fixture::new(seed);
+        let mirror = fixture.network.add_relay();
+        fixture.network.connect(mirror, LEFT_RELAY);
+        create_mirrored_group(&mut fixture, &[mirror]);
+        let [neighbour, remote] = [LEFT_RELAY, RIGHT_RELAY].map(|relay| fixture.add_member(relay));
+        fixture.network.connect(FOUNDER, neighbour);
+        fixture.send_message(remote, "hello");
+        fixture.network.run_for(DELIVERY_TIMEOUT);
+        let slow_link = PathConditions {
+            delay: Duration::from_millis(400),
+            ..ACCESS_LINK
+        };
+        fixture
+            .network
+            .set_conditions(FOUNDER, LEFT_RELAY, slow_link);
+        fixture.network.disconnect(FOUNDER, LEFT_RELAY);
+        fixture.network.connect(FOUNDER, LEFT_RELAY);
+        fixture.network.stop_node(mirror);
+        fixture.network.run_for(DELIVERY_TIMEOUT);
+        fixture.call(FOUNDER, |app, group_id| app.set_mirrors(group_id, &[]));
+        fixture.network.run_for(Duration::from_secs(1));
+        assert_eq!(fixture.get_view(remote).unwrap().mirror_ids, []);
+        fixture.network.run_for(Duration::from_secs(1));
+        assert_eq!(fixture.get_view(remote).unwrap().waiting_for, None);
+    }
+}
+
+#[test]
+fn new_epoch_takes_at_most_two_control_sessions_per_member_of_a_lan() {
+    let mut fixture = Fixture::new(7);
+    create_mirrored_group(&mut fixture, &[RIGHT_RELAY]);
+    let mut members = vec![FOUNDER];
+    for _ in 0..11 {
+        let neighbours = &members[members.len().saturating_sub(3)..];
+        members.push(add_lan_member(&mut fixture, neighbours));
+    }
+    fixture.network.stop_node(RIGHT_RELAY);
+    fixture.network.run_for(DELIVERY_TIMEOUT);
+    let count_sessions = |fixture: &mut Fixture| {
+        let engines = members
+            .iter()
+            .map(|node| fixture.network.get_engine(*node).get_traffic());
+        engines
+            .map(|traffic| traffic.service_circuit_count)
+            .sum::<u64>()
+            / 2
+    };
+    let initial_count = count_sessions(&mut fixture);
+    fixture.call(FOUNDER, |app, group_id| app.set_mirrors(group_id, &[]));
+    fixture.network.run_for(Duration::from_secs(10));
+    assert_eq!(fixture.get_view(members[11]).unwrap().mirror_ids, []);
+    let session_count = count_sessions(&mut fixture) - initial_count;
+    assert!(session_count <= 2 * 11, "{session_count} sessions");
 }
 
 #[test]

@@ -8,6 +8,7 @@ use super::Replicator;
 use crate::LinkId;
 use crate::session::negotiate::Binding;
 use crate::session::node::{LocalService, LocalTopic, NodeState, ServiceId};
+use crate::session::service::MAX_BUSY_DURATION;
 use crate::session::state::{Session, SessionKind};
 use crate::session::{ReplicatorEvent, SessionId};
 
@@ -80,13 +81,12 @@ impl Replicator {
     pub fn set_service(&mut self, now: Instant, key: Secret, digest: Hash) {
         self.node.now = now;
         let id = compute_service_id(&key);
-        match self.node.services.insert(
-            id,
-            LocalService {
-                key: key.clone(),
-                digest,
-            },
-        ) {
+        let service = LocalService {
+            key: key.clone(),
+            digest,
+            busy_until: self.node.services.get(&id).and_then(|old| old.busy_until),
+        };
+        match self.node.services.insert(id, service) {
             Some(previous) if previous.digest == digest => {}
             Some(_) => {
                 let tag = Binding::Service(id).compute_tag(&key, &self.node.config.local_key.0);
@@ -97,6 +97,20 @@ impl Replicator {
                 })
             }
             None => self.add_key(&key, Binding::Service(id)),
+        }
+    }
+
+    /// Says that a circuit of the service with this `key` has opened, or that one has ended.
+    pub fn set_service_busy(&mut self, now: Instant, key: &Secret, is_busy: bool) {
+        self.node.now = now;
+        let id = compute_service_id(key);
+        let is_relay = self.node.config.is_relay;
+        let Some(service) = self.node.services.get_mut(&id).filter(|_| !is_relay) else {
+            return;
+        };
+        service.busy_until = is_busy.then_some(now + MAX_BUSY_DURATION);
+        if !is_busy {
+            self.update_links(|session, node, _| session.resume_service_comparison(node, id));
         }
     }
 
