@@ -229,7 +229,13 @@ impl App {
             .position(|issued| issued.code.compute_id() == code_id)
             .ok_or_else(|| reject_message("this device has no such link code"))?;
         if issued_codes[index].linked_device_id.is_none() {
-            self.append_root_entry(RootOperation::LinkDevice(device_id, encryption_key))?;
+            // A rollback forgets that the code was used, and the link then returns from a peer.
+            let linked = self.identity.root.get_device(&device_id);
+            if linked.is_some_and(|device| device.status.is_live()) {
+                self.require_primary()?;
+            } else {
+                self.append_root_entry(RootOperation::LinkDevice(device_id, encryption_key))?;
+            }
             self.identity.record.issued_codes[index].linked_device_id = Some(device_id);
             self.save_identity()?;
             self.publish_snapshot()?;
