@@ -130,11 +130,12 @@ impl App {
             .store
             .list_values::<(DeviceId, u32)>(SHARERS_NAMESPACE, &group_id.0)?;
         sharers.retain(|(_, (_, admission))| *admission == record.membership.admission);
-        Ok(record.remover.is_none()
-            && !sharers.is_empty()
-            && sharers
-                .iter()
-                .all(|(_, (device_id, _))| !inactive_ids.contains(device_id)))
+        let leaver_ids = match record.remover {
+            Some(remover) if remover.device_id == self.get_device_id() => return Ok(false),
+            Some(remover) => vec![remover.device_id],
+            None => Vec::from_iter(sharers.iter().map(|(_, (device_id, _))| *device_id)),
+        };
+        Ok(!leaver_ids.is_empty() && leaver_ids.iter().all(|id| !inactive_ids.contains(id)))
     }
 
     /// Makes this device append the departure, unless a member answers with its notice.
