@@ -253,10 +253,11 @@ rule of sequence 1 alone failed 28 of 100 seeds.
 | A mark or a handover whose copy was on a wiped or restored disk | P1 covers a "crash or restart", not the loss of every disk that held the entry. |
 | The marks of a former member are not rechecked | P3: "A removed party gets nothing more", so it cannot learn of a later loss. |
 | A late post is shown on some nodes only, until its user keeps it | P1 forbids withdrawing it, and the revocation is its user's request not to show more. |
-| A device that accepted an exclusion which every member then lost may stay `excluded` beyond 60 s | It is no subscriber, so P4 does not apply. |
+| A device that accepted an exclusion which every member then lost may stay `excluded` if its author is no member any more | It is no subscriber, so P4 does not apply, and it cannot tell any other member from a stale one. |
 | A primary that is restored from a backup may fork the root | It did sign two chains. P2 requires the flag, which is checked. |
 | A revocation by a primary that its target had already replaced, and racing roster changes | No promise names the winner. Agreement is still required of the other devices. |
-| A roster does not show which of two equal changes a node holds | A limit of observation: only the change's author then counts as its holder. |
+| A roster does not show which of two equal additions or departures a node holds | A limit of observation: only the change's author then counts as its holder. Exclusions are read from the store. |
+| A mirror that was removed or listed no member may list a removed user again if it no longer stores the removal | It deleted the group, and a stale member asked it again. |
 | Nothing is required of a revoked or impaired node, or of one whose link a restore or a rival primary voided | P4 binds peers that share a connected path and subscribe. Safety checks still cover all but impaired nodes. |
 | Users repeat their follows after a revocation or a lost disk | The only copy may be lost or late; P4 concerns the logs that a node subscribes to. |
 | A recovered or restored primary may repeat a revocation with lower cut-offs | The posts between them are late, not lost. That user then keeps all late posts, and every subscriber must show them. |
@@ -307,7 +308,8 @@ Each cell counts failures other than the one delivery failure that most of these
 | A removal withdraws late messages | 17 | Missed |
 | A member shows every late message that it stores | 0 | Missed |
 
-The last defect is missed by both; why was not examined.
+The last defect needs a void message in a member's store. Only a handover brings one there, to a member that has the exclusion but lacks an
+earlier message, a window of about 1 s. `handover_ends_with_a_void_message.ron` meets it and fails with the defect.
 
 ### Repairs behind stalling members
 
@@ -375,7 +377,3 @@ The four failures of the last sweep have not been examined. These earlier seeds 
 | 1108706 | Delivery | Four subscribers pull 300 kB over one link of 32 kB/s. When a lock is ignored, every waiting circuit pulls: over 30 at once on one relay. Not tried: a responder that defers a pull while it serves the same requester over another circuit. |
 | 3028213 | Delivery | It follows writes of 315 and 265 kB. Not diagnosed. 3025471, with 377 kB behind 32 kB/s, now takes 33 s, and no change was aimed at it. |
 | 3035948 | Delivery | A group with stalling and flooding members. Not diagnosed. |
-| 3035095 | Delivery | A member deletes a message while it is being excluded. All members store the tombstone beyond the same limit, and two of five do not show its target. They probably got the proof before the exclusion, and the entry after it. |
-| 3020595 | Roster | A revoked device excludes a member, and its user lifts that suspension while being excluded. It resembles the [open case](membership-races.md#open) of a lifting that becomes void. |
-| 3029788 | Roster | An admin's device excludes a member and loses its disk, and the member recovers on a new device. A device of the member stays one in its own view. Not diagnosed. |
-| 3031330 | Roster | An invitee accepted that its addition was void, and the only holder of its inviter's exclusion then lost its disk. That device stays `excluded` while its user's other one joins. |

@@ -34,6 +34,11 @@ Any active device of another user was not enough. In `leaver_purges_message_conf
 another partition, and a stolen device passes nothing on. A linked device's receipt therefore needs a second one. Losing a primary device
 together with the only copy still loses it, as for any sole holder.
 
+A primary can be revoked too, by another device of its user that claims the role. At first a second receipt from that primary, 10 minutes later by
+the wall clock, sufficed. A longer partition still lost the message, so the leaver now waits for a second device or a mirror. With a partner whose
+second device is never online, it keeps its hidden copy until the user discards it. No rule of receipts covers a recovery that the leaver has not
+seen: it can revoke every device that confirmed. Only never purging, or a handover by revoked devices, would.
+
 A receiver may also be excluded concurrently, so excluded members hand over too. Two users who leave at once never see each other's departure,
 because each refuses the other; `GroupEmpty` ends their wait.
 

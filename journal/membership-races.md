@@ -8,9 +8,12 @@ Most causes have one of three forms:
 1. A decision was made once, when a record arrived, and not again when the state that it depended on changed.
 2. A duty belonged to one device, which was then lost or replaced.
 3. A circuit failed for a reason that its channel's digest does not reflect, so nothing caused a retry in time.
+4. A removed device holds a notice and not the operation, so its roster and the members' are functions of different records.
 
 Seeds above 9,000,000,000 come from an uncommitted generator that draws 30% to 70% roster changes and 5% to 30% device changes,
 with default limits and no misbehaving peers. From 9,100,000,000 on, it also prefers admins, demotions and stopped nodes.
+From 9,200,000,000 on they use the committed generator with
+`--faults roster-change,roster-change,roster-change,device-change,device-change,partition,one-way-cut,pause,restart,crash,wipe,restore,fork,full-disk`.
 
 ## Faults of the product
 
@@ -38,10 +41,32 @@ with default limits and no misbehaving peers. From 9,100,000,000 on, it also pre
 | 1101348, 1106048 | A post that was 10 to 12 minutes ahead came within the tolerance, and was then left at, or moved to, its signed time in the future. | A correction puts no entry in the future. | `clock_lead_just_above_the_tolerance`, `post_leaves_the_distant_future` |
 | 3003239 | A relay rotated through two partners in step with the forwarder behind its target, so a recovered device always met the same excluded member. | Each pass over the ports has a random order. | `rotations_of_two_forwarders` |
 | 3004366 | A restore lost a claim of the primary role and a revocation. A group held the revocation, and its members closed every session. | They send it. The device then reports that it is not linked. | `revocation_held_only_by_a_group` |
-| 3005711 | A leaver purged on the receipt of a primary that another device had just replaced and revoked. | If the primary's user has another device in the group, a second receipt is needed. | `handover_to_a_replaced_primary` |
-| 3006631 | Of two primaries with one delegation number, the loser had suspended the winner. | The winner confirms itself. The script failed before, but no longer reaches that race, so no test covers this. | `primary_suspended_by_a_losing_rival` |
+| 3005711 | A leaver purged on the receipt of a primary that another device had just replaced and revoked. | If the primary's user has another device in the group, a second device must confirm too. | `handover_to_a_replaced_primary` |
+| 3006631 | Of two primaries with one delegation number, the loser had suspended the winner. | The winner confirms itself. The script no longer reaches that race; `primary_ends_its_suspension_by_a_rival_that_lost` does. | `primary_suspended_by_a_losing_rival` |
 | 3007106 | An admin refused its suspension because of its own lifting, which that suspension voids. | Only another admin's lifting refutes a notice. | `suspension_voids_the_lifting_by_its_target` |
-| 3018802 | Two devices of an inviter left. One had seen only its `Add`, the other only a member's record of the invitation, and each voided the other one. | The record survives a removal that saw the `Add`. | `two_departures_and_two_records_of_an_invitation` |
+| 3018802 | Two devices of an inviter left. One had seen only its `Add`, the other only a member's record of the invitation, and each voided the other one. | The record survives a removal that saw the `Add`, if that had authority. Without this condition, a member could plant a void `Add`, become an admin, and have an accomplice record the invitation after its exclusion. | `two_departures_and_two_records_of_an_invitation` |
+| 3031330, 3054109 | A wipe or a restore lost a removal after its target had accepted the notice. No operation showed it as void, so the device never returned. | It returns once the signer, or its recovered device, accepts it. | `lost_exclusion_of_an_inviter`, `exclusion_lost_by_a_restore` |
+| 3047199 | A restored device got the notice of its own departure, which the members then lost. Its user's other device joined. | It shares the departure. | `departure_lost_by_a_restore_and_a_revocation` |
+| 3020595 | A suspended member refused its notice because of a lifting that was void, and that no member had. | A member merges a removed peer's operations before its verdict. An admin signs anew if any of them could overrule the signer. | `exclusion_voids_a_lifting_that_only_its_target_holds` |
+| 9200005842 | A notice omitted its signer's void appointment. | It carries that too. An admin signs anew what would not convince itself. | `suspension_by_an_admin_with_a_void_appointment` |
+| 3029788 | Two devices of a user that was excluded twice moved each other back to the first admission, whose end neither roster had. | An admission that a notice ended resumes only as a lost removal does. | `excluded_devices_readmit_each_other`, `stale_device_readmits_to_an_ended_admission` |
+| 9200002839 | A late demotion voided an addition. The invitee was refused without a reason, and no admin saw it as undecided. | It is a void addition like any other. | `late_demotion_voids_an_addition` |
+| 9200007043 | A recovered device had the notice of a live device's departure, and repeated it on learning of an old revocation. | The signer of a notice counts as a live leaver too. | `recovered_device_learns_of_a_departure_and_old_revocations` |
+| 9200007157 | A rolled-back primary got its link of a device back from a peer, and then failed to link it again. | It grants a link that its root has. | `link_returns_to_a_rolled_back_primary` |
+| 3035095, 3054268 | A deletion lay beyond an exclusion's cut-off. Some members had applied its proof earlier, or got the message only in erased form. | Every member applies it. | `deletion_proof_precedes_an_exclusion`, `excluded_member_hands_over_an_erased_message` |
+| By reading | The same for a revoked device | A member that has the message only in erased form witnesses the tombstone. | `leaver_hands_over_a_deletion_by_a_revoked_device` |
+
+For a lost removal, these were rejected:
+
+| Option | Why |
+|---|---|
+| Return on any member's acceptance | An excluded user would rejoin through every stale member. |
+| Return on any admin's, once the signer is off the roster | Built. It contradicts `suspended_member_is_not_readmitted_by_a_stale_admin`. |
+| The device appends a departure | A suspension that is lifted later could not be undone. |
+| A member records the notice as an operation | The notice signs no cut-offs, so that member would choose them. |
+
+For an excluded member's deletion, refusing the erased form would keep the message, but loses the rest of the log if no other copy exists, and does not
+help a member that got the proof first. The chosen rule lets an excluded member delete its own messages through any member that needs its handover.
 
 Rejected for 3005711: a handover by revoked devices. Members would have to identify themselves to a thief and take its keys.
 
@@ -61,12 +86,15 @@ again without consent.
 | 9000003464 | A backup from during a recovery holds the phrase. Restored, it replaced the primary that had just revoked it. | That counts as a claim of the primary role. |
 | 2026974 | A mirror that was added before an exclusion joined through the excluded member, and witnessed its messages. The model took it for informed. | Until that mirror lists the group, not all members know of the exclusion. |
 | 3004366 | The simulated user never entered the phrase again after a restore had lost its claim. | It does if the device reports that it is not linked. |
+| 9200001758, 9200002635 | A mirror deleted a group that all members had left, and a stale device asked it again between two checks. The model took that for a return. | For such a mirror, the check looks for the removal in its store. |
+| 9200006829 | A node that lacked a user because of another removal counted as the holder of a lost exclusion. | The holders of an exclusion are read from the stores. |
 
 ## Open
 
 A removed device gets a notice and not the membership logs, so it judges the notice by its own roster. It stays a member in its own view,
-without receiving anything, where that roster contradicts the notice and no admin that it knows can vouch for it. In seed 9100000831 it
-held a lifting of its suspension, which a departure from an older view then voided.
+without receiving anything, where that roster contradicts the notice and no senior admin that it knows can vouch for it.
+
+A device whose exclusion was lost stays excluded if the signer is gone too. A lost departure leaves its user on the roster. Both need an admin to invite or exclude that user.
 
 Two general fixes were rejected. Sending the operations before the exclusion breaks P3. Returning to `joining` on any signed notice lets
 every member stop another from writing while that one is offline.
