@@ -262,7 +262,9 @@ impl Channel {
                 let is_replaced = |port: &Port| {
                     port.delta_position.is_none() && self.deltas.find_for_port(port).is_some()
                 };
-                if delta.parent_position.is_some()
+                // A source cannot be told to stop, so another request would queue behind this one.
+                if delta.progress == Progress::Arriving
+                    || delta.parent_position.is_some()
                     || self
                         .ports
                         .iter()
@@ -304,6 +306,10 @@ impl Channel {
                     failure_count = 0;
                 }
             }
+            // The head has moved during the transfer. It may do so again during the next, which is longer.
+            let is_too_slow = delta.progress == Progress::Arriving
+                && !host.is_congested()
+                && now >= delta.requested_at + config.divergence_timeout;
             for port in self
                 .ports
                 .iter_mut()
@@ -317,7 +323,7 @@ impl Channel {
                     }
                     port.delta_failure_count =
                         port.delta_failure_count.saturating_add(failure_count);
-                    if is_partial {
+                    if is_partial || is_too_slow {
                         port.start_repair(now, "its delta failed");
                     }
                 }

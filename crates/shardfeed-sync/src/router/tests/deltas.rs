@@ -1,5 +1,7 @@
 //! Catching up through updates and deltas.
 
+use std::time::Duration;
+
 use rand::{RngExt, SeedableRng};
 use shardfeed_core::SeededRng;
 
@@ -342,4 +344,17 @@ fn a_phone_fetches_for_a_ready_neighbour_whose_session_covers_the_channel() {
         .set_demand(network.now, node.channels[&0], Demand::Ready);
     network.run_for(seconds(1));
     assert_eq!(network.count_entries(parent), 2001);
+}
+
+#[test]
+fn ports_that_leave_at_once_do_not_queue_deltas_at_the_source() {
+    let (mut network, relay, _) = create_valley(0, 100);
+    network.backlog_delay = seconds(3);
+    for _ in 0..10 {
+        let member = network.add_member(&[relay], &[0]);
+        network.run_for(Duration::from_millis(200));
+        network.close_link(network.list_links(member)[0]);
+    }
+    network.run_for(seconds(1));
+    assert_eq!(count_deltas(&network), 1);
 }
