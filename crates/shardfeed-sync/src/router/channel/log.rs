@@ -54,6 +54,13 @@ impl UpdateLog {
         (self.updates.iter()).any(|update| update.id == id && *update.sealed == *sealed)
     }
 
+    /// Whether a port has sent `update` again after `version`.
+    pub(super) fn has_later_copy(&self, version: Version, update: &HeldUpdate) -> bool {
+        self.iter_after(version).any(|(_, later)| {
+            later.id == update.id && later.source.is_some() && later.sealed == update.sealed
+        })
+    }
+
     /// Iterates over the held updates after `version`, each with the version that it leads to.
     pub(super) fn iter_after(
         &self,

@@ -338,7 +338,9 @@ impl Channel {
                 break;
             }
             self.parent.version = version;
-            if admit_update(held.source, None, &held.sealed, host) {
+            // After a change of parents, an author sends its writes again. Only that copy follows the ones that were lost.
+            let is_repeated = !host.is_relay() && self.log.has_later_copy(version, held);
+            if !is_repeated && admit_update(held.source, None, &held.sealed, host) {
                 let update = Update {
                     kind: UpdateKind::Backlog,
                     hop_count: held.hop_count,
