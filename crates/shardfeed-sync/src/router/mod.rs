@@ -28,6 +28,7 @@ mod refusal;
 mod resume;
 mod silence;
 mod splice;
+mod streams;
 mod table;
 #[cfg(test)]
 mod tests;

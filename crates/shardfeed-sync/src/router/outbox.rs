@@ -5,6 +5,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use shardfeed_core::codec::encode_value;
 
 use super::ChannelId;
+use super::streams::{StreamGroup, StreamPosition, Streams};
 use super::wire::{CircuitNumber, Frame};
 use crate::{LinkId, Priority, Scheduler};
 
@@ -16,7 +17,7 @@ const QUANTUM_BYTES: u32 = 32 * 1024;
 const MAX_LIVE_MESSAGE_COUNT: usize = 32;
 
 /// The classes of flows.
-#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) enum Class {
     /// A user is waiting.
     Urgent,
@@ -26,7 +27,7 @@ pub(super) enum Class {
 }
 
 impl Class {
-    const WEIGHTS: [(Self, u16); 3] = [(Self::Urgent, 8), (Self::Shared, 8), (Self::Backlog, 1)];
+    const BULK_WEIGHTS: [(Self, u16); 2] = [(Self::Shared, 8), (Self::Backlog, 1)];
 
     pub(super) fn get_priority(self) -> Priority {
         match self {
@@ -38,7 +39,7 @@ impl Class {
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Hash)]
 enum Flow {
-    Circuit(CircuitNumber),
+    Streams(StreamGroup),
     Channel(ChannelId),
 }
 
@@ -48,23 +49,26 @@ pub(super) enum Output {
     Turn(Class, ChannelId),
 }
 
-#[derive(Default)]
-struct Stream {
-    frames: VecDeque<Vec<u8>>,
-    byte_count: usize,
-}
-
 struct LinkQueues {
     /// By priority: control, interactive and catch-up.
     messages: [VecDeque<Vec<u8>>; 3],
     /// The bytes added to `messages` so far.
     total_bytes: usize,
-    streams: BTreeMap<CircuitNumber, Stream>,
-    stream_bytes: usize,
-    turns: Scheduler<Class, Flow>,
+    streams: Streams,
+    /// The link divides its bytes between these two. With one scheduler, urgent flows would also take the
+    /// turns that it gives to backlog.
+    urgent_turns: Scheduler<Class, Flow>,
+    bulk_turns: Scheduler<Class, Flow>,
 }
 
 impl LinkQueues {
+    fn get_turns_mut(&mut self, class: Class) -> &mut Scheduler<Class, Flow> {
+        match class {
+            Class::Urgent => &mut self.urgent_turns,
+            Class::Shared | Class::Backlog => &mut self.bulk_turns,
+        }
+    }
+
     fn append_frame(&mut self, priority: Priority, frame: Vec<u8>) {
         self.total_bytes += frame.len();
         let messages = &mut self.messages[priority as usize];
@@ -74,19 +78,16 @@ impl LinkQueues {
         }
     }
 
-    /// Moves a circuit's next frame to the messages and returns its length.
-    fn run_stream_turn(&mut self, class: Class, number: CircuitNumber) -> Option<usize> {
-        let stream = self.streams.get_mut(&number)?;
-        let frame = stream.frames.pop_front()?;
+    /// Moves the next frame of `group` to the messages and returns its length.
+    fn run_stream_turn(&mut self, class: Class, group: StreamGroup) -> Option<usize> {
+        let frame = self.streams.pop_frame(class, group)?;
         let length = frame.len();
-        stream.byte_count -= length;
-        self.stream_bytes -= length;
-        if stream.frames.is_empty() {
-            self.streams.remove(&number);
-        } else {
-            self.turns.activate(class, Flow::Circuit(number));
+        if self.streams.contains_group(class, group) {
+            self.get_turns_mut(class)
+                .activate(class, Flow::Streams(group));
         }
-        self.turns.charge(class, Flow::Circuit(number), length);
+        self.get_turns_mut(class)
+            .charge(class, Flow::Streams(group), length);
         self.append_frame(class.get_priority(), frame);
         Some(length)
     }
@@ -105,9 +106,9 @@ impl Outbox {
         let queues = LinkQueues {
             messages: Default::default(),
             total_bytes: 0,
-            streams: BTreeMap::new(),
-            stream_bytes: 0,
-            turns: Scheduler::new(QUANTUM_BYTES, Class::WEIGHTS),
+            streams: Streams::default(),
+            urgent_turns: Scheduler::new(QUANTUM_BYTES, [(Class::Urgent, 1)]),
+            bulk_turns: Scheduler::new(QUANTUM_BYTES, Class::BULK_WEIGHTS),
         };
         self.links.insert(link, queues);
     }
@@ -118,7 +119,7 @@ impl Outbox {
         self.bulk_bytes -= self
             .links
             .remove(&link)
-            .map_or(0, |queues| queues.stream_bytes);
+            .map_or(0, |queues| queues.streams.count_bytes());
     }
 
     /// Returns the circuit bytes queued over all links.
@@ -131,7 +132,7 @@ impl Outbox {
         let longest = self
             .links
             .iter()
-            .max_by_key(|(_, queues)| queues.stream_bytes);
+            .max_by_key(|(_, queues)| queues.streams.count_bytes());
         longest.map(|(link, _)| *link)
     }
 
@@ -175,9 +176,13 @@ impl Outbox {
 
     pub(super) fn request_turn(&mut self, link: LinkId, class: Class, channel: ChannelId) {
         if let Some(queues) = self.links.get_mut(&link)
-            && !queues.turns.contains(class, Flow::Channel(channel))
+            && !queues
+                .get_turns_mut(class)
+                .contains(class, Flow::Channel(channel))
         {
-            queues.turns.activate(class, Flow::Channel(channel));
+            queues
+                .get_turns_mut(class)
+                .activate(class, Flow::Channel(channel));
 
             self.ready_links.insert(link);
         }
@@ -192,11 +197,10 @@ impl Outbox {
         ready_bytes: usize,
     ) {
         if let Some(queues) = self.links.get_mut(&link) {
-            queues.turns.charge(
-                class,
-                Flow::Channel(channel),
-                queues.total_bytes - ready_bytes,
-            );
+            let byte_count = queues.total_bytes - ready_bytes;
+            queues
+                .get_turns_mut(class)
+                .charge(class, Flow::Channel(channel), byte_count);
         }
     }
 
@@ -204,41 +208,35 @@ impl Outbox {
     pub(super) fn queue_record(
         &mut self,
         link: LinkId,
-        class: Class,
-        number: CircuitNumber,
+        position: StreamPosition,
         frame: Vec<u8>,
     ) -> usize {
         let Some(queues) = self.links.get_mut(&link) else {
             return 0;
         };
-        let stream = queues.streams.entry(number).or_default();
-        stream.byte_count += frame.len();
-        queues.stream_bytes += frame.len();
         self.bulk_bytes += frame.len();
-        stream.frames.push_back(frame);
-        queues.turns.activate(class, Flow::Circuit(number));
-
+        queues
+            .get_turns_mut(position.class)
+            .activate(position.class, Flow::Streams(position.group));
         self.ready_links.insert(link);
-        stream.byte_count
+        queues.streams.push_frame(position, frame)
     }
 
     pub(super) fn is_backlogged(&self, link: LinkId) -> bool {
         self.links.get(&link).is_some_and(|queues| {
-            !queues.turns.is_empty() || !queues.messages[Priority::CatchUp as usize].is_empty()
+            !queues.urgent_turns.is_empty()
+                || !queues.bulk_turns.is_empty()
+                || !queues.messages[Priority::CatchUp as usize].is_empty()
         })
     }
 
     pub(super) fn has_stream(&self, link: LinkId, number: CircuitNumber) -> bool {
-        (self.links.get(&link)).is_some_and(|queues| queues.streams.contains_key(&number))
+        (self.links.get(&link)).is_some_and(|queues| queues.streams.contains_stream(number))
     }
 
     pub(super) fn discard_stream(&mut self, link: LinkId, number: CircuitNumber) {
-        if let Some(queues) = self.links.get_mut(&link)
-            && let Some(stream) = queues.streams.remove(&number)
-        {
-            queues.turns.remove_peer(Flow::Circuit(number));
-            queues.stream_bytes -= stream.byte_count;
-            self.bulk_bytes -= stream.byte_count;
+        if let Some(queues) = self.links.get_mut(&link) {
+            self.bulk_bytes -= queues.streams.remove_stream(number);
         }
     }
 
@@ -263,19 +261,18 @@ impl Outbox {
                     queues.messages[*priority as usize].front()?.len(),
                 ))
             });
-            let can_grow = next.is_none_or(|(priority, length)| {
-                priority == Priority::CatchUp && length < TARGET_MESSAGE_BYTES
-            });
-            let is_eligible = |class| bulk_allowed || class == Class::Urgent;
-            match can_grow
-                .then(|| queues.turns.pop_where(is_eligible))
-                .flatten()
-            {
+            let turn = match next {
+                Some((Priority::CatchUp, ..TARGET_MESSAGE_BYTES)) => queues.bulk_turns.pop(),
+                Some(_) => None,
+                None => (bulk_allowed.then(|| queues.bulk_turns.pop()).flatten())
+                    .or_else(|| queues.urgent_turns.pop()),
+            };
+            match turn {
                 Some((class, Flow::Channel(channel), ())) => {
                     return Some(Output::Turn(class, channel));
                 }
-                Some((class, Flow::Circuit(number), ())) => {
-                    self.bulk_bytes -= queues.run_stream_turn(class, number).unwrap_or(0);
+                Some((class, Flow::Streams(group), ())) => {
+                    self.bulk_bytes -= queues.run_stream_turn(class, group).unwrap_or(0);
                 }
                 None => {
                     let (priority, _) = next?;
@@ -286,5 +283,43 @@ impl Outbox {
                 }
             }
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_turn_for_backlog_sends_backlog_while_urgent_circuits_have_data() {
+        let (link, mut outbox) = (LinkId(0), Outbox::default());
+        outbox.add_link(link);
+        for (class, number, frame_count, length) in
+            [(Class::Urgent, 0, 200, 8000), (Class::Backlog, 1, 1, 500)]
+        {
+            let group = StreamGroup::Single(number);
+            let position = StreamPosition {
+                class,
+                group,
+                number,
+                offset: 0,
+            };
+            for _ in 0..frame_count {
+                outbox.queue_record(link, position, vec![0; length]);
+            }
+        }
+        let priorities =
+            [false, true, false].map(
+                |bulk_allowed| match outbox.poll_output(link, bulk_allowed) {
+                    Some(Output::Message(priority, _)) => Some(priority),
+                    _ => None,
+                },
+            );
+        let expected = [
+            Priority::Interactive,
+            Priority::CatchUp,
+            Priority::Interactive,
+        ];
+        assert_eq!(priorities, expected.map(Some));
     }
 }

@@ -86,7 +86,10 @@ impl Router {
         repair: Option<Repair>,
         is_tunnel: bool,
     ) -> CircuitId {
-        self.run_circuits(|circuits, io| circuits.insert_circuit(io, sides, repair, is_tunnel))
+        let channel = repair.map(|(channel, _)| channel);
+        self.run_circuits(|circuits, io| {
+            circuits.insert_circuit(io, sides, channel, repair, is_tunnel)
+        })
     }
 
     pub(super) fn create_local_side(
@@ -284,11 +287,17 @@ impl Router {
         };
         match next_hop {
             Some((side, repair)) => {
-                self.insert_circuit(
-                    [Side::accept_leg(link, number, request), side],
-                    repair,
-                    request.destination == Destination::NearestRelay,
-                );
+                let sides = [Side::accept_leg(link, number, request), side];
+                let channel = match request.destination {
+                    Destination::Outside { alias, .. } => {
+                        self.neighbours[&link].aliases.get(&alias).copied()
+                    }
+                    _ => repair.map(|(channel, _)| channel),
+                };
+                let is_tunnel = request.destination == Destination::NearestRelay;
+                self.run_circuits(|circuits, io| {
+                    circuits.insert_circuit(io, sides, channel, repair, is_tunnel)
+                });
             }
             None => self.outbox.send_control(
                 link,

@@ -42,11 +42,13 @@ struct Lock {
 }
 
 impl Lock {
-    /// Lists the holders that have used the link for half an interval or more, have stored nothing, and are not the fastest.
+    /// Lists the holders that have pulled for half an interval or more, have stored nothing, and are not the fastest.
+    /// One that has received nothing is listed only if another has stored `min_winner_bytes`, behind which it may be queued.
     fn list_losers(
         &self,
         new_bytes: &BTreeMap<SessionId, u64>,
         joined_by: Instant,
+        min_winner_bytes: u64,
     ) -> Vec<SessionId> {
         // The first holder has the most of its batch, so it wins unless another is twice as fast.
         let winner = self.providers.iter().max_by_key(|(session, provider)| {
@@ -56,11 +58,12 @@ impl Lock {
                 provider.fragment_bytes << u8::from(is_first),
             )
         });
+        let is_winner_fast = new_bytes.values().any(|bytes| *bytes >= min_winner_bytes);
         let losers = self.providers.iter().filter(|(session, provider)| {
             winner.is_some_and(|(winner, _)| winner != *session)
                 && self.holders.contains(session)
                 && new_bytes[session] == 0
-                && provider.fragment_bytes > 0
+                && (provider.fragment_bytes > 0 || is_winner_fast)
                 && provider.review_at <= joined_by
         });
         losers.map(|(session, _)| *session).collect()
@@ -140,7 +143,7 @@ impl TopicLocks {
         }
     }
 
-    /// Ends the race for `session`, whose batch only repeated stored entries, if it has a competitor.
+    /// Ends the race for `session`, whose pull only repeats stored entries, if it has a competitor.
     pub(super) fn record_repetition(&mut self, topic: Topic, session: SessionId) {
         if let Some(lock) = (self.locks.get_mut(&topic)).filter(|lock| lock.holders.len() > 1) {
             lock.is_ignored = false;
@@ -194,7 +197,11 @@ impl TopicLocks {
                         std::mem::replace(&mut provider.initial_bytes, stored_bytes);
                     (*session, stored_bytes.saturating_sub(initial_bytes))
                 }));
-            let losers = lock.list_losers(&new_bytes, now + config.lock_review_interval / 2);
+            let losers = lock.list_losers(
+                &new_bytes,
+                now + config.lock_review_interval / 2,
+                config.min_review_bytes / 2,
+            );
             let (new_bytes, mut fragment_bytes) = (new_bytes.values().sum::<u64>(), 0);
             lock.providers.retain(|session, provider| {
                 fragment_bytes += std::mem::take(&mut provider.fragment_bytes);
@@ -305,6 +312,19 @@ mod tests {
         locks.record_fragment(&topic, second, 50_000);
         assert!(is_locked_at(&mut locks, 34));
         assert_eq!(locks.take_losers(), [(first, topic)]);
+    }
+
+    #[test]
+    fn a_holder_that_stores_much_ends_the_pulls_that_have_received_nothing() {
+        let (config, topic) = (SessionConfig::default(), Topic::User(UserId([1; 32])));
+        let [winner, queued] = [0, 1].map(|id| SessionId::Circuit(CircuitId(id)));
+        let review_at = Instant::ZERO + config.lock_review_interval;
+        let mut locks = TopicLocks::default();
+        locks.acquire_lock(topic, queued, review_at);
+        locks.acquire_lock(topic, winner, review_at);
+        locks.record_progress(winner, config.min_review_bytes / 2);
+        locks.handle_timeout(review_at, &config, false);
+        assert_eq!(locks.take_losers(), [(queued, topic)]);
     }
 
     #[test]

@@ -17,6 +17,7 @@ use super::limits::MAX_QUEUED_BYTES;
 use super::meter::ForwardingMeter;
 use super::outbox::{Class, Outbox};
 use super::progress::ProgressMeter;
+use super::streams::{StreamGroup, StreamPosition};
 use super::wire::{CircuitNumber, Frame, OpenRequest, Signal};
 use super::{ChannelId, CloseReason, RouterEvent};
 use crate::{CircuitId, LinkId, Priority, Role};
@@ -34,8 +35,8 @@ pub(super) struct Leg {
     /// Sent together with the first signal.
     unsent_request: Option<OpenRequest>,
     is_urgent: bool,
-    /// How many more bytes need no turn. It never grows, which preserves their order.
-    initial_bytes: usize,
+    /// The bytes of the frames that have been queued, except credits.
+    sent_bytes: usize,
 }
 
 impl Side {
@@ -46,7 +47,7 @@ impl Side {
             number,
             unsent_request: None,
             is_urgent: request.is_urgent,
-            initial_bytes: INITIAL_INTERACTIVE_BYTES,
+            sent_bytes: 0,
         })
     }
 }
@@ -65,6 +66,8 @@ pub(super) type Repair = (ChannelId, Pairing);
 
 struct Circuit {
     sides: [Side; 2],
+    /// `None` if this node cannot tell.
+    channel: Option<ChannelId>,
     repair: Option<Repair>,
     /// Tunnels between relays stay open while idle.
     is_tunnel: bool,
@@ -247,7 +250,7 @@ impl Circuits {
             number,
             unsent_request: Some(request),
             is_urgent: request.is_urgent,
-            initial_bytes: INITIAL_INTERACTIVE_BYTES,
+            sent_bytes: 0,
         })
     }
 
@@ -283,6 +286,7 @@ impl Circuits {
         &mut self,
         io: &mut CircuitIo<'_>,
         mut sides: [Side; 2],
+        mut channel: Option<ChannelId>,
         repair: Option<Repair>,
         is_tunnel: bool,
     ) -> CircuitId {
@@ -291,6 +295,7 @@ impl Circuits {
         for side in &mut sides {
             match side {
                 Side::Local(end) => {
+                    channel = end.get_channel();
                     self.opening_keys.extend(end.opening_key);
                     self.by_channel
                         .extend(end.get_channel().map(|channel| (channel, id)));
@@ -315,6 +320,7 @@ impl Circuits {
         }
         let circuit = Circuit {
             sides,
+            channel,
             repair,
             is_tunnel,
             uncredited_bytes: [0; 2],
@@ -400,10 +406,10 @@ impl Circuits {
         side_index: usize,
         signal: Signal<'_>,
     ) -> bool {
-        let Some(Side::Link(leg)) = self
+        let Some((channel, Side::Link(leg))) = self
             .circuits
             .get_mut(&id)
-            .map(|circuit| &mut circuit.sides[side_index])
+            .map(|circuit| (circuit.channel, &mut circuit.sides[side_index]))
         else {
             return false;
         };
@@ -426,19 +432,26 @@ impl Circuits {
             self.notices.push_back(CircuitNotice::Finishing(link));
         }
         let frame = encode_value(&Frame::Circuit { number, signal });
-        if let Some(remaining_bytes) = leg.initial_bytes.checked_sub(frame.len()) {
-            leg.initial_bytes = remaining_bytes;
+        let offset = leg.sent_bytes;
+        leg.sent_bytes = offset.saturating_add(frame.len());
+        if leg.sent_bytes <= INITIAL_INTERACTIVE_BYTES {
             io.outbox.send_encoded(link, Priority::Interactive, frame);
             return true;
         }
-        leg.initial_bytes = 0;
         let class = if is_urgent {
             Class::Urgent
         } else {
             Class::Backlog
         };
         self.get_link_mut(link).active_at = io.now;
-        if io.outbox.queue_record(link, class, number, frame) > 2 * WINDOW_BYTES {
+        let group = channel.map_or(StreamGroup::Single(number), StreamGroup::Channel);
+        let position = StreamPosition {
+            class,
+            group,
+            number,
+            offset,
+        };
+        if io.outbox.queue_record(link, position, frame) > 2 * WINDOW_BYTES {
             return false;
         }
         if io.outbox.get_bulk_bytes() > MAX_QUEUED_BYTES

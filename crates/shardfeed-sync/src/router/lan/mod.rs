@@ -31,6 +31,7 @@ use super::limits::{
     LAN_CLAIM_BURST, LAN_CLAIMS_PER_SECOND, MAX_QUEUED_REPLY_BYTES, REPLY_BYTES_PER_CLAIM,
 };
 use super::outbox::Class;
+use super::streams::{StreamGroup, StreamPosition};
 use super::wire::{CircuitNumber, Destination, Frame, OpenRequest};
 use super::{ChannelId, Router, RouterEvent};
 use crate::{CircuitId, LinkId, TokenBucket};
@@ -38,7 +39,12 @@ use crate::{CircuitId, LinkId, TokenBucket};
 /// The most bytes of batches in a holder's reply. Larger changes need a circuit.
 pub const MAX_SHARED_BYTES: usize = 224 * 1024;
 /// Replies take turns with the circuits of a link, under a number that no circuit reaches.
-const REPLY_STREAM: CircuitNumber = CircuitNumber::MAX;
+const REPLY_STREAM: StreamPosition = StreamPosition {
+    class: Class::Backlog,
+    group: StreamGroup::Single(CircuitNumber::MAX),
+    number: CircuitNumber::MAX,
+    offset: 0,
+};
 
 /// A round of claims in which this phone took part.
 struct Round {
@@ -191,7 +197,13 @@ impl Router {
         token: [u8; 8],
         changes: Option<SharedChanges>,
     ) {
-        let generation = self.lan.get_generation(self.now, channel).unwrap_or(0);
+        // If this phone is fetching again, the others must wait for that generation instead of skipping it.
+        let held_generation = (self.lan.own.get_claim_mut(channel))
+            .filter(|claim| claim.get_state() == ClaimState::Granted)
+            .and_then(|claim| Some(self.lan.rounds.get(&claim.token)?.generation));
+        let generation = held_generation
+            .or(self.lan.get_generation(self.now, channel))
+            .unwrap_or(0);
         let key = self.channels.get_key(channel);
         let sealed = (key.zip(changes)).map(|(key, changes)| {
             key.seal_claim_reply(&token, &encode_value(&(generation, changes)))
@@ -373,12 +385,8 @@ impl Router {
                         .consume_tokens(self.now, (sealed.len() / REPLY_BYTES_PER_CLAIM) as u64);
                 }
                 let frame = encode_value(&Frame::Claim { token, signal });
-                if self
-                    .outbox
-                    .queue_record(link, Class::Backlog, REPLY_STREAM, frame)
-                    > MAX_QUEUED_REPLY_BYTES
-                {
-                    self.outbox.discard_stream(link, REPLY_STREAM);
+                if self.outbox.queue_record(link, REPLY_STREAM, frame) > MAX_QUEUED_REPLY_BYTES {
+                    self.outbox.discard_stream(link, REPLY_STREAM.number);
                 }
                 return;
             }
@@ -449,7 +457,10 @@ impl Router {
             signal = signal.get_name(),
             "claim signal"
         );
-        if matches!(signal, ClaimSignal::Grant | ClaimSignal::Reply(Some(_))) {
+        // A reply that nobody awaits is dropped, so the next claim must ask for it again.
+        let is_served = matches!(signal, ClaimSignal::Reply(Some(_)))
+            && (self.lan.own.get_claim_mut(channel)).is_some_and(|claim| claim.token == token);
+        if is_served || signal == ClaimSignal::Grant {
             self.lan
                 .advance_generation(self.now, channel, generation.saturating_add(1));
         }

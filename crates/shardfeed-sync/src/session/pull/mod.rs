@@ -207,7 +207,7 @@ impl Session {
     ) -> Result<bool> {
         match self.pulls.get_phase(shared.target) {
             None => return Ok(false),
-            Some(Phase::Active) => self.review_active_pull(replica, shared)?,
+            Some(Phase::Active) => self.review_active_pull(node, replica, shared)?,
             Some(_) => _ = self.check_pull(node, replica, shared)?,
         }
         Ok(true)

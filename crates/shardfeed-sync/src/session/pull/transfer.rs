@@ -176,11 +176,17 @@ impl Session {
 
     pub(super) fn review_active_pull(
         &mut self,
+        node: &mut NodeState,
         replica: &mut dyn Replica,
         shared: &SharedTopic,
     ) -> Result {
         self.pulls.get_active(shared)?.0.is_local_changed = true;
-        self.cancel_if_satisfied(replica, shared)
+        self.cancel_if_satisfied(replica, shared)?;
+        // The hops of a circuit would still deliver what they have queued.
+        if self.pulls.get_active(shared)?.0.is_cancelled {
+            (node.locks).record_repetition(shared.subscription.topic, self.id);
+        }
+        Ok(())
     }
 
     /// Cancels the response once the topic has the weight that the peer advertised.
