@@ -51,7 +51,8 @@ From 9,200,000,000 on they use the committed generator with
 | 9200005842 | A notice omitted its signer's void appointment. | It carries that too. An admin signs anew what would not convince itself. | `suspension_by_an_admin_with_a_void_appointment` |
 | 3029788 | Two devices of a user that was excluded twice moved each other back to the first admission, whose end neither roster had. | An admission that a notice ended resumes only as a lost removal does. | `excluded_devices_readmit_each_other`, `stale_device_readmits_to_an_ended_admission` |
 | 9200002839 | A late demotion voided an addition. The invitee was refused without a reason, and no admin saw it as undecided. | It is a void addition like any other. | `late_demotion_voids_an_addition` |
-| 9200007043 | A recovered device had the notice of a live device's departure, and repeated it on learning of an old revocation. | The signer of a notice counts as a live leaver too. | `recovered_device_learns_of_a_departure_and_old_revocations` |
+| 9200007043, 9200010326 | A recovered device had the notice of a live device's departure, and repeated it on learning of an old revocation. | The signer of a notice counts as a live leaver too. | `recovered_device_learns_of_a_departure_and_old_revocations` |
+| 9200010733 | An excluded member answered each check of a device whose departure was void, with the notice from its frozen roster. | `Hello` says whether its sender is a member. Another's refusal does not end a check. | `former_member_ends_a_removal_check` |
 | 9200007157 | A rolled-back primary got its link of a device back from a peer, and then failed to link it again. | It grants a link that its root has. | `link_returns_to_a_rolled_back_primary` |
 | 3035095, 3054268 | A deletion lay beyond an exclusion's cut-off. Some members had applied its proof earlier, or got the message only in erased form. | Every member applies it. | `deletion_proof_precedes_an_exclusion`, `excluded_member_hands_over_an_erased_message` |
 | By reading | The same for a revoked device | A member that has the message only in erased form witnesses the tombstone. | `leaver_hands_over_a_deletion_by_a_revoked_device` |

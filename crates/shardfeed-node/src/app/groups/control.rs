@@ -42,6 +42,8 @@ pub(super) struct ControlSession {
     pub(super) peer: Option<Author>,
     pub(super) is_peer_primary: bool,
     peer_delegation_number: u32,
+    /// Whether the peer is a member in its own view. Only a member stays anonymous.
+    is_peer_member: bool,
     /// The peer's hello, until this side has given its verdict.
     pub(super) unanswered_hello: Option<Box<Hello>>,
     received_batches: Vec<Vec<u8>>,
@@ -187,6 +189,14 @@ impl App {
         {
             self.apply_refusal(group_id, refusal, peer)?;
         }
+        // The refusal of a former member may rest on a removal that has become void since.
+        if session.peer_refusal.is_some()
+            && !session.is_peer_member
+            && self.get_record(group_id)?.is_checking_removal
+            && self.count_inconclusive_verdict(group_id)?
+        {
+            return Ok(());
+        }
         self.finish_removal_check(group_id, peer.filter(|_| session.peer_refusal.is_none()))
     }
 
@@ -207,6 +217,7 @@ impl App {
             peer: None,
             is_peer_primary: false,
             peer_delegation_number: 0,
+            is_peer_member: true,
             unanswered_hello: None,
             received_batches: Vec::new(),
             received_packages: Vec::new(),
@@ -259,6 +270,7 @@ impl App {
         session.claimed_membership = Some(record.membership);
         let hello = Hello {
             is_handing_over: self.is_handing_over(session.group_id)?,
+            is_member: record.state == GroupState::Member,
             proof,
             admission: record.membership.admission,
             invitation: record.invitation.clone(),
@@ -481,6 +493,7 @@ impl App {
         session.peer = Some(peer);
         session.is_peer_primary = certifier == peer;
         session.peer_delegation_number = authority.delegation_number;
+        session.is_peer_member = hello.is_member;
         session.unanswered_hello = Some(hello);
         if session.has_sent_hello() && standing == Standing::Unknown
             || is_behind && matches!(standing, Standing::Removed(_))

@@ -56,6 +56,8 @@ pub(super) struct Hello {
     pub(super) epochs: Vec<(BlindedId, bool)>,
     /// Whether the sender is a former member or mirror that has messages to pass on.
     pub(super) is_handing_over: bool,
+    /// Whether the sender is a member in its own view. The roster of any other has stopped growing.
+    pub(super) is_member: bool,
 }
 
 /// The head of a log.

@@ -121,6 +121,7 @@ fn fill_session(
         heads: Vec::new(),
         epochs: Vec::new(),
         is_handing_over: false,
+        is_member: false,
     };
     [
         CircuitInput::Opened {

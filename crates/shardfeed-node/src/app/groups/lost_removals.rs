@@ -11,8 +11,8 @@ use super::GroupState;
 use crate::{App, Result};
 
 const SOURCE_NAMESPACE: &str = "refusal sources/v1";
-/// A removal check ends without a decision after this many acceptances by peers that may be behind.
-const MAX_INCONCLUSIVE_ACCEPTANCES: u32 = 32;
+/// A removal check ends without a decision after this many verdicts by peers that may be behind.
+const MAX_INCONCLUSIVE_VERDICTS: u32 = 32;
 
 /// A device, and the number of the delegation under which it was certified.
 #[derive(Clone, Copy, Serialize, Deserialize)]
@@ -94,12 +94,12 @@ impl App {
         ))
     }
 
-    /// Counts an acceptance that decided nothing, and returns whether the check asks further peers.
-    pub(super) fn count_inconclusive_acceptance(&mut self, group_id: GroupId) -> Result<bool> {
+    /// Counts a verdict that decided nothing, and returns whether the check asks further peers.
+    pub(super) fn count_inconclusive_verdict(&mut self, group_id: GroupId) -> Result<bool> {
         let Some(mut source) = self.find_unconfirmed_source(group_id)? else {
             return Ok(false);
         };
-        source.inconclusive_count = (source.inconclusive_count + 1) % MAX_INCONCLUSIVE_ACCEPTANCES;
+        source.inconclusive_count = (source.inconclusive_count + 1) % MAX_INCONCLUSIVE_VERDICTS;
         self.store
             .put_value(SOURCE_NAMESPACE, &group_id.0, &source)?;
         Ok(source.inconclusive_count > 0)

@@ -175,7 +175,7 @@ impl App {
         let is_added_again = matches!(standing, Standing::Active(active, _)
             if active > own || active < own && (ledger.has_removal_of(active) || roster.is_removed(&own)));
         let is_resumed = is_accepted && (is_void || is_added_again || is_lost);
-        if is_accepted && !is_resumed && self.count_inconclusive_acceptance(group_id)? {
+        if is_accepted && !is_resumed && self.count_inconclusive_verdict(group_id)? {
             return Ok(());
         }
         self.update_record(group_id, |record| {
