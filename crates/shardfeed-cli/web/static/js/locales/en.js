@@ -365,7 +365,7 @@ export default {
   relayBlockHint: "This relay deletes this person’s public data and refuses it from now on.",
   relayConnecting: "Connecting to the relay…",
   relayLimitHint:
-    "At the limit, this relay deletes the oldest entries and files to make room for new ones.",
+    "At the limit, this relay deletes fetched files, then all public posts of some users. It starts with users who are not admitted or not followed.",
   relayLink: "The relay’s profile link or ID",
   relayReminder: "You have no relay, so your posts reach only devices nearby.",
   relayShareHint: "A group admin scans or pastes this link to add this relay as a mirror.",

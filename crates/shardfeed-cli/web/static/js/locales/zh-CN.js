@@ -324,7 +324,8 @@ const messages = {
   relay: "中继站",
   relayBlockHint: "本中继站将删除此人的公开数据，并且以后不再接收。",
   relayConnecting: "正在连接中继站…",
-  relayLimitHint: "达到上限后，本中继站会删除最早的内容和文件，为新内容腾出空间。",
+  relayLimitHint:
+    "达到上限后，本中继站先删除已获取的文件，再删除部分用户的全部公开动态，先删不在名单上或无人关注的用户。",
   relayLink: "中继站的个人链接或 ID",
   relayReminder: "你还没有添加中继站，动态只能传到附近的设备。",
   relayShareHint: "群管理员扫描或粘贴此链接，即可让本中继站代存群消息。",
