@@ -61,6 +61,24 @@ Control messages on the LAN and framing alone use up the target. A member's thre
 of a few hundred bytes each. Without claims below 2 KiB, the small scenario saved 1.9 kB per wake but took 6.9 kB from the relay instead of
 4.4 kB. That was not kept, because its cost in a mass return was not measured.
 
+## Expired claims
+
+A run of 300 devices that sleep for 190 s reproduced the full run's p99, and the 13 claims that timed out during its wakes had one cause.
+A phone removed expired claims only when a claim signal arrived. On waking it first announced them to its new parent, which kept them for
+another 180 s. While the tree formed, these entries pointed at each other, so a claim got `Busy` and no reply. Two stale generations cost 6 s.
+
+| | p50 | p99 | Claims that timed out during wakes | Overhead |
+|---|--:|--:|--:|--:|
+| Before | 0.9 s | 7.0 s | 13 | 21.7 kB |
+| Expired claims are removed before a change of parent | 0.9 s | 1.4 s | 0 | 21.4 kB |
+
+Both runs also grew the claim window on `Busy` ([lan-sharing.md](lan-sharing.md#a-window-that-grows-on-busy)). Shorter sleeps had hidden the fault, because their claims had not expired.
+
+```sh
+shardfeed-lab run scenarios/sleeping-phones.toml --set topology.relay_valleys=4 --set run.lead_time_s=10 --set online.devices=300 \
+  --set events.0.asleep_s=190 --set events.0.duration_s=290 --set run.duration_s=305 --set traffic.entries_per_member_hour=7.5
+```
+
 ## Full runs
 
 | Run | p50 | p99 | Missed | Overhead |

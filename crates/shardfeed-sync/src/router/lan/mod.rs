@@ -358,6 +358,8 @@ impl Router {
         for (link, route) in self.lan.tree.update_routes(self.now, is_forwarding) {
             self.outbox.send_control(link, &Frame::LanRoute(route));
         }
+        // Announcing an expired claim would renew it elsewhere, and those entries can form a cycle.
+        self.lan.table.remove_expired(self.now);
         self.lan.table.set_parent(self.lan.tree.get_parent());
         self.flush_claims();
     }

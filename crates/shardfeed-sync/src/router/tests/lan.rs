@@ -140,6 +140,31 @@ fn a_holder_is_found_after_two_trees_have_merged() {
 }
 
 #[test]
+fn claims_that_expired_during_a_sleep_delay_no_later_claim() {
+    for seed in 0..50 {
+        let mut network = Network::new(seed);
+        let phones = [(); 4].map(|()| network.add_member(&[], &[]));
+        for phone in phones {
+            request_claim(&mut network, phone, 0, Claimant::Offer);
+        }
+        network.run_for(ClaimConfig::default().lifetime * 2);
+        for (index, phone) in phones.into_iter().enumerate() {
+            assert_eq!(network.nodes[phone].claim_answers.drain(..).count(), 1);
+            for peer in &phones[..index] {
+                network.connect_nodes(phone, *peer);
+            }
+        }
+        network.run_for(STEP);
+        for phone in phones {
+            request_claim(&mut network, phone, 0, Claimant::Offer);
+        }
+        network.run_for(STEP);
+        let answers = phones.map(|phone| list_answers(&network, phone));
+        assert_eq!(answers.concat(), [true], "seed {seed}");
+    }
+}
+
+#[test]
 fn a_holder_that_gives_up_or_leaves_is_replaced_at_once() {
     for (seed, is_leaving) in (0..10).zip([false, true].into_iter().cycle()) {
         let (mut network, phones) = create_waiting_chain(seed, Claimant::Offer);
