@@ -55,7 +55,8 @@ From 9,200,000,000 on they use the committed generator with
 | 9200010733 | An excluded member answered each check of a device whose departure was void, with the notice from its frozen roster. | `Hello` says whether its sender is a member. Another's refusal does not end a check. | `former_member_ends_a_removal_check` |
 | 9200007157 | A rolled-back primary got its link of a device back from a peer, and then failed to link it again. | It grants a link that its root has. | `link_returns_to_a_rolled_back_primary` |
 | 3035095, 3054268 | A deletion lay beyond an exclusion's cut-off. Some members had applied its proof earlier, or got the message only in erased form. | Every member applies it. | `deletion_proof_precedes_an_exclusion`, `excluded_member_hands_over_an_erased_message` |
-| By reading | The same for a revoked device | A member that has the message only in erased form witnesses the tombstone. | `leaver_hands_over_a_deletion_by_a_revoked_device` |
+| 5000578 | A revoked device's deletion of a post lay on a branch of a fork. A follower had applied it, and it was not listed for review. | It is listed. | `late_deletion_on_a_branch` |
+| By reading | As 3054268, for a revoked device | A member that has the message only in erased form witnesses the tombstone. | `leaver_hands_over_a_deletion_by_a_revoked_device` |
 
 For a lost removal, these were rejected:
 

@@ -330,28 +330,36 @@ impl App {
                 continue;
             };
             let device_id = self.store.describe_leaf(log)?.shard.device_id;
-            let sequences = cut_off.saturating_add(1)..=log.head.sequence;
-            self.store.visit_entries(log.key, sequences, |entry| {
-                if let Some((header, target)) = parse_entry(&entry)
-                    && (header.kind == EntryKind::Content || target.is_some())
-                {
-                    let source = LateSource {
-                        device_id,
-                        log_id: log.head.log_id,
-                        sequence: entry.sequence,
-                        timestamp_ms: header.timestamp_ms,
-                    };
-                    items.push(PublicItem {
-                        entry_id: entry.hash,
-                        log_key: log.key,
-                        source,
-                        purpose: purpose.to_owned(),
-                        target,
-                    });
-                }
-                ControlFlow::Continue(())
-            })?;
+            // An entry on a branch of a fork is never shown, but some peers have applied a tombstone there.
+            for chain in [log].into_iter().chain(&self.store.list_branches(log)?) {
+                let is_branch = chain.key != log.key;
+                let sequences = match is_branch {
+                    true => cut_off.max(log.head.sequence).saturating_add(1)..=chain.head.sequence,
+                    false => cut_off.saturating_add(1)..=log.head.sequence,
+                };
+                self.store.visit_entries(chain.key, sequences, |entry| {
+                    if let Some((header, target)) = parse_entry(&entry)
+                        && (header.kind == EntryKind::Content && !is_branch || target.is_some())
+                    {
+                        let source = LateSource {
+                            device_id,
+                            log_id: log.head.log_id,
+                            sequence: entry.sequence,
+                            timestamp_ms: header.timestamp_ms,
+                        };
+                        items.push(PublicItem {
+                            entry_id: entry.hash,
+                            log_key: chain.key,
+                            source,
+                            purpose: purpose.to_owned(),
+                            target,
+                        });
+                    }
+                    ControlFlow::Continue(())
+                })?;
+            }
         }
+        items.sort_by_key(|item| (item.log_key, item.source.sequence));
         if items.iter().any(|item| item.target.is_some()) {
             let deleted = self.collect_valid_deletions(&logs)?;
             let purposes = BTreeMap::from_iter(
