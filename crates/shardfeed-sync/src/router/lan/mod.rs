@@ -459,9 +459,10 @@ impl Router {
             signal = signal.get_name(),
             "claim signal"
         );
-        // A reply that nobody awaits is dropped, so the next claim must ask for it again.
-        let is_served = matches!(signal, ClaimSignal::Reply(Some(_)))
-            && (self.lan.own.get_claim_mut(channel)).is_some_and(|claim| claim.token == token);
+        // A queued claim cannot take the reply, so it must ask for the same generation again.
+        let is_queued = (self.lan.own.get_claim_mut(channel))
+            .is_some_and(|claim| claim.get_state() == ClaimState::Queued);
+        let is_served = matches!(signal, ClaimSignal::Reply(Some(_))) && !is_queued;
         if is_served || signal == ClaimSignal::Grant {
             self.lan
                 .advance_generation(self.now, channel, generation.saturating_add(1));
