@@ -1,13 +1,16 @@
 # Delivery failures in the simulation
 
 Eleven of the seeds 1100000 to 1119999 failed the delivery check (P4), and a twelfth had the same cause under another check.
-Later sweeps added three. All times are simulated. Each figure is one deterministic run; a change of timing reshuffles a seed,
+Later sweeps added more. All times are simulated. Each figure is one deterministic run; a change of timing reshuffles a seed,
 so a single seed shows a cause but not a gain.
 
 | Cause | Seeds | Test |
 |---|---|---|
 | [A declined circuit counted as a try](#claims-and-exhausted-repairs) | 1102109, 1103374, 1105066, 1113924, 1115593, 1115783 | `lost_claim_request_after_a_recovery.ron`, `deferring_partner_of_an_exhausted_repair.ron`, `fork_proof_behind_a_lost_claim.ron`, `router::tests::repairs` |
 | [Duplicate pulls on a slow link](#duplicate-pulls-on-a-slow-link) | 1107689, 1108706, 2010073 | `session::locks::tests`, `many_subscribers_behind_a_slow_bridge.ron` |
+| [The same bytes several times](#the-same-bytes-several-times) | 1108706, 3028213 | `duplicate_circuits_on_a_slow_link.ron`, `writes_sent_again_behind_their_first_copy.ron`, `large_write_during_a_crash_of_a_forwarder.ron` |
+| [Abandoned deltas](#abandoned-deltas) | 3035948 | `ports_that_leave_at_once_do_not_queue_deltas_at_the_source` |
+| [Urgent circuits starved the others](#starved-circuits) | A scenario | `router::outbox::tests` |
 | [Timeouts added up behind stalling members](#members-that-stall) | 1106391, 1107246, 1116492 | `a_member_is_repaired_behind_40_that_stall_whatever_the_limits_on_circuits` |
 | [A deletion proof outlived its entry](#orphan-proofs) | 2005436 | `deletion_proof_outlives_its_entry.ron` |
 | [Errors of the model](#errors-of-the-model) | 1111981, 2007077 | `follow_on_a_device_that_is_never_linked.ron` |
@@ -48,6 +51,62 @@ led to the same subscriber. One run opened 950 circuit ends in a minute.
 
 Four times as many pulls per review changed none of 14 slow seeds, and a threshold of 4 KiB for fragments none of 13; both were dropped. Limiting the
 circuits through backhaul too failed `two_honest_members_meet_whatever_the_others_do`, where the repairs themselves keep that link busy.
+
+## The same bytes several times
+
+1108706 failed again after other changes of timing, and a single seed could not rank the remedies. Neither could 400 seeds with two extra
+writes of 300 kB each: at most one failed, and the mean stayed between 13.4 and 13.6 s. What worked was to run a minimized script under 24 other values of `seed`.
+Cells give the failed runs of 24, and the mean seconds to converge, with a failure counted as 60.
+
+| Change; each row includes those above | 1108706 | 3028213 | 3052418 |
+|---|--:|--:|--:|
+| None but the [separate schedulers](#starved-circuits) | 12, 57 s | 20, 60 s | 5, 45 s |
+| A channel's circuits share one turn, of which the leader gets three quarters; [arriving deltas are kept](#abandoned-deltas) | 0, 46 s | 11, 60 s | 3, 41 s |
+| Overtaken pulls are reset; a slow delta that the head overtakes leads to a repair | 0, 42 s | 9, 59 s | 2, 42 s |
+| A phone sends its parent only the later copy of a repeated update | 0, 42 s | 0, 52 s | 0, 38 s |
+
+Round-robin among circuits was the common cause. With 30 circuits and a quantum of 32 KiB, a round of a 32 kB/s link took 30 s, every lock
+review saw a stall, and each started more pulls. Limiting the requesters had failed before, because they cannot tell a slow path from a stalling peer.
+The node in front of the slow link can make one transfer finish without knowing either.
+
+The last row has another cause. A change of parents makes an author publish its writes again, while the first copy is still queued. That copy follows a lost
+update, so it does not attach, and each receiver then also asks for a repair.
+
+| Dropped | Result |
+|---|---|
+| A lock review needs 48 KiB instead of 128 KiB, and an ignored lock admits only three times as many pulls | 1 to 2 s faster |
+| A forwarder answers its parent with a delta that it has already requested | Nothing on top of the last row |
+| The first 8 KiB of a circuit take every second turn | Within 1 s |
+| No delta for a port with an unacknowledged backlog, or a repair instead | No gain; the first made two more of 48 runs fail |
+| A port is not sent again the chunks that it has been sent | 6 or 7 instead of 8 of 16 variants of the whole seed 3052418 failed; it needs memory per port |
+
+The minimized script of 3052418 passes, but [the seed does not](checking.md#open-failures).
+
+## Abandoned deltas
+
+In 3035948 faulty joiners reconnected about once a second. For each, the relay requested the whole group as an urgent delta, and dropped it when the
+port left. No message stops a source, so an honest member's link of 32 kB/s was full for two minutes and its own messages waited. A delta now stays until it
+has arrived, and later joiners share it. The seed converges in 8 s.
+
+## Starved circuits
+
+In `aged-village.toml` with `history.entries_per_member=600`, a new device never got a group that its user joined while it fetched its history.
+Its control circuit was not urgent, and made no progress for 64 s, until about 40 urgent circuits had ended. The link gave the router turns for backlog,
+but the router chose from one scheduler, in which the urgent class was nearly always next. It also held back a short message of backlog for as long as any flow had data.
+With one scheduler for each priority, the entry arrived within 30 s. Two runs failed before, and one passed after.
+
+That change of timing made `a_public_backlog_crosses_the_relay_once` fetch 2.5 MB instead of 1.5 MB, through two older races between the generations of a claim.
+A holder that was fetching again named the generation after that fetch. And a phone passed a generation whose reply arrived while its claim was queued.
+Two of six network seeds exceed that test's limit by 1%, before and after.
+
+`village-rejoin.toml` on 8 cores of a shared machine, in seconds. The builds alternated, but not all in one series.
+
+| Build | Runs | Catch-up p99 | Mean p99 of public topics |
+|---|--:|--:|--:|
+| `393cbe7` | 6 | 5.5 to 6.7 | 3.6 |
+| All changes, without the two rules for generations | 6 | 5.4 to 6.7 | 3.7 |
+| With them, and no reply that nobody awaits advances the generation (dropped) | 6 | 5.2 to 6.5 | 4.6 |
+| With them (kept) | 3 | 5.8 to 6.7 | 4.1 |
 
 ## Members that stall
 
