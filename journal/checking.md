@@ -369,11 +369,15 @@ No sweep of 20,000 fresh seeds has passed yet. These are all that followed the 2
 | `8a3fbe8` without the router's changes from `0b40f18` to `f904dae` | 3020250 | 19,500 | 3020595, 3024887, 3025471, 3028213, 3029788, 3031330, 3033569, 3035095, 3035948 |
 | `927008b` with an ineffective draft of `6ac1071` | 3039750 | 1,000 | None |
 | `927008b` | 3040750 | 14,250 | 3047199, 3052418, 3054109, 3054268 |
+| `393cbe7` | 3055000 | 2,000 | None |
+| `7366e4f` | 3057250 | 1,500 | None |
+| `ee1ac9e` without `fdabee0` | 3058750 | 1,500 | None |
+| `6a649cf` | 3060250 | 5,750 | None |
 
-The four failures of the last sweep have not been examined. These earlier seeds still fail at `927008b`. Of the 23, only 1108706 does. `shardfeed-lab simulate --seed N --minimize DIR` writes a short script.
+At `6a649cf`, every seed that the table lists as failed passes except 3052418, and so does 1108706. The margin is small on slow links: 3028213 takes 47 s,
+and the slowest of the last 8,750 seeds took 53 s (3065225), 47 s (3059249) and 42 s (3057475).
+`shardfeed-lab simulate --seed N --minimize DIR` writes a short script.
 
 | Seed | Check | What is known |
 |---|---|---|
-| 1108706 | Delivery | Four subscribers pull 300 kB over one link of 32 kB/s. When a lock is ignored, every waiting circuit pulls: over 30 at once on one relay. Not tried: a responder that defers a pull while it serves the same requester over another circuit. |
-| 3028213 | Delivery | It follows writes of 315 and 265 kB. Not diagnosed. 3025471, with 377 kB behind 32 kB/s, now takes 33 s, and no change was aimed at it. |
-| 3035948 | Delivery | A group with stalling and flooding members. Not diagnosed. |
+| 3052418 | Delivery | A write of 300 kB must cross four links of 32 kB/s, after membership races. It first takes 10 s on a channel whose key is already obsolete. The key then changes about six times, until 28 s after healing, and each change restarts the transfers. Several subscribers then pull at once through the author's link. With other values of `seed`, 8 of 16 runs of the whole script failed, and none took less than 50 s. [Further changes to the router](delivery-failures.md#the-same-bytes-several-times) did not help. Not tried: fewer changes of the key, and transfers that resume across one. |
