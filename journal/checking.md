@@ -374,7 +374,7 @@ No sweep of 20,000 fresh seeds has passed yet. These are all that followed the 2
 | `ee1ac9e` without `fdabee0` | 3058750 | 1,500 | None |
 | `6a649cf` | 3060250 | 5,750 | None |
 
-At `6a649cf`, every seed that the table lists as failed passes except 3052418, and so does 1108706. The margin is small on slow links: 3028213 takes 47 s,
+At `6a649cf`, every seed that the table lists as failed passes except 3052418, and so does 1108706. The margin is small on slow links: 3025471 takes 59 s (33 s at `927008b`; not examined), 3028213 takes 47 s,
 and the slowest of the last 8,750 seeds took 53 s (3065225), 47 s (3059249) and 42 s (3057475).
 `shardfeed-lab simulate --seed N --minimize DIR` writes a short script.
 
