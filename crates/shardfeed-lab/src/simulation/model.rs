@@ -84,8 +84,9 @@ pub(super) struct GroupView {
     pub(super) roster: BTreeMap<UserIndex, bool>,
     /// The users that were on `roster` and are no longer.
     pub(super) former_members: BTreeSet<UserIndex>,
-    /// Whether the node is a mirror that was removed or listed no member, and so deletes the group.
-    pub(super) may_be_deleted: bool,
+    /// The `former_members` of a mirror when it was removed or listed no member. It then deletes the
+    /// group, and their removals with it.
+    pub(super) purged_members: BTreeSet<UserIndex>,
     /// The messages, oldest first.
     pub(super) chat: Vec<EntryIndex>,
 }

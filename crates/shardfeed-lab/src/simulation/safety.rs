@@ -104,13 +104,15 @@ impl Simulation<'_> {
                 state: listed.state,
                 roster: BTreeMap::new(),
                 former_members: BTreeSet::new(),
-                may_be_deleted: false,
+                purged_members: BTreeSet::new(),
                 chat: Vec::new(),
             });
             view.state = listed.state;
             let previous_roster = std::mem::take(&mut view.roster);
             let is_relay = self.model.nodes[&node].is_relay;
-            view.may_be_deleted |= is_relay && listed.state == GroupState::Excluded;
+            if is_relay && listed.state == GroupState::Excluded {
+                view.purged_members.clone_from(&view.former_members);
+            }
             if listed.state != GroupState::Member {
                 continue;
             }
@@ -124,7 +126,8 @@ impl Simulation<'_> {
                     && self.model.is_securely_removed(group, user);
                 // A void departure takes a user off the roster of a node that has no other removal yet.
                 // A mirror can delete the group and get it again between two checks.
-                let mut is_known = !model.has_void_departure(user) && !view.may_be_deleted;
+                let may_be_purged = view.purged_members.remove(&user);
+                let mut is_known = !model.has_void_departure(user) && !may_be_purged;
                 for removal in model.list_removals(user).filter(|_| is_returned) {
                     let store = self.network.get_store(index);
                     is_known |= !(removal.kind == ChangeKind::Departure && removal.is_past_cutoff)
@@ -137,11 +140,13 @@ impl Simulation<'_> {
                     "node {node} lists the removed user {user} in group {group} again"
                 );
             }
-            view.may_be_deleted |= is_relay
-                && (view.roster.keys()).all(|user| self.model.users[user].phrase.is_none());
             let previous_members = previous_roster.into_keys();
             (view.former_members)
                 .extend(previous_members.filter(|user| !view.roster.contains_key(user)));
+            if is_relay && (view.roster.keys()).all(|user| self.model.users[user].phrase.is_none())
+            {
+                view.purged_members.clone_from(&view.former_members);
+            }
         }
         self.model.get_node_mut(node).view.groups = views;
         Ok(())
