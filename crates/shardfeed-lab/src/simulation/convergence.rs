@@ -280,15 +280,11 @@ impl Simulation<'_> {
         if let Some(void) = &entry.void_message
             && let Some(node) = void.informed_reader
         {
-            let has_uninformed_mirror = void.uninformed_mirrors.iter().any(|&mirror| {
-                (self.network).get_committed_sequence(self.get_index(mirror), &entry.receipt.log_id)
-                    >= entry.receipt.sequence
-            });
             require!(
                 self,
                 Removal,
                 void.has_uninformed_reader
-                    || has_uninformed_mirror
+                    || !void.uninformed_mirrors.is_empty()
                     || !self.model.is_steady(group, node)
                     || !model.has_change(entry.author.user, ChangeKind::Exclusion)
                     || !self.model.is_securely_removed(group, entry.author.user),

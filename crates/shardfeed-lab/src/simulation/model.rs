@@ -137,7 +137,8 @@ pub(super) struct VoidMessage {
     pub(super) informed_nodes: BTreeSet<NodeId>,
     /// One of them that has shown the message.
     pub(super) informed_reader: Option<NodeId>,
-    /// The mirrors that were added before the exclusion and had yet to join.
+    /// The mirrors that were added before the exclusion and had yet to join, unless they learned of
+    /// it, or `informed_reader` was set, before they committed the message.
     pub(super) uninformed_mirrors: BTreeSet<NodeId>,
     /// Whether a new or restored device of another user has shown it.
     pub(super) has_uninformed_reader: bool,
