@@ -23,13 +23,7 @@ impl Simulation<'_> {
         self.accept_reinstalled_relays();
         self.connect_components();
         for node in self.list_running_nodes() {
-            let user = self.model.nodes[&node].user;
-            let mut revocations = self.model.revocations.iter();
-            if revocations.any(|revocation| revocation.actor.user == user) {
-                self.repeat_follows(node)?;
-            } else {
-                self.repeat_doubtful_follows(node)?;
-            }
+            self.repeat_doubtful_follows(node)?;
         }
         self.wait_for_convergence()
     }

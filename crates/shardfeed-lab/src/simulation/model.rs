@@ -247,6 +247,7 @@ impl Model {
         let state = self.get_node_mut(node);
         let was_linked = state.view.is_linked;
         state.has_lost_data = true;
+        state.followed_users.clear();
         state.view = NodeView {
             shown: &state.view.shown & retained,
             ..NodeView::default()

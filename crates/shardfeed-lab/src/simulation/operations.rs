@@ -114,14 +114,15 @@ impl Simulation<'_> {
             .try_for_each(|(user, purposes)| self.follow_user(node, user, purposes))
     }
 
-    /// Repeats on `node` the follows that no device of its user has made except doubtful ones. A
-    /// device whose link a rival primary or a restore has voided passes no follow on.
+    /// Repeats on `node` the follows that no live device of its user has made. A device that is
+    /// revoked, or whose link a rival primary or a restore has voided, passes no follow on.
     pub(super) fn repeat_doubtful_follows(&mut self, node: NodeId) -> Result<()> {
         let follower = self.model.nodes[&node].user;
         for (user, purposes) in self.model.users[&follower].follows.clone() {
-            let mut callers = (self.model.nodes.values())
-                .filter(|state| state.user == follower && state.followed_users.contains(&user));
-            if callers.all(|state| state.is_doubtful) {
+            let mut callers = (self.model.nodes.iter()).filter(|(_, state)| {
+                state.user == follower && state.followed_users.contains(&user)
+            });
+            if !callers.any(|(&caller, _)| self.model.is_live(caller)) {
                 self.follow_user(node, user, purposes)?;
             }
         }
