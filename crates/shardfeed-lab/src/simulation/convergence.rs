@@ -226,19 +226,24 @@ impl Simulation<'_> {
             let mut devices = nodes
                 .iter()
                 .filter(|other| self.model.nodes[other].user == user);
+            let model = &self.model.groups[&group];
             let has_joined = devices.any(|device| match get_state(device) {
                 Some(GroupState::Joining) => self.model.is_securely_member(group, user),
+                // The exclusion was lost or is void.
+                Some(GroupState::Excluded) => {
+                    expected.contains_key(&user) && !model.is_readmitted(user)
+                }
                 state => state == Some(GroupState::Member),
             });
             // Every member lost the exclusion, and its author is no member that could tell the device so.
             // The device is no subscriber, and to any other member's acceptance it fails closed.
-            let mut removals = self.model.groups[&group].list_removals(user);
             if get_state(node) == Some(GroupState::Excluded)
-                && removals.any(|removal| {
+                && model.list_removals(user).any(|removal| {
                     let author = removal.actor.node;
-                    let has_author =
-                        self.model.is_steady(group, author) && get_view(&author).is_some();
-                    !has_author && !removal.holders.iter().any(|node| nodes.contains(node))
+                    let has_author = nodes.contains(&author) && get_view(&author).is_some();
+                    removal.kind == ChangeKind::Exclusion
+                        && !has_author
+                        && !removal.holders.iter().any(|node| nodes.contains(node))
                 })
             {
                 continue;
