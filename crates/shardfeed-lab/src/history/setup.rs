@@ -93,6 +93,11 @@ fn create_group(
         "group_id",
     )?;
     let path = format!("/v1/groups/{group_id}");
+    let wait_for_membership = |node: Node| {
+        wait_for_response(network, node, &path, "the state member", |group| {
+            group["state"] == "member"
+        })
+    };
     let add_member = |node: Node| {
         let collection = if node == MIRROR { "mirrors" } else { "members" };
         let invitation = founder.post(
@@ -103,12 +108,20 @@ fn create_group(
             "/v1/groups/join",
             &json!({"invite_code": invitation["invite_code"]}),
         )?;
-        wait_for_field(network, node, &path, "state", json!("member"))
+        wait_for_membership(node)
     };
     let wait_for_roster = |user_count: usize| {
         members.iter().try_for_each(|&node| {
-            wait_for_field(network, node, &path, "state", json!("member"))?;
-            wait_for_field(network, node, &path, "member_count", json!(user_count))
+            wait_for_membership(node)?;
+            // The `member_count` of release 0.1.0 includes mirrors.
+            let (path, description) = (
+                format!("{path}/members"),
+                format!("exactly {user_count} users"),
+            );
+            wait_for_response(network, node, &path, &description, |roster| {
+                let members = roster["members"].as_array().into_iter().flatten();
+                members.filter(|member| member["role"] != "mirror").count() == user_count
+            })
         })
     };
     let users: Vec<Node> = members
@@ -131,18 +144,18 @@ fn create_group(
     })
 }
 
-fn wait_for_field(
+fn wait_for_response(
     network: &Network,
     node: Node,
     path: &str,
-    field: &str,
-    expected: Value,
+    description: &str,
+    is_expected: impl Fn(&Value) -> bool,
 ) -> Result<()> {
     let client = network.get_client(node)?;
     poll_until(SETUP_STEP_TIMEOUT, || {
-        (client.get(path).ok()?[field] == expected).then_some(())
+        is_expected(&client.get(path).ok()?).then_some(())
     })
     .with_context(|| {
-        format!("P4: {field} of {path} on {node:?} is not {expected} after {SETUP_STEP_TIMEOUT:?}")
+        format!("P4: {path} on {node:?} does not have {description} after {SETUP_STEP_TIMEOUT:?}")
     })
 }
