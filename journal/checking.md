@@ -257,13 +257,13 @@ rule of sequence 1 alone failed 28 of 100 seeds.
 | A primary that is restored from a backup may fork the root | It did sign two chains. P2 requires the flag, which is checked. |
 | A revocation by a primary that its target had already replaced, and racing roster changes | No promise names the winner. Agreement is still required of the other devices. |
 | A roster does not show which of two equal additions or departures a node holds | A limit of observation: only the change's author then counts as its holder. Exclusions are read from the store. |
-| A mirror that was removed or listed no member may list a removed user again if it no longer stores the removal | It deleted the group, and a stale member asked it again. |
+| A mirror that was removed or listed no member may list a user that was removed before then again, if it no longer stores the removal | It deleted the group, and a stale member asked it again. This [does not follow from P3](independent-check.md#faults-behind-the-exemptions). |
 | Nothing is required of a revoked or impaired node, or of one whose link a restore or a rival primary voided | P4 binds peers that share a connected path and subscribe. Safety checks still cover all but impaired nodes. |
-| Users repeat their follows after a revocation or a lost disk | The only copy may be lost or late; P4 concerns the logs that a node subscribes to. |
+| A device repeats its user's follows after it lost its disk | The only copy may be lost; P4 concerns the logs that a node subscribes to. |
 | A recovered or restored primary may repeat a revocation with lower cut-offs | The posts between them are late, not lost. That user then keeps all late posts, and every subscriber must show them. |
 | A device that is restored to before its recovery completed overrules its revocations, once another node holds its new delegation | The backup holds the phrase. |
-| A message is not void if a mirror that was added before the exclusion, and had yet to join, committed it | That mirror can join through the excluded member. |
-| One live device repeats the follows that only devices with a doubtful link have made | Such a device passes none on. |
+| A message is not void if a mirror that was added before the exclusion, and had yet to join, committed it before it learned of the exclusion and before an informed member showed it | That mirror can join through the excluded member. |
+| One live device repeats the follows that only revoked devices, or those with a doubtful link, have made | Such a device passes none on. |
 | After a void departure, a user may return to the roster of a node that stores no exclusion and no valid departure of it | That node has heard of no removal that is in force. |
 | A clock that leads by at most 10 minutes misorders posts for that long | Order is none of the four promises. The check waits out the lead. |
 

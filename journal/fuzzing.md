@@ -51,3 +51,8 @@ machine, after the router and session had been tuned.
   target now fixes the multiplier at 1.5.
 
 `author` and `content` manage only about 100 inputs a second, so their clean runs say the least.
+
+## Short round at 70c6968
+
+`scripts/fuzz 30` ran all 23 targets for 30 s each, from new seed corpora, five at a time on 5 cores that other checks shared. Nothing was found.
+Inputs were not counted. So short a round shows little more than that every target builds and accepts its seeds.

@@ -1,4 +1,6 @@
-# Independent check at `c481e25`
+# Independent checks
+
+The first check was at `c481e25`; [the second](#second-check-at-70c6968) follows it.
 
 A model that wrote none of the code ran these checks on a shared 32-core virtual machine, at load averages of up to 53.
 They found no new product fault. The [open failures](checking.md#open-failures) of the simulation were not examined.
@@ -51,7 +53,7 @@ These judgements come from reading. No run showed a product fault that one of th
 | `438c72d` | Too wide. Every device repeats all follows, which hides one that a live device failed to pass on. Only the doubtful device's follows should be repeated. |
 | `ca26184` | Too wide. After a void departure, a user who then left validly may return to a roster until the final check. |
 
-The last four were not narrowed. [checking.md](checking.md#kept) lists them as exemptions.
+The last four were narrowed later. [checking.md](checking.md#kept) lists what remains of them.
 
 ## Claims and their checks
 
@@ -68,3 +70,49 @@ and the rule that a list is gapless from sequence 1. Its fork and deletion phase
 | P4: 60 s on any path | Measured after the writes stop. Membership changes get a further 60 s, in which their calls are repeated. |
 | P4: unverifiable data is refused | No peer lies; the simulation covers this. |
 | P4: a bottleneck link stays busy with useful data | Not checked. |
+
+## Second check at `70c6968`
+
+Another model that wrote none of the product ran these on 5 cores of the same kind of machine, at load averages of up to 54, with data on tmpfs.
+Power losses were not repeated.
+
+| Check | Extent | Result |
+|---|---|---|
+| Scripts for earlier faults, unchanged | 75 black-box and 9 simulation scripts | All passed |
+| `check-history`, seeds 1799480612 and 52003; 1799480613 and 52004 with wrong clocks | 352 faults, 21 of them restores; 25,037 acknowledged entries | No violation; slowest delivery 28.5 s |
+| `--upgrade-from` a build of `f8e484f`, seed 52001 | 85 faults; 6,630 entries | No violation; slowest delivery 5.8 s |
+| Upgrade tests | 10 tests, on the three archives and on two new ones that builds of exactly `aebb704` and `f8e484f` wrote | All passed |
+| `simulate --seed 5200000 --count 1500`, with the narrowed checks below | 14,517 faults, 2,641 removals | No violation; slowest convergence 47 s |
+| The same from seed 9300000000, with [more roster and device changes](membership-races.md) | 14,070 faults, 5,663 removals | No violation; slowest convergence 37 s |
+
+`check-history --upgrade-from` a build of `aebb704` (release 0.1.0) does not pass unaided. These are all four runs.
+
+| Seed | Result | Cause |
+|---|---|---|
+| 52002 | The setup timed out | That release's `member_count` includes mirrors. The checker now counts the listed members. |
+| 52002 | Failed in the final search: the mirror's files contain the group's name | It was only in `upgrade-backup-1`, which stays for 14 days, as the changelog says. |
+| 52005 | Two members ordered a chat differently | Both still ran that release, which had no common order. No node had been upgraded yet. |
+| 52006 | No violation in 93 faults and 6,424 entries; slowest delivery 15.6 s | The mirror's `upgrade-backup-1` was deleted from outside, 8 s after its migration. |
+
+### Review of the simulation's changes
+
+| Commit | Judgement | Narrowed to |
+|---|---|---|
+| `0624585`, `5c5c1a4` | No condition changes. | |
+| `066661a`, `39ecdc9` | Stricter | |
+| `bd433b7` | Stricter. What remains follows from trusting the phrase. | |
+| `9fb6f60` | It corrects the model: an exclusion that no store holds cannot be enforced. | |
+| `38bf9d9` | Too wide. It read the mirror's commits at the end, when a mirror also holds what a member accepted wrongly. | The commit precedes both the mirror's knowledge of the exclusion and the first informed reader. |
+| `6dd52af` | Stricter, but any revocation still made every device of the user repeat all follows. | Only follows that no live device has made |
+| `e38a136` | Stricter, but it required a return only if another device of the user was a member. It also exempted lost departures. | Every excluded device whose user is on the roster and was not invited again |
+| `1d4cd96` | It exempts a violation of P3, and lasted for the rest of the run. | Only removals from before the mirror deleted the group |
+
+With a deliberate defect, `is_removal_lost` always false, `lost_exclusion_of_an_only_device.ron` passes the earlier checks and fails the narrowed ones.
+The other three narrowings come from reading, and were not tried with a defect.
+
+### Faults behind the exemptions
+
+| Promise | Sequence | Result at `70c6968` |
+|---|---|---|
+| P3 | While two members are offline, an admin excludes one and removes the mirror. The relay hears of both, deletes the group and restarts. The other member returns and writes. | With real processes, the relay mirrors the group again, confirms the message and later gives it to the excluded member. It keeps no record of a deleted group. Without the restart, it had not joined again after 60 s. |
+| P4 | An admin excludes a user, and is restored from an earlier backup 5 minutes later. | In the simulation, the device is still `excluded` after 60 s, although the admin lists it. It asks only at doubling intervals. After a loss within 5 s it returns in 26 s. |
