@@ -89,7 +89,10 @@ impl App {
                 {
                     Standing::Unknown
                 }
-                Standing::Active(..) if self.is_reported_removed(group_id, peer, &ledger)? => {
+                Standing::Active(..)
+                    if self.is_reported_removed(group_id, peer, &ledger)?
+                        || self.precedes_tombstone(group_id, &ledger)? =>
+                {
                     Standing::Unknown
                 }
                 standing => standing,
@@ -230,6 +233,7 @@ impl App {
         self.review_group(group_id)?;
         if self.get_record(group_id)?.state == GroupState::Member {
             self.delete_refusal_source(group_id)?;
+            self.delete_tombstone(group_id)?;
             self.push_action(Action::PrioritizeTopic(Topic::Group(group_id)));
             self.announce_message_log(group_id)?;
             self.announce_name(group_id, NameUpdate::OnJoin)?;

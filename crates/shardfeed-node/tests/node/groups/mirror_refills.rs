@@ -13,12 +13,12 @@ use super::fixture::{DELIVERY_TIMEOUT, FOUNDER, Fixture, LEFT_RELAY, RIGHT_RELAY
 use super::mirrors::{add_relay, create_mirrored_group, swap_online_device, wait_for_mirror_state};
 
 /// The copy has no files, and its node cannot detect the rollback.
-fn copy_store(fixture: &mut Fixture, node: NodeIndex) -> Store {
+pub(super) fn copy_store(fixture: &mut Fixture, node: NodeIndex) -> Store {
     fixture.network.run_for(DELIVERY_TIMEOUT);
     fixture.network.get_store(node).copy_to_memory().unwrap()
 }
 
-fn replace_store(fixture: &mut Fixture, node: NodeIndex, store: Store) {
+pub(super) fn replace_store(fixture: &mut Fixture, node: NodeIndex, store: Store) {
     fixture.network.stop_node(node);
     fixture.network.start_node(node, store).unwrap();
 }

@@ -22,6 +22,7 @@ mod membership;
 mod mirror_load;
 mod mirror_quotas;
 mod mirror_refills;
+mod mirror_removals;
 mod mirror_replacement;
 mod mirrors;
 mod new_device;

@@ -161,11 +161,11 @@ impl Contact {
         QUEUED_DELAY_MAX.min(QUEUED_DELAY_PER_GROUP * self.groups.len() as u32)
     }
 
-    /// Resets the retry delay of a pending group. Returns whether its retry is scheduled.
+    /// Resets the retry delay of a pending or refused group. Returns whether its retry is scheduled.
     pub(super) fn reset_retry_delay(&mut self, group_id: GroupId) -> bool {
         self.groups
             .get_mut(&group_id)
-            .filter(|group| group.state == MirrorState::Pending)
+            .filter(|group| matches!(group.state, MirrorState::Pending | MirrorState::Refused))
             .is_some_and(|group| {
                 group.retry_delay = RETRY_DELAY_MIN;
                 group.due_at.is_some()

@@ -120,6 +120,29 @@ impl App {
         requester: &Author,
         request: &GroupRequest,
     ) -> Result<Decision> {
+        let tombstone = self.find_tombstone(&request.descriptor)?;
+        let Some(tombstone) = tombstone.filter(|ended| ended.admission >= request.admission) else {
+            return self.apply_mirror_request(requester, request);
+        };
+        // An admin invites a mirror in the same admission if its removal or its addition was void.
+        let record = self.get_record(request.descriptor.compute_group_id());
+        if record.is_ok_and(|record| {
+            record.invitation.is_some() && record.membership.admission == request.admission
+        }) {
+            let decision = self.apply_mirror_request(requester, request)?;
+            // Only the join shows whether a removal is void.
+            if tombstone.is_addition_void {
+                return Ok(decision);
+            }
+        }
+        Ok(Decision::Refused)
+    }
+
+    fn apply_mirror_request(
+        &mut self,
+        requester: &Author,
+        request: &GroupRequest,
+    ) -> Result<Decision> {
         let join = Join {
             descriptor: request.descriptor.to_mirror_form(),
             admission: request.admission,
@@ -406,14 +429,19 @@ impl App {
                 _ if record.role != Role::Mirror => self.release_hosted_group(group_id)?,
                 _ if self.is_handing_over(group_id)? => {}
                 GroupState::Left => self.release_hosted_group(group_id)?,
-                GroupState::Excluded => self.delete_hosted_group(group_id)?,
+                GroupState::Excluded => self.delete_ended_group(group_id)?,
                 GroupState::Member if record.member_count == record.mirror_count => {
-                    self.delete_hosted_group(group_id)?
+                    self.delete_ended_group(group_id)?
                 }
                 _ => {}
             }
         }
         Ok(())
+    }
+
+    fn delete_ended_group(&mut self, group_id: GroupId) -> Result<()> {
+        self.save_tombstone(group_id)?;
+        self.delete_hosted_group(group_id)
     }
 
     fn delete_hosted_group(&mut self, group_id: GroupId) -> Result<()> {

@@ -18,6 +18,7 @@ mod requests;
 mod start_ids;
 #[cfg(test)]
 mod tests;
+mod tombstones;
 
 pub use self::choice::{DefaultMirrors, MAX_MIRRORS};
 pub use self::hosted_views::{HostedGroupList, HostedGroupView, HostingTotals};

@@ -52,7 +52,7 @@ pub enum MirrorState {
     Active,
     /// Its storage, or the quota of the user who asked it, is used up. It stores no new message.
     Full,
-    /// It does not serve the user who asked, or its operator declined.
+    /// It does not serve the user who asked, its operator declined, or its membership has ended.
     Refused,
     /// It has not answered this device for 10 s.
     Unreachable,
