@@ -72,6 +72,10 @@ pub(super) struct NodeView {
     pub(super) forks: BTreeMap<LogId, ForkView>,
     /// The groups in the node's list.
     pub(super) groups: BTreeMap<GroupIndex, GroupView>,
+    /// The groups that a mirror has joined, and whether it then saw its removal or listed no member.
+    pub(super) mirrored_groups: BTreeMap<GroupIndex, bool>,
+    /// The groups that a mirror deleted while their value in `mirrored_groups` was `true`.
+    pub(super) deleted_groups: BTreeSet<GroupIndex>,
     pub(super) revoked_devices: BTreeSet<DeviceId>,
     pub(super) listed_devices: BTreeSet<DeviceId>,
     pub(super) is_linked: bool,
@@ -84,9 +88,6 @@ pub(super) struct GroupView {
     pub(super) roster: BTreeMap<UserIndex, bool>,
     /// The users that were on `roster` and are no longer.
     pub(super) former_members: BTreeSet<UserIndex>,
-    /// The `former_members` of a mirror when it was removed or listed no member. It then deletes the
-    /// group, and their removals with it.
-    pub(super) purged_members: BTreeSet<UserIndex>,
     /// The messages, oldest first.
     pub(super) chat: Vec<EntryIndex>,
 }

@@ -105,15 +105,10 @@ impl Simulation<'_> {
                 state: listed.state,
                 roster: BTreeMap::new(),
                 former_members: BTreeSet::new(),
-                purged_members: BTreeSet::new(),
                 chat: Vec::new(),
             });
             view.state = listed.state;
             let previous_roster = std::mem::take(&mut view.roster);
-            let is_relay = self.model.nodes[&node].is_relay;
-            if is_relay && listed.state == GroupState::Excluded {
-                view.purged_members.clone_from(&view.former_members);
-            }
             if listed.state != GroupState::Member {
                 continue;
             }
@@ -126,9 +121,7 @@ impl Simulation<'_> {
                 let is_returned = view.former_members.remove(&user)
                     && self.model.is_securely_removed(group, user);
                 // A void departure takes a user off the roster of a node that has no other removal yet.
-                // A mirror can delete the group and get it again between two checks.
-                let may_be_purged = view.purged_members.remove(&user);
-                let mut is_known = !model.has_void_departure(user) && !may_be_purged;
+                let mut is_known = !model.has_void_departure(user);
                 for removal in model.list_removals(user).filter(|_| is_returned) {
                     let store = self.network.get_store(index);
                     is_known |= !(removal.kind == ChangeKind::Departure && removal.is_past_cutoff)
@@ -144,12 +137,57 @@ impl Simulation<'_> {
             let previous_members = previous_roster.into_keys();
             (view.former_members)
                 .extend(previous_members.filter(|user| !view.roster.contains_key(user)));
-            if is_relay && (view.roster.keys()).all(|user| self.model.users[user].phrase.is_none())
-            {
-                view.purged_members.clone_from(&view.former_members);
-            }
         }
         self.model.get_node_mut(node).view.groups = views;
+        if self.model.nodes[&node].is_relay {
+            for group in Vec::from_iter(self.model.groups.keys().copied()) {
+                self.check_mirror_return(node, group)?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Checks that a mirror which has deleted `group` joins it again only after its own removal.
+    fn check_mirror_return(&mut self, node: NodeId, group: GroupIndex) -> Result<()> {
+        let (state, model) = (&self.model.nodes[&node], &self.model.groups[&group]);
+        let Some(view) = state.view.groups.get(&group) else {
+            let view = &mut self.model.get_node_mut(node).view;
+            if view.mirrored_groups.remove(&group) == Some(true) {
+                view.deleted_groups.insert(group);
+            }
+            return Ok(());
+        };
+        let has_ended = match view.state {
+            GroupState::Member => {
+                let is_empty =
+                    (view.roster.keys()).all(|user| self.model.users[user].phrase.is_none());
+                if !is_empty && state.view.deleted_groups.contains(&group) {
+                    let store = self.network.get_store(self.get_index(node));
+                    let user_id = self.model.users[&state.user].user_id;
+                    let mut has_removal = false;
+                    for removal in model.list_removals(state.user) {
+                        has_removal |=
+                            holds_removal(store, model.group_id, removal.actor, user_id)?;
+                    }
+                    require!(
+                        self,
+                        Removal,
+                        has_removal,
+                        "mirror {node} joined the deleted group {group} on a roster from before the deletion"
+                    );
+                }
+                is_empty
+            }
+            GroupState::Excluded if state.view.mirrored_groups.contains_key(&group) => {
+                self.model.is_securely_removed(group, state.user)
+                    && self
+                        .model
+                        .is_securely_added(model, state.user, model.changes.len())
+            }
+            _ => return Ok(()),
+        };
+        let view = &mut self.model.get_node_mut(node).view;
+        view.mirrored_groups.insert(group, has_ended);
         Ok(())
     }
 
