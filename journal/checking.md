@@ -257,7 +257,7 @@ rule of sequence 1 alone failed 28 of 100 seeds.
 | A primary that is restored from a backup may fork the root | It did sign two chains. P2 requires the flag, which is checked. |
 | A revocation by a primary that its target had already replaced, and racing roster changes | No promise names the winner. Agreement is still required of the other devices. |
 | A roster does not show which of two equal additions or departures a node holds | A limit of observation: only the change's author then counts as its holder. Exclusions are read from the store. |
-| A mirror that was removed or listed no member may list a user that was removed before then again, if it no longer stores the removal | It deleted the group, and a stale member asked it again. This [does not follow from P3](independent-check.md#faults-behind-the-exemptions). |
+| A mirror that deleted a group and returns after a new addition, or after a void removal or addition, is checked like a new one | It [keeps only its own admission](../docs/protocol/mirrors.md#deleted-groups). If the roster that it joins lacks an exclusion that it once knew, P3 does not hold. |
 | Nothing is required of a revoked or impaired node, or of one whose link a restore or a rival primary voided | P4 binds peers that share a connected path and subscribe. Safety checks still cover all but impaired nodes. |
 | A device repeats its user's follows after it lost its disk | The only copy may be lost; P4 concerns the logs that a node subscribes to. |
 | A recovered or restored primary may repeat a revocation with lower cut-offs | The posts between them are late, not lost. That user then keeps all late posts, and every subscriber must show them. |

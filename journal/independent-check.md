@@ -116,3 +116,8 @@ The other three narrowings come from reading, and were not tried with a defect.
 |---|---|---|
 | P3 | While two members are offline, an admin excludes one and removes the mirror. The relay hears of both, deletes the group and restarts. The other member returns and writes. | With real processes, the relay mirrors the group again, confirms the message and later gives it to the excluded member. It keeps no record of a deleted group. Without the restart, it had not joined again after 60 s. |
 | P4 | An admin excludes a user, and is restored from an earlier backup 5 minutes later. | In the simulation, the device is still `excluded` after 60 s, although the admin lists it. It asks only at doubling intervals. After a loss within 5 s it returns in 26 s. |
+
+The first was fixed by [tombstones](../docs/protocol/mirrors.md#deleted-groups), and its exemption was replaced by a check. Two alternatives were rejected without a trial.
+If a request by the remover lifted a tombstone, a restored admin would undo its exclusions on the mirror. If a tombstone named the removed parties, it would keep part of the
+roster, and an exclusion that all members lost would bar the mirror even after a new addition.
+The second remains. The device gets no new link or parent when the admin returns, so it would have to keep the control channel open for good.
