@@ -121,3 +121,6 @@ The first was fixed by [tombstones](../docs/protocol/mirrors.md#deleted-groups),
 If a request by the remover lifted a tombstone, a restored admin would undo its exclusions on the mirror. If a tombstone named the removed parties, it would keep part of the
 roster, and an exclusion that all members lost would bar the mirror even after a new addition.
 The second remains. The device gets no new link or parent when the admin returns, so it would have to keep the control channel open for good.
+
+With tombstones, 1,500 seeds from 3080000 passed. Of 2,500 from 3082000 with more roster and device changes, 3083057 failed, also without tombstones.
+It is the second fault: the exclusion is lost just after the device's first check, and the next one follows 60 s later.
