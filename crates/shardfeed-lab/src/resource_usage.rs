@@ -30,8 +30,8 @@ pub(crate) fn read_process_usage() -> anyhow::Result<ProcessUsage> {
     })
 }
 
-/// The CPU time of all cores since the host booted, in clock ticks.
-#[derive(Debug, Clone, Copy)]
+/// The CPU time of the cores that this process may use, in clock ticks since the host booted.
+#[derive(Debug, Clone, Copy, Default)]
 pub(crate) struct HostCpuTime {
     total_ticks: u64,
     idle_ticks: u64,
@@ -41,15 +41,25 @@ impl HostCpuTime {
     /// Reads `/proc/stat`. Returns `None` on a system without it.
     pub(crate) fn read_current() -> Option<Self> {
         let text = std::fs::read_to_string("/proc/stat").ok()?;
-        // The fields are user, nice, system, idle, iowait, irq, softirq and steal.
-        let fields = text.split_whitespace().skip(1).take(8);
-        let ticks: Vec<u64> = fields
-            .map(|field| field.parse().ok())
-            .collect::<Option<_>>()?;
-        Some(Self {
-            total_ticks: ticks.iter().sum(),
-            idle_ticks: ticks.get(3..5)?.iter().sum(),
-        })
+        Self::parse_cores(&text, create_affinity_filter()?)
+    }
+
+    /// Sums the lines of `/proc/stat` whose core index `is_allowed`.
+    fn parse_cores(text: &str, is_allowed: impl Fn(usize) -> bool) -> Option<Self> {
+        let mut time = Self::default();
+        for line in text.lines() {
+            let mut fields = line.split_whitespace();
+            let core = (fields.next()).and_then(|name| name.strip_prefix("cpu")?.parse().ok());
+            if core.is_some_and(&is_allowed) {
+                // The fields are user, nice, system, idle, iowait, irq, softirq and steal.
+                let ticks: Vec<u64> = (fields.take(8))
+                    .map(|field| field.parse().ok())
+                    .collect::<Option<_>>()?;
+                time.total_ticks += ticks.iter().sum::<u64>();
+                time.idle_ticks += ticks.get(3..5)?.iter().sum::<u64>();
+            }
+        }
+        Some(time)
     }
 
     /// Returns the percentage of the time since `earlier` in which the cores were busy.
@@ -57,5 +67,32 @@ impl HostCpuTime {
         let total_ticks = self.total_ticks.saturating_sub(earlier.total_ticks);
         let idle_ticks = self.idle_ticks.saturating_sub(earlier.idle_ticks);
         (100 * total_ticks.saturating_sub(idle_ticks) / total_ticks.max(1)) as u8
+    }
+}
+
+/// Returns a predicate for the cores in this process's affinity mask.
+#[cfg(target_os = "linux")]
+fn create_affinity_filter() -> Option<impl Fn(usize) -> bool> {
+    let mask = nix::sched::sched_getaffinity(nix::unistd::Pid::this()).ok()?;
+    Some(move |core| mask.is_set(core) == Ok(true))
+}
+
+#[cfg(not(target_os = "linux"))]
+fn create_affinity_filter() -> Option<impl Fn(usize) -> bool> {
+    Some(|_| true)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn idle_cores_outside_the_affinity_mask_do_not_hide_saturation() {
+        let text = "cpu  90 0 10 100 0 0 0 0\ncpu0 90 0 10 0 0 0 0 0\ncpu1 0 0 0 100 0 0 0 0\nctxt 7\n";
+        let percents = [1, 2].map(|core_count| {
+            let time = HostCpuTime::parse_cores(text, |core| core < core_count).unwrap();
+            time.compute_busy_percent(HostCpuTime::default())
+        });
+        assert_eq!(percents, [100, 50]);
     }
 }

@@ -183,7 +183,7 @@ pub struct HostUsage {
     pub index: usize,
     /// The cores that the lab may use.
     pub core_count: usize,
-    /// How busy all cores were in each second of the run.
+    /// How busy those cores were in each second of the run.
     pub busy_percent: Vec<u8>,
     /// The wall time of each phase of the command.
     pub phases_s: BTreeMap<Phase, f64>,
