@@ -363,7 +363,10 @@ impl App {
             {
                 self.handle_verdict(session, verdict)
             }
-            _ => Err(create_protocol_error("it is out of order")),
+            _ => Err(create_protocol_error(format_args!(
+                "message type {} is out of order",
+                bytes[1]
+            ))),
         }
     }
 
@@ -378,8 +381,13 @@ impl App {
         session.shares_epoch = Some(record.keys.iter().any(|(_, key)| is_proven(key)));
         let is_current = record.get_current_key().is_some_and(is_proven);
         let proven_count = record.keys.iter().filter(|(_, key)| is_proven(key)).count();
-        // The peer holds a key that this mirror lacks, and is about to seal its secret.
-        if record.role == Role::Mirror && is_current && proofs.len() > proven_count {
+        // The peer holds a key that this mirror lacks, and is about to seal its secret. The hello has
+        // been sent if the mirror was still joining when this session opened.
+        if record.role == Role::Mirror
+            && !session.has_sent_hello()
+            && is_current
+            && proofs.len() > proven_count
+        {
             let certificates = self.certify_unseen_devices(session.group_id)?;
             session
                 .outgoing

@@ -1,13 +1,16 @@
-//! Requests that no member of the group would send.
+//! Requests that no member of the group would send, and races during a mirror's join.
 
 use std::time::Duration;
 
 use rand::SeedableRng;
 use shardfeed_core::codec::{decode_value, encode_value};
 use shardfeed_core::group::{Author, GroupDescriptor, GroupKind};
-use shardfeed_core::{GroupId, SeededRng};
+use shardfeed_core::{GroupId, Hash, SeededRng};
+use shardfeed_sync::{CircuitId, Role};
 
 use super::protocol::{Decision, GroupRequest};
+use crate::app::CircuitInput;
+use crate::app::groups::control_message::{ControlMessage, compute_challenge, compute_epoch_proof};
 use crate::app::groups::{GroupState, NewGroup};
 use crate::testing::{Network, NodeIndex};
 
@@ -136,4 +139,47 @@ fn stalled_joins_of_one_user_delay_only_that_user() {
     assert_eq!(get_state(&mut network, group_id), Some(GroupState::Member));
     network.run_for(Duration::from_secs(20));
     assert_eq!(count_groups(&mut network), 201);
+}
+
+#[test]
+fn control_session_stays_in_order_when_another_completes_the_join() {
+    let (mut network, descriptor) = create_network();
+    let group_id = descriptor.compute_group_id();
+    let mirror_id = network.call(MIRROR, |app| Ok(app.get_user_id())).unwrap();
+    let (circuit, handshake_hash) = (CircuitId(1 << 40), Hash::default());
+    let create_opening = |role| CircuitInput::Opened {
+        role,
+        handshake_hash,
+    };
+    request_as_stranger(&mut network, descriptor);
+    network
+        .call(MIRROR, |app| {
+            app.handle_control_circuit(circuit, group_id, create_opening(Role::Responder))
+        })
+        .unwrap();
+    network
+        .call(FOUNDER, |app| app.set_mirrors(group_id, &[mirror_id]))
+        .unwrap();
+    network.run_for(Duration::from_secs(10));
+
+    // The peer proves the current key and one that the mirror lacks.
+    let messages = network.call(MIRROR, |app| {
+        let key = app.get_record(group_id)?.get_current_key().unwrap();
+        let proof = compute_epoch_proof(key, &compute_challenge(group_id, &handshake_hash, true));
+        let message = ControlMessage::EpochProofs([proof, [0; 8]].into());
+        app.handle_control_circuit(circuit, group_id, CircuitInput::Message(message.encode()))?;
+        Ok(app
+            .groups
+            .control_sessions
+            .remove(&circuit)
+            .unwrap()
+            .outgoing)
+    });
+    let result = network.call(FOUNDER, |app| {
+        app.handle_control_circuit(circuit, group_id, create_opening(Role::Initiator))?;
+        messages?.iter().try_for_each(|message| {
+            app.handle_control_circuit(circuit, group_id, CircuitInput::Message(message.encode()))
+        })
+    });
+    result.unwrap();
 }
