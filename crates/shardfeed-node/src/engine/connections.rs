@@ -378,11 +378,16 @@ impl Engine {
         if self.connections.get_peer(link).is_some() {
             self.replicator
                 .close_session(self.app.now, &mut self.app.store, SessionId::Link(link));
-            if let Some(state) = self.router.handle_link_down(self.app.now, link) {
-                self.save_router_state(link, &state);
-            }
+            self.remove_router_link(link);
         }
         self.remove_connection(link, failure);
+    }
+
+    /// Resets the circuits of `link` and removes its ports. A second call does nothing.
+    pub(super) fn remove_router_link(&mut self, link: LinkId) {
+        if let Some(state) = self.router.handle_link_down(self.app.now, link) {
+            self.save_router_state(link, &state);
+        }
     }
 
     pub(super) fn save_router_state(&mut self, link: LinkId, state: &[u8]) {

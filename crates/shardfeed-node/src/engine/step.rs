@@ -118,9 +118,12 @@ impl Engine {
         while let Some((link, notice)) = self.deferred.notices.pop_front() {
             let is_backhaul = self.links.is_backhaul(link);
             match notice {
-                LinkNotice::Disconnected(failure) if self.session_inputs.contains(link) => self
-                    .session_inputs
-                    .push_item(link, is_backhaul, 0, SessionInput::Disconnected(failure)),
+                LinkNotice::Disconnected(failure) if self.session_inputs.contains(link) => {
+                    // Storing the queued messages can take seconds, in which repairs would wait for the link.
+                    self.remove_router_link(link);
+                    let input = SessionInput::Disconnected(failure);
+                    self.session_inputs.push_item(link, is_backhaul, 0, input);
+                }
                 LinkNotice::Disconnected(failure) | LinkNotice::Failed(failure) => {
                     self.fail_link(link, failure)
                 }
@@ -192,11 +195,52 @@ impl Engine {
 
 #[cfg(test)]
 mod tests {
+    use std::time::Duration;
+
     use super::super::failure::LinkFailure;
     use super::*;
+    use crate::app::feed::{Audience, NewEntry};
+    use crate::app::groups::NewGroup;
     use crate::testing::Network;
 
     const NAMESPACE: &str = "test";
+
+    #[test]
+    fn a_closed_link_leaves_the_router_before_its_queued_messages_are_stored() {
+        let mut network = Network::new(1);
+        let (relay, device) = (network.add_relay(), network.add_device());
+        let count_channels =
+            |network: &Network| network.get_engine(relay).router.get_status().channel_count;
+        let group = NewGroup {
+            name: "a".into(),
+            ..NewGroup::default()
+        };
+        network.call(device, |app| app.create_group(group)).unwrap();
+        network.connect(device, relay);
+        network.run_for(Duration::from_secs(5));
+        let connected_count = count_channels(&network);
+
+        // The relay stores one read in 500 ms.
+        network.set_store_delay(relay, Duration::from_millis(500));
+        let limit_steps = |engine: &mut Engine| {
+            engine.steps.config.max_input_bytes = 1;
+            Ok(())
+        };
+        network.call_engine(relay, limit_steps).unwrap();
+        let post = NewEntry::new(Audience::Public("posts".into()), &serde_json::json!({}));
+        for _ in 0..10 {
+            network
+                .call(device, |app| app.publish_entry(&post))
+                .unwrap();
+            network.run_for(Duration::from_millis(30));
+        }
+        network.disconnect(device, relay);
+        network.run_for(Duration::from_millis(1500));
+        assert!(network.get_store(relay).count_entries() < 10);
+        assert!(count_channels(&network) < connected_count);
+        network.run_for(Duration::from_secs(30));
+        assert_eq!(network.get_store(relay).count_entries(), 10);
+    }
 
     #[test]
     fn a_relay_does_not_acknowledge_a_write_that_a_full_disk_rolled_back() {

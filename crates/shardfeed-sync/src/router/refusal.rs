@@ -67,6 +67,7 @@ impl Router {
             None if !self.config.is_relay => false,
             None if is_refused => refusals.local.insert(topic),
             None => refusals.local.remove(&topic),
+            Some(link) if !self.neighbours.contains_key(&link) => false,
             Some(link) if is_refused => refusals.by_neighbour.insert((link, topic)),
             Some(link) => refusals.by_neighbour.remove(&(link, topic)),
         };
