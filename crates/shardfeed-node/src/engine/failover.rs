@@ -1,15 +1,29 @@
 //! Dials the other addresses of a relay's info while the relay cannot be reached.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use rand::RngExt;
 use shardfeed_core::crypto::compute_hash;
-use shardfeed_core::{Hash, PeerKey};
+use shardfeed_core::{Hash, Instant, PeerKey};
 use shardfeed_sync::LinkId;
 
 use super::peer::{DialState, Peer};
 use super::relay_info::RelayAddress;
 use super::{Engine, PeerAddress, PeerSource, log_failure};
+
+/// How long open circuits may keep a retained sibling beyond its delay.
+const MAX_DRAIN_DURATION: Duration = Duration::from_secs(60);
+const DRAIN_POLL_INTERVAL: Duration = Duration::from_secs(1);
+
+/// The period in which a device keeps the sibling of a relay whose new key it has accepted.
+#[derive(Clone, Copy)]
+pub(super) struct SiblingRetention {
+    /// The period ends then, unless the sibling's link has circuits.
+    check_at: Instant,
+    /// The period ends then in any case.
+    deadline: Instant,
+}
 
 impl Engine {
     /// Adds and removes the peers of source [`PeerSource::Failover`].
@@ -81,18 +95,34 @@ impl Engine {
     /// refill it at once, and their admins are about to send every member a new epoch.
     pub(super) fn retain_sibling(&mut self) {
         let delay = (self.dial_config.failback_delay).mul_f64(self.app.rng.random_range(0.5..1.0));
-        self.sibling_retention_end = Some(self.app.now + delay);
+        let check_at = self.app.now + delay;
+        self.sibling_retention = Some(SiblingRetention {
+            check_at,
+            deadline: check_at + MAX_DRAIN_DURATION,
+        });
+    }
+
+    pub(super) fn poll_retention_timeout(&self) -> Option<Instant> {
+        self.sibling_retention.map(|retention| retention.check_at)
     }
 
     /// Returns whether the sibling is still kept, and tells the router which parents to avoid.
     fn review_sibling_retention(&mut self) -> bool {
-        let Some(end) = self.sibling_retention_end else {
+        let Some(mut retention) = self.sibling_retention else {
             return false;
         };
-        let is_retained = self.app.now < end
+        let now = self.app.now;
+        let is_due = retention.check_at <= now;
+        // A circuit may carry an epoch that only a phone in a short wake holds.
+        let is_retained = now < retention.deadline
             && (self.peers.values())
-                .any(|peer| peer.source == PeerSource::Failover && self.is_answering(peer));
-        self.sibling_retention_end = is_retained.then_some(end);
+                .filter(|peer| peer.source == PeerSource::Failover)
+                .filter_map(|peer| self.find_answering_link(peer))
+                .any(|link| !is_due || self.router.has_link_circuits(link));
+        if is_due {
+            retention.check_at = now + DRAIN_POLL_INTERVAL;
+        }
+        self.sibling_retention = is_retained.then_some(retention);
         let chosen = self
             .peers
             .values()

@@ -142,8 +142,7 @@ pub struct Engine {
     peers: BTreeMap<String, Peer>,
     /// Whether failover and the relay info must be brought up to date.
     are_peers_modified: bool,
-    /// Until then a device keeps the sibling of a relay whose new key it has accepted.
-    sibling_retention_end: Option<Instant>,
+    sibling_retention: Option<failover::SiblingRetention>,
     /// Whether a peer that the user added is a relay, or may be one.
     has_chosen_relay: bool,
     refused_hosts: versions::RefusedHosts,
@@ -194,7 +193,7 @@ impl Engine {
             connections,
             peers: BTreeMap::new(),
             are_peers_modified: true,
-            sibling_retention_end: None,
+            sibling_retention: None,
             has_chosen_relay: false,
             refused_hosts: Default::default(),
             suspension: Suspension::default(),

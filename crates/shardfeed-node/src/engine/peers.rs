@@ -148,7 +148,7 @@ impl Engine {
             .filter_map(|peer| self.get_dial_deadline(peer));
         deadlines
             .chain(self.are_peers_modified.then_some(self.app.now))
-            .chain(self.sibling_retention_end)
+            .chain(self.poll_retention_timeout())
             .min()
     }
 
@@ -156,7 +156,7 @@ impl Engine {
     pub(super) fn run_dial_timers(&mut self) {
         let now = self.app.now;
         loop {
-            let is_retention_over = self.sibling_retention_end.is_some_and(|end| end <= now);
+            let is_retention_over = self.poll_retention_timeout().is_some_and(|end| end <= now);
             if std::mem::take(&mut self.are_peers_modified) || is_retention_over {
                 self.update_failover();
                 self.update_relay_choice();

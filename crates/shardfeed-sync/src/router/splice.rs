@@ -34,6 +34,14 @@ impl Router {
         self.circuits.has_channel_circuit(channel, link)
     }
 
+    /// Whether closing `link` would reset a circuit other than a tunnel, which never finishes.
+    pub fn has_link_circuits(&self, link: LinkId) -> bool {
+        self.neighbours.contains_key(&link) && {
+            let circuits = self.circuits.get_link(link);
+            circuits.count_circuits() > circuits.tunnel_count
+        }
+    }
+
     /// Closes a circuit. Events that are already queued may still name it.
     pub fn close_circuit(&mut self, now: Instant, circuit: CircuitId, reason: CloseReason) {
         self.now = now;

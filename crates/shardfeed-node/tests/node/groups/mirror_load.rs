@@ -8,7 +8,8 @@ use shardfeed_node::App;
 use shardfeed_node::app::feed::{Audience, NewEntry};
 use shardfeed_node::app::groups::WaitingFor;
 use shardfeed_node::app::identity::IdentitySource;
-use shardfeed_node::testing::{NodeIndex, PathConditions};
+use shardfeed_node::engine::PeerSource;
+use shardfeed_node::testing::{Network, NodeIndex, PathConditions, format_address};
 use shardfeed_store::LogKind;
 
 use super::fixture::{DELIVERY_TIMEOUT, FOUNDER, Fixture, LEFT_RELAY, RIGHT_RELAY};
@@ -247,4 +248,66 @@ fn author_gets_a_receipt_from_a_member_that_was_unreachable_for_all_early_attemp
     fixture.network.connect(member, LEFT_RELAY);
     fixture.network.run_for(2 * DELIVERY_TIMEOUT);
     assert_eq!(fixture.get_view(FOUNDER).unwrap().waiting_for, None);
+}
+
+/// Returns a member that has failed over to a sibling, and has accepted its relay's new key 2 s ago.
+fn add_member_of_replaced_relay(fixture: &mut Fixture) -> NodeIndex {
+    let relay = fixture.network.add_relay();
+    fixture.network.connect(relay, LEFT_RELAY);
+    create_mirrored_group(fixture, &[relay]);
+    let member = fixture.add_member(relay);
+    let network = &mut fixture.network;
+    let slow_link = PathConditions {
+        delay: Duration::from_millis(300),
+        ..ACCESS_LINK
+    };
+    network.set_conditions(member, LEFT_RELAY, slow_link);
+    network.run_for(DELIVERY_TIMEOUT);
+    network.stop_node(relay);
+    network.run_for(DELIVERY_TIMEOUT);
+    let store = network.create_store();
+    network.start_node(relay, store).unwrap();
+    let address = format!(
+        "{}@{}",
+        network.get_engine(relay).get_peer_key(),
+        format_address(relay)
+    );
+    network
+        .call_engine(member, |engine| {
+            engine.add_peer(address.parse()?, PeerSource::Saved)
+        })
+        .unwrap();
+    network.run_for(Duration::from_secs(2));
+    member
+}
+
+#[test]
+fn leaving_the_sibling_resets_no_control_session() {
+    let [(mut reference, _), (mut fixture, member)] = [(); 2].map(|()| {
+        let mut fixture = Fixture::new(1);
+        let member = add_member_of_replaced_relay(&mut fixture);
+        (fixture, member)
+    });
+    let has_left_sibling =
+        |network: &mut Network| network.get_engine(member).list_peers().len() == 1;
+    assert!(
+        reference
+            .network
+            .run_until(Duration::from_secs(20), has_left_sibling)
+    );
+    let remaining = reference.network.get_elapsed_time() - fixture.network.get_elapsed_time();
+
+    // The session starts shortly before the time at which the idle reference device left.
+    fixture
+        .network
+        .run_for(remaining - Duration::from_millis(1100));
+    fixture.call(FOUNDER, |app, group_id| app.set_mirrors(group_id, &[]));
+    fixture.network.run_for(Duration::from_millis(1200));
+    assert!(!has_left_sibling(&mut fixture.network));
+    assert!(
+        fixture
+            .network
+            .run_until(Duration::from_secs(10), has_left_sibling)
+    );
+    assert_eq!(fixture.get_view(member).unwrap().mirror_ids, []);
 }
