@@ -88,7 +88,8 @@ mod tests {
 
     #[test]
     fn idle_cores_outside_the_affinity_mask_do_not_hide_saturation() {
-        let text = "cpu  90 0 10 100 0 0 0 0\ncpu0 90 0 10 0 0 0 0 0\ncpu1 0 0 0 100 0 0 0 0\nctxt 7\n";
+        let text =
+            "cpu  90 0 10 100 0 0 0 0\ncpu0 90 0 10 0 0 0 0 0\ncpu1 0 0 0 100 0 0 0 0\nctxt 7\n";
         let percents = [1, 2].map(|core_count| {
             let time = HostCpuTime::parse_cores(text, |core| core < core_count).unwrap();
             time.compute_busy_percent(HostCpuTime::default())

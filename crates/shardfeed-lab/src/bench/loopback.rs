@@ -1,5 +1,6 @@
 //! Node processes that talk through byte-counting TCP proxies on the loopback interface.
 
+use std::net::SocketAddr;
 use std::num::NonZeroUsize;
 use std::path::{Path, PathBuf};
 use std::thread;
@@ -107,8 +108,16 @@ impl LoopbackNode {
         Self::spawn_process(&directory, is_relay)
     }
 
+    pub(super) fn get_address(&self) -> Result<SocketAddr> {
+        Ok(self.get_client().endpoint().listen.parse()?)
+    }
+
     pub(super) fn connect_peer(&mut self, peer: &Self) -> Result<()> {
-        let proxy = Proxy::start(peer.get_client().endpoint().listen.parse()?)?;
+        self.connect_address(peer.get_address()?)
+    }
+
+    pub(super) fn connect_address(&mut self, address: SocketAddr) -> Result<()> {
+        let proxy = Proxy::start(address)?;
         self.get_client()
             .post("/v1/peers", &json!({"address": proxy.address()}))?;
         self.proxies.push(proxy);

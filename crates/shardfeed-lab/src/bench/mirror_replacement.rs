@@ -8,9 +8,16 @@ use serde_json::json;
 use super::BenchArguments;
 use super::loopback::LoopbackNode;
 use super::mirror::{MESSAGES_PER_GROUP, create_chat, get_user_id, wait_until};
+use super::shaped_proxy::ShapedProxy;
 use super::table::{Metric, Table, Target};
+use crate::scenario::LinkProfile;
 
 const GROUP_COUNT: usize = 1000;
+const SLOW_LINK: LinkProfile = LinkProfile {
+    kbit_s: Some(1000.0),
+    rtt_ms: 100.0,
+    loss_percent: 0.0,
+};
 
 const CALL: Metric = Metric::new(
     "replace the mirror of 1,000 groups, the call",
@@ -27,6 +34,21 @@ const CATCH_UP: Metric = Metric::new(
     "s",
     Target::AtMost(60.0),
 );
+const SLOW_REFILL: Metric = Metric::new(
+    "replace the mirror of 1,000 groups over 1 Mbit/s",
+    "s",
+    Target::AtMost(60.0),
+);
+const SLOW_TRAFFIC: Metric =
+    Metric::new("the same, traffic in both directions", "MB", Target::None);
+
+struct Measurement {
+    call_s: f64,
+    refill_s: f64,
+    catch_up_s: f64,
+    /// The TCP payload of both directions of the admin's link to the new relay.
+    byte_count: u64,
+}
 
 fn wait_until_delivered(node: &LoopbackNode) -> Result<()> {
     wait_until("no group waits for anything", || {
@@ -36,6 +58,28 @@ fn wait_until_delivered(node: &LoopbackNode) -> Result<()> {
 }
 
 pub(super) fn measure_replacement(arguments: &BenchArguments, table: &mut Table) -> Result<()> {
+    let measurement = replace_mirror(arguments, None)?;
+    table.add_sample(CALL, measurement.call_s);
+    table.add_sample(REFILL, measurement.refill_s);
+    table.add_sample(CATCH_UP, measurement.catch_up_s);
+    Ok(())
+}
+
+pub(super) fn measure_slow_replacement(
+    arguments: &BenchArguments,
+    table: &mut Table,
+) -> Result<()> {
+    let measurement = replace_mirror(arguments, Some(SLOW_LINK))?;
+    table.add_sample(SLOW_REFILL, measurement.refill_s);
+    table.add_sample(SLOW_TRAFFIC, measurement.byte_count as f64 / 1e6);
+    Ok(())
+}
+
+/// `admin_link` shapes the link from the admin to the new relay.
+fn replace_mirror(
+    arguments: &BenchArguments,
+    admin_link: Option<LinkProfile>,
+) -> Result<Measurement> {
     let directory = tempfile::tempdir()?;
     let get_path = |name| directory.path().join(name);
     let old_relay = LoopbackNode::start_relay(&get_path("old"))?;
@@ -68,7 +112,15 @@ pub(super) fn measure_replacement(arguments: &BenchArguments, table: &mut Table)
     wait_until_delivered(&admin)?;
     drop(old_relay);
     admin.disconnect_peers()?;
-    admin.connect_peer(&new_relay)?;
+    let relay_address = new_relay.get_address()?;
+    let proxy = admin_link
+        .map(|profile| ShapedProxy::start(relay_address, profile))
+        .transpose()?;
+    admin.connect_address(
+        proxy
+            .as_ref()
+            .map_or(relay_address, ShapedProxy::get_address),
+    )?;
 
     let (start, group_count) = (Instant::now(), missed_entries.len());
     let report = admin.get_client().post("/v1/mirrors/replace", &request)?;
@@ -76,9 +128,9 @@ pub(super) fn measure_replacement(arguments: &BenchArguments, table: &mut Table)
         report["group_count"] == group_count,
         "wrong result: {report}"
     );
-    table.add_sample(CALL, start.elapsed().as_secs_f64());
+    let call_s = start.elapsed().as_secs_f64();
     wait_until_delivered(&admin)?;
-    table.add_sample(REFILL, start.elapsed().as_secs_f64());
+    let (refill_s, byte_count) = (start.elapsed().as_secs_f64(), admin.count_bytes());
 
     drop(admin);
     let start = Instant::now();
@@ -87,6 +139,10 @@ pub(super) fn measure_replacement(arguments: &BenchArguments, table: &mut Table)
         let entries = member.get_client().list_all("/v1/entries", "entries")?;
         Ok(entries.len() == group_count * (MESSAGES_PER_GROUP + 1))
     })?;
-    table.add_sample(CATCH_UP, start.elapsed().as_secs_f64());
-    Ok(())
+    Ok(Measurement {
+        call_s,
+        refill_s,
+        catch_up_s: start.elapsed().as_secs_f64(),
+        byte_count,
+    })
 }

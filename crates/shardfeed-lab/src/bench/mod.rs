@@ -13,6 +13,7 @@ mod peers;
 mod reconnect;
 mod restart;
 mod scenarios;
+mod shaped_proxy;
 mod table;
 
 use std::num::NonZeroUsize;
@@ -69,6 +70,8 @@ enum Case {
     Mirror,
     /// An empty relay replaces the mirror of 1,000 groups.
     MirrorReplacement,
+    /// The same with the admin on a link of 1 Mbit/s.
+    MirrorReplacementSlowLink,
     /// A join and a new phone over 1 Mbit/s, with a year of history.
     History,
     /// The scenario valley-rejoin-1k.
@@ -93,6 +96,7 @@ impl Case {
             Self::Restart => restart::measure_restart,
             Self::Mirror => mirror::measure_mirror,
             Self::MirrorReplacement => mirror_replacement::measure_replacement,
+            Self::MirrorReplacementSlowLink => mirror_replacement::measure_slow_replacement,
             Self::History => return scenarios::measure_history(table),
             Self::Rejoin => return scenarios::measure_rejoin(table),
             Self::RejoinNoLan => return scenarios::measure_rejoin_without_lan(table),
