@@ -45,6 +45,41 @@ struct Candidate {
 
 type Candidates = BTreeMap<Tag, Candidate>;
 
+/// The tags of this node's public topics on a LAN link. Each new epoch refreshes the table several
+/// times, and would hash every follow each time.
+#[derive(Default)]
+pub(super) struct PublicTagCache {
+    /// The inputs of `candidates`.
+    salt: Hash,
+    subscriptions: Vec<Arc<Subscription>>,
+    /// Includes the private ones only during a refresh.
+    candidates: Candidates,
+}
+
+impl PublicTagCache {
+    pub(super) fn estimate_bytes(&self) -> usize {
+        2 * self.candidates.len() * size_of::<(Tag, Candidate)>()
+    }
+
+    /// Computes the tags again if `salt` or a public subscription has changed.
+    fn update_tags(&mut self, node: &NodeState, salt: Hash) {
+        let topics = node.topics.range(..FIRST_PRIVATE_TOPIC);
+        let subscriptions = topics.map(|(_, local)| &local.subscription);
+        if self.salt == salt && subscriptions.clone().eq(&self.subscriptions) {
+            return;
+        }
+        (self.salt, self.subscriptions) = (salt, subscriptions.cloned().collect());
+        self.candidates = Candidates::from_iter(self.subscriptions.iter().map(|subscription| {
+            let hash = blake3::keyed_hash(&salt.0, &encode_value(&subscription.topic));
+            let binding = Binding::Topic(subscription.clone());
+            (
+                truncate_hash(&Hash(hash.into())),
+                Candidate { binding, key: None },
+            )
+        }));
+    }
+}
+
 impl Candidate {
     /// Returns the proof that an answer must carry.
     fn compute_proof(&self, salt: &Hash) -> Option<Tag> {
@@ -150,19 +185,24 @@ impl Session {
         if !self.is_table_stale || self.opening.is_awaiting_hello() {
             return Ok(());
         }
-        let candidates = self.list_candidates(node);
+        let mut cache = self.take_candidates(node);
+        let candidates = &cache.candidates;
         let is_offerer = self.is_offerer(node);
         if is_offerer {
-            self.update_offers(node, &candidates)?;
+            self.update_offers(node, candidates)?;
         } else {
-            self.answer_offers(&candidates)?;
+            self.answer_offers(candidates)?;
         }
         // The end that completes a slot advertises first.
-        for id in self.bind_slots(node, &candidates)? {
+        for id in self.bind_slots(node, candidates)? {
             if is_offerer == self.table.get_answer(id).is_none() {
                 self.advertise_slot(node, id);
             }
         }
+        cache
+            .candidates
+            .retain(|_, candidate| candidate.key.is_none());
+        self.public_tags = cache;
         self.table.shrink_to_fit();
         self.is_table_stale = false;
         Ok(())
@@ -170,7 +210,8 @@ impl Session {
 
     /// Binds the slots of a resumed table without advertising them.
     pub(super) fn bind_saved_slots(&mut self, node: &mut NodeState) -> Result {
-        self.bind_slots(node, &self.list_candidates(node)).map(drop)
+        let cache = self.take_candidates(node);
+        self.bind_slots(node, &cache.candidates).map(drop)
     }
 
     fn advertise_slot(&mut self, node: &NodeState, id: SlotId) {
@@ -181,7 +222,17 @@ impl Session {
         }
     }
 
-    fn list_candidates(&self, node: &NodeState) -> Candidates {
+    /// Takes the cache, updated and with the private candidates added.
+    fn take_candidates(&mut self, node: &NodeState) -> PublicTagCache {
+        let mut cache = std::mem::take(&mut self.public_tags);
+        if self.kind == SessionKind::Lan {
+            cache.update_tags(node, self.table.salt);
+        }
+        self.add_private_candidates(node, &mut cache.candidates);
+        cache
+    }
+
+    fn add_private_candidates(&self, node: &NodeState, candidates: &mut Candidates) {
         let salt = &self.table.salt.0;
         let create_candidate = |key: &Secret, binding| Candidate {
             binding,
@@ -191,15 +242,14 @@ impl Session {
             let unbound = self.table.list_slots().iter().filter(|slot| !slot.is_bound);
             let tags = unbound.filter_map(|slot| slot.offer.get_tag());
             let known = tags.filter_map(|tag| node.relay_tags.get_key_value(tag));
-            return known
-                .map(|(tag, (key, binding))| (*tag, create_candidate(key, binding.clone())))
-                .collect();
+            return candidates.extend(
+                known.map(|(tag, (key, binding))| (*tag, create_candidate(key, binding.clone()))),
+            );
         }
         let tag_salt = match (self.kind, &self.peer) {
             (SessionKind::Uplink, Some(peer)) => &peer.key.0,
             _ => salt,
         };
-        let mut candidates = Candidates::new();
         if node.relay_tags.len() <= MAX_RELAY_TAGS_PER_LINK {
             let private_topics =
                 (node.topics.range(FIRST_PRIVATE_TOPIC..)).filter_map(|(_, local)| {
@@ -217,20 +267,6 @@ impl Session {
                 );
             }
         }
-        if self.kind == SessionKind::Lan {
-            for (topic, local) in node.topics.range(..FIRST_PRIVATE_TOPIC) {
-                let tag =
-                    truncate_hash(&Hash(blake3::keyed_hash(salt, &encode_value(topic)).into()));
-                candidates.insert(
-                    tag,
-                    Candidate {
-                        binding: Binding::Topic(local.subscription.clone()),
-                        key: None,
-                    },
-                );
-            }
-        }
-        candidates
     }
 
     fn update_offers(&mut self, node: &mut NodeState, candidates: &Candidates) -> Result {

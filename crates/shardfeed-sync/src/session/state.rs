@@ -10,6 +10,7 @@ use shardfeed_core::{Hash, Instant, Selection, Subscription, Topic};
 use super::advertise::Advertisements;
 use super::frame::{DIGEST_BYTES, Digest, Frame, Target, TopicFrame, TopicState};
 use super::limits::{MAX_OUTBOX_BYTES, MAX_ROWS_PER_MESSAGE, WorkBudget, check_limit};
+use super::negotiate::PublicTagCache;
 use super::node::NodeState;
 use super::opening::{Opening, SavedState};
 use super::outbox::Outbox;
@@ -80,6 +81,8 @@ pub(super) struct Session {
     pub(super) table: SlotTable,
     /// Whether the table must be compared with the local topics and services.
     pub(super) is_table_stale: bool,
+    /// Cleared by each maintenance, so that an idle link holds none.
+    pub(super) public_tags: PublicTagCache,
     /// The topics of answered slots.
     pub(super) tagged_topics: BTreeMap<SlotId, Arc<Subscription>>,
     pub(super) services: BTreeMap<SlotId, SharedService>,
@@ -145,6 +148,7 @@ impl Session {
             salt,
             table: SlotTable::new(salt),
             is_table_stale: false,
+            public_tags: PublicTagCache::default(),
             tagged_topics: BTreeMap::new(),
             services: BTreeMap::new(),
             opening: Opening::AwaitingHello {
@@ -183,6 +187,7 @@ impl Session {
     pub(super) fn estimate_memory(&self) -> MemoryUsage {
         let queued_bytes = self.outbox.get_queued_bytes()
             + self.opening.estimate_bytes()
+            + self.public_tags.estimate_bytes()
             + self.responses.estimate_bytes()
             + self.pulls.count_partial_bytes()
             + (self.sent_refusals.count_topics() + self.received_refusals.count_topics())
@@ -406,6 +411,7 @@ impl Session {
         if let Some(timeout) = timeout.filter(|timeout| node.now - self.progressed_at >= *timeout) {
             return Err(SessionError::Stalled(timeout));
         }
+        self.public_tags = PublicTagCache::default();
         self.retry_services(node);
         self.save_if_due(node, replica);
         Ok(())

@@ -355,3 +355,20 @@ fn empty_device_pulls_recently_active_topics_first() {
         .collect();
     assert!(arrival_positions.is_sorted(), "{arrival_positions:?}");
 }
+
+#[test]
+fn a_follow_that_replaces_another_invalidates_the_cached_tags() {
+    let topics = create_user_topics(2);
+    let mut network = create_pair(&topics[..1]);
+    network.fill_topics(0, &topics, 1, 1);
+    network.open_link(0, 1);
+    network.run_seconds(1);
+    for node in [0, 1] {
+        network.nodes[node]
+            .replicator
+            .unsubscribe(network.now, &topics[0]);
+        network.subscribe(node, topics[1].into());
+    }
+    network.run_seconds(1);
+    network.assert_converged(&[0, 1], &topics[1..]);
+}
