@@ -26,6 +26,8 @@ pub(crate) enum Action {
         key: Option<Secret>,
     },
     Unsubscribe(Topic),
+    /// Unsubscribes from a private topic until its next key, and keeps its checkpoints and unconfirmed writes.
+    SuspendSubscription(Topic),
     /// Requests again the data that the storage policy refused.
     RetryRefused,
     /// Asks the neighbours for a receipt, and then a remote subscriber.

@@ -65,6 +65,8 @@ pub(super) struct Channels {
     pub(super) urgency: ServiceUrgency,
     /// The groups whose channel the last actions have moved to another epoch.
     rekeyed_topics: BTreeSet<Topic>,
+    /// The topics that have no channel until this node has the key of a safe epoch.
+    suspended_topics: BTreeSet<Topic>,
 }
 
 struct DeferredFingerprint {
@@ -137,10 +139,15 @@ impl Engine {
             match action {
                 Action::Subscribe { subscription, key } => self.subscribe(subscription, key),
                 Action::Unsubscribe(topic) => {
-                    self.replicator.unsubscribe(now, &topic);
-                    let channel = self.channels.subscribed.remove(&topic);
-                    self.remove_subscriber(topic, channel, false);
-                    self.release_channel(channel);
+                    self.unsubscribe(topic, false);
+                    if self.channels.suspended_topics.remove(&topic) {
+                        let result = self.app.store.save_topic_state(&topic, None);
+                        log_failure("delete checkpoints", result);
+                    }
+                }
+                Action::SuspendSubscription(topic) => {
+                    self.unsubscribe(topic, true);
+                    self.channels.suspended_topics.insert(topic);
                 }
                 Action::SetService {
                     service,
@@ -280,8 +287,9 @@ impl Engine {
         }) {
             return;
         }
+        let was_suspended = self.channels.suspended_topics.remove(&topic);
         if let Topic::Group(group_id) = topic
-            && previous.is_some()
+            && (previous.is_some() || was_suspended)
             && let Some(&control) = self.channels.services.get(&Service::GroupControl(group_id))
         {
             self.channels.rekeyed_topics.insert(topic);
@@ -297,6 +305,13 @@ impl Engine {
         if !topic.is_public() && self.replicator.is_refused(None, &topic) {
             self.router.set_partial(channel, true);
         }
+    }
+
+    fn unsubscribe(&mut self, topic: Topic, keep_checkpoints: bool) {
+        self.replicator.unsubscribe(self.app.now, &topic);
+        let channel = self.channels.subscribed.remove(&topic);
+        self.remove_subscriber(topic, channel, keep_checkpoints);
+        self.release_channel(channel);
     }
 
     fn remove_subscriber(&mut self, topic: Topic, channel: Option<ChannelId>, is_replaced: bool) {
@@ -442,9 +457,14 @@ impl Engine {
         };
         channel.reference_count -= 1;
         if channel.reference_count == 0 {
+            // Only a reset drops the batches that the hops have queued, which would delay the next key.
+            let reason = match (&channel.content, &channel.key) {
+                (Content::Topic(_), Some(_)) => CloseReason::Failed,
+                _ => CloseReason::Finished,
+            };
             self.channels.urgency.remove_channel(id);
             for circuit in self.router.list_channel_circuits(id) {
-                self.close_circuit(circuit, CloseReason::Finished);
+                self.close_circuit(circuit, reason);
             }
             if let Some(Channel {
                 content: Content::Topic(subscription),

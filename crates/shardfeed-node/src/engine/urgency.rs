@@ -12,8 +12,9 @@ use shardfeed_sync::router::ChannelId;
 use super::Engine;
 
 /// How long a control channel is urgent after its group's epoch has changed. It covers the reports
-/// toward the root, and the first circuits to other members.
-const REKEY_URGENCY_DURATION: Duration = Duration::from_secs(2);
+/// toward the root, and the first circuits to other members, also if each hop is a saturated slow link
+/// that adds over a second.
+const REKEY_URGENCY_DURATION: Duration = Duration::from_secs(10);
 
 #[derive(Default)]
 pub(super) struct ServiceUrgency {

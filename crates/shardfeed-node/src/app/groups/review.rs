@@ -205,6 +205,7 @@ impl App {
                 _ => sync_key.clone(),
             };
             actions.push(match key {
+                None if record.state == GroupState::Member => Action::SuspendSubscription(topic),
                 None => Action::Unsubscribe(topic),
                 key => Action::Subscribe {
                     subscription: topic.into(),

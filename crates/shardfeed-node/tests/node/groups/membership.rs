@@ -1,8 +1,11 @@
 //! Rosters under partitions, restarts and wrong clocks.
 
+use std::time::Duration;
+
 use rand::{RngExt, SeedableRng, seq::IndexedRandom};
-use shardfeed_core::SeededRng;
 use shardfeed_core::group::{EpochKey, Invitation};
+use shardfeed_core::replica::Replica;
+use shardfeed_core::{SeededRng, Topic};
 use shardfeed_node::App;
 use shardfeed_node::app::feed::MAX_UNREAD_COUNT;
 use shardfeed_node::app::groups::{GroupState, NewGroup};
@@ -10,6 +13,28 @@ use shardfeed_node::app::identity::IdentitySource;
 use shardfeed_node::testing::NodeIndex;
 
 use super::fixture::{DELIVERY_TIMEOUT, FOUNDER, Fixture, LEFT_RELAY, RIGHT_RELAY};
+
+#[test]
+fn member_without_an_epoch_keeps_its_checkpoints_until_it_leaves() {
+    let mut fixture = Fixture::new(1);
+    let leaver = fixture.add_member(LEFT_RELAY);
+    fixture.network.run_for(DELIVERY_TIMEOUT);
+    let has_checkpoints = |fixture: &mut Fixture| {
+        let store = fixture.network.get_store(FOUNDER);
+        let state = store.load_topic_state(&Topic::Group(fixture.group_id));
+        state.unwrap().is_some()
+    };
+
+    fixture.call(leaver, App::leave_group);
+    assert!((0..5_000).any(|_| {
+        fixture.network.run_for(Duration::from_millis(1));
+        fixture.get_view(FOUNDER).unwrap().epoch_id.is_none()
+    }));
+    assert!(has_checkpoints(&mut fixture));
+
+    fixture.call(FOUNDER, App::leave_group);
+    fixture.wait_for_value(false, has_checkpoints);
+}
 
 #[test]
 fn excluded_member_and_relays_receive_no_ciphertext() {
