@@ -10,7 +10,7 @@ use super::message::{
     ChildMessage, ChunkId, DeltaFormat, DeltaRequest, Demand, Digest, ParentMessage,
 };
 use super::port::{Port, PortId, PortKind};
-use super::repair::ROUND_INTERVAL;
+use super::repair::{MAX_SMALL_PORT_COUNT, ROUND_INTERVAL};
 use super::{Channel, Host};
 use crate::Priority;
 use crate::router::limits::{MAX_DELTA_BYTES, MAX_DELTAS_PER_CHANNEL};
@@ -242,7 +242,13 @@ impl Channel {
                     source.filter(|source| self.ports[*source].kind != PortKind::Backhaul)
             {
                 let activity = host.get_activity(delta.source);
-                let timeout = config.stall_timeout + 2 * activity.round_trip_time;
+                // A history has parts of 64 KiB, which each hop receives whole. A failed delta keeps
+                // arriving ahead of its repair, and a small channel has few other paths for that.
+                let is_extended = delta.request.is_urgent
+                    && self.ports.len() <= MAX_SMALL_PORT_COUNT
+                    && !host.is_congested();
+                let timeout = config.stall_timeout * (1 + u32::from(is_extended))
+                    + 2 * activity.round_trip_time;
                 let deadline = (delta.active_at.max(activity.uploaded_at) + timeout)
                     .min(delta.requested_at + timeout + config.max_stall_extension);
                 if host.has_passed(deadline) {

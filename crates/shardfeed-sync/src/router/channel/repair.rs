@@ -23,7 +23,7 @@ const MAX_PARTNER_COUNT: u16 = 2;
 /// After this many rounds, the digest of a port is taken to be as valid as any other.
 const PERSISTENT_ROUND: u8 = 4;
 /// With more ports, a repair may need many rounds to find a working partner, so later ones are shorter.
-const MAX_SMALL_PORT_COUNT: usize = 8;
+pub(super) const MAX_SMALL_PORT_COUNT: usize = 8;
 /// How often a repair that waits for capacity is reconsidered, and the pause between urgent rounds.
 const RECHECK_INTERVAL: Duration = Duration::from_millis(250);
 
