@@ -373,11 +373,13 @@ No sweep of 20,000 fresh seeds has passed yet. These are all that followed the 2
 | `7366e4f` | 3057250 | 1,500 | None |
 | `ee1ac9e` without `fdabee0` | 3058750 | 1,500 | None |
 | `6a649cf` | 3060250 | 5,750 | None |
+| `078af70` with the fixes for [key changes](delivery-failures.md#key-changes-during-a-transfer) and deltas in transit | 3066000 | 2,800 | 3067719 |
 
-At `6a649cf`, every seed that the table lists as failed passes except 3052418, and so does 1108706. The margin is small on slow links: 3025471 takes 59 s (33 s at `927008b`; not examined), 3028213 takes 47 s,
-and the slowest of the last 8,750 seeds took 53 s (3065225), 47 s (3059249) and 42 s (3057475).
+At `6a649cf`, every earlier failed seed passed except 3052418. With the last row's code, that one takes 37 s. The margin is small on slow links:
+3028213 takes 47 s, and 2 of 48 runs of its script with other values of `seed` failed before the fix for deltas in transit. The slowest of the 2,800 seeds took 42 s.
 `shardfeed-lab simulate --seed N --minimize DIR` writes a short script.
 
 | Seed | Check | What is known |
 |---|---|---|
-| 3052418 | Delivery | A write of 300 kB must cross four links of 32 kB/s, after membership races. It first takes 10 s on a channel whose key is already obsolete. The key then changes about six times, until 28 s after healing, and each change restarts the transfers. Several subscribers then pull at once through the author's link. With other values of `seed`, 8 of 16 runs of the whole script failed, and none took less than 50 s. [Further changes to the router](delivery-failures.md#the-same-bytes-several-times) did not help. Not tried: fewer changes of the key, and transfers that resume across one. |
+| 3067719 | Order | It also fails at `70c6968`. A node whose clock is ahead receives posts of four authors whose clocks are ahead too. By reading, four exceed `FUTURE_AUTHOR_COUNT_MAX`, so the node takes its corrected clock for the wrong one and leaves those posts on top. |
+| Variants of 3052418 | Delivery | `large_write_during_concurrent_removals.ron` fails with 15 of the 100 values of `seed` from 3052418 on. In three failures of a similar build, the last key arrived over 20 s after healing, behind the author's upload. [What was tried](delivery-failures.md#key-changes-during-a-transfer). |

@@ -9,6 +9,8 @@ so a single seed shows a cause but not a gain.
 | [A declined circuit counted as a try](#claims-and-exhausted-repairs) | 1102109, 1103374, 1105066, 1113924, 1115593, 1115783 | `lost_claim_request_after_a_recovery.ron`, `deferring_partner_of_an_exhausted_repair.ron`, `fork_proof_behind_a_lost_claim.ron`, `router::tests::repairs` |
 | [Duplicate pulls on a slow link](#duplicate-pulls-on-a-slow-link) | 1107689, 1108706, 2010073 | `session::locks::tests`, `many_subscribers_behind_a_slow_bridge.ron` |
 | [The same bytes several times](#the-same-bytes-several-times) | 1108706, 3028213 | `duplicate_circuits_on_a_slow_link.ron`, `writes_sent_again_behind_their_first_copy.ron`, `large_write_during_a_crash_of_a_forwarder.ron` |
+| [A period without a key deleted the checkpoints](#key-changes-during-a-transfer) | 3052418 | `large_write_during_concurrent_removals.ron`, `member_without_an_epoch_keeps_its_checkpoints_until_it_leaves` |
+| [A delta in transit counted as stalled](#a-delta-in-transit) | 3025471 | `delta_part_crosses_three_slow_links.ron` |
 | [Abandoned deltas](#abandoned-deltas) | 3035948 | `ports_that_leave_at_once_do_not_queue_deltas_at_the_source` |
 | [Urgent circuits starved the others](#starved-circuits) | A scenario | `router::outbox::tests` |
 | [Timeouts added up behind stalling members](#members-that-stall) | 1106391, 1107246, 1116492 | `a_member_is_repaired_behind_40_that_stall_whatever_the_limits_on_circuits` |
@@ -80,7 +82,64 @@ update, so it does not attach, and each receiver then also asks for a repair.
 | No delta for a port with an unacknowledged backlog, or a repair instead | No gain; the first made two more of 48 runs fail |
 | A port is not sent again the chunks that it has been sent | 6 or 7 instead of 8 of 16 variants of the whole seed 3052418 failed; it needs memory per port |
 
-The minimized script of 3052418 passes, but [the seed does not](checking.md#open-failures).
+The minimized script of 3052418 then passed, but the seed did not.
+
+## Key changes during a transfer
+
+In 3052418 a revocation and an exclusion are concurrent, and 300 kB must cross four links of 32 kB/s. The key changed until 28 s after healing:
+
+- The author's upload fills its link's window, so a control frame took 0.8 to 1.5 s on that hop alone. The two removals met after 10 s.
+- Their union has no safe epoch. Three members started one, because their jitter of under 1 s is shorter than a control session.
+- A mirror learnt of the revocation from the root first and copied it. That changed the removal digest again, and four more epochs followed.
+
+The transfer then took another 28 to 42 s in 18 variants, if it ended. A member without a safe epoch *unsubscribed*, as if it had left.
+That deleted its checkpoints, so the author did not publish its unconfirmed writes again, and earlier bases were unknown.
+The next epoch also did not count as a rekey, so its control channel was not urgent. And the circuits of an obsolete key were finished, not reset, so their queues drained first.
+
+Cells give the failed runs of the whole script under other values of `seed`, and the mean seconds, with a failure counted as 60.
+
+| Change | Failed | Mean |
+|---|--:|--:|
+| None | 55 of 100 | 58.8 |
+| Only: the checkpoints are kept | 29 of 100 | 55.4 |
+| Only: the next epoch is urgent, and urgency lasts 10 s instead of 2 s | 30 of 100 | 56.9 |
+| Both | 21 of 100 | 51.2 |
+| Both, and circuits are reset, but urgency lasts 2 s | 16 of 100 | 53.2 |
+| Both, and circuits are reset (kept) | 15 of 100 | 50.6 |
+
+The seed itself takes 37 s, but this topology [still misses 60 s](checking.md#open-failures) in one variant of seven.
+The following were tried on top of the last row, which failed 7 of the first 48 variants (51.0 s) and 3 of the first 30 (49.9 s).
+
+| Dropped | Failed | Mean |
+|---|--:|--:|
+| A link with over 600 ms of queueing uses a quarter of the minimum window and record size | 4 of 48 | 49.2 |
+| An author with large unconfirmed writes joins the new channel 5 s later | 6 of 48 | 49.3 |
+| Backlog updates that do not attach are imported again after each change | 7 of 48 | 50.9 |
+| A subscriber that is pulling refuses deltas above 32 KiB | 3 of 30 | 49.9 |
+| Those four, and all circuits of services are urgent | 2 of 48 | 48.0 |
+| The author's delay (4 s), and 1 s more before a member starts an epoch | 8 of 48 | 49.6 |
+| A `divergence_timeout` of 4 s | 6 of 48 | 50.3 |
+| A quantum of 8 KiB, and equal weights for shared and other backlog | 10 of 48 | 51.5 |
+| Those deltas are refused, and nothing is published again on a new channel | 12 of 30 | 57.2 |
+
+The first is the most promising, but it affects every congested link and was not measured in a scenario.
+Omitting a copied revocation from the removal digest was not tried, because it changes which stored epochs are safe.
+
+## A delta in transit
+
+Minimizing 3052418 again gave a script without any key change. A part of a delta is at least one signed run, here 68 kB, and each hop receives it whole.
+Over three links of 32 kB/s the first part takes 6 s. The forwarder gave up after 4 s, and its repair shared those links with the rest of the urgent delta.
+
+| Change | Failed of 48 | Mean |
+|---|--:|--:|
+| None | 3 | 46.7 |
+| Twice the timeout, for an urgent delta among at most 8 ports without congestion (kept) | 0 | 35.3 |
+| Three times, for any delta among at most 8 ports | 0 | 35.3 |
+| That, and twice the timeout for a repair's round | 0 | 42.7 |
+| Only the smaller window on a link with a queue | 0 | 40.3 |
+| Only: the first 4 KiB of a circuit are interactive | 0 | 43.3 |
+
+3025471 took 59 s, 47 s with the changes of the previous section, and 33 s with this one. Of 48 variants, 3, 0 and 0 failed, with means of 42.7, 40.8 and 37.9 s.
 
 ## Abandoned deltas
 
