@@ -12,6 +12,8 @@ use crate::scenario::{Event, Scenario};
 const STEADY_STATE_S: f64 = 10.0;
 /// The warm-up lasts at least this long, so that the forwarding tree forms.
 const MIN_WARM_UP_S: f64 = 2.0;
+/// The same with mirrors, so that each device has audited them, as before a real outage.
+const MIN_MIRRORED_WARM_UP_S: f64 = 22.0;
 const MAX_WARM_UP_S: f64 = 90.0;
 
 /// The two periods in which nodes run.
@@ -72,6 +74,7 @@ pub(super) struct StageRules {
     pub(super) node_count: u32,
     /// The time that a decision needs to reach every process.
     notice_s: f64,
+    min_warm_up_s: f64,
     lead_time_s: f64,
     earliest_end_s: f64,
     duration_s: f64,
@@ -94,6 +97,10 @@ impl StageRules {
         Self {
             node_count,
             notice_s,
+            min_warm_up_s: match scenario.population.mirror_share > 0.0 {
+                true => MIN_MIRRORED_WARM_UP_S,
+                false => MIN_WARM_UP_S,
+            },
             lead_time_s: scenario.run.lead_time_s,
             earliest_end_s: (events_end_s + notice_s).max(min_duration_s),
             duration_s,
@@ -140,7 +147,7 @@ impl Timeline {
             (Stage::WarmUp, _) => {
                 now_s
                     >= if is_idle {
-                        MIN_WARM_UP_S
+                        rules.min_warm_up_s
                     } else {
                         MAX_WARM_UP_S
                     }
@@ -177,6 +184,7 @@ mod tests {
     const RULES: StageRules = StageRules {
         node_count: 2,
         notice_s: 1.0,
+        min_warm_up_s: MIN_WARM_UP_S,
         lead_time_s: 0.0,
         earliest_end_s: 20.0,
         duration_s: 100.0,

@@ -43,6 +43,8 @@ pub struct App {
     pub(crate) wall_clock_ms: u64,
     /// Whether any link has come up since the node started.
     pub(crate) has_reached_peer: bool,
+    /// Whether a relay of this device has announced congestion. The engine sets it before it runs timers.
+    pub(crate) is_relay_congested: bool,
     /// It describes the links, so it outlives a reload of the state.
     start_ids: groups::StartIds,
     pub(crate) identity: Identity,
@@ -65,6 +67,7 @@ impl App {
     ) -> Result<Self> {
         let identity = Identity::open(&config, &mut store, &mut rng)?;
         let mut app = Self {
+            is_relay_congested: false,
             start_ids: groups::StartIds::new(rng.random()),
             config,
             store,

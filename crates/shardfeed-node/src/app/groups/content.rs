@@ -19,7 +19,7 @@ impl App {
         // A removal may have been imported since the last commit.
         self.review_changed_roster(group_id)?;
         self.confirm_restart(group_id)?;
-        self.poll_unlisted_mirrors(group_id)?;
+        self.poll_unverified_mirrors(group_id)?;
         let seal_content = |record: &GroupRecord| -> Result<_> {
             record.require_role(Role::Member)?;
             Ok(record

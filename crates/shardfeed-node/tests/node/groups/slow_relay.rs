@@ -4,8 +4,10 @@ use std::time::Duration;
 
 use serde_json::json;
 use shardfeed_node::app::feed::{Audience, NewEntry};
+use shardfeed_node::app::identity::IdentitySource;
 
-use super::fixture::{DELIVERY_TIMEOUT, FOUNDER, Fixture, LEFT_RELAY};
+use super::fixture::{DELIVERY_TIMEOUT, FOUNDER, Fixture, LEFT_RELAY, RIGHT_RELAY};
+use super::mirrors::create_mirrored_group;
 
 #[test]
 fn a_group_message_passes_a_post_that_waits_for_the_store() {
@@ -31,4 +33,38 @@ fn a_group_message_passes_a_post_that_waits_for_the_store() {
         fixture.network.get_store(LEFT_RELAY).count_entries(),
         initial_count + 1
     );
+}
+
+#[test]
+fn only_authors_audit_a_restarted_mirror_at_once_through_a_congested_relay() {
+    let fixture = &mut Fixture::new(2);
+    create_mirrored_group(fixture, &[RIGHT_RELAY]);
+    let reader = fixture.add_member(LEFT_RELAY);
+    let posters = [LEFT_RELAY; 70].map(|relay| fixture.add_device(relay, IdentitySource::NewUser));
+    fixture.network.run_for(DELIVERY_TIMEOUT);
+    let interval = Duration::from_secs(2);
+    fixture.network.set_store_delay(LEFT_RELAY, interval);
+    let post = NewEntry::new(Audience::Public("posts".into()), &json!({"text": "load"}));
+    // Returns whether the founder and the reader have opened a service circuit meanwhile.
+    let run_under_load = |fixture: &mut Fixture, duration_s: u64| {
+        let count_circuits = |fixture: &Fixture, node| {
+            let traffic = fixture.network.get_engine(node).get_traffic();
+            traffic.service_circuit_count
+        };
+        let initial_counts = [FOUNDER, reader].map(|node| (node, count_circuits(fixture, node)));
+        for _ in 0..duration_s / interval.as_secs() {
+            for poster in posters {
+                fixture.call(poster, |app, _| app.publish_entry(&post));
+            }
+            fixture.network.run_for(interval);
+        }
+        initial_counts.map(|(node, count)| count_circuits(fixture, node) > count)
+    };
+    run_under_load(fixture, 10);
+    let store = fixture.network.stop_node(RIGHT_RELAY);
+    fixture.network.start_node(RIGHT_RELAY, store).unwrap();
+    assert_eq!(run_under_load(fixture, 40), [false, false]);
+    fixture.send_message(FOUNDER, "needs the mirror");
+    assert_eq!(run_under_load(fixture, 20), [true, false]);
+    assert!(run_under_load(fixture, 150)[1]);
 }

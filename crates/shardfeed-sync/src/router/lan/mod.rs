@@ -238,6 +238,11 @@ impl Router {
         }
     }
 
+    /// Whether a relay of this phone has announced that it is congested.
+    pub fn is_relay_congested(&self, now: Instant) -> bool {
+        self.lan.own.is_congested(now)
+    }
+
     /// Whether this node opened `circuit` over links between phones only.
     pub fn is_lan_circuit(&self, circuit: CircuitId) -> bool {
         self.lan.circuits.contains_key(&circuit)

@@ -65,6 +65,9 @@ pub(super) struct Contact {
     poll_at: Option<Instant>,
     /// When an answer or a hint last gave the start id.
     heard_at: Option<Instant>,
+    /// When to ask about the groups for which [`Self::awaits_audit`] holds.
+    audit_at: Option<Instant>,
+    is_audit_postponed: bool,
 }
 
 impl Contact {
@@ -182,8 +185,22 @@ impl Contact {
         }
     }
 
-    /// Schedules a request at `due_at` for each group whose state dates from another start of the
-    /// mirror, and returns those groups.
+    /// Whether the mirror has not been asked about the group since its start, and no request is planned.
+    pub(super) fn awaits_audit(&self, group_id: GroupId) -> bool {
+        !self.unanswered_ids.contains(&group_id)
+            && (self.groups.get(&group_id))
+                .is_some_and(|group| group.start_id.is_none() && group.due_at.is_none())
+    }
+
+    /// Moves an audit that is due to `audit_at`, unless it has been moved before.
+    pub(super) fn postpone_audit(&mut self, now: Instant, audit_at: Instant) {
+        if self.audit_at.is_some_and(|due_at| due_at <= now) && !self.is_audit_postponed {
+            (self.audit_at, self.is_audit_postponed) = (Some(audit_at), true);
+        }
+    }
+
+    /// Schedules an audit at `due_at` of the groups whose state dates from another start of the
+    /// mirror, and returns them.
     pub(super) fn handle_start_id(
         &mut self,
         now: Instant,
@@ -197,7 +214,9 @@ impl Contact {
         let outdated_ids = Vec::from_iter(outdated.map(|(group_id, _)| *group_id));
         for &group_id in &outdated_ids {
             self.insert_group(group_id, None);
-            self.schedule_request(group_id, due_at);
+        }
+        if !outdated_ids.is_empty() {
+            self.audit_at.get_or_insert(due_at);
         }
         outdated_ids
     }
@@ -239,6 +258,7 @@ impl Contact {
         [
             due_at,
             self.poll_at,
+            self.audit_at,
             self.answer_deadline,
             self.reconnect_at,
         ]
@@ -256,6 +276,12 @@ impl Contact {
         }
         if self.poll_at.take_if(|poll_at| *poll_at <= now).is_some() {
             self.unanswered_ids.extend(self.groups.keys().next());
+        }
+        if self.audit_at.take_if(|audit_at| *audit_at <= now).is_some() {
+            self.is_audit_postponed = false;
+            let mut group_ids = Vec::from_iter(self.groups.keys().copied());
+            group_ids.retain(|group_id| self.awaits_audit(*group_id));
+            self.unanswered_ids.extend(group_ids);
         }
         let attempt = match self.reconnect_at {
             None if self.unanswered_ids.is_empty() => return None,

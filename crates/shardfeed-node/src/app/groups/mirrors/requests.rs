@@ -33,6 +33,8 @@ const BATCH_INTERVAL_MS: u64 = 2_000;
 const LARGE_BATCH_INTERVAL_MS: u64 = 8 * BATCH_INTERVAL_MS;
 /// Lets a catch-up, an upload or a relay's hints go first.
 const REQUEST_DELAY: Duration = Duration::from_secs(2);
+/// While the relay is congested, the audit after a mirror's start waits between once and twice this long.
+const CONGESTED_AUDIT_DELAY: Duration = Duration::from_secs(90);
 /// Lets a new link get its routes.
 const RECONNECT_DELAY: Duration = Duration::from_millis(500);
 /// How soon a mirror that no relay lists is polled after a new link or a message.
@@ -179,12 +181,15 @@ impl App {
     }
 
     /// Called when this device writes a message in the group.
-    pub(in crate::app::groups) fn poll_unlisted_mirrors(
+    pub(in crate::app::groups) fn poll_unverified_mirrors(
         &mut self,
         group_id: GroupId,
     ) -> Result<()> {
         let poll_at = self.now + POLL_DELAY;
         for mirror_id in self.list_mirror_ids(group_id)?.to_vec() {
+            if self.get_contact_mut(mirror_id).awaits_audit(group_id) {
+                self.schedule_mirror_request(group_id, mirror_id, REQUEST_DELAY);
+            }
             if self.start_ids.has_links() && self.start_ids.iter_hints(mirror_id).next().is_none() {
                 self.get_contact_mut(mirror_id)
                     .schedule_poll(poll_at, Duration::ZERO);
@@ -315,9 +320,16 @@ impl App {
     }
 
     pub(in crate::app) fn handle_mirror_requests_timeout(&mut self) {
-        let now = self.now;
+        let (now, is_relay_congested) = (self.now, self.is_relay_congested);
+        let late_audit_at = self.compute_batch_time(
+            CONGESTED_AUDIT_DELAY,
+            CONGESTED_AUDIT_DELAY.as_millis() as u64,
+        );
         for mirror_id in Vec::from_iter(self.groups.mirrors.contacts.0.keys().copied()) {
             let contact = self.get_contact_mut(mirror_id);
+            if is_relay_congested {
+                contact.postpone_audit(now, late_audit_at);
+            }
             if let Some(attempt) = contact.start_due_requests(now) {
                 self.connect_mirror(mirror_id, attempt);
             } else if contact.expire_requests(now) {
@@ -480,8 +492,8 @@ impl App {
 
     /// Returns the time of the first batch after `delay`.
     fn compute_batch_time(&self, delay: Duration, interval_ms: u64) -> Instant {
-        let [low, high, _] = self.start_ids.get_own_id();
-        let phase_ms = u64::from(u16::from_le_bytes([low, high]));
+        let [low, middle, high] = self.start_ids.get_own_id();
+        let phase_ms = u64::from(u32::from_le_bytes([low, middle, high, 0]));
         let due_ms = (self.now + delay - Instant::ZERO).as_millis() as u64;
         Instant::ZERO
             + Duration::from_millis((due_ms + phase_ms).next_multiple_of(interval_ms) - phase_ms)
