@@ -121,12 +121,13 @@ impl Subscribers {
             .groups
             .get(&channel)
             .map(|group| group.get_checkpoints());
+        let fingerprint = replica.get_fingerprint(subscription)?;
         Ok(SharedChanges {
-            weight: get_fingerprint_weight(&replica.get_fingerprint(subscription)?),
+            weight: get_fingerprint_weight(&fingerprint),
             base: self
                 .groups
                 .get(&channel)
-                .and_then(|group| group.get_shared_base(position)),
+                .and_then(|group| group.get_shared_base(position, fingerprint.into())),
             batches: REPLY_ENCODING
                 .export_changes(replica, subscription, position)?
                 .unwrap_or_default(),

@@ -83,11 +83,14 @@ impl GroupSubscriber {
     }
 
     /// Returns the base if it has moved since `position`, and other subscribers have had that state.
-    pub(super) fn get_shared_base(&self, position: u64) -> Option<StateId> {
+    /// Only the current `state` describes what a session has fetched, because that has no chunks.
+    pub(super) fn get_shared_base(&self, position: u64, state: StateId) -> Option<StateId> {
+        let is_pulled = self.checkpoints.list_chunks(position).is_empty();
         let has_moved =
             !self.was_interrupted && self.checkpoints.find_base_position() > Some(position);
         self.adopted_base
             .or(has_moved.then(|| self.checkpoints.get_base()))
+            .or(is_pulled.then_some(state))
     }
 
     pub(super) fn is_fetching(&self) -> bool {

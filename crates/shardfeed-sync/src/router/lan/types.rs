@@ -84,7 +84,7 @@ pub struct ClaimRequest {
 pub struct SharedChanges {
     /// The weight of the holder's copy.
     pub weight: u32,
-    /// The state in which the holder was last in step with the channel.
+    /// The state in which the holder was last in step with the channel, or that its session reached.
     pub base: Option<crate::router::StateId>,
     /// Empty if they exceed [`MAX_SHARED_BYTES`](super::MAX_SHARED_BYTES).
     pub batches: Vec<Vec<u8>>,
