@@ -161,6 +161,8 @@ pub struct Engine {
     files: Files,
     /// Sessions to poll besides those that the replicator reports.
     ready_sessions: BTreeSet<SessionId>,
+    /// Sessions whose link had no room for further urgent messages.
+    blocked_sessions: BTreeSet<SessionId>,
     outputs: VecDeque<Output>,
     traffic: TrafficCounters,
     /// The input after which the memory limits are checked again.
@@ -209,6 +211,7 @@ impl Engine {
             repair_config: config.repair,
             files: Files::default(),
             ready_sessions: BTreeSet::new(),
+            blocked_sessions: BTreeSet::new(),
             outputs: VecDeque::new(),
             traffic: TrafficCounters::default(),
             input_bytes_until_check: 0,

@@ -29,6 +29,8 @@ impl Engine {
         while let Some(link) = forwarder.deferred.session_turns.pop_first() {
             forwarder.queue_bulk_messages(link, Source::Session(&mut storer));
         }
+        // Their urgent messages must not wait for a turn of backlog.
+        self.ready_sessions.append(&mut self.blocked_sessions);
         loop {
             if let Some(session) = self
                 .replicator
@@ -57,6 +59,9 @@ impl Engine {
             SessionId::Link(link) => {
                 let (mut forwarder, mut storer) = self.split();
                 forwarder.queue_urgent_messages(link, Source::Session(&mut storer));
+                if !self.links.get_link(link).is_none_or(has_urgent_room) {
+                    self.blocked_sessions.insert(session);
+                }
                 self.refresh_sync_state(link);
             }
             SessionId::Circuit(circuit) => self.queue_circuit_messages(circuit),

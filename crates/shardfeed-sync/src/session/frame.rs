@@ -68,6 +68,8 @@ pub(super) struct PullOptions {
     /// Whether a live entry or an invitation waits for the response.
     pub(super) is_interactive: bool,
     pub(super) recency: Option<RecencyLimit>,
+    /// Whether a user who has just joined waits for all of the response.
+    pub(super) is_urgent: bool,
 }
 
 #[derive(Debug, Clone, PartialEq, Eq)]

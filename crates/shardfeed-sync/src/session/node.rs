@@ -58,6 +58,8 @@ pub(super) struct NodeState {
     pub(super) refusals: LocalRefusals,
     /// The incomplete topics whose excerpts were requested by a pull that made progress.
     pub(super) excerpted_topics: BTreeSet<Topic>,
+    /// The groups that the user has just joined.
+    pub(super) urgent_topics: BTreeSet<Topic>,
     /// The fragments of interrupted pulls.
     pub(super) partial_batches: LruCache<Topic, PartialBatch>,
     /// The arrival position up to which sessions have been told of changes.
@@ -89,6 +91,7 @@ impl NodeState {
             response_cache: ResponseCache::default(),
             refusals: LocalRefusals::default(),
             excerpted_topics: BTreeSet::new(),
+            urgent_topics: BTreeSet::new(),
             partial_batches: LruCache::new(MAX_PARTIAL_BATCHES),
             committed_position: 0,
             live_topics: BTreeSet::new(),

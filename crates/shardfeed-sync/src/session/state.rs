@@ -384,11 +384,18 @@ impl Session {
         if let Some(message) = self.outbox.pop_message() {
             return Ok(Some((Priority::Interactive, message)));
         }
-        if bulk_allowed && let Some(message) = self.create_response_message(node, replica)? {
+        let is_urgent = self.responses.has_urgent_transfer();
+        if (bulk_allowed || is_urgent)
+            && let Some(message) = self.create_response_message(node, replica, is_urgent)?
+        {
             if self.kind == SessionKind::Circuit {
                 self.progressed_at = node.now;
             }
-            return Ok(Some((Priority::CatchUp, message)));
+            let priority = match is_urgent {
+                true => Priority::Interactive,
+                false => Priority::CatchUp,
+            };
+            return Ok(Some((priority, message)));
         }
         self.update_cursor(node);
         self.save_after_first_sync(node, replica);

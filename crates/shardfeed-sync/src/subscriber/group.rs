@@ -137,6 +137,7 @@ impl GroupSubscriber {
         self.needs_circuit = context
             .replicator
             .is_fetching_recent_logs(context.now, context.store);
+        (context.replicator).set_urgent(self.subscription.topic, !self.needs_circuit);
         self.report_base(context);
         self.report_demand(context);
         self.request_claim(context, MAX_DELTA_BYTES / 4);
@@ -249,6 +250,7 @@ impl GroupSubscriber {
 
     pub(super) fn end_fetch(&mut self, context: &mut Context<'_>) {
         self.is_expedited = false;
+        (context.replicator).set_urgent(self.subscription.topic, false);
         if std::mem::replace(&mut self.fetch, Fetch::Idle) != Fetch::Idle {
             context
                 .router

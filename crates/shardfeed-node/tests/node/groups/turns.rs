@@ -7,18 +7,13 @@ use shardfeed_node::app::feed::Audience;
 use shardfeed_node::app::identity::IdentitySource;
 
 use super::fixture::{DELIVERY_TIMEOUT, FOUNDER, Fixture, LEFT_RELAY};
+use super::mirrors::create_mirrored_group;
 use super::new_device::publish_entries;
 
-#[test]
-fn a_group_does_not_wait_for_the_public_backlog_of_other_links() {
-    let mut fixture = Fixture::new(1);
-    let member = fixture.add_member(LEFT_RELAY);
+/// Fills the left relay's uplink with public backlog for about 50 s.
+fn saturate_uplink(fixture: &mut Fixture) {
     let followers = [(); 24].map(|()| fixture.add_device(LEFT_RELAY, IdentitySource::NewUser));
-    fixture.network.run_for(DELIVERY_TIMEOUT);
-    fixture.network.disconnect(member, LEFT_RELAY);
-    let group = Audience::Group(fixture.group_id);
-    publish_entries(&mut fixture, FOUNDER, group, 60);
-    publish_entries(&mut fixture, FOUNDER, Audience::Public("posts".into()), 200);
+    publish_entries(fixture, FOUNDER, Audience::Public("posts".into()), 200);
     let store = fixture.network.stop_node(LEFT_RELAY);
     fixture
         .network
@@ -32,10 +27,36 @@ fn a_group_does_not_wait_for_the_public_backlog_of_other_links() {
         fixture.call_with_user(follower, follow_user, FOUNDER);
     }
     fixture.network.run_for(Duration::from_secs(5));
+}
+
+#[test]
+fn a_group_does_not_wait_for_the_public_backlog_of_other_links() {
+    let mut fixture = Fixture::new(1);
+    let member = fixture.add_member(LEFT_RELAY);
+    fixture.network.run_for(DELIVERY_TIMEOUT);
+    fixture.network.disconnect(member, LEFT_RELAY);
+    let group = Audience::Group(fixture.group_id);
+    publish_entries(&mut fixture, FOUNDER, group, 60);
+    saturate_uplink(&mut fixture);
     fixture.network.connect(member, LEFT_RELAY);
     let started_at = fixture.network.get_elapsed_time();
     fixture.wait_for_value(60, |fixture| fixture.count_ciphertexts(member));
-    // The followers' backlog takes about 50 s.
+    let duration = fixture.network.get_elapsed_time() - started_at;
+    assert!(duration < Duration::from_secs(6), "{duration:?}");
+}
+
+#[test]
+fn a_join_through_a_mirror_does_not_wait_for_the_public_backlog_of_other_links() {
+    let fixture = &mut Fixture::new(2);
+    create_mirrored_group(fixture, &[LEFT_RELAY]);
+    let joiner = fixture.add_device(LEFT_RELAY, IdentitySource::NewUser);
+    publish_entries(fixture, FOUNDER, Audience::Group(fixture.group_id), 200);
+    saturate_uplink(fixture);
+    fixture.call_with_user(FOUNDER, App::invite_member, joiner);
+    let started_at = fixture.network.get_elapsed_time();
+    fixture.accept_invitation(joiner);
+    let expected_count = fixture.count_ciphertexts(FOUNDER);
+    fixture.wait_for_value(expected_count, |fixture| fixture.count_ciphertexts(joiner));
     let duration = fixture.network.get_elapsed_time() - started_at;
     assert!(duration < Duration::from_secs(6), "{duration:?}");
 }

@@ -189,6 +189,7 @@ impl Session {
         };
         if (shared.is_interactive() && (is_preferred || self.kind != SessionKind::Mesh))
             || node.partial_batches.contains_key(topic)
+            || self.is_urgent(node, topic)
         {
             PullClass::Interactive
         } else if is_preferred {
@@ -196,6 +197,11 @@ impl Session {
         } else {
             PullClass::Backlog
         }
+    }
+
+    /// Whether a join waits for `topic` from a mirror. A circuit gets its priority from the router.
+    fn is_urgent(&self, node: &NodeState, topic: &Topic) -> bool {
+        self.kind == SessionKind::Uplink && node.urgent_topics.contains(topic)
     }
 
     /// Accounts for a change from another origin. Returns whether a pull was pending.

@@ -127,6 +127,7 @@ impl Session {
             (self.pulls.partial_batches.get_mut(&topic)).and_then(PartialBatch::offer_prefix);
         let is_distant = (self.peer.as_ref())
             .is_none_or(|peer| peer.round_trip_time > node.tuning.in_order_round_trip_time);
+        let is_urgent = self.is_urgent(node, &topic);
         let (active, pull) = self.pulls.get_active(shared)?;
         active.has_refused_records |= !refusals.is_empty();
         active.omitted_author_count = refusals.len();
@@ -148,6 +149,7 @@ impl Session {
                 prefix,
                 recency: active.recency,
                 is_interactive,
+                is_urgent,
             },
             basis,
         };

@@ -54,6 +54,7 @@ impl Replicator {
             });
         }
         self.node.excerpted_topics.remove(topic);
+        self.node.urgent_topics.remove(topic);
         if let Some(LocalTopic {
             subscription,
             key: Some(key),
@@ -61,6 +62,14 @@ impl Replicator {
         {
             self.remove_key(&key, &Binding::Topic(subscription));
         }
+    }
+
+    /// Makes a relay answer pulls of the subscribed `topic` at interactive priority, while a user waits for a join.
+    pub fn set_urgent(&mut self, topic: Topic, is_urgent: bool) {
+        match is_urgent {
+            true => self.node.urgent_topics.insert(topic),
+            false => self.node.urgent_topics.remove(&topic),
+        };
     }
 
     /// Advertises `topic` again. Each peer that holds all of it causes a

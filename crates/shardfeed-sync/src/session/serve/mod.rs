@@ -68,8 +68,19 @@ impl Responses {
         }
     }
 
-    /// The fragments of one batch follow each other. Of all history, the newest goes first.
-    fn pop_transfer(&mut self) -> Option<Transfer> {
+    pub(super) fn has_urgent_transfer(&self) -> bool {
+        self.find_urgent_transfer().is_some()
+    }
+
+    fn find_urgent_transfer(&self) -> Option<usize> {
+        (self.transfers.iter()).position(|transfer| transfer.options.is_urgent)
+    }
+
+    /// Within one priority, the fragments of one batch follow each other. Of all history, the newest goes first.
+    fn pop_transfer(&mut self, is_urgent: bool) -> Option<Transfer> {
+        if is_urgent {
+            return self.transfers.remove(self.find_urgent_transfer()?);
+        }
         if self.transfers.front()?.is_in_batch() {
             return self.transfers.pop_front();
         }
@@ -187,10 +198,12 @@ impl Session {
             digest_hint,
             has_read_key,
             include_excerpts,
-            options,
+            mut options,
             basis,
         } = request;
         let topic = shared.subscription.topic;
+        // Only a link limits the urgent messages that it queues.
+        options.is_urgent &= self.kind == SessionKind::Downlink && !topic.is_public();
         if self
             .responses
             .transfers
@@ -384,11 +397,12 @@ impl Session {
         Ok(Some((requests, difference.is_requester_ahead())))
     }
 
-    /// Encodes the next batches of the open transfers as one message.
+    /// Encodes the next batches of the open transfers, or only of the urgent ones, as one message.
     pub(super) fn create_response_message(
         &mut self,
         node: &NodeState,
         replica: &mut dyn Replica,
+        is_urgent: bool,
     ) -> Result<Option<Vec<u8>>> {
         let is_fast = self.is_fast(node);
         let (tuning, responses) = (&node.tuning, &mut self.responses);
@@ -401,7 +415,7 @@ impl Session {
             max_bytes.min(tuning.first_message_bytes << responses.message_count.min(8));
         let mut message = Vec::new();
         while message.len() + tuning.first_message_bytes.min(target_bytes / 4) <= target_bytes
-            && let Some(mut transfer) = responses.pop_transfer()
+            && let Some(mut transfer) = responses.pop_transfer(is_urgent)
         {
             let (class, offset) = (transfer.get_class(), message.len());
             // A large batch would continue with older logs. A fixed size makes every attempt at a
