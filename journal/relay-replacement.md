@@ -46,6 +46,10 @@ several circuits for one group open before the first ends. Another 2 MB of 8.2 r
 
 At `ac2b901` each group has one join session, 2.2 MB in all. Requests take 1.0 MB, and 0.44 MB with the first trial. The mirror also gets one batch per group that it already has.
 
+At `cdc7744`, three runs of `bench mirror-replacement-slow-link` took 56.5, 57.7 and 57.9 s, with 8.1 to 8.3 MB in both directions. Two runs just before it took 59.6 and 58.7 s.
+The upload is full throughout. In a trace, the mirror got 2.1 MB of messages, 1.3 MB of membership logs and 1.5 MB of public logs and inboxes.
+Another 0.4 MB was duplicate batches, and 0.2 MB unlinked ones.
+
 ## Under load
 
 `relay-replacement.toml` with 90 devices, 2,000 members, 300 groups and 4 relays; 390 groups and direct chats move. Single runs.
@@ -59,3 +63,48 @@ At `ac2b901` each group has one join session, 2.2 MB in all. Requests take 1.0 M
 
 No run left a log incomplete on the new mirror. A late receipt is a missed wake of 10 s: the next comes 120 s later. In the second
 state, a profile put 80% of a mirror's time into replaying members' roots, because the cache held eight long roots and no short one.
+
+## At full size
+
+```sh
+shardfeed-lab run scenarios/relay-replacement.toml --set seed=1 \
+  --set topology.relay_valleys=4 --set run.lead_time_s=10 --set run.duration_s=480
+```
+
+All completed runs, of release builds on 12 cores of a shared 32-core machine, with the stores on tmpfs. None left a log incomplete on the new mirror.
+Builds, tests or a benchmark shared those cores from about second 100 of most runs, and in the first two throughout. [mirrors.md](mirrors.md#a-replacement-under-load) has the earlier runs.
+
+| Build | Seed | Load average | Receipts p50 / p99 / max, s | Violations, of receipts | Missed wakes |
+|---|--:|--:|--:|--:|--:|
+| `70c6968` | 4127 | 34 to 146 | 2.4 / 11.5 / 14.3 | 0 of 1,318 | 14 of 613 |
+| The same | 1 | 23 to 68 | 2.5 / 123 / 126 | 23 of 1,813 | 13 of 570 |
+| With `f9225fa`, `2f427a1` and `00565fd`; the whole router traced | 1 | 19 to 56 | 3.4 / 22.0 / 123 | 5 of 1,813 | 24 of 570 |
+| The same; circuits traced, and a profile at the peak | 1 | 15 to 30 | 2.4 / 13.4 / 29.1 | 0 of 1,813 | 3 of 570 |
+| `cdc7744` without `134acd1` | 1 | 21 to 56 | 2.4 / 14.8 / 28.5 | 0 of 1,813 | 5 of 570 |
+| The same | 4127 | 13 to 30 | 2.0 / 11.2 / 12.2 | 0 of 1,318 | 3 of 613 |
+| `cdc7744` | 2 | 7 to 40 | 3.1 / 21.2 / 123 | 12 of 1,482 | 13 of 551 |
+| The same; circuits traced, and the devices at `nice 8` | 2 | 30 to 66 | 4.0 / 123 / 126 | 28 of 1,482 | 12 of 551 |
+
+In the second run, all 20 listed violations were in one group, whose members got the roster only after about 120 s. A traced repetition, stopped early, showed
+a group with those members whose admin confirmed during a wake. The change reached another user's phone 0.5 s after that wake had ended.
+
+| Cause | Evidence | Fix |
+|---|---|---|
+| Leaving the sibling reset the only session toward the awake members | The receiver closed that link 2 s into the session | `00565fd`: it waits until the link has no circuit |
+| A relay's router kept a closed link until the link's queued messages were stored | 2.4 s on the sibling and 6.8 s on the new relay, which still chose the link as a partner | `2f427a1` |
+| A mirror sent `Recipients` after its `Hello` | 1 to 3 sessions per run failed as out of order, and none afterwards | `f9225fa` |
+| Each refresh of a LAN link's table hashed every follow | Listing candidates took 8.7% of the devices' time | `cdc7744`: 135 to 127 CPU-seconds in the 14 s of the peak; the first figure includes about 1% of tracing |
+
+The first three fixes were measured only together. `saturated_s` now reads the cores of the affinity mask.
+
+Two earlier trials stay out. Keeping the sibling for 40 to 120 s only moves the resets. Opening no direct circuit during a handshake could save at most 785 of 25,953 circuits.
+
+### What still fails
+
+In seed 2, three sleeping members with 11 devices woke between seconds 60 and 69, and got one roster each only at the next wake.
+One admin had its own roster, and no receipt before it slept.
+
+The 12 cores are over 90% busy for 10 to 24 s from second 60. Each device needs only about 0.2 CPU-seconds then, but a relay's threads wait three to five times as long as they run.
+The devices' profile has no large item: control sessions take 28%, of which a group's visibility is 6%, and slot tables took 12%.
+With the devices at a lower priority, the forwarders were the limit for 2 s instead of 16 s, and more receipts were late.
+Saturation is therefore likely but not shown to be the cause: no run had enough cores, and one member was late for the same group in both runs of seed 2.
