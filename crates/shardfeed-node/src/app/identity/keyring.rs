@@ -42,6 +42,8 @@ const SAVED_KEY_NAMESPACE: &str = "keyring device key/v1";
 const RECOVERED_KEYS_NAME: &[u8] = b"recovered device keys v1";
 /// Starts a plaintext that holds a decryption key. Settings start with their version.
 const DEVICE_KEY_TAG: u8 = 0;
+/// Starts a plaintext that holds the account keys.
+const ACCOUNT_TAG: u8 = u8::MAX - 1;
 /// Starts a plaintext that holds epoch secrets.
 const EPOCH_KEYS_TAG: u8 = u8::MAX;
 /// These take 33 KiB, and 64 KiB with padding.
@@ -99,9 +101,10 @@ impl App {
         self.append_keyring_entry(settings, &devices)
     }
 
-    /// Gives a device that was just linked or confirmed the settings, and the secrets with which it
-    /// reads mirrored groups although this device goes offline.
-    pub(super) fn publish_snapshot(&mut self) -> Result<()> {
+    /// Gives `device_id`, which was just linked or confirmed, the account keys, the settings, and
+    /// the secrets with which it reads mirrored groups although this device goes offline.
+    pub(super) fn publish_snapshot(&mut self, device_id: DeviceId) -> Result<()> {
+        self.append_account_keys(device_id)?;
         self.store_removed_parties()?;
         self.publish_stored_settings()?;
         let secrets = self.list_mirrored_secrets();
@@ -113,6 +116,17 @@ impl App {
         }
         self.publish_notifications()?;
         self.publish_read_marks()
+    }
+
+    /// Seals the account keys to `device_id`. The grant of a pairing can be lost, and this device
+    /// cannot repeat it once the link code has expired or a restore has dropped it.
+    fn append_account_keys(&mut self, device_id: DeviceId) -> Result<()> {
+        let device = self.identity.root.get_device(&device_id).cloned();
+        let (Some(account), Some(device)) = (self.identity.record.get_account(), device) else {
+            return Ok(());
+        };
+        let plaintext = Zeroizing::new(encode_value(&(ACCOUNT_TAG, account)));
+        self.append_keyring_entry(&plaintext, &[device])
     }
 
     /// Lets the phrase open what is sealed to this device: invitations, and keys on mirrors.
@@ -329,6 +343,12 @@ impl App {
             self.insert_recovered_key(writer_id, key)?;
             return Ok(Settings::default());
         }
+        if let Ok((ACCOUNT_TAG, account)) = decode_value(&entry.plaintext) {
+            if !is_late && self.require_active_device().is_ok() {
+                self.complete_pairing(account)?;
+            }
+            return Ok(Settings::default());
+        }
         if let Ok((EPOCH_KEYS_TAG, keys)) = decode_value::<(_, Vec<_>)>(&entry.plaintext) {
             for (group_id, key) in keys.into_iter().filter(|_| !is_late) {
                 self.insert_unconfirmed_keys(group_id, vec![key])?;
@@ -381,7 +401,10 @@ impl App {
             };
             for sequence in sequences {
                 if let Some(entry) = self.open_keyring_entry(&log, sequence)?
-                    && !matches!(entry.plaintext[..], [DEVICE_KEY_TAG | EPOCH_KEYS_TAG, ..])
+                    && !matches!(
+                        entry.plaintext[..],
+                        [DEVICE_KEY_TAG | ACCOUNT_TAG | EPOCH_KEYS_TAG, ..]
+                    )
                 {
                     entries.push(KeyringSettings {
                         source: LateSource {

@@ -238,7 +238,7 @@ impl App {
             }
             self.identity.record.issued_codes[index].linked_device_id = Some(device_id);
             self.save_identity()?;
-            self.publish_snapshot()?;
+            self.publish_snapshot(device_id)?;
             tracing::info!(%device_id, "linked a new device");
         }
         let record = &self.identity.record;
@@ -267,16 +267,23 @@ impl App {
         proof: &AuthorityProof,
         handshake_hash: &Hash,
     ) -> Result<()> {
-        let code = self.get_pending_code()?;
         let authority = proof
             .verify(&hash_grant(handshake_hash))
             .map_err(reject_message)?;
-        if authority.user_id != code.user_id {
+        if authority.user_id != self.get_user_id() {
             return Err(reject_message(format!(
                 "the grant is from user {}",
                 authority.user_id
             )));
         }
+        self.complete_pairing(account)
+    }
+
+    /// Stores the `account` keys of a grant or a keyring entry, whichever arrives first.
+    pub(super) fn complete_pairing(&mut self, account: Account) -> Result<()> {
+        let Ok(code) = self.get_pending_code() else {
+            return Ok(());
+        };
         self.identity.record.credential = Credential::Account(account);
         self.save_identity()?;
         self.close_pairing_channel(&code);

@@ -105,7 +105,7 @@ impl App {
             self.append_root_entry(RootOperation::ConfirmDevice(device_id))?;
             self.import_keyring()?;
             // The device could not open what was written during its suspension.
-            self.publish_snapshot()?;
+            self.publish_snapshot(device_id)?;
         }
         Ok(())
     }
