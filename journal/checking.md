@@ -381,5 +381,4 @@ At `6a649cf`, every earlier failed seed passed except 3052418. With the last row
 
 | Seed | Check | What is known |
 |---|---|---|
-| 3067719 | Order | It also fails at `70c6968`. A node whose clock is ahead receives posts of four authors whose clocks are ahead too. By reading, four exceed `FUTURE_AUTHOR_COUNT_MAX`, so the node takes its corrected clock for the wrong one and leaves those posts on top. |
 | Variants of 3052418 | Delivery | `large_write_during_concurrent_removals.ron` fails with 15 of the 100 values of `seed` from 3052418 on. In three failures of a similar build, the last key arrived over 20 s after healing, behind the author's upload. [What was tried](delivery-failures.md#key-changes-during-a-transfer). |

@@ -15,6 +15,8 @@ so a single seed shows a cause but not a gain.
 | [Urgent circuits starved the others](#starved-circuits) | A scenario | `router::outbox::tests` |
 | [Timeouts added up behind stalling members](#members-that-stall) | 1106391, 1107246, 1116492 | `a_member_is_repaired_behind_40_that_stall_whatever_the_limits_on_circuits` |
 | [A deletion proof outlived its entry](#orphan-proofs) | 2005436 | `deletion_proof_outlives_its_entry.ron` |
+| [A linked device never got the account keys](#a-lost-grant) | 3090512 | `lost_grant_before_a_restore_of_the_primary.ron` |
+| [Unrelated wrong clocks prevented a correction](#four-wrong-clocks) | 3067719 | `four_authors_with_clocks_ahead.ron`, `reader_ahead_of_four_wrong_clocks.ron` |
 | [Errors of the model](#errors-of-the-model) | 1111981, 2007077 | `follow_on_a_device_that_is_never_linked.ron` |
 
 Failures are too rare to steer by, so an uncommitted patch printed every run that took 20 s or more. To follow one, run its seed with
@@ -205,6 +207,23 @@ Every refused record now refreshes the topic's refusals (`full_mirror_changes_it
 
 In 3033569 a relay evicted a topic, answered a pull with what remained, and refilled it. By reading the trace, its next advertisement overtook the response, and equalled the one before
 the eviction, so the requester saw no change. Any advertisement during a pull now counts. Only that seed covered it.
+
+## A lost grant
+
+In 3090512 a new device was restored to a backup from before its pairing, and a restore of the primary then dropped the link code. The root listed the device,
+so it counted as linked, but without the account secret it never shared a setting. By reading, a lost grant and an expired code had the same effect.
+
+The primary now also seals the account keys to that device in the keyring, in the transaction of the link. Keeping the codes across a restore was rejected, because it covers
+neither an expiry nor an older backup. If a rollback loses every copy of that entry but not the link, the device still needs a new code.
+
+## Four wrong clocks
+
+In 3067719 a reader whose clock was ahead received posts of four authors whose clocks led by 44 minutes to 24 years. After its correction, any four authors
+in the future made it take its own clock for wrong, so those posts stayed on top. The four must now agree within a sixteenth of their lead, or 10 minutes.
+A log that is ordered by its arrival does not count; that rule alone fixed the minimized script, but not the seed.
+
+This remains a heuristic. Four authors with the same error look like a clock that is behind. And a clock that is set back by hours now
+reorders a sparse timeline more often, until it is corrected.
 
 ## Errors of the model
 

@@ -4,7 +4,7 @@
 //! predecessor. That is wrong if this device's clock was wrong at the arrival, or if the predecessor
 //! is dated in the future. Such a log is marked, and sorted again before the next list.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 use shardfeed_core::log::{PLAUSIBLE_CLOCK_MS_MIN, PayloadHeader};
 
@@ -16,8 +16,11 @@ use crate::{LogKey, LogKind, LogRow, Store, StoreError};
 const NAMESPACE: &str = "volatile/displaced_entries";
 /// A smaller difference between two clocks is not corrected.
 const TOLERANCE_MS: u64 = 10 * 60 * 1000;
-/// If more authors than this are in the future, this device's clock is the wrong one.
+/// If more authors than this agree on a future time, this device's clock is the wrong one.
 const FUTURE_AUTHOR_COUNT_MAX: usize = 3;
+/// Authors agree if their leads over this device's clock differ by at most the greatest lead divided
+/// by this, or by `TOLERANCE_MS`. Clocks that are wrong independently rarely do.
+const AGREEMENT_DIVISOR: u64 = 16;
 /// A list stops correcting further logs after this many entries. The next list continues.
 const CORRECTED_ENTRY_COUNT_MAX: usize = 20_000;
 
@@ -38,6 +41,15 @@ struct DatedEntry {
     position: u64,
     order_ms: u64,
     signed_ms: u64,
+}
+
+/// Whether more than `FUTURE_AUTHOR_COUNT_MAX` of `leads_ms`, which has one value per author, agree.
+fn has_agreeing_authors(mut leads_ms: Vec<u64>) -> bool {
+    leads_ms.sort_unstable();
+    leads_ms.windows(FUTURE_AUTHOR_COUNT_MAX + 1).any(|window| {
+        let (least_ms, greatest_ms) = (window[0], window[FUTURE_AUTHOR_COUNT_MAX]);
+        greatest_ms - least_ms <= TOLERANCE_MS.max(greatest_ms / AGREEMENT_DIVISOR)
+    })
 }
 
 impl Store {
@@ -72,9 +84,13 @@ impl Store {
         Ok(())
     }
 
+    fn get_mark(&self, log: LogKey) -> Result<Option<(LogKey, u64)>, StoreError> {
+        self.get_value(NAMESPACE, &log.0.to_be_bytes())
+    }
+
     fn mark_log(&mut self, log: LogKey, sequence: u64) -> Result<(), StoreError> {
         let key = log.0.to_be_bytes();
-        let marked: Option<(LogKey, u64)> = self.get_value(NAMESPACE, &key)?;
+        let marked = self.get_mark(log)?;
         if marked.is_none_or(|(_, first_sequence)| sequence < first_sequence) {
             self.put_value(NAMESPACE, &key, &(log, sequence))?;
         }
@@ -92,8 +108,15 @@ impl Store {
 (LogKind::Public as u8, now_ms),
             |row| Ok(row.try_into()?),
         )?;
-        let distant_logs = logs.iter().filter(|log| log.3 > now_ms + TOLERANCE_MS);
-        if BTreeSet::from_iter(distant_logs.map(|log| log.1)).len() <= FUTURE_AUTHOR_COUNT_MAX {
+        let mut author_leads_ms = BTreeMap::new();
+        for &(key, author, _, activity_ms) in &logs {
+            // A marked log is ordered by this device's earlier clock, not by its author's.
+            if activity_ms > now_ms + TOLERANCE_MS && self.get_mark(LogKey(key))?.is_none() {
+                let lead_ms = author_leads_ms.entry(author).or_default();
+                *lead_ms = (activity_ms - now_ms).max(*lead_ms);
+            }
+        }
+        if !has_agreeing_authors(author_leads_ms.into_values().collect()) {
             for (key, _, sequence, _) in logs {
                 self.mark_log(LogKey(key), sequence)?;
             }

@@ -1,4 +1,5 @@
 use proptest::prelude::*;
+use shardfeed_core::UserId;
 use shardfeed_core::replica::Replica;
 use shardfeed_store::testing::UnverifiedWrites;
 use shardfeed_store::{
@@ -120,6 +121,36 @@ fn entry_in_the_future_displaces_neither_itself_nor_its_successors() {
         assert_eq!(list_visible(&mut store), expected);
         store.set_wall_clock(NOW_MS + 2 * YEAR_MS);
         assert_eq!(list_visible(&mut store), expected);
+    }
+}
+
+#[test]
+fn only_authors_that_agree_on_a_future_time_prevent_a_correction() {
+    const NOW_MS: u64 = 1_800_000_000_000;
+    const ARRIVAL_MS: u64 = NOW_MS + 10 * YEAR_MS;
+    for (lead_years, is_correction_expected) in [
+        ([11, 12, 13, 14], true),
+        ([1, 2, 3, 4], true),
+        ([9; 4], false),
+    ] {
+        let mut store = create_store();
+        store.set_wall_clock(ARRIVAL_MS);
+        for (index, year_count) in (10..14).zip(lead_years) {
+            let mut log = insert_log(&mut store, index.into(), UserId([index; 32]), "posts");
+            append_entry(&mut store, &mut log, NOW_MS + year_count * YEAR_MS);
+        }
+        let mut skewed = insert_log(&mut store, 0, AUTHOR, "posts");
+        append_entry(&mut store, &mut skewed, ARRIVAL_MS);
+        store.set_wall_clock(NOW_MS);
+        store.set_wall_clock(NOW_MS + 1);
+        let mut accurate = insert_log(&mut store, 1, OTHER_AUTHOR, "posts");
+        append_entry(&mut store, &mut accurate, NOW_MS + 1);
+        let newest = if is_correction_expected {
+            accurate
+        } else {
+            skewed
+        };
+        assert_eq!(list_visible(&mut store).last(), Some(&(newest.key, 1)));
     }
 }
 
