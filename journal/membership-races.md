@@ -90,6 +90,7 @@ again without consent.
 | 3004366 | The simulated user never entered the phrase again after a restore had lost its claim. | It does if the device reports that it is not linked. |
 | 9200001758, 9200002635 | A mirror deleted a group that all members had left, and a stale device asked it again between two checks. The model took that for a return. | For such a mirror, the check looks for the removal in its store. |
 | 9200006829 | A node that lacked a user because of another removal counted as the holder of a lost exclusion. | The holders of an exclusion are read from the stores. |
+| 3090595 | A demotion voided an addition, and another admin added and then excluded that user. A node listed the user again before the exclusion reached it. | After a void invitation too, the check looks for the removal in the node's store. A removal that it once found there keeps counting. The script is `second_addition_precedes_an_exclusion`. |
 
 ## Open
 

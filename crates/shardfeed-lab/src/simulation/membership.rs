@@ -81,7 +81,7 @@ pub(super) fn holds_removal(
 }
 
 impl Change {
-    fn is_removal(&self) -> bool {
+    pub(super) fn is_removal(&self) -> bool {
         matches!(self.kind, ChangeKind::Exclusion | ChangeKind::Departure)
     }
 }
@@ -109,6 +109,12 @@ impl GroupModel {
     pub(super) fn has_void_departure(&self, user: UserIndex) -> bool {
         (self.list_changes(user))
             .any(|change| change.kind == ChangeKind::Departure && change.is_past_cutoff)
+    }
+
+    /// Whether an invitation of `user` may lie beyond a cut-off.
+    pub(super) fn has_void_invitation(&self, user: UserIndex) -> bool {
+        (self.list_changes(user))
+            .any(|change| change.kind == ChangeKind::Invitation && change.is_past_cutoff)
     }
 
     /// Whether `user` was invited after a removal.

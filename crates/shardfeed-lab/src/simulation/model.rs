@@ -88,6 +88,8 @@ pub(super) struct GroupView {
     pub(super) roster: BTreeMap<UserIndex, bool>,
     /// The users that were on `roster` and are no longer.
     pub(super) former_members: BTreeSet<UserIndex>,
+    /// The indexes of the changes that removed one of `former_members` and were seen in the node's store.
+    pub(super) stored_removals: BTreeSet<usize>,
     /// The messages, oldest first.
     pub(super) chat: Vec<EntryIndex>,
 }

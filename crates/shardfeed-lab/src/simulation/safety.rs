@@ -105,6 +105,7 @@ impl Simulation<'_> {
                 state: listed.state,
                 roster: BTreeMap::new(),
                 former_members: BTreeSet::new(),
+                stored_removals: BTreeSet::new(),
                 chat: Vec::new(),
             });
             view.state = listed.state;
@@ -112,7 +113,23 @@ impl Simulation<'_> {
             if listed.state != GroupState::Member {
                 continue;
             }
-            for member in (self.network).run_query(index, |app| app.list_members(model.group_id))? {
+            let members =
+                (self.network).run_query(index, |app| app.list_members(model.group_id))?;
+            for (position, change) in model.changes.iter().enumerate() {
+                if change.is_removal()
+                    && view.former_members.contains(&change.target)
+                    && !view.stored_removals.contains(&position)
+                    && holds_removal(
+                        self.network.get_store(index),
+                        model.group_id,
+                        change.actor,
+                        self.model.users[&change.target].user_id,
+                    )?
+                {
+                    view.stored_removals.insert(position);
+                }
+            }
+            for member in members {
                 // A wiped relay has another user.
                 let Some(user) = self.model.find_user(member.user_id) else {
                     continue;
@@ -120,13 +137,13 @@ impl Simulation<'_> {
                 view.roster.insert(user, member.role == MemberRole::Admin);
                 let is_returned = view.former_members.remove(&user)
                     && self.model.is_securely_removed(group, user);
-                // A void departure takes a user off the roster of a node that has no other removal yet.
-                let mut is_known = !model.has_void_departure(user);
-                for removal in model.list_removals(user).filter(|_| is_returned) {
-                    let store = self.network.get_store(index);
-                    is_known |= !(removal.kind == ChangeKind::Departure && removal.is_past_cutoff)
-                        && holds_removal(store, model.group_id, removal.actor, member.user_id)?;
-                }
+                // A void departure or invitation takes a user off the roster of a node that has no other removal yet.
+                let is_known = !(model.has_void_departure(user) || model.has_void_invitation(user))
+                    || view.stored_removals.iter().any(|&position| {
+                        let removal = &model.changes[position];
+                        removal.target == user
+                            && !(removal.kind == ChangeKind::Departure && removal.is_past_cutoff)
+                    });
                 require!(
                     self,
                     Removal,
