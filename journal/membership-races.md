@@ -57,6 +57,7 @@ From 9,200,000,000 on they use the committed generator with
 | 3035095, 3054268 | A deletion lay beyond an exclusion's cut-off. Some members had applied its proof earlier, or got the message only in erased form. | Every member applies it. | `deletion_proof_precedes_an_exclusion`, `excluded_member_hands_over_an_erased_message` |
 | 5000578 | A revoked device's deletion of a post lay on a branch of a fork. A follower had applied it, and it was not listed for review. | It is listed. | `late_deletion_on_a_branch` |
 | By reading | As 3054268, for a revoked device | A member that has the message only in erased form witnesses the tombstone. | `leaver_hands_over_a_deletion_by_a_revoked_device` |
+| 3091800 | Two devices of an inviter left. The invitee held the departure that saw its addition, and rejected the other, which voided it. No admin was reachable. | A member sends the inviter's removal that the invitee lacks. The invitee accepts a second departure from a member on its roster. From any peer, it would let a former member exclude its invitees at any time. | `second_departure_voids_an_addition` |
 
 For a lost removal, these were rejected:
 

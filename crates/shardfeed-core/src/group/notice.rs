@@ -4,7 +4,9 @@ use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
 
-use super::{Attestation, Author, Claim, Membership, OperationGraph, Role, Roster};
+use super::{
+    Attestation, Author, Claim, Membership, OperationGraph, Role, Roster, VerifiedOperation,
+};
 use crate::GroupId;
 
 /// The most appointments, departures and demotions that a notice carries, each.
@@ -60,6 +62,26 @@ impl RemovalNotice {
     pub fn build(roster: &Roster, graph: &OperationGraph, membership: Membership) -> Option<Self> {
         let removal = find_claim(roster, graph, Claim::Removed(membership))?;
         Some(Self::from_removal(roster, graph, membership, removal))
+    }
+
+    /// Like [`Self::build`], but only from an operation that passes `is_eligible`.
+    pub fn build_filtered(
+        roster: &Roster,
+        graph: &OperationGraph,
+        membership: Membership,
+        is_eligible: impl Fn(&VerifiedOperation) -> bool,
+    ) -> Option<Self> {
+        let removal = roster.iter_valid_operations(graph).find_map(|operation| {
+            let attestation = operation.attestation.as_deref()?;
+            (attestation.claim == Claim::Removed(membership) && is_eligible(operation))
+                .then_some(attestation)
+        })?;
+        Some(Self::from_removal(
+            roster,
+            graph,
+            membership,
+            removal.clone(),
+        ))
     }
 
     /// Builds the notice around `removal`, which ends `membership`.
@@ -169,6 +191,19 @@ impl RemovalNotice {
                 .removal
                 .verify_signer(group_id)
                 .is_ok_and(|signer| signer.membership == membership)
+    }
+
+    /// Whether the notice is a departure of `membership` that `graph` lacks, by a device that `roster` does not bar.
+    pub fn is_unrecorded_departure(
+        &self,
+        group_id: &GroupId,
+        roster: &Roster,
+        graph: &OperationGraph,
+        membership: Membership,
+    ) -> bool {
+        self.is_departure(group_id, membership)
+            && !self.removal.is_signer_barred(roster)
+            && !self.is_recorded(graph)
     }
 
     /// Whether the notice claims the removal of `membership`. It checks no signature.

@@ -52,8 +52,20 @@ fn may_be_overruled(graph: &OperationGraph, remover_id: UserId, target_id: UserI
     })
 }
 
+/// Whether the heads in `hello` include the sequence of `operation`.
+fn covers_operation(
+    session: &ControlSession,
+    hello: &Hello,
+    operation: &VerifiedOperation,
+) -> bool {
+    let log_id = blind_id(&session.handshake_hash, &operation.source.log_id.0);
+    let mut heads = hello.heads.iter();
+    heads.any(|head| head.log_id == log_id && head.sequence >= operation.source.sequence)
+}
+
 impl App {
     /// Proves the removal of `peer`, or of one of the `inviters` with which its addition became void.
+    /// Of an inviter's removals it prefers one that the peer lacks, which `is_missing` reports.
     fn build_refusal(
         &mut self,
         group_id: GroupId,
@@ -61,6 +73,7 @@ impl App {
         merged_graph: &OperationGraph,
         peer: &Author,
         inviters: &[Author],
+        is_missing: impl Fn(&VerifiedOperation) -> bool,
     ) -> Result<Verdict> {
         for author in [peer].into_iter().chain(inviters) {
             if let Some(notice) =
@@ -74,7 +87,13 @@ impl App {
                         peer.membership,
                         notice,
                     )?,
-                    false => notice,
+                    false => RemovalNotice::build_filtered(
+                        &ledger.roster,
+                        &ledger.graph,
+                        author.membership,
+                        &is_missing,
+                    )
+                    .unwrap_or(notice),
                 };
                 return Ok(Verdict::Removed(Box::new(notice)));
             }
@@ -173,7 +192,16 @@ impl App {
             }
             _ => {
                 let inviters = list_inviters(session.group_id, &ledger, additions, peer, &hello);
-                match self.build_refusal(session.group_id, &ledger, additions, peer, &inviters)? {
+                let is_missing =
+                    |operation: &VerifiedOperation| !covers_operation(session, &hello, operation);
+                match self.build_refusal(
+                    session.group_id,
+                    &ledger,
+                    additions,
+                    peer,
+                    &inviters,
+                    is_missing,
+                )? {
                     Verdict::Refused if merged_ledger.unwrap_or(&ledger).is_addition_void(peer) => {
                         Verdict::Unconfirmed
                     }

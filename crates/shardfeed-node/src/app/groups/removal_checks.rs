@@ -213,10 +213,20 @@ impl App {
                 let verify_remover =
                     |removed| notice.verify_remover(&group_id, roster, graph, removed);
                 let is_refuted = is_granted && notice.is_recorded(graph);
+                // A second departure of an inviter can void what the first one saw. A former member can
+                // sign one at any time, so it counts only from a member, as in `apply_transfer`.
+                let is_from_member = peer.is_some_and(|peer| roster.may_hold_keys(&peer.author));
                 (
                     verify_remover(membership),
                     inviters.find(|inviter| {
                         !is_refuted && verify_remover(inviter.membership).is_some()
+                            || is_from_member
+                                && notice.is_unrecorded_departure(
+                                    &group_id,
+                                    roster,
+                                    graph,
+                                    inviter.membership,
+                                )
                     }),
                 )
             }
