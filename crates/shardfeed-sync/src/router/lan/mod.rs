@@ -490,7 +490,6 @@ impl Router {
             (ClaimSignal::Reply(sealed), _) => self.handle_reply(channel, token, sealed),
             _ => {
                 self.push_claim_event(channel, ClaimEvent::Awaited(true));
-                self.lan.own.record_busy(self.now, channel);
                 self.review_wait(channel)
             }
         }

@@ -203,16 +203,6 @@ impl OwnClaims {
         }
     }
 
-    /// Grows the window by a claim that another phone holds. A phone that returns after its neighbours
-    /// fetches little, and would otherwise send its first window's worth of claims per round trip.
-    pub(super) fn record_busy(&mut self, now: Instant, channel: ChannelId) {
-        if let Some(claim) = self.claims.get(&channel)
-            && !self.is_congested(now)
-        {
-            self.set_window(self.window_bytes.saturating_add(claim.count_window_bytes()));
-        }
-    }
-
     fn has_room(&self) -> bool {
         self.open_bytes < self.window_bytes
     }

@@ -41,7 +41,7 @@ impl Default for ClaimConfig {
         Self {
             min_window_bytes: 4 * 1024,
             initial_window_bytes: 8 * 1024,
-            max_window_bytes: 128 * 1024,
+            max_window_bytes: 64 * 1024,
             target_fetch_duration: Duration::from_millis(1_500),
             answer_timeout: Duration::from_secs(1),
             min_wait: Duration::from_secs(3),
