@@ -4,6 +4,26 @@ Single runs on different machines had suggested that first sync was 8 to 15% slo
 rejoins were slower than at `f8e484f`. Each comparison here alternates the release builds of two commits for three rounds, the
 older first, on an otherwise idle 32-core AMD EPYC virtual machine with 128 GiB. Commas separate the rounds in order.
 
+## `valley-rejoin-1k`: `f8e484f` and `fbb1203`
+
+```sh
+shardfeed-lab run scenarios/valley-rejoin-1k.toml --set seed=61201 --set topology.relay_valleys=4 \
+  --set run.lead_time_s=10 --set run.duration_s=170
+```
+
+The rounds had the unused seeds 61201 to 61203, with bounds of 48.4, 51.0 and 55.2 s, and stores on tmpfs. No run had a violation or saturated the host.
+
+| | `f8e484f` | `fbb1203` |
+|---|---|---|
+| p99, s | 89.5, 79.7, 94.0 | 71.4, 74.0, 77.0 |
+| Maximum, s | 100.8, 86.9, 111.1 | 73.3, 76.6, 77.6 |
+| From relays, MB | 138, 124, 147 | 113, 115, 121 |
+| To relays, MB | 25, 20, 28 | 12, 11, 13 |
+| Slowest of 20 joins, s | 16.7, 31.5, 11.4 | 16.8, 13.4, 33.3 |
+| Live delivery during catch-up, p99, s | 15.1, 14.0, 6.2 | 20.8, 18.1, 32.7 |
+
+Live delivery during the catch-up is worse in every round. The cause of that difference was not traced.
+
 ## Small rejoins: `f8e484f` and `a475a70`
 
 ```sh

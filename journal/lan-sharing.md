@@ -119,3 +119,26 @@ claim, and a circuit per member. That is too much for the thousands of public to
 
 The uplinks are full for the whole rejoin, so what remains is bytes. A third of the 38,000 grants fall in the first 10 s, while the trees are still joining;
 how many of those are second copies was not counted. Devices receive 1.2 GB over all links, three times the content, because a reply crosses about six links.
+
+## A window that grows on Busy
+
+The guess was that a phone's queue of claims drains too slowly while its neighbours do the fetching. `eeeaad2` grew the window on each `Busy`,
+up to 128 KiB. No difference exceeds the spread, so it was reverted.
+
+| p99, s | Before | With it |
+|---|---|---|
+| `relay-loss`, three alternating rounds on 32 cores | 10.4, 8.0, 8.2 | 8.2, 9.2, 8.5 |
+| `morning-return`, the same | 6.3, 7.0, 6.5 | 6.2, 5.9, 7.1 |
+| `valley-rejoin` with 400 devices, seeds 1 and 7 | 67.3, 76.3 | 66.6, 78.0 |
+| `valley-storm` with 400 devices, long and short backlogs | 115, 103 | 108, 98 |
+
+"Before" is `b8ff7e1` in the first two rows. They had 600 devices, `history.omit_idle_logs=true`, `topology.relay_valleys=4` and `run.lead_time_s=10`.
+`relay-loss` crashed one relay for 14 s in a run of 31 s, and `morning-return` had its rejoin at 28 s of 38 s.
+
+The extra processor time of `morning-return` precedes its rejoin: the online devices' first sync causes 2,500 repairs for unknown bases and
+15,000 delta requests. Its tail comes from outdated claim replies, after which a phone opens a LAN circuit.
+
+## A base for what a session fetched
+
+A holder that pulled a group from its mirror, or through a circuit, replied with neither chunks nor a base. Its neighbours on the sibling relay then got
+the whole delta again. `329f77f` sends the holder's state as the base. [mirrors.md](mirrors.md#audits-bases-and-joins) has the runs.

@@ -114,6 +114,33 @@ that run also had the trials, so its cause is not isolated. A run with the relay
 The uplinks are full throughout, so 18% more bytes take 17% longer. The causes are inferred from the code, and none was tested: a mirror has no read key and cannot pack
 batches; a LAN gets one group as a pull from the mirror and as a delta from its sibling; and every device audits each mirror during the catch-up.
 
+### Audits, bases and joins
+
+`valley-rejoin-1k` with 400 devices, uplinks of 2,500 kbit/s, 5 invitations, `relay_valleys=4`, `lead_time_s=10` and `omit_idle_logs=true`. A log of every
+frame showed three causes. Packing is a smaller one: deltas and pulls together were 0 to 4% larger.
+
+| Cause | Change | Effect with seed 1, single runs on 9 shared cores |
+|---|---|---|
+| The relays restart with the outage, so each device audits every mirror in the first 10 s | `2f118ef` postpones that audit under congestion | Circuits 2.7 to 1.5 MB; p99 78.6 to 77.7 s |
+| A LAN gets a group as a pull, and again as a delta | `329f77f` shares the pulled state as the base | Repeats 4.0 to 2.5 MB; p99 75.8 s, against 69.2 s without mirrors |
+| A joiner whose relay is the mirror pulls the history at catch-up priority | `fbb1203` makes that pull urgent | In the simulated test, 47 s to 3.1 s |
+
+The first change did nothing at first. The lab's warm-up ended before the devices' first audits, so they were still pending at the rejoin. With mirrors it now
+lasts 22 s. The first row compares the postponement before and after that correction; the correction was not run alone.
+
+The other two changes then alternated with the first on an idle 32-core machine, with seeds 7, 8 and 9 and three scenarios at a time. No run had a violation.
+
+| Scenario | Build | p99, s | From relays, MB | Repeats, MB | Slowest join, s |
+|---|---|---|---|---|---|
+| Every group mirrored; bounds 58, 50, 54 s | Before | 83.2, 73.5, 79.6 | 52.3, 47.1, 49.8 | 3.4, 4.1, 3.2 | 33.6, 24.4, 29.2 |
+| | After | 80.7, 71.6, 75.6 | 50.8, 45.2, 48.1 | 2.2, 2.2, 1.8 | 9.5, 5.9, 11.0 |
+| No mirrors | Before | 77.2, 67.9, 77.1 | 48.7, 43.0, 48.4 | 1.9, 1.6, 3.7 | 8.1, 5.6, 11.6 |
+| | After | 76.8, 68.2, 72.9 | 48.2, 42.9, 46.0 | 1.6, 1.8, 1.6 | 8.6, 6.0, 11.6 |
+| [Reduced `valley-storm`](saturation.md#a-reduced-storm), long / short | Before | 95 / 89, 93 / 96, 89 / 76 | 48.3, 46.6, 45.1 | 6.2, 5.6, 4.1 | 25, 27, 29 |
+| | After | 92 / 77, 91 / 87, 97 / 85 | 47.3, 47.8, 46.0 | 5.2, 7.8, 4.2 | 31, 23, 29 |
+
+Mirrors still cost 4 to 5%. The storm shows no change beyond its spread. A first attempt with six scenarios at a time ran out of memory and gave no usable figure.
+
 ## Left open
 
 A device whose root was on no relay when its user was invited has no envelope. It gets the secrets of the invitation, and

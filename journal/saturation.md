@@ -115,6 +115,20 @@ One run each on 10 cores, with one seed. None was measured at full size, so none
 | Several LAN trees, because the links at the root looked full | Wrong guess. Replaying a village's needs in `relay-loss` on random graphs puts 1.4 MB, or 1.2 s, on the busiest link. Four trees give 0.9 MB. |
 | Smaller encodings | Little is left. Without a LAN, 200 devices got 103.0 MB of deltas and pulls for 102.6 MB of contents with one signature per entry. They took 85 s, with a bound of 73 s. |
 
+## A reduced storm
+
+`valley-storm` with 400 devices, of which 250 and 125 return, uplinks of 2,500 kbit/s, `events.4.share=0.12` and 3 invitations takes 110 to 119 s and 103 to 110 s
+with seed 1. That is the full-size result, although no relay's processor is busy. Bytes are therefore a limit of their own: the relays send 58 MB.
+
+| Finding | Size |
+|---|---|
+| Deltas that the receiver already had. Devices with a short backlog get the delta of six hours, and a LAN fetches by offer and by circuit at once. | 10 MB |
+| Circuits, mostly for 3,500 bases that no source knows. The lab's preloaded stores have no intermediate checkpoints, which inflates that count. | 7 to 11 MB |
+| Uploads for 27,000 delta requests, which fill the upstream direction during the failover | About 20 MB |
+
+One attempt put a masked weight into digests, so that a phone could skip an offer of which it held the most. Repeats fell from 8.4 to 7.2 MB, but circuits
+grew from 7.3 to 11.4 MB. It took 113 s and 99 s against 110 s and 110 s, and was not kept.
+
 ## Not tried
 
 - Verifying declarations on other threads, or sharding the forwarder. Proofs take 14% of that thread in `valley-storm`, evaluations 18% and reports 13%.

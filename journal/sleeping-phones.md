@@ -61,6 +61,16 @@ Control messages on the LAN and framing alone use up the target. A member's thre
 of a few hundred bytes each. Without claims below 2 KiB, the small scenario saved 1.9 kB per wake but took 6.9 kB from the relay instead of
 4.4 kB. That was not kept, because its cost in a mass return was not measured.
 
+A later log of every frame, with 240 devices that sleep for 110 s and 2.5 times the traffic, split 25 kB of overhead. No single part would reach the target.
+
+| Part | kB per wake |
+|---|--:|
+| Live entries pushed by the member's other devices, besides 8.1 kB from the relay | 6.2 |
+| Claim replies that the phone only forwards, and reply headers | 4.8 |
+| Group entries in claim replies that the phone already had | 2.4 |
+| Advertisements, reports and claim signals | About 2.3 |
+| The rest, not itemized: handshakes, framing, seals, entry headers and other repeats | About 10 |
+
 ## Expired claims
 
 A run of 300 devices that sleep for 190 s reproduced the full run's p99, and the 13 claims that timed out during its wakes had one cause.
