@@ -108,3 +108,8 @@ The 12 cores are over 90% busy for 10 to 24 s from second 60. Each device needs 
 The devices' profile has no large item: control sessions take 28%, of which a group's visibility is 6%, and slot tables took 12%.
 With the devices at a lower priority, the forwarders were the limit for 2 s instead of 16 s, and more receipts were late.
 Saturation is therefore likely but not shown to be the cause: no run had enough cores, and one member was late for the same group in both runs of seed 2.
+
+## Seed 2 on more cores
+
+At `fbb1203`, on 20 cores that were saturated for 7 s, seed 2 had no violation, and its slowest receipt took 10.2 s. That build also has the fixes for
+key changes and for joins through a mirror, so the run does not show that saturation alone caused the late receipts on 12 cores.

@@ -96,6 +96,8 @@ shardfeed-lab run scenarios/sleeping-phones.toml --set topology.relay_valleys=4 
 | `suspend` only; 44 relays on one machine | 1.8 s | 100 s | 53 of 1,162 | 17.0 kB |
 | With the repair and an indexed history; relays on two machines | 1.5 s | 7.0 s | 0 of 1,162 | 18.6 kB |
 | With the repair; `mirror_share=0`, 8 relays, 400 s of sleep, one machine | 1.3 s | 3.8 s | 0 of 751 | 14.0 kB |
+| `fbb1203`; 8 relays, 12 cores shared with the next run | 0.9 s | 1.7 s | 0 of 1,162 | 21.6 kB |
+| The same with `mirror_share=0` | 1.1 s | 2.2 s | 0 of 1,162 | 19.5 kB |
 
 All misses of the first run came after 505 s. The indexer's delay ends ten minutes after a node starts, and the devices' host was saturated
 for 49 s, presumably because they all indexed their preloaded history at once. The lab now indexes a sleeper's history during set-up.
