@@ -9,7 +9,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use shardfeed_core::codec::encode_value;
 use shardfeed_core::group::Role;
-use shardfeed_core::{GroupId, Instant, UserId};
+use shardfeed_core::{GroupId, Instant, Topic, UserId};
 
 use super::audit::{Audit, AuditOutcome, AuditRecord};
 use super::contact::Contact;
@@ -383,6 +383,12 @@ impl App {
             _ if is_verified => MirrorState::Active,
             _ => MirrorState::Pending,
         };
+        // The mirror may have confirmed entries and deleted the group before this device's first audit.
+        if state == MirrorState::Refused
+            && self.get_contact_mut(mirror_id).get_state(group_id) != state
+        {
+            self.reset_receipts(Topic::Group(group_id))?;
+        }
         record.verified_start_id = (state == MirrorState::Active).then_some(start_id);
         self.save_audit_record(group_id, mirror_id, &record)?;
         let contact = self.get_contact_mut(mirror_id);
