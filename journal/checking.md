@@ -374,6 +374,14 @@ No sweep of 20,000 fresh seeds has passed yet. These are all that followed the 2
 | `ee1ac9e` without `fdabee0` | 3058750 | 1,500 | None |
 | `6a649cf` | 3060250 | 5,750 | None |
 | `078af70` with the fixes for [key changes](delivery-failures.md#key-changes-during-a-transfer) and deltas in transit | 3066000 | 2,800 | 3067719 |
+| `0df7689` | 3080000 | 1,500 | None |
+| The same, with more roster changes | 3082000 | 2,500 | 3083057 |
+| `70c6968` with the changes from `2f118ef` to `fbb1203` | 3090000 | 2,000 | 3090512, 3090595, 3091800; all fixed |
+| `fbb1203` | 3100000 | 8,000 | None |
+| `4d73fea` | 3200000 | 20,000 | 3206311, 3213352, 3217248 |
+
+3206311 came with the mirrors' tombstones. A mirror confirmed a member's messages, deleted the group, and refused that member's first audit, which cleared
+no receipt. Its script failed with 34 of 40 values of `seed`, and with none after `27d2897`.
 
 At `6a649cf`, every earlier failed seed passed except 3052418. With the last row's code, that one takes 37 s. The margin is small on slow links:
 3028213 takes 47 s, and 2 of 48 runs of its script with other values of `seed` failed before the fix for deltas in transit. The slowest of the 2,800 seeds took 42 s.
@@ -382,3 +390,6 @@ At `6a649cf`, every earlier failed seed passed except 3052418. With the last row
 | Seed | Check | What is known |
 |---|---|---|
 | Variants of 3052418 | Delivery | `large_write_during_concurrent_removals.ron` fails with 15 of the 100 values of `seed` from 3052418 on. In three failures of a similar build, the last key arrived over 20 s after healing, behind the author's upload. [What was tried](delivery-failures.md#key-changes-during-a-transfer). |
+| 3083057 | Roster | A restore loses an exclusion. The excluded device asks again only at doubling intervals, so it returns after more than 60 s. |
+| 3213352 | Roster | A device is linked while its primary is forked, and is then forked too. The primary never learns of its group. The script also fails at `70c6968`. Not traced. |
+| 3217248 | Devices | A device is linked just before its primary is restored, and stays unlinked. The script also fails at `70c6968`. Not traced. |

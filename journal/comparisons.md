@@ -50,6 +50,15 @@ The slowest join of `thin-links` took 5.3, 13.5 and 5.8 s at `f8e484f`, and 11.5
 Only `short-outage` is faster. `morning-return` is 28% slower and uses 3.4 times the processor time per device; the cause was not
 traced. Saturation may inflate the newer commit's times there and in `relay-loss`. The p99 ranges of `relay-loss` and `thin-links` overlap.
 
+### On 32 cores: `f8e484f` and `4d73fea`
+
+The same settings, one scenario at a time. The third round of `f8e484f` exceeded the 220 s allowed for both scenarios with their set-up, and has no figures.
+
+| p99, s | `f8e484f` | `4d73fea` |
+|---|---|---|
+| `short-outage` | 3.7, 4.2 | 2.7, 2.7, 2.6 |
+| `relay-loss` | 8.7, 10.7 | 9.1, 8.1, 10.2 |
+
 ## The baseline: `d8113c5` and `d6fbcd0`
 
 ```sh
