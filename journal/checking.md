@@ -379,6 +379,7 @@ No sweep of 20,000 fresh seeds has passed yet. These are all that followed the 2
 | `70c6968` with the changes from `2f118ef` to `fbb1203` | 3090000 | 2,000 | 3090512, 3090595, 3091800; all fixed |
 | `fbb1203` | 3100000 | 8,000 | None |
 | `4d73fea` | 3200000 | 20,000 | 3206311, 3213352, 3217248 |
+| `27d2897` | 3220000 | 1,500 | 3220280 |
 
 3206311 came with the mirrors' tombstones. A mirror confirmed a member's messages, deleted the group, and refused that member's first audit, which cleared
 no receipt. Its script failed with 34 of 40 values of `seed`, and with none after `27d2897`.
@@ -393,3 +394,4 @@ At `6a649cf`, every earlier failed seed passed except 3052418. With the last row
 | 3083057 | Roster | A restore loses an exclusion. The excluded device asks again only at doubling intervals, so it returns after more than 60 s. |
 | 3213352 | Roster | A device is linked while its primary is forked, and is then forked too. The primary never learns of its group. The script also fails at `70c6968`. Not traced. |
 | 3217248 | Devices | A device is linked just before its primary is restored, and stays unlinked. The script also fails at `70c6968`. Not traced. |
+| 3220280 | Roster | A device stays excluded although another member lists its user. The short script has no disk fault, and the seed also fails at `4d73fea`. Not traced. |
