@@ -5,7 +5,9 @@
 
 use serde::{Deserialize, Serialize};
 use shardfeed_core::codec::{decode_value, encode_value};
-use shardfeed_core::group::{Attestation, GroupDescriptor, Membership, RemovedParties, Role};
+use shardfeed_core::group::{
+    Attestation, Author, CutOff, GroupDescriptor, Membership, RemovedParties, Role,
+};
 use shardfeed_core::{DeviceId, GroupId, Selection, UserId};
 
 use super::GroupState;
@@ -13,7 +15,10 @@ use super::GroupState;
 pub(super) const REGISTER_NAMESPACE: &str = "shared state/v1";
 /// The first byte of the key of a [`Setting::Group`].
 pub(super) const GROUP_SETTING_TAG: u8 = 2;
-const SHARED_STATE_VERSION: u8 = 1;
+/// The first byte of the key of a [`Setting::MembershipHead`]. The group id and the log id follow.
+pub(super) const MEMBERSHIP_HEAD_TAG: u8 = 8;
+/// Version 1 lacks the variants of [`Setting`] from `MembershipHead` on.
+const SHARED_STATE_VERSION: u8 = 2;
 /// An entry ends once its registers reach this size.
 const ENTRY_TARGET_BYTES: usize = 24 << 10;
 
@@ -29,6 +34,10 @@ pub(super) enum Setting {
     /// The user discarded a revoked device's departure from the membership with this admission.
     DiscardedDeparture(GroupId, u32),
     RemovedParties(GroupId, RemovedParties),
+    /// The head of a membership log of one of the user's devices. The version is its sequence.
+    MembershipHead(GroupId, Author, CutOff),
+    /// The name of an unshared group, and whether only admins may post in it.
+    GroupProperties(GroupId, String, bool),
 }
 
 /// What another device of the user needs to join or leave a group. It holds no epoch key.
@@ -55,7 +64,7 @@ pub(crate) struct Settings(pub(super) Vec<Register>);
 impl Settings {
     /// Decodes an entry of the own-devices group or the keyring. An unknown format has no registers.
     pub(crate) fn decode(bytes: &[u8]) -> Self {
-        let Ok((SHARED_STATE_VERSION, registers)) = decode_value(bytes) else {
+        let Ok((1..=SHARED_STATE_VERSION, registers)) = decode_value(bytes) else {
             tracing::warn!("skipping another device's settings in an unknown format");
             return Self::default();
         };
@@ -136,6 +145,10 @@ impl Setting {
             Self::DefaultMirrors(_) => (5, [0; 32]),
             Self::DiscardedDeparture(group_id, _) => (6, group_id.0),
             Self::RemovedParties(group_id, _) => (7, group_id.0),
+            Self::MembershipHead(group_id, _, head) => {
+                return encode_value(&(MEMBERSHIP_HEAD_TAG, group_id.0, head.log_id.0));
+            }
+            Self::GroupProperties(group_id, ..) => (9, group_id.0),
         })
     }
 }

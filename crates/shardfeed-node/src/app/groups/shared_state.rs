@@ -356,7 +356,9 @@ impl App {
             Setting::DeviceName(..)
             | Setting::DefaultMirrors(_)
             | Setting::DiscardedDeparture(..) => self.push_action(Action::Emit(Event::Devices)),
-            Setting::UnsharedGroup(group_id, _) => {
+            Setting::UnsharedGroup(group_id, _)
+            | Setting::MembershipHead(group_id, ..)
+            | Setting::GroupProperties(group_id, ..) => {
                 if self.groups.registry.contains(&group_id) {
                     self.review_group(group_id)?;
                 }
