@@ -16,8 +16,12 @@ use crate::{DATABASE_FILE_NAME, Store, StoreError, database::Database};
 
 /// A store up to this size is checked in full when it is opened.
 pub(crate) const CHECKED_ON_OPEN_BYTES_MAX: u64 = 8 << 20;
-pub(crate) const SCHEMA: &str = concat!(include_str!("schema.sql"), include_str!("indexes.sql"));
-pub(crate) const SCHEMA_VERSION: u32 = 3;
+pub(crate) const SCHEMA: &str = concat!(
+    include_str!("schema.sql"),
+    include_str!("indexes.sql"),
+    include_str!("additions.sql")
+);
+pub(crate) const SCHEMA_VERSION: u32 = 4;
 /// The page size of a new database. A live entry changes seven pages, and each is written whole.
 pub(crate) const PAGE_BYTES: u64 = 2048;
 /// A relay commits many entries at once, for which larger pages take fewer system calls.

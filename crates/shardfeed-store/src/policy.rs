@@ -115,6 +115,16 @@ pub enum UserList {
 }
 
 impl UserList {
+    pub(crate) const ALL: [Self; 2] = [Self::Blocked, Self::Admitted];
+
+    /// Returns the namespace of the checksummed copy of the list, which a rebuild restores.
+    fn get_namespace(self) -> &'static str {
+        match self {
+            Self::Blocked => "storage/blocked users",
+            Self::Admitted => "storage/admitted users",
+        }
+    }
+
     fn get_column(self) -> &'static str {
         match self {
             Self::Blocked => "is_blocked",
@@ -287,6 +297,10 @@ impl Store {
     ) -> Result<(), StoreError> {
         let author_key = self.intern_author(user_id)?;
         self.budget.has_admissions.take();
+        match is_listed {
+            true => self.put_value(list.get_namespace(), &user_id.0, user_id)?,
+            false => _ = self.delete_value(list.get_namespace(), &user_id.0)?,
+        }
         let sql = format!("UPDATE authors SET {} = ? WHERE key = ?", list.get_column());
         self.database
             .execute(&sql, (is_listed, author_key))
@@ -301,6 +315,12 @@ impl Store {
         );
         self.database
             .query_rows(&sql, [], |row| Ok(UserId(row.get(0)?)))
+    }
+
+    /// Like [`Store::list_users`], from the checksummed copy of `list`.
+    pub(crate) fn list_copied_users(&self, list: UserList) -> Result<Vec<UserId>, StoreError> {
+        let values = self.list_values(list.get_namespace(), &[])?;
+        Ok(values.into_iter().map(|(_, user_id)| user_id).collect())
     }
 
     /// Author keys are consecutive.

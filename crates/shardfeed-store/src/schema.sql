@@ -1,4 +1,4 @@
--- Schema version 3, which indexes.sql completes. docs/storage.md describes the tables.
+-- Schema version 4, which indexes.sql and additions.sql complete. docs/storage.md describes the tables.
 
 CREATE TABLE metadata (
     incarnation INTEGER NOT NULL,

@@ -48,7 +48,8 @@ impl Store {
         self.is_disk_full &= !self.has_uncommitted_writes();
         if let Err(error) = self.write_commit() {
             self.is_disk_full = matches!(error, StoreError::DiskFull);
-            self.rollback()?;
+            // A statement that fails here also fails the next commit.
+            self.rollback().ok();
             return Err(error);
         }
         self.committed_position = self.counters.position;

@@ -71,10 +71,20 @@ pub(crate) fn back_up_before_migration(directory: &Path) {
     let [path, partial_path] = [&version.to_string(), PARTIAL_SUFFIX]
         .map(|suffix| directory.join(format!("{NAME_PREFIX}{suffix}")));
     drop(fs::remove_dir_all(&partial_path));
-    if path.exists() {
-        return;
+    if path.join(LOCK_FILE_NAME).exists() {
+        return tracing::warn!(
+            ?path,
+            "migrating without a backup, because a node has run in it"
+        );
     }
-    let result = write_backup(directory, &partial_path).and_then(|()| {
+    // The store has been in use or unchanged since an earlier backup of this version, so that is outdated.
+    let result = write_backup(directory, &partial_path).or_else(|error| {
+        drop(fs::remove_dir_all(&partial_path));
+        fs::remove_dir_all(&path).or(Err(error))?;
+        write_backup(directory, &partial_path)
+    });
+    let result = result.and_then(|()| {
+        drop(fs::remove_dir_all(&path));
         fs::rename(&partial_path, &path).map_err(StoreError::from_io(&path))?;
         sync_directory(directory)
     });

@@ -9,7 +9,7 @@ use crate::entries::decode_entry;
 use crate::log_row::{SELECT_LOGS, decode_log};
 use crate::open::SCHEMA;
 use crate::records::decode_checked;
-use crate::{LogKey, Store, StoreError};
+use crate::{LogKey, Store, StoreError, UserList};
 
 impl Store {
     /// Reads the whole database and checks its structure, indexes and checksums.
@@ -73,14 +73,21 @@ impl Store {
         ] {
             self.check_rows(sql, |_| Err::<(), _>(StoreError::Damaged(reason.into())))?;
         }
+        for list in UserList::ALL {
+            if self.list_users(list)? != self.list_copied_users(list)? {
+                return Err((self.database).report_damage("a user list differs from its copy"));
+            }
+        }
         Ok(())
     }
 
     /// Compares the columns with those of a new database. The schema's text has no checksum.
+    /// The indexes of version 1 may remain.
     pub(crate) fn check_schema(&self) -> Result<(), StoreError> {
         let sql = "SELECT hex(group_concat(tables.name || columns.name || columns.type
                  ORDER BY tables.name, cid))
-             FROM sqlite_schema AS tables, pragma_table_info(tables.name) AS columns";
+             FROM sqlite_schema AS tables, pragma_table_info(tables.name) AS columns
+             WHERE tables.name NOT GLOB 'entry_terms*' AND tables.name != 'timeline_v1'";
         let reference = Database::new(Connection::open_in_memory()?, None);
         reference.connection.execute_batch(SCHEMA)?;
         if self.database.query_value::<String>(sql, [])? != reference.query_value(sql, [])? {
