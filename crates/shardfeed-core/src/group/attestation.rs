@@ -19,6 +19,8 @@ pub enum Claim {
     Removed(Membership),
     /// The signer made the admin an ordinary member.
     Demoted(Membership),
+    /// The signer repeats another device's invitation of the member. Unlike `Invited`, it adds nobody.
+    Listed(Membership),
 }
 
 impl Claim {

@@ -93,7 +93,7 @@ impl Confirmations {
         };
         let signer = operation.get_signer();
         match (&operation.change, &operation.attestation) {
-            (_, Some(attestation)) => confirm_device(
+            (_, Some(attestation)) if operation.excluder.is_none() => confirm_device(
                 signer.membership.user_id,
                 signer.device_id,
                 Certifier::from(&attestation.proof.certificate),

@@ -3,10 +3,12 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use super::confirmation::{Confirmations, Resumption};
+use super::operation::LEGACY_OPERATION_VERSION;
 use super::{
     AdminAction, Attestation, Author, Certifier, Claim, CutOff, EpochId, Membership, Operation,
     OperationBody, OperationError, Role,
 };
+use crate::codec::DecodeError;
 use crate::crypto::EncryptionKey;
 use crate::log::PayloadHeader;
 use crate::tree::{DeviceCertificate, DeviceStatus};
@@ -153,6 +155,8 @@ pub enum Change {
     Witness(Vec<CutOff>),
     /// The author acts as an admin.
     Administer(AdminAction),
+    /// Replaces, during a replay, the record of an exclusion that has no effect.
+    Superseded,
 }
 
 impl Change {
@@ -188,6 +192,12 @@ pub struct VerifiedOperation {
     pub change: Change,
     /// The signed claim behind an admission, an appointment, a demotion or a removal.
     pub attestation: Option<Box<Attestation>>,
+    /// The signer of the notice, if the author records its own exclusion.
+    pub excluder: Option<Author>,
+    /// The users that had not joined when the author resigned as an admin.
+    pub pending_invitees: Vec<Membership>,
+    /// Whether it has version 1. The rules of version 2 change no roster of such operations alone.
+    pub is_legacy: bool,
 }
 
 impl VerifiedOperation {
@@ -198,12 +208,24 @@ impl VerifiedOperation {
         bytes: &[u8],
     ) -> Result<Self, OperationError> {
         let Operation { predecessors, body } = Operation::decode(bytes)?;
-        let mut signed_claim = None;
+        let is_legacy = bytes.first() == Some(&LEGACY_OPERATION_VERSION);
+        let (mut signed_claim, mut excluder) = (None, None);
+        let pending_invitees = match &body {
+            OperationBody::Resign {
+                pending_invitees, ..
+            } => pending_invitees.clone(),
+            _ => Vec::new(),
+        };
         let change = match body {
             OperationBody::Add { memberships, role } => Change::Add { memberships, role },
             OperationBody::Attest {
                 attestation,
                 cut_offs,
+            }
+            | OperationBody::Resign {
+                attestation,
+                cut_offs,
+                ..
             } => {
                 let signer = attestation.verify_signer(group_id)?;
                 match signed_claim.insert(attestation).claim {
@@ -212,6 +234,20 @@ impl VerifiedOperation {
                         membership,
                         role,
                     },
+                    Claim::Listed(_) => {
+                        return Err(DecodeError::Invalid("claim of an operation").into());
+                    }
+                    Claim::Removed(membership)
+                        if !is_legacy
+                            && membership == source.author.membership
+                            && membership.user_id != signer.membership.user_id =>
+                    {
+                        excluder = Some(signer);
+                        Change::Remove {
+                            membership,
+                            cut_offs,
+                        }
+                    }
                     _ if signer != source.author => return Err(OperationError::WrongAuthor),
                     Claim::Appointed(membership) => Change::Appoint(membership),
                     Claim::Demoted(membership) => {
@@ -268,6 +304,9 @@ impl VerifiedOperation {
             predecessors,
             change,
             attestation: signed_claim,
+            excluder,
+            pending_invitees,
+            is_legacy,
         })
     }
 
@@ -279,9 +318,10 @@ impl VerifiedOperation {
         }
     }
 
-    /// Whether the author ends its own membership.
+    /// Whether the author ends its own membership by its user's choice.
     pub fn is_departure(&self) -> bool {
-        matches!(self.change, Change::Remove { membership, .. } if membership == self.source.author.membership)
+        self.excluder.is_none()
+            && matches!(self.change, Change::Remove { membership, .. } if membership == self.source.author.membership)
     }
 
     /// Whether the operation uses a right that an admin can lose by demotion.

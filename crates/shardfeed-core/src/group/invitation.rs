@@ -63,9 +63,19 @@ pub struct InvitationPreview {
 impl Invitation {
     /// Returns the invited membership and its role, if the invitation is well formed and signed.
     pub fn verify_invitee(&self) -> Option<(Membership, Role)> {
-        let super::Claim::Invited(membership, role) = self.attestation.claim else {
-            return None;
+        let (membership, role) = match self.attestation.claim {
+            super::Claim::Invited(membership, role) => (membership, role),
+            super::Claim::Listed(membership) => (membership, Role::Member),
+            _ => return None,
         };
+        // Anyone can describe a conversation between two other users.
+        if let GroupKind::Direct(partner) = self.descriptor.kind
+            && let user_ids = [self.descriptor.founder, partner]
+            && !(user_ids.contains(&self.attestation.get_signer().user_id)
+                && (role == Role::Mirror || user_ids.contains(&membership.user_id)))
+        {
+            return None;
+        }
         self.attestation
             .verify_signer(&self.descriptor.compute_group_id())
             .ok()?;

@@ -16,6 +16,7 @@ mod link;
 mod moderation;
 mod notice;
 mod operation;
+mod removal_digest;
 mod removed_parties;
 mod replay;
 mod resolve;
@@ -38,6 +39,6 @@ pub use operation::{
     AdminAction, Author, CutOff, HiddenContent, MAX_PREDECESSORS, Membership, Operation,
     OperationBody, OperationError, Role, encode_founding_operations,
 };
-pub use removed_parties::RemovedParties;
+pub use removed_parties::{BlindedRemovals, RemovedParties};
 pub use roster::{Roster, Standing, Visibility};
 pub use suspension::LateChange;

@@ -10,7 +10,7 @@ use super::{
 use crate::GroupId;
 
 /// The most appointments, departures and demotions that a notice carries, each.
-const MAX_APPOINTMENT_CHAIN: usize = 8;
+const MAX_APPOINTMENT_CHAIN: usize = 64;
 
 /// A signed removal, with the appointments that made its signer an admin.
 #[derive(Debug, Clone, Serialize, Deserialize)]
@@ -96,6 +96,9 @@ impl RemovalNotice {
         while appointments.len() < MAX_APPOINTMENT_CHAIN
             && let Some(appointment) = find_appointment(roster, graph, signer)
         {
+            if appointments.contains(&appointment) {
+                break;
+            }
             signer = appointment.get_signer();
             appointments.push(appointment);
         }
@@ -156,13 +159,12 @@ impl RemovalNotice {
         demoted.collect()
     }
 
-    /// Returns the most senior member of `roster` that the notice does not show to have left.
-    fn find_successor(
+    /// Lists the members of `roster` that the notice does not show to have left.
+    fn list_remaining_members(
         &self,
         group_id: &GroupId,
         roster: &Roster,
-        demoted: &BTreeSet<Membership>,
-    ) -> Option<Membership> {
+    ) -> Vec<(Membership, Role)> {
         let departed: BTreeSet<_> = self
             .departures
             .iter()
@@ -174,14 +176,7 @@ impl RemovalNotice {
         let members = roster
             .iter_members()
             .filter(|(membership, role)| *role >= Role::Member && !departed.contains(membership));
-        members
-            .map(|(membership, _)| membership)
-            .min_by_key(|membership| {
-                (
-                    demoted.contains(membership),
-                    roster.get_precedence(membership),
-                )
-            })
+        members.collect()
     }
 
     /// Whether a device of `membership`, with or without authority, signed its removal.
@@ -233,7 +228,15 @@ impl RemovalNotice {
             return None;
         }
         let demoted = self.collect_demoted(group_id, roster, graph);
-        let mut appointed = BTreeSet::from_iter(self.find_successor(group_id, roster, &demoted));
+        let members = self.list_remaining_members(group_id, roster);
+        let successor = members
+            .iter()
+            .map(|(member, _)| *member)
+            .min_by_key(|member| (demoted.contains(member), roster.get_precedence(member)));
+        let lacks_joined_admin = members.iter().all(|(member, role)| {
+            *role != Role::Admin || demoted.contains(member) || roster.was_pending_invitee(member)
+        });
+        let mut appointed = BTreeSet::from_iter(successor);
         let is_admin = |signer: &Author, appointed: &BTreeSet<Membership>| {
             roster.was_admin(&signer.membership) || appointed.contains(&signer.membership)
         };
@@ -243,6 +246,9 @@ impl RemovalNotice {
                 if signer.membership == membership {
                     !roster.is_removed(&signer.membership)
                         && (!attestation.is_signer_barred(roster) || roster.is_only_retired(signer))
+                } else if demoted.contains(&membership) {
+                    // The demotion voids the recipient's concurrent removal of the signer.
+                    !roster.is_lifted_by_other(graph, signer, &membership)
                 } else {
                     !roster.would_overrule(graph, signer, &membership)
                 }
@@ -250,7 +256,12 @@ impl RemovalNotice {
         };
         for appointment in self.appointments.iter().rev() {
             if let Claim::Appointed(admin) = appointment.claim
-                && verify_signer(appointment).is_some_and(|signer| is_admin(&signer, &appointed))
+                && verify_signer(appointment).is_some_and(|signer| {
+                    is_admin(&signer, &appointed)
+                        || lacks_joined_admin
+                            && signer.membership == admin
+                            && roster.may_hold_keys(&signer)
+                })
             {
                 appointed.insert(admin);
             }
@@ -263,6 +274,7 @@ impl RemovalNotice {
         } else {
             is_admin(&signer, &appointed)
         };
-        (signer.membership == membership || has_authority).then_some(signer)
+        (signer.membership == membership || has_authority && !roster.is_protected(&membership))
+            .then_some(signer)
     }
 }

@@ -8,7 +8,9 @@ use crate::crypto::EncryptionKey;
 use crate::tree::{DeviceCertificate, TreeError};
 use crate::{DeviceId, Hash, LogId, UserId};
 
-const OPERATION_VERSION: u8 = 1;
+const OPERATION_VERSION: u8 = 2;
+/// The version that releases up to 0.3.0 wrote.
+pub(super) const LEGACY_OPERATION_VERSION: u8 = 1;
 
 /// The most causal predecessors that one operation names.
 pub const MAX_PREDECESSORS: usize = 256;
@@ -157,6 +159,15 @@ pub enum OperationBody {
     Administer(AdminAction),
     /// Ends the suspension of a device, with the certificate that shows it as confirmed.
     ResumeDevice(Box<DeviceCertificate>),
+    /// Like `Attest`, for an admin's departure or its demotion of itself.
+    Resign {
+        /// The signed claim.
+        attestation: Box<Attestation>,
+        /// For a departure, what is kept of the author's logs.
+        cut_offs: Vec<CutOff>,
+        /// The users on the author's roster that have not joined.
+        pending_invitees: Vec<Membership>,
+    },
 }
 
 /// The body of an entry in a membership log. Its id is the entry's hash.
@@ -196,7 +207,7 @@ impl Operation {
 
     /// Decodes the output of [`Self::encode`].
     pub fn decode(bytes: &[u8]) -> Result<Self, DecodeError> {
-        let [OPERATION_VERSION, encoded @ ..] = bytes else {
+        let [LEGACY_OPERATION_VERSION | OPERATION_VERSION, encoded @ ..] = bytes else {
             return Err(DecodeError::Invalid("operation version"));
         };
         let operation: Self = decode_value(encoded)?;

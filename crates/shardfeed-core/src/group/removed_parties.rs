@@ -3,9 +3,11 @@
 //! A removed party still holds an old roster and an old key. A device that joined through it would
 //! write under that key, and would accept and later witness its messages.
 
+use std::collections::BTreeSet;
+
 use serde::{Deserialize, Serialize};
 
-use super::{Author, Change, Membership, OperationGraph, Roster};
+use super::{Author, Change, GroupDescriptor, Membership, OperationGraph, Roster};
 use crate::codec::encode_value;
 use crate::crypto::compute_hash;
 
@@ -37,6 +39,55 @@ fn compute_target_tag(change: &Change) -> Option<Tag> {
     }
 }
 
+/// Every membership and device that a roster had removed. Only a holder of the group's control key
+/// can test whether it names a party.
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct BlindedRemovals(BTreeSet<Tag>);
+
+fn blind_tag(descriptor: &GroupDescriptor, tag: Tag) -> Tag {
+    let mac = (descriptor.derive_control_key()).compute_mac("blinded removed party", &tag);
+    std::array::from_fn(|index| mac.0[index])
+}
+
+/// Whether the membership or the device of `peer` `is_named`, and no operation in `graph` removes it.
+fn lacks_named_removal(
+    graph: &OperationGraph,
+    peer: &Author,
+    is_named: impl Fn(Tag) -> bool,
+) -> bool {
+    let tags = [compute_tag(&peer.membership), compute_tag(&peer.device_id)];
+    tags.into_iter().any(|tag| {
+        is_named(tag)
+            && (graph.iter()).all(|operation| compute_target_tag(&operation.change) != Some(tag))
+    })
+}
+
+impl BlindedRemovals {
+    /// Adds the valid removals in `roster` and `graph`.
+    pub fn insert_removals(
+        &mut self,
+        descriptor: &GroupDescriptor,
+        roster: &Roster,
+        graph: &OperationGraph,
+    ) {
+        let operations = roster.iter_valid_operations(graph);
+        let tags = operations.filter_map(|operation| compute_target_tag(&operation.change));
+        self.0.extend(tags.map(|tag| blind_tag(descriptor, tag)));
+    }
+
+    /// Whether `peer` is named although `graph` has no operation that removes it.
+    pub fn is_removal_missing(
+        &self,
+        descriptor: &GroupDescriptor,
+        peer: &Author,
+        graph: &OperationGraph,
+    ) -> bool {
+        lacks_named_removal(graph, peer, |tag| {
+            self.0.contains(&blind_tag(descriptor, tag))
+        })
+    }
+}
+
 impl RemovedParties {
     /// Collects the last valid removals in the `roster` and `graph` of `reporter`.
     pub fn collect(reporter: Membership, roster: &Roster, graph: &OperationGraph) -> Self {
@@ -64,15 +115,8 @@ impl RemovedParties {
         roster: &Roster,
         graph: &OperationGraph,
     ) -> bool {
-        let is_missing = |tag: Tag| {
-            self.tags.contains(&tag)
-                && graph
-                    .iter()
-                    .all(|operation| compute_target_tag(&operation.change) != Some(tag))
-        };
         self.reporter.is_some_and(|reporter| {
             roster.get_role(&reporter).is_some() && !roster.is_removed(&reporter)
-        }) && (is_missing(compute_tag(&peer.membership))
-            || is_missing(compute_tag(&peer.device_id)))
+        }) && lacks_named_removal(graph, peer, |tag| self.tags.contains(&tag))
     }
 }

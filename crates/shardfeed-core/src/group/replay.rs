@@ -51,6 +51,10 @@ pub(super) struct Replay {
     /// Everyone who was an admin at some position, with the grant of the first appointment.
     pub(super) past_admins: BTreeMap<Membership, Grant>,
     active_admins: BTreeSet<Membership>,
+    /// The users that a resigning admin named as not joined.
+    pub(super) pending_invitees: BTreeSet<Membership>,
+    /// Whether an operation of version 1 demoted the founder, whom another one can then exclude.
+    pub(super) has_legacy_founder_demotion: bool,
 }
 
 impl Replay {
@@ -87,6 +91,11 @@ impl Replay {
             };
             replay.is_valid.push(is_valid);
             if is_valid {
+                if replay.get_role(&operation.source.author.membership) == Some(Role::Admin) {
+                    replay.pending_invitees.extend(&operation.pending_invitees);
+                }
+                replay.has_legacy_founder_demotion |= operation.is_legacy
+                    && matches!(operation.change, Change::Administer(AdminAction::Demote(admin)) if admin == descriptor.founder.into());
                 replay.apply_change(&operation.change, rank);
                 if replay.active_admins.is_empty() {
                     replay.appoint_successor(rank);
@@ -114,6 +123,21 @@ impl Replay {
                     })
                 })
             }
+            // An invitee may never join, so a member can appoint itself beside such admins.
+            Change::Appoint(membership)
+                if *membership == signer && signer_role == Some(Role::Member) =>
+            {
+                !operation.is_legacy
+                    && !self.removed.contains(membership)
+                    && self.active_admins.is_subset(&self.pending_invitees)
+            }
+            Change::Remove { membership, .. }
+                if *membership == descriptor.founder.into()
+                    && *membership != signer
+                    && !(operation.is_legacy && self.has_legacy_founder_demotion) =>
+            {
+                false
+            }
             Change::Appoint(membership) => {
                 signer_role == Some(Role::Admin) && self.get_role(membership) >= Some(Role::Member)
             }
@@ -126,6 +150,7 @@ impl Replay {
                         .get(&signer)
                         .is_some_and(|grant| grant.can_exclude(self.grants.get(membership)))
             }
+            Change::Superseded => false,
             Change::Administer(_) => signer_role == Some(Role::Admin),
             Change::RevokeDevice(_)
             | Change::ConfirmDevice(_)

@@ -29,13 +29,22 @@ pub(super) struct Resolution {
 }
 
 /// Replays `operations`, which are `graph` in causal order, after settling conflicts of removals.
+/// The departures with `lenient_ids` cut only the operations that follow them.
 pub(super) fn resolve_operations(
     descriptor: &GroupDescriptor,
     graph: &OperationGraph,
     operations: &[&VerifiedOperation],
     confirmations: &Confirmations,
+    lenient_ids: &BTreeSet<Hash>,
 ) -> Resolution {
-    let cuts = find_cut_operations(descriptor, graph, operations, confirmations);
+    let mut cuts = find_cut_operations(descriptor, graph, operations, confirmations);
+    cuts.retain(|&removal, cut| {
+        if lenient_ids.contains(&operations[removal].source.id) {
+            let descendants = collect_descendants(&operations[removal..]);
+            cut.retain(|index| descendants.contains(&operations[*index].source.id));
+        }
+        !cut.is_empty()
+    });
     let mut accepted: BTreeSet<usize> = BTreeSet::new();
     let mut rejected: BTreeSet<usize> = BTreeSet::new();
     loop {

@@ -1,8 +1,10 @@
 //! The state of a group as a deterministic function of its operations.
 
+use std::borrow::Cow;
 use std::collections::{BTreeMap, BTreeSet};
 
 use super::confirmation::{Confirmations, Resumption};
+use super::removal_digest::compute_removal_digest;
 use super::replay::{FIRST_OPERATION_RANK, Grant};
 use super::resolve::resolve_operations;
 use super::suspension::apply_late_operations;
@@ -10,8 +12,6 @@ use super::{
     AdminAction, Author, Certifier, Change, CutOff, EpochId, GroupDescriptor, LateChange,
     MAX_PREDECESSORS, Membership, Moderation, OperationGraph, Revocation, Role, VerifiedOperation,
 };
-use crate::codec::encode_value;
-use crate::crypto::compute_hash;
 use crate::tree::DeviceCertificate;
 use crate::{DeviceId, Hash, LogId, UserId};
 
@@ -57,19 +57,106 @@ pub struct Roster {
     void_additions: Vec<LateChange>,
     lifted_removals: BTreeSet<Hash>,
     past_admins: BTreeMap<Membership, Grant>,
+    pending_invitees: BTreeSet<Membership>,
+    /// The founder, unless an operation of version 1 can exclude it.
+    protected_founder: Option<Membership>,
     moderation: Moderation,
 }
 
 impl Roster {
     /// Computes the roster of the group `descriptor` from `graph`.
     pub fn compute(descriptor: &GroupDescriptor, graph: &OperationGraph) -> Self {
+        Self::compute_with_records(descriptor, graph, &BTreeSet::new())
+    }
+
+    /// If this roster of `graph` has no member, computes the one in which the departures of its
+    /// users cut no concurrent operation. Returns `None` if that would add nobody.
+    ///
+    /// A leaver's modified client can backdate operations to the same effect, so the result is only
+    /// for the leavers and for the users that it adds.
+    pub fn compute_fallback(
+        &self,
+        descriptor: &GroupDescriptor,
+        graph: &OperationGraph,
+    ) -> Option<Self> {
+        if self.void_additions.is_empty()
+            || self.iter_members().any(|(_, role)| role >= Role::Member)
+        {
+            return None;
+        }
+        let departures = self.iter_valid_operations(graph).filter(|operation| {
+            operation.is_departure()
+                && !operation.is_legacy
+                && self
+                    .grants
+                    .contains_key(&operation.source.author.membership)
+        });
+        let lenient_ids = departures.map(|departure| departure.source.id).collect();
+        let fallback = Self::compute_with_records(descriptor, graph, &lenient_ids);
+        (fallback.grants.len() > self.grants.len()).then_some(fallback)
+    }
+
+    /// A user's record of its own exclusion counts only while `graph` lacks the removal itself, and
+    /// only if that removal would be in force.
+    fn compute_with_records(
+        descriptor: &GroupDescriptor,
+        graph: &OperationGraph,
+        lenient_ids: &BTreeSet<Hash>,
+    ) -> Self {
+        let (mut records, mut removed) = (Vec::new(), BTreeSet::new());
+        for operation in graph.iter() {
+            match (&operation.change, operation.excluder) {
+                (Change::Remove { membership, .. }, Some(excluder)) => {
+                    records.push((operation, *membership, excluder))
+                }
+                (Change::Remove { membership, .. }, None) => _ = removed.insert(*membership),
+                _ => {}
+            }
+        }
+        let mut effective = Cow::Borrowed(graph);
+        let mut superseded =
+            Vec::from_iter(records.extract_if(.., |(_, target, _)| removed.contains(target)));
+        loop {
+            for (record, ..) in superseded {
+                effective.to_mut().insert(VerifiedOperation {
+                    change: Change::Superseded,
+                    ..record.clone()
+                });
+            }
+            let mut roster = Self::replay_graph(descriptor, &effective, lenient_ids);
+            superseded = Vec::from_iter(records.extract_if(.., |(_, target, excluder)| {
+                roster.is_overruled(graph, excluder, target)
+            }));
+            if superseded.is_empty() {
+                records.retain(|(.., excluder)| !roster.may_hold_keys(excluder));
+                roster
+                    .suspensions
+                    .extend(records.iter().map(|&(_, membership, excluder)| LateChange {
+                        membership,
+                        author: excluder.membership.user_id,
+                    }));
+                return roster;
+            }
+        }
+    }
+
+    fn replay_graph(
+        descriptor: &GroupDescriptor,
+        graph: &OperationGraph,
+        lenient_ids: &BTreeSet<Hash>,
+    ) -> Self {
         let operations = graph.sort_causally();
         let confirmations = Confirmations::collect(&operations);
-        let resolution = resolve_operations(descriptor, graph, &operations, &confirmations);
+        let resolution =
+            resolve_operations(descriptor, graph, &operations, &confirmations, lenient_ids);
         let outcome = apply_late_operations(descriptor, graph, &operations, resolution);
         let replay = outcome.replay;
         let mut roster = Self {
             moderation: Moderation::collect(&operations, &replay.is_valid),
+            removal_digest: compute_removal_digest(&operations, &replay),
+            protected_founder: (!replay.has_legacy_founder_demotion)
+                .then(|| descriptor.founder.into()),
+            pending_invitees: replay.pending_invitees,
             grants: replay.grants,
             past_admins: replay.past_admins,
             confirmations,
@@ -79,7 +166,6 @@ impl Roster {
             lifted_removals: outcome.lifted_removals,
             ..Self::default()
         };
-        let mut removal_ids = BTreeSet::new();
         let mut valid_epochs = Vec::new();
         for (operation, is_valid) in operations.iter().zip(replay.is_valid.iter().copied()) {
             if let Change::StartEpoch {
@@ -97,9 +183,7 @@ impl Roster {
             }
             if is_valid {
                 roster.valid_operations.push(operation.source.id);
-                if roster.record_removal(operation) {
-                    removal_ids.insert(operation.source.id);
-                }
+                roster.record_removal(operation);
             }
         }
         let void_operations = operations
@@ -107,13 +191,7 @@ impl Roster {
             .zip(replay.is_valid)
             .filter(|(_, is_valid)| !is_valid);
         let void_operations: Vec<_> = void_operations.map(|(operation, _)| *operation).collect();
-        removal_ids.extend(roster.record_void_revocations(&void_operations));
-        if !removal_ids.is_empty() {
-            roster.removal_digest = compute_hash(
-                "shardfeed v1 group removals",
-                &[&encode_value(&removal_ids)],
-            );
-        }
+        roster.record_void_revocations(&void_operations);
         // A party that removes itself knows the resulting digest, and chooses its own cut-offs.
         valid_epochs.retain(|(_, removal_digest, author)| {
             *removal_digest == roster.removal_digest && roster.may_hold_keys(author)
@@ -126,8 +204,7 @@ impl Roster {
         roster
     }
 
-    /// Returns whether `operation` is a removal.
-    fn record_removal(&mut self, operation: &VerifiedOperation) -> bool {
+    fn record_removal(&mut self, operation: &VerifiedOperation) {
         match &operation.change {
             Change::Remove {
                 membership,
@@ -143,15 +220,14 @@ impl Roster {
                 .entry(revocation.user_id)
                 .or_default()
                 .push(revocation.clone()),
-            _ => return false,
+            _ => {}
         }
-        true
     }
 
-    /// Bars the devices that `void_operations` revoke, and returns the ids of those operations. A
-    /// revocation rests on its certificate, so it outlasts the removal of the member that copied it.
+    /// Bars the devices that `void_operations` revoke.
+    /// A revocation rests on its certificate, so it outlasts the removal of the member that copied it.
     /// It loses its cut-offs, and is ignored if the primary that signed it is revoked.
-    fn record_void_revocations(&mut self, void_operations: &[&VerifiedOperation]) -> Vec<Hash> {
+    fn record_void_revocations(&mut self, void_operations: &[&VerifiedOperation]) {
         let mut revocations = Vec::new();
         for operation in void_operations {
             if let Change::RevokeDevice(revocation) = &operation.change
@@ -160,23 +236,18 @@ impl Roster {
                 && self.get_device_standing(&revocation.user_id, &revocation.device_id)
                     != Standing::Revoked
             {
-                revocations.push((
-                    operation.source.id,
-                    Revocation {
-                        cut_offs: None,
-                        ..revocation.clone()
-                    },
-                ));
+                revocations.push(Revocation {
+                    cut_offs: None,
+                    ..revocation.clone()
+                });
             }
         }
-        let ids = revocations.iter().map(|(id, _)| *id).collect();
-        for (_, revocation) in revocations {
+        for revocation in revocations {
             self.revocations
                 .entry(revocation.user_id)
                 .or_default()
                 .push(revocation);
         }
-        ids
     }
 
     /// Iterates over the users who are off the roster only because of an exclusion that lies beyond
@@ -186,6 +257,12 @@ impl Roster {
             self.get_user_standing(&suspension.membership.user_id)
                 == Standing::Removed(suspension.membership)
         })
+    }
+
+    /// Whether only suspensions ended `membership`, also if its user was added again.
+    pub fn is_suspended(&self, membership: &Membership) -> bool {
+        let mut suspensions = self.suspensions.iter();
+        suspensions.any(|suspension| suspension.membership == *membership)
     }
 
     /// Iterates over the additions that lie beyond their author's cut-off and that nobody has
@@ -227,7 +304,19 @@ impl Roster {
         author: &Author,
         target: &Membership,
     ) -> bool {
-        let is_lifted_by_other = |removal_id| {
+        self.is_lifted_by_other(graph, author, target)
+            || (self.iter_removals(graph, author))
+                .any(|removal| self.is_removal_by(removal, target))
+    }
+
+    /// Whether an admin other than `target` lifted the suspensions by `author`.
+    pub(super) fn is_lifted_by_other(
+        &self,
+        graph: &OperationGraph,
+        author: &Author,
+        target: &Membership,
+    ) -> bool {
+        let is_lifted = |removal_id| {
             self.iter_valid_operations(graph)
                 .any(|lifting| match &lifting.change {
                     Change::Administer(AdminAction::LiftSuspensions(ids)) => {
@@ -236,9 +325,8 @@ impl Roster {
                     _ => false,
                 })
         };
-        self.iter_removals(graph, author).any(|removal| {
-            is_lifted_by_other(&removal.source.id) || self.is_removal_by(removal, target)
-        })
+        self.iter_removals(graph, author)
+            .any(|removal| is_lifted(&removal.source.id))
     }
 
     /// Iterates over the valid operations that remove `author`, or made it the ordinary member that it is.
@@ -262,10 +350,7 @@ impl Roster {
             // Any member may copy a revocation, but only its signer names cut-offs.
             Change::RevokeDevice(revocation) => revocation.cut_offs.is_some(),
             // A suspension ends if its target removes its author.
-            Change::Remove { membership, .. } => {
-                let mut suspensions = self.suspensions.iter();
-                suspensions.all(|suspension| suspension.membership != *membership)
-            }
+            Change::Remove { membership, .. } => !self.is_suspended(membership),
             _ => true,
         };
         is_decision && removal.source.author.membership.user_id == remover.user_id
@@ -276,6 +361,17 @@ impl Roster {
         self.grants
             .get(membership)
             .is_some_and(|grant| grant.rank < FIRST_OPERATION_RANK)
+    }
+
+    /// Whether `membership` is the founder's, which no operation by another user can end.
+    pub(super) fn is_protected(&self, membership: &Membership) -> bool {
+        self.protected_founder == Some(*membership)
+    }
+
+    /// Whether a resigning admin named `membership` as not joined. While that holds for every
+    /// admin, a member may appoint itself.
+    pub fn was_pending_invitee(&self, membership: &Membership) -> bool {
+        self.pending_invitees.contains(membership)
     }
 
     /// Whether `membership` is an admin, or was one before a demotion.
@@ -327,7 +423,8 @@ impl Roster {
             .filter(|membership| !self.is_removed(membership))
     }
 
-    fn iter_memberships(&self, user_id: &UserId) -> impl Iterator<Item = Membership> {
+    /// Iterates over the user's present and former memberships, oldest first.
+    pub fn iter_memberships(&self, user_id: &UserId) -> impl Iterator<Item = Membership> {
         let last = Membership {
             user_id: *user_id,
             admission: u32::MAX,
@@ -429,8 +526,8 @@ impl Roster {
         membership.admission = self
             .iter_memberships(user_id)
             .last()
-            .map_or(0, |last| last.admission + 1);
-        while self.is_removed(&membership) {
+            .map_or(0, |last| last.admission.saturating_add(1));
+        while self.is_removed(&membership) && membership.admission < u32::MAX {
             membership.admission += 1;
         }
         membership
@@ -461,7 +558,7 @@ impl Roster {
         }
     }
 
-    /// Returns the hash of the set of valid removals, or zeros if there are none.
+    /// Returns a hash that changes whenever the roster may have lost a party, or zeros before that.
     pub fn get_removal_digest(&self) -> Hash {
         self.removal_digest
     }

@@ -118,19 +118,23 @@ impl History<'_> {
             })
         };
         let lenient = replay_without(&|_| false);
-        // A concurrent appointment or demotion can change the author's rank before its operation.
+        let replay_own_past = |index: usize| {
+            let ancestors = self.graph.collect_ancestors(self.operations[index]);
+            replay_without(&|other| {
+                other != index && !ancestors.contains(&self.operations[other].source.id)
+            })
+        };
+        // A concurrent appointment or demotion can change the author's rank before its operation,
+        // or make another member the successor of the last admin.
         let is_valid_in_own_past = |index: usize| {
             let operation = self.operations[index];
-            lenient
-                .past_admins
-                .contains_key(&operation.get_signer().membership)
-                && {
-                    let ancestors = self.graph.collect_ancestors(operation);
-                    let is_unseen = |other: usize| {
-                        other != index && !ancestors.contains(&self.operations[other].source.id)
-                    };
-                    replay_without(&is_unseen).is_valid[index]
-                }
+            let candidates = if operation.is_legacy {
+                &lenient.past_admins
+            } else {
+                &lenient.grants
+            };
+            candidates.contains_key(&operation.get_signer().membership)
+                && replay_own_past(index).is_valid[index]
         };
         let mut late: LateOperations = (0..self.operations.len())
             .filter(|&index| {
@@ -162,9 +166,16 @@ impl History<'_> {
             });
         }
         late.retain(|index, removals| {
-            let target = self.operations[*index].change.get_removed_user();
+            let operation = self.operations[*index];
+            let target = operation.change.get_removed_user();
+            // An appointment that raced with the exclusion does not let its target overrule it.
             let is_remover = |removal: &usize| {
-                target == Some(self.operations[*removal].source.author.membership.user_id)
+                let removal = self.operations[*removal];
+                let remover = removal.source.author.membership;
+                target == Some(remover.user_id)
+                    && (operation.is_legacy && removal.is_legacy
+                        || removal.change.get_removed_user() == target
+                        || replay_own_past(*index).past_admins.contains_key(&remover))
             };
             // A removal that is void although nothing cuts it would void its own authority.
             !(removals.iter().any(is_remover) || removals.is_empty() && void.contains(index))
@@ -262,9 +273,10 @@ impl History<'_> {
                         .void_additions
                         .extend(invitees.map(|&membership| LateChange { membership, author }));
                 }
-                // A late restriction of its signer, or of one of its inviters, has voided it.
+                // A late restriction of its signer or of one of its inviters, or another succession, has voided it.
                 (change, None)
-                    if self.resolution.replay.is_valid[index]
+                    if (self.resolution.replay.is_valid[index]
+                        || !operation.is_legacy && late.contains_key(&index))
                         && !outcome.replay.is_valid[index] =>
                 {
                     let author = operation.get_signer().membership.user_id;

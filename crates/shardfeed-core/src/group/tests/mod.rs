@@ -3,6 +3,7 @@
 mod conflicts;
 mod properties;
 mod suspensions;
+mod upgrade;
 mod vectors;
 
 use rand::SeedableRng;
@@ -23,6 +24,8 @@ fn get_user_id(user: u8) -> UserId {
 #[derive(Debug, Clone, Default)]
 struct View {
     operations: Vec<VerifiedOperation>,
+    /// Whether it appends operations of version 1.
+    is_legacy: bool,
 }
 
 impl View {
@@ -95,6 +98,9 @@ impl View {
             predecessors: self.compute_roster().get_frontier().to_vec(),
             change,
             attestation: None,
+            excluder: None,
+            pending_invitees: Vec::new(),
+            is_legacy: self.is_legacy,
         });
     }
 

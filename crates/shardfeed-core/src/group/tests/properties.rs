@@ -4,28 +4,30 @@ use proptest::prelude::*;
 
 use super::*;
 
-const USER_COUNT: u8 = 6;
+pub(super) const USER_COUNT: u8 = 6;
 
 /// Lets each user act on its own view, and sometimes merge another user's.
-fn run_steps(steps: &[(u8, u8, u8)]) -> Vec<View> {
+pub(super) fn run_steps(steps: &[(u8, u8, u8)]) -> Vec<View> {
     let mut views = vec![View::create_group(4, &[1, 2]); USER_COUNT.into()];
-    for &(action, author, target) in steps {
-        let other = views[usize::from(target)].clone();
-        let view = &mut views[usize::from(author)];
-        match action {
-            0 => view.add_user(author, target),
-            1 => view.appoint_admin(author, target),
-            2 | 3 => view.remove_user(author, target),
-            4 => _ = view.start_epoch(author),
-            8 => view.lift_suspensions(author, target),
-            9 => view.demote_admin(author, target),
-            _ => view.merge_view(&other),
-        }
-    }
+    steps.iter().for_each(|step| run_step(&mut views, *step));
     views
 }
 
-fn merge_views<'a>(views: impl Iterator<Item = &'a View>) -> View {
+pub(super) fn run_step(views: &mut [View], (action, author, target): (u8, u8, u8)) {
+    let other = views[usize::from(target)].clone();
+    let view = &mut views[usize::from(author)];
+    match action {
+        0 => view.add_user(author, target),
+        1 => view.appoint_admin(author, target),
+        2 | 3 => view.remove_user(author, target),
+        4 => _ = view.start_epoch(author),
+        8 => view.lift_suspensions(author, target),
+        9 => view.demote_admin(author, target),
+        _ => view.merge_view(&other),
+    }
+}
+
+pub(super) fn merge_views<'a>(views: impl Iterator<Item = &'a View>) -> View {
     let mut merged = View::default();
     views.for_each(|view| merged.merge_view(view));
     merged
@@ -82,6 +84,34 @@ proptest! {
         }
     }
 
+    /// A view gives the keys of all its epochs to every user on its roster.
+    #[test]
+    fn user_that_a_roster_lost_holds_no_safe_epoch(steps in generate_steps()) {
+        let mut views = run_steps(&[]);
+        let mut held_keys = std::collections::BTreeSet::new();
+        let mut listed_users = std::collections::BTreeSet::new();
+        let merges = (0..USER_COUNT).flat_map(|user| (0..USER_COUNT).map(move |other| (5, user, other)));
+        for step @ (_, author, _) in steps.into_iter().chain(merges) {
+            run_step(&mut views, step);
+            let view = &mut views[usize::from(author)];
+            let users = view.list_users(Role::Member);
+            if users.contains(&author) && view.compute_roster().get_safe_epochs().is_empty() {
+                view.start_epoch(author);
+            }
+            listed_users.extend(users.iter().map(|user| (author, *user)));
+            for operation in &view.operations {
+                if let Change::StartEpoch { epoch_id, .. } = operation.change {
+                    held_keys.extend(users.iter().map(|user| (*user, epoch_id)));
+                }
+            }
+            let roster = view.compute_roster();
+            for user in (0..USER_COUNT).filter(|user| listed_users.contains(&(author, *user)) && !users.contains(user)) {
+                let mut safe_epochs = roster.get_safe_epochs().iter();
+                prop_assert!(safe_epochs.all(|epoch_id| !held_keys.contains(&(user, *epoch_id))), "user {} after step {:?}", user, step);
+            }
+        }
+    }
+
     #[test]
     fn informed_removal_ends_exactly_one_membership(steps in generate_steps(), author in 0..USER_COUNT, target in 0..USER_COUNT) {
         let mut view = merge_views(run_steps(&steps).iter());
@@ -91,7 +121,7 @@ proptest! {
         };
         let mut expected = list_memberships(&view);
         let [author_precedence, target_precedence] = [author, target].map(|user| view.compute_roster().get_precedence(&view.get_author(user).membership));
-        if author == target || view.list_users(Role::Admin).contains(&author) && author_precedence < target_precedence {
+        if author == target || view.list_users(Role::Admin).contains(&author) && author_precedence < target_precedence && view.get_author(target).membership != get_user_id(FOUNDER).into() {
             expected.retain(|membership| *membership != view.get_author(target).membership);
         }
         view.remove_user(author, target);

@@ -222,7 +222,8 @@ impl App {
 
     pub(super) fn remove_from_roster(&mut self, group_id: GroupId, user_id: UserId) -> Result<()> {
         let ledger = self.load_ledger(group_id)?;
-        let author = self.get_record(group_id)?.membership;
+        let own_author = self.get_own_author(group_id)?;
+        let author = own_author.membership;
         let undecided = ledger
             .roster
             .iter_suspensions()
@@ -245,13 +246,30 @@ impl App {
                 "user_id {user_id} is a more senior admin of group {group_id} and cannot be excluded by this user"
             )));
         }
+        if targets.contains(&self.get_record(group_id)?.descriptor.founder.into()) {
+            return Err(Reason::SeniorAdmin.to_error(format!(
+                "user_id {user_id} is the founder of group {group_id} and cannot be excluded"
+            )));
+        }
+        // A lifting can void another device's exclusion of an earlier admission.
+        targets.extend(ledger.roster.iter_memberships(&user_id).filter(|earlier| {
+            ledger.roster.can_exclude(&author, earlier)
+                && !ledger.has_left(*earlier)
+                && !ledger.is_removed_by(*earlier, &own_author)
+        }));
         for membership in targets {
             self.append_removal(group_id, membership)?;
         }
-        self.start_epoch(group_id)?;
-        // No update can carry the removal, so forwarders need not wait for one.
-        self.push_action(Action::PrioritizeService(Service::GroupControl(group_id)));
+        self.start_urgent_epoch(group_id)?;
         self.share_own_removals(group_id)
+    }
+
+    /// Starts an epoch after an operation by this device that made the current one unsafe.
+    pub(super) fn start_urgent_epoch(&mut self, group_id: GroupId) -> Result<()> {
+        self.start_epoch(group_id)?;
+        // No update can carry that operation, so forwarders need not wait for one.
+        self.push_action(Action::PrioritizeService(Service::GroupControl(group_id)));
+        Ok(())
     }
 
     pub(super) fn append_removal(

@@ -94,9 +94,14 @@ impl App {
             )));
         }
         removal_ids.retain(|removal_id| !ledger.roster.is_lifted(removal_id));
-        removal_ids.chunks(MAX_LIFTED_REMOVALS).try_for_each(|ids| {
-            self.administer_group(group_id, AdminAction::LiftSuspensions(ids.to_vec()))
-        })
+        if removal_ids.is_empty() {
+            return Ok(());
+        }
+        for ids in removal_ids.chunks(MAX_LIFTED_REMOVALS) {
+            let action = AdminAction::LiftSuspensions(ids.to_vec());
+            self.append_operation(group_id, OperationBody::Administer(action))?;
+        }
+        self.start_urgent_epoch(group_id)
     }
 
     /// Returns what admins have hidden.

@@ -170,11 +170,12 @@ impl App {
             }
             offer.invitation.removed_parties = self.collect_removed_parties(group_id)?;
             // Only with a mirror can the invitee join without meeting a holder of the secrets.
+            let role = self
+                .load_ledger(group_id)?
+                .roster
+                .get_role(&offer.membership);
             let record = self.get_record(group_id)?;
-            let key_count = if record.mirror_count > 0
-                && offer.invitation.attestation.claim
-                    == Claim::Invited(offer.membership, Role::Member)
-            {
+            let key_count = if record.mirror_count > 0 && role >= Some(Role::Member) {
                 MAX_ENVELOPE_KEYS
             } else {
                 0
@@ -227,7 +228,7 @@ impl App {
         Ok(())
     }
 
-    /// Withdraws the offers to removed invitees, and all offers once this user is removed.
+    /// Withdraws the offers to invitees that are not on the roster, and all offers once this user is removed.
     pub(super) fn review_offers(&mut self, group_id: GroupId, ledger: &Ledger) -> Result<()> {
         let is_active = self.get_record(group_id)?.is_active();
         let offers = self
@@ -236,7 +237,9 @@ impl App {
             .iter()
             .filter(|((_, offer_group_id), offer)| {
                 *offer_group_id == group_id
-                    && (!is_active || ledger.roster.is_removed(&offer.membership))
+                    && (!is_active
+                        || ledger.roster.is_removed(&offer.membership)
+                        || ledger.roster.get_role(&offer.membership).is_none())
             });
         let user_ids: Vec<_> = offers.map(|((user_id, _), _)| *user_id).collect();
         user_ids

@@ -53,6 +53,14 @@ impl Ledger {
         })
     }
 
+    /// Whether a valid operation by `remover` removes `removed`.
+    pub(super) fn is_removed_by(&self, removed: Membership, remover: &Author) -> bool {
+        self.roster.iter_valid_operations(&self.graph).any(|operation| {
+            operation.source.author == *remover
+                && matches!(operation.change, Change::Remove { membership, .. } if membership == removed)
+        })
+    }
+
     /// Whether the addition of `author` is void and awaits an admin.
     pub(super) fn is_unconfirmed(&self, author: &Author) -> bool {
         self.roster

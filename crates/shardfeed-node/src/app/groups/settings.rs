@@ -85,7 +85,7 @@ impl App {
             )));
         }
         self.append_claim(group_id, Claim::Demoted(target), Vec::new())?;
-        self.review_group(group_id)
+        self.start_urgent_epoch(group_id)
     }
 
     /// Sets whether the member `user_id`, such as a bot, may write although only admins may.
