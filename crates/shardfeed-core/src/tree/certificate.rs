@@ -149,19 +149,26 @@ impl AuthorityProof {
 
     /// Checks that a device that was live as of the certificate signed `challenge`.
     pub fn verify(&self, challenge: &Hash) -> Result<Authority, TreeError> {
+        let certificate = self.verify_identity(challenge)?;
+        let authority = certificate.authority();
+        if !certificate.is_live() {
+            return Err(TreeError::RemovedDevice(authority.device_id));
+        }
+        Ok(authority)
+    }
+
+    /// Checks that the certificate's device signed `challenge`, whatever its status is.
+    pub fn verify_identity(&self, challenge: &Hash) -> Result<VerifiedCertificate, TreeError> {
         let certificate = self.certificate.clone().verify()?;
         let authority = certificate.authority();
         certificate
             .record()
             .ok_or(TreeError::UnknownDevice(authority.device_id))?;
-        if !certificate.is_live() {
-            return Err(TreeError::RemovedDevice(authority.device_id));
-        }
         VerifyingKey::from(authority.device_id).verify_hash(
             &hash_challenge(&authority.user_id, challenge),
             &self.signature,
         )?;
-        Ok(authority)
+        Ok(certificate)
     }
 }
 

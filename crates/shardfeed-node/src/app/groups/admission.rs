@@ -248,11 +248,13 @@ impl App {
         keys: Vec<EpochKey>,
     ) -> Result<bool> {
         let ledger = self.load_ledger(group_id)?;
+        // A leaver may be the last one that can open a mirror's key package.
+        let needs_keys = self.get_record(group_id)?.is_active() || self.awaits_purge(group_id);
         self.update_record(group_id, |record| {
             let mut has_new_key = false;
             for key in keys {
                 let epoch_id = key.compute_epoch_id();
-                if ledger.roster.is_known_epoch(&epoch_id) && record.is_active() {
+                if ledger.roster.is_known_epoch(&epoch_id) && needs_keys {
                     has_new_key |= record.keys.insert(key);
                     has_new_key |= record
                         .unconfirmed_keys

@@ -22,6 +22,7 @@ use super::handover::Handover;
 use super::ledger::get_membership_subscription;
 use super::lost_removals::Signer;
 use super::mirrors::KeyPackage;
+use crate::app::identity::DeviceState;
 use crate::app::{Action, App, CircuitInput};
 use crate::{Error, Result};
 
@@ -36,14 +37,22 @@ pub(super) struct ControlSession {
     pub(super) handshake_hash: Hash,
     is_initiator: bool,
     /// Whether the peer holds the key of any epoch that this side holds. `None` before its proofs.
-    shares_epoch: Option<bool>,
+    pub(super) shares_epoch: Option<bool>,
     /// The membership that this side's hello named, which the peer's verdict concerns.
     claimed_membership: Option<Membership>,
     pub(super) peer: Option<Author>,
     pub(super) is_peer_primary: bool,
     peer_delegation_number: u32,
     /// Whether the peer is a member in its own view. Only a member stays anonymous.
-    is_peer_member: bool,
+    pub(super) is_peer_member: bool,
+    /// The state of the peer's device. A retired or revoked one only hands over.
+    pub(super) peer_state: DeviceState,
+    /// The role of a peer that joined after the roster of this former member stopped growing.
+    pub(super) peer_invited_role: Option<Role>,
+    /// Whether this side's hello had `has_left` set.
+    pub(super) has_reported_departure: bool,
+    /// Whether the answer to the peer's handover depends on its operations.
+    pub(super) awaits_sender_operations: bool,
     /// The peer's hello, until this side has given its verdict.
     pub(super) unanswered_hello: Option<Box<Hello>>,
     received_batches: Vec<Vec<u8>>,
@@ -168,7 +177,10 @@ impl App {
     /// Applies the part of the peer's verdict that can close the control channel.
     fn finish_session(&mut self, session: ControlSession) -> Result<()> {
         let group_id = session.group_id;
-        if !session.has_peer_verdict || self.get_record(group_id).is_err() {
+        if !session.has_peer_verdict
+            || session.peer_state != DeviceState::Live
+            || self.get_record(group_id).is_err()
+        {
             return Ok(());
         }
         self.finish_handover(&session)?;
@@ -218,6 +230,10 @@ impl App {
             is_peer_primary: false,
             peer_delegation_number: 0,
             is_peer_member: true,
+            peer_state: DeviceState::Live,
+            peer_invited_role: None,
+            has_reported_departure: false,
+            awaits_sender_operations: false,
             unanswered_hello: None,
             received_batches: Vec::new(),
             received_packages: Vec::new(),
@@ -241,7 +257,10 @@ impl App {
         session
             .outgoing
             .push_back(ControlMessage::EpochProofs(proofs.collect()));
-        if record.state != GroupState::Member || self.is_group_restarted(group_id)? {
+        if record.state != GroupState::Member
+            || self.is_local_device_removed()
+            || self.is_group_restarted(group_id)?
+        {
             self.send_hello(&mut session)?;
         }
         Ok(session)
@@ -264,13 +283,15 @@ impl App {
         if session.has_sent_hello() {
             return Ok(());
         }
-        let proof = self.prove_authority(&session.compute_own_challenge())?;
+        let proof = self.prove_identity(&session.compute_own_challenge())?;
         let available_epochs = self.list_available_epochs(session.group_id)?;
         let record = self.get_record(session.group_id)?;
         session.claimed_membership = Some(record.membership);
+        session.has_reported_departure = self.is_departure_final(session.group_id)?;
         let hello = Hello {
             is_handing_over: self.is_handing_over(session.group_id)?,
-            is_member: record.state == GroupState::Member,
+            is_member: record.state == GroupState::Member && !self.is_local_device_removed(),
+            has_left: session.has_reported_departure,
             proof,
             admission: record.membership.admission,
             invitation: record.invitation.clone(),
@@ -419,17 +440,19 @@ impl App {
                     keys: keys.clone(),
                     is_handover,
                 };
-                let ledger = self.apply_transfer(session.group_id, &peer, transfer)?;
-                if is_handover {
-                    self.adopt_epochs(session.group_id, &ledger, keys)?;
+                if session.peer_state == DeviceState::Live {
+                    let ledger = self.apply_transfer(session.group_id, &peer, transfer)?;
+                    if is_handover {
+                        self.adopt_epochs(session.group_id, &ledger, keys)?;
+                    }
+                    self.answer_postponed_handover(session, &peer, &ledger)?;
+                    merged_ledger = Some(ledger);
+                } else {
+                    self.apply_removed_device_transfer(session, &peer, transfer)?;
                 }
-                merged_ledger = Some(ledger);
-                let standing = self.get_peer_standing(session.group_id, &peer)?;
+                let standing = self.get_session_standing(session, &peer)?;
                 if matches!(standing, Standing::Active(..))
-                    || is_handover
-                        && self
-                            .load_ledger(session.group_id)?
-                            .has_left(peer.membership)
+                    || is_handover && self.accepts_handover_packages(session, &peer)?
                 {
                     self.store_key_packages(session.group_id, packages)?;
                 }
@@ -444,8 +467,9 @@ impl App {
     fn handle_hello(&mut self, session: &mut ControlSession, hello: Box<Hello>) -> Result<()> {
         let authority = hello
             .proof
-            .verify(&session.compute_peer_challenge())
-            .map_err(create_protocol_error)?;
+            .verify_identity(&session.compute_peer_challenge())
+            .map_err(create_protocol_error)?
+            .authority();
         let peer = Author {
             membership: Membership {
                 user_id: authority.user_id,
@@ -453,6 +477,8 @@ impl App {
             },
             device_id: authority.device_id,
         };
+        session.peer_state = self.find_peer_state(session.group_id, &peer, &hello)?;
+        session.is_peer_member = hello.is_member;
         // A stolen primary device can still sign certificates for devices that nobody has revoked.
         let certifier = Author {
             device_id: hello.proof.certificate.root_entry.delegation.primary,
@@ -476,11 +502,14 @@ impl App {
             session.is_peer_rejected = true;
             return Ok(());
         }
-        self.resume_device(session.group_id, &hello.proof.certificate)?;
-        if let Some(invitation) = hello.invitation.clone() {
-            self.admit_invitee(session.group_id, &peer, invitation)?;
+        if session.peer_state == DeviceState::Live && !self.is_local_device_removed() {
+            self.resume_device(session.group_id, &hello.proof.certificate)?;
+            if let Some(invitation) = hello.invitation.clone() {
+                self.admit_invitee(session.group_id, &peer, invitation)?;
+            }
         }
-        let standing = self.get_peer_standing(session.group_id, &peer)?;
+        session.peer_invited_role = self.find_invited_role(session.group_id, &peer, &hello)?;
+        let standing = self.get_session_standing(session, &peer)?;
         let shares_epoch = session.shares_epoch == Some(true);
         let is_behind = shares_epoch && self.has_unknown_head(session, &hello)?;
         // Operations that this device lacks may put the peer on the roster.
@@ -490,10 +519,7 @@ impl App {
         {
             self.send_hello(session)?;
         }
-        if hello.is_handing_over
-            && shares_epoch
-            && let Some(answer) = self.answer_handover(session, &peer, is_behind)?
-        {
+        if let Some(answer) = self.answer_handover(session, &peer, &hello, is_behind)? {
             // A removed peer sees only the heads that it named itself.
             self.send_hello_with_heads(session, hello.heads.clone())?;
             session.outgoing.push_back(ControlMessage::Handover(answer));
@@ -501,7 +527,6 @@ impl App {
         session.peer = Some(peer);
         session.is_peer_primary = certifier == peer;
         session.peer_delegation_number = authority.delegation_number;
-        session.is_peer_member = hello.is_member;
         session.unanswered_hello = Some(hello);
         if session.has_sent_hello() && standing == Standing::Unknown
             || is_behind && matches!(standing, Standing::Removed(_))

@@ -54,10 +54,12 @@ pub(super) struct Hello {
     pub(super) heads: Vec<BlindedHead>,
     /// The epochs with a held key, and whether that key decrypts or, on a mirror, is in a package.
     pub(super) epochs: Vec<(BlindedId, bool)>,
-    /// Whether the sender is a former member or mirror that has messages to pass on.
+    /// Whether the sender has no data channel, and messages to pass on.
     pub(super) is_handing_over: bool,
     /// Whether the sender is a member in its own view. The roster of any other has stopped growing.
     pub(super) is_member: bool,
+    /// Whether the sender's user has left, whatever becomes of the device that signed the departure.
+    pub(super) has_left: bool,
 }
 
 /// The head of a log.

@@ -180,7 +180,7 @@ impl App {
             return Ok(());
         };
         let ledger = self.load_ledger(session.group_id)?;
-        let standing = self.get_peer_standing(session.group_id, peer)?;
+        let standing = self.get_session_standing(session, peer)?;
         tracing::debug!(group_id = ?session.group_id, device_id = ?self.get_device_id(), ?peer, ?standing, "answering a control session");
         let additions = &merged_ledger.unwrap_or(&ledger).graph;
         let verdict = match standing {

@@ -44,6 +44,18 @@ impl App {
         Some(BlobSeal::new(&key.derive_file_key()?, blob_id))
     }
 
+    /// Returns the group under which the attachment `blob_id` of a message in `group_id` verifies. It
+    /// may have been uploaded to another group of the same direct conversation.
+    pub(crate) fn find_file_group(&self, group_id: GroupId, blob_id: BlobId) -> GroupId {
+        if blob_id.is_in_group(group_id) {
+            return group_id;
+        }
+        let mut merged_ids = self.list_merged_groups(group_id).into_iter();
+        merged_ids
+            .find(|merged_id| blob_id.is_in_group(*merged_id))
+            .unwrap_or(group_id)
+    }
+
     /// Returns a value that changes with the group's roster.
     pub(crate) fn get_roster_fingerprint(&self, group_id: GroupId) -> Option<Hash> {
         Some(self.get_record(group_id).ok()?.membership_fingerprint)

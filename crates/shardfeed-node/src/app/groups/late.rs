@@ -134,7 +134,27 @@ impl App {
         Ok(Some(accepted))
     }
 
-    fn may_witness(&self, group_id: GroupId, roster: &Roster) -> Result<bool> {
+    /// Returns the last sequence of the message `log` that every member accepts, which it may lack.
+    pub(super) fn find_agreed_sequence(&mut self, group_id: GroupId, log: &LogRow) -> Result<u64> {
+        let (author, ledger) = (self.get_log_author(log)?, self.load_ledger(group_id)?);
+        let prefixes = find_late_prefixes(&self.store, &ledger.roster, &author, log)?;
+        Ok(prefixes.map_or(u64::MAX, |prefixes| prefixes.agreed))
+    }
+
+    /// Returns the last stored sequence of the message `log` that this device has accepted.
+    pub(super) fn find_accepted_sequence(
+        &mut self,
+        group_id: GroupId,
+        log: &LogRow,
+    ) -> Result<u64> {
+        let stored = self
+            .store
+            .get_value(ACCEPTED_NAMESPACE, &log.head.log_id.0)?;
+        let accepted = stored.unwrap_or_else(|| self.store.get_committed_sequence(log));
+        Ok((accepted.max(self.find_agreed_sequence(group_id, log)?)).min(log.head.sequence))
+    }
+
+    pub(super) fn may_witness(&self, group_id: GroupId, roster: &Roster) -> Result<bool> {
         let author = self.get_own_author(group_id)?;
         Ok(self.get_record(group_id)?.state == GroupState::Member
             && roster.may_hold_keys(&author)

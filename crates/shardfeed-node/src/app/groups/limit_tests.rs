@@ -122,6 +122,7 @@ fn fill_session(
         epochs: Vec::new(),
         is_handing_over: false,
         is_member: false,
+        has_left: false,
     };
     [
         CircuitInput::Opened {

@@ -87,6 +87,7 @@ pub(crate) struct Groups {
     root_watches: root_watches::RootWatches,
     /// When a member starts an epoch, a former member checks its removal or a group restarts.
     deadlines: BTreeMap<GroupId, Instant>,
+    handover_retry_deadlines: handover::RetryDeadlines,
     secret_deadlines: secret_requests::RequestDeadlines,
 }
 

@@ -181,13 +181,20 @@ impl App {
         let needs_verdict = record.is_active()
             || record.is_checking_removal
             || self.is_departure_unconfirmed(group_id)?;
-        let needs_control = needs_verdict || self.is_handing_over(group_id)?;
-        let mut actions = vec![if needs_control && self.is_device_linked() {
+        let is_handing_over = self.is_handing_over(group_id)?;
+        let needs_control = match self.is_device_linked() {
+            true => needs_verdict || is_handing_over || self.is_reporting_departure(group_id)?,
+            false => is_handing_over && self.is_local_device_removed(),
+        };
+        let mut actions = vec![if needs_control {
             Action::SetService {
                 service,
                 key: record.descriptor.derive_channel_key(),
-                digest: record
-                    .compute_control_digest(self.get_device_id(), self.get_certificate_hash()),
+                digest: record.compute_control_digest(
+                    self.get_device_id(),
+                    self.get_certificate_hash(),
+                    is_handing_over,
+                ),
             }
         } else {
             Action::RemoveService(service)
@@ -353,12 +360,18 @@ impl GroupRecord {
     }
 
     /// Devices with equal digests have nothing to exchange on the control channel.
-    /// A non-member needs a verdict of its own, and a member may need secrets of which it has only the
-    /// sync keys. Such a digest is unique, and changes with whatever can change the verdict.
-    fn compute_control_digest(&self, device_id: DeviceId, certificate_hash: Option<Hash>) -> Hash {
+    /// A non-member or the sender of a handover needs a verdict of its own, and a member may need secrets
+    /// of which it has only the sync keys. Such a digest is unique, and changes with whatever can change the verdict.
+    fn compute_control_digest(
+        &self,
+        device_id: DeviceId,
+        certificate_hash: Option<Hash>,
+        is_handing_over: bool,
+    ) -> Hash {
         let lacks_secret =
             self.role != Role::Mirror && self.keys.iter().any(|(_, key)| !key.can_read());
-        let applicant = (self.state != GroupState::Member || lacks_secret).then_some((
+        let is_applicant = self.state != GroupState::Member || lacks_secret || is_handing_over;
+        let applicant = is_applicant.then_some((
             device_id,
             self.state,
             self.removal_check_count,

@@ -1,5 +1,11 @@
 //! Former members and mirrors pass on what they hold before they delete it.
 
+mod attachments;
+mod late_entries;
+mod mirrors;
+mod removed_devices;
+mod stale_rosters;
+
 use std::time::Duration;
 
 use rand::distr::{Alphanumeric, SampleString};

@@ -2,20 +2,18 @@
 //!
 //! They travel in the sealed form that a mirror stores, so either end may be a member or a mirror.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::VecDeque;
 
-use shardfeed_core::blob::{BLOCK_BYTES, BlobSeal, Block, FANOUT};
+use shardfeed_core::blob::{BLOCK_BYTES, BlobSeal, Block, FANOUT, MAX_BLOB_BYTES};
+use shardfeed_core::log::{EntryKind, PayloadHeader};
 use shardfeed_core::{BlobId, GroupId, Topic};
-use shardfeed_store::{BlobArea, ContentEntry, LogRow};
+use shardfeed_store::{BlobArea, ContentEntry, EntryCursor, EntryRow, LogKind, LogRow};
 
-use super::find_shown_limit;
-use super::message::OfferedFile;
-use crate::app::attachments::{EntryAddress, LocalCopy, MAX_REPLICA_BYTES, Reference};
+use super::message::{OfferedFile, Receipt};
+use crate::app::attachments::{LocalCopy, Reference};
 use crate::{App, Result};
 
-/// It lists the hashes of all data blocks of a file that has several.
-const HASH_BLOCK: Block = Block::Node { level: 1, index: 0 };
-const _: () = assert!(MAX_REPLICA_BYTES <= FANOUT as u64 * BLOCK_BYTES as u64);
+const SCAN_PAGE_ENTRIES: usize = 64;
 
 /// This node's copy of an offered file, which may be incomplete.
 pub(super) struct SealedFile {
@@ -24,7 +22,6 @@ pub(super) struct SealedFile {
     seal: Option<BlobSeal>,
     reference: Reference,
     size: u64,
-    log: LogRow,
 }
 
 /// The blocks of a file that have yet to be sent.
@@ -34,68 +31,115 @@ pub(super) struct FileUpload {
 }
 
 fn iter_block_offsets(start: u64, size: u64) -> impl Iterator<Item = u64> {
-    (start..size.min(MAX_REPLICA_BYTES)).step_by(BLOCK_BYTES)
+    (start..size.min(MAX_BLOB_BYTES)).step_by(BLOCK_BYTES)
+}
+
+/// Lists the header and the hashes of a file of `size` bytes. Each block follows the one that verifies it.
+fn list_hash_blocks(size: u64) -> VecDeque<Block> {
+    let (mut blocks, mut level) = (VecDeque::new(), 0);
+    let mut block_count = size.div_ceil(BLOCK_BYTES as u64) as u32;
+    while block_count > 1 {
+        (level, block_count) = (level + 1, block_count.div_ceil(FANOUT));
+        (0..block_count).for_each(|index| blocks.push_front(Block::Node { level, index }));
+    }
+    blocks.push_front(Block::Header);
+    blocks
+}
+
+/// Returns `None` if `entry` is deleted or no message.
+fn build_content_entry(log: &LogRow, entry: EntryRow) -> Option<ContentEntry> {
+    let (header, _) = PayloadHeader::split_payload(&entry.payload).ok()?;
+    (!entry.is_erased && header.kind == EntryKind::Content).then(|| ContentEntry {
+        log: log.clone(),
+        entry,
+        cursor: EntryCursor::default(),
+    })
 }
 
 impl SealedFile {
-    /// Returns `None` unless this node holds the entry and, as far as it can tell, that names the file.
-    pub(super) fn open(app: &App, group_id: GroupId, file: &OfferedFile) -> Result<Option<Self>> {
-        let Some(item) = app.get_stored_entry(EntryAddress {
-            topic: Topic::Group(group_id),
-            log_id: file.log_id,
-            sequence: file.sequence,
-        })?
-        else {
-            return Ok(None);
+    /// Opens `file` if this node has accepted an entry that, as far as it can tell, names it. Otherwise
+    /// it returns the receiver's result for the file.
+    pub(super) fn open(
+        app: &mut App,
+        group_id: GroupId,
+        file: &OfferedFile,
+    ) -> Result<Result<Self, Receipt>> {
+        // The logs precede the files, so the receipt already accounts for a missing entry.
+        let mut receipt = Receipt::Complete;
+        let log = app.store.get_log(&Topic::Group(group_id), &file.log_id)?;
+        let Some(log) = log.filter(|log| log.kind == LogKind::Group) else {
+            return Ok(Err(receipt));
         };
-        let blob_id = if app.is_file_mirror(group_id) {
-            Some(file.sealed_id).filter(|sealed_id| sealed_id.is_in_group(group_id))
-        } else {
-            let mut blob_ids = app.read_attachments(&item)?.into_iter().flatten();
-            blob_ids.find(|id| app.derive_sealed_id(group_id, &item, *id) == Some(file.sealed_id))
-        };
-        let Some(blob_id) = blob_id else {
-            return Ok(None);
-        };
-        Ok(Some(Self {
-            copy: app.open_group_copy(group_id, blob_id),
-            seal: app.derive_blob_seal(&item, blob_id),
-            reference: app.load_reference(&item, blob_id)?,
-            size: file.size,
-            log: item.log,
-        }))
+        if file.sequence > log.get_visible_length()
+            && file.sequence > app.find_accepted_sequence(group_id, &log)?
+            && file.sequence > app.find_agreed_sequence(group_id, &log)?
+        {
+            return Ok(Err(Receipt::WithoutLateEntries));
+        }
+        for chain in [&log].into_iter().chain(&app.store.list_branches(&log)?) {
+            let entry = app.store.get_entry(chain.key, file.sequence)?;
+            let Some(item) = entry.and_then(|entry| build_content_entry(&log, entry)) else {
+                continue;
+            };
+            let blob_ids = match app.is_file_mirror(group_id) {
+                _ if !file.sealed_id.is_in_group(group_id) => continue,
+                true => Some(vec![file.sealed_id]),
+                false => app.read_attachments(&item)?,
+            };
+            let is_offered =
+                |id: &&BlobId| app.derive_sealed_id(group_id, &item, **id) == Some(file.sealed_id);
+            if let Some(&blob_id) = blob_ids.iter().flatten().find(is_offered) {
+                return Ok(Ok(Self {
+                    copy: app.open_group_copy(group_id, blob_id),
+                    seal: app.derive_blob_seal(&item, blob_id),
+                    reference: app.load_reference(&item, blob_id)?,
+                    size: file.size,
+                }));
+            }
+            // A key that arrives later may open an entry that names the file.
+            if blob_ids.is_none() {
+                receipt = Receipt::Incomplete;
+            }
+        }
+        Ok(Err(receipt))
+    }
+
+    pub(super) fn get_blob_id(&self) -> BlobId {
+        self.reference.blob_id
+    }
+
+    /// Returns the size if this node has a durable or a complete copy. A durable copy that does not
+    /// verify is offered too, because the read error may be temporary.
+    pub(super) fn find_offered_size(&mut self, app: &App) -> Option<u64> {
+        let has_header = self.copy.read_block(Block::Header).is_ok();
+        self.size = self.copy.get_size().unwrap_or(0);
+        let is_durable = self.find_durable_area(app).is_some();
+        (is_durable || has_header && self.count_held_bytes() == self.size).then_some(self.size)
+    }
+
+    fn find_durable_area(&self, app: &App) -> Option<BlobArea> {
+        let mut areas = [BlobArea::Own, BlobArea::Replica].into_iter();
+        areas.find(|area| app.store.get_blobs().contains((*area, self.get_blob_id())))
     }
 
     pub(super) fn start_upload(self, offset: u64) -> FileUpload {
-        let hash_block = (self.size > BLOCK_BYTES as u64).then_some(HASH_BLOCK);
-        let data_blocks = iter_block_offsets(offset, self.size).map(Block::at_offset);
-        let blocks = [Block::Header].into_iter().chain(hash_block);
-        FileUpload {
-            blocks: blocks.chain(data_blocks).collect(),
-            file: self,
+        let mut blocks = list_hash_blocks(self.size);
+        blocks.extend(iter_block_offsets(offset, self.size).map(Block::at_offset));
+        FileUpload { blocks, file: self }
+    }
+
+    pub(super) fn into_download(self) -> Self {
+        Self {
+            copy: self.copy.into_retained(),
+            ..self
         }
     }
 
-    /// Prepares to receive the file. Returns `None` if it is durable here or no member shows its entry.
-    pub(super) fn into_download(
-        mut self,
-        app: &mut App,
-        group_id: GroupId,
-    ) -> Result<Option<Self>> {
-        // The log's visible length omits the entries that arrived in this step.
-        let (author, ledger) = (app.get_log_author(&self.log)?, app.load_ledger(group_id)?);
-        let limit = find_shown_limit(&ledger.roster, &author, &self.log.head.log_id);
-        let is_shown = self.reference.entry.sequence <= limit.max(self.log.get_visible_length());
-        Ok(
-            (is_shown && self.copy.read_durable_size().is_none()).then(|| Self {
-                copy: self.copy.into_retained(),
-                ..self
-            }),
-        )
-    }
-
+    /// The repair of a damaged copy needs no further space.
     pub(super) fn has_capacity(&self, app: &App) -> Result<bool> {
-        app.has_capacity_for_file(&self.reference, self.size)
+        let is_repair =
+            self.find_durable_area(app).is_some() && self.copy.get_size() == Some(self.size);
+        Ok(is_repair || app.has_capacity_for_file(&self.reference, self.size)?)
     }
 
     /// Returns the length of the prefix that an earlier session or a download left here.
@@ -107,7 +151,9 @@ impl SealedFile {
 
     /// Drops an invalid block, so that [`Self::persist_copy`] fails and the other files still arrive.
     pub(super) fn insert_block(&mut self, block: Block, mut bytes: Vec<u8>) {
-        if block != Block::Header && self.copy.get_size() != Some(self.size) {
+        if block != Block::Header && self.copy.get_size() != Some(self.size)
+            || self.copy.load_ancestors(block).is_err()
+        {
             return;
         }
         if let Some(seal) = &self.seal {
@@ -118,25 +164,37 @@ impl SealedFile {
         }
     }
 
-    /// Makes the file durable if it is complete and fits. Returns whether it is durable.
-    pub(super) fn persist_copy(&mut self, app: &mut App) -> Result<bool> {
-        if self.copy.read_block(Block::Header).is_err()
-            || self.copy.get_size() != Some(self.size)
-            || self.size > MAX_REPLICA_BYTES
-            || self.count_held_bytes() < self.size
-            || !self.has_capacity(app)?
-        {
-            return Ok(false);
+    /// Makes the file durable if it is complete and fits.
+    pub(super) fn persist_copy(&mut self, app: &mut App) -> Result<Receipt> {
+        if self.reference_durable_copy(app)? {
+            return Ok(Receipt::Complete);
         }
-        self.copy.persist(if self.reference.is_own {
-            BlobArea::Own
-        } else {
-            BlobArea::Replica
-        })?;
+        if self.copy.read_block(Block::Header).is_ok()
+            && self.copy.get_size() == Some(self.size)
+            && self.count_held_bytes() == self.size
+            && self.has_capacity(app)?
+        {
+            self.copy.persist(match self.find_durable_area(app) {
+                _ if self.reference.is_own => BlobArea::Own,
+                area => area.unwrap_or(BlobArea::Replica),
+            })?;
+        }
+        Ok(match self.reference_durable_copy(app)? {
+            true => Receipt::Complete,
+            false => Receipt::Incomplete,
+        })
+    }
+
+    /// Keeps this node's durable copy for the offered entry. Returns whether it has one that verifies.
+    pub(super) fn reference_durable_copy(&mut self, app: &mut App) -> Result<bool> {
+        let Some(size) = self.copy.read_durable_size() else {
+            return Ok(false);
+        };
         let stored = app.get_reference(&self.reference.encode_key())?;
-        let reference = stored.unwrap_or_else(|| self.reference.clone());
-        app.charge_file(reference, Some(self.size))?;
-        app.charge_sealed_copy(self.reference.blob_id)?;
+        if (stored.as_ref()).is_none_or(|stored| !stored.is_own && stored.kept_bytes == 0) {
+            app.charge_file(stored.unwrap_or_else(|| self.reference.clone()), Some(size))?;
+            app.charge_sealed_copy(self.get_blob_id())?;
+        }
         Ok(true)
     }
 }
@@ -154,29 +212,54 @@ impl FileUpload {
 }
 
 impl App {
-    /// Lists the durable attachments, whoever else confirmed them: that node may be gone. No node
-    /// keeps another user's file above [`MAX_REPLICA_BYTES`].
+    /// Lists, without sizes, each entry's attachments of which this node holds any block, whoever else
+    /// confirmed them: that node may be gone. The user's own come last.
     pub(super) fn list_handover_files(&self, group_id: GroupId) -> Result<Vec<OfferedFile>> {
-        let topic = Some(Topic::Group(group_id));
-        let mut references = self.list_topic_references(true, topic)?;
-        references.extend(self.list_topic_references(false, topic)?);
-        let mut files = BTreeMap::new();
-        for Reference { entry, blob_id, .. } in references {
-            if let Some(size) = self.open_group_copy(group_id, blob_id).read_durable_size()
-                && size <= MAX_REPLICA_BYTES
-                && let Some(item) = self.get_stored_entry(entry)?
-                && let Some(sealed_id) = self.derive_sealed_id(group_id, &item, blob_id)
-            {
-                let file = OfferedFile {
-                    log_id: entry.log_id,
-                    sequence: entry.sequence,
-                    sealed_id,
-                    size,
-                };
-                files.insert(sealed_id, file);
+        let (topic, mut files) = (Topic::Group(group_id), Vec::new());
+        if self.is_file_mirror(group_id) {
+            let references = self.list_topic_references(false, Some(topic))?.into_iter();
+            files.extend(references.map(|reference| OfferedFile {
+                log_id: reference.entry.log_id,
+                sequence: reference.entry.sequence,
+                sealed_id: reference.blob_id,
+                size: 0,
+            }));
+        } else if self.store.get_blobs().get_used_bytes() > 0 {
+            let mut logs = self.store.list_logs_of_kind(&topic, LogKind::Group)?;
+            logs.sort_by_key(|log| log.author == self.get_user_id());
+            for log in logs {
+                files.extend(self.list_log_files(group_id, &log)?);
             }
         }
-        Ok(files.into_values().collect())
+        Ok(files)
+    }
+
+    /// Reads the entries of `log` and its branches, because the scan for references may be behind.
+    fn list_log_files(&self, group_id: GroupId, log: &LogRow) -> Result<Vec<OfferedFile>> {
+        let (blobs, mut files) = (self.store.get_blobs(), Vec::new());
+        for chain in [log].into_iter().chain(&self.store.list_branches(log)?) {
+            for start in (1..=chain.head.sequence).step_by(SCAN_PAGE_ENTRIES) {
+                let end = (start + SCAN_PAGE_ENTRIES as u64 - 1).min(chain.head.sequence);
+                for entry in self.store.read_entries(chain.key, start..=end)? {
+                    let Some(item) = build_content_entry(log, entry) else {
+                        continue;
+                    };
+                    for blob_id in self.read_attachments(&item)?.unwrap_or_default() {
+                        if (BlobArea::READABLE.iter()).any(|area| blobs.contains((*area, blob_id)))
+                            && let Some(sealed_id) = self.derive_sealed_id(group_id, &item, blob_id)
+                        {
+                            files.push(OfferedFile {
+                                log_id: log.head.log_id,
+                                sequence: item.entry.sequence,
+                                sealed_id,
+                                size: 0,
+                            });
+                        }
+                    }
+                }
+            }
+        }
+        Ok(files)
     }
 
     /// Returns a mirror's id of the attachment that this node stores as `blob_id`.
@@ -198,7 +281,11 @@ impl App {
         if self.is_file_mirror(group_id) {
             LocalCopy::for_sealed_id(blobs, blob_id)
         } else {
-            LocalCopy::new(blobs, blob_id, Some(group_id))
+            LocalCopy::new(
+                blobs,
+                blob_id,
+                Some(self.find_file_group(group_id, blob_id)),
+            )
         }
     }
 }

@@ -2,9 +2,11 @@
 
 use serde::{Deserialize, Serialize};
 use shardfeed_core::blob::Block;
+use shardfeed_core::tree::DeviceCertificate;
 use shardfeed_core::{BlobId, LogId};
 
 use crate::app::groups::control_message::{BlindedHead, BlindedId};
+use crate::app::groups::mirrors::KeyPackage;
 
 /// The receiver sends `Ready` or `GroupEmpty` before its verdict. After both verdicts the sender
 /// repeats `Offer`, which `Request` answers, and the requested data. `Finish` and `Receipt` end it.
@@ -13,7 +15,10 @@ pub(in crate::app::groups) enum HandoverMessage {
     /// The receiver is a member or a mirror.
     Ready,
     /// Every member other than the sender's user has left.
-    GroupEmpty,
+    GroupEmpty {
+        /// Whether the receiver lacks that user's departure, and so perhaps its last additions.
+        is_sender_listed: bool,
+    },
     Offer(Vec<Item>),
     /// What the receiver lacks of the last offer.
     Request(Vec<Gap>),
@@ -25,19 +30,37 @@ pub(in crate::app::groups) enum HandoverMessage {
     Finish(Vec<BlindedId>),
     /// The sender does not hand over to this receiver now.
     Cancel,
-    /// Whether the receiver has committed everything. A negative receipt may come at any time.
-    Receipt {
-        is_complete: bool,
-    },
+    /// `Incomplete` may come at any time.
+    Receipt(Receipt),
+    /// A mirror's answer to `Finish` if no remaining member can open its key packages. It names the
+    /// devices of those members.
+    RequestKeys(Vec<DeviceCertificate>),
+    /// The sender answers `RequestKeys` with any number of these, and repeats `Finish`.
+    KeyPackage(KeyPackage),
+}
+
+/// What the receiver's store holds of the offered items. Of several results, the greatest applies.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(in crate::app::groups) enum Receipt {
+    Complete,
+    /// Everything except late entries that no member has accepted, and their files.
+    WithoutLateEntries,
+    Incomplete,
 }
 
 /// Something that the sender holds.
 #[derive(Serialize, Deserialize)]
 pub(in crate::app::groups) enum Item {
-    Log(BlindedHead),
-    /// A fork proof or a branch of a message log.
-    Marker(BlindedHead),
+    Log(OfferedLog),
     File(OfferedFile),
+}
+
+/// A message log, or the marker of its fork proof, branch or deletion proof.
+#[derive(Serialize, Deserialize)]
+pub(in crate::app::groups) struct OfferedLog {
+    pub(super) head: BlindedHead,
+    /// The last sequence that the sender had accepted. It is 0 exactly for a marker.
+    pub(super) accepted_sequence: u64,
 }
 
 /// An attachment of the entry at `sequence` of `log_id`.
@@ -47,6 +70,7 @@ pub(in crate::app::groups) struct OfferedFile {
     pub(super) sequence: u64,
     /// The id under which a mirror stores it.
     pub(super) sealed_id: BlobId,
+    /// It is 0 if the sender cannot read the header of its copy.
     pub(super) size: u64,
 }
 

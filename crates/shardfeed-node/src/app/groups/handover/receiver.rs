@@ -1,128 +1,112 @@
 //! A member's or a mirror's side of a handover.
+//!
+//! The receipt is the worst result of checking each offered item against the store.
 
-use std::collections::{BTreeMap, BTreeSet};
+use shardfeed_core::Topic;
+use shardfeed_core::group::{Author, Role, Standing};
 
-use shardfeed_core::group::{Author, Change, EpochId, EpochKey, OperationBody, Role, Standing};
-use shardfeed_core::replica::Replica;
-use shardfeed_core::{GroupId, Hash, Topic};
-use shardfeed_store::{LogKind, LogRow, Scope};
-
+use super::Handover;
 use super::files::SealedFile;
-use super::message::{Gap, GapStart, HandoverMessage, Item};
+use super::keys::{certify_readers, has_keys};
+use super::logs::{Import, LogImporter, find_gap, index_logs};
+use super::message::{Gap, GapStart, HandoverMessage, Item, OfferedFile, OfferedLog, Receipt};
 use super::sender::{MAX_OFFERED_FILES, MAX_OFFERED_LOGS};
-use super::{Handover, find_shown_limit, iter_remaining_members};
 use crate::app::groups::GroupState;
 use crate::app::groups::control::ControlSession;
 use crate::app::groups::control_message::{
-    BlindedHead, BlindedId, blind_id, create_protocol_error,
+    BlindedId, ControlMessage, Hello, create_protocol_error,
 };
 use crate::app::groups::ledger::Ledger;
+use crate::app::identity::DeviceState;
 use crate::{App, Result};
 
-/// The most epochs of a group that members record for removed parties, which can invent any number.
-const MAX_ADOPTED_EPOCHS: usize = 256;
-const UNMATCHED_REMOVAL_DIGEST: Hash = Hash([u8::MAX; 32]);
-
-/// A requested item.
+/// An item of the last offer.
 enum Download {
-    Log(BlindedHead),
-    Marker,
+    /// With the outcome of its batches so far.
+    Log(OfferedLog, Option<Import>),
     File(Box<SealedFile>),
+    /// A file that needs no transfer, or is not taken.
+    Checked(Receipt),
 }
 
-/// What became of a batch.
-#[derive(PartialEq, Eq, PartialOrd, Ord)]
-enum Import {
-    Stored,
-    /// No member would show its entries, so they need no holder.
-    Unneeded,
-    /// The roster lacks its author.
-    UnknownAuthor,
-    /// The storage policy refused it.
-    Refused,
-}
-
-#[derive(Default)]
 pub(in crate::app::groups) struct Receiver {
-    /// The requested items of the last offer, by index.
-    downloads: BTreeMap<usize, Download>,
-    /// Whether an item of an earlier offer was not stored.
-    is_incomplete: bool,
-    /// The number of readable epochs when an offered file first matched no entry. A key that arrives
-    /// later may open an entry that names it.
-    epoch_count_at_mismatch: Option<usize>,
+    importer: LogImporter,
+    downloads: Vec<Download>,
+    /// The result for the items of the earlier offers.
+    receipt: Receipt,
+    has_requested_keys: bool,
 }
 
 impl App {
-    /// Returns the answer to a `peer` whose hello announces a handover, if it gets one.
+    /// Handles the parts of the `hello` of `peer` that concern a handover, and returns the answer.
     /// `is_behind` tells that the peer holds operations, and so perhaps members, unknown here.
     pub(in crate::app::groups) fn answer_handover(
         &mut self,
         session: &mut ControlSession,
         peer: &Author,
+        hello: &Hello,
         is_behind: bool,
     ) -> Result<Option<HandoverMessage>> {
         let group_id = session.group_id;
-        let state = self.get_record(group_id)?.state;
-        let mut leaver_ids = vec![peer.membership.user_id];
-        match state {
-            _ if self.get_peer_standing(group_id, peer)? == Standing::Revoked => return Ok(None),
-            _ if peer.membership.user_id == self.get_user_id() => return Ok(None),
-            GroupState::Left => leaver_ids.push(self.get_user_id()),
-            GroupState::Member => {}
-            _ => return Ok(None),
+        if hello.has_left {
+            self.record_departure_report(group_id, peer)?;
         }
-        let ledger = self.load_ledger(group_id)?;
-        let mut member_ids = iter_remaining_members(&ledger.roster, &leaver_ids);
-        let is_empty = member_ids.next().is_none() || self.read_progress(group_id)?.is_group_empty;
-        if is_empty && !is_behind {
-            return Ok(Some(HandoverMessage::GroupEmpty));
-        }
-        if state != GroupState::Member {
+        if !self.is_handover_allowed(session, peer, hello)? {
             return Ok(None);
         }
-        session.handover = Handover::Receiving(Receiver::default());
+        let ledger = self.load_ledger(group_id)?;
+        if !is_behind && let Some(report) = self.report_empty_group(session, peer, &ledger)? {
+            return Ok(Some(report));
+        }
+        let is_own_user_leaving = peer.membership.user_id == self.get_user_id()
+            && session.peer_state == DeviceState::Live;
+        if self.get_record(group_id)?.state != GroupState::Member || is_own_user_leaving {
+            session.awaits_sender_operations = is_behind;
+            return Ok(None);
+        }
+        session.handover = Handover::Receiving(Box::new(Receiver {
+            importer: LogImporter::new(self, session, peer)?,
+            downloads: Vec::new(),
+            receipt: Receipt::Complete,
+            has_requested_keys: false,
+        }));
         Ok(Some(HandoverMessage::Ready))
     }
 
-    /// Stores a sender's `keys` although its operations, which `offered` includes, were not kept.
-    /// Members pass on only the keys of recorded epochs, so this device records those epochs with a
-    /// digest that matches no roster. Nobody then writes under them.
-    pub(in crate::app::groups) fn adopt_epochs(
+    /// Answers a sender whose operations were unknown at its hello. `ledger` includes them, although
+    /// a former member may never store them.
+    pub(in crate::app::groups) fn answer_postponed_handover(
         &mut self,
-        group_id: GroupId,
-        offered: &Ledger,
-        keys: Vec<EpochKey>,
+        session: &mut ControlSession,
+        peer: &Author,
+        ledger: &Ledger,
     ) -> Result<()> {
-        if self.get_record(group_id)?.state != GroupState::Member {
-            return Ok(());
-        }
-        let ledger = self.load_ledger(group_id)?;
-        let mut unknown_ids = BTreeSet::from_iter(keys.iter().map(EpochKey::compute_epoch_id));
-        unknown_ids.retain(|epoch_id| {
-            !ledger.roster.is_known_epoch(epoch_id) && offered.roster.is_known_epoch(epoch_id)
-        });
-        let adopted = ledger.graph.iter().filter(|operation| {
-            matches!(
-                operation.change,
-                Change::StartEpoch {
-                    removal_digest: UNMATCHED_REMOVAL_DIGEST,
-                    ..
-                }
-            )
-        });
-        let free_count = MAX_ADOPTED_EPOCHS.saturating_sub(adopted.count());
-        for epoch_id in unknown_ids.into_iter().take(free_count) {
-            let body = OperationBody::StartEpoch {
-                epoch_id,
-                removal_digest: UNMATCHED_REMOVAL_DIGEST,
-            };
-            self.append_operation(group_id, body)?;
-        }
-        if self.insert_epoch_keys(group_id, keys)? {
-            self.review_group(group_id)?;
+        if session.awaits_sender_operations && session.unanswered_hello.is_some() {
+            let report = self.report_empty_group(session, peer, ledger)?;
+            session
+                .outgoing
+                .extend(report.map(ControlMessage::Handover));
         }
         Ok(())
+    }
+
+    fn is_handover_allowed(
+        &mut self,
+        session: &ControlSession,
+        peer: &Author,
+        hello: &Hello,
+    ) -> Result<bool> {
+        if !hello.is_handing_over || session.shares_epoch != Some(true) || !self.is_device_linked()
+        {
+            return Ok(false);
+        }
+        let standing = self.get_session_standing(session, peer)?;
+        Ok(if hello.is_member {
+            self.is_file_mirror(session.group_id)
+                && matches!(standing, Standing::Active(_, Role::Mirror))
+        } else {
+            standing != Standing::Revoked || session.peer_state != DeviceState::Live
+        })
     }
 }
 
@@ -135,43 +119,69 @@ impl Receiver {
         peer: &Author,
         message: HandoverMessage,
     ) -> Result<Option<HandoverMessage>> {
-        const REFUSAL: HandoverMessage = HandoverMessage::Receipt { is_complete: false };
-        if app.get_record(session.group_id)?.state != GroupState::Member {
+        const REFUSAL: HandoverMessage = HandoverMessage::Receipt(Receipt::Incomplete);
+        if app.get_record(session.group_id)?.state != GroupState::Member || !app.is_device_linked()
+        {
             return Ok(Some(REFUSAL));
         }
         match message {
             HandoverMessage::Offer(items) => {
-                self.finish_downloads(app, session)?;
+                let has_logs = items.iter().any(|item| matches!(item, Item::Log(_)));
+                self.finish_downloads(app, session, has_logs)?;
                 let gaps = self.start_downloads(app, session, items)?;
                 return Ok(Some(HandoverMessage::Request(gaps)));
             }
-            HandoverMessage::Entries(index, _) if !self.downloads.contains_key(&index) => {}
-            HandoverMessage::Entries(index, batch) => match import_batch(app, session, &batch)? {
-                Import::Stored => {}
-                Import::Unneeded => drop(self.downloads.remove(&index)),
-                Import::UnknownAuthor => self.is_incomplete = true,
-                Import::Refused => return Ok(Some(REFUSAL)),
+            HandoverMessage::Entries(index, batch) => match self.downloads.get_mut(index) {
+                // The batch follows one that was rolled back.
+                Some(Download::Log(_, import)) if *import > Some(Import::Partial) => {}
+                Some(Download::Log(offered, import)) => {
+                    let outcome = self.importer.import_batch(app, session, offered, &batch)?;
+                    *import = Some(outcome).max(*import);
+                    return Ok((outcome == Import::Refused).then_some(REFUSAL));
+                }
+                _ => return Err(create_protocol_error("the entries were not requested")),
             },
-            HandoverMessage::Block(index, block, bytes) => match self.downloads.get_mut(&index) {
+            HandoverMessage::Block(index, block, bytes) => match self.downloads.get_mut(index) {
                 Some(Download::File(file)) => file.insert_block(block, bytes),
                 _ => return Err(create_protocol_error("the block was not requested")),
             },
-            HandoverMessage::Finish(epoch_ids) => {
-                self.finish_downloads(app, session)?;
-                let epoch_count = app.count_readable_epochs(session.group_id);
-                self.is_incomplete |= self
-                    .epoch_count_at_mismatch
-                    .is_some_and(|count| count != epoch_count);
-                let is_complete = !self.is_incomplete && has_keys(app, session, peer, &epoch_ids)?;
-                if is_complete {
-                    // The sender may now delete its copy, before its departure arrives here.
-                    app.reset_receipts(Topic::Group(session.group_id))?;
-                }
-                return Ok(Some(HandoverMessage::Receipt { is_complete }));
+            HandoverMessage::KeyPackage(package) if self.has_requested_keys => {
+                app.store_key_packages(session.group_id, vec![package])?;
             }
-            _ => return Err(create_protocol_error("only a receiver sends it")),
+            HandoverMessage::Finish(epoch_ids) => {
+                return self.answer_finish(app, session, peer, &epoch_ids).map(Some);
+            }
+            _ => return Err(create_protocol_error("the receiver does not expect it")),
         }
         Ok(None)
+    }
+
+    fn answer_finish(
+        &mut self,
+        app: &mut App,
+        session: &ControlSession,
+        peer: &Author,
+        epoch_ids: &[BlindedId],
+    ) -> Result<HandoverMessage> {
+        self.finish_downloads(app, session, false)?;
+        if !has_keys(app, session, peer, epoch_ids)? {
+            if app.is_file_mirror(session.group_id)
+                && app.accepts_handover_packages(session, peer)?
+                && !std::mem::replace(&mut self.has_requested_keys, true)
+            {
+                return certify_readers(app, session, peer).map(HandoverMessage::RequestKeys);
+            }
+            self.receipt = Receipt::Incomplete;
+        }
+        if self.receipt != Receipt::Incomplete {
+            // The sender may now delete its copy, before its departure arrives here.
+            app.reset_receipts(Topic::Group(session.group_id))?;
+        }
+        if !session.is_peer_member {
+            app.start_repetition(session.group_id)?;
+        }
+        tracing::debug!(group_id = ?session.group_id, device_id = ?app.get_device_id(), ?peer, receipt = ?self.receipt, "answering a handover");
+        Ok(HandoverMessage::Receipt(self.receipt))
     }
 
     fn start_downloads(
@@ -189,164 +199,63 @@ impl Receiver {
         let (logs, mut gaps) = (index_logs(app, session)?, Vec::new());
         for (item_index, item) in items.into_iter().enumerate() {
             let (start, download) = match item {
-                Item::Log(head) => (find_gap(app, session, &logs, &head)?, Download::Log(head)),
-                Item::Marker(head) => (find_gap(app, session, &logs, &head)?, Download::Marker),
-                Item::File(offered) => {
-                    let Some(file) = SealedFile::open(app, session.group_id, &offered)? else {
-                        self.epoch_count_at_mismatch
-                            .get_or_insert(app.count_readable_epochs(session.group_id));
-                        continue;
-                    };
-                    let Some(mut file) = file.into_download(app, session.group_id)? else {
-                        continue;
-                    };
-                    if !file.has_capacity(app)? {
-                        self.is_incomplete = true;
-                        continue;
-                    }
-                    let start = GapStart::Offset(file.count_held_bytes());
-                    (Some(start), Download::File(Box::new(file)))
-                }
+                Item::Log(log) => (
+                    find_gap(app, session, &logs, &log.head)?,
+                    Download::Log(log, None),
+                ),
+                Item::File(file) => self.start_file_download(app, session, &file)?,
             };
-            if let Some(start) = start {
-                gaps.push(Gap { item_index, start });
-                self.downloads.insert(item_index, download);
-            }
+            gaps.extend(start.map(|start| Gap { item_index, start }));
+            self.downloads.push(download);
         }
         Ok(gaps)
     }
 
-    /// Checks that the requested items have arrived, and makes the files durable.
-    fn finish_downloads(&mut self, app: &mut App, session: &ControlSession) -> Result<()> {
-        if self.downloads.is_empty() {
-            return Ok(());
+    fn start_file_download(
+        &self,
+        app: &mut App,
+        session: &ControlSession,
+        offered: &OfferedFile,
+    ) -> Result<(Option<GapStart>, Download)> {
+        let mut file = match SealedFile::open(app, session.group_id, offered)? {
+            Ok(file) => file,
+            Err(receipt) => return Ok((None, Download::Checked(receipt))),
+        };
+        if file.reference_durable_copy(app)? {
+            return Ok((None, Download::Checked(Receipt::Complete)));
         }
+        if !file.has_capacity(app)? {
+            return Ok((None, Download::Checked(Receipt::Incomplete)));
+        }
+        let mut file = Box::new(file.into_download());
+        let is_requested = self.downloads.iter().any(|download| {
+            matches!(download, Download::File(other) if other.get_blob_id() == file.get_blob_id())
+        });
+        let start = (!is_requested).then(|| GapStart::Offset(file.count_held_bytes()));
+        Ok((start, Download::File(file)))
+    }
+
+    /// Checks the items of the last offer, and makes its files durable.
+    fn finish_downloads(
+        &mut self,
+        app: &mut App,
+        session: &ControlSession,
+        has_more_logs: bool,
+    ) -> Result<()> {
         let logs = index_logs(app, session)?;
-        for download in std::mem::take(&mut self.downloads).into_values() {
-            self.is_incomplete |= match download {
-                // The head of a forked log stays at the fork, and its branches hold the rest.
-                Download::Log(head) => {
-                    let log = logs.get(&head.log_id);
-                    log.is_none_or(|log| log.fork_sequence.is_none())
-                        && find_gap(app, session, &logs, &head)?.is_some()
+        for download in std::mem::take(&mut self.downloads) {
+            self.receipt = self.receipt.max(match download {
+                Download::Log(offered, import) => {
+                    (self.importer).check_log(app, session, &logs, (&offered, import))?
                 }
-                Download::Marker => false,
-                Download::File(mut file) => !file.persist_copy(app)?,
-            };
+                Download::File(mut file) => file.persist_copy(app)?,
+                Download::Checked(receipt) => receipt,
+            });
+        }
+        // A sender gets one witness, so that waits until every log has arrived.
+        if !has_more_logs && self.receipt != Receipt::Incomplete {
+            self.receipt = (self.receipt).max(self.importer.append_witness(app, session)?);
         }
         Ok(())
     }
-}
-
-fn index_logs(app: &App, session: &ControlSession) -> Result<BTreeMap<BlindedId, LogRow>> {
-    let logs = app.store.list_topic_logs(&Topic::Group(session.group_id))?;
-    Ok(logs
-        .into_iter()
-        .map(|log| (blind_id(&session.handshake_hash, &log.head.log_id.0), log))
-        .collect())
-}
-
-/// Returns where this device's copy of the `offered` log ends, or `None` if it has the offered head.
-fn find_gap(
-    app: &mut App,
-    session: &ControlSession,
-    logs: &BTreeMap<BlindedId, LogRow>,
-    offered: &BlindedHead,
-) -> Result<Option<GapStart>> {
-    let Some(log) = logs.get(&offered.log_id) else {
-        return Ok(Some(GapStart::FirstEntry));
-    };
-    if log.head.sequence < offered.sequence {
-        let hash = blind_id(&session.handshake_hash, &log.head.hash.0);
-        return Ok(Some(GapStart::AfterEntry(log.head.sequence, hash)));
-    }
-    let hash = app
-        .store
-        .get_head_hash(&log.topic, &log.head.log_id, offered.sequence)?
-        .map(|hash| blind_id(&session.handshake_hash, &hash.0));
-    Ok((hash != Some(offered.hash)).then_some(GapStart::FirstEntry))
-}
-
-/// Imports `batch` if members would show its entries. A removed party can therefore add nothing
-/// of its own making.
-fn import_batch(app: &mut App, session: &ControlSession, batch: &[u8]) -> Result<Import> {
-    let (group_id, position) = (session.group_id, app.store.read_cursor().position);
-    let subscription = Topic::Group(group_id).into();
-    let savepoint = app.store.create_savepoint()?;
-    let import = match app
-        .store
-        .import_batch(&subscription, batch, session.get_origin())
-    {
-        Ok(outcome) if outcome.refused_author.is_some() => Ok(Import::Refused),
-        Ok(_) => classify_changes(app, group_id, position),
-        Err(error) => Err(error.into()),
-    };
-    if matches!(import, Ok(Import::Stored)) {
-        app.store.release_savepoint(savepoint)?;
-    } else {
-        app.store.rollback_savepoint(savepoint)?;
-    }
-    import
-}
-
-/// Returns the worst outcome among the logs that changed after `position`.
-fn classify_changes(app: &mut App, group_id: GroupId, position: u64) -> Result<Import> {
-    let (topic, mut worst) = (Topic::Group(group_id), Import::Stored);
-    for change in app.store.list_changed_heads(&topic.into(), position)? {
-        let log = app.store.get_log(&topic, &change.head.log_id)?;
-        let Some(log) = log.filter(|log| log.scope != Scope::Always) else {
-            return Err(create_protocol_error("its entries change a membership log"));
-        };
-        let ledger = app.load_ledger(group_id)?;
-        let roster = &ledger.roster;
-        worst = worst.max(if log.kind == LogKind::Group {
-            let author = app.get_log_author(&log)?;
-            let is_known = roster.get_role(&author.membership).is_some()
-                || roster.is_removed(&author.membership)
-                || ledger.is_unconfirmed(&author);
-            let limit = find_shown_limit(roster, &author, &log.head.log_id);
-            if change.previous_sequence.unwrap_or(0) < limit {
-                Import::Stored
-            } else if is_known {
-                Import::Unneeded
-            } else {
-                Import::UnknownAuthor
-            }
-        } else {
-            match roster.get_user_standing(&log.author) {
-                Standing::Active(..) => Import::Stored,
-                Standing::Removed(membership) if ledger.has_left(membership) => Import::Stored,
-                _ => Import::Unneeded,
-            }
-        });
-    }
-    Ok(worst)
-}
-
-/// Whether this device can read the messages of `epoch_ids`. A mirror must hold key packages from
-/// which one member other than the sender `peer` gets all of them.
-fn has_keys(
-    app: &mut App,
-    session: &ControlSession,
-    peer: &Author,
-    epoch_ids: &[BlindedId],
-) -> Result<bool> {
-    let group_id = session.group_id;
-    let covers_epochs = |held_ids: BTreeSet<EpochId>| {
-        let blinded_ids = held_ids
-            .iter()
-            .map(|id| blind_id(&session.handshake_hash, &id.0));
-        let blinded_ids = BTreeSet::from_iter(blinded_ids);
-        epoch_ids.iter().all(|id| blinded_ids.contains(id))
-    };
-    if app.get_record(group_id)?.role != Role::Mirror {
-        return Ok(covers_epochs(app.list_available_epochs(group_id)?));
-    }
-    let ledger = app.load_ledger(group_id)?;
-    for user_id in iter_remaining_members(&ledger.roster, &[peer.membership.user_id]) {
-        if covers_epochs(app.list_packaged_epochs(group_id, user_id)?) {
-            return Ok(true);
-        }
-    }
-    Ok(false)
 }

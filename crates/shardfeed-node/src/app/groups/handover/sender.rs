@@ -1,17 +1,20 @@
 //! The former member's side of a handover.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
+use shardfeed_core::group::{Author, Role};
 use shardfeed_core::replica::{Export, LogRequest, Replica};
-use shardfeed_core::{GroupId, Instant, Topic};
+use shardfeed_core::{DeviceId, GroupId, Instant, Topic};
 use shardfeed_store::{LogKind, LogRow, Scope};
 
+use super::Handover;
 use super::files::{FileUpload, SealedFile};
-use super::message::{Gap, GapStart, HandoverMessage, Item, OfferedFile};
-use super::{Handover, find_shown_limit};
+use super::message::{Gap, GapStart, HandoverMessage, Item, OfferedFile, OfferedLog, Receipt};
 use crate::app::groups::control::ControlSession;
-use crate::app::groups::control_message::{BlindedHead, blind_id, create_protocol_error};
+use crate::app::groups::control_message::{
+    BlindedHead, ControlMessage, blind_id, create_protocol_error,
+};
 use crate::app::groups::control_verdict::BATCH_TARGET_BYTES;
 use crate::{App, Result};
 
@@ -21,6 +24,13 @@ pub(super) const MAX_OFFERED_LOGS: usize = 1024;
 pub(super) const MAX_OFFERED_FILES: usize = 16;
 /// A second receiver gets an offer only after the first has taken nothing for this long.
 const STALL_TIMEOUT: Duration = Duration::from_secs(10);
+/// An offer ends with the file that reaches this size, because the receiver verifies it in one step.
+const OFFER_TARGET_FILE_BYTES: u64 = 16 << 20;
+/// A receiver verifies every offered file, so a handover to it is repeated at most at this rate.
+const RETRY_BYTES_PER_SECOND: u64 = 1 << 20;
+
+/// When each receiver that has sent a receipt may get the next offer.
+pub(in crate::app::groups) type RetryDeadlines = BTreeMap<(GroupId, DeviceId), Instant>;
 
 enum Source {
     Log(LogRow),
@@ -46,19 +56,25 @@ pub(in crate::app::groups) struct Sender {
     stage: Stage,
     /// The position of the group's topic when its logs were listed.
     topic_position: u64,
-    unoffered_logs: Vec<LogRow>,
+    /// Each with its accepted sequence.
+    unoffered_logs: Vec<(LogRow, u64)>,
     unoffered_files: Vec<OfferedFile>,
     offered: Vec<Source>,
     gaps: VecDeque<Gap>,
     /// The upload in progress, and the index of its item.
     upload: Option<(usize, Upload)>,
     last_sent_at: Option<Instant>,
+    offered_file_bytes: u64,
+    has_sealed_keys: bool,
 }
 
 impl Sender {
-    /// Handles a message of the receiver, and returns the state that follows.
+    /// Handles a message of the receiver `peer`, and returns the state that follows.
     pub(super) fn handle_message(
         mut self: Box<Self>,
+        app: &mut App,
+        session: &mut ControlSession,
+        peer: &Author,
         message: HandoverMessage,
     ) -> Result<Handover> {
         match message {
@@ -68,9 +84,30 @@ impl Sender {
                 (self.gaps, self.stage) = (gaps.into(), Stage::Uploading);
                 Ok(Handover::Sending(self))
             }
-            HandoverMessage::Receipt { is_complete: false } => Ok(Handover::Ended),
-            HandoverMessage::Receipt { .. } if self.stage == Stage::AwaitingReceipt => {
-                Ok(Handover::Confirmed(self.topic_position))
+            HandoverMessage::RequestKeys(certificates)
+                if self.stage == Stage::AwaitingReceipt && !self.has_sealed_keys =>
+            {
+                let mirror = (peer, Role::Mirror);
+                let packages =
+                    app.list_key_packages(session.group_id, mirror, certificates, |_| false)?;
+                let messages = packages.into_iter().map(HandoverMessage::KeyPackage);
+                session
+                    .outgoing
+                    .extend(messages.map(ControlMessage::Handover));
+                (self.has_sealed_keys, self.stage) = (true, Stage::Uploading);
+                Ok(Handover::Sending(self))
+            }
+            HandoverMessage::Receipt(receipt)
+                if self.stage == Stage::AwaitingReceipt || receipt == Receipt::Incomplete =>
+            {
+                let delay = Duration::from_secs(self.offered_file_bytes / RETRY_BYTES_PER_SECOND);
+                let (now, deadlines) = (app.now, &mut app.groups.handover_retry_deadlines);
+                deadlines.insert((session.group_id, peer.device_id), now + delay);
+                deadlines.retain(|_, deadline| *deadline > now);
+                Ok(match receipt {
+                    Receipt::Incomplete => Handover::Ended,
+                    _ => Handover::Confirmed(self.topic_position, receipt),
+                })
             }
             _ => Err(create_protocol_error("it answers no offer")),
         }
@@ -85,14 +122,18 @@ impl Sender {
         if matches!(self.stage, Stage::AwaitingRequest | Stage::AwaitingReceipt) {
             return Ok(None);
         }
-        let peer = app.find_current_peer(session)?;
-        if peer.is_none_or(|(peer, _)| peer.membership.user_id == app.get_user_id()) {
+        let Some(receiver) = find_receiver(app, session)? else {
             return Ok(Some(HandoverMessage::Cancel));
-        }
+        };
         if self.stage == Stage::Starting {
-            if !app.is_handing_over(session.group_id)? || has_other_upload(app, session.group_id) {
+            let deadlines = &app.groups.handover_retry_deadlines;
+            if deadlines.get(&(session.group_id, receiver.device_id)) > Some(&app.now)
+                || !app.is_handing_over(session.group_id)?
+                || has_other_upload(app, session.group_id)
+            {
                 return Ok(Some(HandoverMessage::Cancel));
             }
+            app.mark_handover_started(session.group_id)?;
             self.list_sources(app, session.group_id)?;
         }
         self.last_sent_at = Some(app.now);
@@ -103,22 +144,22 @@ impl Sender {
     }
 
     fn list_sources(&mut self, app: &mut App, group_id: GroupId) -> Result<()> {
-        let (topic, ledger) = (Topic::Group(group_id), app.load_ledger(group_id)?);
+        let topic = Topic::Group(group_id);
         self.topic_position = app.store.read_topic_position(&topic)?;
         for log in app.store.list_topic_logs(&topic)? {
-            let is_offered = match log.kind {
-                LogKind::Group => {
-                    let author = app.get_log_author(&log)?;
-                    find_shown_limit(&ledger.roster, &author, &log.head.log_id) > 0
-                }
-                kind => kind == LogKind::Marker && log.scope == Scope::Complete,
+            let accepted_sequence = match log.kind {
+                LogKind::Group => app.find_accepted_sequence(group_id, &log)?,
+                _ => 0,
             };
-            self.unoffered_logs.extend(is_offered.then_some(log));
+            if accepted_sequence > 0 || log.kind == LogKind::Marker && log.scope == Scope::Complete
+            {
+                self.unoffered_logs.push((log, accepted_sequence));
+            }
         }
         // The user's own messages are the most likely to have no other copy.
         let user_id = app.get_user_id();
         self.unoffered_logs
-            .sort_by_key(|log| (log.kind, log.author != user_id));
+            .sort_by_key(|(log, _)| (log.kind, log.author != user_id));
         self.unoffered_files = app.list_handover_files(group_id)?;
         Ok(())
     }
@@ -129,14 +170,31 @@ impl Sender {
         app: &mut App,
         session: &ControlSession,
     ) -> Result<HandoverMessage> {
-        let (logs, files) = (&mut self.unoffered_logs, &mut self.unoffered_files);
-        self.offered = if logs.is_empty() {
-            let page = files.drain(..files.len().min(MAX_OFFERED_FILES));
-            page.map(Source::File).collect()
-        } else {
-            let page = logs.drain(..logs.len().min(MAX_OFFERED_LOGS));
-            page.map(Source::Log).collect()
-        };
+        let mut items = Vec::new();
+        self.offered.clear();
+        let log_count = self.unoffered_logs.len().min(MAX_OFFERED_LOGS);
+        for (log, accepted_sequence) in self.unoffered_logs.drain(..log_count) {
+            items.push(Item::Log(OfferedLog {
+                head: BlindedHead::new(&session.handshake_hash, &log.head),
+                accepted_sequence,
+            }));
+            self.offered.push(Source::Log(log));
+        }
+        let end_bytes = self.offered_file_bytes + OFFER_TARGET_FILE_BYTES;
+        while log_count == 0
+            && items.len() < MAX_OFFERED_FILES
+            && self.offered_file_bytes < end_bytes
+            && let Some(mut file) = self.unoffered_files.pop()
+        {
+            if let Ok(mut copy) = SealedFile::open(app, session.group_id, &file)?
+                && let Some(size) = copy.find_offered_size(app)
+            {
+                file.size = size;
+                self.offered_file_bytes += size;
+                items.push(Item::File(file));
+                self.offered.push(Source::File(file));
+            }
+        }
         if self.offered.is_empty() {
             self.stage = Stage::AwaitingReceipt;
             let ledger = app.load_ledger(session.group_id)?;
@@ -148,13 +206,7 @@ impl Sender {
             return Ok(HandoverMessage::Finish(epoch_ids.collect()));
         }
         self.stage = Stage::AwaitingRequest;
-        let blind_head = |log: &LogRow| BlindedHead::new(&session.handshake_hash, &log.head);
-        let items = self.offered.iter().map(|source| match source {
-            Source::Log(log) if log.kind == LogKind::Marker => Item::Marker(blind_head(log)),
-            Source::Log(log) => Item::Log(blind_head(log)),
-            Source::File(file) => Item::File(*file),
-        });
-        Ok(HandoverMessage::Offer(items.collect()))
+        Ok(HandoverMessage::Offer(items))
     }
 
     /// Returns the next batch or block, or `None` once every gap is filled.
@@ -195,7 +247,9 @@ impl Sender {
         let (log, remote_sequence) = match (self.offered.get(gap.item_index), &gap.start) {
             (Some(Source::File(file)), GapStart::Offset(offset)) => {
                 let file = SealedFile::open(app, session.group_id, file)?;
-                return Ok(file.map(|file| Upload::File(Box::new(file.start_upload(*offset)))));
+                return Ok(file
+                    .ok()
+                    .map(|file| Upload::File(Box::new(file.start_upload(*offset)))));
             }
             (Some(Source::Log(log)), GapStart::FirstEntry) => (log, None),
             (Some(Source::Log(log)), GapStart::AfterEntry(sequence, remote_hash)) => {
@@ -221,6 +275,23 @@ impl Sender {
             .start_export(&log.topic.into(), vec![request], true)?;
         Ok(Some(Upload::Log(export)))
     }
+}
+
+/// Returns the session's peer if its copy would outlast this device's.
+fn find_receiver(app: &mut App, session: &ControlSession) -> Result<Option<Author>> {
+    let Some((peer, _)) = app.find_current_peer(session)? else {
+        return Ok(None);
+    };
+    let (group_id, user_id) = (session.group_id, peer.membership.user_id);
+    let is_receiver = if app.is_local_device_removed() {
+        true
+    } else if app.get_record(group_id)?.is_active() {
+        app.is_repeating_handover(group_id)?
+            && app.list_pending_mirrors(group_id)?.contains(&user_id)
+    } else {
+        user_id != app.get_user_id()
+    };
+    Ok(is_receiver.then_some(peer))
 }
 
 /// Whether another session of the group makes progress, so that this one would repeat its data.

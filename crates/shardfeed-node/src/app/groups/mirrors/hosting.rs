@@ -108,7 +108,10 @@ impl App {
             if sponsor_id.is_some() && self.is_request_unfinished(group_id) {
                 self.extend_request(group_id);
             }
-            if matches!(state, GroupState::Excluded | GroupState::Left) {
+            let record = self.get_record(group_id)?;
+            if matches!(state, GroupState::Excluded | GroupState::Left)
+                || record.member_count == record.mirror_count
+            {
                 self.mark_hosted_group_changed(group_id);
             }
         }
@@ -431,7 +434,10 @@ impl App {
                 GroupState::Left => self.release_hosted_group(group_id)?,
                 GroupState::Excluded => self.delete_ended_group(group_id)?,
                 GroupState::Member if record.member_count == record.mirror_count => {
-                    self.delete_ended_group(group_id)?
+                    match self.has_voidable_departure(group_id)? {
+                        true => self.groups.registry.set_cached_ledger(group_id, None),
+                        false => self.delete_ended_group(group_id)?,
+                    }
                 }
                 _ => {}
             }

@@ -26,7 +26,7 @@ const PARTITION_COUNT: u8 = 16;
 /// A mirror keeps this many packages of a partition if none has all the epochs of another.
 const MAX_CONCURRENT_PACKAGES: usize = 8;
 /// The most certificates of devices without a log that a mirror names in one session.
-pub(super) const MAX_NAMED_RECIPIENTS: usize = 256;
+pub(in crate::app::groups) const MAX_NAMED_RECIPIENTS: usize = 256;
 
 /// Every epoch secret that one member held, for the users of one partition.
 #[derive(Clone, Serialize, Deserialize)]

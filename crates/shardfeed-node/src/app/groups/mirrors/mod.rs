@@ -24,7 +24,7 @@ pub use self::choice::{DefaultMirrors, MAX_MIRRORS};
 pub use self::hosted_views::{HostedGroupList, HostedGroupView, HostingTotals};
 pub(super) use self::hosting::MAX_MIRRORED_GROUPS;
 pub use self::hosting::{MirrorConfig, MirrorPolicy};
-pub(super) use self::key_packages::KeyPackage;
+pub(super) use self::key_packages::{KeyPackage, MAX_NAMED_RECIPIENTS};
 pub use self::replacement::MirrorChange;
 pub use self::requests::MirrorState;
 pub(crate) use self::start_ids::{StartHint, StartIds};

@@ -1,0 +1,176 @@
+//! Decides that no member remains, so that nobody needs a group's messages.
+//!
+//! Only a user's departure shows whom its devices have added, and a revocation can void it.
+
+use std::collections::BTreeSet;
+
+use serde::{Deserialize, Serialize};
+use shardfeed_core::codec::encode_value;
+use shardfeed_core::group::Author;
+use shardfeed_core::{GroupId, UserId};
+
+use super::iter_remaining_members;
+use super::message::HandoverMessage;
+use crate::app::groups::GroupState;
+use crate::app::groups::control::ControlSession;
+use crate::app::groups::ledger::Ledger;
+use crate::app::identity::DeviceState;
+use crate::{App, Result};
+
+/// Names a topic's [`DepartureReport`].
+const REPORT_RECORD: &[u8] = b"handover departure report";
+/// The device that reported its user's departure follows it in the name of a mirror's record.
+const REPORTER_RECORD_PREFIX: &[u8] = b"handover departure reporter";
+/// The most sessions in which a former member tries to reach the mirrors, which may be gone.
+const MAX_REPORT_SESSIONS: u8 = 16;
+/// A mirror awaits the reports of this many last departures. In a larger group, the sessions of a
+/// report may all be with members.
+const AWAITED_DEPARTURE_COUNT: usize = 2;
+
+/// The mirrors that have yet to hear from this device that it applied its user's departure.
+#[derive(Default, PartialEq, Serialize, Deserialize)]
+struct DepartureReport {
+    mirror_ids: BTreeSet<UserId>,
+    session_count: u8,
+}
+
+fn build_reporter_name(reporter: &Author) -> Vec<u8> {
+    let key = encode_value(&(reporter.membership, reporter.device_id));
+    [REPORTER_RECORD_PREFIX, &key].concat()
+}
+
+impl App {
+    /// Whether the roster has no other member, and no device of this user can have added one.
+    pub(super) fn is_last_member(&mut self, group_id: GroupId) -> Result<bool> {
+        let (ledger, user_ids) = (self.load_ledger(group_id)?, [self.get_user_id()]);
+        let is_alone = iter_remaining_members(&ledger.roster, &user_ids).count() == 0;
+        Ok(is_alone && self.holds_own_departure(group_id)?)
+    }
+
+    /// Whether this device holds the end of its user's membership, or is the only one to append it.
+    /// A setting or a notice does not bring the operations that precede it.
+    pub(super) fn holds_own_departure(&mut self, group_id: GroupId) -> Result<bool> {
+        let ledger = self.load_ledger(group_id)?;
+        if (ledger.roster).is_removed(&self.get_record(group_id)?.membership) {
+            return Ok(true);
+        }
+        let mut devices = self.list_devices()?.into_iter();
+        Ok(self.is_departure_pending(group_id)?
+            && !self.is_departure_deferred(group_id)?
+            && devices.all(|device| device.is_local || device.state != DeviceState::Live))
+    }
+
+    /// Returns `GroupEmpty` if no user remains in `ledger` except that of the sender `peer`.
+    /// `ledger` includes all of the sender's operations.
+    pub(super) fn report_empty_group(
+        &mut self,
+        session: &ControlSession,
+        peer: &Author,
+        ledger: &Ledger,
+    ) -> Result<Option<HandoverMessage>> {
+        let group_id = session.group_id;
+        let state = self.get_record(group_id)?.state;
+        let leaver_ids = match state {
+            GroupState::Left if self.holds_own_departure(group_id)? => vec![self.get_user_id()],
+            GroupState::Left | GroupState::Member => Vec::new(),
+            _ => return Ok(None),
+        };
+        let member_ids = Vec::from_iter(iter_remaining_members(&ledger.roster, &leaver_ids));
+        let is_empty = member_ids.is_empty() || self.read_progress(group_id)?.is_group_empty;
+        // The user of a removed device remains a member.
+        let is_sender_last =
+            member_ids == [peer.membership.user_id] && session.peer_state == DeviceState::Live;
+        Ok(
+            (is_empty || is_sender_last).then_some(HandoverMessage::GroupEmpty {
+                is_sender_listed: !is_empty,
+            }),
+        )
+    }
+
+    /// Whether the user has left, and this device would repeat a departure that becomes void.
+    pub(in crate::app::groups) fn is_departure_final(&self, group_id: GroupId) -> Result<bool> {
+        let record = self.get_record(group_id)?;
+        Ok(record.state == GroupState::Left
+            && self.is_device_linked()
+            && (self.is_primary() || self.is_departure_shared(group_id, record.membership)?))
+    }
+
+    /// Starts to tell the mirrors of the departure, if the user has several devices in the group.
+    pub(super) fn start_departure_report(&mut self, group_id: GroupId) -> Result<()> {
+        let device_ids = self.list_joined_devices(group_id, self.get_user_id())?;
+        if device_ids.iter().all(|id| *id == self.get_device_id()) {
+            return Ok(());
+        }
+        let report = DepartureReport {
+            mirror_ids: self.list_mirror_ids(group_id)?.iter().copied().collect(),
+            session_count: 0,
+        };
+        self.write_group_value(group_id, REPORT_RECORD, &report)
+    }
+
+    /// Whether the control channel stays open for [`Self::start_departure_report`].
+    pub(in crate::app::groups) fn is_reporting_departure(&self, group_id: GroupId) -> Result<bool> {
+        Ok(self.get_record(group_id)?.state == GroupState::Left
+            && DepartureReport::default() != self.read_group_value(group_id, REPORT_RECORD)?)
+    }
+
+    /// Counts a `session` that has ended against the report.
+    pub(super) fn advance_departure_report(&mut self, session: &ControlSession) -> Result<()> {
+        let group_id = session.group_id;
+        if !self.is_reporting_departure(group_id)? {
+            return Ok(());
+        }
+        let mut report: DepartureReport = self.read_group_value(group_id, REPORT_RECORD)?;
+        if let Some(peer) = session.peer.filter(|_| session.has_reported_departure) {
+            report.mirror_ids.remove(&peer.membership.user_id);
+        }
+        report.session_count += 1;
+        if report.mirror_ids.is_empty() || report.session_count >= MAX_REPORT_SESSIONS {
+            report = DepartureReport::default();
+        }
+        self.write_group_value(group_id, REPORT_RECORD, &report)?;
+        self.update_group_channels(group_id)
+    }
+
+    /// Records on a mirror that `reporter` has applied the departure of its user.
+    pub(super) fn record_departure_report(
+        &mut self,
+        group_id: GroupId,
+        reporter: &Author,
+    ) -> Result<()> {
+        let ledger = self.load_ledger(group_id)?;
+        if self.is_file_mirror(group_id)
+            && ledger.roster.get_role(&reporter.membership).is_some()
+            && (self.list_joined_devices(group_id, reporter.membership.user_id)?)
+                .contains(&reporter.device_id)
+        {
+            self.write_group_value(group_id, &build_reporter_name(reporter), &true)?;
+            self.mark_hosted_group_changed(group_id);
+        }
+        Ok(())
+    }
+
+    /// Whether one of the last leavers has other devices and none of them has reported the departure.
+    /// They may have revoked the device that signed it.
+    pub(in crate::app::groups) fn has_voidable_departure(
+        &mut self,
+        group_id: GroupId,
+    ) -> Result<bool> {
+        let ledger = self.load_ledger(group_id)?;
+        let leavers = (ledger.roster.iter_valid_operations(&ledger.graph).rev())
+            .filter(|operation| operation.is_departure())
+            .map(|operation| operation.source.author);
+        for leaver in leavers.take(AWAITED_DEPARTURE_COUNT) {
+            let (siblings, mut is_reported) =
+                (self.list_sibling_devices(group_id, &leaver)?, false);
+            for sibling in &siblings {
+                is_reported |=
+                    self.read_group_value::<bool>(group_id, &build_reporter_name(sibling))?;
+            }
+            if !siblings.is_empty() && !is_reported {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+}

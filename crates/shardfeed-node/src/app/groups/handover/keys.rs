@@ -1,0 +1,147 @@
+//! The epoch keys that the receiver of a handover needs.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use shardfeed_core::group::{Author, Change, EpochId, EpochKey, OperationBody, Role, Standing};
+use shardfeed_core::tree::DeviceCertificate;
+use shardfeed_core::{GroupId, Hash, UserId};
+
+use super::iter_remaining_members;
+use crate::app::groups::GroupState;
+use crate::app::groups::control::ControlSession;
+use crate::app::groups::control_message::{BlindedId, blind_id};
+use crate::app::groups::ledger::Ledger;
+use crate::app::groups::mirrors::MAX_NAMED_RECIPIENTS;
+use crate::app::identity::DeviceState;
+use crate::{App, Result};
+
+/// The most epochs of a group that members record for removed parties, which can invent any number.
+const MAX_ADOPTED_EPOCHS: usize = 256;
+const UNMATCHED_REMOVAL_DIGEST: Hash = Hash([u8::MAX; 32]);
+
+impl App {
+    /// Whether a mirror stores the key packages of `sender`. They replace the ones that it has, so an
+    /// excluded or revoked party could destroy those.
+    pub(in crate::app::groups) fn accepts_handover_packages(
+        &mut self,
+        session: &ControlSession,
+        sender: &Author,
+    ) -> Result<bool> {
+        let ledger = self.load_ledger(session.group_id)?;
+        let standing = ledger.roster.get_user_standing(&sender.membership.user_id);
+        Ok(session.peer_state != DeviceState::Revoked
+            && (matches!(standing, Standing::Active(..)) || ledger.has_left(sender.membership)))
+    }
+
+    /// Stores a sender's `keys` although its operations, which `offered` includes, were not kept.
+    /// Members pass on only the keys of recorded epochs, so this device records those epochs with a
+    /// digest that matches no roster. Nobody then writes under them.
+    pub(in crate::app::groups) fn adopt_epochs(
+        &mut self,
+        group_id: GroupId,
+        offered: &Ledger,
+        keys: Vec<EpochKey>,
+    ) -> Result<()> {
+        if self.get_record(group_id)?.state != GroupState::Member {
+            return Ok(());
+        }
+        let ledger = self.load_ledger(group_id)?;
+        let mut unknown_ids = BTreeSet::from_iter(keys.iter().map(EpochKey::compute_epoch_id));
+        unknown_ids.retain(|epoch_id| {
+            !ledger.roster.is_known_epoch(epoch_id) && offered.roster.is_known_epoch(epoch_id)
+        });
+        let adopted = ledger.graph.iter().filter(|operation| {
+            matches!(
+                operation.change,
+                Change::StartEpoch {
+                    removal_digest: UNMATCHED_REMOVAL_DIGEST,
+                    ..
+                }
+            )
+        });
+        let free_count = MAX_ADOPTED_EPOCHS.saturating_sub(adopted.count());
+        for epoch_id in unknown_ids.into_iter().take(free_count) {
+            let body = OperationBody::StartEpoch {
+                epoch_id,
+                removal_digest: UNMATCHED_REMOVAL_DIGEST,
+            };
+            self.append_operation(group_id, body)?;
+        }
+        if self.insert_epoch_keys(group_id, keys)? {
+            self.review_group(group_id)?;
+        }
+        Ok(())
+    }
+}
+
+/// Lists the members that stay after the handover of `sender`. The user of a removed device stays.
+fn list_readers(app: &mut App, session: &ControlSession, sender: &Author) -> Result<Vec<UserId>> {
+    let is_leaving = session.peer_state == DeviceState::Live;
+    let leaver_id = is_leaving.then_some(sender.membership.user_id);
+    let ledger = app.load_ledger(session.group_id)?;
+    Ok(iter_remaining_members(&ledger.roster, leaver_id.as_slice()).collect())
+}
+
+/// Certifies the devices to which `sender` is asked to seal its secrets.
+pub(super) fn certify_readers(
+    app: &mut App,
+    session: &ControlSession,
+    sender: &Author,
+) -> Result<Vec<DeviceCertificate>> {
+    let mut certificates = BTreeMap::new();
+    for user_id in list_readers(app, session, sender)? {
+        for device_id in app.list_joined_devices(session.group_id, user_id)? {
+            let certificate = app.store.read_member_certificate(&user_id, &device_id)?;
+            let ledger = app.load_ledger(session.group_id)?;
+            if let Standing::Active(membership, _) = ledger.roster.get_user_standing(&user_id)
+                && (app.find_recipient_role(
+                    session.group_id,
+                    &Author {
+                        membership,
+                        device_id,
+                    },
+                )?)
+                .is_some()
+            {
+                certificates.extend(certificate.map(|certificate| (device_id, certificate)));
+            }
+        }
+        for certificate in app.store.certify_recipients(&user_id)? {
+            certificates.insert(certificate.proof().device_id(), (&certificate).into());
+        }
+        if certificates.len() >= MAX_NAMED_RECIPIENTS {
+            break;
+        }
+    }
+    Ok(certificates
+        .into_values()
+        .take(MAX_NAMED_RECIPIENTS)
+        .collect())
+}
+
+/// Whether this device can read the messages of `epoch_ids`. A mirror must hold key packages from
+/// which one member that stays after the handover of `peer` gets all of them.
+pub(super) fn has_keys(
+    app: &mut App,
+    session: &ControlSession,
+    peer: &Author,
+    epoch_ids: &[BlindedId],
+) -> Result<bool> {
+    let group_id = session.group_id;
+    let covers_epochs = |held_ids: BTreeSet<EpochId>| {
+        let blinded_ids = held_ids
+            .iter()
+            .map(|id| blind_id(&session.handshake_hash, &id.0));
+        let blinded_ids = BTreeSet::from_iter(blinded_ids);
+        epoch_ids.iter().all(|id| blinded_ids.contains(id))
+    };
+    if app.get_record(group_id)?.role != Role::Mirror {
+        return Ok(covers_epochs(app.list_available_epochs(group_id)?));
+    }
+    for user_id in list_readers(app, session, peer)? {
+        if covers_epochs(app.list_packaged_epochs(group_id, user_id)?) {
+            return Ok(true);
+        }
+    }
+    Ok(false)
+}

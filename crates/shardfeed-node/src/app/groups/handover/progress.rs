@@ -1,0 +1,210 @@
+//! When a node hands a group over, and when it may delete its copy.
+
+use serde::{Deserialize, Serialize};
+use shardfeed_core::group::{Author, Role};
+use shardfeed_core::{DeviceId, GroupId, Selection, Topic};
+use shardfeed_store::LogKind;
+
+use super::message::Receipt;
+use crate::app::groups::GroupState;
+use crate::app::groups::control::ControlSession;
+use crate::{App, Reason, Result};
+
+const PROGRESS_NAMESPACE: &str = "handovers/v1";
+/// A topic's record of whether the last receipt was [`Receipt::WithoutLateEntries`].
+const DECLINED_RECORD: &[u8] = b"handover declined";
+
+/// The durable state of a handover. It is deleted when the device becomes a member again.
+#[derive(Clone, Copy, Default, PartialEq, Serialize, Deserialize)]
+pub(super) struct Progress {
+    /// Whether the user left. The messages then stay hidden, also after a new invitation.
+    is_purge_requested: bool,
+    is_complete: bool,
+    /// Whether it is complete because every member has left.
+    pub(super) is_group_empty: bool,
+    /// The first device that confirmed everything.
+    first_holder: Option<DeviceId>,
+}
+
+impl App {
+    /// Deletes this device's messages and files of a group that the user has left, without waiting
+    /// for a member to take them. Those that no other node holds are lost.
+    pub fn discard_group(&mut self, group_id: GroupId) -> Result<()> {
+        self.get_record(group_id)?;
+        let mut group_ids = self.list_merged_groups(group_id);
+        group_ids.retain(|group_id| self.is_purge_requested(*group_id).unwrap_or(false));
+        if group_ids.is_empty() {
+            return Err(Reason::ChatNotEnded.to_error(format!(
+                "this user has not left group {group_id}; leave it first"
+            )));
+        }
+        group_ids.into_iter().try_for_each(|group_id| {
+            self.update_progress(group_id, |progress| {
+                (progress.is_purge_requested, progress.is_complete) = (true, true)
+            })?;
+            self.review_group(group_id)
+        })
+    }
+
+    /// Whether this device has no data channel, and a copy that other nodes have yet to confirm.
+    pub(in crate::app::groups) fn is_handing_over(&self, group_id: GroupId) -> Result<bool> {
+        let record = self.get_record(group_id)?;
+        if record.is_active() && !self.is_local_device_removed() {
+            return self.is_repeating_handover(group_id);
+        }
+        let progress = self.read_progress(group_id)?;
+        // A member may have witnessed the declined entries since, and lack their files.
+        let is_offered_again = record.is_checking_removal
+            && !progress.is_purge_requested
+            && self.read_group_value::<bool>(group_id, DECLINED_RECORD)?;
+        Ok(!self.is_own_devices_group(group_id)
+            && (!progress.is_complete || is_offered_again)
+            && !self
+                .store
+                .list_logs_of_kind(&Topic::Group(group_id), LogKind::Group)?
+                .is_empty())
+    }
+
+    /// Whether the group's messages are deleted after the handover. An excluded user keeps them.
+    pub(in crate::app::groups) fn is_purge_requested(&self, group_id: GroupId) -> Result<bool> {
+        let record = self.get_record(group_id)?;
+        Ok(match record.state {
+            GroupState::Member => false,
+            GroupState::Left => true,
+            GroupState::Excluded if record.role == Role::Mirror => true,
+            _ => self.read_progress(group_id)?.is_purge_requested,
+        })
+    }
+
+    /// Whether this device keeps the group's messages only to hand them over.
+    pub(in crate::app::groups) fn awaits_purge(&self, group_id: GroupId) -> bool {
+        self.is_purge_requested(group_id).unwrap_or(false)
+            && self.is_handing_over(group_id).unwrap_or(false)
+    }
+
+    /// Hides the messages of a group that the user left, and deletes them after the handover.
+    pub(in crate::app::groups) fn review_handover(&mut self, group_id: GroupId) -> Result<()> {
+        let topic = Topic::Group(group_id);
+        match self.get_record(group_id)?.state {
+            GroupState::Member if !self.is_local_device_removed() => {
+                return self.delete_handover_progress(group_id);
+            }
+            GroupState::Member | GroupState::Joining => return Ok(()),
+            _ => {}
+        }
+        let is_purge_requested = self.is_purge_requested(group_id)?;
+        let is_new_request =
+            is_purge_requested && !self.read_progress(group_id)?.is_purge_requested;
+        if is_new_request {
+            self.start_departure_report(group_id)?;
+        }
+        let is_last_member = self.is_last_member(group_id)?;
+        self.update_progress(group_id, |progress| {
+            // The receipts from the time in which this device kept its copy may be outdated.
+            if is_new_request {
+                *progress = Progress {
+                    is_purge_requested,
+                    is_complete: progress.is_group_empty,
+                    first_holder: None,
+                    ..*progress
+                };
+            }
+            progress.is_complete |= is_last_member;
+        })?;
+        // Nobody is left to confirm the departure. An excluded user still sees the marks.
+        if is_purge_requested && (is_last_member || self.read_progress(group_id)?.is_group_empty) {
+            self.clear_unconfirmed(topic)?;
+        }
+        // A removed mirror deletes the whole group, with its record.
+        let record = self.get_record(group_id)?;
+        if !is_purge_requested
+            || (record.state, record.role) == (GroupState::Excluded, Role::Mirror)
+        {
+            return Ok(());
+        }
+        if !self.is_handing_over(group_id)? {
+            return self.purge_unselected(topic, Some(&Selection::Membership));
+        }
+        for mut log in self.store.list_logs_of_kind(&topic, LogKind::Group)? {
+            self.store.set_visible_limit(&mut log, Some(0))?;
+        }
+        Ok(())
+    }
+
+    /// Makes a handover that is offered again outlast the removal check that started it.
+    pub(super) fn mark_handover_started(&mut self, group_id: GroupId) -> Result<()> {
+        self.update_progress(group_id, |progress| progress.is_complete = false)
+            .map(drop)
+    }
+
+    /// Completes the handover because no member remains.
+    pub(super) fn record_empty_group(&mut self, group_id: GroupId) -> Result<()> {
+        self.update_progress(group_id, |progress| {
+            (progress.is_complete, progress.is_group_empty) = (true, true)
+        })?;
+        self.review_group(group_id)
+    }
+
+    /// Records the positive `receipt` of the session's `peer`, which has `role`.
+    pub(super) fn record_holder(
+        &mut self,
+        session: &ControlSession,
+        (peer, role): (Author, Role),
+        receipt: Receipt,
+    ) -> Result<()> {
+        let (group_id, peer_id) = (session.group_id, peer.membership.user_id);
+        let is_sufficient = if role == Role::Mirror {
+            // A group with several mirrors must survive the loss of one.
+            let mut mirror_ids = self.list_mirror_ids(group_id)?.iter();
+            mirror_ids.all(|mirror_id| [peer_id, self.get_user_id()].contains(mirror_id))
+        } else {
+            // Another device of its user may have revoked the peer, which may never connect again.
+            session.is_peer_primary && self.list_sibling_devices(group_id, &peer)?.is_empty()
+        };
+        let is_declined = receipt == Receipt::WithoutLateEntries;
+        self.write_group_value(group_id, DECLINED_RECORD, &is_declined)?;
+        let has_changed = self.update_progress(group_id, |progress| {
+            progress.is_complete |= is_sufficient
+                || *progress.first_holder.get_or_insert(peer.device_id) != peer.device_id;
+        })?;
+        if has_changed {
+            self.review_group(group_id)?;
+        }
+        Ok(())
+    }
+
+    pub(in crate::app::groups) fn delete_handover_progress(
+        &mut self,
+        group_id: GroupId,
+    ) -> Result<()> {
+        self.update_progress(group_id, |progress| *progress = Progress::default())
+            .map(drop)
+    }
+
+    pub(super) fn read_progress(&self, group_id: GroupId) -> Result<Progress> {
+        let progress = self.store.get_value(PROGRESS_NAMESPACE, &group_id.0)?;
+        Ok(progress.unwrap_or_default())
+    }
+
+    /// Applies `update`, and returns whether the progress changed.
+    fn update_progress(
+        &mut self,
+        group_id: GroupId,
+        update: impl FnOnce(&mut Progress),
+    ) -> Result<bool> {
+        let previous = self.read_progress(group_id)?;
+        let mut progress = previous;
+        update(&mut progress);
+        if progress == previous {
+            return Ok(false);
+        }
+        if progress == Progress::default() {
+            self.store.delete_value(PROGRESS_NAMESPACE, &group_id.0)?;
+        } else {
+            self.store
+                .put_value(PROGRESS_NAMESPACE, &group_id.0, &progress)?;
+        }
+        self.emit_group_event(group_id);
+        Ok(true)
+    }
+}

@@ -1,0 +1,148 @@
+//! The handover of a retired or revoked device, which may have confirmed the only copy of something.
+//!
+//! It identifies itself with the certificate of its removal, and receives nothing.
+
+use shardfeed_core::group::{Author, Role};
+use shardfeed_core::replica::{LogRequest, Replica};
+use shardfeed_core::tree::{AuthorityProof, DeviceCertificate};
+use shardfeed_core::{GroupId, Hash, Topic};
+use shardfeed_store::LogKind;
+
+use super::Handover;
+use crate::app::groups::admission::Transfer;
+use crate::app::groups::control::ControlSession;
+use crate::app::groups::control_message::{Hello, create_protocol_error};
+use crate::app::groups::control_verdict::BATCH_TARGET_BYTES;
+use crate::app::groups::ledger::get_membership_subscription;
+use crate::app::identity::DeviceState;
+use crate::{App, Result};
+
+impl App {
+    /// Whether this device was retired or revoked.
+    pub(in crate::app::groups) fn is_local_device_removed(&self) -> bool {
+        self.get_local_device_state() >= Some(DeviceState::Retired)
+    }
+
+    /// Signs the `challenge` of a hello, as a live or as a removed device.
+    pub(in crate::app::groups) fn prove_identity(
+        &mut self,
+        challenge: &Hash,
+    ) -> Result<AuthorityProof> {
+        let (user_id, device_id) = (self.get_user_id(), self.get_device_id());
+        if self.is_local_device_removed()
+            && let Some(certificate) = self.store.certify_device(&user_id, device_id)?
+        {
+            let certificate = DeviceCertificate::from(&certificate);
+            let keys = self.get_device_keys();
+            return Ok(AuthorityProof::new(certificate, keys, challenge));
+        }
+        self.prove_authority(challenge)
+    }
+
+    /// Returns the state that the certificate in `hello` shows for `peer`, unless a retirement has
+    /// become a revocation. Fails for a device that is neither live nor handing over.
+    pub(in crate::app::groups) fn find_peer_state(
+        &mut self,
+        group_id: GroupId,
+        peer: &Author,
+        hello: &Hello,
+    ) -> Result<DeviceState> {
+        let record = hello.proof.certificate.proof.record();
+        let state = match record.map(|record| DeviceState::from(&record.status)) {
+            Some(DeviceState::Live) => return Ok(DeviceState::Live),
+            Some(state) if state >= DeviceState::Retired && hello.is_handing_over => state,
+            _ => {
+                return Err(create_protocol_error(format_args!(
+                    "device {} is not live",
+                    peer.device_id
+                )));
+            }
+        };
+        let (user_id, ledger) = (peer.membership.user_id, self.load_ledger(group_id)?);
+        if ledger
+            .roster
+            .iter_revocations(&user_id)
+            .any(|revocation| revocation.device_id == peer.device_id && !revocation.is_retirement)
+        {
+            return Ok(DeviceState::Revoked);
+        }
+        let certificate = self.store.certify_device(&user_id, peer.device_id)?;
+        let record = certificate.as_ref().and_then(|stored| stored.record());
+        Ok(record.map_or(state, |record| state.max((&record.status).into())))
+    }
+
+    /// Like `apply_transfer`, for a `peer` that was retired or revoked.
+    pub(in crate::app::groups) fn apply_removed_device_transfer(
+        &mut self,
+        session: &ControlSession,
+        peer: &Author,
+        mut transfer: Transfer,
+    ) -> Result<()> {
+        let (group_id, keys) = (session.group_id, transfer.keys.clone());
+        // No other node may hold a group that the retired device created.
+        let is_admission = session.peer_state == DeviceState::Retired
+            && peer.membership.user_id == self.get_user_id()
+            && self.is_device_linked()
+            && self.is_joining(group_id)
+            && self.is_device_removed(&peer.membership.user_id, &peer.device_id)?;
+        if !is_admission && !matches!(session.handover, Handover::Receiving(_)) {
+            return Ok(());
+        }
+        transfer.is_handover = true;
+        let mut offered_ledger = None;
+        if session.peer_state == DeviceState::Revoked {
+            let savepoint = self.store.create_savepoint()?;
+            let result = (self.select_third_party_batches(group_id, peer, &transfer))
+                .and_then(|batches| Ok((batches, Some(self.load_ledger(group_id)?))));
+            self.store.rollback_savepoint(savepoint)?;
+            (transfer.batches, offered_ledger) = result?;
+        }
+        let ledger = self.apply_transfer(group_id, peer, transfer)?;
+        if is_admission {
+            self.bar_devices(
+                &[group_id],
+                &Vec::from_iter(self.list_inactive_device_ids()),
+            )?;
+            return self.complete_join(group_id);
+        }
+        self.adopt_epochs(group_id, &offered_ledger.unwrap_or(ledger), keys)
+    }
+
+    /// Imports the batches of `transfer`, and exports what they add to the membership logs of the
+    /// known users other than that of `peer`. The caller rolls the import back.
+    fn select_third_party_batches(
+        &mut self,
+        group_id: GroupId,
+        peer: &Author,
+        transfer: &Transfer,
+    ) -> Result<Vec<Vec<u8>>> {
+        let subscription = get_membership_subscription(group_id);
+        let (ledger, position) = (
+            self.load_ledger(group_id)?,
+            self.store.read_cursor().position,
+        );
+        for batch in &transfer.batches {
+            (self.store).import_batch(&subscription, batch, transfer.origin)?;
+        }
+        let (mut requests, mut batches) = (Vec::new(), Vec::new());
+        for change in self.store.list_changed_heads(&subscription, position)? {
+            let log_id = change.head.log_id;
+            if let Some(log) = self.store.get_log(&Topic::Group(group_id), &log_id)?
+                && log.kind == LogKind::Membership
+                && log.author != peer.membership.user_id
+                && (ledger.roster).get_role(&self.get_log_author(&log)?.membership)
+                    >= Some(Role::Mirror)
+            {
+                requests.push(LogRequest {
+                    log_id,
+                    remote_sequence: None,
+                });
+            }
+        }
+        let mut export = self.store.start_export(&subscription, requests, true)?;
+        while let Some(batch) = self.store.export_batch(&mut export, BATCH_TARGET_BYTES)? {
+            batches.push(batch);
+        }
+        Ok(batches)
+    }
+}

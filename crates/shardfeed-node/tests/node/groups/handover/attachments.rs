@@ -1,0 +1,80 @@
+//! The files of a handover.
+
+use serde_json::json;
+use shardfeed_node::app::feed::{Audience, NewEntry};
+use shardfeed_node::{App, BlobLocation};
+
+use crate::groups::files::{PHOTO_BYTES, Visibility};
+use crate::groups::fixture::{DELIVERY_TIMEOUT, FOUNDER, Fixture, LEFT_RELAY, RIGHT_RELAY};
+
+#[test]
+fn file_of_two_messages_outlives_the_deletion_of_the_first() {
+    for has_mirror in [false, true] {
+        let mut fixture = Fixture::new(2);
+        let leaver = fixture.add_member(RIGHT_RELAY);
+        let first = fixture.attach_file(FOUNDER, Visibility::Group, PHOTO_BYTES);
+        if has_mirror {
+            fixture.add_left_mirror();
+            fixture.disconnect_founder();
+        }
+        fixture.start_partition();
+        let second = fixture.attach_file(leaver, Visibility::Group, PHOTO_BYTES);
+        fixture.call(leaver, App::leave_group);
+        fixture.end_partition();
+        fixture.wait_until_files_deleted(&[leaver]);
+        fixture.network.connect(FOUNDER, LEFT_RELAY);
+        fixture.call(FOUNDER, |app, _| app.delete_entry(first.entry_id));
+        fixture.network.run_for(DELIVERY_TIMEOUT);
+        fixture.assert_readable(FOUNDER, &second);
+    }
+}
+
+#[test]
+fn leaver_delivers_a_cached_file() {
+    let mut fixture = Fixture::new(3);
+    let [author, keeper, reader] = [RIGHT_RELAY; 3].map(|relay| fixture.add_member(relay));
+    fixture.start_partition();
+    fixture.network.disconnect(reader, RIGHT_RELAY);
+    let file = fixture.attach_file(author, Visibility::Group, PHOTO_BYTES);
+    fixture.wait_until_stored(author, &file);
+    fixture.network.connect(reader, RIGHT_RELAY);
+    fixture.assert_readable(reader, &file);
+    for node in [author, keeper] {
+        fixture.network.stop_node(node);
+    }
+    fixture.call(reader, App::leave_group);
+    fixture.end_partition();
+    fixture.wait_until_files_deleted(&[reader]);
+    fixture.assert_readable(FOUNDER, &file);
+}
+
+#[test]
+fn leaver_delivers_a_file_that_was_uploaded_to_the_other_group_of_a_direct_chat() {
+    let mut fixture = Fixture::new(5);
+    let leaver = fixture.add_member(RIGHT_RELAY);
+    fixture.start_partition();
+    let group_ids = [(FOUNDER, leaver), (leaver, FOUNDER)].map(|(node, partner)| {
+        let user_id = fixture.get_user_id(partner);
+        fixture.call(node, |app, _| app.create_direct_group(user_id, None))
+    });
+    fixture.end_partition();
+    fixture.start_partition();
+    let uploads = [0, 1].map(|index| {
+        let content = vec![index as u8; PHOTO_BYTES];
+        let upload = (fixture.network).upload_file(leaver, Some(group_ids[index]), &content);
+        let blob_id = upload.unwrap();
+        let entry = NewEntry::new(
+            Audience::Group(group_ids[1 - index]),
+            &json!({"text": "photo", "attachments": [{"blob_id": blob_id}]}),
+        );
+        fixture.call(leaver, |app, _| app.publish_entry(&entry));
+        (blob_id, content)
+    });
+    fixture.call(leaver, |app, _| app.leave_group(group_ids[0]));
+    fixture.end_partition();
+    fixture.wait_until_files_deleted(&[leaver]);
+    for (blob_id, content) in uploads {
+        let download = (fixture.network).start_download(FOUNDER, blob_id, BlobLocation::default());
+        assert!(fixture.network.finish_download(download.unwrap()).unwrap() == content);
+    }
+}

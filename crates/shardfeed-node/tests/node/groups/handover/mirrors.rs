@@ -1,0 +1,81 @@
+//! Handovers to mirrors, and the deletion of a group without members.
+
+use shardfeed_node::App;
+use shardfeed_node::app::identity::IdentitySource;
+
+use crate::groups::devices::revoke_device;
+use crate::groups::files::{PHOTO_BYTES, Visibility};
+use crate::groups::fixture::{DELIVERY_TIMEOUT, FOUNDER, Fixture, LEFT_RELAY, RIGHT_RELAY};
+
+#[test]
+fn handover_reaches_a_second_mirror_while_no_member_is_online() {
+    for is_leaver_online in [true, false] {
+        let mut fixture = Fixture::new(1);
+        let leaver = fixture.add_member(LEFT_RELAY);
+        fixture.add_left_mirror();
+        fixture.call_with_user(FOUNDER, App::add_mirror, RIGHT_RELAY);
+        fixture.disconnect_founder();
+        fixture.start_partition();
+        let file = fixture.attach_file(leaver, Visibility::Group, PHOTO_BYTES);
+        fixture.call(leaver, App::leave_group);
+        fixture.assert_handing_over(leaver);
+        if !is_leaver_online {
+            fixture.network.disconnect(leaver, LEFT_RELAY);
+        }
+        fixture.end_partition();
+        fixture.network.run_for(DELIVERY_TIMEOUT);
+        assert_eq!(fixture.count_ciphertexts(leaver) == 0, is_leaver_online);
+        fixture.network.stop_node(LEFT_RELAY);
+        fixture.network.connect(FOUNDER, RIGHT_RELAY);
+        fixture.network.run_for(DELIVERY_TIMEOUT);
+        fixture.assert_readable(FOUNDER, &file);
+    }
+}
+
+#[test]
+fn leaver_seals_a_key_again_that_only_it_can_open() {
+    let mut fixture = Fixture::new(2);
+    let [leaver, author] = [LEFT_RELAY; 2].map(|relay| fixture.add_member(relay));
+    let successor = fixture.add_device(LEFT_RELAY, IdentitySource::NewUser);
+    fixture.add_left_mirror();
+    fixture.disconnect_founder();
+    fixture.network.disconnect(successor, LEFT_RELAY);
+    fixture.call(leaver, App::leave_group);
+    fixture.network.run_for(DELIVERY_TIMEOUT);
+    fixture.send_message(author, "last");
+    fixture.call(author, App::leave_group);
+    fixture.wait_until_purged(author);
+    fixture.network.stop_node(author);
+    let invite_code = fixture.call_with_user(FOUNDER, App::invite_member, successor);
+    fixture.call(FOUNDER, App::leave_group);
+    fixture.network.stop_node(leaver);
+    fixture.network.connect(FOUNDER, LEFT_RELAY);
+    fixture.wait_for_value(None, |fixture| {
+        fixture.get_view(FOUNDER).unwrap().waiting_for
+    });
+    fixture.network.stop_node(FOUNDER);
+    fixture.network.connect(successor, LEFT_RELAY);
+    fixture.call(successor, |app, _| app.join_group_by_code(&invite_code));
+    fixture.wait_for_texts(successor, &["last"]);
+}
+
+#[test]
+fn mirror_keeps_an_emptied_group_while_a_revocation_can_void_the_departure() {
+    let mut fixture = Fixture::new(3);
+    let stolen = fixture.link_device(FOUNDER, LEFT_RELAY);
+    let author = fixture.add_member(LEFT_RELAY);
+    fixture.add_left_mirror();
+    fixture.disconnect_founder();
+    fixture.send_message(author, "last");
+    revoke_device(&mut fixture, FOUNDER, stolen);
+    for node in [author, stolen] {
+        fixture.call(node, App::leave_group);
+        fixture.network.run_for(DELIVERY_TIMEOUT);
+        fixture.network.stop_node(node);
+    }
+    let store = fixture.network.stop_node(LEFT_RELAY);
+    fixture.network.start_node(LEFT_RELAY, store).unwrap();
+    fixture.network.run_for(10 * DELIVERY_TIMEOUT);
+    fixture.network.connect(FOUNDER, LEFT_RELAY);
+    fixture.wait_for_texts(FOUNDER, &["last"]);
+}

@@ -1,0 +1,92 @@
+//! Handovers by retired and revoked devices.
+
+use shardfeed_node::App;
+use shardfeed_node::app::groups::{GroupState, NewGroup};
+use shardfeed_node::app::identity::IdentitySource;
+use shardfeed_node::testing::NodeIndex;
+
+use crate::groups::devices::revoke_device;
+use crate::groups::files::{PHOTO_BYTES, Visibility};
+use crate::groups::fixture::{DELIVERY_TIMEOUT, FOUNDER, Fixture, LEFT_RELAY, RIGHT_RELAY};
+
+fn retire_device(fixture: &mut Fixture, target: NodeIndex) {
+    let device_id = fixture.call(target, |app, _| Ok(app.get_device_id()));
+    fixture.call(FOUNDER, |app, _| app.retire_device(device_id));
+}
+
+#[test]
+fn revoked_device_delivers_a_leavers_data_and_nothing_of_its_own() {
+    let mut fixture = Fixture::new(1);
+    let old_phone = fixture.add_admin(RIGHT_RELAY);
+    let [member, leaver] = [LEFT_RELAY, RIGHT_RELAY].map(|relay| fixture.add_member(relay));
+    fixture.start_partition();
+    let phrase = fixture.call(old_phone, |app, _| app.get_recovery_phrase());
+    // The members learn of no revocation, and the new phone names no cut-offs.
+    for node in [FOUNDER, member] {
+        fixture.network.disconnect(node, LEFT_RELAY);
+    }
+    let new_phone = fixture.add_device(LEFT_RELAY, IdentitySource::Recover(phrase));
+    fixture.wait_for_state(new_phone, GroupState::Joining);
+    fixture.network.run_for(DELIVERY_TIMEOUT);
+    revoke_device(&mut fixture, new_phone, old_phone);
+    let file = fixture.attach_file(leaver, Visibility::Group, PHOTO_BYTES);
+    fixture.call(leaver, App::leave_group);
+    fixture.wait_until_purged(leaver);
+    fixture.network.run_for(DELIVERY_TIMEOUT);
+    fixture.network.stop_node(leaver);
+    fixture.network.disconnect(new_phone, LEFT_RELAY);
+    fixture.send_message(old_phone, "forged");
+    fixture.call_with_user(old_phone, App::exclude_member, member);
+    fixture.end_partition();
+    fixture.network.run_for(DELIVERY_TIMEOUT);
+    for node in [FOUNDER, member] {
+        fixture.network.connect(node, LEFT_RELAY);
+    }
+    fixture.wait_for_texts(FOUNDER, &["photo"]);
+    fixture.send_message(FOUNDER, "secret");
+    fixture.network.run_for(DELIVERY_TIMEOUT);
+    fixture.network.connect(new_phone, LEFT_RELAY);
+    fixture.assert_agreement(&[FOUNDER, member, new_phone]);
+    fixture.wait_for_texts(new_phone, &["photo", "secret"]);
+    fixture.assert_readable(FOUNDER, &file);
+    assert!(!fixture.list_texts(old_phone).contains("secret"));
+}
+
+#[test]
+fn retired_device_delivers_its_messages_and_the_files_that_it_keeps() {
+    let mut fixture = Fixture::new(2);
+    let laptop = fixture.link_device(FOUNDER, RIGHT_RELAY);
+    let [member, author] = [LEFT_RELAY, RIGHT_RELAY].map(|relay| fixture.add_member(relay));
+    fixture.start_partition();
+    let file = fixture.attach_file(author, Visibility::Group, PHOTO_BYTES);
+    fixture.wait_until_stored(author, &file);
+    fixture.network.stop_node(author);
+    fixture.send_message(laptop, "unsent");
+    retire_device(&mut fixture, laptop);
+    fixture.end_partition();
+    fixture.network.run_for(DELIVERY_TIMEOUT);
+    for node in [FOUNDER, member] {
+        fixture.wait_for_texts(node, &["photo", "unsent"]);
+        fixture.assert_readable(node, &file);
+    }
+}
+
+#[test]
+fn retired_device_admits_its_sibling_to_a_group_that_only_it_holds() {
+    let mut fixture = Fixture::new(3);
+    let laptop = fixture.link_device(FOUNDER, RIGHT_RELAY);
+    fixture.start_partition();
+    fixture.group_id = fixture.call(laptop, |app, _| {
+        app.create_group(NewGroup {
+            name: "Notes".into(),
+            ..NewGroup::default()
+        })
+    });
+    fixture.send_message(laptop, "note");
+    let epoch_id = fixture.assert_agreement(&[laptop]);
+    retire_device(&mut fixture, laptop);
+    fixture.end_partition();
+    fixture.wait_for_state(FOUNDER, GroupState::Member);
+    fixture.wait_for_texts(FOUNDER, &["note"]);
+    assert_ne!(fixture.assert_agreement(&[FOUNDER]), epoch_id);
+}

@@ -1,0 +1,77 @@
+//! Handovers by devices whose roster lacks a member.
+
+use shardfeed_node::App;
+use shardfeed_node::app::groups::GroupState;
+use shardfeed_node::testing::NodeIndex;
+
+use crate::groups::fixture::{DELIVERY_TIMEOUT, FOUNDER, Fixture, LEFT_RELAY, RIGHT_RELAY};
+
+/// The founder invites a user and leaves. Returns that user's device, which is disconnected.
+fn replace_founder(fixture: &mut Fixture) -> NodeIndex {
+    let newcomer = fixture.add_member(LEFT_RELAY);
+    fixture.call(FOUNDER, App::leave_group);
+    fixture.network.run_for(DELIVERY_TIMEOUT);
+    fixture.network.disconnect(newcomer, LEFT_RELAY);
+    newcomer
+}
+
+#[test]
+fn device_that_left_on_a_setting_delivers_to_a_member_that_its_empty_roster_lacks() {
+    let mut fixture = Fixture::new(1);
+    let laptop = fixture.link_device(FOUNDER, RIGHT_RELAY);
+    let author = fixture.add_member(RIGHT_RELAY);
+    fixture.start_partition();
+    fixture.call(author, App::leave_group);
+    fixture.assert_agreement(&[laptop]);
+    fixture.network.stop_node(author);
+    fixture.send_message(laptop, "last");
+    let newcomer = replace_founder(&mut fixture);
+    fixture.end_partition();
+    fixture.wait_for_state(laptop, GroupState::Left);
+    fixture.assert_handing_over(laptop);
+    fixture.network.connect(newcomer, LEFT_RELAY);
+    fixture.wait_for_texts(newcomer, &["last"]);
+    fixture.wait_until_purged(laptop);
+}
+
+#[test]
+fn leavers_do_not_report_a_group_as_empty_without_every_departure() {
+    let mut fixture = Fixture::new(2);
+    let laptop = fixture.link_device(FOUNDER, RIGHT_RELAY);
+    let author = fixture.add_member(RIGHT_RELAY);
+    fixture.start_partition();
+    fixture.send_message(author, "last");
+    fixture.wait_for_texts(laptop, &["last"]);
+    fixture.network.disconnect(author, RIGHT_RELAY);
+    fixture.call(author, App::leave_group);
+    let newcomer = replace_founder(&mut fixture);
+    fixture.end_partition();
+    fixture.wait_for_state(laptop, GroupState::Left);
+    fixture.network.stop_node(FOUNDER);
+    fixture.network.connect(author, RIGHT_RELAY);
+    for node in [author, laptop] {
+        fixture.assert_handing_over(node);
+    }
+    fixture.network.connect(newcomer, LEFT_RELAY);
+    fixture.wait_for_texts(newcomer, &["last"]);
+    for node in [author, laptop] {
+        fixture.wait_until_purged(node);
+    }
+}
+
+#[test]
+fn every_device_and_the_mirror_purge_after_the_last_member_leaves() {
+    for seed in 0..8 {
+        let mut fixture = Fixture::new(seed);
+        let siblings = [LEFT_RELAY, RIGHT_RELAY].map(|relay| fixture.link_device(FOUNDER, relay));
+        if seed % 2 == 0 {
+            fixture.add_left_mirror();
+        }
+        fixture.send_message(FOUNDER, "note");
+        fixture.network.run_for(DELIVERY_TIMEOUT);
+        fixture.call(FOUNDER, App::leave_group);
+        for node in [FOUNDER, LEFT_RELAY].into_iter().chain(siblings) {
+            fixture.wait_until_purged(node);
+        }
+    }
+}
