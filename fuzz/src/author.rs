@@ -175,9 +175,11 @@ impl Author {
                 batch.write_shard_entry(&entry);
             }
             _ => {
+                let target_head = self.logs[target / 8 % log_count].2.head();
                 let tombstone = Tombstone {
-                    log_id: self.logs[target / 8 % log_count].2.head().log_id,
+                    log_id: target_head.log_id,
                     sequence: u64::from(argument % 8) << (argument / 8 * 2),
+                    entry_hash: (target % 2 == 1).then_some(target_head.hash),
                 };
                 let kind = [EntryKind::Content, EntryKind::Tombstone][usize::from(variant & 1)];
                 let clock = [1, MAX_CLOCK][usize::from(variant >> 1 & 1)];

@@ -173,6 +173,7 @@ impl Store {
         value: &[u8],
     ) -> Result<(), StoreError> {
         self.count_record_change(owner, name, value.len())?;
+        self.charge_record(owner, name, name.len() + value.len())?;
         let owner_key = match owner {
             RecordOwner::Author(author) => self.intern_author(&author)?,
             RecordOwner::Topic(topic) => self.intern_topic(&topic)? << 32,
@@ -187,11 +188,36 @@ impl Store {
     /// Deletes the record `name` of `owner` and returns whether it existed.
     pub fn delete_record(&mut self, owner: RecordOwner, name: &[u8]) -> Result<bool, StoreError> {
         self.count_record_change(owner, name, 0)?;
+        self.charge_record(owner, name, 0)?;
         let sql = "DELETE FROM records WHERE owner = ? AND name = ?";
         Ok(self
             .database
             .execute(sql, (self.find_owner_key(owner)?, name))?
             > 0)
+    }
+
+    /// Charges a user for the new size of a record. The records of a log or a group are bounded by
+    /// the entries and markers that they belong to, which are charged.
+    fn charge_record(
+        &mut self,
+        owner: RecordOwner,
+        name: &[u8],
+        byte_count: usize,
+    ) -> Result<(), StoreError> {
+        let (RecordOwner::Author(user_id) | RecordOwner::Topic(Topic::User(user_id))) = owner
+        else {
+            return Ok(());
+        };
+        let previous_bytes: Option<i64> = self.database.query_value(
+            "SELECT length(name) + length(value) FROM records WHERE owner = ? AND name = ?",
+            (self.find_owner_key(owner)?, name),
+        )?;
+        let added_bytes = byte_count as i64 - previous_bytes.unwrap_or(0);
+        if added_bytes != 0 {
+            let author_key = self.intern_author(&user_id)?;
+            self.add_usage(author_key, added_bytes, 0);
+        }
+        Ok(())
     }
 
     /// Lists the records of `owner` whose name starts with `prefix`, ordered by name.

@@ -1,8 +1,8 @@
 //! The plaintext header that starts every payload.
 
-use crate::LogId;
 use crate::codec::{DecodeError, Reader, write_varint};
 use crate::tree::Record;
+use crate::{Hash, LogId};
 
 /// The largest timestamp or logical clock. It is exact in JSON and in SQLite.
 pub const MAX_CLOCK: u64 = (1 << 53) - 1;
@@ -114,26 +114,50 @@ impl Record for PayloadHeader {
 }
 
 /// The author's request to delete the payload of one of their entries.
-#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Tombstone {
     /// The log of the deleted entry.
     pub log_id: LogId,
     /// The sequence of the deleted entry.
     pub sequence: u64,
+    /// The hash of the deleted entry, which selects it among the branches of a fork. Entry formats
+    /// 1 and 2 have none.
+    pub entry_hash: Option<Hash>,
+}
+
+impl Tombstone {
+    /// Whether the entry with `hash`, at this tombstone's log and sequence, is the deleted one.
+    pub fn matches_hash(&self, hash: &Hash) -> bool {
+        self.entry_hash.is_none_or(|entry_hash| entry_hash == *hash)
+    }
+
+    /// Returns the tombstone of entry format 2 for the same log and sequence.
+    pub fn without_hash(self) -> Self {
+        Self {
+            entry_hash: None,
+            ..self
+        }
+    }
 }
 
 impl Record for Tombstone {
     fn encode(&self, output: &mut Vec<u8>) {
         output.extend(self.log_id.0);
         write_varint(output, self.sequence);
+        output.extend(self.entry_hash.iter().flat_map(|hash| hash.0));
     }
 
     fn decode(reader: &mut Reader<'_>) -> Result<Self, DecodeError> {
         let log_id = LogId(reader.read_array()?);
-        match reader.read_varint()? {
-            sequence @ 1..=super::MAX_SEQUENCE => Ok(Self { log_id, sequence }),
-            _ => Err(DecodeError::Invalid("tombstone sequence")),
-        }
+        let sequence @ 1..=super::MAX_SEQUENCE = reader.read_varint()? else {
+            return Err(DecodeError::Invalid("tombstone sequence"));
+        };
+        let entry_hash = (!reader.is_empty()).then(|| reader.read_array().map(Hash));
+        Ok(Self {
+            log_id,
+            sequence,
+            entry_hash: entry_hash.transpose()?,
+        })
     }
 }
 

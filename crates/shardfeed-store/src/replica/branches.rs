@@ -14,7 +14,7 @@ use shardfeed_core::replica::Origin;
 use super::markers::{Marker, MarkerOwner, compute_branch_id};
 use super::runs::RunRow;
 use super::{Insertion, build_empty_head};
-use crate::{LogKey, LogRow, RecordOwner, Scope, Store, StoreError};
+use crate::{EntryRow, LogKey, LogRow, RecordOwner, Scope, Store, StoreError};
 
 /// The number of branches that are kept and replicated for one forked log.
 pub const MAX_BRANCHES: usize = 8;
@@ -22,6 +22,26 @@ pub const MAX_BRANCHES: usize = 8;
 /// Holds the keys of a log's branch rows, longest branch first.
 const BRANCHES_RECORD: &[u8] = b"branches";
 const COPY_PAGE_ENTRIES: u64 = 64;
+/// An export repeats what a branch shares with another, so no honest batch needs more.
+const COPIED_ENTRY_COUNT_MAX: u64 = 32_768;
+
+/// Bounds the entries that one batch copies into new branches. The first copy is free, because
+/// earlier batches may have carried its entries.
+#[derive(Default)]
+pub(super) struct CopyBudget {
+    remaining_count: Option<u64>,
+}
+
+impl CopyBudget {
+    fn try_charge(&mut self, entry_count: u64) -> bool {
+        let remaining_count = (self.remaining_count)
+            .map_or(Some(COPIED_ENTRY_COUNT_MAX), |count| {
+                count.checked_sub(entry_count)
+            });
+        self.remaining_count = remaining_count.or(self.remaining_count);
+        remaining_count.is_some()
+    }
+}
 
 impl Store {
     /// Lists the branches of a forked leaf log, longest first. [`Store::read_entries`] with the key
@@ -32,8 +52,23 @@ impl Store {
         Ok(branches)
     }
 
+    /// Lists the stored entries at `sequence` of `log`: at most one, or after a fork one per branch.
+    pub fn list_entries_at(
+        &self,
+        log: &LogRow,
+        sequence: u64,
+    ) -> Result<Vec<EntryRow>, StoreError> {
+        let branches = match log.fork_sequence {
+            Some(_) => self.load_branches(log)?,
+            None => Vec::new(),
+        };
+        (branches.iter().chain([log]))
+            .filter_map(|chain| self.get_entry(chain.key, sequence).transpose())
+            .collect()
+    }
+
     /// Also returns the unlisted branch, if there is one.
-    fn load_branches(&self, log: &LogRow) -> Result<Vec<LogRow>, StoreError> {
+    pub(super) fn load_branches(&self, log: &LogRow) -> Result<Vec<LogRow>, StoreError> {
         let Some(bytes) = self.get_record(RecordOwner::Log(log.key), BRANCHES_RECORD)? else {
             return Ok(Vec::new());
         };
@@ -75,6 +110,7 @@ impl Store {
         log: &LogRow,
         parent_hash: Hash,
         rows: &[RunRow<'_>],
+        copy_budget: &mut CopyBudget,
         origin: Origin,
     ) -> Result<Insertion, StoreError> {
         let parent_sequence = rows[0].sequence - 1;
@@ -99,7 +135,8 @@ impl Store {
                 Some(_) => parent_index = Some(index),
             }
         }
-        if !follows_prefix && parent_index.is_none() {
+        let shared_count = parent_sequence.saturating_sub(log.head.sequence);
+        if !follows_prefix && (parent_index.is_none() || !copy_budget.try_charge(shared_count)) {
             return Ok(Insertion::Unlinked);
         }
         let mut created = self.create_branch(log)?;

@@ -335,18 +335,14 @@ impl Store {
             &build_certificate_name(&device_id),
             &bytes,
         )?;
+        self.update_signer_index(certificate)?;
         if tracked.is_none() {
             self.release_withheld_logs(certificate)?;
         }
         self.publish_status(certificate, origin)?;
         if is_revocation(certificate) && authority.delegation_number > 0 {
-            for other in self.list_tracked_certificates(&user_id)? {
-                let removals = self.list_superseded_removals(&other)?;
-                if removals
-                    .iter()
-                    .chain([&other])
-                    .any(|signed| signed.root_entry().delegation.primary == device_id)
-                {
+            for other_id in self.list_certified_devices(&user_id, device_id)? {
+                if let Some(other) = self.read_tracked_certificate(&user_id, &other_id)? {
                     self.publish_status(&other, origin)?;
                 }
             }

@@ -6,6 +6,7 @@ use shardfeed_core::replica::Origin;
 use shardfeed_core::{Topic, UserId};
 
 use super::build_empty_head;
+use super::deletion_proofs::DELETION_PREFIXES;
 use crate::authors::ROW_OVERHEAD_BYTES;
 use crate::{LogKind, LogRow, Store, StoreError};
 
@@ -42,14 +43,29 @@ impl Store {
         let log_bytes = match self.list_logs_of_kind(&topic, LogKind::Shard)?.is_empty() {
             true => 0,
             false => (self.get_author_usage(&user_id)?.stored_bytes)
-                .saturating_sub(measure_logs(&format!("kind NOT IN ({shard}, {public})"))?),
+                .saturating_sub(measure_logs(&format!("kind NOT IN ({shard}, {public})"))?)
+                .saturating_sub(self.measure_retained_records(user_id)?),
         };
         let inbox_bytes = measure_logs(&format!("kind = {envelope}"))?;
         Ok([(topic, log_bytes), (Topic::Inbox(user_id), inbox_bytes)])
     }
 
-    /// Deletes the topic's shards, leaf logs and envelopes, and refuses new ones. The root,
-    /// revocations and fork proofs stay. [`Store::free_deleted_data`] frees the space.
+    /// Returns the size of the charged records of `user_id` that an eviction keeps.
+    fn measure_retained_records(&self, user_id: UserId) -> Result<u64, StoreError> {
+        let byte_count = self.database.query_value(
+            "SELECT sum(length(name) + length(value)) FROM records
+             WHERE owner = ? OR owner = ? << 32 AND NOT instr(?, substr(name, 1, 1))",
+            (
+                self.find_author_key(&user_id)?,
+                self.find_topic_key(&Topic::User(user_id))?,
+                DELETION_PREFIXES,
+            ),
+        )?;
+        Ok(byte_count.unwrap_or(0))
+    }
+
+    /// Deletes the topic's shards, leaf logs, deletion proofs and envelopes, and refuses new ones. The
+    /// root, revocations and fork proofs stay. [`Store::free_deleted_data`] frees the space.
     pub fn evict_topic(&mut self, evicted: EvictedTopic) -> Result<(), StoreError> {
         debug_assert!(evicted.topic.is_public());
         let logs = self.list_topic_logs(&evicted.topic)?;
@@ -66,6 +82,7 @@ impl Store {
                 _ => {}
             }
         }
+        self.delete_deletion_records(evicted.topic)?;
         if self.counters.horizon_ms == 0 {
             self.counters.horizon_ms = self.wall_clock.now_ms.max(1);
         }

@@ -4,8 +4,7 @@ use std::collections::BTreeSet;
 use std::ops::{ControlFlow, RangeInclusive};
 
 use shardfeed_core::batch::{BatchLength, BatchWriter, DeltaAnnouncement, MAX_BATCH_BYTES};
-use shardfeed_core::log::Run;
-use shardfeed_core::log::SIGNATURE_INTERVAL_BYTES;
+use shardfeed_core::log::{Run, RunEntry, SIGNATURE_INTERVAL_BYTES};
 use shardfeed_core::replica::{ExcerptMode, Export, LogRequest};
 use shardfeed_core::tree::{
     DeviceCertificate, ForkProof, MetafeedEntry, Record, RootEntry, ShardEntry, Verified,
@@ -17,6 +16,11 @@ use super::markers::Marker;
 use super::root_head::split_rank;
 use super::shards::decode_shard_entry;
 use crate::{EntryRow, LogKind, LogRow, RecordOwner, Store, StoreError};
+
+/// Covers the fields of an explicit run, and the seal of a content block.
+const RUN_OVERHEAD_BYTES_MAX: usize = 192;
+/// Covers a digest, or the length of a payload.
+const ENTRY_OVERHEAD_BYTES_MAX: usize = 40;
 
 /// How far one step got with a request.
 pub(super) enum Progress {
@@ -112,6 +116,23 @@ pub(super) fn export_batch(
 impl Exporter<'_> {
     pub(super) fn get_remaining_bytes(&self) -> usize {
         self.target_bytes.saturating_sub(self.writer.len())
+    }
+
+    /// Whether the batch stays within its limit with `runs`, in any encoding. One run always fits
+    /// into an empty batch.
+    pub(super) fn has_capacity_for_runs<'a>(
+        &self,
+        runs: impl IntoIterator<Item = &'a Run>,
+    ) -> bool {
+        let measure_run = |run: &Run| {
+            let payload_bytes: usize = (run.entries.iter().filter_map(RunEntry::payload))
+                .map(<[u8]>::len)
+                .sum();
+            RUN_OVERHEAD_BYTES_MAX + run.entries.len() * ENTRY_OVERHEAD_BYTES_MAX + payload_bytes
+        };
+        self.writer.is_empty()
+            || self.writer.len() + runs.into_iter().map(measure_run).sum::<usize>()
+                <= MAX_BATCH_BYTES
     }
 
     /// Records that the receiver gets the record with `key`. Returns `false` if it already has it.

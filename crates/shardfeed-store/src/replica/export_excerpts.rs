@@ -2,7 +2,7 @@
 
 use std::ops::ControlFlow;
 
-use shardfeed_core::log::{EntryKind, PayloadHeader};
+use shardfeed_core::log::{EntryKind, PayloadHeader, Run};
 use shardfeed_core::replica::ExcerptMode;
 
 use super::export::{Exporter, Progress};
@@ -153,23 +153,32 @@ impl Exporter<'_> {
         if runs.is_empty() {
             return Ok(None);
         }
-        let has_annotation = remote_sequence == 0 && self.export_first_annotation(log)?;
+        let annotation = match remote_sequence {
+            0 => self.read_first_annotation(log)?,
+            _ => None,
+        };
+        if !self.has_capacity_for_runs(runs.iter().chain(&annotation)) {
+            return Ok(Some(Progress::BatchFull(remote_sequence)));
+        }
         self.has_excerpt = true;
         self.written_logs.insert(log.head.log_id);
         let prefix_length = self.store.find_unique_prefix_length(log)?;
+        if let Some(run) = &annotation {
+            self.writer
+                .write_packed_run(run, prefix_length, &log.author);
+        }
         for run in &runs {
             self.writer
                 .write_detached_run(run, prefix_length, &log.author);
         }
         Ok(Some(Progress::Excerpt {
-            remote_sequence: remote_sequence + u64::from(has_annotation),
+            remote_sequence: remote_sequence + u64::from(annotation.is_some()),
             sequences: first..=last,
         }))
     }
 
-    /// Writes the name with which a message log starts, so that its excerpt shows it. Returns
-    /// whether there is one.
-    fn export_first_annotation(&mut self, log: &LogRow) -> Result<bool, StoreError> {
+    /// Reads the name with which a message log starts, so that its excerpt shows it.
+    fn read_first_annotation(&self, log: &LogRow) -> Result<Option<Run>, StoreError> {
         let is_annotation = |row: EntryRow| {
             row.signature.is_some()
                 && !row.is_erased
@@ -177,14 +186,9 @@ impl Exporter<'_> {
                 && PayloadHeader::split_payload(&row.payload)
                     .is_ok_and(|(header, _)| header.kind == EntryKind::Annotation)
         };
-        if self.store.get_entry(log.key, 1)?.is_some_and(is_annotation)
-            && let Some(run) = self.store.read_run(log, None, 1, 0)?
-        {
-            let prefix_length = self.store.find_unique_prefix_length(log)?;
-            self.writer
-                .write_packed_run(&run, prefix_length, &log.author);
-            return Ok(true);
+        match self.store.get_entry(log.key, 1)?.is_some_and(is_annotation) {
+            true => self.store.read_run(log, None, 1, 0),
+            false => Ok(None),
         }
-        Ok(false)
     }
 }

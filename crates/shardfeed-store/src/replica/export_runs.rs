@@ -2,10 +2,12 @@
 
 use std::borrow::Cow;
 
+use shardfeed_core::codec::DecodeError;
 use shardfeed_core::crypto::compute_hash;
 use shardfeed_core::log::{Run, RunEntry, Tombstone};
 use shardfeed_core::tree::Record;
 
+use super::deletion_proofs::list_required_tombstones;
 use super::export::{Exporter, Progress};
 use crate::{LogRow, Store, StoreError};
 
@@ -44,7 +46,7 @@ impl Exporter<'_> {
         head_sequence: u64,
     ) -> Result<Progress, StoreError> {
         let remote_sequence = run.first_sequence - 1;
-        if !self.export_deletion_proofs(log, run)? {
+        if !self.export_deletion_proofs(log, run)? || !self.has_capacity_for_runs([run]) {
             return Ok(Progress::BatchFull(remote_sequence));
         }
         // The run's signature may lie inside an excerpt, whose payloads the receiver has.
@@ -81,12 +83,14 @@ impl Exporter<'_> {
         log: &LogRow,
         run: &Run,
     ) -> Result<bool, StoreError> {
-        for (sequence, _) in (run.first_sequence..)
-            .zip(&run.entries)
-            .filter(|(_, entry)| entry.payload().is_none())
-        {
-            let log_id = run.log_id;
-            if !self.export_deletion_proof(log, &Tombstone { log_id, sequence })? {
+        if run.entries.iter().all(|entry| entry.payload().is_some()) {
+            return Ok(true);
+        }
+        let hashes = run
+            .compute_hashes()
+            .or(Err(DecodeError::Invalid("stored run")))?;
+        for tombstone in list_required_tombstones(run, &hashes) {
+            if !self.export_deletion_proof(log, &tombstone)? {
                 return Ok(false);
             }
         }
@@ -109,7 +113,6 @@ impl Exporter<'_> {
         if self.get_remaining_bytes() == 0 {
             return Ok(false);
         }
-        self.mark_known(key);
         if let Some(proof) = self.store.read_deletion_proof(log, tombstone)? {
             if let Some(other_log) = self
                 .find_log(&proof.log_id)?
@@ -117,8 +120,12 @@ impl Exporter<'_> {
             {
                 self.export_announcement(&other_log)?;
             }
+            if !self.has_capacity_for_runs([&proof]) {
+                return Ok(false);
+            }
             self.writer.write_tombstone(&proof);
         }
+        self.mark_known(key);
         Ok(true)
     }
 }

@@ -8,7 +8,7 @@ use std::iter::Peekable;
 
 use shardfeed_core::batch::{Envelope, InboxCeiling};
 use shardfeed_core::codec::DecodeError;
-use shardfeed_core::log::{LogError, Run};
+use shardfeed_core::log::{LogError, Run, RunEntry};
 use shardfeed_core::replica::{ImportOutcome, Origin, ReplicaError};
 use shardfeed_core::tree::{
     DeviceProof, DeviceStatus, ForkProof, MetafeedEntry, RootEntry, ShardDescriptor, TreeError,
@@ -17,6 +17,7 @@ use shardfeed_core::tree::{
 use shardfeed_core::{DeviceId, GroupId, LogId, Subscription, Topic, UserId};
 
 use super::Insertion;
+use super::branches::CopyBudget;
 use super::import_runs::import_runs;
 use super::leaves::{compute_leaf_scope, is_leaf};
 use super::parse::{Dependencies, MetafeedQueues, RootProofs, parse_batch};
@@ -71,6 +72,7 @@ pub(super) fn import_batches(
             admissions: BTreeMap::new(),
             last_device: None,
             deletion_proofs: Vec::new(),
+            copy_budget: CopyBudget::default(),
         })
         .collect();
     for (batch, dependencies) in states.iter_mut().zip(&dependencies) {
@@ -102,6 +104,7 @@ pub(super) struct BatchState<'a> {
     last_device: Option<(DeviceId, Option<DeviceStatus>)>,
     /// The accepted proofs. Their entries may follow in the batch.
     deletion_proofs: Vec<Run>,
+    pub(super) copy_budget: CopyBudget,
 }
 
 /// Stores the records of one batch.
@@ -298,13 +301,16 @@ impl Importer<'_, '_> {
         }
         self.store
             .compare_root_head(entry, &proofs.histories, self.batch.origin)?;
+        let mut is_admitted = true;
         for proof in &proofs.devices {
             let certificate = verify_certificate(entry, proof)?;
+            is_admitted = is_admitted
+                && self.is_device_admitted(user_id, Some(entry.delegation.primary), false)?;
             // A full quota must not keep out the revocation of the device that filled it.
             let insertion =
-                if self.is_device_admitted(user_id, Some(entry.delegation.primary), false)?
-                    || self.store.is_device_tracked(&user_id, &proof.device_id())?
-                {
+                if is_admitted || self.store.is_device_tracked(&user_id, &proof.device_id())? {
+                    // Each stored certificate repeats the root entry, so the batch's size is no bound.
+                    self.batch.admissions.remove(&(user_id, false));
                     self.store
                         .insert_device_certificate(&certificate, self.batch.origin)?
                 } else {
@@ -481,11 +487,17 @@ impl Importer<'_, '_> {
         {
             return Ok(Insertion::Refused);
         }
+        // Whoever carries a proof can extend it by payloads, which no later tombstone would erase.
+        let mut proof = proof.clone();
+        for entry in proof.entries.iter_mut().skip(1) {
+            *entry = RunEntry::Deleted(entry.compute_digest());
+        }
         let proof = proof
-            .clone()
             .verify(self.store.read_leaf_key(&log)?)
             .map_err(ImportError::from)?;
-        let insertion = self.store.insert_deletion_proof(&log, &proof)?;
+        let insertion = self
+            .store
+            .insert_deletion_proofs(&log, &proof, &[proof.first_sequence])?;
         if insertion != Insertion::Refused {
             self.batch.deletion_proofs.push(Run::clone(&proof));
         }

@@ -57,7 +57,13 @@ pub(super) fn import_runs(
                 // A bundle of release 0.2.0 may continue a detached run with explicit ones.
                 let is_excerpt =
                     is_detached || batch.origin == Origin::Bundle && store.has_excerpt(&log)?;
-                store.attach_run(&mut log, &run, is_excerpt, batch.origin)?
+                store.attach_run(
+                    &mut log,
+                    &run,
+                    is_excerpt,
+                    &mut batch.copy_budget,
+                    batch.origin,
+                )?
             }
             Err(error) if is_explicit => return Err(ImportError::from(error).into()),
             // The sender may be on another branch, or mean a log that this store lacks.

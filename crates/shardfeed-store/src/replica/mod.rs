@@ -6,6 +6,7 @@
 
 mod branches;
 mod cutoffs;
+mod deletion_proofs;
 mod devices;
 mod eviction;
 mod excerpts;
@@ -30,6 +31,7 @@ mod root_displaced;
 mod root_head;
 mod runs;
 mod shards;
+mod signers;
 mod superseded;
 mod tombstones;
 mod verify;

@@ -12,6 +12,7 @@ use shardfeed_core::tree::{ForkProof, LeafWitness, Record};
 use shardfeed_core::{Hash, Topic};
 
 use super::Insertion;
+use super::branches::CopyBudget;
 use super::leaves::is_leaf;
 use super::tombstones::parse_tombstone;
 use crate::{EntryRow, LogKey, LogKind, LogRow, Store, StoreError};
@@ -87,7 +88,9 @@ impl Store {
         origin: Origin,
     ) -> Result<Insertion, StoreError> {
         match self.get_log(topic, &run.log_id)?.filter(is_leaf) {
-            Some(mut log) => self.attach_run(&mut log, run, false, origin),
+            Some(mut log) => {
+                self.attach_run(&mut log, run, false, &mut CopyBudget::default(), origin)
+            }
             None => Ok(Insertion::Unlinked),
         }
     }
@@ -98,6 +101,7 @@ impl Store {
         log: &mut LogRow,
         run: &VerifiedRun,
         is_excerpt: bool,
+        copy_budget: &mut CopyBudget,
         origin: Origin,
     ) -> Result<Insertion, StoreError> {
         if !self.are_deletions_proven(log, run)? {
@@ -108,9 +112,11 @@ impl Store {
             .fork_sequence
             .is_some_and(|sequence| run.first_sequence > sequence)
         {
+            let insertion =
+                self.insert_branch_entries(log, run.previous_hash, &rows, copy_budget, origin)?;
             // Nodes that got a branch before the fork's proof have applied its deletions.
             self.process_tombstones(log, run, &rows)?;
-            self.insert_branch_entries(log, run.previous_hash, &rows, origin)?
+            insertion
         } else if is_excerpt && run.first_sequence > log.head.sequence + 1 {
             self.insert_excerpt(log, run, &rows, origin)?
         } else if self.find_entry_hash(log, run.first_sequence - 1)? == Some(run.previous_hash) {
@@ -164,7 +170,13 @@ impl Store {
         self.extend_prefix(log, prefix_rows, origin)?;
         let insertion = match branch_rows {
             [] => Insertion::Stored,
-            _ => self.insert_branch_entries(log, log.head.hash, branch_rows, origin)?,
+            _ => self.insert_branch_entries(
+                log,
+                log.head.hash,
+                branch_rows,
+                &mut CopyBudget::default(),
+                origin,
+            )?,
         };
         self.process_tombstones(log, run, new_rows)?;
         Ok(insertion)

@@ -48,6 +48,7 @@ impl Store {
         if is_new {
             let bytes = DeviceCertificate::from(weaker).to_bytes();
             self.put_record(RecordOwner::Topic(Topic::User(user_id)), &name, &bytes)?;
+            self.update_signer_index(weaker)?;
         }
         Ok(is_new)
     }

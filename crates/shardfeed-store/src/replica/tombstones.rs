@@ -8,18 +8,15 @@ use std::ops::{ControlFlow, RangeInclusive};
 
 use shardfeed_core::LogId;
 use shardfeed_core::crypto::compute_hash;
-use shardfeed_core::log::{
-    EntryKind, PayloadDigest, PayloadHeader, Run, RunEntry, Tombstone, VerifiedRun,
-};
-use shardfeed_core::tree::{LeafWitness, Record};
+use shardfeed_core::log::{EntryKind, PayloadDigest, PayloadHeader, Run, Tombstone, VerifiedRun};
+use shardfeed_core::tree::Record;
 
 use super::Insertion;
+use super::deletion_proofs::ProofStart;
 use super::runs::RunRow;
 use crate::{EntryRow, LogKind, LogRow, RecordOwner, Store, StoreError};
 
-/// A topic's record of a tombstone's proof.
-const PROOF_PREFIX: u8 = b't';
-/// A topic's record of a tombstone whose target has not arrived.
+/// A topic's record of a tombstone whose target is not in the prefix of its log.
 pub(super) const PENDING_PREFIX: u8 = b'p';
 /// A log's record of a tombstone beyond its visible limit.
 const SUSPENDED_PREFIX: &[u8] = b"suspended";
@@ -40,7 +37,7 @@ pub(super) fn parse_proof(proof: &Run) -> Option<Tombstone> {
 
 /// `log` is the log of the tombstone or of its target. Both give the same result exactly if the
 /// tombstone may act on the target.
-fn build_name_prefix(prefix: u8, log: &LogRow, target_id: &LogId) -> Vec<u8> {
+pub(super) fn build_name_prefix(prefix: u8, log: &LogRow, target_id: &LogId) -> Vec<u8> {
     let purpose = log.scope.as_purpose().unwrap_or_default();
     let hash = compute_hash(
         "shardfeed v1 tombstone",
@@ -54,52 +51,14 @@ fn build_name_prefix(prefix: u8, log: &LogRow, target_id: &LogId) -> Vec<u8> {
     [&[prefix][..], &hash.0].concat()
 }
 
-fn build_name(prefix: u8, log: &LogRow, tombstone: &Tombstone) -> Vec<u8> {
+pub(super) fn build_name(prefix: u8, log: &LogRow, tombstone: &Tombstone) -> Vec<u8> {
     let mut name = build_name_prefix(prefix, log, &tombstone.log_id);
     name.extend(tombstone.sequence.to_be_bytes());
+    name.extend(tombstone.entry_hash.iter().flat_map(|hash| hash.0));
     name
 }
 
-/// Cuts `run` down to the tombstone in `row` and the digests up to the signature.
-fn extract_proof(run: &VerifiedRun, row: &RunRow<'_>) -> Option<Run> {
-    let witness = LeafWitness::from_run(run, row.sequence)?;
-    let mut entries: Vec<_> = witness.digests.into_iter().map(RunEntry::Deleted).collect();
-    entries[0] = RunEntry::Payload(row.payload.to_vec());
-    Some(Run {
-        log_id: run.log_id,
-        first_sequence: row.sequence,
-        previous_hash: witness.previous_hash,
-        entries,
-        signature: run.signature,
-    })
-}
-
 impl Store {
-    /// Returns the proof that the author of `log` deleted the entry that `tombstone` names.
-    pub(super) fn read_deletion_proof(
-        &self,
-        log: &LogRow,
-        tombstone: &Tombstone,
-    ) -> Result<Option<Run>, StoreError> {
-        let name = build_name(PROOF_PREFIX, log, tombstone);
-        let record = self.get_record(RecordOwner::Topic(log.topic), &name)?;
-        Ok(record.map(|bytes| Run::from_bytes(&bytes)).transpose()?)
-    }
-
-    /// Whether each entry of `run` that lacks its payload has a stored proof.
-    pub(super) fn are_deletions_proven(&self, log: &LogRow, run: &Run) -> Result<bool, StoreError> {
-        for (sequence, entry) in (run.first_sequence..).zip(&run.entries) {
-            let tombstone = Tombstone {
-                log_id: log.head.log_id,
-                sequence,
-            };
-            if entry.payload().is_none() && self.read_deletion_proof(log, &tombstone)?.is_none() {
-                return Ok(false);
-            }
-        }
-        Ok(true)
-    }
-
     /// Handles the `rows` of `run` that were just stored in `log`, as tombstones and as targets.
     pub(super) fn process_tombstones(
         &mut self,
@@ -108,9 +67,11 @@ impl Store {
         rows: &[RunRow<'_>],
     ) -> Result<(), StoreError> {
         let tombstone_rows = rows.iter().filter(|row| parse_tombstone(row).is_some());
-        for proof in tombstone_rows.filter_map(|row| extract_proof(run, row)) {
-            self.insert_deletion_proof(log, &proof)?;
-        }
+        self.insert_deletion_proofs(
+            log,
+            run,
+            &Vec::from_iter(tombstone_rows.map(|row| row.sequence)),
+        )?;
         let owner = RecordOwner::Topic(log.topic);
         if self.topic_without_pending_tombstones == Some(log.topic)
             || !self.has_record_with_prefix(owner, &[PENDING_PREFIX])?
@@ -122,13 +83,11 @@ impl Store {
             owner,
             &build_name_prefix(PENDING_PREFIX, log, &log.head.log_id),
         )? {
-            let sequence = Tombstone::from_bytes(&bytes)?.sequence;
-            if sequence > log.head.sequence.max(run.head().sequence) {
+            let tombstone = Tombstone::from_bytes(&bytes)?;
+            if tombstone.sequence > log.head.sequence.max(run.head().sequence) {
                 break;
             }
-            self.erase_content(log, sequence)?;
-            // The prefix may bring the payload of an excerpt's entry again.
-            if sequence <= log.head.sequence {
+            if tombstone.sequence >= run.first_sequence && self.erase_content(log, &tombstone)? {
                 self.delete_record(owner, &name)?;
             }
         }
@@ -141,45 +100,52 @@ impl Store {
         log: &LogRow,
         sequences: RangeInclusive<u64>,
     ) -> Result<(), StoreError> {
-        let prefix = build_name_prefix(PROOF_PREFIX, log, &log.head.log_id);
-        for (_, bytes) in self.list_records(RecordOwner::Topic(log.topic), &prefix)? {
-            let proof = Run::from_bytes(&bytes)?;
-            if parse_proof(&proof).is_some_and(|tombstone| sequences.contains(&tombstone.sequence))
-                && let Some(proof_log) = self.get_log(&log.topic, &proof.log_id)?
+        for ProofStart { run, .. } in self.list_proof_starts(log)? {
+            if let Some(tombstone) = parse_proof(&run)
+                && sequences.contains(&tombstone.sequence)
+                && let Some(proof_log) = self.get_log(&log.topic, &run.log_id)?
             {
-                self.insert_deletion_proof(&proof_log, &proof)?;
+                self.apply_or_suspend_tombstone(&proof_log, run.first_sequence, &tombstone)?;
             }
         }
         Ok(())
     }
 
-    /// Stores and applies a verified `proof` that starts with a tombstone of `log`.
-    pub(super) fn insert_deletion_proof(
+    /// Stores the proofs of the tombstones at the ascending `sequences` of `run`, and applies them.
+    pub(super) fn insert_deletion_proofs(
         &mut self,
         log: &LogRow,
-        proof: &Run,
+        run: &VerifiedRun,
+        sequences: &[u64],
     ) -> Result<Insertion, StoreError> {
-        let Some(tombstone) = parse_proof(proof).filter(|_| log.kind != LogKind::Membership) else {
-            return Ok(Insertion::Refused);
-        };
-        let (owner, name) = (
-            RecordOwner::Topic(log.topic),
-            build_name(PROOF_PREFIX, log, &tombstone),
-        );
-        let is_new = self.get_record(owner, &name)?.is_none();
-        if is_new {
-            self.put_record(owner, &name, &proof.to_bytes())?;
+        let mut has_new_proof = false;
+        for &sequence in sequences {
+            let start = ProofStart::new(run, sequence);
+            let Some(tombstone) =
+                parse_proof(&start.run).filter(|_| log.kind != LogKind::Membership)
+            else {
+                return Ok(Insertion::Refused);
+            };
+            if self.save_proof_start(log, &tombstone, &start)? && !has_new_proof {
+                has_new_proof = true;
+                self.save_proof_digests(log.topic, run, sequence)?;
+            }
+            self.apply_or_suspend_tombstone(log, sequence, &tombstone)?;
         }
-        if log
-            .visible_limit
-            .is_some_and(|limit| proof.first_sequence > limit)
-        {
-            let name = [SUSPENDED_PREFIX, &proof.first_sequence.to_be_bytes()].concat();
-            self.put_record(RecordOwner::Log(log.key), &name, &tombstone.to_bytes())?;
-        } else {
-            self.apply_tombstone(log, proof.first_sequence, &tombstone)?;
+        Ok(Insertion::from_changed(has_new_proof))
+    }
+
+    fn apply_or_suspend_tombstone(
+        &mut self,
+        log: &LogRow,
+        sequence: u64,
+        tombstone: &Tombstone,
+    ) -> Result<(), StoreError> {
+        if log.visible_limit.is_none_or(|limit| sequence <= limit) {
+            return self.apply_tombstone(log, sequence, tombstone);
         }
-        Ok(Insertion::from_changed(is_new))
+        let name = [SUSPENDED_PREFIX, &sequence.to_be_bytes()].concat();
+        self.put_record(RecordOwner::Log(log.key), &name, &tombstone.to_bytes())
     }
 
     /// Applies the tombstones of `log` that a new visible limit covers.
@@ -227,7 +193,8 @@ impl Store {
             };
             // A repetition of an earlier deletion has erased nothing.
             if tombstone.sequence <= shown_length
-                && let Some(proof) = self.read_deletion_proof(log, &tombstone)?
+                && let Some(ProofStart { run: proof, .. }) =
+                    self.read_proof_start(log, &tombstone)?
                 && (proof.log_id, proof.first_sequence) == (log.head.log_id, sequence)
                 && let Some(entry) = self.get_entry(target.key, tombstone.sequence)?
                 && entry.is_erased
@@ -274,30 +241,36 @@ impl Store {
         let name = build_name(PENDING_PREFIX, log, tombstone);
         match self.get_log(&log.topic, &tombstone.log_id)? {
             Some(target) if build_name(PENDING_PREFIX, &target, tombstone) != name => Ok(()),
-            Some(target) if target.head.sequence >= tombstone.sequence => {
-                self.erase_content(&target, tombstone.sequence)
-            }
-            target => {
-                if let Some(target) = target {
-                    self.erase_content(&target, tombstone.sequence)?;
-                }
+            Some(target) if self.erase_content(&target, tombstone)? => Ok(()),
+            _ => {
                 self.topic_without_pending_tombstones = None;
                 self.put_record(RecordOwner::Topic(log.topic), &name, &tombstone.to_bytes())
             }
         }
     }
 
-    /// Replaces the payload at `sequence` with its digest, unless it is itself a tombstone.
-    fn erase_content(&mut self, log: &LogRow, sequence: u64) -> Result<(), StoreError> {
-        if let Some(entry) = self.get_entry(log.key, sequence)?
-            && parse_tombstone(&entry).is_none()
-        {
-            self.erase_payload(
-                log,
-                sequence,
-                &PayloadDigest::from_payload(&entry.payload).to_bytes(),
-            )?;
+    /// Replaces the payload that `tombstone` names with its digest, unless it is itself a tombstone.
+    /// Returns whether the entry is in the prefix of `log`. Any other can arrive again: the prefix
+    /// replaces an excerpt, and a new branch can start like a stored one.
+    fn erase_content(&mut self, log: &LogRow, tombstone: &Tombstone) -> Result<bool, StoreError> {
+        let branches = match tombstone.entry_hash.and(log.fork_sequence) {
+            Some(_) => self.load_branches(log)?,
+            None => Vec::new(),
+        };
+        let mut is_stored = false;
+        for chain in branches.iter().chain([log]) {
+            let entry = self.get_entry(chain.key, tombstone.sequence)?;
+            let Some(entry) = entry.filter(|entry| tombstone.matches_hash(&entry.hash)) else {
+                continue;
+            };
+            is_stored = true;
+            let digest = PayloadDigest::from_payload(&entry.payload).to_bytes();
+            if parse_tombstone(&entry).is_none()
+                && self.erase_payload(chain, entry.sequence, &digest)?
+            {
+                self.record_shrunk_log(log);
+            }
         }
-        Ok(())
+        Ok(is_stored && tombstone.sequence <= log.head.sequence)
     }
 }

@@ -6,7 +6,7 @@
 use serde::{Deserialize, Serialize};
 use shardfeed_core::codec::encode_value;
 use shardfeed_core::{BlobId, GroupId};
-use shardfeed_store::{BlobArea, LogRow};
+use shardfeed_store::{BlobArea, ContentEntry, EntryCursor, EntryRow, LogRow};
 
 use crate::app::Action;
 use crate::{App, Event, Result};
@@ -61,16 +61,19 @@ impl App {
         let current = self.store.get_log(&log.topic, &log.head.log_id)?;
         let mut deleted_ids = Vec::new();
         for reference in self.list_references(&(is_own, log.topic, log.head.log_id))? {
-            let entry = match &current {
-                Some(log) => self.store.get_entry(log.key, reference.entry.sequence)?,
-                None => None,
+            let entries = match &current {
+                Some(log) => self.store.list_entries_at(log, reference.entry.sequence)?,
+                None => Vec::new(),
             };
-            let release = match entry {
-                Some(entry) if !entry.is_erased => continue,
-                Some(_) if is_own => Release::Upload(reference.blob_id),
-                _ => Release::Copy(reference.blob_id),
+            let is_deleted = entries.iter().any(|entry| entry.is_erased);
+            if self.may_name_file(log, entries, reference.blob_id)? {
+                continue;
+            }
+            let release = match is_deleted && is_own {
+                true => Release::Upload(reference.blob_id),
+                false => Release::Copy(reference.blob_id),
             };
-            deleted_ids.extend(entry.map(|_| reference.blob_id));
+            deleted_ids.extend(is_deleted.then_some(reference.blob_id));
             self.charge_file(reference.clone(), None)?;
             self.delete_reference(&reference)?;
             self.store
@@ -84,6 +87,24 @@ impl App {
             }));
         }
         Ok(())
+    }
+
+    /// Whether `blob_id` may belong to one of `entries`, which have the sequence of a reference to it.
+    fn may_name_file(&self, log: &LogRow, entries: Vec<EntryRow>, blob_id: BlobId) -> Result<bool> {
+        if entries.iter().all(|entry| !entry.is_erased) {
+            return Ok(!entries.is_empty());
+        }
+        for entry in entries.into_iter().filter(|entry| !entry.is_erased) {
+            let item = ContentEntry {
+                log: log.clone(),
+                entry,
+                cursor: EntryCursor::default(),
+            };
+            if (self.read_attachments(&item)?).is_none_or(|blob_ids| blob_ids.contains(&blob_id)) {
+                return Ok(true);
+            }
+        }
+        Ok(false)
     }
 
     /// Carries out the committed releases, and returns the files that no entry needs.

@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use shardfeed_core::log::{EntryKind, PayloadHeader, Tombstone};
 use shardfeed_core::replica::Head;
 use shardfeed_core::tree::Record;
-use shardfeed_core::{DeviceId, Hash, LogId, Topic};
+use shardfeed_core::{DeviceId, Hash, Topic};
 use shardfeed_store::{EntryFilter, EntryRange, EntryRow, LogKey, LogKind, LogRow, Order};
 
 use super::content::parse_content;
@@ -48,9 +48,6 @@ enum Cursor {
     Setting(Hash),
 }
 
-/// A log id and a sequence.
-type Position = (LogId, u64);
-
 /// A late entry or tombstone of a public log, without its payload.
 struct PublicItem {
     entry_id: Hash,
@@ -58,29 +55,29 @@ struct PublicItem {
     source: LateSource,
     purpose: String,
     /// The entry that a tombstone deletes.
-    target: Option<Position>,
+    target: Option<Tombstone>,
 }
 
 impl PublicItem {
-    /// Returns the position of the content that a decision on this item keeps or deletes.
-    fn get_subject(&self) -> Position {
-        self.target
-            .unwrap_or((self.source.log_id, self.source.sequence))
+    /// Returns the tombstone that names the content which a decision on this item keeps or deletes.
+    fn get_subject(&self) -> Tombstone {
+        self.target.unwrap_or(Tombstone {
+            log_id: self.source.log_id,
+            sequence: self.source.sequence,
+            entry_hash: Some(self.entry_id),
+        })
     }
 }
 
 /// Returns the header of `entry` and, for a tombstone, its target. An erased entry has neither.
-fn parse_entry(entry: &EntryRow) -> Option<(PayloadHeader, Option<Position>)> {
+fn parse_entry(entry: &EntryRow) -> Option<(PayloadHeader, Option<Tombstone>)> {
     let (header, body) = PayloadHeader::split_payload(&entry.payload)
         .ok()
         .filter(|_| !entry.is_erased)?;
     let tombstone = Tombstone::from_bytes(body)
         .ok()
         .filter(|_| header.kind == EntryKind::Tombstone);
-    Some((
-        header,
-        tombstone.map(|tombstone| (tombstone.log_id, tombstone.sequence)),
-    ))
+    Some((header, tombstone))
 }
 
 impl App {
@@ -202,10 +199,9 @@ impl App {
     }
 
     fn delete_subject(&mut self, item: &PublicItem) -> Result<()> {
-        let (log_id, sequence) = item.get_subject();
         let spec = self.get_public_spec(&item.purpose)?;
         // A deletion proof extends to the next signature, so each tombstone gets its own.
-        let tombstone = Tombstone { log_id, sequence }.to_bytes();
+        let tombstone = item.get_subject().to_bytes();
         self.append_entries(&spec, EntryKind::Tombstone, &[tombstone])
             .map(drop)
     }
@@ -217,7 +213,7 @@ impl App {
                 item.entry_id
             ))
         })?;
-        if item.purpose == PROFILE_PURPOSE && self.find_profile()? != Some(item.get_subject()) {
+        if item.purpose == PROFILE_PURPOSE && !self.is_current_profile(item.get_subject())? {
             // A copy would replace the newer profile.
             return Ok(());
         }
@@ -225,7 +221,7 @@ impl App {
             .map(drop)
     }
 
-    fn find_profile(&mut self) -> Result<Option<Position>> {
+    fn is_current_profile(&mut self, subject: Tombstone) -> Result<bool> {
         let filter = EntryFilter {
             author: Some(self.get_user_id()),
             purpose: Some(PROFILE_PURPOSE.into()),
@@ -234,22 +230,22 @@ impl App {
         let newest = self
             .store
             .list_entries(&filter, EntryRange::new(Order::NewestFirst, 1))?;
-        Ok(newest
-            .items
-            .first()
-            .map(|item| (item.log.head.log_id, item.entry.sequence)))
+        Ok(newest.items.first().is_some_and(|item| {
+            (item.log.head.log_id, item.entry.sequence) == (subject.log_id, subject.sequence)
+        }))
     }
 
-    /// Returns the content of the user's public entry at the position, unless it is absent or erased.
-    fn read_public_content(&self, (log_id, sequence): Position) -> Result<Option<Vec<u8>>> {
+    /// Returns the content of the user's public entry `subject`, unless it is absent or erased.
+    fn read_public_content(&self, subject: Tombstone) -> Result<Option<Vec<u8>>> {
         let Some(log) = self
             .store
-            .get_log(&Topic::User(self.get_user_id()), &log_id)?
+            .get_log(&Topic::User(self.get_user_id()), &subject.log_id)?
         else {
             return Ok(None);
         };
-        let entry = self.store.get_entry(log.key, sequence)?;
-        Ok(entry.filter(|entry| !entry.is_erased).and_then(|entry| {
+        let entry = self.store.get_entry(log.key, subject.sequence)?;
+        let entry = entry.filter(|entry| !entry.is_erased && subject.matches_hash(&entry.hash));
+        Ok(entry.and_then(|entry| {
             let (header, body) = PayloadHeader::split_payload(&entry.payload).ok()?;
             (header.kind == EntryKind::Content).then(|| body.to_vec())
         }))
@@ -369,10 +365,15 @@ impl App {
             // A tombstone acts only on a log of its own purpose.
             items.retain(|item| {
                 item.target.is_none_or(|target| {
-                    !deleted.contains(&target)
-                        && purposes
-                            .get(&target.0)
-                            .is_none_or(|purpose| *purpose == Some(&item.purpose))
+                    let mut valid = (deleted.range(target.without_hash()..))
+                        .take_while(|valid| valid.without_hash() == target.without_hash());
+                    !valid.any(|valid| {
+                        target
+                            .entry_hash
+                            .is_none_or(|hash| valid.matches_hash(&hash))
+                    }) && purposes
+                        .get(&target.log_id)
+                        .is_none_or(|purpose| *purpose == Some(&item.purpose))
                 })
             });
         }
@@ -380,7 +381,7 @@ impl App {
     }
 
     /// Collects the targets of the tombstones in `logs` that are not late.
-    fn collect_valid_deletions(&self, logs: &[LogRow]) -> Result<BTreeSet<Position>> {
+    fn collect_valid_deletions(&self, logs: &[LogRow]) -> Result<BTreeSet<Tombstone>> {
         let mut targets = BTreeSet::new();
         for log in logs.iter().filter(|log| log.scope.as_purpose().is_some()) {
             let length = self

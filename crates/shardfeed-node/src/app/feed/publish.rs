@@ -191,6 +191,7 @@ impl App {
         let tombstone = Tombstone {
             log_id: item.log.head.log_id,
             sequence: item.entry.sequence,
+            entry_hash: Some(entry_id),
         };
         self.append_entries(&spec, EntryKind::Tombstone, &[tombstone.to_bytes()])
             .map(drop)

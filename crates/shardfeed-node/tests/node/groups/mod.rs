@@ -11,6 +11,7 @@ mod devices;
 mod files;
 mod first_page;
 mod fixture;
+mod forks;
 mod handover;
 mod history;
 mod inboxes;

@@ -159,17 +159,23 @@ impl Author {
         )
     }
 
+    /// The tombstone has entry format 2 if this store lacks its target.
     pub(super) fn write_tombstone(
         &mut self,
         spec: &LeafSpec,
         log_id: LogId,
         sequence: u64,
     ) -> LogId {
-        self.write_entries(
-            spec,
-            EntryKind::Tombstone,
-            &[Tombstone { log_id, sequence }.to_bytes()],
-        )
+        let mut logs = [self.topic(), GROUP]
+            .into_iter()
+            .filter_map(|topic| self.store.get_log(&topic, &log_id).unwrap());
+        let entry = logs.find_map(|log| self.store.get_entry(log.key, sequence).unwrap());
+        let tombstone = Tombstone {
+            log_id,
+            sequence,
+            entry_hash: entry.map(|entry| entry.hash),
+        };
+        self.write_entries(spec, EntryKind::Tombstone, &[tombstone.to_bytes()])
     }
 
     pub(super) fn write_entries(

@@ -180,3 +180,50 @@ fn group_tombstone_acts_once_visible_and_only_on_its_authors_entries() {
         assert_eq!(read_visible_texts(store, GROUP, log_id), ["b"]);
     }
 }
+
+#[test]
+fn deletion_proof_keeps_no_payload_that_follows_its_tombstone() {
+    let (mut author, spec) = (Author::create_user(1), LeafSpec::for_purpose("posts"));
+    let log_id = author.write_public("posts", &["first"]);
+    let (subscription, mut relay) = (author.select_all_purposes(), create_store());
+    pull_compact(&mut relay, &mut author.store, &subscription);
+    author.write_tombstone(&spec, log_id, 1);
+    author.write_public("posts", &["secret"]);
+    let batches = export_batches(
+        &mut relay,
+        &mut author.store,
+        &subscription,
+        true,
+        TARGET_BYTES,
+    );
+    let records = decode_batch(&batches[0]).unwrap();
+    let [
+        BatchRecord::ExplicitRun(tombstone),
+        BatchRecord::ExplicitRun(post),
+    ] = &records[..]
+    else {
+        panic!("the batch must have two explicit runs");
+    };
+    let mut proof = tombstone.clone();
+    proof.entries.extend(post.entries.clone());
+    proof.signature = post.signature;
+    let mut writer = BatchWriter::default();
+    writer.write_tombstone(&proof);
+    import_batches(&mut relay, &subscription, &[writer.into_bytes()]);
+
+    let mut follower = create_store();
+    let batches = export_batches(
+        &mut follower,
+        &mut relay,
+        &subscription,
+        false,
+        TARGET_BYTES,
+    );
+    assert!(
+        !batches
+            .concat()
+            .windows(6)
+            .any(|window| window == b"secret")
+    );
+    pull_compact(&mut follower, &mut relay, &subscription);
+}

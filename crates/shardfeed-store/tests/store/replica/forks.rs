@@ -1,6 +1,6 @@
 //! Forks of leaf logs and shards.
 
-use shardfeed_core::tree::ShardIndex;
+use shardfeed_core::tree::{LeafSpec, ShardIndex};
 use shardfeed_store::{LogKind, MAX_BRANCHES};
 
 use super::author::{Author, GROUP, create_member_store};
@@ -187,4 +187,58 @@ fn eviction_keeps_and_serves_the_proof_of_a_fork() {
         ["a", "b"]
     );
     relay.check_integrity().unwrap();
+}
+
+#[test]
+fn deletion_spares_the_entry_of_another_branch_with_the_same_sequence() {
+    let mut original = Author::create_user(1);
+    let log_id = original.write_public("posts", &["shared"]);
+    let mut copy = original.copy_device();
+    original.write_public("posts", &["kept"]);
+    copy.write_public("posts", &["draft"]);
+    copy.write_tombstone(&LeafSpec::for_purpose("posts"), log_id, 2);
+    let (subscription, mut follower) = (original.select_all_purposes(), create_store());
+    sync_stores(&mut original.store, &mut copy.store, &subscription);
+    pull_compact(&mut follower, &mut copy.store, &subscription);
+    for store in [&original.store, &copy.store, &follower] {
+        let log = get_log(store, subscription.topic, log_id);
+        assert_eq!(read_branches(store, &log), ["", "kept"]);
+    }
+}
+
+#[test]
+fn deletion_erases_its_entry_on_a_branch_in_any_order_of_arrival() {
+    let mut original = Author::create_user(1);
+    let log_id = original.write_public("posts", &["shared"]);
+    let mut laptop = original.link_device(2);
+    let mut copy = original.copy_device();
+    original.write_public("posts", &["secret"]);
+    copy.write_public("posts", &["kept"]);
+    let subscription = original.select_all_purposes();
+    pull_compact(&mut laptop.store, &mut original.store, &subscription);
+    let mut before_deletion = laptop.copy_device();
+    laptop.write_tombstone(&LeafSpec::for_purpose("posts"), log_id, 2);
+    let (receiver, sender) = (&mut before_deletion.store, &mut laptop.store);
+    let deletion = export_batches(receiver, sender, &subscription, true, TARGET_BYTES);
+    let [secret, kept] = [original, copy].map(|mut author| {
+        let sender = &mut author.store;
+        export_batches(
+            &mut create_store(),
+            sender,
+            &subscription,
+            true,
+            TARGET_BYTES,
+        )
+    });
+    for mut order in [[&deletion, &secret, &kept], [&deletion, &kept, &secret]] {
+        for _ in 0..order.len() {
+            let mut follower = create_store();
+            for batches in order {
+                import_batches(&mut follower, &subscription, batches);
+            }
+            let log = get_log(&follower, subscription.topic, log_id);
+            assert_eq!(read_branches(&follower, &log), ["", "kept"]);
+            order.rotate_left(1);
+        }
+    }
 }

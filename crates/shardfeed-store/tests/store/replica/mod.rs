@@ -1,6 +1,7 @@
 //! Replication between stores, without a sync session.
 
 mod author;
+mod bounds;
 mod convergence;
 mod deletion;
 mod deltas;
