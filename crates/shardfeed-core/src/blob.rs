@@ -226,6 +226,11 @@ impl BlobVerifier {
             .map(|level| level.range.end - level.range.start)
     }
 
+    /// Returns the length of the stored form once the header is verified.
+    pub fn get_stored_length(&self) -> Option<u64> {
+        self.levels.last().map(|level| level.range.end)
+    }
+
     /// Returns the block that holds the file's last byte, once the header is verified.
     pub fn find_last_block(&self) -> Option<Block> {
         Some(

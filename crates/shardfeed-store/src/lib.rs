@@ -34,11 +34,12 @@ mod replica;
 pub mod testing;
 mod topics;
 mod transaction;
+mod value_ranges;
 
 pub use authors::AuthorUsage;
 pub use backup::Snapshot;
 pub use blobs::{
-    BlobArea, BlobPath, BlobStorage, BlobStore, BlobUpload, DEFAULT_BLOB_CACHE_BYTES,
+    BlobArea, BlobPath, BlobStorage, BlobStore, BlobTransfer, BlobUpload, DEFAULT_BLOB_CACHE_BYTES,
     DatabaseStorage, MIN_BLOB_BYTES, copy_durable_blobs,
 };
 pub use directory::{DATABASE_FILE_NAME, LOCK_FILE_NAME};

@@ -163,7 +163,8 @@ impl Store {
         Ok(())
     }
 
-    pub(crate) fn flush_group_sizes(&mut self) -> Result<(), StoreError> {
+    /// Writes the changed sizes of mirrored groups to the current transaction.
+    pub fn flush_group_sizes(&mut self) -> Result<(), StoreError> {
         while let Some((&group_id, _)) = self.mirrored_groups.unflushed.first_key_value() {
             let size = self.read_group_size(group_id)?;
             self.mirrored_groups.unflushed.remove(&group_id);
@@ -172,7 +173,8 @@ impl Store {
         Ok(())
     }
 
-    fn read_group_size(&self, group_id: GroupId) -> Result<GroupSize, StoreError> {
+    /// Returns the size of the mirrored group `group_id`.
+    pub fn read_group_size(&self, group_id: GroupId) -> Result<GroupSize, StoreError> {
         let saved: GroupSize = self
             .get_value(SIZE_NAMESPACE, &group_id.0)?
             .unwrap_or_default();

@@ -20,7 +20,7 @@ impl Node {
             }
             Ok(app.store.get_blobs().start_upload())
         });
-        Ok(BlobWriter::new(group_id, upload.await?))
+        Ok(BlobWriter::new(self.downgrade(), group_id, upload.await?))
     }
 
     /// Opens a file, once this node or a reachable peer is known to hold it. Whatever is not on this

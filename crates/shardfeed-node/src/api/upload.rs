@@ -9,16 +9,17 @@ use shardfeed_store::BlobUpload;
 use super::media::{
     CleanError, Edits, MAX_PHOTO_BYTES, Removal, Source, remove_photo_metadata, select_removal,
 };
-use crate::handle::run_blocking;
+use crate::handle::{WeakNode, run_blocking};
 use crate::{Error, Result};
 
 const BUFFER_BYTES: usize = 32 * BLOCK_BYTES;
 
-/// Writes one file. Dropping it before [`Self::finish`] stores nothing.
+/// Writes one file. Dropping it before [`Self::finish`] stores nothing. It fails once its node has stopped.
 ///
 /// A photo or video is stored without its location and other identifying metadata, or is refused
 /// with [`Reason::PhotoMetadata`](crate::Reason::PhotoMetadata). Any other file is stored unchanged.
 pub struct BlobWriter {
+    node: WeakNode,
     group_id: Option<GroupId>,
     /// `None` after a failed write.
     upload: Option<BlobUpload>,
@@ -38,8 +39,9 @@ pub struct StoredBlob {
 }
 
 impl BlobWriter {
-    pub(super) fn new(group_id: Option<GroupId>, upload: BlobUpload) -> Self {
+    pub(super) fn new(node: WeakNode, group_id: Option<GroupId>, upload: BlobUpload) -> Self {
         Self {
+            node,
             group_id,
             upload: Some(upload),
             buffer: Vec::new(),
@@ -103,7 +105,8 @@ impl BlobWriter {
     /// Like [`Self::finish`], and also returns the stored size.
     pub async fn finish_with_size(mut self) -> Result<StoredBlob> {
         let mut upload = self.take_upload()?;
-        let finish = run_blocking(move || {
+        self.node.call_engine(|_| Ok(())).await?;
+        let finish = run_blocking(move || -> Result<_> {
             match self.removal.unwrap_or_else(|| select_removal(&self.buffer)) {
                 Removal::NotNeeded => upload.append_blocks(&self.buffer)?,
                 Removal::Unsupported(format) => Err(CleanError::Format(format))?,
@@ -126,7 +129,11 @@ impl BlobWriter {
                 blob_id: upload.finish(self.group_id)?,
             })
         });
-        finish.await.ok_or(Error::Stopped)?
+        let blob = finish.await.ok_or(Error::Stopped)??;
+        self.node
+            .call_engine(move |engine| engine.call(|app| app.record_upload(blob.blob_id)))
+            .await?;
+        Ok(blob)
     }
 
     fn take_upload(&mut self) -> Result<BlobUpload> {

@@ -31,8 +31,8 @@ impl Suspension {
 }
 
 impl Engine {
-    /// Closes all links once peers have stored this device's writes and nothing is queued, or after
-    /// `flush_timeout`. The node then neither dials nor accepts until [`resume`](Self::resume).
+    /// Closes all links once peers have stored this device's entries and files and nothing is queued, or
+    /// after `flush_timeout`. The node then neither dials nor accepts until [`resume`](Self::resume).
     pub fn suspend(&mut self, flush_timeout: Duration) {
         let deadline = self.app.now + flush_timeout.min(MAX_FLUSH_TIMEOUT);
         match &mut self.suspension {
@@ -90,6 +90,7 @@ impl Engine {
                 || (self.links.get_link(link)).is_some_and(|state| state.get_buffered_bytes() > 0)
         };
         let has_peers = !(links.is_empty() && self.peers.is_empty());
-        !(has_peers && self.app.has_any_unconfirmed_writes() || links.keys().any(has_unsent_data))
+        let is_unconfirmed = self.app.has_any_unconfirmed_writes() || self.has_unconfirmed_files();
+        !(has_peers && is_unconfirmed || links.keys().any(has_unsent_data))
     }
 }

@@ -31,7 +31,9 @@ impl Network {
     ) -> Result<BlobId> {
         let mut upload = self.get_store(node).get_blobs().start_upload();
         upload.append_blocks(content)?;
-        Ok(upload.finish(group_id)?)
+        let blob_id = upload.finish(group_id)?;
+        self.call(node, |app| app.record_upload(blob_id))?;
+        Ok(blob_id)
     }
 
     /// Opens a file on `node`.

@@ -8,7 +8,9 @@ mod identity;
 mod limits;
 #[cfg(target_os = "linux")]
 mod namespaces;
+mod receipts;
 mod refusals;
 mod social;
 mod suspension;
+mod uploads;
 mod village;

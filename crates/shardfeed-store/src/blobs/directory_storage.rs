@@ -4,16 +4,19 @@ use std::fs::{self, File};
 use std::io::{self, Read, Seek, SeekFrom, Write};
 use std::ops::Range;
 use std::path::{Path, PathBuf};
+use std::sync::{Arc, Weak};
 
 use shardfeed_core::BlobId;
 
 use super::{BlobArea, BlobPath, BlobStorage};
 use crate::StoreError;
-use crate::directory::{open_private_file, remove_file, sync_directory};
+use crate::directory::{LockedDirectory, open_private_file, remove_file, sync_directory};
 
 /// The files below `blobs/` in a data directory.
 pub(crate) struct DirectoryStorage {
     data_directory: PathBuf,
+    /// Set if this can outlive the store that holds the lock.
+    lock: Option<Weak<LockedDirectory>>,
 }
 
 impl DirectoryStorage {
@@ -21,7 +24,24 @@ impl DirectoryStorage {
     pub(crate) fn new(data_directory: &Path) -> Self {
         Self {
             data_directory: data_directory.into(),
+            lock: None,
         }
+    }
+
+    /// Uses `directory`, and refuses every change once its lock is released.
+    pub(crate) fn from_locked(directory: &Arc<LockedDirectory>) -> Self {
+        Self {
+            lock: Some(Arc::downgrade(directory)),
+            ..Self::new(&directory.path)
+        }
+    }
+
+    /// Keeps the data directory locked during one change.
+    fn hold_lock(&self) -> Result<Option<Arc<LockedDirectory>>, StoreError> {
+        let lock = self.lock.as_ref().map(|lock| {
+            (lock.upgrade()).ok_or_else(|| io::Error::other("the node that opened it has stopped"))
+        });
+        (lock.transpose()).map_err(StoreError::from_io(&self.data_directory))
     }
 
     fn get_root_path(&self) -> PathBuf {
@@ -81,6 +101,7 @@ impl BlobStorage for DirectoryStorage {
     }
 
     fn write_range(&self, path: BlobPath, offset: u64, bytes: &[u8]) -> Result<u64, StoreError> {
+        let _lock = self.hold_lock()?;
         let path = self.prepare_path(path)?;
         let mut file = open_private_file(&path)?;
         file.seek(SeekFrom::Start(offset))
@@ -91,6 +112,7 @@ impl BlobStorage for DirectoryStorage {
     }
 
     fn persist_file(&self, source: BlobPath, destination: BlobPath) -> Result<(), StoreError> {
+        let _lock = self.hold_lock()?;
         let (source_path, path) = (self.get_path(source), self.prepare_path(destination)?);
         sync_file(&source_path)
             .and_then(|()| fs::rename(source_path, &path))
@@ -99,6 +121,7 @@ impl BlobStorage for DirectoryStorage {
     }
 
     fn remove_file(&self, path: BlobPath) -> Result<(), StoreError> {
+        let _lock = self.hold_lock()?;
         remove_file(&self.get_path(path))
     }
 

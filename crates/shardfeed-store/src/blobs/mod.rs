@@ -3,19 +3,23 @@
 //! Readers verify every block, so an incomplete file needs no fsync and no record of which blocks
 //! it has.
 
+mod damage;
 mod database_storage;
 mod directory_storage;
+mod transfer;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::sync::{Arc, Mutex, MutexGuard, OnceLock, PoisonError};
 
-use shardfeed_core::blob::BlobHasher;
+use shardfeed_core::blob::{BlobHasher, Block};
 use shardfeed_core::{BlobId, GroupId};
 
 pub use self::database_storage::DatabaseStorage;
 pub(crate) use self::directory_storage::DirectoryStorage;
 pub use self::directory_storage::copy_durable_blobs;
+pub use self::transfer::BlobTransfer;
+use self::transfer::Reservation;
 use crate::{Store, StoreError};
 
 /// The default limit on the size of [`BlobArea::Cache`].
@@ -41,6 +45,8 @@ pub enum BlobArea {
 impl BlobArea {
     /// The areas that hold blocks under the file's id.
     pub const READABLE: [Self; 4] = [Self::Own, Self::Replica, Self::Cache, Self::Partial];
+    /// The areas of complete files that are synced to disk.
+    pub const DURABLE: [Self; 2] = [Self::Own, Self::Replica];
 }
 
 /// The name of a file in a [`BlobStorage`].
@@ -82,8 +88,13 @@ struct Index {
     by_last_use: BTreeMap<(BlobArea, u64), BlobId>,
     area_bytes: BTreeMap<BlobArea, u64>,
     last_sequence: u64,
-    /// Uploads since the start that no entry has named yet.
+    /// Uploads that no entry has named yet.
     unattached_uploads: BTreeSet<BlobId>,
+    /// The blocks of durable files that a reader could not read or verify.
+    damage_reports: BTreeMap<BlobPath, Block>,
+    damaged_paths: BTreeSet<BlobPath>,
+    /// Keyed by the sequence number of each [`BlobTransfer`].
+    reservations: BTreeMap<u64, Reservation>,
 }
 
 /// An upload in progress. Dropping it deletes its temporary file.
@@ -150,14 +161,11 @@ impl BlobStore {
         self.lock_index().files.contains_key(&path)
     }
 
-    /// Whether `area` has a file whose id starts with `prefix`, which has at most 32 bytes.
-    pub fn contains_prefix(&self, area: BlobArea, prefix: &[u8]) -> bool {
-        let [first, last] = [0, u8::MAX].map(|byte| {
-            let mut blob_id = BlobId([byte; 32]);
-            blob_id.0[..prefix.len()].copy_from_slice(prefix);
-            (area, blob_id)
-        });
-        self.lock_index().files.range(first..=last).next().is_some()
+    /// Returns the least recently used file of `area`.
+    pub fn find_least_recently_used(&self, area: BlobArea) -> Option<BlobId> {
+        let index = self.lock_index();
+        let mut files = index.by_last_use.range((area, 0)..=(area, u64::MAX));
+        files.next().map(|(_, blob_id)| *blob_id)
     }
 
     /// Returns the space that the file at `path` uses.
@@ -241,6 +249,10 @@ impl BlobStore {
         let mut index = self.lock_index();
         let size = index.remove_file(source).unwrap_or_default();
         index.record_use(destination, size);
+        index.damaged_paths.remove(&destination);
+        if index.damaged_paths.remove(&source) {
+            index.damaged_paths.insert(destination);
+        }
         drop(index);
         self.remove_files(destination.1, &[BlobArea::Cache])
             .map(drop)
@@ -252,7 +264,9 @@ impl BlobStore {
         for path in areas.iter().map(|area| (*area, blob_id)) {
             if self.contains(path) {
                 self.storage.remove_file(path)?;
-                is_removed |= self.lock_index().remove_file(path).is_some();
+                let mut index = self.lock_index();
+                index.damaged_paths.remove(&path);
+                is_removed |= index.remove_file(path).is_some();
             }
         }
         Ok(is_removed)
@@ -267,9 +281,13 @@ impl BlobStore {
             .collect()
     }
 
-    /// Records that an entry of this user names `blob_id`.
-    pub fn mark_attached(&self, blob_id: BlobId) {
-        self.lock_index().unattached_uploads.remove(&blob_id);
+    /// Sets whether `blob_id` was uploaded after the last entry that named it.
+    pub fn set_unattached(&self, blob_id: BlobId, is_unattached: bool) {
+        let uploads = &mut self.lock_index().unattached_uploads;
+        match is_unattached {
+            true => uploads.insert(blob_id),
+            false => uploads.remove(&blob_id),
+        };
     }
 
     /// Whether `blob_id` was uploaded again after the last entry that named it.
@@ -344,10 +362,7 @@ impl BlobUpload {
         self.store
             .write_range(self.path, self.offset, &blob.trailer)?;
         self.store.write_range(self.path, 0, &blob.header)?;
-        self.store
-            .lock_index()
-            .unattached_uploads
-            .insert(blob.blob_id);
+        self.store.set_unattached(blob.blob_id, true);
         self.store
             .persist_file(self.path, (BlobArea::Own, blob.blob_id))?;
         Ok(blob.blob_id)

@@ -68,7 +68,7 @@ impl Store {
             }
             result => result?,
         };
-        store.blobs = BlobStore::new(DirectoryStorage::new(&directory.path));
+        store.blobs = BlobStore::new(DirectoryStorage::from_locked(&directory));
         store.directory = Some(directory);
         Ok(store)
     }

@@ -2,9 +2,12 @@
 //!
 //! An envelope is a head whose id is the hash of its bytes and whose sequence is its priority. A
 //! full inbox keeps the greatest (priority, id) pairs, so all holders evict the same envelopes.
-//! Notices and invitations are bounded separately, so that many likes evict no invitation.
+//! Invitations, loss notices and other notices are bounded separately, so that many likes evict neither.
 
-use shardfeed_core::batch::{Envelope, INITIAL_PRIORITY_CEILING, InboxCeiling, MAX_ENVELOPE_BYTES};
+use shardfeed_core::batch::{
+    Envelope, INITIAL_PRIORITY_CEILING, InboxCeiling, LOSS_NOTICE_TAGS, MAX_ENVELOPE_BYTES,
+    MAX_LOSS_NOTICES,
+};
 use shardfeed_core::crypto::compute_hash;
 use shardfeed_core::replica::{Head, Origin};
 use shardfeed_core::{Hash, LogId, Topic, UserId};
@@ -17,6 +20,38 @@ use crate::{LogKind, LogRow, NewLog, Scope, Store, StoreError};
 pub const MAX_INBOX_ENVELOPES: usize = 256;
 /// A larger envelope counts as an invitation, so that a full inbox stays below 4 MiB.
 const MAX_NOTICE_BYTES: usize = 4 << 10;
+const MAX_LOSS_NOTICE_BYTES: usize = 1 << 10;
+/// The hash in the head of a loss notice.
+const LOSS_NOTICE_HASH: Hash = Hash([1; 32]);
+
+/// The envelopes of one class evict only each other.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum EnvelopeClass {
+    Invitation,
+    Notice,
+    LossNotice,
+}
+
+impl EnvelopeClass {
+    const ALL: [Self; 3] = [Self::Invitation, Self::Notice, Self::LossNotice];
+
+    fn from_head(head: &Head) -> Self {
+        if head.hash == LOSS_NOTICE_HASH {
+            Self::LossNotice
+        } else if head.hash == Hash::default() {
+            Self::Notice
+        } else {
+            Self::Invitation
+        }
+    }
+
+    fn get_capacity(self) -> usize {
+        match self {
+            Self::LossNotice => MAX_LOSS_NOTICES,
+            _ => MAX_INBOX_ENVELOPES,
+        }
+    }
+}
 
 /// The priority follows the clock in steps of an hour, so it reveals little about the sender.
 const PRIORITY_STEP_MS: u64 = 3_600_000;
@@ -31,19 +66,20 @@ fn build_envelope_head(recipient: &UserId, envelope: &Envelope) -> Head {
     let head = build_empty_head(compute_envelope_id(recipient, &envelope.sealed));
     let is_notice = envelope.sealed.first().is_some_and(|byte| *byte >= 0x80)
         && envelope.sealed.len() <= MAX_NOTICE_BYTES;
+    let is_loss_notice = (envelope.sealed.first())
+        .is_some_and(|byte| LOSS_NOTICE_TAGS.contains(byte))
+        && envelope.sealed.len() <= MAX_LOSS_NOTICE_BYTES;
     Head {
         sequence: envelope.priority,
-        hash: if is_notice {
+        hash: if is_loss_notice {
+            LOSS_NOTICE_HASH
+        } else if is_notice {
             Hash::default()
         } else {
             head.hash
         },
         ..head
     }
-}
-
-fn is_notice(head: &Head) -> bool {
-    head.hash == Hash::default()
 }
 
 fn compute_ceiling_id(recipient: &UserId) -> LogId {
@@ -105,11 +141,14 @@ impl Store {
             self.list_envelope_rows(recipient)?,
             self.get_max_priority(recipient)?,
         );
-        let (notices, invitations): (Vec<_>, Vec<_>) = rows
-            .iter()
-            .filter(|row| row.head.sequence >= max_priority)
-            .partition(|row| is_notice(&row.head));
-        if notices.len().max(invitations.len()) < MAX_INBOX_ENVELOPES {
+        let is_saturated = |class: EnvelopeClass| {
+            let heads = rows.iter().map(|row| &row.head);
+            let highest = heads.filter(|head| {
+                head.sequence >= max_priority && EnvelopeClass::from_head(head) == class
+            });
+            highest.count() >= class.get_capacity()
+        };
+        if !EnvelopeClass::ALL.into_iter().any(is_saturated) {
             return Ok(None);
         }
         let stored = self.read_inbox_ceiling(recipient)?;
@@ -200,9 +239,10 @@ impl Store {
             return Ok(Insertion::Stored);
         }
         let mut rows = self.list_envelope_rows(recipient)?;
-        rows.retain(|row| is_notice(&row.head) == is_notice(&head));
+        let class = EnvelopeClass::from_head(&head);
+        rows.retain(|row| EnvelopeClass::from_head(&row.head) == class);
         let compute_rank = |head: &Head| (head.sequence, head.log_id);
-        if rows.len() >= MAX_INBOX_ENVELOPES
+        if rows.len() >= class.get_capacity()
             && let Some(lowest) = rows.iter().min_by_key(|row| compute_rank(&row.head))
         {
             if compute_rank(&lowest.head) > compute_rank(&head) {

@@ -2,16 +2,27 @@
 
 use std::sync::Arc;
 
-use shardfeed_core::blob::{BlobSeal, BlobVerifier, Block, InvalidBlock};
+use shardfeed_core::blob::{BLOCK_BYTES, BlobSeal, BlobVerifier, Block, InvalidBlock};
+use shardfeed_core::crypto::compute_hash;
 use shardfeed_core::{BlobId, GroupId};
-use shardfeed_store::{BlobArea, BlobPath, BlobStore, StoreError};
+use shardfeed_store::{BlobArea, BlobPath, BlobStore, BlobTransfer, StoreError};
+
+/// A mirror cannot verify a sealed block, so it stores this for each, after the stored form. It is
+/// missing or zero for a block that a release up to 0.3.0 wrote.
+type Checksum = [u8; 8];
+
+fn compute_checksum(bytes: &[u8]) -> Checksum {
+    let hash = compute_hash("shardfeed v1 sealed block", &[bytes]);
+    std::array::from_fn(|index| hash.0[index])
+}
 
 pub(crate) struct LocalCopy {
     store: Arc<BlobStore>,
     blob_id: BlobId,
     verifier: BlobVerifier,
-    /// Whether the copy is being completed in [`BlobArea::Partial`], as opposed to cached.
-    is_retained: bool,
+    is_sealed: bool,
+    /// Set if the copy is being completed in [`BlobArea::Partial`], as opposed to cached.
+    transfer: Option<BlobTransfer>,
     /// The first write to `Partial` that failed.
     write_error: Option<StoreError>,
 }
@@ -24,7 +35,8 @@ impl LocalCopy {
             store,
             blob_id,
             verifier: BlobVerifier::new(blob_id, group_id),
-            is_retained: false,
+            is_sealed: false,
+            transfer: None,
             write_error: None,
         }
     }
@@ -38,6 +50,7 @@ impl LocalCopy {
     pub(crate) fn for_sealed_id(store: Arc<BlobStore>, blob_id: BlobId) -> Self {
         Self {
             verifier: BlobVerifier::for_sealed_copy(blob_id),
+            is_sealed: true,
             ..Self::new(store, blob_id, None)
         }
     }
@@ -45,8 +58,15 @@ impl LocalCopy {
     /// Collects every block that is read or inserted from now on, for [`Self::persist`].
     pub(crate) fn into_retained(self) -> Self {
         Self {
-            is_retained: true,
+            transfer: Some(self.store.start_transfer(self.blob_id)),
             ..self
+        }
+    }
+
+    /// Reserves `size` bytes in `area` until this retained copy is dropped.
+    pub(crate) fn reserve_space(&self, area: BlobArea, size: u64) {
+        if let Some(transfer) = &self.transfer {
+            transfer.reserve_space(area, size);
         }
     }
 
@@ -59,11 +79,40 @@ impl LocalCopy {
         self.verifier.size()
     }
 
-    /// Returns the size of the file if this node has a complete, durable copy.
+    /// Returns the size of the file if this node has a durable copy that is not known to be damaged.
     pub(crate) fn read_durable_size(&mut self) -> Option<u64> {
-        let mut areas = [BlobArea::Own, BlobArea::Replica].into_iter();
-        areas.find_map(|area| self.read_from_area(area, Block::Header))?;
+        BlobArea::DURABLE.into_iter().find(|area| {
+            self.store.is_intact(self.get_path(*area)) && self.verify_block(*area, Block::Header)
+        })?;
         self.get_size()
+    }
+
+    /// Like [`Self::read_durable_size`], but it reads and verifies every block.
+    pub(crate) fn verify_durable_size(&mut self) -> Option<u64> {
+        (BlobArea::DURABLE.into_iter()).find(|area| self.verify_file(*area))?;
+        self.get_size()
+    }
+
+    /// Whether `block` and its ancestors are valid in `area`.
+    pub(super) fn verify_block(&mut self, area: BlobArea, block: Block) -> bool {
+        while let Some(ancestor) = self.verifier.find_unverified_ancestor(block) {
+            if self.read_from_area(area, ancestor).is_none() {
+                return false;
+            }
+        }
+        self.read_from_area(area, block).is_some()
+    }
+
+    fn verify_file(&mut self, area: BlobArea) -> bool {
+        // Verifying the header discards the ancestors that came from other areas.
+        let is_valid = self.verify_block(area, Block::Header)
+            && (0..self.get_size().unwrap_or(0))
+                .step_by(BLOCK_BYTES)
+                .all(|offset| self.verify_block(area, Block::at_offset(offset)));
+        if is_valid {
+            self.store.set_damaged(self.get_path(area), false);
+        }
+        is_valid
     }
 
     /// Whether this node has the file's last block. Transfers run forward, so it then very likely
@@ -101,8 +150,8 @@ impl LocalCopy {
     /// is streamed without being cached.
     pub(crate) fn insert_block(&mut self, block: Block, bytes: &[u8]) -> Result<(), InvalidBlock> {
         let offset = self.verifier.verify_block(block, bytes)?.start;
-        if self.is_retained {
-            self.retain_bytes(offset, bytes);
+        if self.transfer.is_some() {
+            self.retain_block(block, offset, bytes);
         } else if self.get_size() < Some(self.store.get_cache_quota())
             && let Err(error) =
                 self.store
@@ -120,11 +169,18 @@ impl LocalCopy {
 
     /// Makes a retained copy durable in `area`, after all of its blocks were read or inserted.
     pub(crate) fn persist(&mut self, area: BlobArea) -> Result<(), StoreError> {
-        // A concurrent transfer has moved the shared partial file, so the present one has holes.
-        if self.read_from_area(area, Block::Header).is_some() {
+        self.reserve_space(BlobArea::Partial, 0);
+        if self.verify_file(area) {
             return (self.store.remove_files(self.blob_id, &[BlobArea::Partial])).map(drop);
         }
         self.check_writes()?;
+        // A concurrent transfer has moved the shared partial file, so the present one has holes.
+        if !self.verify_block(BlobArea::Partial, Block::Header) {
+            return Err(StoreError::Io {
+                path: format!("blobs/partial/{}", self.blob_id).into(),
+                source: Arc::new(std::io::ErrorKind::NotFound.into()),
+            });
+        }
         self.store
             .persist_file(self.get_path(BlobArea::Partial), self.get_path(area))
     }
@@ -136,26 +192,52 @@ impl LocalCopy {
     fn read_single_block(&mut self, block: Block) -> Option<Vec<u8>> {
         let (area, bytes) = (BlobArea::READABLE.into_iter().rev())
             .find_map(|area| Some((area, self.read_from_area(area, block)?)))?;
-        if self.is_retained && area != BlobArea::Partial {
-            self.retain_bytes(self.verifier.locate_block(block)?.start, &bytes);
+        if self.transfer.is_some() && area != BlobArea::Partial {
+            self.retain_block(block, self.verifier.locate_block(block)?.start, &bytes);
         }
         Some(bytes)
     }
 
     fn read_from_area(&mut self, area: BlobArea, block: Block) -> Option<Vec<u8>> {
-        let range = self.verifier.locate_block(block)?;
-        let bytes = self.store.read_range(self.get_path(area), range)?;
-        self.verifier
-            .verify_block(block, &bytes)
-            .is_ok()
-            .then_some(bytes)
+        let (path, range) = (self.get_path(area), self.verifier.locate_block(block)?);
+        let bytes = self.store.read_range(path, range).filter(|bytes| {
+            self.verifier.verify_block(block, bytes).is_ok()
+                && (self.read_checksum(path, block))
+                    .is_none_or(|expected| expected == compute_checksum(bytes))
+        });
+        if bytes.is_none() {
+            self.store.report_damage(path, block);
+        }
+        bytes
     }
 
-    fn retain_bytes(&mut self, offset: u64, bytes: &[u8]) {
-        if let Err(error) = self
-            .store
-            .write_range(self.get_path(BlobArea::Partial), offset, bytes)
-        {
+    /// Returns the offset of the [`Checksum`] of `block`, if this copy is sealed.
+    fn locate_checksum(&self, block: Block) -> Option<u64> {
+        let stored_length = (self.verifier.get_stored_length()).filter(|_| self.is_sealed)?;
+        // Each level may end with a short block.
+        let level = match block {
+            Block::Header => 0,
+            Block::Node { level, .. } => u64::from(level),
+        };
+        let offset = self.verifier.locate_block(block)?.start;
+        let index = offset.div_ceil(BLOCK_BYTES as u64) + level;
+        Some(stored_length + index * size_of::<Checksum>() as u64)
+    }
+
+    fn read_checksum(&self, path: BlobPath, block: Block) -> Option<Checksum> {
+        let offset = self.locate_checksum(block)?;
+        let range = offset..offset + size_of::<Checksum>() as u64;
+        let checksum = self.store.read_range(path, range)?.try_into().ok();
+        checksum.filter(|checksum| *checksum != Checksum::default())
+    }
+
+    fn retain_block(&mut self, block: Block, offset: u64, bytes: &[u8]) {
+        let path = self.get_path(BlobArea::Partial);
+        let mut result = self.store.write_range(path, offset, bytes);
+        if let Some(offset) = self.locate_checksum(block) {
+            result = result.and((self.store).write_range(path, offset, &compute_checksum(bytes)));
+        }
+        if let Err(error) = result {
             self.write_error.get_or_insert(error);
         }
     }

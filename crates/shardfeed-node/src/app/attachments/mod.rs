@@ -2,7 +2,11 @@
 //! needs any more.
 
 mod copy;
+mod damage;
+mod eviction;
+mod losses;
 mod mirrored;
+mod own_files;
 mod quota;
 mod reference;
 mod release;
@@ -14,6 +18,9 @@ use shardfeed_core::group::Author;
 use shardfeed_core::{GroupId, Hash, Instant, Topic};
 
 pub(crate) use self::copy::LocalCopy;
+use self::damage::ReferenceCheck;
+use self::losses::LossSchedule;
+pub(crate) use self::losses::{FileLossNotice, compute_tag};
 pub use self::quota::MAX_REPLICA_BYTES;
 pub(crate) use self::reference::{EntryAddress, Keeper, Reference};
 use self::release::Release;
@@ -24,12 +31,16 @@ use crate::{App, Result};
 #[derive(Default)]
 pub(crate) struct Attachments {
     scans: Scans,
+    check: ReferenceCheck,
+    losses: LossSchedule,
     /// Committed deletions of files that have yet to be carried out.
     releases: BTreeSet<Release>,
     /// References in this user's entries that may need a transfer.
     unreviewed: Vec<Reference>,
     /// The roster fingerprint of each group in which this user has attached a file.
     rosters: BTreeMap<GroupId, Option<Hash>>,
+    /// The mirrored groups whose files may differ from those on another mirror.
+    changed_inventories: BTreeSet<GroupId>,
 }
 
 impl App {
@@ -37,7 +48,20 @@ impl App {
         self.attachments = Attachments::default();
         self.load_scans()?;
         self.load_releases()?;
+        self.load_uploads()?;
+        self.start_file_checks()?;
+        self.schedule_loss_notices();
+        for group_id in self.list_known_group_ids() {
+            self.mark_inventory_changed(group_id);
+        }
         self.review_own_references(None)
+    }
+
+    /// Runs the scans, checks and notices that are due.
+    pub(crate) fn handle_attachments_timeout(&mut self) -> Result<()> {
+        self.handle_scan_timeout()
+            .and(self.run_file_checks())
+            .and(self.send_due_loss_notices())
     }
 
     /// Updates the references in the transaction that changed their entries.
@@ -67,6 +91,10 @@ impl App {
         Ok(())
     }
 
+    pub(crate) fn has_unreviewed_references(&self) -> bool {
+        !self.attachments.unreviewed.is_empty()
+    }
+
     /// Returns the references in this user's entries that are new, or whose keepers may have changed.
     pub(crate) fn take_unreviewed_references(&mut self) -> Vec<Reference> {
         std::mem::take(&mut self.attachments.unreviewed)
@@ -75,8 +103,16 @@ impl App {
     /// Returns when the engine should next take references, scan entries or delete files.
     pub(crate) fn poll_attachments_timeout(&self) -> Option<Instant> {
         let has_work = !self.attachments.unreviewed.is_empty()
-            || (!self.attachments.releases.is_empty() && self.are_scans_complete());
-        has_work.then_some(self.now).or(self.poll_scan_timeout())
+            || (!self.attachments.releases.is_empty() && self.are_scans_complete())
+            || !self.attachments.changed_inventories.is_empty()
+            || self.store.get_blobs().has_damage_reports();
+        let deadlines = [
+            has_work.then_some(self.now),
+            self.poll_scan_timeout(),
+            self.attachments.check.due_at,
+            self.attachments.losses.due_at,
+        ];
+        deadlines.into_iter().flatten().min()
     }
 
     /// Marks this user's references in `topic`, or in all topics, as unreviewed.

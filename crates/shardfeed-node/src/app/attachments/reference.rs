@@ -1,6 +1,7 @@
 //! The stored index between entries and files.
 
 use std::collections::BTreeMap;
+use std::ops::ControlFlow;
 
 use serde::{Deserialize, Serialize};
 use shardfeed_core::codec::encode_value;
@@ -45,9 +46,10 @@ pub(crate) struct Reference {
     pub(crate) is_own: bool,
     pub(crate) entry: EntryAddress,
     pub(crate) blob_id: BlobId,
-    /// The other nodes that have confirmed a copy to this one. A mirror lists itself once it has had one.
+    /// The other nodes that have confirmed a copy to this one. A mirror lists itself once it has had
+    /// one, and a relay once it has evicted one.
     pub(crate) keepers: Vec<Keeper>,
-    /// For another user's entry, the size of the file if this node agreed to keep it.
+    /// The size of the file if this node agreed to keep it for another node.
     pub(crate) kept_bytes: u64,
 }
 
@@ -171,7 +173,16 @@ impl App {
         Ok(())
     }
 
+    /// Deletes `reference`. Unless its author deleted the entry, that author is told of a lost copy.
     pub(super) fn delete_reference(&mut self, reference: &Reference) -> Result<()> {
+        let entry = reference.entry;
+        if reference.kept_bytes > 0
+            && !reference.is_own
+            && (self.store.get_log(&entry.topic, &entry.log_id)?)
+                .is_none_or(|log| log.head.sequence < entry.sequence)
+        {
+            self.record_file_loss(reference)?;
+        }
         let key = reference.encode_key();
         self.store.delete_value(REFERENCE_NAMESPACE, &key)?;
         let blob_key = [&reference.blob_id.0[..], &key].concat();
@@ -183,12 +194,61 @@ impl App {
 
     /// Lists the references to `blob_id`.
     pub(crate) fn list_blob_references(&self, blob_id: BlobId) -> Result<Vec<Reference>> {
-        let keys = self
-            .store
-            .list_values::<Vec<u8>>(BLOB_NAMESPACE, &blob_id.0)?;
+        self.list_references_by_id_prefix(&blob_id.0)
+    }
+
+    /// Lists the references to the files whose id starts with `prefix`.
+    pub(crate) fn list_references_by_id_prefix(&self, prefix: &[u8]) -> Result<Vec<Reference>> {
+        let keys = self.store.list_values::<Vec<u8>>(BLOB_NAMESPACE, prefix)?;
         keys.iter()
             .filter_map(|(_, key)| self.get_reference(key).transpose())
             .collect()
+    }
+
+    /// Returns the greatest `kept_bytes` of the other references to the file of `reference`, or the
+    /// first that reaches `sufficient_bytes`.
+    pub(super) fn find_shared_charge(
+        &self,
+        reference: &Reference,
+        sufficient_bytes: u64,
+    ) -> Result<u64> {
+        let (blob_id, own_key, mut shared_bytes) = (reference.blob_id, reference.encode_key(), 0);
+        self.store
+            .visit_values_from(BLOB_NAMESPACE, &blob_id.0, |name, key: Vec<u8>| {
+                if !name.starts_with(&blob_id.0) || shared_bytes >= sufficient_bytes {
+                    return Ok(ControlFlow::Break(()));
+                }
+                if key != own_key
+                    && let Some(other) = self
+                        .store
+                        .get_value::<Reference>(REFERENCE_NAMESPACE, &key)?
+                {
+                    shared_bytes = shared_bytes.max(other.kept_bytes);
+                }
+                Ok(ControlFlow::Continue(()))
+            })?;
+        Ok(shared_bytes)
+    }
+
+    /// Lists the first `count` references whose key is greater than `last_key`.
+    pub(super) fn list_references_after(
+        &self,
+        last_key: &[u8],
+        count: usize,
+    ) -> Result<Vec<Reference>> {
+        let mut references = Vec::new();
+        self.store.visit_values_from(
+            REFERENCE_NAMESPACE,
+            &[last_key, &[0]].concat(),
+            |_, reference| {
+                references.push(reference);
+                Ok(match references.len() < count {
+                    true => ControlFlow::Continue(()),
+                    false => ControlFlow::Break(()),
+                })
+            },
+        )?;
+        Ok(references)
     }
 
     /// Lists the references of this user or of the others, in `topic` or in all topics.
@@ -205,15 +265,25 @@ impl App {
 
     /// Returns the size of the files that are kept for other users in `topic`, or in each topic.
     pub(crate) fn measure_kept_files(&self, topic: Option<Topic>) -> Result<BTreeMap<Topic, u64>> {
+        let mut references = self.list_topic_references(false, topic)?;
+        references.retain(|reference| reference.kept_bytes > 0);
+        references.sort_unstable_by_key(|reference| {
+            (
+                reference.entry.topic,
+                reference.blob_id,
+                !reference.kept_bytes,
+            )
+        });
+        references.dedup_by_key(|reference| (reference.entry.topic, reference.blob_id));
         let mut byte_counts = BTreeMap::new();
-        for reference in self.list_topic_references(false, topic)? {
+        for reference in references {
             *byte_counts.entry(reference.entry.topic).or_default() += reference.kept_bytes;
         }
         Ok(byte_counts)
     }
 
     /// `leading_fields` are the first fields of [`Reference::encode_key`].
-    pub(super) fn list_references(
+    pub(crate) fn list_references(
         &self,
         leading_fields: &impl Serialize,
     ) -> Result<Vec<Reference>> {

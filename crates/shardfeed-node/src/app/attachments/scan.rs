@@ -145,10 +145,13 @@ impl App {
             }
             for blob_id in blob_ids.unwrap_or_default() {
                 let reference = self.load_reference(&item, blob_id)?;
+                // A repeated scan must not attach an upload to an earlier entry.
+                if reference.is_own && self.get_reference(&reference.encode_key())?.is_none() {
+                    self.mark_attached(blob_id)?;
+                }
                 self.save_reference(&reference)?;
                 has_written = true;
                 if reference.is_own {
-                    self.store.get_blobs().mark_attached(blob_id);
                     self.queue_reference(reference);
                 }
             }

@@ -159,10 +159,17 @@ impl App {
             .put_value(RELAY_STORES_NAMESPACE, &key.0, &store_id)?)
     }
 
-    /// Requests a receipt for `topic` if none has arrived since [`Self::reset_receipts`].
+    /// Requests a receipt for each topic that awaits one. Subscribers with equal digests get no
+    /// circuit, so a node that returns has to ask.
+    pub(crate) fn renew_all_receipts(&mut self) {
+        for topic in Vec::from_iter(self.feed.unconfirmed.positions.keys().copied()) {
+            self.renew_receipt(topic);
+        }
+    }
+
+    /// Requests a receipt for `topic` if it awaits one.
     pub(crate) fn renew_receipt(&mut self, topic: Topic) {
-        let positions = self.feed.unconfirmed.positions.get(&topic);
-        if positions.is_some_and(|positions| *positions.start() == RESET_POSITION) {
+        if self.awaits_receipt(&topic) {
             self.push_action(Action::RequestReceipt(topic));
         }
     }
@@ -178,8 +185,19 @@ impl App {
         self.feed.unconfirmed.positions.contains_key(topic)
     }
 
+    /// Whether [`Self::awaits_receipt`] holds for any topic.
     pub(crate) fn has_any_unconfirmed_writes(&self) -> bool {
-        !self.feed.unconfirmed.positions.is_empty()
+        (self.feed.unconfirmed.positions.keys()).any(|topic| self.awaits_receipt(topic))
+    }
+
+    /// Whether `topic` has unconfirmed writes, and another node is allowed to store it.
+    fn awaits_receipt(&self, topic: &Topic) -> bool {
+        let has_other_users = match topic {
+            Topic::Group(group_id) => self.count_group_members(*group_id) != 1,
+            _ => topic.is_public(),
+        };
+        self.has_unconfirmed_writes(topic)
+            && (has_other_users || !self.list_devices().is_ok_and(|devices| devices.len() == 1))
     }
 
     pub(crate) fn clear_unconfirmed(&mut self, topic: Topic) -> Result<()> {

@@ -207,6 +207,9 @@ impl App {
             .set_listed(UserList::Blocked, &user_id, is_blocked)?;
         if is_blocked {
             self.block_contact(user_id)?;
+            if self.is_followed(&user_id) {
+                self.report_unfollow(user_id)?;
+            }
             self.update_user_subscription(user_id);
             self.purge_topic(Topic::User(user_id))?;
             self.purge_topic(Topic::Inbox(user_id))?;

@@ -4,22 +4,23 @@
 //! not name its sender, so the author discards all of those and asks again.
 
 use rand::RngExt;
+use shardfeed_core::batch::MAX_LOSS_NOTICES;
 use shardfeed_core::{Topic, UserId};
+use shardfeed_store::LogKind;
 
-use super::notice::encode_loss;
-use crate::app::attachments::Keeper;
+use super::notice::{Loss, encode_file_loss, encode_loss};
+use crate::app::attachments::{FileLossNotice, Keeper};
 use crate::{App, Result};
 
 impl App {
-    /// Called before an unfollow deletes logs of `author`. A connected relay holds the same entries,
-    /// so the author is then told only if this device keeps one of its files.
+    /// Called before an unfollow, a block or an eviction deletes public logs of `author`.
     pub(crate) fn report_unfollow(&mut self, author: UserId) -> Result<()> {
-        let topic = Topic::User(author);
-        let references = self.list_topic_references(false, Some(topic))?;
-        if references.iter().any(|reference| reference.kept_bytes > 0)
-            || !self.start_ids.has_trusted_relay() && self.store.read_topic_position(&topic)? > 0
-        {
-            self.send_loss_notice(author)?;
+        let logs = self
+            .store
+            .list_logs_of_kind(&Topic::User(author), LogKind::Public)?;
+        if logs.iter().any(|log| log.head.sequence > 0) {
+            let envelope = encode_loss(self.rng.random());
+            self.send_loss_notice(author, envelope)?;
         }
         Ok(())
     }
@@ -32,23 +33,54 @@ impl App {
                     && self.is_followed(&author)
                     && self.social.notified_authors.insert(author) =>
             {
-                self.send_loss_notice(author)
+                let envelope = encode_loss(self.rng.random());
+                self.send_loss_notice(author, envelope)?;
+                let notice = self.build_file_loss_notice(topic, &[]);
+                self.send_file_loss_notice(author, &notice)
             }
             _ => Ok(()),
         }
     }
 
-    fn send_loss_notice(&mut self, author: UserId) -> Result<()> {
-        if author == self.get_user_id() || self.config.is_relay {
+    pub(crate) fn send_file_loss_notice(
+        &mut self,
+        author: UserId,
+        notice: &FileLossNotice,
+    ) -> Result<()> {
+        self.send_loss_notice(author, encode_file_loss(notice))
+    }
+
+    fn send_loss_notice(&mut self, author: UserId, envelope: Vec<u8>) -> Result<()> {
+        if author == self.get_user_id() {
+            return Ok(self.store.insert_envelope(&author, &envelope).map(drop)?);
+        }
+        // A relay stores nothing of a user whom it blocks, and announces its refusal instead.
+        if self.config.is_relay && self.store.is_blocked(&author)? {
             return Ok(());
         }
-        let envelope = encode_loss(self.rng.random());
         self.send_notice(author, envelope)
     }
 
-    pub(super) fn handle_loss_notice(&mut self) -> Result<()> {
+    /// Handles the notices that one transaction added to this user's inbox.
+    pub(super) fn handle_loss_notices(&mut self, losses: Vec<Loss>) -> Result<()> {
         let topic = Topic::User(self.get_user_id());
-        self.reset_receipts(topic)?;
-        self.remove_keeper(Some(topic), Keeper::Device)
+        let may_have_missed = losses.len() >= MAX_LOSS_NOTICES / 2;
+        if may_have_missed {
+            self.handle_missed_loss_notices()?;
+        }
+        if may_have_missed || losses.iter().any(|loss| !matches!(loss, Loss::Files(_))) {
+            self.reset_receipts(topic)?;
+        }
+        if losses
+            .iter()
+            .any(|loss| matches!(loss, Loss::EntriesAndFiles))
+        {
+            self.remove_keeper(Some(topic), Keeper::Device)?;
+        }
+        let notices = losses.into_iter().filter_map(|loss| match loss {
+            Loss::Files(notice) => Some(notice),
+            _ => None,
+        });
+        self.handle_file_loss_notices(&Vec::from_iter(notices))
     }
 }

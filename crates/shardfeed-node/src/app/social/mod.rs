@@ -211,12 +211,12 @@ impl App {
         if !is_own && !self.social.threads.contains_author(&owner) {
             return Ok(());
         }
-        let (key, mut has_loss) = (self.get_device_keys().derive_decryption_key(), false);
+        let (key, mut losses) = (self.get_device_keys().derive_decryption_key(), Vec::new());
         for change in heads {
             let Some(envelope) = self.store.get_envelope(&owner, &change.head.log_id)? else {
                 continue;
             };
-            has_loss |= is_own && notice::is_loss(&envelope);
+            losses.extend(notice::decode_loss(&envelope).filter(|_| is_own));
             if let Some(hint) = Hint::decode(&envelope) {
                 if is_own || self.social.threads.matches_hint(owner, &hint) {
                     self.add_contact(hint.author)?;
@@ -228,10 +228,7 @@ impl App {
                 self.save_known_name(user_id, name)?;
             }
         }
-        if has_loss {
-            self.handle_loss_notice()?;
-        }
-        Ok(())
+        self.handle_loss_notices(losses)
     }
 
     /// Returns false if `user_id` is this user or blocked.

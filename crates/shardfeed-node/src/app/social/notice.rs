@@ -1,16 +1,22 @@
 //! Notices: the inbox envelopes that tell a user of replies, likes, follows and lost copies.
 
 use serde::{Deserialize, Serialize};
+use shardfeed_core::batch::LOSS_NOTICE_TAGS;
 use shardfeed_core::codec::{decode_value, encode_value};
 use shardfeed_core::crypto::{DecryptionKey, EncryptionKey, compute_hash};
 use shardfeed_core::group::{open_envelope, seal_envelope};
 use shardfeed_core::tree::AuthorityProof;
 use shardfeed_core::{Hash, SeededRng, UserId};
 
-/// The first bytes of the three kinds. Invitations use values below 0x80.
+use crate::app::attachments::FileLossNotice;
+
+/// The first bytes of the kinds. Invitations use values below 0x80.
 const HINT_TAG: u8 = 0x80;
 const FOLLOW_TAG: u8 = 0x81;
-const LOSS_TAG: u8 = 0x82;
+const ENTRY_LOSS_TAG: u8 = LOSS_NOTICE_TAGS[0];
+const FILE_LOSS_TAG: u8 = LOSS_NOTICE_TAGS[1];
+/// Releases up to 0.3.0 sent it for the loss of entries and of a phone's files.
+const LEGACY_LOSS_TAG: u8 = 0x82;
 const DAY_MS: u64 = 86_400_000;
 
 /// An envelope on its way to an inbox.
@@ -27,11 +33,27 @@ pub(super) fn compute_receipt(envelope: &[u8]) -> Hash {
 
 /// Encodes a loss notice. An inbox ignores an envelope that it holds, so `nonce` must be new.
 pub(super) fn encode_loss(nonce: [u8; 8]) -> Vec<u8> {
-    encode_value(&(LOSS_TAG, nonce))
+    encode_value(&(ENTRY_LOSS_TAG, nonce))
 }
 
-pub(super) fn is_loss(envelope: &[u8]) -> bool {
-    envelope.first() == Some(&LOSS_TAG)
+pub(super) fn encode_file_loss(notice: &FileLossNotice) -> Vec<u8> {
+    encode_value(&(FILE_LOSS_TAG, notice))
+}
+
+/// What the sender of a loss notice has dropped.
+pub(super) enum Loss {
+    Entries,
+    Files(FileLossNotice),
+    EntriesAndFiles,
+}
+
+pub(super) fn decode_loss(envelope: &[u8]) -> Option<Loss> {
+    match envelope.split_first()? {
+        (&ENTRY_LOSS_TAG, _) => Some(Loss::Entries),
+        (&FILE_LOSS_TAG, body) => decode_value(body).ok().map(Loss::Files),
+        (&LEGACY_LOSS_TAG, _) => Some(Loss::EntriesAndFiles),
+        _ => None,
+    }
 }
 
 /// The start of the id of a thread's first post.

@@ -68,6 +68,8 @@ pub(super) struct Download {
     pub(super) holder: Holder,
     /// Links that offered a block and did not deliver it. The next query leaves them out.
     pub(super) failed_links: Vec<LinkId>,
+    /// How often a mirror has answered without the valid block, since the last valid one from a mirror.
+    pub(super) mirror_failure_count: u32,
     /// The bytes that have yet to reach `buffer`.
     range: Range<u64>,
     buffer: Vec<u8>,
@@ -90,6 +92,7 @@ impl Download {
             source,
             holder: Holder::Unneeded,
             failed_links: Vec::new(),
+            mirror_failure_count: 0,
             range,
             buffer: Vec::new(),
             missing_block: None,
@@ -216,6 +219,9 @@ impl Download {
             return None;
         }
         transfer.progress_at = now;
+        if transfer.route.seal.is_some() {
+            self.mirror_failure_count = 0;
+        }
         (self.missing_block, self.failed_at) = (None, None);
         self.append_block(block, &bytes);
         Some(requested_at)
@@ -224,13 +230,26 @@ impl Download {
     /// Records a failure of the holder, and returns whether the download may look for another.
     pub(super) fn record_failure(&mut self, now: Instant, is_route_lost: bool) -> bool {
         self.is_route_lost = is_route_lost;
-        self.failed_links
-            .extend(self.get_transfer().map(|transfer| transfer.link));
+        match self.get_transfer() {
+            // The members that have the block may be behind the same link.
+            Some(transfer) if transfer.route.seal.is_some() && !is_route_lost => {
+                self.mirror_failure_count += 1
+            }
+            transfer => self
+                .failed_links
+                .extend(transfer.map(|transfer| transfer.link)),
+        }
         now - *self.failed_at.get_or_insert(now) < RECOVERY_TIMEOUT + self.response_timeout
+    }
+
+    /// Whether the last holder has failed, and no other has delivered a block since.
+    pub(super) fn has_lost_holder(&self) -> bool {
+        self.failed_at.is_some()
     }
 
     /// Forgets earlier failures, because the reader has been told of them.
     pub(super) fn reset_failures(&mut self) {
+        self.mirror_failure_count = 0;
         (self.failed_at, self.missing_block) = (None, None);
     }
 

@@ -8,14 +8,14 @@ use std::time::Duration;
 
 use serde::Deserialize;
 use shardfeed_core::blob::{BLOCK_BYTES, BlobSeal, Block};
-use shardfeed_core::{BlobId, GroupId, Instant, Topic, UserId};
+use shardfeed_core::{BlobId, GroupId, Instant, UserId};
 use shardfeed_store::BlobArea;
 use shardfeed_sync::LinkId;
 use shardfeed_sync::files::{MAX_WINDOW, RouteEvent, RouteId, Scope};
 
 use super::download::{Download, Holder, OwnRoute, SEARCH_TIMEOUT, Source};
 use super::message::{Audience, Query};
-use crate::app::attachments::LocalCopy;
+use crate::app::attachments::{EntryAddress, LocalCopy};
 use crate::engine::Engine;
 use crate::{Error, Reason, Result};
 
@@ -67,9 +67,10 @@ enum Consumer {
     },
     /// The file becomes durable in `area`.
     Storage {
-        topic: Topic,
+        entry: EntryAddress,
         area: BlobArea,
-        size_max: u64,
+        /// `None` until space is reserved for a file of this user, whose header gives its size.
+        size_max: Option<u64>,
     },
 }
 
@@ -118,12 +119,16 @@ impl Downloads {
         self.jobs.values().filter_map(get_deadline).min()
     }
 
-    /// Iterates over the files that are being fetched into durable storage, with their topics.
-    pub(super) fn iter_retained(&self) -> impl Iterator<Item = (BlobId, Topic)> {
-        self.jobs.values().filter_map(|job| match job.consumer {
-            Consumer::Storage { topic, .. } => Some((job.download.copy.get_blob_id(), topic)),
+    /// Iterates over the downloads into durable storage, each with the entry that names its file.
+    pub(super) fn iter_retained(&self) -> impl Iterator<Item = (&Download, &EntryAddress)> {
+        self.jobs.values().filter_map(|job| match &job.consumer {
+            Consumer::Storage { entry, .. } => Some((&job.download, entry)),
             Consumer::Reader { .. } => None,
         })
+    }
+
+    pub(super) fn is_retaining(&self, blob_id: BlobId) -> bool {
+        (self.iter_retained()).any(|(download, _)| download.copy.get_blob_id() == blob_id)
     }
 
     /// Fetches `copy` into `area`, unless that is under way. [`Engine::handle_retained`] follows.
@@ -131,19 +136,19 @@ impl Downloads {
         &mut self,
         copy: LocalCopy,
         source: Source,
-        topic: Topic,
+        entry: EntryAddress,
         area: BlobArea,
-        size_max: u64,
+        size_max: Option<u64>,
     ) {
-        if self
-            .iter_retained()
-            .all(|(blob_id, _)| blob_id != copy.get_blob_id())
-        {
+        if !self.is_retaining(copy.get_blob_id()) {
             let download = Download::new(copy.into_retained(), source, 0..u64::MAX);
+            if let Some(size) = size_max {
+                download.copy.reserve_space(area, size);
+            }
             self.insert_job(
                 download,
                 Consumer::Storage {
-                    topic,
+                    entry,
                     area,
                     size_max,
                 },
@@ -213,10 +218,9 @@ impl Engine {
     /// Opens a file. Whatever is not on this node is fetched from peers as it is read.
     pub fn open_file(&mut self, blob_id: BlobId, location: BlobLocation) -> Result<FileHandle> {
         self.reload_if_stale()?;
-        let mut group_ids = self.app.list_known_group_ids().into_iter();
         let group_id = location
             .group_id
-            .or_else(|| group_ids.find(|group_id| blob_id.is_in_group(*group_id)));
+            .or_else(|| self.app.find_known_group(blob_id));
         if let Some(group_id) = group_id.filter(|group_id| !blob_id.is_in_group(*group_id)) {
             return Err(Error::NotFound(format!(
                 "blob {blob_id} is not a file of group {group_id}"
@@ -274,12 +278,7 @@ impl Engine {
     /// Deletes this node's copy of a file. Copies on other nodes remain.
     pub fn delete_file(&mut self, blob_id: BlobId) -> Result<()> {
         self.cancel_downloads(&[blob_id]);
-        let is_deleted = self
-            .app
-            .store
-            .get_blobs()
-            .remove_files(blob_id, &BlobArea::READABLE)?;
-        is_deleted
+        self.call(|app| app.delete_local_copies(blob_id))?
             .then_some(())
             .ok_or_else(|| Error::NotFound(format!("blob {blob_id} is not on this device")))
     }
@@ -416,10 +415,20 @@ impl Engine {
             Consumer::Storage { area, size_max, .. } => {
                 download.read_local_blocks();
                 download.copy.check_writes()?;
-                if download.copy.get_size() > Some(*size_max) {
-                    return Err(Error::LimitExceeded(format!(
-                        "the file is above {size_max} bytes"
-                    )));
+                if let Some(size) = download.copy.get_size() {
+                    if size_max.is_none()
+                        && self
+                            .app
+                            .has_capacity_for_own_file(download.copy.get_blob_id(), size)
+                    {
+                        *size_max = Some(size);
+                        download.copy.reserve_space(*area, size);
+                    }
+                    if Some(size) > *size_max {
+                        return Err(Error::LimitExceeded(format!(
+                            "no space is reserved for a file of {size} bytes"
+                        )));
+                    }
                 }
                 if let Some((_, bytes)) = download.take_bytes() {
                     if bytes.is_empty() {
@@ -479,13 +488,20 @@ impl Engine {
             .map_or(Scope::Broadcast, Scope::Author);
         let excluded_links = std::mem::take(&mut download.failed_links);
         let mirror = self.find_sealed_copy(source, search.query_count)?;
+        // A mirror offers first, also if it cannot tell that its copy is damaged.
         let mirror = mirror
+            .filter(|_| search.query_count >= download.mirror_failure_count)
             .map(|(group_id, seal)| (Audience::Mirrors(group_id), seal.derive_alias(), Some(seal)));
         for (audience, blob_id, seal) in [(source.audience, source.blob_id, None)]
             .into_iter()
             .chain(mirror)
         {
-            let query = Query::Fetch { blob_id, block };
+            let query = match audience {
+                Audience::Mirrors(_) if blob_id == download.copy.get_blob_id() => {
+                    Query::FetchSealed { blob_id, block }
+                }
+                _ => Query::Fetch { blob_id, block },
+            };
             let (route, codec) = self.start_query(audience, scope, &query, &excluded_links)?;
             self.files.downloads.routes.insert(route, id);
             search.routes.push(OwnRoute {

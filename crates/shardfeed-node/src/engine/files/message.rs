@@ -7,6 +7,8 @@ use shardfeed_core::crypto::{open_deterministic, seal_deterministic};
 use shardfeed_core::{BlobId, GroupId, LogId, Secret, UserId};
 use shardfeed_sync::files::RouteId;
 
+use crate::app::attachments::Keeper;
+
 /// Who can read a route's bodies.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub(super) enum Audience {
@@ -32,6 +34,10 @@ pub(super) enum Query {
     /// Asks for a node that will keep the file. One empty request follows, and its response names
     /// the keeper once the copy is durable, or none if a mirror has no room for it.
     Keep(KeepQuery),
+    /// Like `Fetch`, between mirrors. They know a sealed copy by its id and not by its alias.
+    FetchSealed { blob_id: BlobId, block: Block },
+    /// Asks for this relay or mirror. Requests for pages of its inventory of the scope's topic follow.
+    Inventory(Keeper),
 }
 
 #[derive(Debug, Clone, Copy, Serialize, Deserialize)]

@@ -1,7 +1,9 @@
 //! Fetching, serving, replicating and deleting files, as a part of the engine's step.
 
+mod comparisons;
 mod download;
 mod downloads;
+mod inventory;
 mod message;
 mod replication;
 mod routes;
@@ -9,12 +11,14 @@ mod serve;
 
 use std::collections::BTreeMap;
 
-use shardfeed_core::Instant;
+use shardfeed_core::{Instant, Topic};
 use shardfeed_sync::files::{FileOutput, RouteEvent, RouteId};
 use shardfeed_sync::{LinkId, PeerInfo};
 
+use self::comparisons::Comparisons;
 use self::downloads::Downloads;
 pub use self::downloads::{BlobLocation, FileChunk, FileHandle};
+use self::message::Codec;
 use self::replication::Replication;
 use self::routes::Routes;
 use self::serve::ServedRoute;
@@ -26,7 +30,10 @@ pub(super) struct Files {
     downloads: Downloads,
     /// The routes of other nodes that end at or pass through this one.
     served: BTreeMap<RouteId, ServedRoute>,
+    /// The routes on which other nodes read this node's inventory of a topic.
+    served_inventories: BTreeMap<RouteId, (Codec, Topic)>,
     replication: Replication,
+    comparisons: Comparisons,
 }
 
 impl Files {
@@ -34,6 +41,7 @@ impl Files {
         self.routes.handle_link_up(link, peer);
         self.downloads.handle_link_up();
         self.replication.handle_link_up(peer);
+        self.comparisons.handle_link_up(peer);
     }
 
     pub(super) fn handle_link_down(&mut self, link: LinkId) {
@@ -58,15 +66,13 @@ impl Engine {
         if self.reload_at.is_some() {
             return;
         }
-        log_failure(
-            "scan entries for attachments",
-            self.app.handle_scan_timeout(),
-        );
+        log_failure("review attachments", self.app.handle_attachments_timeout());
         match self.app.delete_released_files() {
             Ok(blob_ids) => self.cancel_downloads(&blob_ids),
             Err(error) => tracing::error!(%error, "cannot delete unused files"),
         }
         self.files.routes.router.handle_timeout(self.app.now);
+        log_failure("compare inventories", self.advance_comparisons());
         loop {
             self.handle_route_outputs();
             log_failure("replicate files", self.advance_replication());
@@ -82,6 +88,7 @@ impl Engine {
             self.files.routes.router.poll_timeout(),
             self.files.downloads.poll_timeout(),
             self.files.replication.poll_timeout(),
+            self.files.comparisons.poll_timeout(),
             self.app.poll_attachments_timeout(),
         ];
         deadlines
@@ -121,6 +128,13 @@ impl Engine {
                 "record a file's keeper",
                 self.handle_replication_event(route, event),
             );
+        } else if self.files.comparisons.owns_route(route) {
+            log_failure(
+                "compare an inventory",
+                self.handle_comparison_event(route, event),
+            );
+        } else if let Some((codec, topic)) = self.files.served_inventories.remove(&route) {
+            self.handle_inventory_event(route, codec, topic, event);
         } else {
             self.handle_served_event(route, event);
         }

@@ -18,6 +18,7 @@ use crate::app::attachments::{Keeper, MAX_REPLICA_BYTES, Reference};
 use crate::engine::Engine;
 use crate::{Error, Result};
 
+/// The most fetches at one time, and the most uploads.
 const ACTIVE_TASK_COUNT_MAX: usize = 4;
 /// The delay of a first attempt, in which the entry reaches its keeper. It doubles with each failure.
 const RETRY_DELAY_MIN: Duration = Duration::from_millis(250);
@@ -29,6 +30,10 @@ const OFFER_TIMEOUT_MIN: Duration = Duration::from_secs(1);
 const OFFER_TIMEOUT_MAX: Duration = Duration::from_secs(8);
 /// Until a relay or mirror has failed this often, no other reader is asked to keep the file.
 const PREFERRED_ATTEMPT_COUNT: u32 = 3;
+/// A task goes behind the older ones each time that it has failed this often.
+const ATTEMPTS_PER_TURN: u32 = 3;
+/// A suspension does not wait for a file that nobody took in this many attempts.
+const AWAITED_ATTEMPT_COUNT: u32 = 7;
 
 type TaskKey = Vec<u8>;
 
@@ -36,9 +41,15 @@ type TaskKey = Vec<u8>;
 struct Task {
     blob_id: BlobId,
     topic: Topic,
-    /// Newer tasks go first.
-    serial: u64,
+    /// The arrival position of the entry. Newer entries go first.
+    position: u64,
+    /// Whether this device has to fetch the file before it can upload it.
+    is_fetch: bool,
+    /// Whether the entry is this user's, and no other node has confirmed the file.
+    lacks_keeper: bool,
+    /// The failures since the last new link, and since the last success.
     failure_count: u32,
+    total_failure_count: u32,
     due_at: Instant,
     /// The name and the seal of the file on the group's mirrors, once one was asked.
     alias: Option<(BlobId, BlobSeal)>,
@@ -60,9 +71,8 @@ pub(super) struct Replication {
     attempts: BTreeMap<TaskKey, Attempt>,
     /// The fetches that ended since the last step, and whether each succeeded.
     fetch_results: Vec<(TaskKey, bool)>,
-    /// No task without an attempt is due before this time.
+    /// No task that could start is due before this time.
     next_due_at: Option<Instant>,
-    last_serial: u64,
     /// The relays that this node has been connected to since its start.
     known_relays: BTreeSet<PeerKey>,
     has_new_relay: bool,
@@ -75,7 +85,10 @@ impl Replication {
     }
 
     pub(super) fn handle_link_up(&mut self, peer: &PeerInfo) {
-        self.has_new_link |= !self.tasks.is_empty() && peer.kind != LinkKind::Downlink;
+        if !self.tasks.is_empty() {
+            self.has_new_link |= peer.kind != LinkKind::Downlink;
+            self.schedule_start(Instant::ZERO);
+        }
         self.has_new_relay |= peer.kind.is_trusted() && self.known_relays.insert(peer.key);
     }
 
@@ -110,12 +123,9 @@ impl Replication {
         if self.has_new_link || self.has_new_relay || !self.fetch_results.is_empty() {
             return Some(Instant::ZERO);
         }
-        let next_start = self
-            .next_due_at
-            .filter(|_| self.attempts.len() < ACTIVE_TASK_COUNT_MAX);
         self.iter_offer_deadlines()
             .map(|(_, deadline)| deadline)
-            .chain(next_start)
+            .chain(self.next_due_at)
             .min()
     }
 
@@ -136,17 +146,23 @@ impl Replication {
             .map(|(key, _)| key)
     }
 
-    fn insert_task(&mut self, now: Instant, reference: &Reference) {
-        self.last_serial += 1;
+    fn insert_task(&mut self, now: Instant, reference: &Reference, position: u64, is_fetch: bool) {
         let due_at = now + RETRY_DELAY_MIN;
-        self.tasks.entry(reference.encode_key()).or_insert(Task {
+        let lacks_keeper = reference.is_own && reference.keepers.is_empty();
+        let task = self.tasks.entry(reference.encode_key()).or_insert(Task {
             blob_id: reference.blob_id,
             topic: reference.entry.topic,
-            serial: self.last_serial,
+            position,
+            is_fetch,
+            lacks_keeper,
             failure_count: 0,
+            total_failure_count: 0,
             due_at,
             alias: None,
         });
+        if (task.is_fetch, task.lacks_keeper) != (is_fetch, lacks_keeper) {
+            (task.is_fetch, task.lacks_keeper, task.due_at) = (is_fetch, lacks_keeper, due_at);
+        }
         self.schedule_start(due_at);
     }
 
@@ -176,24 +192,41 @@ impl Replication {
             let delay = RETRY_DELAY_MIN * 2_u32.saturating_pow(task.failure_count);
             (task.failure_count + 1, now + delay.min(delay_max))
         };
-        let due_at = task.due_at;
-        self.schedule_start(due_at);
+        task.total_failure_count = if is_success {
+            0
+        } else {
+            task.total_failure_count + 1
+        };
+        task.is_fetch &= !is_success;
+        self.schedule_start(now);
         if has_recovered {
             self.wake_tasks(now, |task| task.topic == topic);
         }
     }
 
-    fn select_due_task(&mut self, now: Instant) -> Option<TaskKey> {
-        if self.attempts.len() >= ACTIVE_TASK_COUNT_MAX || self.next_due_at? > now {
+    fn select_due_task(&mut self, now: Instant, has_links: bool) -> Option<TaskKey> {
+        if self.next_due_at? > now {
             return None;
         }
+        let fetches =
+            (self.attempts.values()).filter(|attempt| matches!(attempt, Attempt::Fetch(_)));
+        let fetch_count = fetches.count();
+        // A fetch needs no link if the file is in the cache.
+        let can_fetch = fetch_count < ACTIVE_TASK_COUNT_MAX;
+        let can_upload = has_links && self.attempts.len() - fetch_count < ACTIVE_TASK_COUNT_MAX;
         let idle_tasks = || {
-            self.tasks
-                .iter()
-                .filter(|(key, _)| !self.attempts.contains_key(*key))
+            self.tasks.iter().filter(|(key, task)| {
+                (if task.is_fetch { can_fetch } else { can_upload })
+                    && !self.attempts.contains_key(*key)
+            })
         };
         let due_tasks = idle_tasks().filter(|(_, task)| task.due_at <= now);
-        let selected = due_tasks.min_by_key(|(_, task)| (task.failure_count, Reverse(task.serial)));
+        let selected = due_tasks.min_by_key(|(_, task)| {
+            (
+                task.total_failure_count / ATTEMPTS_PER_TURN,
+                Reverse(task.position),
+            )
+        });
         if selected.is_none() {
             self.next_due_at = idle_tasks().map(|(_, task)| task.due_at).min();
         }
@@ -206,30 +239,29 @@ impl Engine {
         let now = self.app.now;
         if std::mem::take(&mut self.files.replication.has_new_link) {
             for task in self.files.replication.tasks.values_mut() {
-                task.failure_count = 0;
+                (task.failure_count, task.due_at) = (0, now + RETRY_DELAY_MIN);
             }
-            self.files
-                .replication
-                .wake_tasks(now + RETRY_DELAY_MIN, |_| true);
         }
         if std::mem::take(&mut self.files.replication.has_new_relay) {
             self.app
                 .review_own_references(Some(Topic::User(self.app.get_user_id())))?;
         }
         for reference in self.app.take_unreviewed_references() {
-            let is_settled = !reference.keepers.is_empty()
+            let is_fetch = self.app.is_own_file_missing(&reference)?;
+            let is_settled = !is_fetch
+                && !reference.keepers.is_empty()
                 && self
                     .list_missing_keepers(&reference)
                     .is_ok_and(|targets| targets.is_empty());
             if !is_settled {
-                self.files.replication.insert_task(now, &reference);
+                let position = self.app.find_reference_position(&reference)?;
+                self.files
+                    .replication
+                    .insert_task(now, &reference, position, is_fetch);
             }
         }
         for (key, is_durable) in std::mem::take(&mut self.files.replication.fetch_results) {
             self.files.replication.finish_attempt(now, &key, is_durable);
-            if is_durable {
-                self.app.add_keeper(&key, Keeper::Device)?;
-            }
         }
         let expired = self
             .files
@@ -239,7 +271,8 @@ impl Engine {
         for key in Vec::from_iter(expired.map(|(key, _)| key.clone())) {
             self.end_keep_attempt(&key, false);
         }
-        while let Some(key) = self.files.replication.select_due_task(now) {
+        let has_links = !self.connections.by_link.is_empty();
+        while let Some(key) = self.files.replication.select_due_task(now, has_links) {
             match self.start_attempt(&key) {
                 Ok(Some(attempt)) => drop(self.files.replication.attempts.insert(key, attempt)),
                 Ok(None) => drop(self.files.replication.tasks.remove(&key)),
@@ -250,6 +283,26 @@ impl Engine {
             }
         }
         Ok(())
+    }
+
+    /// Whether a file of this user is only on this device, and a keeper may still take it.
+    pub(in crate::engine) fn has_unconfirmed_files(&self) -> bool {
+        let Replication {
+            tasks, attempts, ..
+        } = &self.files.replication;
+        self.app.has_unreviewed_references()
+            || tasks.iter().any(|(key, task)| {
+                let is_accepted = matches!(
+                    attempts.get(key),
+                    Some(Attempt::Keep {
+                        offer_deadline: None,
+                        ..
+                    })
+                );
+                task.lacks_keeper
+                    && !task.is_fetch
+                    && (is_accepted || task.failure_count < AWAITED_ATTEMPT_COUNT)
+            })
     }
 
     /// The neighbour on `link` refuses `topic`. If it is this user's relay, it may have evicted the
@@ -320,6 +373,9 @@ impl Engine {
                 .handle_file_decision(group_id, mirror_id, reference, response.is_some())?;
         }
         self.end_keep_attempt(&key, is_answered);
+        if let Some(task) = self.files.replication.tasks.get_mut(&key) {
+            task.lacks_keeper &= keeper.is_none();
+        }
         keeper.map_or(Ok(()), |keeper| self.app.add_keeper(&key, keeper))
     }
 
@@ -369,14 +425,19 @@ impl Engine {
             item.log.author,
         );
         let audience = group_id.map_or(Audience::Public, Audience::Members);
+        if reference.is_own {
+            self.app.adopt_kept_file(blob_id)?;
+        }
         let mut copy = self.open_copy(blob_id, group_id);
         let size = match reference.is_own {
             true => copy.read_durable_size(),
             false => copy.has_last_block().then(|| copy.get_size()).flatten(),
         };
+        if let Some(task) = self.files.replication.tasks.get_mut(key) {
+            task.is_fetch = size.is_none();
+        }
         let Some(size) = size else {
-            // With a keeper, the user has deleted this device's copy.
-            if !reference.keepers.is_empty() {
+            if !self.app.is_own_file_missing(&reference)? {
                 return Ok(None);
             }
             let source = Source {
@@ -384,14 +445,7 @@ impl Engine {
                 blob_id,
                 author: Some(author),
             };
-            let size_max = self.app.get_free_own_bytes();
-            self.files.downloads.retain_file(
-                copy,
-                source,
-                reference.entry.topic,
-                BlobArea::Own,
-                size_max,
-            );
+            (self.files.downloads).retain_file(copy, source, reference.entry, BlobArea::Own, None);
             return Ok(Some(Attempt::Fetch(blob_id)));
         };
         let mut targets = self.list_missing_keepers(&reference)?;

@@ -64,6 +64,11 @@ impl Routes {
         *self.relay_links.get(&link)?
     }
 
+    pub(super) fn find_relay_link(&self, key: PeerKey) -> Option<LinkId> {
+        let mut links = self.relay_links.iter();
+        links.find_map(|(link, other)| (*other == Some(key)).then_some(*link))
+    }
+
     pub(super) fn iter_trusted_relays(&self) -> impl Iterator<Item = PeerKey> {
         self.relay_links.values().flatten().copied()
     }

@@ -8,12 +8,14 @@ use shardfeed_sync::files::{RouteEvent, RouteId, Scope};
 use super::download::Source;
 use super::message::{Audience, Codec, KeepQuery, KeepTarget, Query};
 use crate::Result;
-use crate::app::attachments::{EntryAddress, Keeper, LocalCopy, Reference};
+use crate::app::attachments::{EntryAddress, Keeper, LocalCopy, MAX_REPLICA_BYTES, Reference};
 use crate::engine::{Engine, log_failure};
 
-/// The most files that are fetched for keeping at one time, for one topic and in all.
-const TOPIC_RETENTION_COUNT_MAX: usize = 4;
-const RETENTION_COUNT_MAX: usize = 256;
+/// The most files that are fetched for keeping at one time: for one log, for one topic and in all.
+/// A download that has lost its holder counts only toward the last two.
+const LOG_RETENTION_COUNT_MAX: usize = 4;
+const TOPIC_RETENTION_COUNT_MAX: usize = 64;
+const RETENTION_COUNT_MAX: usize = 512;
 
 pub(super) struct ServedRoute {
     codec: Codec,
@@ -29,7 +31,7 @@ enum Role {
     /// Offered to keep the file, and waits for the request.
     Candidate(KeepQuery, EntryAddress),
     /// Fetches the file, and responds once it is durable.
-    Keeper,
+    Keeper(Topic),
 }
 
 impl Engine {
@@ -53,29 +55,48 @@ impl Engine {
     /// Reports to every node that waits for it whether `blob_id` has become durable here.
     pub(super) fn handle_retained(&mut self, blob_id: BlobId, is_durable: bool) {
         log_failure("charge a file", self.app.charge_sealed_copy(blob_id));
-        let is_waiting = |_: &RouteId, served: &mut ServedRoute| {
-            matches!(served.role, Role::Keeper) && served.copy.get_blob_id() == blob_id
-        };
-        for (route, served) in Vec::from_iter(self.files.served.extract_if(.., is_waiting)) {
-            if is_durable {
-                self.confirm_copy(route, &served.codec);
-            } else {
-                self.files.routes.router.close_route(route);
-            }
-        }
-        self.files.replication.handle_retained(blob_id, is_durable);
-        let active_ids = Vec::from_iter(
-            self.files
-                .downloads
-                .iter_retained()
-                .map(|(blob_id, _)| blob_id),
-        );
         log_failure(
             "evict kept files",
             self.app
-                .evict_partial_files(&active_ids)
+                .evict_partial_files(u64::MAX)
                 .and(self.app.evict_replicas()),
         );
+        let is_durable = is_durable && self.app.store.get_blobs().has_durable_copy(blob_id);
+        let is_waiting = |_: &RouteId, served: &mut ServedRoute| {
+            matches!(served.role, Role::Keeper(_)) && served.copy.get_blob_id() == blob_id
+        };
+        for (route, served) in Vec::from_iter(self.files.served.extract_if(.., is_waiting)) {
+            match served.role {
+                Role::Keeper(topic) if is_durable => self.confirm_copy(route, &served.codec, topic),
+                _ => self.files.routes.router.close_route(route),
+            }
+        }
+        self.files.replication.handle_retained(blob_id, is_durable);
+        self.files.comparisons.handle_retained(blob_id);
+    }
+
+    pub(super) fn handle_inventory_event(
+        &mut self,
+        route: RouteId,
+        codec: Codec,
+        topic: Topic,
+        event: RouteEvent,
+    ) {
+        if let RouteEvent::Message(body) = event
+            && self
+                .create_codec(codec.audience, route)
+                .is_ok_and(|current| current == codec)
+            && let Some((request, _)) = codec.decode_body(&body)
+            && let Ok(page) = self.answer_inventory_request(topic, &request)
+        {
+            self.files
+                .routes
+                .router
+                .send_response(route, &codec.encode_body(&page, &[]));
+            self.files.served_inventories.insert(route, (codec, topic));
+        } else {
+            self.files.routes.router.close_route(route);
+        }
     }
 
     pub(super) fn close_served_routes(&mut self, blob_ids: &[BlobId]) {
@@ -126,6 +147,34 @@ impl Engine {
                 }
                 // The author's own relay will accept once it has the entry, which spares the backhaul.
                 if query.target == KeepTarget::Relay && self.app.config.is_relay {
+                    return None;
+                }
+            }
+            Some((codec, Query::FetchSealed { blob_id, block })) => {
+                let mut copy =
+                    LocalCopy::for_sealed_id(self.app.store.get_blobs().clone(), blob_id);
+                if let Audience::Mirrors(group_id) = codec.audience
+                    && self
+                        .app
+                        .is_sealed_copy_kept(group_id, blob_id)
+                        .is_ok_and(|is_kept| is_kept)
+                    && copy.read_block(block).is_ok()
+                {
+                    self.files.routes.router.accept_query(self.app.now, route);
+                    return Some(ServedRoute {
+                        codec,
+                        copy,
+                        role: Role::Holder { seal: None },
+                    });
+                }
+            }
+            Some((codec, Query::Inventory(keeper))) => {
+                if let Some(topic) = find_topic(scope, codec.audience)
+                    && matches!(keeper, Keeper::Relay(_) | Keeper::Mirror(_))
+                    && keeper == self.app.get_local_keeper(topic)
+                {
+                    self.files.routes.router.accept_query(self.app.now, route);
+                    self.files.served_inventories.insert(route, (codec, topic));
                     return None;
                 }
             }
@@ -191,7 +240,7 @@ impl Engine {
                 let result = self.start_keeping(route, &mut served, &query, entry);
                 return result.is_ok_and(|is_started| is_started).then_some(served);
             }
-            Role::Keeper => return None,
+            Role::Keeper(_) => return None,
         };
         let response = served.codec.encode_body(&block, &bytes);
         self.files.routes.router.send_response(route, &response);
@@ -209,14 +258,16 @@ impl Engine {
         let Some(reference) = self.admit_copy(audience, query, entry, &mut served.copy)? else {
             return Ok(false);
         };
-        let durable_size = served.copy.read_durable_size();
-        served.role = Role::Keeper;
+        // Reading all of a larger file would delay everything else on this node.
+        let durable_size = match served.copy.read_durable_size() {
+            Some(size) if size > MAX_REPLICA_BYTES => Some(size),
+            _ => served.copy.verify_durable_size(),
+        };
+        served.role = Role::Keeper(entry.topic);
         if !matches!(audience, Audience::Mirrors(_)) {
             self.app
                 .charge_file(reference.clone(), Some(durable_size.unwrap_or(query.size)))?;
-        } else if durable_size.is_some()
-            || self.app.has_capacity_for_file(&reference, query.size)?
-        {
+        } else if durable_size.is_some() || self.has_room_to_keep(&reference, query.size)? {
             // An upload that never ends must not take quota, so a mirror charges only complete files.
             self.app.save_reference(&reference)?;
             self.app.charge_sealed_copy(reference.blob_id)?;
@@ -225,7 +276,7 @@ impl Engine {
             return Ok(true);
         }
         if durable_size.is_some() {
-            self.confirm_copy(route, &served.codec);
+            self.confirm_copy(route, &served.codec, entry.topic);
             return Ok(true);
         }
         let author = match entry.topic {
@@ -245,18 +296,30 @@ impl Engine {
         let (copy, _) = self.open_requested_copy(audience, query.blob_id);
         self.files
             .downloads
-            .retain_file(copy, source, entry.topic, area, query.size);
+            .retain_file(copy, source, entry, area, Some(query.size));
         Ok(true)
     }
 
-    fn confirm_copy(&mut self, route: RouteId, codec: &Codec) {
-        let keeper = match codec.audience {
-            Audience::Mirrors(_) => Keeper::Mirror(self.app.get_user_id()),
-            Audience::Public if self.app.config.is_relay => Keeper::Relay(self.get_peer_key()),
-            Audience::Members(group_id) => self.app.get_own_keeper(group_id),
-            Audience::Public => Keeper::Device,
-        };
-        self.send_keeper(route, codec, Some(keeper));
+    fn confirm_copy(&mut self, route: RouteId, codec: &Codec, topic: Topic) {
+        self.send_keeper(route, codec, Some(self.app.get_local_keeper(topic)));
+    }
+
+    fn has_room_to_keep(&self, reference: &Reference, size: u64) -> Result<bool> {
+        Ok((reference.is_own || size <= MAX_REPLICA_BYTES)
+            && self.app.has_capacity_for_file(reference, size)?)
+    }
+
+    /// Whether the limits on concurrent downloads allow one more for `entry`.
+    fn has_retention_slot(&self, entry: &EntryAddress) -> bool {
+        let (mut total_count, mut topic_count, mut log_count) = (0, 0, 0);
+        for (download, other) in self.files.downloads.iter_retained() {
+            total_count += 1;
+            topic_count += usize::from(other.topic == entry.topic);
+            log_count += usize::from(other.log_id == entry.log_id && !download.has_lost_holder());
+        }
+        total_count < RETENTION_COUNT_MAX
+            && topic_count < TOPIC_RETENTION_COUNT_MAX
+            && log_count < LOG_RETENTION_COUNT_MAX
     }
 
     fn send_keeper(&mut self, route: RouteId, codec: &Codec, keeper: Option<Keeper>) {
@@ -294,31 +357,26 @@ impl Engine {
             return Ok(None);
         }
         let reference = self.app.load_reference(&item, copy.get_blob_id())?;
-        let retained = Vec::from_iter(self.files.downloads.iter_retained());
-        let is_busy = retained
-            .iter()
-            .all(|(blob_id, _)| *blob_id != reference.blob_id)
-            && (retained.len() >= RETENTION_COUNT_MAX
-                || retained
-                    .iter()
-                    .filter(|(_, topic)| *topic == entry.topic)
-                    .count()
-                    >= TOPIC_RETENTION_COUNT_MAX);
+        let is_busy = !self.files.downloads.is_retaining(reference.blob_id)
+            && !self.has_retention_slot(&entry);
         let is_admitted = copy.read_durable_size().is_some()
             || !is_busy
                 && (matches!(audience, Audience::Mirrors(_))
-                    || self.app.has_capacity_for_file(&reference, query.size)?);
+                    || self.has_room_to_keep(&reference, query.size)?);
         Ok(is_admitted.then_some(reference))
     }
 }
 
+fn find_topic(scope: Scope, audience: Audience) -> Option<Topic> {
+    match scope {
+        Scope::Author(author) => Some(Topic::User(author)),
+        _ => audience.get_group_id().map(Topic::Group),
+    }
+}
+
 fn locate_entry(scope: Scope, audience: Audience, query: &KeepQuery) -> Option<EntryAddress> {
-    let topic = match scope {
-        Scope::Author(author) => Topic::User(author),
-        _ => Topic::Group(audience.get_group_id()?),
-    };
     Some(EntryAddress {
-        topic,
+        topic: find_topic(scope, audience)?,
         log_id: query.log_id,
         sequence: query.sequence,
     })

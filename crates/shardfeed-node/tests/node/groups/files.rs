@@ -27,7 +27,7 @@ pub(super) enum Visibility {
 pub(super) struct Attachment {
     visibility: Visibility,
     pub(super) entry_id: Hash,
-    blob_id: BlobId,
+    pub(super) blob_id: BlobId,
     content: Vec<u8>,
 }
 
@@ -52,7 +52,7 @@ impl Fixture {
         }
     }
 
-    fn publish_reference(
+    pub(super) fn publish_reference(
         &mut self,
         node: NodeIndex,
         visibility: Visibility,

@@ -51,7 +51,7 @@ impl Pairing {
 /// Which subscriber a forwarder connects a circuit to.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
 pub(in crate::router) enum PartnerChoice {
-    /// One with the digest of the port that the circuit comes from.
+    /// One with the digest of the port that the circuit comes from, apart from updates in flight.
     SameDigest,
     /// One that holds the head.
     Head,
@@ -546,10 +546,22 @@ impl Channel {
         let others = self.ports.iter().filter(|port| Some(port.id) != origin);
         let port = match origin {
             Some(origin) if choice == PartnerChoice::SameDigest => {
-                let digest = self.get_report(origin)?.digest;
-                let equal = others.filter(|port| port.report.digest == digest);
+                let origin = &self.ports[self.find_port(origin)?];
+                let is_current = |port: &Port| {
+                    port.is_reliable() && port.version == Some(self.log.get_version())
+                };
+                // While updates are less than a round trip apart, two reports need never be equal.
+                let will_be_equal = |port: &Port| {
+                    is_current(origin)
+                        && is_current(port)
+                        && !(origin.is_acknowledged() && port.is_acknowledged())
+                };
+                let equal = others.filter(|port| {
+                    port.report.digest == origin.report.digest || will_be_equal(port)
+                });
                 equal.min_by_key(|port| {
                     (
+                        port.report.digest != origin.report.digest,
                         port.id != PortId::Local,
                         port.is_silent,
                         port.kind,

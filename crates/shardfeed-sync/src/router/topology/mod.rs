@@ -75,6 +75,13 @@ pub(super) struct Topology {
     prober: Prober,
 }
 
+impl super::Router {
+    /// Whether a relay is the root of this node's tree.
+    pub fn has_relay_route(&self) -> bool {
+        is_relay_root(self.topology.tree.get_root())
+    }
+}
+
 impl Topology {
     pub(super) fn new(is_relay: bool, rng: &mut SeededRng) -> Self {
         let root_key = SigningKey::from_secret(&Secret::generate(rng));

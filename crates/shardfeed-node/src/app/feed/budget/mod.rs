@@ -67,14 +67,16 @@ impl Budget {
     /// Returns `false` if there is nothing more to do.
     fn run_slice(&mut self, app: &mut App) -> Result<bool> {
         let budget_bytes = app.store.get_policy().store_bytes_max;
-        let target_bytes = budget_bytes - budget_bytes / 20;
+        let target_bytes = app.get_budget_target();
         let (database_bytes, blobs) = (app.store.get_used_bytes()?, app.store.get_blobs());
         blobs.set_budget(budget_bytes.saturating_sub(database_bytes))?;
         let temporary_bytes = blobs.get_area_bytes(BlobArea::Cache)
             + blobs.get_area_bytes(BlobArea::Upload)
+            + blobs.get_area_bytes(BlobArea::Partial)
             + self.released_file_bytes;
         let used_bytes = (database_bytes + blobs.get_used_bytes()).saturating_sub(temporary_bytes);
         let free_bytes = target_bytes.saturating_sub(used_bytes);
+        app.evict_partial_files(budget_bytes.saturating_sub(used_bytes))?;
         match &mut self.phase {
             Phase::Evicting(planned) => {
                 // Indexes free their pages late, so a plan that ignored them would evict too much.
@@ -84,7 +86,20 @@ impl Budget {
                 if used_bytes <= target_bytes {
                     planned.clear();
                 } else if planned.is_empty() {
-                    *planned = plan_evictions(app, used_bytes - target_bytes)?.into();
+                    let excess_bytes = used_bytes - target_bytes;
+                    if app.evict_unadmitted_files(excess_bytes)? {
+                        return Ok(true);
+                    }
+                    *planned = plan_evictions(app, excess_bytes)?.into();
+                    if planned.is_empty() && used_bytes > budget_bytes {
+                        // The files of the evicted topics must be deleted first.
+                        if self.released_file_bytes > 0 {
+                            return Ok(false);
+                        }
+                        if app.evict_kept_files(excess_bytes)? {
+                            return Ok(true);
+                        }
+                    }
                 }
                 if let Some(Usage {
                     owner: topic,
@@ -99,6 +114,9 @@ impl Budget {
                     );
                     self.released_file_bytes +=
                         app.measure_kept_files(Some(topic))?.values().sum::<u64>();
+                    if let Topic::User(user_id) = topic {
+                        app.report_unfollow(user_id)?;
+                    }
                     app.store.evict_topic(EvictedTopic { topic, byte_count })?;
                     app.release_removed_entries()?;
                     app.push_action(Action::AnnounceRefusal(topic));

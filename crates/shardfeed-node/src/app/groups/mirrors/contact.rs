@@ -48,6 +48,8 @@ struct MirroredGroup {
     retry_delay: Duration,
     /// Goes with the next request.
     key_package: Option<KeyPackage>,
+    /// The number of files that the earlier requests of the current comparison covered.
+    audit_offset: usize,
 }
 
 #[derive(Default)]
@@ -81,6 +83,7 @@ impl Contact {
             due_at: None,
             retry_delay: RETRY_DELAY_MIN,
             key_package: None,
+            audit_offset: 0,
         };
         self.groups.insert(group_id, group);
     }
@@ -147,6 +150,16 @@ impl Contact {
         package: Option<KeyPackage>,
     ) -> Option<KeyPackage> {
         std::mem::replace(&mut self.groups.get_mut(&group_id)?.key_package, package)
+    }
+
+    pub(super) fn get_audit_offset(&self, group_id: GroupId) -> usize {
+        (self.groups.get(&group_id)).map_or(0, |group| group.audit_offset)
+    }
+
+    pub(super) fn set_audit_offset(&mut self, group_id: GroupId, offset: usize) {
+        if let Some(group) = self.groups.get_mut(&group_id) {
+            group.audit_offset = offset;
+        }
     }
 
     /// Returns the group's retry delay, and increases it.

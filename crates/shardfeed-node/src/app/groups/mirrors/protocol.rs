@@ -15,6 +15,7 @@ use shardfeed_sync::CircuitId;
 
 use super::audit::{Audit, FileTag, Inventory, MAX_AUDITED_FILES};
 use super::contact::Attempt;
+
 use super::key_gaps::PartitionMask;
 use super::key_packages::{KeyPackage, MAX_NAMED_RECIPIENTS};
 use super::start_ids::StartId;
@@ -161,8 +162,14 @@ impl App {
                 for group in groups {
                     let mut decision = self.decide_mirror_request(&requester, &group)?;
                     if let Decision::Holding(inventory) = &mut decision {
+                        let group_id = group.descriptor.compute_group_id();
+                        self.add_requester_state(
+                            group_id,
+                            requester.membership.user_id,
+                            inventory,
+                        )?;
                         inventory.key_gaps = self.find_key_gaps(
-                            group.descriptor.compute_group_id(),
+                            group_id,
                             group.key_partitions,
                             &mut recipient_budget,
                         )?;

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use shardfeed_core::{GroupId, Topic, UserId};
+use shardfeed_core::{BlobId, GroupId, Topic, UserId};
 use shardfeed_store::{GroupCapacity, GroupSize, MIN_BLOB_BYTES};
 
 use crate::app::Action;
@@ -88,6 +88,13 @@ impl Quotas {
             .is_some_and(|account| account.capacity != GroupCapacity::Available)
     }
 
+    pub(super) fn has_files(&self, group_id: GroupId) -> bool {
+        let size = self
+            .get_account(group_id)
+            .and_then(|account| account.sizes.get(&group_id));
+        size.is_some_and(|size| size.file_bytes > 0)
+    }
+
     fn get_account(&self, group_id: GroupId) -> Option<&Account> {
         self.accounts.get(self.sponsor_ids.get(&group_id)?)
     }
@@ -123,10 +130,8 @@ impl App {
         let size = match size {
             Some(size) => size,
             None => {
-                let references = self.list_topic_references(false, Some(topic))?;
-                let file_bytes = references.iter().map(|reference| reference.kept_bytes);
-                self.store
-                    .insert_mirrored_group(group_id, file_bytes.sum())?
+                let file_bytes = self.measure_kept_files(Some(topic))?.values().sum();
+                self.store.insert_mirrored_group(group_id, file_bytes)?
             }
         };
         let quotas = &mut self.groups.mirrors.quotas;
@@ -138,6 +143,19 @@ impl App {
             self.push_action(Action::AnnounceRefusal(topic));
         }
         self.update_capacity(sponsor_id)
+    }
+
+    /// Corrects the charge for the group's files. Releases up to 0.3.0 charged every reference.
+    pub(in crate::app) fn recount_group_files(&mut self, group_id: GroupId) -> Result<()> {
+        let topic = Topic::Group(group_id);
+        let file_bytes: u64 = self.measure_kept_files(Some(topic))?.values().sum();
+        let charged_bytes = self.store.read_group_size(group_id)?.file_bytes;
+        if file_bytes != charged_bytes {
+            let change = file_bytes.cast_signed() - charged_bytes.cast_signed();
+            self.store.add_mirrored_file_bytes(&topic, change);
+            self.store.flush_group_sizes()?;
+        }
+        Ok(())
     }
 
     /// Reverses [`Self::charge_group`].
@@ -155,6 +173,7 @@ impl App {
             quotas.accounts.remove(&sponsor_id);
         }
         self.store.remove_mirrored_group(group_id)?;
+        self.forget_mirror_damage(group_id)?;
         self.update_capacity(sponsor_id)
     }
 
@@ -225,8 +244,10 @@ impl App {
         let free_bytes = account.map_or(0, |account| {
             quota_bytes.saturating_sub(account.get_used_bytes())
         });
-        let is_spare = free_bytes >= quota_bytes / SPARE_DIVISOR && self.has_free_file_space()?;
-        Ok(if is_spare { free_bytes } else { 0 })
+        if free_bytes < quota_bytes / SPARE_DIVISOR {
+            return Ok(0);
+        }
+        Ok(free_bytes.min(self.get_spare_file_bytes()?))
     }
 
     /// Whether a file of `size` bytes fits the quota, if necessary in place of older files.
@@ -249,12 +270,11 @@ impl App {
         if account.get_used_bytes() + size <= self.config.mirrors.quota_bytes {
             return Ok(true);
         }
-        let position = self.find_reference_position(reference)?;
-        let files = self.list_kept_files(account)?;
+        let files = self.list_kept_files(account, Some(reference))?.into_iter();
         let newer = files
-            .iter()
-            .filter(|(other_position, _)| *other_position >= position);
-        let newer_bytes: u64 = newer.map(|(_, other)| other.kept_bytes).sum();
+            .rev()
+            .take_while(|(blob_id, _)| *blob_id != reference.blob_id);
+        let newer_bytes: u64 = newer.map(|(_, byte_count)| byte_count).sum();
         Ok(account.total.log_bytes + newer_bytes + size <= self.get_eviction_target())
     }
 
@@ -262,32 +282,64 @@ impl App {
         self.config.mirrors.quota_bytes - self.config.mirrors.quota_bytes / EVICTION_DIVISOR
     }
 
-    /// Lists the files of the account's groups with the arrival positions of their entries, oldest first.
-    fn list_kept_files(&self, account: &Account) -> Result<Vec<(u64, Reference)>> {
-        let mut files = Vec::new();
-        for (group_id, _) in account.sizes.iter().filter(|(_, size)| size.file_bytes > 0) {
-            for reference in self.list_topic_references(false, Some(Topic::Group(*group_id)))? {
-                if reference.kept_bytes > 0 {
-                    files.push((self.find_reference_position(&reference)?, reference));
-                }
+    /// Lists the ids and sizes of the account's files and of `candidate`, oldest first. A file is as
+    /// old as the newest message that names it.
+    ///
+    /// A history arrives in any order, so logical clocks order the files of one group. Its members
+    /// choose those clocks, so arrival positions interleave the groups.
+    fn list_kept_files(
+        &self,
+        account: &Account,
+        candidate: Option<&Reference>,
+    ) -> Result<Vec<(BlobId, u64)>> {
+        let mut ranked_files = Vec::new();
+        for (group_id, size) in &account.sizes {
+            let topic = Topic::Group(*group_id);
+            let mut references = match size.file_bytes {
+                0 => Vec::new(),
+                _ => self.list_topic_references(false, Some(topic))?,
+            };
+            references.retain(|reference| reference.kept_bytes > 0);
+            references.extend(
+                candidate
+                    .filter(|candidate| candidate.entry.topic == topic)
+                    .cloned(),
+            );
+            let mut files = Vec::new();
+            for reference in references {
+                let clock = self.read_reference_clock(&reference)?;
+                let position = self.find_reference_position(&reference)?;
+                files.push((clock, position, (reference.blob_id, reference.kept_bytes)));
             }
+            files.sort_unstable_by(|left, right| right.cmp(left));
+            let mut listed_ids = BTreeSet::new();
+            files.retain(|(_, _, (blob_id, _))| listed_ids.insert(*blob_id));
+            let mut positions = Vec::from_iter(files.iter().map(|(_, position, _)| *position));
+            positions.sort_unstable();
+            ranked_files.extend(
+                positions
+                    .into_iter()
+                    .zip(files.into_iter().rev().map(|(.., file)| file)),
+            );
         }
-        files.sort_by_key(|(position, _)| *position);
-        Ok(files)
+        ranked_files.sort_by_key(|(position, _)| *position);
+        Ok(ranked_files.into_iter().map(|(_, file)| file).collect())
     }
 
     fn evict_oldest_files(&mut self, sponsor_id: UserId) -> Result<()> {
         let account = &self.groups.mirrors.quotas.accounts[&sponsor_id];
-        let mut used_bytes = account.get_used_bytes();
-        if used_bytes <= self.config.mirrors.quota_bytes {
+        if account.get_used_bytes() <= self.config.mirrors.quota_bytes {
             return Ok(());
         }
-        for (_, reference) in self.list_kept_files(account)? {
+        let files = self.list_kept_files(account, None)?;
+        let file_bytes: u64 = files.iter().map(|(_, byte_count)| byte_count).sum();
+        let mut used_bytes = account.total.log_bytes + file_bytes;
+        for (blob_id, byte_count) in files {
             if used_bytes <= self.get_eviction_target() {
                 break;
             }
-            used_bytes = used_bytes.saturating_sub(reference.kept_bytes);
-            self.evict_kept_file(reference)?;
+            used_bytes = used_bytes.saturating_sub(byte_count);
+            self.evict_kept_file(blob_id)?;
         }
         self.review_mirror_quotas()
     }

@@ -17,6 +17,7 @@ use super::join_queue::is_large;
 use super::key_gaps::PartitionMask;
 use super::protocol::{Decision, GroupRequest, MAX_REQUESTED_GROUPS};
 use super::start_ids::StartId;
+use crate::app::attachments::Keeper;
 use crate::app::groups::GroupState;
 use crate::app::groups::ledger::Ledger;
 use crate::app::{Action, Service, Timer};
@@ -89,6 +90,7 @@ impl App {
         group_id: GroupId,
         ledger: &Ledger,
     ) -> Result<()> {
+        self.mark_inventory_changed(group_id);
         let members = self
             .is_reader(group_id)
             .then(|| ledger.roster.iter_members());
@@ -113,6 +115,8 @@ impl App {
         for (mirror_id, admission) in admissions {
             let mut record = self.load_audit_record(group_id, mirror_id)?;
             if record.admission != admission {
+                // A mirror that was removed and added again has deleted its copies.
+                self.remove_keeper(Some(Topic::Group(group_id)), Keeper::Mirror(mirror_id))?;
                 record = AuditRecord::default();
                 record.admission = admission;
                 self.save_audit_record(group_id, mirror_id, &record)?;
@@ -367,7 +371,7 @@ impl App {
                 Some(self.finish_audit(mirror_id, audit, inventory, &mut record)?)
             }
             _ => self
-                .handle_lost_group(group_id, &mut record)
+                .handle_absent_group(group_id, mirror_id, &mut record)
                 .map(|()| None)?,
         };
         tracing::debug!(%mirror_id, %group_id, ?outcome, "a mirror answered");
@@ -436,12 +440,12 @@ impl App {
     }
 
     /// Whether this device is a member of the group, and not its mirror.
-    fn is_reader(&self, group_id: GroupId) -> bool {
+    pub(super) fn is_reader(&self, group_id: GroupId) -> bool {
         self.get_record(group_id)
             .is_ok_and(|record| record.state == GroupState::Member && record.role != Role::Mirror)
     }
 
-    fn get_contact_mut(&mut self, mirror_id: UserId) -> &mut Contact {
+    pub(super) fn get_contact_mut(&mut self, mirror_id: UserId) -> &mut Contact {
         self.groups.mirrors.contacts.0.entry(mirror_id).or_default()
     }
 
@@ -456,6 +460,7 @@ impl App {
 
     fn remove_mirror_state(&mut self, group_id: GroupId, mirror_id: UserId) -> Result<()> {
         self.get_contact_mut(mirror_id).remove_group(group_id);
+        self.forget_declined_files(group_id, mirror_id, u64::MAX)?;
         self.save_audit_record(group_id, mirror_id, &AuditRecord::default())
     }
 

@@ -6,6 +6,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use rand::RngExt;
 use serde::{Deserialize, Serialize};
 use shardfeed_core::{Instant, UserId};
 use shardfeed_sync::{LinkId, LinkKind};
@@ -41,6 +42,8 @@ pub(crate) struct StartIds {
     link_count: usize,
     /// The last list from each relay, and whether this node trusts that relay.
     received: BTreeMap<LinkId, (bool, Vec<StartHint>)>,
+    /// Whether a list has changed since [`App::take_start_hint_change`].
+    has_changed: bool,
     sent_to_relays: Vec<StartHint>,
     sent_to_devices: Vec<StartHint>,
     /// When the rate limit on broadcasts has its whole burst again.
@@ -61,11 +64,6 @@ impl StartIds {
 
     pub(super) fn get_own_id(&self) -> StartId {
         self.own_id
-    }
-
-    /// Whether a relay that the user chose is connected.
-    pub(crate) fn has_trusted_relay(&self) -> bool {
-        self.received.values().any(|(is_trusted, _)| *is_trusted)
     }
 
     pub(super) fn has_links(&self) -> bool {
@@ -111,6 +109,9 @@ impl App {
     pub(crate) fn handle_link_up(&mut self) {
         self.start_ids.link_count += 1;
         self.schedule_mirror_polls();
+        if !self.config.is_relay || self.start_ids.link_count == 1 {
+            self.renew_all_receipts();
+        }
     }
 
     pub(crate) fn handle_link_down(&mut self, link: LinkId) {
@@ -130,12 +131,25 @@ impl App {
         if kind.is_peer_relay() {
             hints.truncate(MAX_HINT_COUNT);
             hints.shrink_to_fit();
+            let previous = self.start_ids.received.get(&link);
+            self.start_ids.has_changed |= previous.is_none_or(|(_, previous)| *previous != hints);
             self.start_ids
                 .received
                 .insert(link, (kind.is_trusted(), hints));
             self.apply_start_hints();
             self.schedule_start_hints();
         }
+    }
+
+    /// Returns whether a relay has started, or a path to one has changed, since the last call.
+    pub(crate) fn take_start_hint_change(&mut self) -> bool {
+        std::mem::take(&mut self.start_ids.has_changed)
+    }
+
+    /// Makes every member audit this mirror, as after a start.
+    pub(super) fn renew_start_id(&mut self) {
+        self.start_ids.own_id = self.rng.random();
+        self.schedule_start_hints();
     }
 
     fn schedule_start_hints(&mut self) {

@@ -1,0 +1,114 @@
+//! What the user did with this device's files: uploads that await their entry, and deleted copies.
+
+use shardfeed_core::BlobId;
+use shardfeed_store::BlobArea;
+
+use super::Reference;
+use crate::{App, Result};
+
+/// The ids of the uploads that no entry has named since.
+const UPLOAD_NAMESPACE: &str = "volatile/files/uploads";
+/// The ids of the attachments that the user deleted from this device, which it does not fetch again.
+const DELETED_NAMESPACE: &str = "volatile/files/deleted copies";
+
+impl App {
+    pub(super) fn load_uploads(&mut self) -> Result<()> {
+        for (_, blob_id) in self.store.list_values(UPLOAD_NAMESPACE, &[])? {
+            self.store.get_blobs().set_unattached(blob_id, true);
+        }
+        Ok(())
+    }
+
+    /// Protects the finished upload `blob_id` from the deletion of earlier entries that name it.
+    pub(crate) fn record_upload(&mut self, blob_id: BlobId) -> Result<()> {
+        self.store.get_blobs().set_unattached(blob_id, true);
+        self.store.delete_value(DELETED_NAMESPACE, &blob_id.0)?;
+        self.queue_own_references(blob_id)?;
+        Ok(self
+            .store
+            .put_value(UPLOAD_NAMESPACE, &blob_id.0, &blob_id)?)
+    }
+
+    /// Records that a new entry of this user names `blob_id`.
+    pub(super) fn mark_attached(&mut self, blob_id: BlobId) -> Result<()> {
+        self.store.delete_value(DELETED_NAMESPACE, &blob_id.0)?;
+        if self.store.get_blobs().is_unattached_upload(blob_id) {
+            self.store.delete_value(UPLOAD_NAMESPACE, &blob_id.0)?;
+            self.store.get_blobs().set_unattached(blob_id, false);
+        }
+        Ok(())
+    }
+
+    /// Deletes this node's copies of `blob_id` at its user's request. Returns whether there was any.
+    pub(crate) fn delete_local_copies(&mut self, blob_id: BlobId) -> Result<bool> {
+        if !self
+            .store
+            .get_blobs()
+            .remove_files(blob_id, &BlobArea::READABLE)?
+        {
+            return Ok(false);
+        }
+        self.mark_attached(blob_id)?;
+        for reference in self.list_blob_references(blob_id)? {
+            if reference.is_own {
+                self.store
+                    .put_value(DELETED_NAMESPACE, &blob_id.0, &blob_id)?;
+            }
+            if reference.kept_bytes > 0 {
+                self.record_file_loss(&reference)?;
+                self.charge_file(reference, None)?;
+            }
+        }
+        Ok(true)
+    }
+
+    /// Deletes the records of uploads that are gone, and of deleted copies that no entry names.
+    pub(super) fn forget_released_files(&mut self) -> Result<()> {
+        for (_, blob_id) in self.store.list_values(UPLOAD_NAMESPACE, &[])? {
+            if !self.store.get_blobs().contains((BlobArea::Own, blob_id)) {
+                self.mark_attached(blob_id)?;
+            }
+        }
+        for (key, blob_id) in self.store.list_values(DELETED_NAMESPACE, &[])? {
+            if self.list_blob_references(blob_id)?.is_empty() {
+                self.store.delete_value(DELETED_NAMESPACE, &key)?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Whether this device should have the file of `reference` among its user's files, and does not.
+    pub(crate) fn is_own_file_missing(&self, reference: &Reference) -> Result<bool> {
+        let blob_id = reference.blob_id;
+        Ok(reference.is_own
+            && !self.store.get_blobs().is_intact((BlobArea::Own, blob_id))
+            && (self
+                .store
+                .get_value::<BlobId>(DELETED_NAMESPACE, &blob_id.0)?)
+            .is_none())
+    }
+
+    /// Moves `blob_id`, which an entry of this user names, out of the files that can be evicted.
+    pub(crate) fn adopt_kept_file(&mut self, blob_id: BlobId) -> Result<()> {
+        let blobs = self.store.get_blobs();
+        let [own_path, replica_path] = BlobArea::DURABLE.map(|area| (area, blob_id));
+        if blobs.is_intact(own_path) {
+            blobs.remove_files(blob_id, &[BlobArea::Replica])?;
+        } else if blobs.contains(replica_path)
+            && let Err(error) = blobs.persist_file(replica_path, own_path)
+        {
+            if blobs.is_intact(replica_path) {
+                return Err(error.into());
+            }
+            // Another program has removed it.
+            blobs.remove_files(blob_id, &[BlobArea::Replica])?;
+        }
+        Ok(())
+    }
+
+    pub(super) fn queue_own_references(&mut self, blob_id: BlobId) -> Result<()> {
+        let references = self.list_blob_references(blob_id)?.into_iter();
+        (self.attachments.unreviewed).extend(references.filter(|reference| reference.is_own));
+        Ok(())
+    }
+}

@@ -1,0 +1,167 @@
+//! Which files fit a budget or a quota, and which are evicted.
+
+use std::time::Duration;
+
+use shardfeed_node::testing::NodeIndex;
+use shardfeed_store::BlobArea;
+
+use super::file_damage::{has_file, list_sealed_ids, restart_node};
+use super::files::{Attachment, PHOTO_BYTES, Visibility};
+use super::fixture::{DELIVERY_TIMEOUT, FOUNDER, Fixture, LEFT_RELAY};
+use crate::refusals::{count_author_bytes, publish_posts, set_limits, wait_for_bytes};
+
+const BUDGET_BYTES: u64 = 20 * PHOTO_BYTES as u64;
+
+pub(super) fn set_budget(fixture: &mut Fixture, node: NodeIndex, budget_bytes: u64) {
+    set_limits(&mut fixture.network, node, |limits| {
+        limits.store_bytes_max = Some(budget_bytes)
+    });
+}
+
+pub(super) fn set_mirror_quota(fixture: &mut Fixture, quota_bytes: usize) {
+    let config = fixture.network.get_config_mut(LEFT_RELAY);
+    config.app.mirrors.quota_bytes = quota_bytes as u64;
+    restart_node(fixture, LEFT_RELAY);
+}
+
+/// Publishes a distinct photo for each of `indexes`, 3 s apart.
+pub(super) fn attach_photos(
+    fixture: &mut Fixture,
+    node: NodeIndex,
+    visibility: Visibility,
+    indexes: std::ops::Range<usize>,
+) -> Vec<Attachment> {
+    Vec::from_iter(indexes.map(|index| {
+        let file = fixture.attach_file(node, visibility, PHOTO_BYTES + index);
+        fixture.network.run_for(Duration::from_secs(3));
+        file
+    }))
+}
+
+#[track_caller]
+fn assert_within_budget(fixture: &mut Fixture, node: NodeIndex) {
+    fixture.network.run_for(DELIVERY_TIMEOUT);
+    let used_bytes = fixture.network.get_store(node).get_budget_usage().unwrap();
+    assert!(used_bytes <= BUDGET_BYTES, "used_bytes is {used_bytes}");
+}
+
+#[test]
+fn mirror_charges_a_file_once_until_its_last_message_is_deleted() {
+    let fixture = &mut Fixture::new(1);
+    fixture.add_left_mirror();
+    let files = [(); 5].map(|()| fixture.attach_file(FOUNDER, Visibility::Group, PHOTO_BYTES));
+    for file in &files {
+        fixture.wait_until_stored(FOUNDER, file);
+    }
+    for file in files.iter().map(Some).chain([None]) {
+        let sizes = fixture.network.get_store(LEFT_RELAY).list_group_sizes();
+        let charged_bytes = sizes.unwrap()[&fixture.group_id].file_bytes;
+        assert_eq!(charged_bytes, fixture.get_file_bytes(LEFT_RELAY));
+        assert_eq!(charged_bytes > 0, file.is_some());
+        if let Some(file) = file {
+            fixture.call(FOUNDER, |app, _| app.delete_entry(file.entry_id));
+            fixture.network.run_for(Duration::from_secs(10));
+        }
+    }
+}
+
+#[test]
+fn kept_file_that_an_own_message_names_is_not_evicted() {
+    let fixture = &mut Fixture::new(2);
+    let member = fixture.add_member(LEFT_RELAY);
+    let files = attach_photos(fixture, member, Visibility::Group, 0..1);
+    fixture.publish_reference(FOUNDER, Visibility::Group, files[0].blob_id);
+    fixture.network.disconnect(member, LEFT_RELAY);
+    set_budget(fixture, FOUNDER, PHOTO_BYTES as u64);
+    fixture.network.run_for(DELIVERY_TIMEOUT);
+    fixture.assert_readable(FOUNDER, &files[0]);
+}
+
+#[test]
+fn mirrored_files_of_an_unadmitted_user_displace_no_post_of_an_admitted_one() {
+    let fixture = &mut Fixture::new(3);
+    let member = fixture.add_device(LEFT_RELAY, Default::default());
+    let member_id = fixture.get_user_id(member);
+    set_budget(fixture, LEFT_RELAY, BUDGET_BYTES);
+    fixture.call(LEFT_RELAY, |app, _| app.set_admitted(&[member_id], true));
+    fixture.add_left_mirror();
+    for (post_count, indexes) in [(40, 0..12), (20, 12..13)] {
+        publish_posts(&mut fixture.network, member, post_count, 50_000);
+        fixture.network.run_for(DELIVERY_TIMEOUT);
+        attach_photos(fixture, FOUNDER, Visibility::Group, indexes);
+        assert_within_budget(fixture, LEFT_RELAY);
+        assert!(!list_sealed_ids(fixture, LEFT_RELAY).is_empty());
+    }
+    assert!(count_author_bytes(&mut fixture.network, LEFT_RELAY, member) > 3_000_000);
+}
+
+#[test]
+fn kept_files_take_only_the_space_that_own_files_leave() {
+    for are_own_files_first in [true, false] {
+        let fixture = &mut Fixture::new(4);
+        let phone = fixture.add_member(LEFT_RELAY);
+        crate::refusals::follow_user(&mut fixture.network, phone, FOUNDER);
+        publish_posts(&mut fixture.network, FOUNDER, 1, 20_000);
+        set_budget(fixture, phone, BUDGET_BYTES);
+        for is_own in [are_own_files_first, !are_own_files_first] {
+            match is_own {
+                true => attach_photos(fixture, phone, Visibility::Public, 0..15),
+                false => attach_photos(fixture, FOUNDER, Visibility::Group, 20..32),
+            };
+        }
+        assert_within_budget(fixture, phone);
+        let store = fixture.network.get_store(phone);
+        assert!(store.get_blobs().get_area_bytes(BlobArea::Replica) > 0);
+        assert_eq!(store.get_eviction_horizon(), None);
+        wait_for_bytes(&mut fixture.network, phone, FOUNDER, 20_000);
+    }
+}
+
+#[test]
+fn concurrent_fetches_of_own_files_stop_at_half_of_the_budget() {
+    let fixture = &mut Fixture::new(5);
+    let phone = fixture.link_device(FOUNDER, LEFT_RELAY);
+    set_budget(fixture, phone, BUDGET_BYTES);
+    fixture.network.disconnect(phone, LEFT_RELAY);
+    let files = [0, 1, 2, 3]
+        .map(|index| fixture.attach_file(FOUNDER, Visibility::Public, 7 * PHOTO_BYTES + index));
+    fixture.network.run_for(DELIVERY_TIMEOUT);
+    fixture.network.connect(phone, LEFT_RELAY);
+    assert_within_budget(fixture, phone);
+    let fetched =
+        (files.iter()).filter(|file| has_file(fixture, phone, BlobArea::Own, file.blob_id));
+    assert_eq!(fetched.count(), 1);
+}
+
+#[test]
+fn mirror_that_joins_late_evicts_the_oldest_files() {
+    let fixture = &mut Fixture::new(6);
+    set_mirror_quota(fixture, 8 * PHOTO_BYTES);
+    let [member, reader] = [LEFT_RELAY; 2].map(|relay| fixture.add_member(relay));
+    fixture.network.disconnect(reader, LEFT_RELAY);
+    let mut files = attach_photos(fixture, FOUNDER, Visibility::Group, 0..3);
+    files.extend(attach_photos(fixture, member, Visibility::Group, 3..6));
+    fixture.add_left_mirror();
+    fixture.wait_for_value(6, |fixture| list_sealed_ids(fixture, LEFT_RELAY).len());
+    files.extend(attach_photos(fixture, FOUNDER, Visibility::Group, 6..10));
+    fixture.network.run_for(DELIVERY_TIMEOUT);
+    for node in [FOUNDER, member] {
+        fixture.network.disconnect(node, LEFT_RELAY);
+    }
+    fixture.network.connect(reader, LEFT_RELAY);
+    fixture.network.run_for(DELIVERY_TIMEOUT);
+    for (index, file) in files.iter().enumerate() {
+        let is_kept = fixture.download_file(reader, file).is_ok();
+        assert_eq!(is_kept, index >= 3, "file {index}");
+    }
+}
+
+#[test]
+fn mirror_that_declines_a_large_file_gets_earlier_small_ones() {
+    let fixture = &mut Fixture::new(7);
+    set_mirror_quota(fixture, 12 * PHOTO_BYTES);
+    attach_photos(fixture, FOUNDER, Visibility::Group, 0..10);
+    fixture.attach_file(FOUNDER, Visibility::Group, 13 * PHOTO_BYTES);
+    fixture.add_left_mirror();
+    fixture.wait_for_value(10, |fixture| list_sealed_ids(fixture, LEFT_RELAY).len());
+}

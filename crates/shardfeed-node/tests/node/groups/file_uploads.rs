@@ -1,0 +1,89 @@
+//! An upload to a keeper is delayed by no unrelated transfer.
+
+use std::time::Duration;
+
+use super::file_budgets::set_mirror_quota;
+use super::file_damage::restart_node;
+use super::files::{PHOTO_BYTES, Visibility};
+use super::fixture::{DELIVERY_TIMEOUT, FOUNDER, Fixture, LEFT_RELAY};
+
+#[test]
+fn new_file_is_uploaded_while_many_older_ones_have_no_holder_or_no_keeper() {
+    for has_older_files in [false, true] {
+        let fixture = &mut Fixture::new(1);
+        set_mirror_quota(fixture, 300_000);
+        let phone = fixture.link_device(FOUNDER, LEFT_RELAY);
+        fixture.add_left_mirror();
+        fixture.network.disconnect(phone, LEFT_RELAY);
+        for size in 0..150 {
+            fixture.attach_file(FOUNDER, Visibility::Group, size);
+        }
+        super::mirrors::swap_online_device(fixture, FOUNDER, phone);
+        fixture.network.run_for(DELIVERY_TIMEOUT);
+        fixture.network.disconnect(phone, LEFT_RELAY);
+
+        let author = if has_older_files { FOUNDER } else { phone };
+        let file = fixture.attach_file(author, Visibility::Public, PHOTO_BYTES);
+        restart_node(fixture, author);
+        fixture.network.connect(author, LEFT_RELAY);
+        fixture.network.run_for(Duration::from_secs(10));
+        assert_eq!(fixture.read_stored_elsewhere(author, &file), Some(true));
+    }
+}
+
+#[test]
+fn slow_or_abandoned_uploads_of_one_member_delay_none_of_another() {
+    for is_paused in [true, false] {
+        let fixture = &mut Fixture::new(2);
+        let member = fixture.add_member(LEFT_RELAY);
+        fixture.add_left_mirror();
+        fixture.network.run_for(DELIVERY_TIMEOUT);
+        fixture.limit_link(member, 256);
+        for index in 0..4 {
+            fixture.attach_file(member, Visibility::Group, 5 * PHOTO_BYTES + index);
+        }
+        fixture.network.run_for(Duration::from_secs(10));
+        fixture.network.set_paused(member, is_paused);
+        let file = fixture.attach_file(FOUNDER, Visibility::Group, 5_000);
+        fixture.network.run_for(Duration::from_secs(5));
+        assert_eq!(fixture.read_stored_elsewhere(FOUNDER, &file), Some(true));
+    }
+}
+
+#[test]
+fn suspension_waits_until_an_attachment_is_stored_elsewhere() {
+    for visibility in [Visibility::Public, Visibility::Group] {
+        let fixture = &mut Fixture::new(3);
+        fixture.add_member(LEFT_RELAY);
+        fixture.network.run_for(DELIVERY_TIMEOUT);
+        fixture.limit_link(FOUNDER, 800);
+        let file = fixture.attach_file(FOUNDER, visibility, PHOTO_BYTES);
+        let suspend = |engine: &mut shardfeed_node::engine::Engine| {
+            engine.suspend(DELIVERY_TIMEOUT);
+            Ok(())
+        };
+        fixture.network.call_engine(FOUNDER, suspend).unwrap();
+        assert!(fixture.network.run_until(DELIVERY_TIMEOUT / 3, |network| {
+            !network.get_engine(FOUNDER).is_flushing()
+        }));
+        assert_eq!(fixture.read_stored_elsewhere(FOUNDER, &file), Some(true));
+    }
+}
+
+#[test]
+fn file_that_a_device_fetched_has_no_keeper() {
+    let fixture = &mut Fixture::new(4);
+    let member = fixture.add_member(LEFT_RELAY);
+    let size = shardfeed_node::engine::MAX_REPLICA_BYTES as usize + 1;
+    let mut file = fixture.attach_file(FOUNDER, Visibility::Group, size);
+    fixture.assert_readable(member, &file);
+    fixture.network.disconnect(FOUNDER, LEFT_RELAY);
+    let first_id = file.entry_id;
+    file.entry_id = fixture.publish_reference(member, Visibility::Group, file.blob_id);
+    fixture.network.connect(FOUNDER, LEFT_RELAY);
+    fixture.wait_until_stored(member, &file);
+    fixture.call(FOUNDER, |app, _| app.delete_entry(first_id));
+    fixture.network.run_for(DELIVERY_TIMEOUT);
+    fixture.network.disconnect(member, LEFT_RELAY);
+    fixture.assert_readable(FOUNDER, &file);
+}
