@@ -8,7 +8,8 @@
 active.
 
 **Fix:** A leaver stores the keys until its handover ends, so its offer includes them. A mirror whose packages no remaining member
-can open names their devices, and the sender seals again. Not covered: a leaver that never meets the mirror before its departure
-does.
+can open names their devices, and the sender seals again. That alone failed: the departure can reach the mirror through the successor.
+Giving the package to a removed party would break the promise of secrecy. Instead, earlier leavers, who keep their secrets,
+answer an open request at their removal checks. The key is still lost if none of them comes online within those six days.
 
-**Test:** `leaver_seals_a_key_again_that_only_it_can_open`.
+**Test:** `leaver_seals_a_key_again_that_only_it_can_open` and `former_member_supplies_a_key_that_no_member_can_open`.

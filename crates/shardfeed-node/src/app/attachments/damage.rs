@@ -65,7 +65,7 @@ impl App {
             Some(group_id) if self.is_file_mirror(group_id) => {
                 LocalCopy::for_sealed_id(blobs.clone(), blob_id)
             }
-            Some(group_id) => LocalCopy::new(blobs.clone(), blob_id, Some(group_id)),
+            Some(group_id) => self.open_attachment(blob_id, Some(group_id)),
             None if references.is_empty() => return Ok(()),
             None => LocalCopy::new(blobs.clone(), blob_id, self.find_known_group(blob_id)),
         };

@@ -6,7 +6,7 @@ use shardfeed_core::log::PayloadHeader;
 use shardfeed_core::{BlobId, GroupId, Topic, UserId};
 use shardfeed_store::BlobArea;
 
-use super::{Keeper, LocalCopy, MAX_REPLICA_BYTES, Reference};
+use super::{Keeper, MAX_REPLICA_BYTES, Reference};
 use crate::app::Action;
 use crate::{App, Event, Result};
 
@@ -103,7 +103,7 @@ impl App {
         if durable_bytes.is_some_and(|byte_count| byte_count <= MAX_REPLICA_BYTES) {
             return true;
         }
-        let mut copy = LocalCopy::new(blobs.clone(), blob_id, reference.entry.get_group_id());
+        let mut copy = self.open_attachment(blob_id, reference.entry.get_group_id());
         // A cached file is sparse, so one with a missing block takes less space than its size.
         copy.has_last_block()
             && copy.get_size() <= Some(MAX_REPLICA_BYTES)

@@ -107,6 +107,26 @@ impl App {
         Ok(false)
     }
 
+    /// Deletes and returns the files of the purged groups of a conversation that none of its messages names.
+    fn delete_group_files(&mut self, group_id: GroupId) -> Result<Vec<BlobId>> {
+        let (merged_ids, mut deleted_ids) = (self.list_merged_groups(group_id), Vec::new());
+        for &merged_id in &merged_ids {
+            if !self.is_group_purged(merged_id)? {
+                continue;
+            }
+            for blob_id in self.store.get_blobs().list_group_files(merged_id) {
+                let references = self.list_blob_references(blob_id)?.into_iter();
+                let mut group_ids =
+                    references.filter_map(|reference| reference.entry.get_group_id());
+                if group_ids.all(|id| id == merged_id || !merged_ids.contains(&id)) {
+                    (self.store.get_blobs()).remove_files(blob_id, &BlobArea::READABLE)?;
+                    deleted_ids.push(blob_id);
+                }
+            }
+        }
+        Ok(deleted_ids)
+    }
+
     /// Carries out the committed releases, and returns the files that no entry needs.
     pub(crate) fn delete_released_files(&mut self) -> Result<Vec<BlobId>> {
         let mut unused_ids = Vec::new();
@@ -116,13 +136,7 @@ impl App {
         let blobs = self.store.get_blobs().clone();
         for release in std::mem::take(&mut self.attachments.releases) {
             match release {
-                Release::Group(group_id) if !self.is_group_purged(group_id)? => {}
-                Release::Group(group_id) => {
-                    for blob_id in blobs.list_group_files(group_id) {
-                        blobs.remove_files(blob_id, &BlobArea::READABLE)?;
-                        unused_ids.push(blob_id);
-                    }
-                }
+                Release::Group(group_id) => unused_ids.extend(self.delete_group_files(group_id)?),
                 Release::Upload(blob_id) | Release::Copy(blob_id) => {
                     let references = self.list_blob_references(blob_id)?;
                     if release == Release::Upload(blob_id)

@@ -53,6 +53,8 @@ pub(super) struct ControlSession {
     pub(super) has_reported_departure: bool,
     /// Whether the answer to the peer's handover depends on its operations.
     pub(super) awaits_sender_operations: bool,
+    /// Whether either side sent `SecretsNeeded`.
+    are_secrets_needed: bool,
     /// The peer's hello, until this side has given its verdict.
     pub(super) unanswered_hello: Option<Box<Hello>>,
     received_batches: Vec<Vec<u8>>,
@@ -209,6 +211,13 @@ impl App {
         {
             return Ok(());
         }
+        // The member that needs this device's secrets may be the next peer.
+        if session.are_secrets_needed
+            && self.get_record(group_id)?.is_checking_removal
+            && self.count_secret_session(group_id)?
+        {
+            return Ok(());
+        }
         self.finish_removal_check(group_id, peer.filter(|_| session.peer_refusal.is_none()))
     }
 
@@ -234,6 +243,7 @@ impl App {
             peer_invited_role: None,
             has_reported_departure: false,
             awaits_sender_operations: false,
+            are_secrets_needed: false,
             unanswered_hello: None,
             received_batches: Vec::new(),
             received_packages: Vec::new(),
@@ -354,6 +364,10 @@ impl App {
             (ControlMessage::Deferred, None) => Err(Error::Forbidden(
                 "the peer proved neither its identity nor an epoch key".into(),
             )),
+            (ControlMessage::SecretsNeeded, _) => {
+                session.are_secrets_needed = true;
+                Ok(())
+            }
             (ControlMessage::Hello(hello), None) => self.handle_hello(session, hello),
             (ControlMessage::Undecided, Some(peer)) => self.send_verdict(session, &peer, None),
             (ControlMessage::Batch(batch), Some(_))
@@ -433,6 +447,9 @@ impl App {
                     .peer
                     .ok_or_else(|| create_protocol_error("keys precede the hello"))?;
                 let batches = std::mem::take(&mut session.received_batches);
+                if session.are_secrets_needed {
+                    self.insert_missing_secrets(session.group_id, &keys)?;
+                }
                 let is_handover = matches!(session.handover, Handover::Receiving(_));
                 let transfer = Transfer {
                     origin: session.get_origin(),
@@ -523,6 +540,13 @@ impl App {
             // A removed peer sees only the heads that it named itself.
             self.send_hello_with_heads(session, hello.heads.clone())?;
             session.outgoing.push_back(ControlMessage::Handover(answer));
+        }
+        if matches!(standing, Standing::Removed(_)) && self.has_requested_secret(session, &hello)? {
+            session.are_secrets_needed = true;
+            session.outgoing.push_back(ControlMessage::SecretsNeeded);
+            if !self.is_file_mirror(session.group_id) {
+                self.send_hello_with_heads(session, hello.heads.clone())?;
+            }
         }
         session.peer = Some(peer);
         session.is_peer_primary = certifier == peer;

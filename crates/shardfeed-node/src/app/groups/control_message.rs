@@ -42,6 +42,8 @@ pub(super) enum ControlMessage {
     Acknowledged,
     /// The removal of the primary that certified the peer. It answers a `Hello` and ends the session.
     CertifierRemoved(Box<DeviceCertificate>),
+    /// A member has requested a secret that the peer, a former member, holds and no member has granted.
+    SecretsNeeded,
 }
 
 /// Who the sender is and what it holds.

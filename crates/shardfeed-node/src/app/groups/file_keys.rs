@@ -7,7 +7,7 @@ use shardfeed_core::{BlobId, GroupId, Hash, Secret, Topic};
 use shardfeed_store::{ContentEntry, LogKind};
 
 use super::GroupState;
-use crate::app::attachments::Keeper;
+use crate::app::attachments::{Keeper, LocalCopy};
 use crate::{App, Result};
 
 /// The keys of the current epoch under which a group's file messages travel.
@@ -44,16 +44,16 @@ impl App {
         Some(BlobSeal::new(&key.derive_file_key()?, blob_id))
     }
 
-    /// Returns the group under which the attachment `blob_id` of a message in `group_id` verifies. It
-    /// may have been uploaded to another group of the same direct conversation.
-    pub(crate) fn find_file_group(&self, group_id: GroupId, blob_id: BlobId) -> GroupId {
-        if blob_id.is_in_group(group_id) {
-            return group_id;
-        }
-        let mut merged_ids = self.list_merged_groups(group_id).into_iter();
-        merged_ids
-            .find(|merged_id| blob_id.is_in_group(*merged_id))
-            .unwrap_or(group_id)
+    /// Opens the attachment `blob_id` of an entry in `group_id`. It may have been uploaded to another
+    /// group of the same direct conversation.
+    pub(crate) fn open_attachment(&self, blob_id: BlobId, group_id: Option<GroupId>) -> LocalCopy {
+        let find_file_group = |group_id| match blob_id.is_in_group(group_id) {
+            true => Some(group_id),
+            false => (self.list_merged_groups(group_id).into_iter())
+                .find(|merged_id| blob_id.is_in_group(*merged_id)),
+        };
+        let blobs = self.store.get_blobs().clone();
+        LocalCopy::new(blobs, blob_id, group_id.and_then(find_file_group))
     }
 
     /// Returns a value that changes with the group's roster.

@@ -166,7 +166,11 @@ impl App {
     }
 
     /// Lists what devices on the roster requested and no member granted.
-    fn list_open_requests(&mut self, group_id: GroupId, ledger: &Ledger) -> Result<EpochsByKey> {
+    pub(super) fn list_open_requests(
+        &mut self,
+        group_id: GroupId,
+        ledger: &Ledger,
+    ) -> Result<EpochsByKey> {
         let mut requests = EpochsByKey::new();
         for operation in ledger.roster.iter_valid_operations(&ledger.graph) {
             match &operation.change {

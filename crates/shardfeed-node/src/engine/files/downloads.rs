@@ -284,7 +284,7 @@ impl Engine {
     }
 
     pub(super) fn open_copy(&self, blob_id: BlobId, group_id: Option<GroupId>) -> LocalCopy {
-        LocalCopy::new(self.app.store.get_blobs().clone(), blob_id, group_id)
+        self.app.open_attachment(blob_id, group_id)
     }
 
     /// Ends the transfers of deleted files, which would otherwise write them again.

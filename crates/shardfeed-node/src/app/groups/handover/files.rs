@@ -118,7 +118,7 @@ impl SealedFile {
     }
 
     fn find_durable_area(&self, app: &App) -> Option<BlobArea> {
-        let mut areas = [BlobArea::Own, BlobArea::Replica].into_iter();
+        let mut areas = BlobArea::DURABLE.into_iter();
         areas.find(|area| app.store.get_blobs().contains((*area, self.get_blob_id())))
     }
 
@@ -187,7 +187,7 @@ impl SealedFile {
 
     /// Keeps this node's durable copy for the offered entry. Returns whether it has one that verifies.
     pub(super) fn reference_durable_copy(&mut self, app: &mut App) -> Result<bool> {
-        let Some(size) = self.copy.read_durable_size() else {
+        let Some(size) = self.copy.verify_durable_size() else {
             return Ok(false);
         };
         let stored = app.get_reference(&self.reference.encode_key())?;
@@ -277,15 +277,10 @@ impl App {
     }
 
     fn open_group_copy(&self, group_id: GroupId, blob_id: BlobId) -> LocalCopy {
-        let blobs = self.store.get_blobs().clone();
         if self.is_file_mirror(group_id) {
-            LocalCopy::for_sealed_id(blobs, blob_id)
+            LocalCopy::for_sealed_id(self.store.get_blobs().clone(), blob_id)
         } else {
-            LocalCopy::new(
-                blobs,
-                blob_id,
-                Some(self.find_file_group(group_id, blob_id)),
-            )
+            self.open_attachment(blob_id, Some(group_id))
         }
     }
 }

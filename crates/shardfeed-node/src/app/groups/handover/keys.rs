@@ -9,7 +9,7 @@ use shardfeed_core::{GroupId, Hash, UserId};
 use super::iter_remaining_members;
 use crate::app::groups::GroupState;
 use crate::app::groups::control::ControlSession;
-use crate::app::groups::control_message::{BlindedId, blind_id};
+use crate::app::groups::control_message::{BlindedId, Hello, blind_id};
 use crate::app::groups::ledger::Ledger;
 use crate::app::groups::mirrors::MAX_NAMED_RECIPIENTS;
 use crate::app::identity::DeviceState;
@@ -18,6 +18,9 @@ use crate::{App, Result};
 /// The most epochs of a group that members record for removed parties, which can invent any number.
 const MAX_ADOPTED_EPOCHS: usize = 256;
 const UNMATCHED_REMOVAL_DIGEST: Hash = Hash([u8::MAX; 32]);
+/// A topic's record of the sessions in which the present removal check got `SecretsNeeded`.
+const SECRET_SESSIONS_RECORD: &[u8] = b"handover secret sessions";
+const MAX_SECRET_SESSIONS: u8 = 32;
 
 impl App {
     /// Whether a mirror stores the key packages of `sender`. They replace the ones that it has, so an
@@ -31,6 +34,55 @@ impl App {
         let standing = ledger.roster.get_user_standing(&sender.membership.user_id);
         Ok(session.peer_state != DeviceState::Revoked
             && (matches!(standing, Standing::Active(..)) || ledger.has_left(sender.membership)))
+    }
+
+    /// Whether the `hello` of a former member names a secret that was requested and not granted. The last
+    /// member that could open its key package may have left without meeting the mirror.
+    pub(in crate::app::groups) fn has_requested_secret(
+        &mut self,
+        session: &ControlSession,
+        hello: &Hello,
+    ) -> Result<bool> {
+        let group_id = session.group_id;
+        if session.shares_epoch != Some(true)
+            || self.get_record(group_id)?.state != GroupState::Member
+        {
+            return Ok(false);
+        }
+        let (ledger, held) = (
+            self.load_ledger(group_id)?,
+            BTreeSet::from_iter(&hello.epochs),
+        );
+        let mut epoch_ids = self
+            .list_open_requests(group_id, &ledger)?
+            .into_values()
+            .flatten();
+        Ok(epoch_ids.any(|id| held.contains(&(blind_id(&session.handshake_hash, &id.0), true))))
+    }
+
+    /// Counts a session that got `SecretsNeeded`, and returns whether the removal check asks further peers.
+    pub(in crate::app::groups) fn count_secret_session(
+        &mut self,
+        group_id: GroupId,
+    ) -> Result<bool> {
+        let count: u8 = self.read_group_value(group_id, SECRET_SESSIONS_RECORD)?;
+        let count = (count + 1) % MAX_SECRET_SESSIONS;
+        self.write_group_value(group_id, SECRET_SESSIONS_RECORD, &count)?;
+        Ok(count > 0)
+    }
+
+    /// Stores those of a former member's `keys` whose sync keys this device holds.
+    pub(in crate::app::groups) fn insert_missing_secrets(
+        &mut self,
+        group_id: GroupId,
+        keys: &[EpochKey],
+    ) -> Result<()> {
+        let (held, mut keys) = (&self.get_record(group_id)?.keys, keys.to_vec());
+        keys.retain(|key| held.get(&key.compute_epoch_id()).is_some());
+        if self.insert_epoch_keys(group_id, keys)? {
+            self.review_group(group_id)?;
+        }
+        Ok(())
     }
 
     /// Stores a sender's `keys` although its operations, which `offered` includes, were not kept.

@@ -183,7 +183,7 @@ impl App {
         })
     }
 
-    /// Returns the role in which a member on this device's roster invited the receiver `peer`. The roster
+    /// Returns the role in which a member on this device's roster invited the member `peer`. The roster
     /// of a former member has stopped growing.
     pub(super) fn find_invited_role(
         &mut self,
@@ -195,8 +195,7 @@ impl App {
             && let Some(invitation) = &hello.invitation
             && let Claim::Invited(membership, role) = invitation.claim
             && membership == peer.membership
-            && self.is_handing_over(group_id)?
-            && !self.is_repeating_handover(group_id)?
+            && (!self.get_record(group_id)?.is_active() || self.is_local_device_removed())
             && self.get_peer_standing(group_id, peer)? == Standing::Unknown
             && let ledger = self.load_ledger(group_id)?
             && !ledger.roster.is_removed(&membership)

@@ -1,11 +1,25 @@
 //! The files of a handover.
 
 use serde_json::json;
+use shardfeed_core::blob::{BLOCK_BYTES, BlobHasher, FANOUT};
 use shardfeed_node::app::feed::{Audience, NewEntry};
 use shardfeed_node::{App, BlobLocation};
+use shardfeed_store::BlobArea;
 
 use crate::groups::files::{PHOTO_BYTES, Visibility};
 use crate::groups::fixture::{DELIVERY_TIMEOUT, FOUNDER, Fixture, LEFT_RELAY, RIGHT_RELAY};
+
+#[test]
+fn leaver_delivers_a_file_with_two_levels_of_hashes() {
+    let mut fixture = Fixture::new(1);
+    let leaver = fixture.add_member(LEFT_RELAY);
+    let size = FANOUT as usize * BLOCK_BYTES + 1;
+    let file = fixture.attach_file(leaver, Visibility::Group, size);
+    fixture.call(leaver, App::leave_group);
+    fixture.network.run_for(DELIVERY_TIMEOUT);
+    fixture.wait_until_files_deleted(&[leaver]);
+    fixture.assert_readable(FOUNDER, &file);
+}
 
 #[test]
 fn file_of_two_messages_outlives_the_deletion_of_the_first() {
@@ -46,6 +60,34 @@ fn leaver_delivers_a_cached_file() {
     fixture.end_partition();
     fixture.wait_until_files_deleted(&[reader]);
     fixture.assert_readable(FOUNDER, &file);
+}
+
+#[test]
+fn damaged_copy_is_no_reason_for_a_receipt() {
+    for (keeper, damage) in [(FOUNDER, 1), (LEFT_RELAY, 0), (LEFT_RELAY, 1)] {
+        let mut fixture = Fixture::new(4);
+        let leaver = fixture.add_member(LEFT_RELAY);
+        if keeper == LEFT_RELAY {
+            fixture.add_left_mirror();
+            fixture.disconnect_founder();
+        }
+        let file = fixture.attach_file(leaver, Visibility::Group, PHOTO_BYTES);
+        fixture.wait_until_stored(leaver, &file);
+        let blobs = fixture.network.get_store(keeper).get_blobs();
+        for blob_id in blobs.list_group_files(fixture.group_id) {
+            let path = (BlobArea::Replica, blob_id);
+            let offset = BlobHasher::DATA_OFFSET + BLOCK_BYTES as u64;
+            blobs
+                .write_range(path, offset, &[damage; BLOCK_BYTES])
+                .unwrap();
+        }
+        fixture.call(leaver, App::leave_group);
+        fixture.network.run_for(DELIVERY_TIMEOUT);
+        fixture.network.connect(FOUNDER, LEFT_RELAY);
+        fixture.network.run_for(DELIVERY_TIMEOUT);
+        fixture.wait_until_files_deleted(&[leaver]);
+        fixture.assert_readable(FOUNDER, &file);
+    }
 }
 
 #[test]

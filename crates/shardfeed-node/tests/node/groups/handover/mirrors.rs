@@ -79,3 +79,28 @@ fn mirror_keeps_an_emptied_group_while_a_revocation_can_void_the_departure() {
     fixture.network.connect(FOUNDER, LEFT_RELAY);
     fixture.wait_for_texts(FOUNDER, &["last"]);
 }
+
+#[test]
+fn former_member_supplies_a_key_that_no_member_can_open() {
+    for seed in 0..4 {
+        let mut fixture = Fixture::new(seed);
+        let [leaver, author] = [LEFT_RELAY; 2].map(|relay| fixture.add_member(relay));
+        fixture.add_left_mirror();
+        fixture.disconnect_founder();
+        fixture.call(leaver, App::leave_group);
+        fixture.start_partition();
+        fixture.send_message(author, "last");
+        fixture.call(author, App::leave_group);
+        fixture.wait_until_purged(author);
+        fixture.network.connect(FOUNDER, RIGHT_RELAY);
+        let successor = fixture.add_member(RIGHT_RELAY);
+        fixture.call(FOUNDER, App::leave_group);
+        fixture.wait_for_value(false, |fixture| {
+            let founder_id = fixture.get_user_id(FOUNDER);
+            fixture.list_user_ids(successor).contains(&founder_id)
+        });
+        fixture.end_partition();
+        fixture.network.run_for(DELIVERY_TIMEOUT);
+        fixture.wait_for_texts(successor, &["last"]);
+    }
+}
