@@ -85,5 +85,7 @@ pub(crate) fn write_private_file(path: &Path, contents: &[u8]) -> io::Result<()>
     file.write_all(contents)?;
     file.as_file().sync_all()?;
     file.persist(path)?;
+    #[cfg(unix)]
+    fs::File::open(directory.join("."))?.sync_all()?;
     Ok(())
 }

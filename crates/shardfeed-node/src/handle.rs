@@ -19,8 +19,10 @@ const EVENT_QUEUE_LENGTH: usize = 512;
 /// Delivers a call's result, given the result of the commit that covered it.
 type Reply = Box<dyn FnOnce(Result<(), StoreError>) + Send>;
 
+type Call = Box<dyn FnOnce(&mut Engine) -> Reply + Send>;
+
 pub(crate) enum Request {
-    Call(Box<dyn FnOnce(&mut Engine) -> Reply + Send>),
+    Call(Call),
     ShutDown,
     Abort,
 }
@@ -71,15 +73,7 @@ impl CallBatch {
         };
         for request in self.0 {
             match request {
-                Request::Call(call) => {
-                    let reply = call(engine);
-                    // A query of durable state does not depend on the commit.
-                    if engine.has_uncommitted_writes() {
-                        pending.replies.push(reply)
-                    } else {
-                        reply(Ok(()))
-                    }
-                }
+                Request::Call(call) => pending.run_call(engine, call),
                 Request::ShutDown => pending.is_shutting_down = true,
                 Request::Abort => return None,
             }
@@ -89,6 +83,29 @@ impl CallBatch {
 }
 
 impl PendingReplies {
+    fn run_call(&mut self, engine: &mut Engine, call: Call) {
+        // A read that shared a transaction with earlier writes would fail with their commit.
+        if engine.needs_commit() && engine.get_store().is_disk_nearly_full() {
+            let result = engine.finish_step();
+            self.replies
+                .drain(..)
+                .for_each(|reply| reply(result.clone()));
+        }
+        // On a full disk, each reload repeats the writes that no commit has saved.
+        let reloaded_row_count = (engine.get_store().is_disk_full()
+            && engine.reload_if_stale().is_ok())
+        .then(|| engine.get_store().count_written_rows());
+        let reply = call(engine);
+        // A query of durable state does not depend on the commit.
+        if engine.has_uncommitted_writes()
+            && reloaded_row_count != Some(engine.get_store().count_written_rows())
+        {
+            self.replies.push(reply)
+        } else {
+            reply(Ok(()))
+        }
+    }
+
     /// Whether this step is the last, and must end with [`Engine::shut_down`].
     pub fn is_shutting_down(&self) -> bool {
         self.is_shutting_down

@@ -4,9 +4,11 @@ use std::cell::{Cell, RefCell};
 use std::ops::ControlFlow;
 use std::path::PathBuf;
 
-use rusqlite::{Connection, Params, Row};
+use rusqlite::{Connection, ErrorCode, Params, Row};
 
 use crate::StoreError;
+use crate::recovery::DAMAGED_DIRECTORY_NAME;
+use crate::wal::{compute_wal_length, truncate_wal_file};
 
 /// The largest integer that SQLite stores.
 pub(crate) const INTEGER_MAX: u64 = i64::MAX as u64;
@@ -17,18 +19,18 @@ pub(crate) struct Database {
     /// The first failed statement since the last rollback. SQLite may roll back a
     /// transaction by itself after a failure, so every later write and the commit must fail too.
     failure: RefCell<Option<StoreError>>,
-    /// The directory to create when damage is detected, so that the next open rebuilds the store.
-    damage_marker: Option<PathBuf>,
+    /// The data directory of a database in a file.
+    directory: Option<PathBuf>,
 }
 
 impl Database {
-    pub(crate) fn new(connection: Connection, damage_marker: Option<PathBuf>) -> Self {
+    pub(crate) fn new(connection: Connection, directory: Option<PathBuf>) -> Self {
         connection.set_prepared_statement_cache_capacity(96);
         Self {
             connection,
             read_row_count: Cell::new(0),
             failure: RefCell::new(None),
-            damage_marker,
+            directory,
         }
     }
 
@@ -41,9 +43,9 @@ impl Database {
     }
 
     pub(crate) fn record_failure(&self, error: &StoreError) {
-        if let (StoreError::Damaged(_), Some(path)) = (error, &self.damage_marker) {
-            // If this fails, the next read of the damaged row tries again.
-            std::fs::create_dir(path).ok();
+        if let (StoreError::Damaged(_), Some(directory)) = (error, &self.directory) {
+            // The next open rebuilds the store. If this fails, the next read of the damaged row tries again.
+            std::fs::create_dir(directory.join(DAMAGED_DIRECTORY_NAME)).ok();
         }
         self.failure
             .borrow_mut()
@@ -83,9 +85,41 @@ impl Database {
     pub(crate) fn commit(&self) -> Result<(), StoreError> {
         self.check_failure()?;
         if self.is_in_transaction() {
-            self.execute_statement("COMMIT", [])?;
+            let result = (self.connection.prepare_cached("COMMIT"))
+                .and_then(|mut statement| statement.execute([]));
+            if let Err(error) = result {
+                // A write that finds no space leaves the commit frame incomplete.
+                if error.sqlite_error_code() == Some(ErrorCode::SystemIoFailure) {
+                    self.discard_failed_commit();
+                }
+                let error = error.into();
+                self.record_failure(&error);
+                return Err(error);
+            }
         }
         Ok(())
+    }
+
+    /// Removes the frames of a commit whose fsync failed, which the next start would recover.
+    ///
+    /// # Panics
+    /// If they remain. The caller must then not report that nothing was saved.
+    fn discard_failed_commit(&self) {
+        if let Some(directory) = &self.directory {
+            self.rollback()
+                .and_then(|()| truncate_wal_file(directory, self.read_wal_length()?))
+                .expect("the frames of a failed commit can be removed from the WAL");
+        }
+    }
+
+    /// Returns the length in bytes of the committed part of the WAL. No transaction may be open.
+    pub(crate) fn read_wal_length(&self) -> Result<u64, StoreError> {
+        let read_column =
+            |sql, index: usize| self.connection.query_row(sql, [], |row| row.get(index));
+        Ok(compute_wal_length(
+            read_column("PRAGMA wal_checkpoint(NOOP)", 1)?,
+            read_column("PRAGMA page_size", 0)?,
+        ))
     }
 
     pub(crate) fn rollback(&self) -> Result<(), StoreError> {

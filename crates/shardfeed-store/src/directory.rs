@@ -62,6 +62,31 @@ impl Drop for LockedDirectory {
     }
 }
 
+/// Removes other users' access to `directory` and the files with keys, which a restore may have granted.
+#[cfg(unix)]
+pub(crate) fn restrict_permissions(directory: &Path) {
+    use std::os::unix::fs::PermissionsExt;
+    for name in [
+        ".",
+        DATABASE_FILE_NAME,
+        WAL_FILE_NAME,
+        crate::recovery::KEY_COPY_FILE_NAME,
+    ] {
+        let path = directory.join(name);
+        let mode = fs::metadata(&path).map_or(0, |metadata| metadata.permissions().mode());
+        // Some file systems have no modes, and a container's volume may have another owner.
+        if mode & 0o077 != 0
+            && let Err(error) =
+                fs::set_permissions(&path, fs::Permissions::from_mode(mode & !0o077))
+        {
+            tracing::warn!(%error, ?path, "cannot remove other users' permissions");
+        }
+    }
+}
+
+#[cfg(not(unix))]
+pub(crate) fn restrict_permissions(_: &Path) {}
+
 /// Opens or creates a file that only its owner can read. SQLite gives the WAL the same mode.
 pub(crate) fn open_private_file(path: &Path) -> Result<File, StoreError> {
     let mut options = File::options();
@@ -118,6 +143,15 @@ pub(crate) fn read_file_identity(file: File, directory: &Path) -> io::Result<Vec
         identity.extend(get_change_time(&lock).to_le_bytes());
     }
     Ok(identity)
+}
+
+/// Durably changes the result of [`read_file_identity`], as a restore over `directory` does.
+pub(crate) fn change_file_identity(directory: &Path) -> Result<(), StoreError> {
+    let path = directory.join(LOCK_FILE_NAME);
+    let lock = open_private_file(&path)?;
+    (lock.set_modified(UNIX_EPOCH))
+        .and_then(|()| lock.sync_all())
+        .map_err(StoreError::from_io(path))
 }
 
 /// Whether two results of [`read_file_identity`] differ at most in the lock file's change time.

@@ -13,6 +13,8 @@ const RESERVE_FILE_NAME: &str = "store.reserve";
 const LOW_SPACE_BYTES: u64 = 1 << 30;
 /// The part of the reserve for the first slices of a deletion. The rest is for a checkpoint.
 const DELETION_BYTES: u64 = 8 << 20;
+/// With less free space than this, one commit may fill the disk.
+const COMMIT_BYTES_MAX: u64 = 64 << 20;
 
 struct DiskSpace {
     total_bytes: u64,
@@ -25,10 +27,18 @@ impl Store {
         Some(read_disk_space(self.get_directory()?)?.total_bytes)
     }
 
+    /// Whether the next commit may fail for lack of space.
+    pub fn is_disk_nearly_full(&self) -> bool {
+        self.is_disk_full()
+            || self
+                .get_directory()
+                .is_some_and(|directory| read_available_bytes(directory) < COMMIT_BYTES_MAX)
+    }
+
     /// Frees the reserved space, so that data can be deleted from a full disk.
     pub fn release_disk_reserve(&mut self) -> Result<(), StoreError> {
         if let Some(directory) = self.get_directory() {
-            remove_file(&directory.join(RESERVE_FILE_NAME))?;
+            remove_disk_reserve(directory)?;
         }
         self.needs_checkpoint = true;
         if !self.has_uncommitted_writes() {
@@ -54,6 +64,18 @@ impl Store {
             tracing::warn!(%error, "cannot create {RESERVE_FILE_NAME}");
         }
     }
+}
+
+/// Returns whether `directory` had a reserve.
+pub(crate) fn remove_disk_reserve(directory: &Path) -> Result<bool, StoreError> {
+    let path = directory.join(RESERVE_FILE_NAME);
+    let has_reserve = path.exists();
+    remove_file(&path).map(|()| has_reserve)
+}
+
+/// Returns the free space on the disk of `directory`, or `u64::MAX` if it is unknown.
+pub(crate) fn read_available_bytes(directory: &Path) -> u64 {
+    read_disk_space(directory).map_or(u64::MAX, |space| space.available_bytes)
 }
 
 fn write_zeros(path: &Path, byte_count: u64) -> Result<u64, StoreError> {

@@ -28,7 +28,7 @@ pub struct EntryRow<Payload = Vec<u8>> {
 }
 
 impl<Payload: AsRef<[u8]>> EntryRow<Payload> {
-    fn compute_checksum(&self, log: LogKey) -> i32 {
+    pub(crate) fn compute_checksum(&self, log: LogKey) -> i32 {
         let mut fields = [0; 128];
         fields[..8].copy_from_slice(&log.0.to_le_bytes());
         fields[8..16].copy_from_slice(&self.sequence.to_le_bytes());
@@ -189,17 +189,16 @@ impl Store {
         sequences: RangeInclusive<u64>,
         mut visit: impl FnMut(EntryRow) -> ControlFlow<()>,
     ) -> Result<(), StoreError> {
-        let result = self.database.visit_rows(
+        if let Some(entries) = &self.damaged_entries {
+            entries.visit_entries(log, sequences, visit);
+            return Ok(());
+        }
+        self.database.visit_rows(
             "SELECT sequence, hash, signature, payload, is_erased, checksum FROM entries
              WHERE log = ? AND sequence BETWEEN ? AND ? ORDER BY sequence",
             encode_range(log, &sequences),
             |row| Ok(visit(decode_entry(row, log)?)),
-        );
-        if self.is_salvage_source {
-            Ok(())
-        } else {
-            result
-        }
+        )
     }
 
     /// Replaces the payload at `sequence` with `remainder` and marks the entry as erased. Returns

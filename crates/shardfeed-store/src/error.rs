@@ -66,9 +66,13 @@ impl From<rusqlite::Error> for StoreError {
         };
         match (error.sqlite_error_code(), &error) {
             (Some(ErrorCode::DiskFull), _) => Self::DiskFull,
-            // SQLite reports an exceeded quota or file size limit as a generic write error.
+            // SQLite reports an exceeded quota or file size limit as a generic write error. A
+            // full network or thin-provisioned volume fails the fsync.
             (_, rusqlite::Error::SqliteFailure(failure, _))
-                if failure.extended_code.get() == rusqlite::ffi::SQLITE_IOERR_WRITE =>
+                if matches!(
+                    failure.extended_code.get(),
+                    rusqlite::ffi::SQLITE_IOERR_WRITE | rusqlite::ffi::SQLITE_IOERR_FSYNC
+                ) =>
             {
                 Self::DiskFull
             }

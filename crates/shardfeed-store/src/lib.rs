@@ -30,11 +30,13 @@ mod query;
 mod records;
 mod recovery;
 mod replica;
+mod starts;
 #[cfg(feature = "testing")]
 pub mod testing;
 mod topics;
 mod transaction;
 mod value_ranges;
+mod wal;
 
 pub use authors::AuthorUsage;
 pub use backup::Snapshot;
@@ -55,7 +57,7 @@ pub use query::{
     Order, Page, ReadState, RelatedEntry, Relation, UNINDEXED_POSITION_COUNT_MAX, UnreadEntries,
 };
 pub use records::{KeyValue, RecordOwner};
-pub use recovery::{IDENTITY_NAMESPACE, VOLATILE_NAMESPACE_PREFIX};
+pub use recovery::{IDENTITY_KEY, IDENTITY_NAMESPACE, VOLATILE_NAMESPACE_PREFIX};
 pub use replica::{EvictedTopic, ImportError, Insertion, MAX_BRANCHES, MAX_INBOX_ENVELOPES};
 pub use transaction::Savepoint;
 
@@ -69,8 +71,10 @@ pub struct Store {
     wall_clock: query::WallClock,
     new_topics: replica::new_topics::NewTopics,
     is_disk_full: bool,
-    /// Whether a log ends at its first damaged entry instead of failing the read.
-    is_salvage_source: bool,
+    /// Replaces the table `entries` in the source of a rebuild.
+    damaged_entries: Option<recovery::DamagedEntries>,
+    /// Set until a commit has recorded that the store was opened.
+    pending_start: Option<starts::Start>,
     /// Whether the WAL holds deleted bytes, or a snapshot has suspended checkpoints.
     needs_checkpoint: bool,
     /// The WAL length at which a commit runs a checkpoint.

@@ -8,8 +8,6 @@
 
 mod ranges;
 
-use rusqlite::Connection;
-
 use crate::open::{CHECKED_ON_OPEN_BYTES_MAX, SCHEMA_VERSION};
 use crate::{Store, StoreError, UserList};
 
@@ -57,16 +55,6 @@ const TIMELINE: OldTable = OldTable {
 
 /// The number of entries that one transaction adds to the timeline.
 const SLICE_ENTRY_COUNT: usize = 65_536;
-
-/// Lets the queries of this release read the logs of a damaged database of version 1.
-pub(crate) fn emulate_current_schema(connection: &Connection) -> rusqlite::Result<()> {
-    if connection.prepare("SELECT 1 FROM removed_logs").is_ok() {
-        return Ok(());
-    }
-    connection.execute_batch(
-        "PRAGMA temp_store = MEMORY; CREATE TEMP TABLE removed_logs (key INTEGER PRIMARY KEY)",
-    )
-}
 
 /// Logs each further percent of one step.
 struct Progress {

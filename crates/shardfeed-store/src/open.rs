@@ -8,10 +8,11 @@ use rusqlite::Connection;
 use shardfeed_core::SeededRng;
 
 use crate::directory::{
-    LockedDirectory, WAL_FILE_NAME, is_same_inode, open_private_file, read_file_identity,
-    sync_directory,
+    LockedDirectory, is_same_inode, open_private_file, read_file_identity, sync_directory,
 };
-use crate::recovery::{DAMAGED_DIRECTORY_NAME, KeyCopyState};
+use crate::recovery::KeyCopyState;
+use crate::starts::Start;
+use crate::wal::check_wal;
 use crate::{DATABASE_FILE_NAME, Store, StoreError, database::Database};
 
 /// A store up to this size is checked in full when it is opened.
@@ -25,7 +26,7 @@ pub(crate) const SCHEMA_VERSION: u32 = 4;
 /// The page size of a new database. A live entry changes seven pages, and each is written whole.
 pub(crate) const PAGE_BYTES: u64 = 2048;
 /// A relay commits many entries at once, for which larger pages take fewer system calls.
-const RELAY_PAGE_BYTES: u64 = 4096;
+pub(crate) const RELAY_PAGE_BYTES: u64 = 4096;
 
 const PRAGMAS: &str = "
     PRAGMA journal_mode = WAL;
@@ -45,6 +46,7 @@ impl Store {
         Self::open_or_rebuild(
             Arc::new(LockedDirectory::acquire(directory)?),
             PAGE_BYTES,
+            None,
             rng,
         )
     }
@@ -54,6 +56,7 @@ impl Store {
         Self::open_or_rebuild(
             Arc::new(LockedDirectory::acquire(directory)?),
             RELAY_PAGE_BYTES,
+            None,
             rng,
         )
     }
@@ -61,8 +64,9 @@ impl Store {
     pub(crate) fn open_database_file(
         directory: &Path,
         page_bytes: u64,
-        rng: &mut SeededRng,
+        new_incarnation: u64,
     ) -> Result<Self, StoreError> {
+        check_wal(directory)?;
         let path = directory.join(DATABASE_FILE_NAME);
         let is_new = !path.exists();
         let file_identity = read_file_identity(open_private_file(&path)?, directory)
@@ -72,20 +76,8 @@ impl Store {
             // Best effort: the parent may be unreadable, and then `directory` existed before.
             sync_directory(&directory.join("..")).ok();
         }
-        // A killed process may have left a commit in the WAL that was never synced. It must be
-        // durable before it is read and sent.
-        let wal_path = directory.join(WAL_FILE_NAME);
-        if wal_path.exists() {
-            open_private_file(&wal_path)?
-                .sync_all()
-                .map_err(StoreError::from_io(wal_path))?;
-            sync_directory(directory)?;
-        }
-        let database = Database::new(
-            Connection::open(&path)?,
-            Some(directory.join(DAMAGED_DIRECTORY_NAME)),
-        );
-        Self::initialize(database, page_bytes, &file_identity, rng.next_u64())
+        let database = Database::new(Connection::open(&path)?, Some(directory.into()));
+        Self::initialize(database, page_bytes, &file_identity, new_incarnation)
     }
 
     /// Creates an empty store in memory, for tests and simulation.
@@ -176,37 +168,36 @@ impl Store {
                 });
             }
         }
-        let database = &store.database;
-        let (incarnation, stored_identity): (i64, Vec<u8>) = database
-            .query_row(
-                "SELECT incarnation, file_identity FROM metadata",
-                [],
-                |row| Ok(row.try_into()?),
-            )?
-            .unwrap_or_default();
-        let is_same_file = stored_identity == file_identity;
-        let renewed_bits = match is_same_file {
-            true => 0,
-            false if is_same_inode(&stored_identity, file_identity) => u32::MAX.into(),
-            false => -1,
-        };
-        // Changing open_count tests whether the disk is full.
-        database.execute(
-            "UPDATE metadata SET open_count = open_count + 1, incarnation = ?, file_identity = ?",
-            (
-                incarnation & !renewed_bits | identity.0 & renewed_bits,
-                file_identity,
-            ),
-        )?;
-        match database.commit() {
-            Err(StoreError::DiskFull) if is_same_file && version != 0 => {
-                database.rollback()?;
-                store.is_disk_full = true;
-            }
-            result => result?,
+        store.reload_state()?;
+        let (incarnation, stored_identity) = store.read_stored_identity()?;
+        store.pending_start = Some(Start {
+            id: new_incarnation,
+            incarnation: match stored_identity == file_identity {
+                true => incarnation,
+                false if is_same_inode(&stored_identity, file_identity) => {
+                    renew_lower_bits(incarnation, new_incarnation)
+                }
+                false => new_incarnation,
+            },
+            file_identity: file_identity.into(),
+        });
+        store.database.begin_transaction()?;
+        match store.commit() {
+            Err(StoreError::DiskFull) if version != 0 => {}
+            result => _ = result?,
         }
         store.reload_state()?;
         Ok(store)
+    }
+
+    /// Returns the incarnation and the file identity of the last start.
+    pub(crate) fn read_stored_identity(&self) -> Result<(u64, Vec<u8>), StoreError> {
+        let identity = self.database.query_row(
+            "SELECT incarnation, file_identity FROM metadata",
+            [],
+            |row| Ok((row.get::<_, i64>(0)?.cast_unsigned(), row.get(1)?)),
+        )?;
+        Ok(identity.unwrap_or_default())
     }
 
     pub(crate) fn from_database(database: Database) -> Self {
@@ -217,7 +208,8 @@ impl Store {
             new_topics: Default::default(),
             wall_clock: Default::default(),
             is_disk_full: false,
-            is_salvage_source: false,
+            damaged_entries: None,
+            pending_start: None,
             key_copy: KeyCopyState::Stale,
             needs_checkpoint: false,
             checkpoint_page_count: 0,
@@ -246,6 +238,11 @@ impl Store {
             epoch_keys: Default::default(),
         }
     }
+}
+
+/// Returns the next incarnation of the same file; see [`Store::is_same_file`].
+pub(crate) fn renew_lower_bits(incarnation: u64, random_bits: u64) -> u64 {
+    incarnation >> 32 << 32 | u64::from(random_bits as u32)
 }
 
 fn read_page_size(connection: &Connection) -> Result<u64, StoreError> {

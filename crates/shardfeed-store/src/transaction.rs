@@ -76,7 +76,9 @@ impl Store {
         }
         self.flush_state()?;
         self.flush_peer_states()?;
+        self.flush_start()?;
         self.database.commit()?;
+        self.pending_start = None;
         self.ensure_disk_reserve();
         Ok(())
     }
@@ -90,6 +92,11 @@ impl Store {
     /// Whether the next commit will fsync.
     pub fn has_uncommitted_writes(&self) -> bool {
         self.database.is_in_transaction()
+    }
+
+    /// Returns the number of rows written since the store was opened, rolled back ones included.
+    pub fn count_written_rows(&self) -> u64 {
+        self.database.connection.total_changes()
     }
 
     /// Whether a statement has failed, so that the next commit fails too. SQLite may already have
@@ -133,7 +140,7 @@ impl Store {
         Ok(Savepoint {
             is_nested,
             change_count: self.changes.len(),
-            written_row_count: self.database.connection.total_changes(),
+            written_row_count: self.count_written_rows(),
         })
     }
 
@@ -155,7 +162,7 @@ impl Store {
             }
             result => result?,
         }
-        let has_writes = self.database.connection.total_changes() != savepoint.written_row_count;
+        let has_writes = self.count_written_rows() != savepoint.written_row_count;
         if savepoint.is_nested {
             self.database.execute("ROLLBACK TO operation", [])?;
         } else {
@@ -221,6 +228,9 @@ impl Store {
         )?;
         (self.incarnation, self.counters) =
             metadata.ok_or_else(|| StoreError::Damaged("the metadata row is missing".into()))?;
+        if let Some(start) = &self.pending_start {
+            self.incarnation = start.incarnation;
+        }
         self.committed_position = self.counters.position;
         Ok(())
     }

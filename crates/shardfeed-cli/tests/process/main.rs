@@ -15,6 +15,7 @@ mod groups;
 #[cfg(target_os = "linux")]
 mod limits;
 mod openapi;
+mod rebuilds;
 mod relay_operation;
 mod relay_replacement;
 mod restores;

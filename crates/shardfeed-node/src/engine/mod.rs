@@ -83,6 +83,8 @@ pub use crate::app::attachments::MAX_REPLICA_BYTES;
 use crate::{App, Event, Result};
 
 const RELOAD_RETRY_INTERVAL: Duration = Duration::from_secs(1);
+/// The longest time for which the copy of the keys and settings lacks a change.
+const KEY_COPY_DELAY: Duration = Duration::from_secs(10);
 
 /// The settings of an [`Engine`].
 #[derive(Debug, Clone, Default)]
@@ -178,11 +180,16 @@ pub struct Engine {
     message_filter: Option<MessageFilter>,
     /// Set while the state in memory is older or newer than the store.
     reload_at: Option<Instant>,
+    /// Set while the store's copy of the keys and settings is stale.
+    save_key_copy_at: Option<Instant>,
+    /// Why a damaged store could not be replaced.
+    rebuild_error: Option<StoreError>,
 }
 
 impl Engine {
     /// Opens the node in `store`. A new identity is durable when this returns.
     pub fn open(config: EngineConfig, store: Store, rng: SeededRng, clock: Clock) -> Result<Self> {
+        let has_identity = store.has_identity()?;
         let mut app = App::open(config.app, store, rng, clock.now, clock.wall_clock_ms)?;
         let (replicator, router) = create_protocols(&mut app, config.repair, &config.session);
         let connections = Connections::new(app.rng.fork());
@@ -229,14 +236,27 @@ impl Engine {
             max_forward_bytes_per_hour: None,
             message_filter: None,
             reload_at: None,
+            save_key_copy_at: None,
+            rebuild_error: None,
         };
         engine.set_forwarding_limit(config.max_forward_bytes_per_hour);
         engine.load_saved_peers()?;
         for address in config.peers {
             engine.add_peer(address, PeerSource::Configured)?;
         }
-        engine.run_step()?;
+        match engine.run_step() {
+            // The reload after a failed commit repeats these writes.
+            Err(StoreError::DiskFull | StoreError::Damaged(_)) if has_identity => {}
+            result => result?,
+        }
+        engine.check_store_open()?;
         Ok(engine)
+    }
+
+    /// Fails once a damaged store could not be rebuilt. The driver must then stop; the next start
+    /// repeats the rebuild.
+    pub fn check_store_open(&self) -> Result<(), StoreError> {
+        self.rebuild_error.clone().map_or(Ok(()), Err)
     }
 
     /// Replaces [`EngineConfig::max_forward_bytes_per_hour`].
@@ -267,6 +287,10 @@ impl Engine {
         self.app.store.has_uncommitted_writes()
     }
 
+    pub(crate) fn get_store(&mut self) -> &mut Store {
+        &mut self.app.store
+    }
+
     /// Returns the next output.
     pub fn poll_output(&mut self) -> Option<Output> {
         self.outputs.pop_front()
@@ -281,6 +305,7 @@ impl Engine {
         [
             has_input.then_some(self.app.now),
             self.reload_at,
+            self.save_key_copy_at,
             self.channels.poll_timeout(self.app.now),
             self.channels.deferred_joins.poll_timeout(),
             self.channels.urgency.poll_timeout(),
@@ -338,6 +363,20 @@ impl Engine {
         self.run_dial_timers();
     }
 
+    fn update_key_copy(&mut self) {
+        let now = self.app.now;
+        if self
+            .save_key_copy_at
+            .take_if(|due_at| *due_at <= now)
+            .is_some()
+        {
+            self.app.store.save_key_copy();
+        }
+        if self.app.store.is_key_copy_stale() {
+            self.save_key_copy_at.get_or_insert(now + KEY_COPY_DELAY);
+        }
+    }
+
     fn commit_and_transmit(&mut self) -> Result<(), StoreError> {
         let result = self.split().1.commit_writes();
         self.handle_commit_result(result)?;
@@ -370,7 +409,11 @@ impl Engine {
         tracing::error!(%error, "commit failed; closing all links");
         self.traffic.failed_commit_count += 1;
         if matches!(error, StoreError::Damaged(_)) {
-            log_failure("rebuild the store", self.app.rebuild_store());
+            self.rebuild_error = self.app.store.reopen(&mut self.app.rng).err();
+            match &self.rebuild_error {
+                Some(error) => tracing::error!(%error, "cannot rebuild the store"),
+                None => log_failure("reload the application state", self.app.reload_state()),
+            }
         }
         self.reset_protocols(error);
     }
@@ -389,7 +432,7 @@ impl Engine {
         self.reload_at = Some(self.app.now + RELOAD_RETRY_INTERVAL);
     }
 
-    fn reload_if_stale(&mut self) -> Result<()> {
+    pub(crate) fn reload_if_stale(&mut self) -> Result<()> {
         if self.reload_at.is_some() {
             self.reload_at = Some(self.app.now + RELOAD_RETRY_INTERVAL);
             self.app.reload_state()?;

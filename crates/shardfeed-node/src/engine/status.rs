@@ -97,11 +97,6 @@ impl Engine {
         self.app.identity.get_peer_key()
     }
 
-    #[cfg(feature = "testing")]
-    pub(crate) fn get_store(&mut self) -> &mut shardfeed_store::Store {
-        &mut self.app.store
-    }
-
     /// Returns the traffic totals.
     pub fn get_traffic(&self) -> TrafficCounters {
         TrafficCounters {

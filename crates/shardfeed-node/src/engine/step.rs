@@ -83,6 +83,7 @@ impl Engine {
         while (self.dispatch_events() || self.app.has_actions() || self.needs_commit())
             && self.commit_and_transmit().is_ok()
         {}
+        self.update_key_copy();
         Ok(())
     }
 
@@ -173,7 +174,7 @@ impl Engine {
 
     /// Whether a write or the failure of one is pending. Until a commit consumes a failure, it
     /// fails every call, also a read.
-    pub(super) fn needs_commit(&self) -> bool {
+    pub(crate) fn needs_commit(&self) -> bool {
         self.app.store.has_uncommitted_writes() || self.app.store.has_failed_statement()
     }
 

@@ -7,7 +7,7 @@ use std::sync::mpsc::RecvTimeoutError;
 use std::time::Duration;
 
 use shardfeed_core::SeededRng;
-use shardfeed_store::Store;
+use shardfeed_store::{Store, StoreError};
 use tokio::sync::broadcast;
 
 use super::clock::SystemClock;
@@ -17,7 +17,7 @@ use super::streams::Streams;
 use super::{CommitObserver, Load, LoadObserver, NodeConfig, Transport};
 use crate::engine::{Engine, Forwarder, Output, Storer};
 use crate::handle::{CallBatch, CallQueue, run_blocking};
-use crate::{Event, Node, Result};
+use crate::{Error, Event, Node, Result};
 
 /// A node with this many connections spaces its steps, so that each one serves many links.
 const BUSY_CONNECTION_COUNT: usize = 256;
@@ -45,23 +45,14 @@ impl Driver {
         transport: Arc<dyn Transport>,
         listen_address: Option<SocketAddr>,
     ) -> Result<(Box<Self>, Node, CallQueue)> {
-        let is_relay = config.engine.app.is_relay;
-        let mut rng = SeededRng::from_system();
-        let open_store = if is_relay {
-            Store::open_for_relay
-        } else {
-            Store::open
-        };
-        let mut store = open_store(&config.data_directory, &mut rng)?;
-        if let Some(size_bytes) = config
-            .cache_size_bytes
-            .or(is_relay.then_some(RELAY_CACHE_SIZE_BYTES))
-        {
-            store.set_cache_size(size_bytes)?;
-        }
         let clock = SystemClock::new(config.wall_clock_offset_ms);
-        store.get_blobs().set_cache_quota(config.blob_cache_bytes);
-        let mut engine = Engine::open(config.engine, store, rng, clock.read_clock())?;
+        let mut engine = match open_engine(&config, open_store(&config)?, clock) {
+            // Loading the application state found the damage, and opening the store rebuilds it.
+            Err(Error::Store(StoreError::Damaged(_))) => {
+                open_engine(&config, open_store(&config)?, clock)?
+            }
+            result => result?,
+        };
         engine.set_stopwatch(Arc::new(move || clock.read_time()));
         let (node, calls) = Node::create_handle(engine.get_peer_key(), listen_address);
         let driver = Box::new(Self {
@@ -165,7 +156,7 @@ impl Driver {
             self.load.forwarder_duration += duration.saturating_sub(idle_duration);
             observer(self.load);
         }
-        is_running
+        is_running && self.engine.check_store_open().is_ok()
     }
 
     fn handle_output(&mut self, output: Output) {
@@ -192,6 +183,31 @@ impl Driver {
             Output::Event(event) => drop(self.events.send(event)),
         }
     }
+}
+
+fn open_store(config: &NodeConfig) -> Result<Store> {
+    let (is_relay, rng) = (config.engine.app.is_relay, &mut SeededRng::from_system());
+    let mut store = match is_relay {
+        true => Store::open_for_relay(&config.data_directory, rng)?,
+        false => Store::open(&config.data_directory, rng)?,
+    };
+    if let Some(size_bytes) = config
+        .cache_size_bytes
+        .or(is_relay.then_some(RELAY_CACHE_SIZE_BYTES))
+    {
+        store.set_cache_size(size_bytes)?;
+    }
+    store.get_blobs().set_cache_quota(config.blob_cache_bytes);
+    Ok(store)
+}
+
+fn open_engine(config: &NodeConfig, store: Store, clock: SystemClock) -> Result<Engine> {
+    Engine::open(
+        config.engine.clone(),
+        store,
+        SeededRng::from_system(),
+        clock.read_clock(),
+    )
 }
 
 /// Imports and commits on a scoped thread, so that forwarded traffic never waits for the disk.

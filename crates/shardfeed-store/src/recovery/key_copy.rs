@@ -6,6 +6,7 @@ use std::io::Write;
 use std::ops::ControlFlow;
 use std::path::Path;
 
+use shardfeed_core::UserId;
 use shardfeed_core::codec::{decode_value, encode_value, write_bytes};
 
 use crate::database::{compute_checksum, verify_checksum};
@@ -15,13 +16,33 @@ use crate::{Store, StoreError};
 
 /// The namespace of the device's keys. A commit that changes it also updates the copy.
 pub const IDENTITY_NAMESPACE: &str = "identity";
-/// Starts the namespaces that refer to arrival positions. A rebuild drops them.
+/// The key of the device's own keys in that namespace. It names the version of the value's format.
+/// The value starts with the id of the user, whose logs a rebuild salvages first.
+pub const IDENTITY_KEY: &[u8] = b"record v1";
+/// Starts the namespaces that the copy omits. A rebuild drops them, because they refer to arrival
+/// positions or log keys, or are derived again. `SALVAGED_VOLATILE_NAMESPACES` has the exceptions.
 pub const VOLATILE_NAMESPACE_PREFIX: &str = "volatile/";
-pub(super) const FILE_NAME: &str = "store.keys";
+/// These change too often for the copy, but cannot be derived again.
+const SALVAGED_VOLATILE_NAMESPACES: &[&str] = &[
+    "volatile/chat arrivals",
+    "volatile/files/blobs",
+    "volatile/files/damaged",
+    "volatile/files/deleted copies",
+    "volatile/files/losses",
+    "volatile/files/references",
+    "volatile/files/releases",
+    "volatile/files/uploads",
+    "volatile/idempotent publications",
+    "volatile/mirror damage ids",
+    "volatile/read marks",
+    "volatile/receipt relay stores",
+    "volatile/receipt removals",
+];
+pub(crate) const FILE_NAME: &str = "store.keys";
 const FORMAT_VERSION: u8 = 1;
 
 /// Encoded values by namespace and key.
-type Values = BTreeMap<(String, Vec<u8>), Vec<u8>>;
+pub(super) type Values = BTreeMap<(String, Vec<u8>), Vec<u8>>;
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum KeyCopyState {
@@ -35,7 +56,10 @@ impl Store {
     /// when the node is idle; it does nothing if the copy is current or a write is uncommitted.
     pub fn save_key_copy(&mut self) {
         if self.key_copy != KeyCopyState::Current && !self.has_uncommitted_writes() {
-            self.key_copy = match self.write_key_copy() {
+            let result = self
+                .get_directory()
+                .map(|directory| self.write_key_copy(directory));
+            self.key_copy = match result.unwrap_or(Ok(())) {
                 Ok(()) => KeyCopyState::Current,
                 Err(error) => {
                     tracing::warn!(%error, "cannot update {FILE_NAME}");
@@ -43,6 +67,18 @@ impl Store {
                 }
             };
         }
+    }
+
+    /// Whether [`Store::save_key_copy`] may have a file to update.
+    pub fn is_key_copy_stale(&self) -> bool {
+        self.key_copy != KeyCopyState::Current && self.directory.is_some()
+    }
+
+    /// Whether there is a value at [`IDENTITY_KEY`].
+    pub fn has_identity(&self) -> Result<bool, StoreError> {
+        Ok(self
+            .get_encoded_value(IDENTITY_NAMESPACE, IDENTITY_KEY)?
+            .is_some())
     }
 
     pub(crate) fn invalidate_key_copy(&mut self, namespace: &str) {
@@ -55,10 +91,19 @@ impl Store {
         }
     }
 
-    fn write_key_copy(&self) -> Result<(), StoreError> {
-        let Some(directory) = self.get_directory() else {
-            return Ok(());
-        };
+    pub(crate) fn write_key_copy(&self, directory: &Path) -> Result<(), StoreError> {
+        match self.encode_key_copy()? {
+            Some(content)
+                if !fs::read(directory.join(FILE_NAME)).is_ok_and(|saved| saved == content) =>
+            {
+                replace_file(directory, FILE_NAME, |file| file.write_all(&content))
+            }
+            _ => Ok(()),
+        }
+    }
+
+    /// Returns the content of the copy, or `None` if the store has no identity yet.
+    pub(crate) fn encode_key_copy(&self) -> Result<Option<Vec<u8>>, StoreError> {
         // Encodes `Values` without building it: a mirror has several values for each of its groups.
         let (mut content, mut value_count, mut has_identity) = (Vec::new(), 0_u64, false);
         self.visit_values(|namespace, key, value| {
@@ -66,38 +111,11 @@ impl Store {
                 write_bytes(&mut content, field);
             }
             value_count += 1;
-            has_identity |= namespace == IDENTITY_NAMESPACE;
+            has_identity |= namespace == IDENTITY_NAMESPACE && key == IDENTITY_KEY;
         })?;
         content.splice(..0, encode_value(&(FORMAT_VERSION, value_count)));
         content.extend(compute_checksum(&[&content]).to_le_bytes());
-        if !has_identity || fs::read(directory.join(FILE_NAME)).is_ok_and(|saved| saved == content)
-        {
-            return Ok(());
-        }
-        replace_file(directory, FILE_NAME, |file| file.write_all(&content))
-    }
-
-    /// Returns the values of this damaged store, completed from the copy in `directory`.
-    pub(super) fn salvage_values(&self, directory: &Path) -> Result<Values, StoreError> {
-        let mut values = Values::new();
-        let result = self.visit_values(|namespace, key, value| {
-            values.insert((namespace, key), value);
-        });
-        if result.is_err() || !has_identity(&values) {
-            values = read_key_copy(directory)
-                .unwrap_or_default()
-                .into_iter()
-                .chain(values)
-                .collect();
-        }
-        if !has_identity(&values) {
-            return Err(StoreError::Damaged(format!(
-                "neither the database nor {FILE_NAME} in {} has readable device keys; \
-                 restore a backup, or link or recover into an empty directory",
-                directory.display()
-            )));
-        }
-        Ok(values)
+        Ok(has_identity.then_some(content))
     }
 
     /// Checks every value. A lookup would take one with a damaged key for absent, and a node
@@ -131,10 +149,36 @@ impl Store {
     }
 }
 
-fn has_identity(values: &Values) -> bool {
-    values
-        .keys()
-        .any(|(namespace, _)| namespace == IDENTITY_NAMESPACE)
+/// Returns those of the intact `values` of a damaged store that a rebuild keeps. Unless they
+/// `are_complete`, the copy in `directory` supplies the missing ones.
+pub(super) fn salvage_values(
+    mut values: Values,
+    are_complete: bool,
+    directory: &Path,
+) -> Result<Values, StoreError> {
+    values.retain(|(namespace, _), _| {
+        !namespace.starts_with(VOLATILE_NAMESPACE_PREFIX)
+            || SALVAGED_VOLATILE_NAMESPACES.contains(&namespace.as_str())
+    });
+    if !are_complete || find_owner(&values).is_none() {
+        values = (read_key_copy(directory).unwrap_or_default().into_iter())
+            .chain(values)
+            .collect();
+    }
+    if find_owner(&values).is_none() {
+        return Err(StoreError::Damaged(format!(
+            "neither the database nor {FILE_NAME} in {} has readable device keys; \
+             restore a backup, or link or recover into an empty directory",
+            directory.display()
+        )));
+    }
+    Ok(values)
+}
+
+/// Returns the id of the device's user.
+pub(super) fn find_owner(values: &Values) -> Option<UserId> {
+    let identity = values.get(&(IDENTITY_NAMESPACE.into(), IDENTITY_KEY.into()))?;
+    identity.first_chunk().copied().map(UserId)
 }
 
 fn read_key_copy(directory: &Path) -> Option<Values> {

@@ -1,109 +1,164 @@
 //! Copying logs out of a damaged store. It is treated as an untrusted peer: every record passes
 //! the verification of an import.
 
-use std::ops::ControlFlow;
+use std::path::Path;
 
-use rusqlite::Row;
-use shardfeed_core::replica::{LogRequest, Origin, Replica, ReplicaError};
-use shardfeed_core::{Subscription, Topic};
+use shardfeed_core::replica::{LogRequest, Origin, Replica};
+use shardfeed_core::{Subscription, Topic, UserId};
 
-use crate::topics::decode_topic;
-use crate::{LogKey, LogKind, LogRow, Store, StoreError, UserList};
+use super::source::{Candidate, DamagedDatabase};
+use crate::disk::read_available_bytes;
+use crate::log_row::get_sole_author;
+use crate::{LogKind, LogRow, RecordOwner, StoragePolicy, Store, StoreError};
 
 /// A read error loses at most this much of the intact data before it.
 const BATCH_BYTES: usize = 64 << 10;
-/// The number of arrival positions between two commits, which bounds the memory and the WAL.
-const COMMIT_INTERVAL_POSITIONS: u64 = 50_000;
+/// The imported bytes between two commits, which bounds the memory and the WAL.
+const COMMIT_INTERVAL_BYTES: usize = 1 << 20;
+/// Other users' public logs leave a quarter of the damaged database's size free, up to this size.
+const HEADROOM_BYTES_MAX: u64 = 256 << 20;
+
+/// The state of the copy into a new store.
+struct Salvage<'a> {
+    store: &'a mut Store,
+    directory: &'a Path,
+    uncommitted_bytes: usize,
+    /// The copy fails with [`StoreError::DiskFull`] once the disk has less free space.
+    headroom_bytes: u64,
+}
 
 impl Store {
-    /// Imports what `damaged` can still export. Only a failure of this store is an error.
-    pub(super) fn salvage_data(&mut self, damaged: &mut Store) -> Result<(), StoreError> {
-        let mut committed_position = 0;
-        let mut topics =
-            damaged.list_readable_rows("SELECT topic FROM topics NOT INDEXED", [], |row| {
-                decode_topic(row, 0)
-            });
-        topics.sort();
-        for topic in topics {
-            self.salvage_topic(damaged, topic)?;
-            if self.counters.position > committed_position + COMMIT_INTERVAL_POSITIONS {
-                committed_position = self.counters.position;
-                self.commit()?;
+    /// Imports what `damaged` can still export, and commits. The data of `owner` and all groups must
+    /// fit on the disk of `directory`; other users' public logs follow while there is room.
+    pub(super) fn salvage_data(
+        &mut self,
+        damaged: &mut DamagedDatabase,
+        owner: Option<UserId>,
+        directory: &Path,
+    ) -> Result<(), StoreError> {
+        let (required_topics, optional_topics): (Vec<Topic>, Vec<Topic>) = (damaged
+            .topic_keys
+            .keys())
+        .partition(|topic| get_sole_author(topic).is_none_or(|user_id| owner == Some(user_id)));
+        let unlimited = StoragePolicy {
+            author_bytes_max: u64::MAX,
+            author_log_count_max: u64::MAX,
+            ..StoragePolicy::default()
+        };
+        self.set_policy(unlimited, owner);
+        let mut salvage = Salvage {
+            store: self,
+            directory,
+            uncommitted_bytes: 0,
+            headroom_bytes: 0,
+        };
+        salvage.copy_topics(damaged, &required_topics)?;
+        salvage.headroom_bytes = HEADROOM_BYTES_MAX.min(damaged.pages.get_database_bytes() / 4);
+        match salvage.copy_topics(damaged, &optional_topics) {
+            Err(StoreError::DiskFull) => {
+                tracing::warn!("the disk has no room to salvage all public logs of other users");
+                self.rollback()?;
             }
+            result => result?,
         }
-        for list in [UserList::Blocked, UserList::Admitted] {
-            for user_id in damaged.list_users(list).unwrap_or_default() {
-                self.set_listed(list, &user_id, true)?;
-            }
-        }
+        self.set_policy(StoragePolicy::default(), None);
         Ok(())
     }
+}
 
-    fn salvage_topic(&mut self, damaged: &mut Store, topic: Topic) -> Result<(), StoreError> {
-        let log_keys = damaged.list_readable_rows(
-            "SELECT key FROM logs WHERE key > ?1 << 32 AND key < (?1 + 1) << 32",
-            [damaged.find_topic_key(&topic).unwrap_or_default()],
-            |row| Ok(LogKey(row.get(0)?)),
-        );
-        let logs: Vec<_> = log_keys
-            .into_iter()
-            .filter_map(|key| damaged.get_log_by_key(key).ok()?)
-            .collect();
-        if self
-            .transfer_logs(damaged, topic, &logs, BATCH_BYTES)
-            .is_err()
-        {
+/// Only a failure of the new store is an error.
+impl Salvage<'_> {
+    fn copy_topics(
+        &mut self,
+        damaged: &mut DamagedDatabase,
+        topics: &[Topic],
+    ) -> Result<(), StoreError> {
+        for &topic in topics {
+            self.copy_topic(damaged.load_topic(topic, Candidate::First)?, topic)?;
+            if damaged.has_other_candidate {
+                self.copy_topic(damaged.load_topic(topic, Candidate::Last)?, topic)?;
+            }
+        }
+        self.store.commit().map(drop)
+    }
+
+    fn copy_topic(&mut self, source: &mut Store, topic: Topic) -> Result<(), StoreError> {
+        let logs = source.list_topic_logs(&topic).unwrap_or_default();
+        if !self.transfer_logs(source, topic, &logs, BATCH_BYTES)? {
             for log in logs.chunks(1) {
-                self.transfer_logs(damaged, topic, log, 1).ok();
+                self.transfer_logs(source, topic, log, 1)?;
             }
         }
         for log in logs
             .iter()
             .filter(|log| log.kind == LogKind::Group || log.visible_limit.is_some())
         {
-            if let Some(mut salvaged) = self.get_log(&topic, &log.head.log_id)? {
-                self.set_visible_limit(&mut salvaged, log.visible_limit)?;
-                self.set_late_cut_off(
+            if let Some(mut salvaged) = self.store.get_log(&topic, &log.head.log_id)? {
+                self.store
+                    .set_visible_limit(&mut salvaged, log.visible_limit)?;
+                self.store.set_late_cut_off(
                     &salvaged,
-                    damaged.get_late_cut_off(log).unwrap_or_default(),
+                    source.get_late_cut_off(log).unwrap_or_default(),
                 )?;
             }
         }
-        self.database.check_failure()
+        self.copy_application_records(source, topic)
     }
 
+    /// Copies the records of a group that no import restores, such as a mirror's key packages. An import
+    /// would take a copied deletion proof for already applied.
+    fn copy_application_records(&mut self, source: &Store, topic: Topic) -> Result<(), StoreError> {
+        let owner = RecordOwner::Topic(topic);
+        for (name, value) in source.list_records(owner, &[]).unwrap_or_default() {
+            if matches!(topic, Topic::Group(_)) && !Store::is_deletion_record(&name) {
+                self.store.put_record(owner, &name, &value)?;
+                self.count_copied_bytes(value.len())?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Returns `false` if a damaged record ended the transfer.
     fn transfer_logs(
         &mut self,
-        damaged: &mut Store,
+        source: &mut Store,
         topic: Topic,
         logs: &[LogRow],
         batch_bytes: usize,
-    ) -> Result<(), ReplicaError> {
+    ) -> Result<bool, StoreError> {
         let subscription = Subscription::from(topic);
         let requests = logs.iter().map(|log| LogRequest {
             log_id: log.head.log_id,
             remote_sequence: None,
         });
-        let mut export = damaged.start_export(&subscription, requests.collect(), true)?;
-        while let Some(batch) = damaged.export_batch(&mut export, batch_bytes)? {
-            self.import_batch(&subscription, &batch, Origin::Local)?;
+        let Ok(mut export) = source.start_export(&subscription, requests.collect(), true) else {
+            return Ok(false);
+        };
+        while let Some(result) = source.export_batch(&mut export, batch_bytes).transpose() {
+            let Ok(batch) = result else {
+                return Ok(false);
+            };
+            if self
+                .store
+                .import_batch(&subscription, &batch, Origin::Local)
+                .is_err()
+            {
+                return self.store.database.check_failure().map(|()| false);
+            }
+            self.count_copied_bytes(batch.len())?;
         }
-        Ok(())
+        Ok(true)
     }
 
-    /// Lists the rows that decode, up to the first unreadable page.
-    fn list_readable_rows<T>(
-        &self,
-        sql: &str,
-        parameters: impl rusqlite::Params,
-        decode: impl Fn(&Row<'_>) -> Result<T, StoreError>,
-    ) -> Vec<T> {
-        let mut values = Vec::new();
-        let collect_row = |row: &Row<'_>| {
-            values.extend(decode(row));
-            Ok(ControlFlow::Continue(()))
-        };
-        self.database.visit_rows(sql, parameters, collect_row).ok();
-        values
+    fn count_copied_bytes(&mut self, byte_count: usize) -> Result<(), StoreError> {
+        self.uncommitted_bytes += byte_count;
+        if self.uncommitted_bytes >= COMMIT_INTERVAL_BYTES {
+            self.uncommitted_bytes = 0;
+            self.store.commit()?;
+            if read_available_bytes(self.directory) < self.headroom_bytes {
+                return Err(StoreError::DiskFull);
+            }
+        }
+        Ok(())
     }
 }

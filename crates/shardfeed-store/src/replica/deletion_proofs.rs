@@ -65,6 +65,11 @@ fn build_digests_name(signed_hash: &Hash) -> Vec<u8> {
 }
 
 impl Store {
+    /// Whether the topic's record `name` has one of the [`DELETION_PREFIXES`], followed by a hash.
+    pub(crate) fn is_deletion_record(name: &[u8]) -> bool {
+        matches!(name, [prefix, rest @ ..] if DELETION_PREFIXES.contains(prefix) && rest.len() >= size_of::<Hash>())
+    }
+
     /// Returns the start of the proof that the author of `log` signed `tombstone`.
     pub(super) fn read_proof_start(
         &self,

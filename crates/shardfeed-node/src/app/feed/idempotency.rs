@@ -3,9 +3,9 @@
 use std::collections::VecDeque;
 
 use serde::{Deserialize, Serialize};
-use shardfeed_core::Hash;
 use shardfeed_core::codec::encode_value;
 use shardfeed_core::crypto::compute_hash;
+use shardfeed_core::{Hash, Topic};
 
 use super::{NewEntry, PublishedEntry};
 use crate::{App, Result};
@@ -35,7 +35,9 @@ impl App {
         let digest = compute_hash("shardfeed v1 idempotency key", &[&encode_value(&request)]);
         let mut publications: Publications =
             self.store.get_value(NAMESPACE, &[])?.unwrap_or_default();
-        if let Some((_, published)) = publications.0.iter().find(|(other, _)| *other == digest) {
+        if let Some((_, published)) = publications.0.iter().rfind(|(other, _)| *other == digest)
+            && !self.is_publication_lost(entry, published)?
+        {
             return Ok(*published);
         }
         let published = self.publish_entry(entry)?;
@@ -45,5 +47,18 @@ impl App {
         publications.0.push_back((digest, published));
         self.store.put_value(NAMESPACE, &[], &publications)?;
         Ok(published)
+    }
+
+    /// Whether the rebuild of a damaged store dropped `published`, and no peer has returned it.
+    fn is_publication_lost(&self, entry: &NewEntry, published: &PublishedEntry) -> Result<bool> {
+        let topic = entry
+            .group_id
+            .map_or(Topic::User(self.get_user_id()), Topic::Group);
+        Ok(match self.store.get_log(&topic, &published.log_id)? {
+            Some(log) => log.head.sequence < published.sequence && log.fork_sequence.is_none(),
+            None => entry.group_id.map_or(Ok(true), |group_id| {
+                self.is_group_purged(group_id).map(|is_purged| !is_purged)
+            })?,
+        })
     }
 }

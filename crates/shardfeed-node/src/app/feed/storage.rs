@@ -242,12 +242,6 @@ impl App {
         Ok(self.store.remove_unselected(&topic, selection)?)
     }
 
-    /// Replaces a damaged store by a new one with everything that still verifies.
-    pub(crate) fn rebuild_store(&mut self) -> Result<()> {
-        self.store.reopen(&mut self.rng)?;
-        self.reload_state()
-    }
-
     pub(super) fn load_storage_policy(&mut self) -> Result<()> {
         let default = match (self.config.is_relay, self.store.get_disk_size()) {
             (false, _) => StoragePolicy::DEVICE,

@@ -5,16 +5,12 @@ use serde::{Deserialize, Serialize};
 use shardfeed_core::crypto::{DecryptionKey, EncryptionKey};
 use shardfeed_core::tree::{DeviceKeys, RecoveryPhrase, UserKeys};
 use shardfeed_core::{PeerKey, Secret, SeededRng, UserId};
-use shardfeed_store::Store;
+use shardfeed_store::{IDENTITY_KEY as RECORD_KEY, IDENTITY_NAMESPACE as NAMESPACE, Store};
 
 use super::LinkCode;
 use super::keyring::KeyringAccess;
 use super::pairing::IssuedCode;
 use crate::{Error, Result};
-
-const NAMESPACE: &str = "identity";
-/// The key names the version of the record's format.
-const RECORD_KEY: &[u8] = b"record v1";
 
 /// How an empty store gets its identity. A store that has one keeps it, and refuses a source that
 /// names another user.

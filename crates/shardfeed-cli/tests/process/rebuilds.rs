@@ -1,0 +1,313 @@
+//! What the rebuild of a damaged store keeps.
+
+use std::fs;
+use std::io::{Read, Write};
+use std::os::unix::fs::PermissionsExt;
+
+use rusqlite::Connection;
+use serde_json::json;
+
+use crate::blobs::upload_blob;
+use crate::harness::{TestNode, copy_directory, get_string, wait_until};
+
+const DATABASE_FILE_NAME: &str = "store.sqlite";
+const WAL_FILE_NAME: &str = "store.sqlite-wal";
+
+fn modify_file(node: &TestNode, name: &str, modify: impl FnOnce(&mut Vec<u8>)) {
+    let path = node.data_directory().join(name);
+    let mut content = fs::read(&path).unwrap();
+    modify(&mut content);
+    fs::write(path, content).unwrap();
+}
+
+fn find_bytes(content: &[u8], bytes: &[u8]) -> Option<usize> {
+    content
+        .windows(bytes.len())
+        .position(|window| window == bytes)
+}
+
+fn damage_text(node: &TestNode, name: &str, text: &str) {
+    modify_file(node, name, |content| {
+        let index = find_bytes(content, text.as_bytes()).unwrap();
+        content[index] ^= 1;
+    });
+}
+
+fn open_database(node: &TestNode) -> Connection {
+    Connection::open(node.data_directory().join(DATABASE_FILE_NAME)).unwrap()
+}
+
+/// Overwrites the root page of the table or index `name` with zeros.
+fn clear_root_page(node: &TestNode, name: &str) {
+    let sql = "SELECT ifnull((SELECT rootpage FROM sqlite_schema WHERE name = ?), 1), page_size FROM pragma_page_size";
+    let (page_number, page_bytes): (usize, usize) = open_database(node)
+        .query_row(sql, [name], |row| row.try_into())
+        .unwrap();
+    assert_eq!(page_number == 1, name == "sqlite_schema");
+    modify_file(node, DATABASE_FILE_NAME, |content| {
+        content[(page_number - 1) * page_bytes..][..page_bytes].fill(0)
+    });
+}
+
+#[track_caller]
+fn start_with_rebuild(node: &mut TestNode) {
+    node.restart();
+    assert!(node.data_directory().join("damaged-1").exists());
+}
+
+/// Restarts `node` with damage that affects no entry and no value.
+pub(crate) fn rebuild_store(node: &mut TestNode) {
+    node.stop();
+    clear_root_page(node, "peer_states");
+    start_with_rebuild(node);
+}
+
+fn copy_node(original: &TestNode) -> TestNode {
+    let node = TestNode::new(&[]);
+    copy_directory(&original.data_directory(), &node.data_directory());
+    node
+}
+
+#[test]
+fn unsent_entries_survive_damage_to_any_redundant_page() {
+    let mut original = TestNode::start(&[]);
+    let group_id = original.create_group("notes");
+    let texts = Vec::from_iter((1..=30).map(|index| format!("{index:02}").repeat(index * 100)));
+    for text in &texts {
+        original.publish_post(text);
+        original.send_message(&group_id, text);
+    }
+    original.stop();
+    for name in [
+        "logs_by_id",
+        "entries_by_log",
+        "sqlite_autoindex_topics_1",
+        "sqlite_autoindex_authors_1",
+        "topics",
+        "authors",
+        "entries",
+        "metadata",
+        "sqlite_schema",
+    ] {
+        let mut node = copy_node(&original);
+        clear_root_page(&node, name);
+        start_with_rebuild(&mut node);
+        for query in ["purpose=posts", &format!("group_id={group_id}")] {
+            assert!(node.list_texts(query) == texts, "{name}: {query}");
+        }
+    }
+}
+
+#[test]
+fn values_after_a_damaged_one_survive_without_the_key_copy() {
+    let mut node = TestNode::start(&[]);
+    node.follow_user(&TestNode::start(&[]));
+    let (user_id, group_id) = (node.get_user_id(), node.create_group("notes"));
+    node.send_message(&group_id, "message");
+    node.stop();
+    fs::remove_file(node.data_directory().join("store.keys")).unwrap();
+    let sql = "UPDATE key_values SET checksum = checksum + 1 WHERE namespace = 'follows'";
+    assert_eq!(open_database(&node).execute(sql, []).unwrap(), 1);
+    start_with_rebuild(&mut node);
+    assert_eq!(node.get_user_id(), user_id);
+    assert_eq!(node.list_texts(""), ["message"]);
+}
+
+#[test]
+fn database_without_keys_gets_them_from_the_key_copy() {
+    let mut node = TestNode::start(&[]);
+    let user_id = node.get_user_id();
+    node.stop();
+    open_database(&node)
+        .execute_batch("DELETE FROM key_values")
+        .unwrap();
+    node.restart();
+    assert_eq!(node.get_user_id(), user_id);
+}
+
+#[test]
+fn user_lists_survive_damage_to_their_table() {
+    let mut relay = TestNode::start_relay(&[]);
+    let [blocked_id, admitted_id] = [(); 2].map(|()| TestNode::start(&[]).get_user_id());
+    relay.run_json_command(&["block", &blocked_id]);
+    relay.run_json_command(&["storage", "admit", &admitted_id]);
+    relay.stop();
+    clear_root_page(&relay, "authors");
+    start_with_rebuild(&mut relay);
+    assert_eq!(
+        relay.get("/v1/blocks")["blocks"],
+        json!([{"user_id": blocked_id}])
+    );
+    assert_eq!(
+        relay.get("/v1/admissions")["admissions"],
+        json!([{"user_id": admitted_id}])
+    );
+}
+
+#[test]
+fn setting_of_an_idle_node_reaches_the_key_copy() {
+    let mut relay = TestNode::start_relay(&[]);
+    let stopped_peers = [(); 2].map(|()| TestNode::new(&[]));
+    // The update that follows the start may cover the first.
+    for address in stopped_peers.iter().map(TestNode::address) {
+        relay.post("/v1/peers", json!({"address": address}));
+        wait_until("store.keys has the peer", || {
+            let content = fs::read(relay.data_directory().join("store.keys")).unwrap();
+            find_bytes(&content, address.as_bytes()).is_some()
+        });
+    }
+    relay.kill();
+    clear_root_page(&relay, "key_values");
+    start_with_rebuild(&mut relay);
+    assert_eq!(relay.list_all("/v1/peers", "peers").len(), 2);
+}
+
+#[test]
+fn mirror_keeps_key_packages_and_file_references() {
+    let mut mirror = TestNode::start_relay(&[]);
+    let [mut admin, mut member] = [(); 2].map(|()| TestNode::start_device(&[&mirror]));
+    let group_id = admin.create_group("growers");
+    let group_query = format!("group_id={group_id}");
+    admin.add_member(&group_id, &member);
+    admin.put(
+        &format!("/v1/groups/{group_id}/mirrors"),
+        json!({"mirror_ids": [mirror.get_user_id()]}),
+    );
+    mirror.wait_for_group_state(&group_id, "member");
+    member.kill();
+    let content = json!({"attachments": [{"blob_id": upload_blob(&admin, &group_query, b"file")}]});
+    let entry = admin.post(
+        "/v1/entries",
+        json!({"group_id": group_id, "content": content}),
+    );
+    wait_until("the mirror confirms the message", || {
+        admin.get(&format!("/v1/timeline?{group_query}"))["entries"][0]["stored_elsewhere"] == true
+    });
+    admin.stop();
+    mirror.stop();
+    let count_packages = |mirror: &TestNode| -> u64 {
+        let sql =
+            "SELECT count(*) FROM records WHERE instr(name, CAST('key packages' AS BLOB)) = 1";
+        open_database(mirror)
+            .query_row(sql, [], |row| row.get(0))
+            .unwrap()
+    };
+    let expected_count = count_packages(&mirror);
+    assert!(expected_count > 0);
+    mirror.restart();
+    rebuild_store(&mut mirror);
+    mirror.stop();
+    assert_eq!(count_packages(&mirror), expected_count);
+
+    admin.restart();
+    admin.delete(&format!("/v1/entries/{}", get_string(&entry, "entry_id")));
+    let file_directory = mirror.data_directory().join("blobs/replicas");
+    let count_files = || fs::read_dir(&file_directory).unwrap().count();
+    assert_eq!(count_files(), 1);
+    mirror.restart();
+    wait_until("the mirror deletes the file", || count_files() == 0);
+}
+
+fn publish_post_once(node: &TestNode, text: &str) {
+    let body = json!({"purpose": "posts", "content": {"text": text}}).to_string();
+    let headers = format!("Idempotency-Key: key\r\nContent-Length: {}", body.len());
+    let (mut stream, mut response) = (
+        node.start_raw_request("POST /v1/entries", &headers),
+        String::new(),
+    );
+    stream.write_all(body.as_bytes()).unwrap();
+    stream.read_to_string(&mut response).unwrap();
+    assert!(response.starts_with("HTTP/1.1 200"), "{response}");
+}
+
+#[test]
+fn retry_publishes_only_the_entry_that_a_rebuild_lost() {
+    let mut node = TestNode::start(&[]);
+    let texts = ["intact post", "lost post"];
+    texts.iter().for_each(|text| publish_post_once(&node, text));
+    node.stop();
+    damage_text(&node, DATABASE_FILE_NAME, "lost post");
+    start_with_rebuild(&mut node);
+    texts
+        .repeat(2)
+        .iter()
+        .for_each(|text| publish_post_once(&node, text));
+    assert_eq!(node.list_texts("purpose=posts"), texts);
+}
+
+#[test]
+fn read_marks_and_the_peer_key_survive() {
+    let mut node = TestNode::start(&[]);
+    let member = TestNode::start_device(&[&node]);
+    let group_id = node.create_group("growers");
+    node.add_member(&group_id, &member);
+    member.send_message(&group_id, "message");
+    node.wait_for_texts(&format!("group_id={group_id}"), &["message"]);
+    node.delete(&format!("/v1/unread/{group_id}"));
+    let get_peer_key = |node: &TestNode| {
+        let address = get_string(&node.get("/v1/status"), "peer_address");
+        address.split_once('@').unwrap().0.to_owned()
+    };
+    let expected_key = get_peer_key(&node);
+    rebuild_store(&mut node);
+    assert_eq!(
+        (get_peer_key(&node), &node.get("/v1/unread")["groups"]),
+        (expected_key, &json!([]))
+    );
+}
+
+#[test]
+fn damaged_wal_neither_forks_the_log_nor_drops_later_commits() {
+    let damages: [fn(&TestNode); 3] = [
+        // The checksum of the first frame, the last commit, and a salt in the header.
+        |node| modify_file(node, WAL_FILE_NAME, |content| content[50] ^= 1),
+        |node| damage_text(node, WAL_FILE_NAME, "post 3"),
+        |node| modify_file(node, WAL_FILE_NAME, |content| content[17] ^= 1),
+    ];
+    for (index, damage) in damages.into_iter().enumerate() {
+        let mut relay = TestNode::start_relay(&[]);
+        let mut author = TestNode::start_device(&[&relay]);
+        let texts = ["post 1", "post 2", "post 3", "post 4"];
+        relay.stop();
+        for text in &texts[..3] {
+            author.publish_post(text);
+        }
+        // Receiving the relay's confirmation would add a commit.
+        author.kill();
+        let mut sender = copy_node(&author);
+        relay.restart();
+        sender.set_arguments(&["--peer", &relay.address()]);
+        sender.restart();
+        relay.wait_for_texts("purpose=posts", &texts[..3]);
+        relay.stop();
+
+        damage(&author);
+        author.restart();
+        if index != 1 {
+            assert_eq!(author.list_texts("purpose=posts"), texts[..3]);
+        }
+        assert_eq!(author.publish_post(texts[3])["sequence"], 1);
+        relay.restart();
+        for node in [&relay, &author] {
+            node.wait_for_texts("purpose=posts", &texts);
+        }
+    }
+}
+
+#[test]
+fn start_makes_an_existing_data_directory_private() {
+    let mut node = TestNode::start(&[]);
+    node.stop();
+    let paths = [
+        node.data_directory(),
+        node.data_directory().join(DATABASE_FILE_NAME),
+    ];
+    for (path, mode) in paths.iter().zip([0o755, 0o644]) {
+        fs::set_permissions(path, fs::Permissions::from_mode(mode)).unwrap();
+    }
+    node.restart();
+    assert_eq!(
+        paths.map(|path| fs::metadata(path).unwrap().permissions().mode() & 0o777),
+        [0o700, 0o600]
+    );
+}

@@ -1,0 +1,248 @@
+//! Reads the rows of a damaged database page by page, as <https://www.sqlite.org/fileformat2.html>
+//! describes them.
+//!
+//! SQLite reaches a row only through the schema, the interior pages of its table and often an
+//! index, and ends a scan at the first invalid page. This reader needs only the row's own pages.
+
+use std::collections::BTreeMap;
+use std::fs::File;
+use std::io::{self, Read, Seek, SeekFrom};
+use std::path::Path;
+
+use rusqlite::types::Value;
+
+use crate::DATABASE_FILE_NAME;
+use crate::directory::WAL_FILE_NAME;
+use crate::open::{PAGE_BYTES, RELAY_PAGE_BYTES};
+use crate::wal::Wal;
+
+const DATABASE_HEADER_BYTES: usize = 100;
+const INDEX_INTERIOR_TYPE: u8 = 0x02;
+const INDEX_LEAF_TYPE: u8 = 0x0a;
+const TABLE_LEAF_TYPE: u8 = 0x0d;
+/// No row is longer. The limit ends a cycle of overflow pages.
+const PAYLOAD_BYTES_MAX: u64 = 256 << 20;
+/// The length of the start of the file from which the page size is inferred.
+const SAMPLE_BYTES: u64 = 4 << 20;
+
+/// One row of an unknown table or index.
+pub(super) struct Cell {
+    /// `None` in an index or a table without row ids.
+    pub(super) row_id: Option<i64>,
+    pub(super) columns: Vec<Value>,
+}
+
+/// A page that holds rows.
+struct Page {
+    bytes: Vec<u8>,
+    page_type: u8,
+    cell_offsets: Vec<u16>,
+}
+
+/// A database and its WAL, which are only read.
+pub(super) struct PageReader {
+    database_file: Option<File>,
+    wal_file: Option<File>,
+    wal_offsets: BTreeMap<u32, u64>,
+    page_bytes: usize,
+    pub(super) page_count: u32,
+}
+
+impl PageReader {
+    /// Opens the database in `directory`, whose WAL is `wal`. Either file may be missing.
+    pub(super) fn open(directory: &Path, wal: &Wal) -> io::Result<Self> {
+        let open_file = |name| match File::open(directory.join(name)) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
+            result => result.map(Some),
+        };
+        let mut reader = Self {
+            database_file: open_file(DATABASE_FILE_NAME)?,
+            wal_file: open_file(WAL_FILE_NAME)?,
+            wal_offsets: wal.list_page_offsets(),
+            page_bytes: wal.page_bytes,
+            page_count: wal.get_page_count().unwrap_or(0),
+        };
+        if let (0, Some(file)) = (reader.page_count, &reader.database_file) {
+            reader.infer_page_size(file.metadata()?.len());
+        }
+        Ok(reader)
+    }
+
+    /// Selects the page size that yields the most rows, because the header may be damaged.
+    fn infer_page_size(&mut self, file_bytes: u64) {
+        let set_page_size = |reader: &mut Self, page_bytes: u64| {
+            reader.page_bytes = page_bytes as usize;
+            reader.page_count = (file_bytes / page_bytes) as u32;
+        };
+        let page_bytes = [PAGE_BYTES, RELAY_PAGE_BYTES]
+            .into_iter()
+            .max_by_key(|&page_bytes| {
+                set_page_size(self, page_bytes);
+                (1..=(SAMPLE_BYTES / page_bytes) as u32)
+                    .map(|page_number| self.list_cells(page_number).count())
+                    .sum::<usize>()
+            });
+        set_page_size(self, page_bytes.unwrap_or(PAGE_BYTES));
+    }
+
+    pub(super) fn get_database_bytes(&self) -> u64 {
+        u64::from(self.page_count) * self.page_bytes as u64
+    }
+
+    /// Lists the cells of a page that decode, each with its offset.
+    pub(super) fn list_cells(&self, page_number: u32) -> impl Iterator<Item = (u16, Cell)> {
+        self.read_page(page_number)
+            .into_iter()
+            .flat_map(move |page| {
+                let offsets = page.cell_offsets.clone().into_iter();
+                offsets.filter_map(move |offset| Some((offset, self.decode_cell(&page, offset)?)))
+            })
+    }
+
+    /// Reads a cell that [`PageReader::list_cells`] listed.
+    pub(super) fn read_cell(&self, page_number: u32, offset: u16) -> Option<Cell> {
+        self.decode_cell(&self.read_page(page_number)?, offset)
+    }
+
+    /// Returns `None` beyond the end of the database and for an unreadable sector.
+    fn read_bytes(&self, page_number: u32) -> Option<Vec<u8>> {
+        let index = page_number
+            .checked_sub(1)
+            .filter(|index| *index < self.page_count)?;
+        let (file, offset) = match self.wal_offsets.get(&page_number) {
+            Some(offset) => (&self.wal_file, *offset),
+            None => (
+                &self.database_file,
+                u64::from(index) * self.page_bytes as u64,
+            ),
+        };
+        let (mut file, mut bytes) = (file.as_ref()?, vec![0; self.page_bytes]);
+        file.seek(SeekFrom::Start(offset)).ok()?;
+        file.read_exact(&mut bytes).ok().map(|()| bytes)
+    }
+
+    /// A free page has no rows, because `secure_delete` overwrites it with zeros.
+    fn read_page(&self, page_number: u32) -> Option<Page> {
+        let bytes = self.read_bytes(page_number)?;
+        let header = bytes.get(
+            if page_number == 1 {
+                DATABASE_HEADER_BYTES
+            } else {
+                0
+            }..,
+        )?;
+        // An overflow page, whose content a peer can choose, starts with a page number.
+        if u32::from_be_bytes(*header.first_chunk()?) <= self.page_count {
+            return None;
+        }
+        let (page_type, header_bytes) = match header[0] {
+            page_type @ (TABLE_LEAF_TYPE | INDEX_LEAF_TYPE) => (page_type, 8),
+            page_type @ INDEX_INTERIOR_TYPE => (page_type, 12),
+            _ => return None,
+        };
+        let cell_count = u16::from_be_bytes(*header[3..].first_chunk()?);
+        let cell_offsets = (header.get(header_bytes..)?.as_chunks().0.iter())
+            .take(cell_count.into())
+            .map(|offset| u16::from_be_bytes(*offset))
+            .collect();
+        Some(Page {
+            bytes,
+            page_type,
+            cell_offsets,
+        })
+    }
+
+    fn decode_cell(&self, page: &Page, offset: u16) -> Option<Cell> {
+        let mut bytes = page.bytes.get(offset.into()..)?;
+        if page.page_type == INDEX_INTERIOR_TYPE {
+            bytes.split_off(..size_of::<u32>())?;
+        }
+        let payload_bytes = usize::try_from(read_varint(&mut bytes)?).ok()?;
+        let (row_id, local_bytes_max) = match page.page_type {
+            TABLE_LEAF_TYPE => (
+                Some(read_varint(&mut bytes)?.cast_signed()),
+                self.page_bytes - 35,
+            ),
+            _ => (None, (self.page_bytes - 12) * 64 / 255 - 23),
+        };
+        let columns = if payload_bytes <= local_bytes_max {
+            decode_record(bytes.get(..payload_bytes)?)
+        } else {
+            decode_record(&self.read_long_payload(bytes, payload_bytes, local_bytes_max)?)
+        }?;
+        Some(Cell { row_id, columns })
+    }
+
+    /// Joins the start of a payload in `cell` with its overflow pages.
+    fn read_long_payload(
+        &self,
+        mut cell: &[u8],
+        payload_bytes: usize,
+        local_bytes_max: usize,
+    ) -> Option<Vec<u8>> {
+        if payload_bytes as u64 > self.get_database_bytes().min(PAYLOAD_BYTES_MAX) {
+            return None;
+        }
+        let local_bytes_min = (self.page_bytes - 12) * 32 / 255 - 23;
+        let local_bytes =
+            Some(local_bytes_min + (payload_bytes - local_bytes_min) % (self.page_bytes - 4))
+                .filter(|byte_count| *byte_count <= local_bytes_max)
+                .unwrap_or(local_bytes_min);
+        let mut payload = cell.split_off(..local_bytes)?.to_vec();
+        let mut page_number = *cell.first_chunk()?;
+        while payload.len() < payload_bytes {
+            let bytes = self.read_bytes(u32::from_be_bytes(page_number))?;
+            let (next_number, content) = bytes.split_first_chunk()?;
+            page_number = *next_number;
+            payload.extend(content);
+        }
+        payload.truncate(payload_bytes);
+        Some(payload)
+    }
+}
+
+/// Reads SQLite's big-endian varint, whose ninth byte has 8 bits.
+fn read_varint(bytes: &mut &[u8]) -> Option<u64> {
+    let mut value = 0;
+    for _ in 0..8 {
+        let byte = bytes.split_off_first()?;
+        value = value << 7 | u64::from(byte & 0x7f);
+        if byte & 0x80 == 0 {
+            return Some(value);
+        }
+    }
+    Some(value << 8 | u64::from(*bytes.split_off_first()?))
+}
+
+/// Returns `None` for a floating-point column, which no table has.
+fn decode_record(payload: &[u8]) -> Option<Vec<Value>> {
+    let header_bytes = usize::try_from(read_varint(&mut &*payload)?).ok()?;
+    let (mut header, mut body) = payload.split_at_checked(header_bytes)?;
+    read_varint(&mut header)?;
+    let mut columns = Vec::new();
+    while !header.is_empty() {
+        columns.push(match usize::try_from(read_varint(&mut header)?).ok()? {
+            0 => Value::Null,
+            serial_type @ 1..=6 => {
+                let bytes = body.split_off(..[1, 2, 3, 4, 6, 8][serial_type - 1])?;
+                let sign = i64::from(bytes[0].cast_signed() >> 7);
+                Value::Integer(
+                    bytes
+                        .iter()
+                        .fold(sign, |value, byte| value << 8 | i64::from(*byte)),
+                )
+            }
+            8 => Value::Integer(0),
+            9 => Value::Integer(1),
+            serial_type @ 12.. => {
+                let bytes = body.split_off(..(serial_type - 12) / 2)?.to_vec();
+                match serial_type % 2 {
+                    0 => Value::Blob(bytes),
+                    _ => Value::Text(String::from_utf8_lossy(&bytes).into()),
+                }
+            }
+            _ => return None,
+        });
+    }
+    Some(columns)
+}

@@ -1,0 +1,239 @@
+//! Presents the intact rows of a damaged database as a store, one topic at a time.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::{ControlFlow, RangeInclusive};
+use std::sync::Arc;
+
+use rusqlite::{Connection, params_from_iter};
+use shardfeed_core::codec::encode_value;
+use shardfeed_core::{Topic, UserId};
+
+use super::key_copy::Values;
+use super::pages::PageReader;
+use super::rows::Row;
+use crate::database::Database;
+use crate::open::SCHEMA;
+use crate::{EntryRow, LogKey, Store, StoreError, UserList};
+
+/// Ids have no checksum, but are stored twice: in a table and in its index. This selects one if they differ.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Candidate {
+    First,
+    Last,
+}
+
+/// The result of one pass over all pages of a damaged database.
+pub(super) struct DamagedDatabase {
+    pub(super) pages: Arc<PageReader>,
+    pub(super) values: Values,
+    /// The flags of the table `authors`.
+    pub(super) listed_users: Vec<(UserList, UserId)>,
+    /// The `topics.key` values of each topic.
+    pub(super) topic_keys: BTreeMap<Topic, BTreeSet<i64>>,
+    /// The user ids of each `authors.key`.
+    authors: BTreeMap<i64, BTreeSet<UserId>>,
+    /// The pages with rows of each value of [`Row::get_owner`].
+    page_numbers: BTreeMap<i64, Vec<u32>>,
+    /// Holds the rows of the loaded topic in an uncommitted transaction.
+    store: Store,
+    /// Whether the two copies of an id of the loaded topic differ.
+    pub(super) has_other_candidate: bool,
+}
+
+/// The entries of the loaded topic, which stay in the damaged file.
+pub(crate) struct DamagedEntries {
+    pages: Arc<PageReader>,
+    /// The page number and cell offset, by log and sequence.
+    locations: BTreeMap<(LogKey, u64), (u32, u16)>,
+}
+
+impl DamagedEntries {
+    /// Like [`Store::visit_entries`], but ends at the first damaged entry.
+    pub(crate) fn visit_entries(
+        &self,
+        log: LogKey,
+        sequences: RangeInclusive<u64>,
+        visit: impl FnMut(EntryRow) -> ControlFlow<()>,
+    ) {
+        // A branch starts at the sequence of its fork.
+        let first = self.locations.range((log, *sequences.start())..).next();
+        let first_sequence = first
+            .map_or(0, |((_, sequence), _)| *sequence)
+            .max(*sequences.start());
+        let mut entries = (first_sequence..=*sequences.end()).map_while(|sequence| {
+            let &(page_number, offset) = self.locations.get(&(log, sequence))?;
+            match Row::from_cell(self.pages.read_cell(page_number, offset)?)? {
+                Row::Entry { entry, .. } => Some(entry),
+                _ => None,
+            }
+        });
+        let _ = entries.try_for_each(visit);
+    }
+}
+
+impl DamagedDatabase {
+    /// Reads every page of `pages`.
+    pub(super) fn scan_pages(pages: PageReader) -> Result<Self, StoreError> {
+        let connection = Connection::open_in_memory()?;
+        connection.execute_batch(SCHEMA)?;
+        connection
+            .execute_batch("INSERT INTO metadata (incarnation, file_identity) VALUES (0, x'')")?;
+        let pages = Arc::new(pages);
+        let mut damaged = Self {
+            pages: pages.clone(),
+            values: Values::new(),
+            listed_users: Vec::new(),
+            topic_keys: BTreeMap::new(),
+            authors: BTreeMap::new(),
+            page_numbers: BTreeMap::new(),
+            store: Store::from_database(Database::new(connection, None)),
+            has_other_candidate: false,
+        };
+        for page_number in 1..=pages.page_count {
+            for row in pages
+                .list_cells(page_number)
+                .filter_map(|(_, cell)| Row::from_cell(cell))
+            {
+                damaged.index_row(page_number, row);
+            }
+        }
+        Ok(damaged)
+    }
+
+    fn index_row(&mut self, page_number: u32, row: Row) {
+        if let Some(owner) = row.get_owner() {
+            let page_numbers = self.page_numbers.entry(owner).or_default();
+            if page_numbers.last() != Some(&page_number) {
+                page_numbers.push(page_number);
+            }
+        }
+        match row {
+            Row::Value {
+                namespace,
+                key,
+                value,
+            } => _ = self.values.insert((namespace, key), value),
+            Row::Topic { key, topic } => _ = self.topic_keys.entry(topic).or_default().insert(key),
+            Row::Author {
+                key,
+                user_id,
+                lists,
+            } => {
+                self.authors.entry(key).or_default().insert(user_id);
+                self.listed_users
+                    .extend(lists.into_iter().map(|list| (list, user_id)));
+            }
+            _ => {}
+        }
+    }
+
+    /// Returns a store with the rows that an export of `topic` reads.
+    pub(super) fn load_topic(
+        &mut self,
+        topic: Topic,
+        candidate: Candidate,
+    ) -> Result<&mut Store, StoreError> {
+        let mut topics = vec![topic];
+        // The certificates of the devices are in the user's topic.
+        if let Topic::PrivateShards(user_id) = topic {
+            topics.push(Topic::User(user_id));
+        }
+        self.has_other_candidate = false;
+        self.store.rollback()?;
+        let mut entries = DamagedEntries {
+            pages: self.pages.clone(),
+            locations: BTreeMap::new(),
+        };
+        let mut authors_by_log = BTreeMap::new();
+        for topic in topics {
+            let keys = self.topic_keys.get(&topic).cloned().unwrap_or_default();
+            if let Some(key) = self.select_id(candidate, &keys) {
+                let sql = "INSERT OR IGNORE INTO topics (key, topic) VALUES (?, ?)";
+                self.store
+                    .database
+                    .execute(sql, (key, encode_value(&topic)))?;
+                authors_by_log.extend(self.load_rows(key << 32, &mut entries)?);
+            }
+        }
+        for key in BTreeSet::from_iter(authors_by_log.values().copied()) {
+            let user_ids = self.authors.get(&key).cloned().unwrap_or_default();
+            if let Some(user_id) = self.select_id(candidate, &user_ids) {
+                let sql = "INSERT OR IGNORE INTO authors (key, user_id) VALUES (?, ?)";
+                self.store.database.execute(sql, (key, user_id.0))?;
+                self.load_rows(key, &mut entries)?;
+            }
+        }
+        // A row that fails its check would also fail the queries for the other logs.
+        for key in authors_by_log.into_keys() {
+            if self.store.get_log_by_key(key).is_err() {
+                (self.store.database.connection)
+                    .execute("DELETE FROM logs WHERE key = ?", [key.0])?;
+            }
+        }
+        self.store.damaged_entries = Some(entries);
+        Ok(&mut self.store)
+    }
+
+    fn select_id<Id: Copy + Ord>(
+        &mut self,
+        candidate: Candidate,
+        ids: &BTreeSet<Id>,
+    ) -> Option<Id> {
+        self.has_other_candidate |= ids.len() > 1;
+        match candidate {
+            Candidate::First => ids.first().copied(),
+            Candidate::Last => ids.last().copied(),
+        }
+    }
+
+    /// Loads the rows of `owner`, and returns the key and the author key of each of its logs.
+    fn load_rows(
+        &self,
+        owner: i64,
+        entries: &mut DamagedEntries,
+    ) -> Result<Vec<(LogKey, i64)>, StoreError> {
+        let (database, mut logs) = (&self.store.database, Vec::new());
+        for &page_number in self.page_numbers.get(&owner).into_iter().flatten() {
+            for (offset, cell) in self.pages.list_cells(page_number) {
+                match Row::from_cell(cell).filter(|row| row.get_owner() == Some(owner)) {
+                    Some(Row::Entry { log, entry }) => {
+                        entries
+                            .locations
+                            .insert((log, entry.sequence), (page_number, offset));
+                    }
+                    Some(Row::Log {
+                        key,
+                        author_key,
+                        columns,
+                    }) => {
+                        let sql = format!(
+                            "INSERT OR IGNORE INTO logs VALUES ({})",
+                            vec!["?"; columns.len()].join(", ")
+                        );
+                        database.execute(&sql, params_from_iter(columns))?;
+                        logs.push((key, author_key));
+                    }
+                    Some(Row::Certificate {
+                        log,
+                        value,
+                        checksum,
+                    }) => {
+                        let sql = "INSERT OR IGNORE INTO certificates VALUES (?, ?, ?)";
+                        database.execute(sql, (log.0, value, checksum))?;
+                    }
+                    Some(Row::Record {
+                        owner,
+                        name,
+                        value,
+                        checksum,
+                    }) => {
+                        let sql = "INSERT OR IGNORE INTO records VALUES (?, ?, ?, ?)";
+                        database.execute(sql, (owner, name, value, checksum))?;
+                    }
+                    _ => {}
+                }
+            }
+        }
+        Ok(logs)
+    }
+}

@@ -1,0 +1,222 @@
+//! The write-ahead log as a file. <https://www.sqlite.org/fileformat2.html#walformat> has its format.
+//!
+//! SQLite takes the first invalid frame for the end of the log, and a valid commit frame for a
+//! commit. Neither holds after damage or a failed fsync.
+
+use std::collections::BTreeMap;
+use std::fs::File;
+use std::io::{self, BufReader, Read};
+use std::path::Path;
+
+use crate::directory::{WAL_FILE_NAME, change_file_identity, open_private_file, sync_directory};
+use crate::{DATABASE_FILE_NAME, StoreError};
+
+const HEADER_BYTES: usize = 32;
+const FRAME_HEADER_BYTES: usize = 24;
+/// The lowest bit is set if the checksums read big-endian words.
+const MAGIC: u32 = 0x377f_0682;
+
+/// What follows the frames that SQLite accepts.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
+pub(crate) enum WalState {
+    /// No commit.
+    #[default]
+    Intact,
+    /// One commit. A crash may have interrupted it, or it was durable and is damaged.
+    InvalidLastCommit,
+    /// Several commits, so the first was complete.
+    Damaged,
+}
+
+struct Frame {
+    page_number: u32,
+    /// The size of the database in pages if the frame ends a commit, or else 0.
+    page_count: u32,
+    salts: [u32; 2],
+    /// Whether its checksum continues the one stored in the previous frame.
+    has_valid_checksum: bool,
+}
+
+/// The frames of a WAL file.
+#[derive(Default)]
+pub(crate) struct Wal {
+    pub(crate) state: WalState,
+    pub(crate) page_bytes: usize,
+    /// The frames with the current salts up to the last commit to keep, by their index.
+    frames: Vec<(u64, Frame)>,
+}
+
+impl Wal {
+    /// Reads the WAL in `directory`. No connection to the database may be open.
+    pub(crate) fn read_file(directory: &Path) -> io::Result<Self> {
+        let mut header = [0; HEADER_BYTES];
+        let mut reader = match File::open(directory.join(WAL_FILE_NAME)) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(Self::default()),
+            file => BufReader::new(file?),
+        };
+        if !fill_buffer(&mut reader, &mut header)? {
+            return Ok(Self::default());
+        }
+        let [magic, _, page_bytes, _, header_salts @ .., _, _] = decode_words::<8>(&header);
+        let mut checksum = decode_words(&header[24..]);
+        let has_valid_header = magic & !1 == MAGIC
+            && extend_checksum([0; 2], &header[..24], magic != MAGIC) == checksum;
+        let (page_bytes, is_big_endian) = match has_valid_header {
+            true => (page_bytes as usize, magic != MAGIC),
+            false => (read_page_size(directory), cfg!(target_endian = "big")),
+        };
+        let (mut frames, mut bytes) = (Vec::new(), vec![0; FRAME_HEADER_BYTES + page_bytes]);
+        while fill_buffer(&mut reader, &mut bytes)? {
+            let [page_number, page_count, salts @ ..] = decode_words::<4>(&bytes);
+            let expected = [&bytes[..8], &bytes[FRAME_HEADER_BYTES..]]
+                .into_iter()
+                .fold(checksum, |sums, part| {
+                    extend_checksum(sums, part, is_big_endian)
+                });
+            checksum = decode_words(&bytes[16..]);
+            frames.push(Frame {
+                page_number,
+                page_count,
+                salts,
+                has_valid_checksum: checksum == expected && page_number > 0,
+            });
+        }
+        Ok(Self::from_frames(
+            frames,
+            page_bytes,
+            has_valid_header.then_some(header_salts),
+        ))
+    }
+
+    /// `header_salts` is `None` if the header is invalid, in which case SQLite accepts no frame.
+    fn from_frames(
+        mut frames: Vec<Frame>,
+        page_bytes: usize,
+        header_salts: Option<[u32; 2]>,
+    ) -> Self {
+        let first_frame = frames.iter().find(|frame| frame.has_valid_checksum);
+        let salts = header_salts
+            .or(first_frame.map(|frame| frame.salts))
+            .unwrap_or_default();
+        let is_valid = |frame: &Frame| frame.has_valid_checksum && frame.salts == salts;
+        let valid_count = (frames.iter())
+            .take_while(|frame| header_salts.is_some() && is_valid(frame))
+            .count();
+        // A frame from before the last checkpoint has neither of the salts.
+        let lost_commit_count = (frames[valid_count..].iter())
+            .filter(|frame| frame.page_count > 0)
+            .filter(|frame| frame.salts[0] == salts[0] || frame.salts[1] == salts[1])
+            .count();
+        let state = match lost_commit_count {
+            0 => WalState::Intact,
+            1 => WalState::InvalidLastCommit,
+            _ => WalState::Damaged,
+        };
+        if state != WalState::Damaged {
+            frames.truncate(valid_count);
+        }
+        let last_index = frames
+            .iter()
+            .rposition(|frame| frame.page_count > 0 && is_valid(frame));
+        frames.truncate(last_index.map_or(0, |index| index + 1));
+        Self {
+            state,
+            page_bytes,
+            frames: (0..)
+                .zip(frames)
+                .filter(|(_, frame)| frame.salts == salts)
+                .collect(),
+        }
+    }
+
+    /// Returns the size of the database in pages, or `None` if the WAL has no commit.
+    pub(crate) fn get_page_count(&self) -> Option<u32> {
+        self.frames.last().map(|(_, frame)| frame.page_count)
+    }
+
+    /// Returns the file offset of the last version of each page.
+    pub(crate) fn list_page_offsets(&self) -> BTreeMap<u32, u64> {
+        let offsets = self.frames.iter().map(|(index, frame)| {
+            let offset = compute_wal_length(*index, self.page_bytes as u64);
+            (frame.page_number, offset + FRAME_HEADER_BYTES as u64)
+        });
+        offsets.collect()
+    }
+}
+
+/// Checks the WAL that a killed process left in `directory`, before SQLite reads it.
+pub(crate) fn check_wal(directory: &Path) -> Result<(), StoreError> {
+    let path = directory.join(WAL_FILE_NAME);
+    if !path.exists() {
+        return Ok(());
+    }
+    let wal = Wal::read_file(directory).map_err(StoreError::from_io(&path))?;
+    match wal.state {
+        WalState::Intact => {}
+        WalState::Damaged => {
+            return Err(StoreError::Damaged(format!(
+                "{WAL_FILE_NAME} has commits after an invalid frame"
+            )));
+        }
+        // Peers may have the entries of that commit, so the store counts as restored.
+        WalState::InvalidLastCommit => {
+            tracing::warn!("the last commit in {WAL_FILE_NAME} is incomplete or damaged");
+            change_file_identity(directory)?;
+            let byte_count = compute_wal_length(wal.frames.len() as u64, wal.page_bytes as u64);
+            truncate_wal_file(directory, byte_count)?;
+        }
+    }
+    // A commit that was never synced must be durable before it is read and sent.
+    open_private_file(&path)?
+        .sync_all()
+        .map_err(StoreError::from_io(path))?;
+    sync_directory(directory)
+}
+
+/// Returns the length in bytes of a WAL with `frame_count` frames.
+pub(crate) fn compute_wal_length(frame_count: u64, page_bytes: u64) -> u64 {
+    HEADER_BYTES as u64 + frame_count * (FRAME_HEADER_BYTES as u64 + page_bytes)
+}
+
+/// Shortens the WAL in `directory` to at most `byte_count` bytes.
+pub(crate) fn truncate_wal_file(directory: &Path, byte_count: u64) -> Result<(), StoreError> {
+    let path = directory.join(WAL_FILE_NAME);
+    let file = open_private_file(&path)?;
+    (file.metadata())
+        .and_then(|metadata| file.set_len(metadata.len().min(byte_count)))
+        .map_err(StoreError::from_io(path))?;
+    // If the disk still fails, the fsync of the next commit makes the new length durable.
+    file.sync_all().ok();
+    Ok(())
+}
+
+/// Returns the page size in the header of the database in `directory`, or 0 if it has none.
+fn read_page_size(directory: &Path) -> usize {
+    let mut header = [0; 18];
+    File::open(directory.join(DATABASE_FILE_NAME))
+        .and_then(|mut file| file.read_exact(&mut header))
+        .map_or(0, |()| u16::from_be_bytes([header[16], header[17]]).into())
+}
+
+/// Returns `false` if `reader` ends before `buffer` is full.
+fn fill_buffer(reader: &mut impl Read, buffer: &mut [u8]) -> io::Result<bool> {
+    match reader.read_exact(buffer) {
+        Err(error) if error.kind() == io::ErrorKind::UnexpectedEof => Ok(false),
+        result => result.map(|()| true),
+    }
+}
+
+fn decode_words<const COUNT: usize>(bytes: &[u8]) -> [u32; COUNT] {
+    std::array::from_fn(|index| u32::from_be_bytes(bytes.as_chunks().0[index]))
+}
+
+fn extend_checksum(mut sums: [u32; 2], bytes: &[u8], is_big_endian: bool) -> [u32; 2] {
+    for (index, word) in bytes.as_chunks().0.iter().enumerate() {
+        let word = match is_big_endian {
+            true => u32::from_be_bytes(*word),
+            false => u32::from_le_bytes(*word),
+        };
+        sums[index % 2] = sums[0].wrapping_add(sums[1]).wrapping_add(word);
+    }
+    sums
+}
