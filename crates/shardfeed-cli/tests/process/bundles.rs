@@ -148,3 +148,18 @@ fn damaged_bundle_is_refused_with_its_cause() {
     }
     assert!(follower.list_texts("").is_empty());
 }
+
+#[test]
+fn bundle_brings_the_logs_of_members_whom_its_own_operations_add() {
+    let founder = TestNode::start(&[]);
+    let group_id = founder.create_group("Irrigation");
+    let reader = start_offline_member(&founder, &group_id);
+    let newcomer = start_offline_member(&founder, &group_id);
+    let summary = import_bundle(&reader, &export_bundle(&founder, "all.bundle", &[]).0);
+    assert_eq!(
+        [&summary["refused_count"], &summary["unlinked_count"]],
+        [0, 0]
+    );
+    let query = format!("author={}", newcomer.get_user_id());
+    assert_eq!(reader.list_texts(&query), ["joined"]);
+}

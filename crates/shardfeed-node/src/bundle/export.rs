@@ -8,6 +8,7 @@ use shardfeed_core::{Hash, Secret, Topic};
 
 use super::BundleOptions;
 use super::format::{FrameWriter, Item};
+use crate::app::groups::BundleSeal;
 use crate::engine::Engine;
 use crate::{App, Error, Node, Result};
 
@@ -30,8 +31,8 @@ struct ExportState {
     /// The arrival position up to which the reader is assumed to hold everything.
     position: u64,
     topics: VecDeque<Topic>,
-    /// The topic in progress, with its sync key if it is private.
-    current: Option<(Export, Option<Secret>)>,
+    /// The topic in progress, with its seal if it is private.
+    current: Option<(Export, Option<BundleSeal>)>,
 }
 
 impl Node {
@@ -124,8 +125,15 @@ impl ExportState {
             .filter(|topic| options.includes_topic(topic))
             .collect();
         // The group of the user's own devices comes first, because it adds follows and groups.
+        // An inbox precedes the users, because its notices make the reader subscribe to their senders.
         let own_devices = app.get_own_devices_group_id().map(Topic::Group);
-        topics.sort_by_key(|topic| (Some(*topic) != own_devices, topic.is_public()));
+        topics.sort_by_key(|topic| {
+            (
+                Some(*topic) != own_devices,
+                topic.is_public(),
+                matches!(topic, Topic::User(_)),
+            )
+        });
         Ok(Self {
             writer: FrameWriter::new(bundle_id),
             position,
@@ -139,8 +147,8 @@ impl ExportState {
         // A removal that was imported in this step must take effect before a key is chosen.
         engine.call(App::prepare_commit)?;
         while self.writer.get_buffered_bytes() < STEP_BYTES {
-            if let Some((export, key)) = self.current.take() {
-                engine.call(|app| self.continue_topic(app, export, key))?;
+            if let Some((export, seal)) = self.current.take() {
+                engine.call(|app| self.continue_topic(app, export, seal))?;
             } else if let Some(topic) = self.topics.pop_front() {
                 self.start_topic(engine, topic)?;
             } else {
@@ -152,20 +160,19 @@ impl ExportState {
     }
 
     fn start_topic(&mut self, engine: &mut Engine, topic: Topic) -> Result<()> {
-        let key = engine.call(|app| Ok(app.find_bundle_key(&topic)))?;
-        let private_subscription = key.as_ref().map(|_| topic.into());
+        let seal = engine.call(|app| app.create_bundle_seal(&topic))?;
+        let private_subscription = seal.as_ref().map(|_| topic.into());
         let Some(subscription) = private_subscription.or(engine.find_public_subscription(&topic))
         else {
             return Ok(());
         };
         engine.call(|app| {
-            if let Topic::Group(group_id) = topic {
-                let (control_key, sealed_keys) = app.seal_current_key(group_id)?;
-                for sealed in sealed_keys {
-                    self.writer
-                        .write_sealed_item(&control_key, &Item::CurrentKey(group_id, sealed));
+            if let Some(seal) = &seal {
+                for offer in &seal.offers {
+                    let item = Item::CurrentKey(seal.group_id, offer.clone());
+                    self.writer.write_sealed_item(&seal.control_key, &item);
                 }
-                self.writer.end_sequence(&control_key);
+                self.writer.end_sequence(&seal.control_key);
             }
             let changes = app.store.read_changed_heads(&subscription, self.position)?;
             let requests = changes.iter().map(|change| LogRequest {
@@ -175,7 +182,7 @@ impl ExportState {
             self.current = Some((
                 app.store
                     .start_export(&subscription, requests.collect(), true)?,
-                key,
+                seal,
             ));
             Ok(())
         })
@@ -185,25 +192,27 @@ impl ExportState {
         &mut self,
         app: &mut App,
         mut export: Export,
-        key: Option<Secret>,
+        seal: Option<BundleSeal>,
     ) -> Result<()> {
         let topic = export.subscription.topic;
-        // After a rekey, the previous key must not seal entries of the new epoch.
-        if app.find_bundle_key(&topic) != key {
+        // After a removal, the previous key must not seal entries of the new epoch.
+        if let Some(seal) = &seal
+            && !app.is_bundle_seal_safe(seal)?
+        {
             return Err(Error::Conflict(
                 "a group's key changed during the export; export again".into(),
             ));
         }
         let Some(batch) = app.store.export_batch(&mut export, STEP_BYTES)? else {
-            return key.map_or(Ok(()), |key| self.end_private_topic(app, topic, &key));
+            return seal.map_or(Ok(()), |seal| self.end_private_topic(app, topic, &seal.key));
         };
-        match &key {
-            Some(key) => self
+        match &seal {
+            Some(BundleSeal { key, .. }) => self
                 .writer
                 .write_sealed_item(key, &Item::Batch(topic, batch)),
             None => self.writer.write_public_batch(topic, batch),
         }
-        self.current = Some((export, key));
+        self.current = Some((export, seal));
         Ok(())
     }
 

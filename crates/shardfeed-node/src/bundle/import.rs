@@ -1,8 +1,10 @@
 //! Reading a bundle and storing the topics that this node replicates.
 
+use std::collections::{BTreeSet, VecDeque};
+
 use shardfeed_core::group::EpochKey;
-use shardfeed_core::replica::{Origin, Replica, ReplicaError};
-use shardfeed_core::{GroupId, Secret, Topic};
+use shardfeed_core::replica::{ImportOutcome, Replica, ReplicaError};
+use shardfeed_core::{GroupId, Secret, Topic, UserId};
 use tokio::io::AsyncRead;
 
 use super::BundleSummary;
@@ -14,6 +16,25 @@ use crate::{Node, Result};
 
 /// The size of the items that one commit covers.
 const STEP_BYTES: usize = 256 * 1024;
+/// A step ends after the item with which it has read this many rows.
+const STEP_ROW_COUNT: usize = 20_000;
+/// Membership logs precede a group's messages, so only its first batches can need a second attempt.
+const DEFERRED_BYTES_MAX: usize = 32 << 20;
+
+/// A batch of a group that has logs of users whom no stored operation added.
+struct DeferredBatch {
+    batch: Vec<u8>,
+    outcome: ImportOutcome,
+}
+
+/// The group that is being imported.
+struct GroupImport {
+    topic: Topic,
+    /// The users whose logs the last batch could bring.
+    authors: BTreeSet<UserId>,
+    deferred: Vec<DeferredBatch>,
+    deferred_bytes: usize,
+}
 
 #[derive(Default)]
 struct ImportState {
@@ -22,7 +43,10 @@ struct ImportState {
     keys: Vec<Secret>,
     /// Opened bytes that do not form an item yet.
     plaintext: Vec<u8>,
-    items: Vec<Item>,
+    items: VecDeque<Item>,
+    /// The number of leading `items` that are repeated.
+    repeated_count: usize,
+    group: Option<GroupImport>,
     item_bytes: usize,
     /// A key from the bundle. It is stored once an operation of the group commits to it.
     offered_key: Option<(GroupId, EpochKey)>,
@@ -40,7 +64,7 @@ impl Node {
             match reader.read_frame().await? {
                 Frame::Public(topic, batch) if topic.is_public() => {
                     state.item_bytes += size_of::<Item>() + batch.len();
-                    state.items.push(Item::Batch(topic, batch));
+                    state.items.push_back(Item::Batch(topic, batch));
                 }
                 Frame::Public(..) => {
                     return Err(create_damage_error("a private topic is not sealed"));
@@ -59,14 +83,10 @@ impl Node {
 
     /// Commits the queued items, then lists the keys that this device holds after them.
     async fn store_items(&self, mut state: ImportState) -> Result<ImportState> {
-        let store_all = |engine: &mut Engine| {
-            state.item_bytes = 0;
-            std::mem::take(&mut state.items)
-                .into_iter()
-                .try_for_each(|item| state.store_item(engine, item))?;
-            Ok(state)
-        };
-        let mut state = self.call_engine(store_all).await?;
+        state.item_bytes = 0;
+        while !state.items.is_empty() {
+            state = (self.call_engine(|engine| state.run_step(engine).map(|()| state))).await?;
+        }
         state.keys = self.call(|app| Ok(app.list_bundle_keys())).await?;
         if let Some((_, key)) = &state.offered_key {
             state.keys.push(key.derive_sync_key());
@@ -94,9 +114,30 @@ impl ImportState {
         Ok(ends_sequence)
     }
 
+    /// Stores the items that one commit covers. The commit applies what they mean for later items:
+    /// a notice or a setting adds subscriptions.
+    fn run_step(&mut self, engine: &mut Engine) -> Result<()> {
+        let (row_count, inbox) = engine.call(|app| {
+            Ok((
+                app.store.get_read_row_count(),
+                Topic::Inbox(app.get_user_id()),
+            ))
+        })?;
+        while let Some(item) = self.items.pop_front() {
+            let needs_commit = matches!(item, Item::Batch(topic, _) if topic == inbox);
+            self.store_item(engine, item)?;
+            let read_count =
+                engine.call(|app| Ok(app.store.get_read_row_count().wrapping_sub(row_count)))?;
+            if needs_commit || read_count >= STEP_ROW_COUNT {
+                break;
+            }
+        }
+        Ok(())
+    }
+
     fn store_item(&mut self, engine: &mut Engine, item: Item) -> Result<()> {
         match item {
-            Item::Batch(topic, batch) => self.store_batch(engine, topic, &batch)?,
+            Item::Batch(topic, batch) => self.store_batch(engine, topic, batch)?,
             Item::CurrentKey(group_id, sealed) => {
                 if let Some(key) = engine.call(|app| Ok(app.open_current_key(group_id, &sealed)))? {
                     self.offered_key = Some((group_id, key));
@@ -115,7 +156,9 @@ impl ImportState {
         Ok(())
     }
 
-    fn store_batch(&mut self, engine: &mut Engine, topic: Topic, batch: &[u8]) -> Result<()> {
+    fn store_batch(&mut self, engine: &mut Engine, topic: Topic, batch: Vec<u8>) -> Result<()> {
+        let is_repeated = self.repeated_count > 0;
+        self.repeated_count -= usize::from(is_repeated);
         let is_member = engine.call(|app| Ok(app.is_topic_member(&topic)))?;
         let Some(subscription) = is_member
             .then(|| topic.into())
@@ -124,18 +167,56 @@ impl ImportState {
             self.summary.skipped_bytes += batch.len();
             return Ok(());
         };
+        let mut group = match self.group.take().filter(|group| group.topic == topic) {
+            Some(group) => group,
+            None => GroupImport {
+                topic,
+                authors: engine.call(|app| app.list_bundle_authors(&topic))?,
+                deferred: Vec::new(),
+                deferred_bytes: 0,
+            },
+        };
         let outcome = engine.call(|app| {
             app.store
-                .import_batch(&subscription, batch, Origin::Bundle)
+                .import_bundle_batch(&subscription, &batch, &group.authors)
                 .map_err(|error| match error {
                     ReplicaError::InvalidBatch(cause) => create_damage_error(cause),
                     error => error.into(),
                 })
         })?;
         self.summary.stored_count += outcome.stored_count;
-        self.summary.duplicate_count += outcome.duplicate_count;
+        self.summary.duplicate_count += if is_repeated {
+            0
+        } else {
+            outcome.duplicate_count
+        };
         self.summary.unlinked_count += outcome.unlinked_count;
         self.summary.refused_count += outcome.refused_count;
+        if !matches!(topic, Topic::Group(_)) {
+            return Ok(());
+        }
+        if outcome.refused_count + outcome.unlinked_count > 0
+            && group.deferred_bytes < DEFERRED_BYTES_MAX
+        {
+            group.deferred_bytes += size_of::<DeferredBatch>() + batch.len();
+            group.deferred.push(DeferredBatch { batch, outcome });
+        }
+        let authors = engine.call(|app| app.list_bundle_authors(&topic))?;
+        if authors != group.authors {
+            self.repeat_batches(topic, std::mem::take(&mut group.deferred));
+            (group.authors, group.deferred_bytes) = (authors, 0);
+        }
+        self.group = Some(group);
         Ok(())
+    }
+
+    /// Queues `batches` ahead of the other items. Their next attempt replaces the count of failures.
+    fn repeat_batches(&mut self, topic: Topic, batches: Vec<DeferredBatch>) {
+        self.repeated_count += batches.len();
+        for DeferredBatch { batch, outcome } in batches.into_iter().rev() {
+            self.summary.unlinked_count -= outcome.unlinked_count;
+            self.summary.refused_count -= outcome.refused_count;
+            self.items.push_front(Item::Batch(topic, batch));
+        }
     }
 }

@@ -1,6 +1,6 @@
 //! The keys in bundles, without the files around them.
 
-use shardfeed_core::GroupId;
+use shardfeed_core::{GroupId, Topic};
 
 use super::{Network, NodeIndex};
 use crate::Result;
@@ -13,7 +13,10 @@ impl Network {
         reader: NodeIndex,
         group_id: GroupId,
     ) -> Result<bool> {
-        let (_, sealed_keys) = self.call(exporter, |app| app.seal_current_key(group_id))?;
+        let seal = self.call(exporter, |app| {
+            app.create_bundle_seal(&Topic::Group(group_id))
+        })?;
+        let sealed_keys = seal.map(|seal| seal.offers).unwrap_or_default();
         self.call(reader, |app| {
             Ok(sealed_keys
                 .iter()

@@ -3,7 +3,7 @@
 //! A record that carries all of its signed fields and fails verification proves misbehaviour.
 //! Records stored before such a failure were verified on their own and stay.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::iter::Peekable;
 
 use shardfeed_core::batch::{Envelope, InboxCeiling};
@@ -55,6 +55,7 @@ impl From<ImportError> for ReplicaError {
 pub(super) fn import_batches(
     store: &mut Store,
     batches: &[(&Subscription, &[u8])],
+    group_authors: Option<&BTreeSet<UserId>>,
     origin: Origin,
 ) -> Result<Vec<ImportOutcome>, ReplicaError> {
     let mut queues = MetafeedQueues::default();
@@ -67,6 +68,7 @@ pub(super) fn import_batches(
         .map(|(subscription, _)| BatchState {
             topic: subscription.topic,
             filter: ScopeFilter::new(subscription),
+            group_authors,
             origin,
             outcome: ImportOutcome::default(),
             admissions: BTreeMap::new(),
@@ -96,6 +98,8 @@ pub(super) fn import_batches(
 pub(super) struct BatchState<'a> {
     pub(super) topic: Topic,
     pub(super) filter: ScopeFilter<'a>,
+    /// The only users whose logs may enter a group, if the sender may be a non-member.
+    group_authors: Option<&'a BTreeSet<UserId>>,
     pub(super) origin: Origin,
     outcome: ImportOutcome,
     /// The policy's answer for an author and for whether the data adds a log.
@@ -398,6 +402,7 @@ impl Importer<'_, '_> {
             let scope = compute_leaf_scope(&leaf.kind);
             let capacity = self.store.mirrored_groups.get_capacity(&self.batch.topic);
             let insertion = if self.batch.filter.covers_scope(&scope)
+                && (self.batch.group_authors).is_none_or(|authors| authors.contains(&user_id))
                 && (capacity != GroupCapacity::Exhausted || scope == Scope::Always)
                 && self.is_device_admitted(user_id, Some(device_id), true)?
             {

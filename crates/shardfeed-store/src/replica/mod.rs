@@ -43,6 +43,8 @@ pub use import::ImportError;
 pub use inbox::MAX_INBOX_ENVELOPES;
 pub(crate) use root_chain::RootStateCache;
 
+use std::collections::BTreeSet;
+
 use shardfeed_core::group::EpochKey;
 use shardfeed_core::replica::{
     Cursor, Export, Head, HeadChange, ImportOutcome, LogRequest, Origin, PeerStateKind,
@@ -85,6 +87,31 @@ fn build_empty_head(log_id: LogId) -> Head {
 }
 
 impl Store {
+    /// Imports a batch of a bundle. In a group it refuses new logs of anyone but `group_authors`.
+    pub fn import_bundle_batch(
+        &mut self,
+        subscription: &Subscription,
+        batch: &[u8],
+        group_authors: &BTreeSet<UserId>,
+    ) -> Result<ImportOutcome, ReplicaError> {
+        Ok(self.run_import(
+            &[(subscription, batch)],
+            Some(group_authors),
+            Origin::Bundle,
+        )?[0])
+    }
+
+    fn run_import(
+        &mut self,
+        batches: &[(&Subscription, &[u8])],
+        group_authors: Option<&BTreeSet<UserId>>,
+        origin: Origin,
+    ) -> Result<Vec<ImportOutcome>, ReplicaError> {
+        let result = import::import_batches(self, batches, group_authors, origin);
+        self.new_topics = Default::default();
+        result
+    }
+
     /// Sets the key under which the batches of `group_id` can be packed. It is not saved.
     pub fn set_epoch_key(&mut self, group_id: GroupId, epoch_key: Option<EpochKey>) {
         match epoch_key {
@@ -209,9 +236,7 @@ impl Replica for Store {
         batches: &[(&Subscription, &[u8])],
         origin: Origin,
     ) -> Result<Vec<ImportOutcome>, ReplicaError> {
-        let result = import::import_batches(self, batches, origin);
-        self.new_topics = Default::default();
-        result
+        self.run_import(batches, None, origin)
     }
 
     fn is_mirror_full(&self, topic: &Topic) -> bool {

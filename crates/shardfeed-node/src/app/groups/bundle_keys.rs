@@ -3,10 +3,12 @@
 //! The rules are those of the control channel: a key goes only to a device on the roster, a mirror
 //! gets no read key, and a receiver keeps only keys that an operation commits to.
 
+use std::collections::BTreeSet;
+
 use shardfeed_core::codec::{decode_value, encode_value};
 use shardfeed_core::crypto::{open_stored, seal_deterministic};
 use shardfeed_core::group::{EpochKey, Role};
-use shardfeed_core::{GroupId, Secret, Topic};
+use shardfeed_core::{GroupId, Hash, Secret, Topic, UserId};
 use zeroize::Zeroizing;
 
 use super::GroupState;
@@ -23,12 +25,27 @@ fn derive_wrapping_key(current_key: &EpochKey) -> Secret {
     secret.derive_secret("bundle wrapping key", &[])
 }
 
+/// How one export seals a private topic.
+#[derive(Debug)]
+pub(crate) struct BundleSeal {
+    pub(crate) group_id: GroupId,
+    /// Seals the topic's batches.
+    pub(crate) key: Secret,
+    /// Seals `offers`.
+    pub(crate) control_key: Secret,
+    /// The epoch key that yields `key`, sealed to each device that may lack it.
+    pub(crate) offers: Vec<Vec<u8>>,
+    removal_digest: Hash,
+}
+
 impl App {
     /// Lists the control keys and sync keys of this device's groups, and the keys of its private shards.
     pub(crate) fn list_bundle_keys(&self) -> Vec<Secret> {
         let records = self.groups.registry.iter().map(|(_, record)| record);
-        let own_record = self.find_member_record(&Topic::PrivateShards(self.get_user_id()));
-        let own_keys = own_record.into_iter().flat_map(|record| record.keys.iter());
+        let own_record = self.find_member_group(&Topic::PrivateShards(self.get_user_id()));
+        let own_keys = own_record
+            .into_iter()
+            .flat_map(|(_, record)| record.keys.iter());
         records
             .filter(|record| record.state == GroupState::Member)
             .flat_map(|record| {
@@ -39,9 +56,8 @@ impl App {
             .collect()
     }
 
-    /// Returns the record of the group whose key covers the private `topic`, if this device is a
-    /// member.
-    fn find_member_record(&self, topic: &Topic) -> Option<&GroupRecord> {
+    /// Returns the group whose key covers the private `topic`, if this device is a member.
+    fn find_member_group(&self, topic: &Topic) -> Option<(GroupId, &GroupRecord)> {
         let group_id = match topic {
             Topic::Group(group_id) => *group_id,
             Topic::PrivateShards(user_id) if *user_id == self.get_user_id() => {
@@ -49,23 +65,62 @@ impl App {
             }
             _ => return None,
         };
-        self.get_record(group_id)
-            .ok()
-            .filter(|record| record.state == GroupState::Member)
+        let record = self.get_record(group_id).ok()?;
+        (record.state == GroupState::Member).then_some((group_id, record))
     }
 
     /// Whether this device may hold the private `topic`, even while it lacks the current key.
     pub(crate) fn is_topic_member(&self, topic: &Topic) -> bool {
-        self.find_member_record(topic).is_some()
+        self.find_member_group(topic).is_some()
     }
 
-    /// Returns the key that seals the private `topic`. A mirror cannot derive that of the private shards.
-    pub(crate) fn find_bundle_key(&self, topic: &Topic) -> Option<Secret> {
-        let key = self.find_member_record(topic)?.get_current_key()?;
-        match topic {
-            Topic::PrivateShards(_) => key.derive_shard_key(),
-            _ => Some(key.derive_sync_key()),
-        }
+    /// Lists the founder and every user whom a stored operation adds to the group of `topic`. Former
+    /// members and holders of an invite code can seal a bundle too, so its key proves no membership.
+    pub(crate) fn list_bundle_authors(&mut self, topic: &Topic) -> Result<BTreeSet<UserId>> {
+        let Topic::Group(group_id) = *topic else {
+            return Ok(BTreeSet::new());
+        };
+        let ledger = self.load_ledger(group_id)?;
+        let invitees = (ledger.graph.iter()).flat_map(|operation| operation.change.get_invitees());
+        let founder = self.get_record(group_id)?.descriptor.founder;
+        Ok(invitees
+            .map(|invitee| invitee.user_id)
+            .chain([founder])
+            .collect())
+    }
+
+    /// Returns `None` unless `topic` is private and this device may export it. A device without the
+    /// current key draws one for this export alone. A mirror cannot derive that of the private shards.
+    pub(crate) fn create_bundle_seal(&mut self, topic: &Topic) -> Result<Option<BundleSeal>> {
+        let Some((group_id, record)) = self.find_member_group(topic) else {
+            return Ok(None);
+        };
+        let control_key = record.descriptor.derive_control_key();
+        let current_key = record.get_current_key().cloned();
+        let needs_offers = current_key.is_none() || self.get_key_after_rekey(group_id)?.is_some();
+        let epoch_key = current_key.unwrap_or_else(|| EpochKey::generate(&mut self.rng));
+        let key = match topic {
+            Topic::PrivateShards(_) => epoch_key.derive_shard_key(),
+            _ => Some(epoch_key.derive_sync_key()),
+        };
+        let offers = match needs_offers {
+            true => self.seal_to_roster(group_id, &epoch_key)?,
+            false => Vec::new(),
+        };
+        let removal_digest = self.load_ledger(group_id)?.roster.get_removal_digest();
+        Ok(key.map(|key| BundleSeal {
+            group_id,
+            key,
+            control_key,
+            offers,
+            removal_digest,
+        }))
+    }
+
+    /// Whether no party has been removed since `seal` was created.
+    pub(crate) fn is_bundle_seal_safe(&mut self, seal: &BundleSeal) -> Result<bool> {
+        Ok(self.is_topic_member(&Topic::Group(seal.group_id))
+            && self.load_ledger(seal.group_id)?.roster.get_removal_digest() == seal.removal_digest)
     }
 
     /// Lists the epoch secrets of each mirrored group. A new device cannot get those from the mirror.
@@ -94,13 +149,12 @@ impl App {
             .cloned())
     }
 
-    /// Seals the current key to each device on the roster that has a log in the group. Also returns
-    /// the control key, under which the results travel.
-    pub(crate) fn seal_current_key(&mut self, group_id: GroupId) -> Result<(Secret, Vec<Vec<u8>>)> {
-        let control_key = self.get_record(group_id)?.descriptor.derive_control_key();
-        let Some(current_key) = self.get_key_after_rekey(group_id)? else {
-            return Ok((control_key, Vec::new()));
-        };
+    /// Seals `current_key` to each device on the roster that has a log in the group.
+    fn seal_to_roster(
+        &mut self,
+        group_id: GroupId,
+        current_key: &EpochKey,
+    ) -> Result<Vec<Vec<u8>>> {
         let mut sealed_keys = Vec::new();
         for (_, encryption_key, role) in self.list_key_recipients(group_id, |_| true)? {
             let key = if role == Role::Mirror {
@@ -115,7 +169,7 @@ impl App {
                     .ok(),
             );
         }
-        Ok((control_key, sealed_keys))
+        Ok(sealed_keys)
     }
 
     /// Seals every held epoch key under the current one.
@@ -144,7 +198,7 @@ impl App {
             .collect())
     }
 
-    /// Opens a result of [`Self::seal_current_key`] if it is addressed to this device.
+    /// Opens one of [`BundleSeal::offers`] if it is addressed to this device.
     pub(crate) fn open_current_key(&self, group_id: GroupId, sealed: &[u8]) -> Option<EpochKey> {
         let plaintext = self
             .get_device_keys()
@@ -185,7 +239,8 @@ mod tests {
         let result = network.call(device, |app| {
             let own_group = Topic::Group(app.get_own_devices_group_id().unwrap());
             let shards = Topic::PrivateShards(app.get_user_id());
-            let keys = [own_group, shards].map(|topic| app.find_bundle_key(&topic).unwrap());
+            let keys = [own_group, shards]
+                .map(|topic| app.create_bundle_seal(&topic).unwrap().unwrap().key);
             Ok((keys, app.list_bundle_keys()))
         });
         let ([sync_key, shard_key], import_keys) = result.unwrap();

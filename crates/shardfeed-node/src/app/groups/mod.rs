@@ -53,6 +53,7 @@ use shardfeed_core::replica::{Origin, TopicChange};
 use shardfeed_core::{GroupId, Instant, Topic, UserId};
 use shardfeed_sync::CircuitId;
 
+pub(crate) use self::bundle_keys::BundleSeal;
 pub use self::chats::Chat;
 pub use self::commands::NewGroup;
 pub use self::decisions::{HiddenMessages, UndecidedKind, UndecidedMember};
