@@ -79,7 +79,10 @@ impl BlobWriter {
                 .removal
                 .get_or_insert_with(|| select_removal(&self.buffer))
             {
-                Removal::NotNeeded | Removal::InPlace(_) => {
+                Removal::InMemory if self.size <= MAX_PHOTO_BYTES => {}
+                // Only `finish` refuses a file: `keep_metadata` may follow, and an HTTP client that is
+                // still sending would miss the reason.
+                _ => {
                     let rest = self
                         .buffer
                         .split_off(self.buffer.len() / BLOCK_BYTES * BLOCK_BYTES);
@@ -88,9 +91,6 @@ impl BlobWriter {
                         run_blocking(move || upload.append_blocks(&blocks).map(|()| upload));
                     upload = write.await.ok_or(Error::Stopped)??;
                 }
-                Removal::InMemory if self.size <= MAX_PHOTO_BYTES => {}
-                // `finish` refuses it. An HTTP client that is still sending would miss the reason.
-                Removal::InMemory | Removal::Unsupported(_) => self.buffer.clear(),
             }
         }
         self.upload = Some(upload);

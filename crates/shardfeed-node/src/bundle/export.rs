@@ -39,7 +39,7 @@ impl Node {
     /// Starts to export a bundle. Read it with [`BundleExport::read_chunk`].
     pub async fn export_bundle(&self, options: BundleOptions) -> Result<BundleExport> {
         let state = self
-            .call(move |app| ExportState::start(app, &options))
+            .call(move |app| ExportState::start(app, options))
             .await?;
         Ok(BundleExport {
             node: self.clone(),
@@ -111,8 +111,11 @@ impl BundleOptions {
 }
 
 impl ExportState {
-    fn start(app: &mut App, options: &BundleOptions) -> Result<Self> {
+    fn start(app: &mut App, mut options: BundleOptions) -> Result<Self> {
         let position = options.resolve_position(app)?;
+        let merged_ids =
+            (options.group_ids.iter()).flat_map(|group_id| app.list_merged_groups(*group_id));
+        options.group_ids = merged_ids.collect();
         let bundle_id = Hash(app.rng.random());
         app.store
             .put_value(CURSOR_NAMESPACE, &bundle_id.0, &app.store.read_cursor())?;
@@ -221,6 +224,10 @@ impl ExportState {
             for sealed in app.seal_epoch_keys(group_id)? {
                 self.writer
                     .write_sealed_item(key, &Item::EpochKey(group_id, sealed));
+            }
+            for (package, mac) in app.encode_bundle_packages(group_id, key)? {
+                self.writer
+                    .write_sealed_item(key, &Item::KeyPackage(group_id, package, mac));
             }
         }
         self.writer.end_sequence(key);

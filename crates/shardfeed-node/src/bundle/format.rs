@@ -26,6 +26,8 @@ pub(super) enum Item {
     CurrentKey(GroupId, Vec<u8>),
     /// An epoch key of a group, sealed under the current one. It follows the group's batches.
     EpochKey(GroupId, Vec<u8>),
+    /// A key package of a group, and its MAC. It follows the group's epoch keys.
+    KeyPackage(GroupId, Vec<u8>, Hash),
 }
 
 #[derive(Debug, Serialize, Deserialize)]

@@ -143,6 +143,9 @@ impl ImportState {
                     self.offered_key = Some((group_id, key));
                 }
             }
+            Item::KeyPackage(group_id, package, mac) => {
+                engine.call(|app| app.accept_bundle_package(group_id, &package, mac))?
+            }
             Item::EpochKey(group_id, sealed) => {
                 if let Some((_, current_key)) = self
                     .offered_key

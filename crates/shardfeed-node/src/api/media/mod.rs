@@ -13,7 +13,7 @@ pub(super) use self::photo::{MAX_PHOTO_BYTES, remove_photo_metadata};
 use crate::{Error, Reason};
 
 /// The first bytes of formats that can hold a location and that no function here cleans.
-const UNSUPPORTED_SIGNATURES: [(&[u8], &str); 13] = [
+const UNSUPPORTED_SIGNATURES: [(&[u8], &str); 31] = [
     (b"II*\0", "TIFF or raw"),
     (b"MM\0*", "TIFF or raw"),
     (b"II+\0", "BigTIFF"),
@@ -21,6 +21,24 @@ const UNSUPPORTED_SIGNATURES: [(&[u8], &str); 13] = [
     (b"IIRO\x08", "raw"),
     (b"IIU\0", "raw"),
     (b"FUJIFILMCCD-RAW", "raw"),
+    (b"IIRS\x08", "raw"),
+    (b"MMOR\0", "raw"),
+    (b"\0MRM", "raw"),
+    (b"II\x1a\0\0\0HEAP", "raw"),
+    (b"ARRI\x12\x34\x56\x78", "raw"),
+    (b"II\xbc\x01", "JPEG XR"),
+    (b"\x76\x2f\x31\x01", "OpenEXR"),
+    (b"BPG\xfb", "BPG"),
+    (b"SDPX\0", "DPX"),
+    (b"XPDS\0", "DPX"),
+    (b"\x8aMNG\r\n\x1a\n", "MNG"),
+    (b"\x8bJNG\r\n\x1a\n", "JNG"),
+    (b"gimp xcf ", "XCF"),
+    (b"FLV\x01", "FLV"),
+    (b".RMF\0", "RealMedia"),
+    (b"\x06\x0e\x2b\x34\x02\x05\x01\x01", "MXF"),
+    (b"\x1f\x07\0\x3f", "DV"),
+    (b"\x1f\x07\0\xbf", "DV"),
     (b"\0\0\0\x0cJXL ", "JPEG XL"),
     (b"\0\0\0\x0cjP  ", "JPEG 2000"),
     (b"8BPS\0", "Photoshop"),
@@ -28,6 +46,10 @@ const UNSUPPORTED_SIGNATURES: [(&[u8], &str); 13] = [
     (b"<?xpacket", "XMP"),
     (b"<x:xmpmeta", "XMP"),
 ];
+/// An Ogg file starts with the first packet of each stream. These start those of video streams.
+const OGG_VIDEO_SIGNATURES: [&[u8]; 4] = [b"\x80theora", b"OVP80\x01", b"\x01video\0", b"BBCD\0"];
+/// Drones and dashboard cameras write their position into subtitles, with one of these words.
+const POSITION_WORDS: [&[u8]; 4] = [b"GPS", b"atitude", b"RMC,", b"GGA,"];
 
 /// How a file's metadata is removed.
 #[derive(Clone, Copy)]
@@ -76,10 +98,14 @@ pub(super) fn select_removal(bytes: &[u8]) -> Removal {
         (0..5).all(|index| has_bytes(offset + index * packet_bytes, b"\x47"))
             && bytes[..packet_bytes].contains(&0)
     };
+    let header = &bytes[..bytes.len().min(512)];
+    let is_raw = has_bytes(4, b"ftypcrx ")
+        || header.contains(&0)
+            && (has_bytes(0, b"FOVb") || has_bytes(4, b"RED1") || has_bytes(4, b"RED2"));
     let mut signatures = UNSUPPORTED_SIGNATURES.iter();
     if photo::is_photo(bytes) {
         Removal::InMemory
-    } else if has_bytes(4, b"ftypcrx ") {
+    } else if is_raw {
         Removal::Unsupported("raw")
     } else if isobmff::is_container(bytes) {
         Removal::InPlace(isobmff::list_edits)
@@ -87,6 +113,8 @@ pub(super) fn select_removal(bytes: &[u8]) -> Removal {
         Removal::InPlace(matroska::list_edits)
     } else if has_bytes(0, b"RIFF") && has_bytes(8, b"AVI ") {
         Removal::Unsupported("AVI")
+    } else if has_bytes(0, b"OggS\0") && contains_any(header, &OGG_VIDEO_SIGNATURES) {
+        Removal::Unsupported("Ogg video")
     } else if has_packets(0, 188) || has_packets(4, 192) {
         Removal::Unsupported("MPEG-TS")
     } else if let Some((_, name)) = signatures.find(|(signature, _)| has_bytes(0, signature)) {
@@ -112,4 +140,29 @@ pub fn remove_file_metadata(mut file: Vec<u8>) -> Option<Vec<u8>> {
 
 fn contains_any(bytes: &[u8], patterns: &[&[u8]]) -> bool {
     (patterns.iter()).any(|pattern| memchr::memmem::find(bytes, pattern).is_some())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn camera_formats_are_never_stored_as_documents() {
+        let starts: [&[u8]; 7] = [
+            b"\0MRM",
+            b"II\x1a\0\0\0HEAPCCDR",
+            b"FOVb",
+            b"\0\0\x01\x44RED2",
+            b"FLV\x01",
+            b"OggS\0\x02\x80theora",
+            b"GIF87a",
+        ];
+        for start in starts {
+            let removal = select_removal(&[start, &[0; 64]].concat());
+            assert!(!matches!(removal, Removal::NotNeeded), "{start:?}");
+        }
+        for document in [&b"FOVb is a word"[..], b"OggS\0\x02OpusHead"] {
+            assert!(matches!(select_removal(document), Removal::NotNeeded));
+        }
+    }
 }

@@ -3,7 +3,7 @@
 use std::io::Cursor;
 
 use exif::experimental::Writer;
-use exif::{Exif, In, Tag};
+use exif::{Exif, Field, In, Tag, Value};
 use img_parts::jpeg::{Jpeg, JpegSegment, markers};
 use img_parts::webp::{
     CHUNK_ALPH, CHUNK_ANIM, CHUNK_ANMF, CHUNK_ICCP, CHUNK_VP8, CHUNK_VP8L, CHUNK_VP8X,
@@ -38,6 +38,8 @@ const METADATA_MARKERS: [&[u8]; 11] = [
     b"iTXt",
     b"ftyp",
 ];
+/// Long enough not to occur in image data by chance.
+const APPENDED_DATA_MARKERS: [&[u8]; 2] = [b"Exif\0\0", b"ns.adobe.com"];
 /// The application extensions that determine how a GIF file looks.
 const GIF_IMAGE_EXTENSIONS: [&[u8]; 3] = [b"\x0bNETSCAPE", b"\x0bANIMEXTS", b"\x0bICCRGBG1"];
 
@@ -46,6 +48,7 @@ pub(super) fn is_photo(bytes: &[u8]) -> bool {
     bytes.starts_with(b"\xff\xd8\xff")
         || bytes.starts_with(b"\x89PNG\r\n\x1a\n")
         || (bytes.starts_with(b"RIFF") && bytes.get(8..12) == Some(b"WEBP"))
+        || bytes.starts_with(b"GIF87a")
         || bytes.starts_with(b"GIF89a")
 }
 
@@ -72,8 +75,14 @@ pub(super) fn reduce_exif(tiff: &[u8]) -> Vec<u8> {
 }
 
 fn strip_image(bytes: &Bytes) -> Option<Vec<u8>> {
-    let orientation = read_exif(bytes).as_ref().and_then(encode_orientation);
     let mut image = DynImage::from_bytes(bytes.clone()).ok()??;
+    // Some WebP encoders start the chunk with the identifier that JPEG has.
+    let exif = read_exif(bytes).or_else(|| {
+        let tiff = image.exif()?;
+        read_partial_exif(|reader| reader.read_raw(tiff.into()))
+    });
+    let orientation =
+        (exif.as_ref().and_then(encode_orientation)).or_else(|| encode_xmp_orientation(bytes));
     match &mut image {
         DynImage::Jpeg(jpeg) => strip_jpeg(jpeg)?,
         DynImage::Png(png) => png
@@ -101,9 +110,31 @@ fn read_partial_exif(
 
 /// Returns Exif data that holds only the orientation of `exif`.
 fn encode_orientation(exif: &Exif) -> Option<Vec<u8>> {
+    encode_field(
+        exif.get_field(Tag::Orientation, In::PRIMARY)?,
+        exif.little_endian(),
+    )
+}
+
+/// Returns Exif data with the orientation that an XMP attribute or element in `bytes` has.
+fn encode_xmp_orientation(bytes: &[u8]) -> Option<Vec<u8>> {
+    const NAME: &[u8] = b"tiff:Orientation";
+    let mut rest = bytes[memchr::memmem::find(bytes, NAME)? + NAME.len()..].iter();
+    let digit @ b'1'..=b'8' = rest.find(|byte| !b"=\"'> \t\r\n".contains(byte))? else {
+        return None;
+    };
+    let field = Field {
+        tag: Tag::Orientation,
+        ifd_num: In::PRIMARY,
+        value: Value::Short(vec![u16::from(digit - b'0')]),
+    };
+    encode_field(&field, false)
+}
+
+fn encode_field(field: &Field, is_little_endian: bool) -> Option<Vec<u8>> {
     let (mut writer, mut output) = (Writer::new(), Cursor::new(Vec::new()));
-    writer.push_field(exif.get_field(Tag::Orientation, In::PRIMARY)?);
-    writer.write(&mut output, exif.little_endian()).ok()?;
+    writer.push_field(field);
+    writer.write(&mut output, is_little_endian).ok()?;
     Some(output.into_inner())
 }
 
@@ -160,7 +191,10 @@ fn strip_scans(mut rest: &[u8]) -> Option<Vec<u8>> {
         let part = rest.split_off(..length)?;
         output.extend(if is_kept { part } else { &[] });
     }
-    Some(output)
+    // Without an end marker, what a camera has appended looks like image data.
+    let has_video = memchr::memmem::find_iter(&output, b"ftyp")
+        .any(|offset| matches!(output[..offset], [.., 0, 0, 0, _]));
+    (!has_video && !contains_any(&output, &APPENDED_DATA_MARKERS)).then_some(output)
 }
 
 /// Keeps the images, their timing, the loop count and the colour profile.
@@ -201,8 +235,10 @@ fn strip_gif(bytes: &[u8]) -> Result<Vec<u8>, DecodeError> {
 
 #[cfg(test)]
 pub(super) mod tests {
-    use exif::{Field, Rational, Value};
+    use exif::Rational;
     use img_parts::png::PngChunk;
+    use img_parts::riff::{RiffChunk, RiffContent};
+    use img_parts::webp::{CHUNK_EXIF, WebP};
 
     use super::*;
 
@@ -345,5 +381,37 @@ pub(super) mod tests {
         ]
         .concat();
         assert_eq!(remove_photo_metadata(gif).unwrap(), [start, image].concat());
+    }
+
+    fn read_orientation(photo: Vec<u8>) -> Option<u32> {
+        let exif = read_exif(&remove_photo_metadata(photo).unwrap())?;
+        exif.get_field(Tag::Orientation, In::PRIMARY)?
+            .value
+            .get_uint(0)
+    }
+
+    #[test]
+    fn orientation_survives_from_xmp_and_from_a_prefixed_webp_chunk() {
+        let mut webp = WebP::from_bytes(create_webp().into()).unwrap();
+        let exif = [b"Exif\0\0", &create_exif()[..]].concat();
+        webp.chunks_mut()[2] = RiffChunk::new(CHUNK_EXIF, RiffContent::Data(exif.into()));
+        assert_eq!(read_orientation(webp.encoder().bytes().into()), Some(6));
+        for xmp in ["tiff:Orientation = '6'", "<tiff:Orientation>6<"] {
+            let mut jpeg = Jpeg::from_bytes(create_jpeg().into()).unwrap();
+            jpeg.segments_mut()[0] = JpegSegment::new_with_contents(markers::APP1, xmp.into());
+            assert_eq!(read_orientation(jpeg.encoder().bytes().into()), Some(6));
+        }
+    }
+
+    #[test]
+    fn a_video_behind_a_jpeg_without_an_end_marker_is_refused() {
+        let jpeg = create_jpeg();
+        let file = [
+            &jpeg[..jpeg.len() - 2],
+            b"\0\0\0\x18ftypmp42",
+            CAMERA,
+            b"\xff\xd9",
+        ];
+        remove_photo_metadata(file.concat()).unwrap_err();
     }
 }

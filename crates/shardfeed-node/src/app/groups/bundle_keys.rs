@@ -12,6 +12,7 @@ use shardfeed_core::{GroupId, Hash, Secret, Topic, UserId};
 use zeroize::Zeroizing;
 
 use super::GroupState;
+use super::mirrors::KeyPackage;
 use super::record::GroupRecord;
 use crate::{App, Result};
 
@@ -23,6 +24,11 @@ fn build_sealing_context(group_id: GroupId) -> Vec<u8> {
 fn derive_wrapping_key(current_key: &EpochKey) -> Secret {
     let (EpochKey::Secret(secret) | EpochKey::SyncOnly(secret)) = current_key;
     secret.derive_secret("bundle wrapping key", &[])
+}
+
+/// Proves to a mirror that a holder of `sync_key` made the encoded `package`.
+fn compute_package_mac(sync_key: &Secret, package: &[u8]) -> Hash {
+    sync_key.compute_mac("bundle key package", package)
 }
 
 /// How one export seals a private topic.
@@ -196,6 +202,58 @@ impl App {
             .iter()
             .map(|(_, key)| seal_key(key))
             .collect())
+    }
+
+    /// Encodes the key packages of a group that has been rekeyed, each with its MAC under `sync_key`.
+    pub(crate) fn encode_bundle_packages(
+        &mut self,
+        group_id: GroupId,
+        sync_key: &Secret,
+    ) -> Result<Vec<(Vec<u8>, Hash)>> {
+        if self.get_record(group_id)?.keys.iter().count() <= 1 {
+            return Ok(Vec::new());
+        }
+        let packages = self.list_bundle_packages(group_id)?;
+        let encode_package = |package| {
+            let bytes = encode_value(package);
+            let mac = compute_package_mac(sync_key, &bytes);
+            (bytes, mac)
+        };
+        Ok(packages.iter().map(encode_package).collect())
+    }
+
+    /// A member stores the keys in the encoded `package`. A mirror stores the package if it adds an
+    /// epoch and no removed party can have made it.
+    pub(crate) fn accept_bundle_package(
+        &mut self,
+        group_id: GroupId,
+        package: &[u8],
+        mac: Hash,
+    ) -> Result<()> {
+        let Some((_, record)) = self.find_member_group(&Topic::Group(group_id)) else {
+            return Ok(());
+        };
+        let epoch_id = (record.keys.iter())
+            .find(|(_, key)| compute_package_mac(&key.derive_sync_key(), package) == mac)
+            .map(|(epoch_id, _)| *epoch_id);
+        let Ok(package) = decode_value::<KeyPackage>(package) else {
+            return Ok(());
+        };
+        let keys = self.open_key_packages(group_id, std::slice::from_ref(&package))?;
+        if self.insert_epoch_keys(group_id, keys)? {
+            self.review_group(group_id)?;
+        }
+        if let Some(epoch_id) = epoch_id
+            && self
+                .load_ledger(group_id)?
+                .roster
+                .get_safe_epochs()
+                .contains(&epoch_id)
+            && self.has_unpackaged_epoch(group_id, &package)?
+        {
+            self.store_key_packages(group_id, vec![package])?;
+        }
+        Ok(())
     }
 
     /// Opens one of [`BundleSeal::offers`] if it is addressed to this device.

@@ -4,11 +4,8 @@ use std::ops::Range;
 
 use shardfeed_core::codec::Reader;
 
-use super::super::contains_any;
+use super::super::{POSITION_WORDS, contains_any};
 use super::{BoxType, CleanError, EDIT_COUNT_MAX, Edits, MediaBox, Result, Source, read_integer};
-
-/// Drones and dashboard cameras write their position into subtitles, with one of these words.
-const POSITION_WORDS: [&[u8]; 4] = [b"GPS", b"atitude", b"RMC,", b"GGA,"];
 
 pub(super) fn clean_movie(
     movie: &MediaBox<'_>,
@@ -20,9 +17,11 @@ pub(super) fn clean_movie(
     let mut unread_bytes = source.get_size();
     for child in movie.list_children(0)? {
         match (&child.header.box_type, read_handler(&child).as_ref()) {
-            (b"trak", None | Some(b"vide" | b"soun" | b"pict" | b"auxv")) => {
-                clean_track(&child, edits)?
+            (b"trak", Some(b"vide" | b"pict" | b"auxv")) => {
+                clean_track(&child, edits)?;
+                erase_compressor_names(&child, edits)?;
             }
+            (b"trak", None | Some(b"soun")) => clean_track(&child, edits)?,
             (b"trak", _) if is_fragmented => {
                 return Err(CleanError::Content(
                     "a fragmented track of text or metadata",
@@ -63,6 +62,8 @@ fn clean_track(parent: &MediaBox<'_>, edits: &mut Edits) -> Result {
                 clean_track(&child, edits)?
             }
             (_, b"tkhd" | b"mdhd") => erase_times(&child, edits)?,
+            // The manufacturer and the name follow the handler's type.
+            (_, b"hdlr") => erase_field(&child, 12..u64::MAX, edits)?,
             (b"trak", b"edts" | b"tref" | b"trgr" | b"tapt") => {}
             (b"trak", _) | (_, b"udta" | b"meta" | b"uuid" | b"free" | b"skip") => {
                 child.header.erase_box(edits)?
@@ -71,6 +72,25 @@ fn clean_track(parent: &MediaBox<'_>, edits: &mut Edits) -> Result {
         }
     }
     Ok(())
+}
+
+/// Erases the vendor and the compressor's name in each sample entry of a visual `track`.
+fn erase_compressor_names(track: &MediaBox<'_>, edits: &mut Edits) -> Result {
+    if let Some(entries) = track.find_descendant(&[b"mdia", b"minf", b"stbl", b"stsd"]) {
+        for entry in entries.list_children(8)? {
+            erase_field(&entry, 12..16, edits)?;
+            erase_field(&entry, 42..74, edits)?;
+        }
+    }
+    Ok(())
+}
+
+/// Erases the bytes at `offsets` of the content of `parent`, as far as they exist.
+fn erase_field(parent: &MediaBox<'_>, offsets: Range<u64>, edits: &mut Edits) -> Result {
+    let content = &parent.header.content;
+    let [start, end] = [offsets.start, offsets.end]
+        .map(|offset| content.start.saturating_add(offset).min(content.end));
+    edits.overwrite_range(start..end, &[])
 }
 
 /// Erases the times of creation and modification, with which these headers start.

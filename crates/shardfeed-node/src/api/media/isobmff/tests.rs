@@ -176,3 +176,16 @@ fn a_truncated_file_keeps_no_location_and_a_damaged_one_causes_no_panic() {
         }
     }
 }
+
+#[test]
+fn handler_and_compressor_names_are_removed() {
+    let handler = encode_box(b"hdlr", &[&[0; 8], b"vide", &[0; 12], CAMERA]);
+    let entry = encode_box(b"avc1", &[&[0; 43], CAMERA, &[0; 23], PIXELS]);
+    let table = encode_box(
+        b"stbl",
+        &[&encode_box(b"stsd", &[&encode_words(&[0, 1]), &entry])],
+    );
+    let media = encode_box(b"mdia", &[&handler, &encode_box(b"minf", &[&table])]);
+    let file = clean_file(create_video(&[], &encode_box(b"trak", &[&media]))).unwrap();
+    assert!(contains_any(&file, &[PIXELS]) && !contains_any(&file, &[CAMERA]));
+}

@@ -23,8 +23,10 @@ const RECORD_PREFIX: &[u8] = b"key packages";
 const EPOCHS_RECORD: &[u8] = b"key epochs";
 /// Recipients are split by user id, so that a package fits one message and is cheap to load.
 const PARTITION_COUNT: u8 = 16;
-/// A mirror keeps this many packages of a partition if none has all the epochs of another.
+/// Beyond the newest of this many packages of a partition, a mirror keeps those with further epochs.
 const MAX_CONCURRENT_PACKAGES: usize = 8;
+/// Bounds the work of one session. The next one brings only the packages that are still needed.
+const OPENED_PACKAGE_COUNT_MAX: usize = 1024;
 /// The most certificates of devices without a log that a mirror names in one session.
 pub(in crate::app::groups) const MAX_NAMED_RECIPIENTS: usize = 256;
 
@@ -99,6 +101,30 @@ impl App {
             .try_for_each(|package| self.store_key_package(group_id, package))
     }
 
+    /// Lists the packages that let a mirror, or a member through a mirror, open the epochs in a bundle.
+    pub(in crate::app::groups) fn list_bundle_packages(
+        &mut self,
+        group_id: GroupId,
+    ) -> Result<Vec<KeyPackage>> {
+        let record = self.get_record(group_id)?;
+        match record.role {
+            Role::Mirror => self.read_key_packages(group_id, RECORD_PREFIX),
+            _ if record.mirror_count == 0 => Ok(Vec::new()),
+            _ => self.seal_key_packages(group_id, PartitionMask::MAX, Vec::new(), |_| false),
+        }
+    }
+
+    /// Whether the packages stored for the partition of `package` lack one of its epochs.
+    pub(in crate::app::groups) fn has_unpackaged_epoch(
+        &self,
+        group_id: GroupId,
+        package: &KeyPackage,
+    ) -> Result<bool> {
+        let stored = self.read_key_packages(group_id, &build_record_name(package.partition))?;
+        let is_missing = |epoch_id| stored.iter().all(|held| !held.epoch_ids.contains(epoch_id));
+        Ok(package.epoch_ids.iter().any(is_missing))
+    }
+
     /// Returns the keys in those of `packages` that are sealed to this device.
     pub(in crate::app::groups) fn open_key_packages(
         &mut self,
@@ -113,7 +139,7 @@ impl App {
         let decryption_keys = self.list_decryption_keys()?;
         let plaintexts = packages
             .iter()
-            .take(MAX_CONCURRENT_PACKAGES)
+            .take(OPENED_PACKAGE_COUNT_MAX)
             .filter_map(|package| {
                 decryption_keys
                     .iter()
@@ -293,7 +319,13 @@ impl App {
         let mut packages = self.read_key_packages(group_id, &name)?;
         packages.retain(|held| !held.epoch_ids.is_subset(&package.epoch_ids));
         packages.insert(0, package);
-        packages.truncate(MAX_CONCURRENT_PACKAGES);
+        let (mut uncovered_ids, mut package_count) = (epoch_ids, 0);
+        packages.retain(|package| {
+            let uncovered_count = uncovered_ids.len();
+            uncovered_ids.retain(|epoch_id| !package.epoch_ids.contains(epoch_id));
+            package_count += 1;
+            package_count <= MAX_CONCURRENT_PACKAGES || uncovered_ids.len() < uncovered_count
+        });
         Ok(self
             .store
             .put_record(owner, &name, &encode_value(&packages))?)
