@@ -20,9 +20,10 @@ impl Store {
         }
         let owner = RecordOwner::Log(log.key);
         match cut_off {
-            Some(sequence) => self.put_record(owner, RECORD_NAME, &encode_value(&sequence)),
-            None => self.delete_record(owner, RECORD_NAME).map(drop),
+            Some(sequence) => self.put_record(owner, RECORD_NAME, &encode_value(&sequence))?,
+            None => _ = self.delete_record(owner, RECORD_NAME)?,
         }
+        self.resume_tombstones(log)
     }
 
     /// Returns the value of the last [`Self::set_late_cut_off`].

@@ -132,19 +132,27 @@ impl Confirmations {
             || self.revocations.get(&(user_id, certifier.device_id)) <= Some(&certifier.delegation)
     }
 
-    /// Whether `revocation` is a suspension that a primary which is not revoked has ended.
+    /// Whether `revocation` is a removal that a primary which is not revoked has ended.
     pub(super) fn is_resumed(&self, revocation: &Revocation) -> bool {
         let target = (revocation.user_id, revocation.device_id);
         let mut resumptions = self.resumptions.get(&target).into_iter().flatten();
         resumptions.any(|resumption| self.ends_suspension(resumption, revocation))
     }
 
-    /// Whether `revocation` is a suspension that `resumption` ends.
+    /// Whether `resumption` ends `revocation`. Besides a suspension, it ends the removals under earlier
+    /// delegations that the root ignores: those by a revoked primary, and a retirement of the primary.
     pub(super) fn ends_suspension(&self, resumption: &Resumption, revocation: &Revocation) -> bool {
-        revocation.is_suspension
-            && resumption.device_id == revocation.device_id
-            && resumption.delegation >= revocation.certifier.delegation
-            && self.is_trusted(resumption.user_id, resumption.certifier, u32::MAX)
+        let is_trusted = |certifier| self.is_trusted(resumption.user_id, certifier, u32::MAX);
+        let is_outranked = if revocation.is_suspension {
+            resumption.delegation >= revocation.certifier.delegation
+        } else {
+            let is_primary = resumption.device_id == resumption.certifier.device_id;
+            resumption.delegation > revocation.certifier.delegation
+                && (revocation.is_retirement && is_primary || !is_trusted(revocation.certifier))
+        };
+        resumption.device_id == revocation.device_id
+            && is_outranked
+            && is_trusted(resumption.certifier)
     }
 
     /// Whether the device of `author` outlasts a revocation of another one under `delegation`.

@@ -88,7 +88,7 @@ impl Revocation {
     /// Whether `author` is the removed device, or may have been linked by it.
     pub(super) fn applies_to(&self, author: &Author, confirmations: &Confirmations) -> bool {
         self.user_id == author.membership.user_id
-            && (self.device_id == author.device_id
+            && (self.device_id == author.device_id && !confirmations.is_resumed(self)
                 || self.requires_confirmation()
                     && !confirmations.is_confirmed(author, self.certifier.delegation))
     }

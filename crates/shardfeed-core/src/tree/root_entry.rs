@@ -86,6 +86,13 @@ pub enum RootOperation {
     SuspendDevice(DeviceId, Vec<Cutoff>),
     /// Marks a device that was not removed as [`DeviceStatus::Confirmed`].
     ConfirmDevice(DeviceId),
+    /// Like `SettleFork` for one device that the table lacks, and names the primary that linked it.
+    AdoptDevice {
+        /// The primary whose revocation suspends the device.
+        linker_id: DeviceId,
+        /// The device's record on the other branch.
+        record: DeviceRecord,
+    },
 }
 
 impl RootOperation {
@@ -152,6 +159,11 @@ impl Record for RootOperation {
                 output.push(7);
                 output.extend(device_id.0);
             }
+            Self::AdoptDevice { linker_id, record } => {
+                output.push(8);
+                output.extend(linker_id.0);
+                record.encode(output);
+            }
         }
     }
 
@@ -183,6 +195,10 @@ impl Record for RootOperation {
                 read_list(reader, "cut-off count", MAX_CUTOFFS)?,
             ),
             7 => Self::ConfirmDevice(DeviceId(reader.read_array()?)),
+            8 => Self::AdoptDevice {
+                linker_id: DeviceId(reader.read_array()?),
+                record: DeviceRecord::decode(reader)?,
+            },
             _ => return Err(DecodeError::Invalid("root operation")),
         })
     }

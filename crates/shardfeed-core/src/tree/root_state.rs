@@ -129,7 +129,7 @@ impl RootState {
     }
 
     /// Starts a new chain that supersedes `head`, for a recovery that cannot get the old chain.
-    /// The other devices join it through [`RootOperation::SettleFork`].
+    /// The other devices join it through [`RootOperation::AdoptDevice`].
     pub fn restart_chain(
         head: Option<&VerifiedRootEntry>,
         user: &UserKeys,
@@ -242,6 +242,7 @@ impl RootState {
                 Vec::from_iter(self.merge_record(&partition.build_record(cutoffs.clone())))
             }
             RootOperation::ChangePrimary => Vec::new(),
+            RootOperation::AdoptDevice { record, .. } => Vec::from_iter(self.merge_record(record)),
             RootOperation::SettleFork { records, .. } => records
                 .iter()
                 .filter_map(|record| self.merge_record(record))

@@ -232,6 +232,7 @@ impl App {
     /// Whether a sync of `topic` with any other subscriber would confirm a write or complete a join.
     pub(crate) fn needs_receipt(&self, topic: &Topic) -> bool {
         self.has_unconfirmed_writes(topic)
+            || self.awaits_root_comparison(topic)
             || matches!(topic, Topic::Group(group_id) if self.awaits_first_sync(*group_id))
     }
 

@@ -3,8 +3,8 @@
 //! Entries beyond a cut-off are late. Those that were shown before the cut-off arrived stay
 //! visible, and no other is shown until an extension covers it.
 
-use shardfeed_core::Topic;
 use shardfeed_core::tree::{Cutoff, CutoffPartition, DeviceStatus, VerifiedCertificate};
+use shardfeed_core::{DeviceId, Topic, UserId};
 
 use super::devices::get_partition;
 use crate::{LogKind, LogRow, Store, StoreError};
@@ -50,21 +50,61 @@ impl Store {
         }
         let (mut visible_length, mut valid_length) = (log.get_visible_length(), 0);
         for cutoff in self.list_cutoffs(log, status)? {
-            let mut hashes = Vec::new();
-            for chain in self.list_branches(log)?.iter().chain([&*log]) {
-                hashes.extend(self.find_entry_hash(chain, cutoff.sequence)?);
-            }
-            let is_stored = hashes.iter().any(|hash| cutoff.matches_hash(hash));
+            let is_match = self.match_cutoff(log, &cutoff)?;
             // Until the named entry arrives, a new entry may have been signed after the revocation.
-            if is_stored {
+            if is_match == Some(true) {
                 visible_length = visible_length.max(cutoff.sequence);
             }
-            if is_stored || hashes.is_empty() {
+            if is_match != Some(false) {
                 valid_length = valid_length.max(cutoff.sequence);
             }
         }
         self.set_late_cut_off(log, Some(valid_length))?;
         self.set_visible_limit(log, Some(visible_length))
+    }
+
+    /// Whether `device_id` is revoked or suspended, or has only a void certificate.
+    pub fn has_cutoffs(
+        &mut self,
+        user_id: &UserId,
+        device_id: DeviceId,
+    ) -> Result<bool, StoreError> {
+        let Some(certificate) = self.certify_device(user_id, device_id)? else {
+            return Ok(false);
+        };
+        Ok(self
+            .compute_effective_status(&certificate)?
+            .get_cutoffs()
+            .is_some())
+    }
+
+    /// Like [`Self::get_valid_length`], without the cut-offs whose entries are not stored. A peer that
+    /// gets the public `log` from this store shows no more than this.
+    pub fn compute_proven_length(&self, log: &LogRow) -> Result<Option<u64>, StoreError> {
+        let valid_length = self.get_valid_length(log)?;
+        if valid_length.is_none_or(|length| length <= log.head.sequence) {
+            return Ok(valid_length);
+        }
+        let (device_id, mut length) = (self.describe_leaf(log)?.shard.device_id, 0);
+        if let Some(certificate) = self.read_tracked_certificate(&log.author, &device_id)? {
+            for cutoff in self.list_cutoffs(log, &self.compute_effective_status(&certificate)?)? {
+                if self.match_cutoff(log, &cutoff)? == Some(true) {
+                    length = cutoff.sequence.max(length);
+                }
+            }
+        }
+        Ok(Some(length))
+    }
+
+    /// Returns whether `log` or a branch of it holds the entry that `cutoff` names, or `None` if none
+    /// of them has an entry with that sequence.
+    fn match_cutoff(&self, log: &LogRow, cutoff: &Cutoff) -> Result<Option<bool>, StoreError> {
+        let mut is_match = None;
+        for chain in self.list_branches(log)?.iter().chain([log]) {
+            let hash = self.find_entry_hash(chain, cutoff.sequence)?;
+            is_match = is_match.max(hash.map(|hash| cutoff.matches_hash(&hash)));
+        }
+        Ok(is_match)
     }
 
     /// Lists the cut-off that `status` or its partition names for `log`, and the extensions of it.
@@ -83,7 +123,8 @@ impl Store {
         {
             cutoffs.extend(find_row_cutoff(&row)?);
         }
-        if log.head.sequence > cutoffs.first().map_or(0, |cutoff| cutoff.sequence) {
+        // An extension can also precede a cut-off whose entry was lost.
+        if log.head.sequence != cutoffs.first().map_or(0, |cutoff| cutoff.sequence) {
             for row in self.list_tracked_certificates(&log.author)? {
                 if get_partition(&row)
                     .is_some_and(|row| row.is_extension() && row.device_id == device_id)

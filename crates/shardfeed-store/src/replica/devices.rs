@@ -175,13 +175,30 @@ impl Store {
         &mut self,
         user_id: &UserId,
     ) -> Result<Vec<VerifiedCertificate>, StoreError> {
+        let limit = match self.get_root_head(user_id)? {
+            Some(head) if head.sequence > LONG_ROOT_ENTRIES => MAX_LONG_ROOT_RECIPIENTS,
+            _ => MAX_RECIPIENTS,
+        };
+        self.certify_live_devices(user_id, limit)
+    }
+
+    /// Like [`Self::list_recipient_devices`], whatever the length of the root is.
+    pub fn list_keyring_recipients(
+        &mut self,
+        user_id: &UserId,
+    ) -> Result<Vec<DeviceRecord>, StoreError> {
+        let certificates = self.certify_live_devices(user_id, MAX_RECIPIENTS)?;
+        let records = certificates.iter().filter_map(VerifiedCertificate::record);
+        Ok(records.cloned().collect())
+    }
+
+    fn certify_live_devices(
+        &mut self,
+        user_id: &UserId,
+        limit: usize,
+    ) -> Result<Vec<VerifiedCertificate>, StoreError> {
         let Some(head) = self.get_root_head(user_id)? else {
             return Ok(Vec::new());
-        };
-        let limit = if head.sequence > LONG_ROOT_ENTRIES {
-            MAX_LONG_ROOT_RECIPIENTS
-        } else {
-            MAX_RECIPIENTS
         };
         let (tracked, state) = (
             self.list_device_certificates(user_id)?,

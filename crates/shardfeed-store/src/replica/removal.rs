@@ -30,6 +30,9 @@ impl Store {
                 .is_some_and(|filter| filter.covers_scope(&log.scope))
             {
                 self.forget_unlisted_branch(&log)?;
+            } else if filter.is_some() && log.kind == LogKind::Root && log.fork_sequence.is_some() {
+                // The row carries the flag of the fork, whose marker every selection covers.
+                continue;
             } else if log.kind > LogKind::Group {
                 self.delete_log(&log)?;
             } else if let Some(count) = remaining_count.checked_sub(log.head.sequence) {

@@ -86,6 +86,7 @@ fn list_changed_devices(entry: &RootEntry) -> Vec<DeviceId> {
         | RootOperation::RevokeDevice(device_id, _) => vec![*device_id],
         RootOperation::AddCutoffs(partition, _) => vec![partition.compute_row_id()],
         RootOperation::ChangePrimary => Vec::new(),
+        RootOperation::AdoptDevice { record, .. } => vec![record.device_id],
         RootOperation::SettleFork { records, .. } => {
             records.iter().map(|record| record.device_id).collect()
         }
@@ -157,20 +158,45 @@ impl Store {
             .transpose()
     }
 
-    /// Maps each device on the best whole chain of `user_id` to two primaries: the one that linked it
-    /// or adopted it from another branch, and the one that last vouched for it.
+    /// Maps each device on the best whole chain of `user_id` to two primaries: the one that linked it,
+    /// and the one that last vouched for it.
     pub fn list_device_links(
         &self,
         user_id: &UserId,
     ) -> Result<BTreeMap<DeviceId, (DeviceId, DeviceId)>, StoreError> {
-        let (Some(root), mut links) = (self.get_root_row(user_id)?, BTreeMap::new()) else {
+        self.collect_device_links(self.get_root_row(user_id)?)
+    }
+
+    /// Like [`Self::list_device_links`], for the entries of the latest losing branch.
+    pub fn list_losing_links(
+        &self,
+        user_id: &UserId,
+    ) -> Result<BTreeMap<DeviceId, (DeviceId, DeviceId)>, StoreError> {
+        let root = self.get_root_row(user_id)?;
+        self.collect_device_links(root.map_or(Ok(None), |root| self.get_competing_branch(&root))?)
+    }
+
+    fn collect_device_links(
+        &self,
+        log: Option<LogRow>,
+    ) -> Result<BTreeMap<DeviceId, (DeviceId, DeviceId)>, StoreError> {
+        let (Some(log), mut links) = (log, BTreeMap::<_, (_, _)>::new()) else {
             return Ok(BTreeMap::new());
         };
-        for row in self.read_entries(root.key, 1..=root.head.sequence)? {
+        for row in self.read_entries(log.key, 1..=log.head.sequence)? {
             let entry = RootEntry::from_bytes(&row.payload)?;
+            let mut first_voucher_id = entry.delegation.primary;
             let device_ids = match &entry.operation {
-                RootOperation::LinkDevice(device_id, _)
-                | RootOperation::ConfirmDevice(device_id) => vec![*device_id],
+                RootOperation::LinkDevice(device_id, _) => vec![*device_id],
+                RootOperation::ConfirmDevice(device_id) if links.contains_key(device_id) => {
+                    vec![*device_id]
+                }
+                RootOperation::AdoptDevice { linker_id, record }
+                    if !links.contains_key(&record.device_id) =>
+                {
+                    first_voucher_id = *linker_id;
+                    vec![record.device_id]
+                }
                 RootOperation::SettleFork { records, .. } => records
                     .iter()
                     .map(|record| record.device_id)
@@ -178,9 +204,11 @@ impl Store {
                     .collect(),
                 _ => continue,
             };
-            let signer_id = entry.delegation.primary;
             for device_id in device_ids {
-                links.entry(device_id).or_insert((signer_id, signer_id)).1 = signer_id;
+                links
+                    .entry(device_id)
+                    .or_insert((first_voucher_id, first_voucher_id))
+                    .1 = entry.delegation.primary;
             }
         }
         Ok(links)

@@ -2,9 +2,10 @@
 //!
 //! A tombstone acts only on a log of the same author and the same purpose or group, so every
 //! holder of the target can verify it. Its proof is stored under a name that covers those fields.
-//! It erases the target once both are stored and the tombstone is within its log's visible limit.
+//! It erases the target once both are stored and the tombstone is within its log's visible limit
+//! and, in a group, within its cut-off.
 
-use std::ops::{ControlFlow, RangeInclusive};
+use std::ops::RangeInclusive;
 
 use shardfeed_core::LogId;
 use shardfeed_core::crypto::compute_hash;
@@ -141,17 +142,23 @@ impl Store {
         sequence: u64,
         tombstone: &Tombstone,
     ) -> Result<(), StoreError> {
-        if log.visible_limit.is_none_or(|limit| sequence <= limit) {
+        if self.is_tombstone_in_force(log, sequence)? {
             return self.apply_tombstone(log, sequence, tombstone);
         }
         let name = [SUSPENDED_PREFIX, &sequence.to_be_bytes()].concat();
         self.put_record(RecordOwner::Log(log.key), &name, &tombstone.to_bytes())
     }
 
+    /// A member's witness extends the visible limit, but must not let a revoked device erase messages.
+    fn is_tombstone_in_force(&self, log: &LogRow, sequence: u64) -> Result<bool, StoreError> {
+        Ok(log.visible_limit.is_none_or(|limit| sequence <= limit)
+            && !(log.kind == LogKind::Group && self.is_late(log, sequence)?))
+    }
+
     /// Applies the tombstones of `log` that a new visible limit covers.
     pub(crate) fn resume_tombstones(&mut self, log: &LogRow) -> Result<(), StoreError> {
         for (name, sequence, tombstone) in self.list_suspended_tombstones(log)? {
-            if log.visible_limit.is_none_or(|limit| sequence <= limit) {
+            if self.is_tombstone_in_force(log, sequence)? {
                 self.apply_tombstone(log, sequence, &tombstone)?;
                 self.delete_record(RecordOwner::Log(log.key), &name)?;
             }
@@ -166,43 +173,6 @@ impl Store {
             self.delete_record(RecordOwner::Log(log.key), &name)?;
         }
         Ok(())
-    }
-
-    /// Extends the prefix of `log` of `prefix_length` entries to each stored tombstone that has
-    /// already erased a shown entry, and returns the new length.
-    pub fn include_applied_tombstones(
-        &self,
-        log: &LogRow,
-        mut prefix_length: u64,
-    ) -> Result<u64, StoreError> {
-        if prefix_length >= log.head.sequence {
-            return Ok(prefix_length);
-        }
-        let mut tombstones = Vec::new();
-        self.visit_entries(log.key, prefix_length + 1..=log.head.sequence, |entry| {
-            tombstones.extend(parse_tombstone(&entry).map(|target| (entry.sequence, target)));
-            ControlFlow::Continue(())
-        })?;
-        for (sequence, tombstone) in tombstones {
-            let Some(target) = self.get_log(&log.topic, &tombstone.log_id)? else {
-                continue;
-            };
-            let shown_length = match target.key == log.key {
-                true => prefix_length,
-                false => target.get_visible_length(),
-            };
-            // A repetition of an earlier deletion has erased nothing.
-            if tombstone.sequence <= shown_length
-                && let Some(ProofStart { run: proof, .. }) =
-                    self.read_proof_start(log, &tombstone)?
-                && (proof.log_id, proof.first_sequence) == (log.head.log_id, sequence)
-                && let Some(entry) = self.get_entry(target.key, tombstone.sequence)?
-                && entry.is_erased
-            {
-                prefix_length = sequence;
-            }
-        }
-        Ok(prefix_length)
     }
 
     /// Lists the suspended tombstones of `log`, each with the name of its record and its own sequence.

@@ -36,7 +36,7 @@ pub struct LateEntry {
 /// A page of late entries.
 #[derive(Debug, Clone, Serialize, utoipa::ToSchema)]
 pub struct LateEntryList {
-    /// The public entries and deletions, each log's in sequence order, and then the settings.
+    /// The public entries and the deletions, each log's in sequence order, and then the settings.
     pub entries: Vec<LateEntry>,
     /// The `after` value of the next page, or null on the last.
     pub next: Option<String>,
@@ -48,12 +48,12 @@ enum Cursor {
     Setting(Hash),
 }
 
-/// A late entry or tombstone of a public log, without its payload.
+/// A late entry or tombstone of a public log, or a late tombstone of a message log, without its payload.
 struct PublicItem {
     entry_id: Hash,
     log_key: LogKey,
     source: LateSource,
-    purpose: String,
+    audience: Audience,
     /// The entry that a tombstone deletes.
     target: Option<Tombstone>,
 }
@@ -67,6 +67,13 @@ impl PublicItem {
             entry_hash: Some(self.entry_id),
         })
     }
+}
+
+/// Returns `None` for a keyring log.
+fn get_audience(log: &LogRow) -> Option<Audience> {
+    let purpose = log.scope.as_purpose();
+    let public = purpose.map(|purpose| Audience::Public(purpose.to_owned()));
+    public.or(log.get_group_id().map(Audience::Group))
 }
 
 /// Returns the header of `entry` and, for a tombstone, its target. An erased entry has neither.
@@ -199,7 +206,10 @@ impl App {
     }
 
     fn delete_subject(&mut self, item: &PublicItem) -> Result<()> {
-        let spec = self.get_public_spec(&item.purpose)?;
+        let spec = match &item.audience {
+            Audience::Public(purpose) => self.get_public_spec(purpose)?,
+            Audience::Group(group_id) => self.seal_group_content(*group_id, &[])?.0,
+        };
         // A deletion proof extends to the next signature, so each tombstone gets its own.
         let tombstone = item.get_subject().to_bytes();
         self.append_entries(&spec, EntryKind::Tombstone, &[tombstone])
@@ -207,18 +217,19 @@ impl App {
     }
 
     fn republish_subject(&mut self, item: &PublicItem) -> Result<()> {
-        let content = self.read_public_content(item.get_subject())?.ok_or_else(|| {
+        let content = self.read_subject(item)?.ok_or_else(|| {
             Error::Conflict(format!(
                 "this device does not hold the entry that {} deletes; keep the deletion, or undo it on a device that shows the entry",
                 item.entry_id
             ))
         })?;
-        if item.purpose == PROFILE_PURPOSE && !self.is_current_profile(item.get_subject())? {
+        if item.audience == Audience::Public(PROFILE_PURPOSE.into())
+            && !self.is_current_profile(item.get_subject())?
+        {
             // A copy would replace the newer profile.
             return Ok(());
         }
-        self.publish_bytes(&Audience::Public(item.purpose.clone()), &[content])
-            .map(drop)
+        self.publish_bytes(&item.audience, &[content]).map(drop)
     }
 
     fn is_current_profile(&mut self, subject: Tombstone) -> Result<bool> {
@@ -235,29 +246,38 @@ impl App {
         }))
     }
 
-    /// Returns the content of the user's public entry `subject`, unless it is absent or erased.
-    fn read_public_content(&self, subject: Tombstone) -> Result<Option<Vec<u8>>> {
-        let Some(log) = self
-            .store
-            .get_log(&Topic::User(self.get_user_id()), &subject.log_id)?
-        else {
+    /// Returns the content of the subject of `item`, unless it is absent or erased.
+    fn read_subject(&self, item: &PublicItem) -> Result<Option<Vec<u8>>> {
+        let topic = match item.audience {
+            Audience::Public(_) => Topic::User(self.get_user_id()),
+            Audience::Group(group_id) => Topic::Group(group_id),
+        };
+        let subject = item.get_subject();
+        let Some(log) = self.store.get_log(&topic, &subject.log_id)? else {
             return Ok(None);
         };
         let entry = self.store.get_entry(log.key, subject.sequence)?;
         let entry = entry.filter(|entry| !entry.is_erased && subject.matches_hash(&entry.hash));
-        Ok(entry.and_then(|entry| {
+        let body = entry.and_then(|entry| {
             let (header, body) = PayloadHeader::split_payload(&entry.payload).ok()?;
             (header.kind == EntryKind::Content).then(|| body.to_vec())
-        }))
+        });
+        match (body, log.get_group_id()) {
+            // Another member's message is no valid target, and must not be published again.
+            _ if log.author != self.get_user_id() => Ok(None),
+            (Some(body), Some(group_id)) => self.open_group_content(group_id, log.author, &body),
+            (body, _) => Ok(body),
+        }
     }
 
     fn describe_public_item(&self, item: PublicItem) -> Result<LateEntry> {
-        let content = self
-            .read_public_content(item.get_subject())?
-            .unwrap_or_default();
+        let content = self.read_subject(&item)?.unwrap_or_default();
         let kind = item.target.map_or(LateKind::Entry, |_| LateKind::Deletion);
         let mut late = self.build_late_entry(item.entry_id, item.source, kind, &content)?;
-        late.entry.purpose = Some(item.purpose);
+        match item.audience {
+            Audience::Public(purpose) => late.entry.purpose = Some(purpose),
+            Audience::Group(group_id) => late.entry.group_id = Some(group_id),
+        }
         Ok(late)
     }
 
@@ -315,13 +335,35 @@ impl App {
     }
 
     /// Lists the late public entries, and the late tombstones whose targets no valid one names.
-    fn list_public_items(&self) -> Result<Vec<PublicItem>> {
+    fn list_public_items(&mut self) -> Result<Vec<PublicItem>> {
         let topic = Topic::User(self.get_user_id());
         let logs = self.store.list_logs_of_kind(&topic, LogKind::Public)?;
+        let mut items = self.list_late_items(&logs)?;
+        for group_id in self.list_reviewable_group_ids() {
+            let mut logs = self
+                .store
+                .list_author_logs(&Topic::Group(group_id), &self.get_user_id())?;
+            logs.retain(|log| log.kind == LogKind::Group);
+            items.extend(self.list_late_items(&logs)?);
+        }
+        items.sort_by_key(|item| (item.log_key, item.source.sequence));
+        Ok(items)
+    }
+
+    /// Returns the last sequence of the user's `log` that needs no decision, or `None` for all.
+    fn find_review_cut_off(&mut self, log: &LogRow) -> Result<Option<u64>> {
+        match log.get_group_id() {
+            Some(group_id) => self.find_revocation_cut_off(group_id, log),
+            None => Ok(self.store.compute_proven_length(log)?),
+        }
+    }
+
+    /// Does [`Self::list_public_items`] for the user's `logs` of one topic.
+    fn list_late_items(&mut self, logs: &[LogRow]) -> Result<Vec<PublicItem>> {
         let mut items = Vec::new();
-        for log in &logs {
-            let (Some(purpose), Some(cut_off)) =
-                (log.scope.as_purpose(), self.store.get_valid_length(log)?)
+        for log in logs {
+            let (Some(audience), Some(cut_off)) =
+                (get_audience(log), self.find_review_cut_off(log)?)
             else {
                 continue;
             };
@@ -335,7 +377,10 @@ impl App {
                 };
                 self.store.visit_entries(chain.key, sequences, |entry| {
                     if let Some((header, target)) = parse_entry(&entry)
-                        && (header.kind == EntryKind::Content && !is_branch || target.is_some())
+                        && (header.kind == EntryKind::Content
+                            && !is_branch
+                            && log.kind == LogKind::Public
+                            || target.is_some())
                     {
                         let source = LateSource {
                             device_id,
@@ -347,7 +392,7 @@ impl App {
                             entry_id: entry.hash,
                             log_key: chain.key,
                             source,
-                            purpose: purpose.to_owned(),
+                            audience: audience.clone(),
                             target,
                         });
                     }
@@ -355,13 +400,10 @@ impl App {
                 })?;
             }
         }
-        items.sort_by_key(|item| (item.log_key, item.source.sequence));
         if items.iter().any(|item| item.target.is_some()) {
-            let deleted = self.collect_valid_deletions(&logs)?;
-            let purposes = BTreeMap::from_iter(
-                logs.iter()
-                    .map(|log| (log.head.log_id, log.scope.as_purpose())),
-            );
+            let deleted = self.collect_valid_deletions(logs)?;
+            let purposes =
+                BTreeMap::from_iter(logs.iter().map(|log| (log.head.log_id, get_audience(log))));
             // A tombstone acts only on a log of its own purpose.
             items.retain(|item| {
                 item.target.is_none_or(|target| {
@@ -373,7 +415,7 @@ impl App {
                             .is_none_or(|hash| valid.matches_hash(&hash))
                     }) && purposes
                         .get(&target.log_id)
-                        .is_none_or(|purpose| *purpose == Some(&item.purpose))
+                        .is_none_or(|audience| audience.as_ref() == Some(&item.audience))
                 })
             });
         }
@@ -381,13 +423,10 @@ impl App {
     }
 
     /// Collects the targets of the tombstones in `logs` that are not late.
-    fn collect_valid_deletions(&self, logs: &[LogRow]) -> Result<BTreeSet<Tombstone>> {
+    fn collect_valid_deletions(&mut self, logs: &[LogRow]) -> Result<BTreeSet<Tombstone>> {
         let mut targets = BTreeSet::new();
-        for log in logs.iter().filter(|log| log.scope.as_purpose().is_some()) {
-            let length = self
-                .store
-                .get_valid_length(log)?
-                .unwrap_or(log.head.sequence);
+        for log in logs.iter().filter(|log| get_audience(log).is_some()) {
+            let length = self.find_review_cut_off(log)?.unwrap_or(log.head.sequence);
             self.store.visit_entries(log.key, 1..=length, |entry| {
                 targets.extend(parse_entry(&entry).and_then(|(_, target)| target));
                 ControlFlow::Continue(())

@@ -14,6 +14,8 @@ const NAME_CHARACTERS_MAX: usize = 100;
 const REPLACED_PROFILE_COUNT_MAX: usize = 100;
 /// Maps a user whose public profile is not stored to the last name that they signed.
 const KNOWN_NAME_NAMESPACE: &str = "known names/v1";
+/// Holds the id of the last profile that this device published.
+const LAST_PROFILE_NAMESPACE: &str = "last own profile/v1";
 
 /// A user's newest entry of the purpose `profile`.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, utoipa::ToSchema)]
@@ -122,17 +124,31 @@ impl App {
 
     /// Deletes this user's profiles other than `current_id`, so that peers erase their text.
     pub(super) fn delete_replaced_profiles(&mut self, current_id: Hash) -> Result<()> {
+        self.store
+            .put_value(LAST_PROFILE_NAMESPACE, &[], &current_id)?;
         if !self.is_device_linked() {
             return Ok(());
         }
         let user_id = self.get_user_id();
         for item in list_profile_entries(&mut self.store, user_id, REPLACED_PROFILE_COUNT_MAX + 1)?
         {
-            if item.entry.hash != current_id
-                && parse_profile(user_id, Some(&item)) != parse_profile(user_id, None)
-            {
+            if item.entry.hash != current_id {
                 self.append_tombstone(&item)?;
             }
+        }
+        Ok(())
+    }
+
+    /// If this device published the newest profile, deletes the earlier ones that it did not hold or
+    /// could not delete at that time.
+    pub(crate) fn review_replaced_profiles(&mut self) -> Result<()> {
+        let user_id = self.get_user_id();
+        if let Some(entry_id) = self.store.get_value(LAST_PROFILE_NAMESPACE, &[])?
+            && let [newest, _] = &list_profile_entries(&mut self.store, user_id, 2)?[..]
+            && newest.entry.hash == entry_id
+            && self.is_device_linked()
+        {
+            self.delete_replaced_profiles(entry_id)?;
         }
         Ok(())
     }

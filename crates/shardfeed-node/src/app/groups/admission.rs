@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use shardfeed_core::group::{Attestation, Author, Claim, EpochKey, OperationBody, Role, Standing};
 use shardfeed_core::replica::{Origin, Replica};
-use shardfeed_core::tree::Authority;
+use shardfeed_core::tree::{Authority, DeviceStatus};
 use shardfeed_core::{DeviceId, GroupId, Topic};
 
 use super::ledger::{Ledger, get_membership_subscription};
@@ -101,8 +101,8 @@ impl App {
     }
 
     /// Whether `primary_id`, which signed the certificate of `authority`, replaced every primary that
-    /// removed it on the roster. That ends a suspension. Its own operations may void any other removal,
-    /// so it then vouches only for itself.
+    /// removed it on the roster. That ends a suspension. Its own operations may void a revocation,
+    /// so it then vouches only for itself. A retired primary still vouches for other devices.
     pub(super) fn outranks_revokers(
         &mut self,
         group_id: GroupId,
@@ -111,11 +111,21 @@ impl App {
     ) -> Result<bool> {
         let ledger = self.load_ledger(group_id)?;
         let mut revocations = ledger.roster.iter_revocations(&authority.user_id);
+        let is_self_signed = primary_id == authority.device_id;
+        let certificate = self.store.certify_device(&authority.user_id, primary_id)?;
+        let status = certificate
+            .as_ref()
+            .and_then(|held| Some(&held.record()?.status));
+        let is_removed_in_root = match status {
+            Some(DeviceStatus::Retired) => is_self_signed,
+            status => status.is_some_and(DeviceStatus::is_removed),
+        };
         Ok(revocations.all(|revocation| {
             revocation.device_id != primary_id
+                || revocation.is_retirement && !is_self_signed
                 || revocation.certifier.delegation < authority.delegation_number
-                    && (revocation.is_suspension || primary_id == authority.device_id)
-        }) && !self.is_device_removed(&authority.user_id, &primary_id)?)
+                    && (revocation.is_suspension || is_self_signed)
+        }) && !is_removed_in_root)
     }
 
     /// Returns the role in which keys may be sealed to the writer of a log.

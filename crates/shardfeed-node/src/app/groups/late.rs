@@ -7,13 +7,14 @@ use std::ops::ControlFlow;
 use std::time::Duration;
 
 use rand::RngExt;
-use shardfeed_core::group::{Author, CutOff, OperationBody, Role, Roster, Visibility};
+use shardfeed_core::group::{Author, CutOff, OperationBody, Role, Roster, Standing, Visibility};
 use shardfeed_core::log::{EntryKind, PayloadHeader};
 use shardfeed_core::{GroupId, Topic};
 use shardfeed_store::{LogKind, LogRow, Store};
 
 use super::GroupState;
 use super::ledger::MAX_CUT_OFFS;
+use super::revocations::is_device_revoked;
 use crate::app::Timer;
 use crate::{App, Result};
 
@@ -112,12 +113,12 @@ impl App {
         // Entries that arrive in one transaction with their cut-off were never shown.
         let stored = self.store.get_value(ACCEPTED_NAMESPACE, &key)?;
         let previous = stored.unwrap_or_else(|| self.store.get_committed_sequence(log));
-        let mut accepted = previous.max(prefixes.agreed.min(log.head.sequence));
+        let accepted = previous.max(prefixes.agreed.min(log.head.sequence));
         // A device may have got a message in its erased form only, or the proof before the cut-off. It
-        // cannot show that message, so all members must apply the deletion. A thief's needs a witness.
-        if roster.is_device_barred(author) {
-            accepted = self.store.include_applied_tombstones(log, accepted)?;
-        } else {
+        // cannot show that message, so all members must apply the deletion. A thief's awaits a decision
+        // while its user is a member and can make one.
+        let standing = roster.get_user_standing(&log.author);
+        if !is_device_revoked(roster, author) || !matches!(standing, Standing::Active(..)) {
             self.store.apply_late_tombstones(log)?;
         }
         if stored != Some(accepted) {

@@ -11,13 +11,9 @@ use shardfeed_core::crypto::compute_hash;
 use shardfeed_core::{DeviceId, GroupId, Hash, LogId};
 
 use super::GroupState;
-use super::register::{REGISTER_NAMESPACE, Register, Setting};
+use super::register::{REGISTER_NAMESPACE, Register, Setting, Version};
 use crate::app::identity::{KeyringSettings, LateKind};
 use crate::{App, Result};
-
-/// A decision exceeds the stored version by this much, and so outranks late changes that have not
-/// arrived yet. No honest device is further ahead.
-const DECISION_VERSION_STEP: u64 = 1 << 16;
 
 /// The entry that holds a late setting.
 #[derive(Clone, Copy)]
@@ -119,18 +115,27 @@ impl App {
         let (version, value) = late.compute_rank();
         let Some(stored) = self.read_register(&late.setting)? else {
             let default = encode_value(&late.setting.build_default());
-            return Ok(version < DECISION_VERSION_STEP && value != default);
+            return Ok(version.decision_count == 0 && value != default);
         };
         let (stored_version, stored_value) = stored.compute_rank();
         Ok(if value == stored_value {
-            version == stored_version && version < u64::MAX && !is_snapshot
+            version == stored_version && late.version < u64::MAX && !is_snapshot
         } else {
             (version, value) > (stored_version, stored_value)
-                && version < stored_version.saturating_add(DECISION_VERSION_STEP)
+                && version.decision_count == stored_version.decision_count
         })
     }
 
-    fn read_register(&self, setting: &Setting) -> Result<Option<Register>> {
+    /// Returns the version of a change of `setting` on this device.
+    pub(super) fn compute_next_version(&self, setting: &Setting) -> Result<Version> {
+        let stored = self.read_register(setting)?;
+        let version = stored.map(|register| register.decode_version());
+        Ok(version
+            .unwrap_or_default()
+            .compute_successor(self.wall_clock_ms))
+    }
+
+    pub(super) fn read_register(&self, setting: &Setting) -> Result<Option<Register>> {
         Ok(self
             .store
             .get_value(REGISTER_NAMESPACE, &setting.compute_key())?)
@@ -230,9 +235,11 @@ impl App {
         Ok(())
     }
 
+    /// The decision also outranks the late changes of `setting` that have not arrived yet.
     fn publish_decision(&mut self, setting: Setting) -> Result<()> {
-        let stored_version = self.read_register(&setting)?.map_or(0, |held| held.version);
-        let version = stored_version.saturating_add(DECISION_VERSION_STEP);
+        let mut version = self.compute_next_version(&setting)?;
+        version.decision_count += 1;
+        let version = version.encode();
         let changed = self.merge_settings(super::Settings(vec![Register { version, setting }]))?;
         self.publish_settings(changed)
     }

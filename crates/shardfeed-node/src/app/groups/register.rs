@@ -1,7 +1,9 @@
 //! The format of the settings that a user's devices share.
 //!
-//! Each setting is a register. The greatest version wins, then the greatest encoding, so devices
-//! converge without a clock.
+//! Each setting is a register. The greatest [`Version`] wins, then the greatest encoding, so devices
+//! converge whatever their clocks are.
+
+use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
 use shardfeed_core::codec::{decode_value, encode_value};
@@ -57,6 +59,52 @@ pub(super) struct Register {
     pub(super) setting: Setting,
 }
 
+/// The decoded `version` of a [`Register`].
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) struct Version {
+    /// How often the user has decided on a late change of the setting.
+    pub(super) decision_count: u64,
+    /// The wall clock of the change, but later than every change that its writer knew. In a
+    /// `version` without [`Self::TIMESTAMP_FLAG`] it is a counter.
+    pub(super) timestamp_ms: u64,
+}
+
+impl Version {
+    const TIMESTAMP_FLAG: u64 = 1 << 63;
+    const TIMESTAMP_BITS: u32 = 48;
+    const COUNTER_BITS: u32 = 16;
+
+    fn decode(version: u64) -> Self {
+        let bit_count = match version & Self::TIMESTAMP_FLAG {
+            0 => Self::COUNTER_BITS,
+            _ => Self::TIMESTAMP_BITS,
+        };
+        Self {
+            decision_count: (version & !Self::TIMESTAMP_FLAG) >> bit_count,
+            timestamp_ms: version & ((1 << bit_count) - 1),
+        }
+    }
+
+    /// Both fields saturate.
+    pub(super) fn encode(self) -> u64 {
+        let decision_count_max = !Self::TIMESTAMP_FLAG >> Self::TIMESTAMP_BITS;
+        Self::TIMESTAMP_FLAG
+            | self.decision_count.min(decision_count_max) << Self::TIMESTAMP_BITS
+            | self.timestamp_ms.min((1 << Self::TIMESTAMP_BITS) - 1)
+    }
+
+    /// Returns the version of a change at `wall_clock_ms` that replaces this one.
+    pub(super) fn compute_successor(self, wall_clock_ms: u64) -> Self {
+        Self {
+            // The limit leaves room for successors of a change with an absurd clock.
+            timestamp_ms: wall_clock_ms
+                .min(1 << (Self::TIMESTAMP_BITS - 1))
+                .max(self.timestamp_ms + 1),
+            ..self
+        }
+    }
+}
+
 /// The registers of one entry.
 #[derive(Default)]
 pub(crate) struct Settings(pub(super) Vec<Register>);
@@ -71,12 +119,18 @@ impl Settings {
         Self(registers)
     }
 
-    pub(crate) fn is_empty(&self) -> bool {
-        self.0.is_empty()
+    /// Iterates over the keys of the registers.
+    pub(crate) fn iter_keys(&self) -> impl Iterator<Item = Vec<u8>> {
+        self.0.iter().map(|register| register.setting.compute_key())
     }
 
-    pub(crate) fn extend(&mut self, other: Self) {
-        self.0.extend(other.0);
+    /// Removes the registers that one of `entries` holds in the same version.
+    pub(crate) fn remove_contained(&mut self, entries: &[Self]) {
+        let identify = |register: &Register| (register.setting.compute_key(), register.version);
+        let registers = entries.iter().flat_map(|settings| &settings.0);
+        let contained = BTreeSet::from_iter(registers.map(identify));
+        self.0
+            .retain(|register| !contained.contains(&identify(register)));
     }
 
     pub(super) fn split_into_entries(self) -> Vec<Vec<Register>> {
@@ -115,8 +169,12 @@ impl Settings {
 
 impl Register {
     /// Of two registers with one key, the one with the greater rank wins.
-    pub(super) fn compute_rank(&self) -> (u64, Vec<u8>) {
-        (self.version, encode_value(&self.setting))
+    pub(super) fn compute_rank(&self) -> (Version, Vec<u8>) {
+        (self.decode_version(), encode_value(&self.setting))
+    }
+
+    pub(super) fn decode_version(&self) -> Version {
+        Version::decode(self.version)
     }
 
     fn get_group_id(&self) -> Option<GroupId> {

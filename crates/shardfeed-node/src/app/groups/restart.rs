@@ -7,10 +7,11 @@
 use std::time::Duration;
 
 use shardfeed_core::GroupId;
-use shardfeed_core::group::{Change, GroupKind};
+use shardfeed_core::group::{AdminAction, Change, GroupKind};
 
 use super::GroupState;
 use super::ledger::Ledger;
+use super::register::Setting;
 use crate::app::identity::DeviceState;
 use crate::{App, Result};
 
@@ -89,7 +90,62 @@ impl App {
             record.uncopied_revocations.extend(removals);
         })?;
         self.start_epoch(group_id)?;
+        self.restore_group_properties(group_id)?;
         self.announce_message_log(group_id)
+    }
+
+    /// Copies the name and the posting restriction of an unshared group to the user's settings,
+    /// because a restart has no membership log.
+    pub(super) fn share_group_properties(&mut self, group_id: GroupId) -> Result<()> {
+        if !self.is_marked_unshared(group_id)? {
+            return Ok(());
+        }
+        let initial = (self.get_record(group_id)?.descriptor.name.clone(), false);
+        let shared = self.read_group_properties(group_id)?.unwrap_or(initial);
+        let group = self.get_group(group_id)?;
+        match (group.name, group.only_admins_post) {
+            current if current == shared => Ok(()),
+            (name, is_restricted) => {
+                self.share_setting(Setting::GroupProperties(group_id, name, is_restricted))
+            }
+        }
+    }
+
+    pub(super) fn read_group_properties(
+        &self,
+        group_id: GroupId,
+    ) -> Result<Option<(String, bool)>> {
+        let register =
+            self.read_register(&Setting::GroupProperties(group_id, String::new(), false))?;
+        Ok(match register.map(|register| register.setting) {
+            Some(Setting::GroupProperties(_, name, is_restricted)) => Some((name, is_restricted)),
+            _ => None,
+        })
+    }
+
+    /// Gives a group that this device restarted the properties in the user's settings.
+    pub(super) fn restore_group_properties(&mut self, group_id: GroupId) -> Result<()> {
+        let is_restarted = self.is_group_restarted(group_id)?
+            && self.is_marked_unshared(group_id)?
+            && self.require_group_admin(group_id).is_ok();
+        let Some((name, is_restricted)) = self
+            .read_group_properties(group_id)?
+            .filter(|_| is_restarted)
+        else {
+            return Ok(());
+        };
+        let group = self.get_group(group_id)?;
+        // `seal_group_content` would call `confirm_restart`.
+        if name != group.name
+            && let Some(key) = self.get_record(group_id)?.get_current_key()
+            && let Some(sealed_name) = key.seal_content(&self.get_user_id(), name.as_bytes())
+        {
+            self.administer_group(group_id, AdminAction::Rename(sealed_name))?;
+        }
+        if is_restricted != group.only_admins_post {
+            self.administer_group(group_id, AdminAction::RestrictPosting(is_restricted))?;
+        }
+        Ok(())
     }
 
     /// Names the revoked devices' cut-offs before the first message or invitation in a restarted

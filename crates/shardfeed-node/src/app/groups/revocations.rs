@@ -6,7 +6,7 @@
 
 use std::collections::BTreeSet;
 
-use shardfeed_core::group::{Author, Change, OperationBody, Role, Standing};
+use shardfeed_core::group::{Author, Change, OperationBody, Role, Roster, Standing};
 use shardfeed_core::replica::HeadChange;
 use shardfeed_core::tree::{DeviceCertificate, DeviceStatus};
 use shardfeed_core::{DeviceId, GroupId, Topic, UserId};
@@ -25,7 +25,37 @@ const REVOKED_NAMESPACE: &str = "group revocations/v1";
 /// More logs of one user than any storage policy accepts by default.
 const MAX_AUTHOR_LOGS: usize = 1 << 20;
 
+/// Whether `roster` bars the device of `author` for another reason than its retirement.
+pub(super) fn is_device_revoked(roster: &Roster, author: &Author) -> bool {
+    let removals = roster.iter_revocations(&author.membership.user_id);
+    let is_revoked = removals
+        .filter(|removal| removal.device_id == author.device_id)
+        .map(|removal| !removal.is_retirement)
+        .max();
+    is_revoked.unwrap_or_else(|| roster.is_device_barred(author))
+}
+
 impl App {
+    /// Lists the groups in which this device can decide on a revoked device's deletions.
+    pub(crate) fn list_reviewable_group_ids(&self) -> Vec<GroupId> {
+        let groups = self.groups.registry.iter();
+        let groups = groups.filter(|(_, record)| record.require_role(Role::Member).is_ok());
+        groups.map(|(group_id, _)| group_id).collect()
+    }
+
+    /// Returns the cut-off of the group's message `log` if its device is revoked.
+    pub(crate) fn find_revocation_cut_off(
+        &mut self,
+        group_id: GroupId,
+        log: &LogRow,
+    ) -> Result<Option<u64>> {
+        let Some(cut_off) = self.store.get_late_cut_off(log)? else {
+            return Ok(None);
+        };
+        let (author, ledger) = (self.get_log_author(log)?, self.load_ledger(group_id)?);
+        Ok(is_device_revoked(&ledger.roster, &author).then_some(cut_off))
+    }
+
     /// Called after this device suspended, retired or revoked `device_ids` in its user's root.
     pub(crate) fn handle_devices_removed(&mut self, device_ids: &[DeviceId]) -> Result<()> {
         for device_id in device_ids {
@@ -109,7 +139,6 @@ impl App {
     }
 
     /// Copies into the user's root the removals that a recovery from an outdated root missed.
-    /// The roster's cut-offs separate them from those that a stolen primary signed afterwards.
     fn restore_root_removals(&mut self, ledger: &Ledger) -> Result<()> {
         if !self.is_successor_primary() {
             return Ok(());
@@ -120,21 +149,19 @@ impl App {
                 && revocation.user_id == self.get_user_id()
                 && operation.source.author.membership.user_id == revocation.user_id
             {
-                self.restore_removal(revocation.device_id, revocation.is_retirement)?;
+                self.restore_removal(revocation)?;
             }
         }
         Ok(())
     }
 
-    /// Ends the roster's suspensions of the devices that the user has confirmed since: all of them
+    /// Ends the roster's removals of the devices that the user has confirmed since: all of them
     /// on the primary, and otherwise that of this device.
     fn resume_confirmed_devices(&mut self, group_id: GroupId) -> Result<()> {
         let (user_id, ledger) = (self.get_user_id(), self.load_ledger(group_id)?);
-        for suspension in ledger.roster.iter_revocations(&user_id) {
-            if suspension.is_suspension
-                && (self.is_primary() || suspension.device_id == self.get_device_id())
-                && let Some(certificate) =
-                    self.store.certify_device(&user_id, suspension.device_id)?
+        for removal in ledger.roster.iter_revocations(&user_id) {
+            if (self.is_successor_primary() || removal.device_id == self.get_device_id())
+                && let Some(certificate) = self.store.certify_device(&user_id, removal.device_id)?
             {
                 self.resume_device(group_id, &DeviceCertificate::from(&certificate))?;
             }

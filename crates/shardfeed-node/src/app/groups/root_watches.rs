@@ -5,10 +5,10 @@
 
 use std::collections::BTreeSet;
 
-use shardfeed_core::group::Standing;
-use shardfeed_core::{GroupId, UserId};
+use shardfeed_core::group::{Membership, Standing};
+use shardfeed_core::{GroupId, Topic, UserId};
 
-use super::ledger::Ledger;
+use super::ledger::{Ledger, is_leaf};
 use crate::{App, Result};
 
 const NAMESPACE: &str = "group root watches/v1";
@@ -65,21 +65,32 @@ impl App {
             .filter(|watch| watch.1 == group_id)
             .map(|watch| watch.0);
         for user_id in BTreeSet::from_iter(watched_ids.chain(inviter_id)) {
-            let is_watched = is_active
-                && matches!(
-                    ledger.roster.get_user_standing(&user_id),
-                    Standing::Active(..)
-                )
-                && !self.has_primary_joined(group_id, user_id)?;
+            let is_watched = match ledger.roster.get_user_standing(&user_id) {
+                Standing::Active(membership, _) if is_active => {
+                    !self.has_primary_joined(group_id, membership)?
+                }
+                _ => false,
+            };
             self.set_root_watch(group_id, user_id, is_watched)?;
         }
         Ok(())
     }
 
-    fn has_primary_joined(&self, group_id: GroupId, user_id: UserId) -> Result<bool> {
-        for device_id in self.list_joined_devices(group_id, user_id)? {
-            let certificate = self.store.read_member_certificate(&user_id, &device_id)?;
-            if certificate.is_some_and(|held| held.root_entry.delegation.primary == device_id) {
+    /// A primary with a log of an earlier admission may not know that the user has joined again.
+    fn has_primary_joined(&self, group_id: GroupId, membership: Membership) -> Result<bool> {
+        let user_id = membership.user_id;
+        let logs = self
+            .store
+            .list_author_logs(&Topic::Group(group_id), &user_id)?;
+        for log in logs.iter().filter(|log| is_leaf(log)) {
+            let author = self.get_log_author(log)?;
+            let certificate = self
+                .store
+                .read_member_certificate(&user_id, &author.device_id)?;
+            if author.membership >= membership
+                && certificate
+                    .is_some_and(|held| held.root_entry.delegation.primary == author.device_id)
+            {
                 return Ok(true);
             }
         }

@@ -50,12 +50,12 @@ impl App {
             let (_, sealed_name) = self.seal_group_content(group_id, name.as_bytes())?;
             self.administer_group(group_id, AdminAction::Rename(sealed_name))?;
         }
-        match update.only_admins_post {
-            Some(is_restricted) if is_restricted != group.only_admins_post => {
-                self.administer_group(group_id, AdminAction::RestrictPosting(is_restricted))
-            }
-            _ => Ok(()),
+        if let Some(is_restricted) = update.only_admins_post
+            && is_restricted != group.only_admins_post
+        {
+            self.administer_group(group_id, AdminAction::RestrictPosting(is_restricted))?;
         }
+        self.share_group_properties(group_id)
     }
 
     /// Makes this user, or a junior admin, an ordinary member.

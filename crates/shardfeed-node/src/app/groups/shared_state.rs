@@ -1,18 +1,24 @@
 //! The group of a user's own devices, which carries follows, blocks and group memberships.
 
+use std::collections::BTreeSet;
+
 use shardfeed_core::codec::encode_value;
-use shardfeed_core::group::{GroupDescriptor, Membership, Role};
+use shardfeed_core::group::{Author, GroupDescriptor, Membership, Role};
 use shardfeed_core::{DeviceId, GroupId, Selection, UserId};
 
 use super::GroupState;
 use super::ledger::Ledger;
 use super::record::GroupRecord;
 use super::register::{
-    GROUP_SETTING_TAG, REGISTER_NAMESPACE, Register, Setting, Settings, SharedGroup,
+    GROUP_SETTING_TAG, REGISTER_NAMESPACE, Register, Setting, Settings, SharedGroup, Version,
     encode_registers,
 };
+use super::revocations::is_device_revoked;
 use crate::app::{Action, App};
 use crate::{Event, Result};
+
+/// Maps the key of a register to the version of its last change on this device.
+const OWN_CHANGE_NAMESPACE: &str = "volatile/own setting changes";
 
 /// Orders the stages of a user's memberships in one group.
 fn compute_progress(membership: Membership, state: GroupState) -> u64 {
@@ -156,11 +162,15 @@ impl App {
             .is_some_and(|register| matches!(register.setting, Setting::UnsharedGroup(_, true))))
     }
 
-    /// Marks the unshared groups that release 0.1.0 created.
+    /// Marks the unshared groups that release 0.1.0 created, and shares the properties that
+    /// releases up to 0.3.0 changed.
     pub(super) fn mark_unshared_groups(&mut self) -> Result<()> {
         for group_id in self.list_active_group_ids() {
             if self.is_device_linked() && self.holds_unshared_group(group_id)? {
                 self.publish_registers(vec![Register::for_unshared_group(group_id, true)])?;
+                if self.read_group_properties(group_id)?.is_none() {
+                    self.share_group_properties(group_id)?;
+                }
             }
         }
         Ok(())
@@ -202,12 +212,42 @@ impl App {
         Ok(())
     }
 
-    fn share_setting(&mut self, setting: Setting) -> Result<()> {
-        let previous = self
-            .store
-            .get_value::<Register>(REGISTER_NAMESPACE, &setting.compute_key())?;
-        let version = previous.map_or(0, |register| register.version.saturating_add(1));
+    pub(super) fn share_setting(&mut self, setting: Setting) -> Result<()> {
+        self.publish_own_change(self.compute_next_version(&setting)?, setting)
+    }
+
+    fn publish_own_change(&mut self, version: Version, setting: Setting) -> Result<()> {
+        let version = version.encode();
+        self.store
+            .put_value(OWN_CHANGE_NAMESPACE, &setting.compute_key(), &version)?;
         self.publish_registers(vec![Register { version, setting }])
+    }
+
+    /// Repeats this device's change if the older `received` register outranks it only by a decision
+    /// that this device did not know. A decision overrules only revoked devices.
+    fn repeat_later_change(&mut self, received: &Register) -> Result<()> {
+        let Version {
+            decision_count,
+            timestamp_ms,
+        } = received.decode_version();
+        if decision_count > 0
+            && let Some(stored) = self.read_register(&received.setting)?
+            && let version = stored.decode_version()
+            && version.decision_count < decision_count
+            && version.timestamp_ms > timestamp_ms
+            && let key = stored.setting.compute_key()
+            && self.store.get_value(OWN_CHANGE_NAMESPACE, &key)? == Some(stored.version)
+            && self.require_active_device().is_ok()
+        {
+            self.publish_own_change(
+                Version {
+                    decision_count,
+                    ..version
+                },
+                stored.setting,
+            )?;
+        }
+        Ok(())
     }
 
     /// Publishes those of `registers` that win over the stored ones.
@@ -240,9 +280,13 @@ impl App {
         self.append_keyring(&encode_registers(&registers))
     }
 
-    /// Writes `content` to the own-devices group, once this device has one.
+    /// Writes `content` to the own-devices group, once this device has one. Until it is linked, it
+    /// cannot start an epoch there.
     pub(crate) fn append_shared_state(&mut self, content: &[u8]) -> Result<()> {
-        if let Some(group_id) = self.groups.own_devices_group_id {
+        if let Some(group_id) = self.groups.own_devices_group_id
+            && (self.get_local_device_state().is_some()
+                || self.get_record(group_id)?.get_current_key().is_some())
+        {
             let (spec, body) = self.seal_group_content(group_id, content)?;
             self.append_entries(&spec, shardfeed_core::log::EntryKind::Content, &[body])?;
         }
@@ -267,11 +311,24 @@ impl App {
 
     /// Writes every setting to the keyring only, which needs no epoch of the own-devices group.
     pub(crate) fn append_stored_settings_to_keyring(&mut self) -> Result<()> {
-        let mut entries = self.load_settings()?.split_into_entries().into_iter();
+        self.append_keyring_settings(self.load_settings()?)
+    }
+
+    pub(crate) fn append_keyring_settings(&mut self, settings: Settings) -> Result<()> {
+        let mut entries = settings.split_into_entries().into_iter();
         entries.try_for_each(|registers| self.append_keyring_registers(registers))
     }
 
-    fn load_settings(&self) -> Result<Settings> {
+    /// Loads the registers with `keys`.
+    pub(crate) fn select_settings(&self, keys: &BTreeSet<Vec<u8>>) -> Result<Settings> {
+        let mut registers = Vec::new();
+        for key in keys {
+            registers.extend(self.store.get_value::<Register>(REGISTER_NAMESPACE, key)?);
+        }
+        Ok(Settings(registers))
+    }
+
+    pub(crate) fn load_settings(&self) -> Result<Settings> {
         let values = self.store.list_values(REGISTER_NAMESPACE, &[])?.into_iter();
         Ok(Settings(values.map(|(_, register)| register).collect()))
     }
@@ -298,14 +355,18 @@ impl App {
         }))
     }
 
-    /// Keeps at most `limit` registers of `settings`: those of groups that this device does not know.
+    /// Keeps at most `limit` registers of `settings`: those of memberships that this device does not know.
     pub(crate) fn retain_unknown_groups(&self, settings: &mut Settings, limit: usize) {
         settings.0.retain(|register| match &register.setting {
             Setting::Group(group) => {
                 group.state == GroupState::Joining
                     && !self
                         .get_record(group.descriptor.compute_group_id())
-                        .is_ok_and(|record| record.state != GroupState::Invited)
+                        .is_ok_and(|record| {
+                            record.is_active()
+                                || record.has_ended()
+                                    && record.membership.admission >= group.membership.admission
+                        })
             }
             _ => false,
         });
@@ -314,11 +375,34 @@ impl App {
 
     /// Merges an entry that `writer_id` appended to the own-devices group.
     pub(crate) fn import_shared_state(&mut self, writer_id: DeviceId, bytes: &[u8]) -> Result<()> {
-        if self.import_read_marks(bytes)? || self.import_notifications(bytes)? {
+        if self.import_read_marks(bytes)?
+            || self.import_notifications(bytes)?
+            || self.is_writer_distrusted(writer_id)?
+        {
             return Ok(());
         }
         self.import_settings(writer_id, Settings::decode(bytes))
-            .map(drop)
+    }
+
+    /// Whether the root or the own-devices group shows that `writer_id`, or its linker, was revoked.
+    /// Its settings then apply only from the keyring: in the group, a mirror's witness or a deferred
+    /// cut-off also covers entries that no device applied before the revocation.
+    fn is_writer_distrusted(&mut self, writer_id: DeviceId) -> Result<bool> {
+        let (user_id, group_id) = (self.get_user_id(), self.groups.own_devices_group_id);
+        let Some(group_id) = group_id.filter(|_| writer_id != self.get_device_id()) else {
+            return Ok(false);
+        };
+        if self.store.has_cutoffs(&user_id, writer_id)? {
+            return Ok(true);
+        }
+        let writer = Author {
+            membership: user_id.into(),
+            device_id: writer_id,
+        };
+        Ok(is_device_revoked(
+            &self.load_ledger(group_id)?.roster,
+            &writer,
+        ))
     }
 
     /// Like [`Self::merge_settings`], for an entry by `writer_id`.
@@ -326,19 +410,20 @@ impl App {
         &mut self,
         writer_id: DeviceId,
         settings: Settings,
-    ) -> Result<Settings> {
+    ) -> Result<()> {
         let departures = settings.list_departures();
-        let changed = self.merge_settings(settings)?;
+        self.merge_settings(settings)?;
         for (group_id, membership) in departures {
             self.review_shared_departure(group_id, membership, writer_id)?;
         }
-        Ok(changed)
+        Ok(())
     }
 
     /// Applies and returns those of `settings` that win over the stored ones.
     pub(crate) fn merge_settings(&mut self, settings: Settings) -> Result<Settings> {
         let mut changed = Settings::default();
         for register in settings.0 {
+            self.repeat_later_change(&register)?;
             if self.merge_register(&register)? {
                 self.apply_setting(register.setting.clone())?;
                 changed.0.push(register);
@@ -356,9 +441,8 @@ impl App {
             Setting::DeviceName(..)
             | Setting::DefaultMirrors(_)
             | Setting::DiscardedDeparture(..) => self.push_action(Action::Emit(Event::Devices)),
-            Setting::UnsharedGroup(group_id, _)
-            | Setting::MembershipHead(group_id, ..)
-            | Setting::GroupProperties(group_id, ..) => {
+            Setting::GroupProperties(group_id, ..) => self.restore_group_properties(group_id)?,
+            Setting::UnsharedGroup(group_id, _) | Setting::MembershipHead(group_id, ..) => {
                 if self.groups.registry.contains(&group_id) {
                     self.review_group(group_id)?;
                 }

@@ -3,14 +3,20 @@
 use std::collections::BTreeSet;
 
 use shardfeed_core::Topic;
-use shardfeed_store::{BlobArea, LogFilter, LogKind};
+use shardfeed_store::{BlobArea, LogFilter, LogKind, UserList};
 
 use super::{IdentityRecord, IdentitySource};
 use crate::app::feed::{PROFILE_PURPOSE, PageRequest};
 use crate::{App, Error, Reason, Result};
 
 /// The values that belong to the machine or the store, and not to the user.
-const RETAINED_NAMESPACE_PREFIXES: [&str; 3] = ["peers", "storage", "volatile/"];
+const RETAINED_NAMESPACE_PREFIXES: [&str; 5] = [
+    "peers",
+    "storage",
+    "volatile/checkpoints",
+    "volatile/files/",
+    "volatile/mirrored group sizes",
+];
 /// An unused user has a root, a profile, a keyring and their shards, and fewer logs than this.
 const MAX_UNUSED_LOG_COUNT: usize = 16;
 
@@ -59,6 +65,10 @@ impl App {
         for topic in topics {
             self.purge_topic(topic)?;
         }
+        for blocked_id in self.store.list_users(UserList::Blocked)? {
+            self.store
+                .set_listed(UserList::Blocked, &blocked_id, false)?;
+        }
         self.store
             .delete_other_values(&RETAINED_NAMESPACE_PREFIXES)?;
         let mut record =
@@ -73,7 +83,7 @@ impl App {
         Ok(())
     }
 
-    /// Whether the user has no follow, group, invitation or other device, and wrote at most a profile.
+    /// Whether the user has no follow, block, group, invitation or other device, and wrote at most a profile.
     fn is_user_unused(&self) -> Result<bool> {
         let filter = LogFilter {
             excluded_group_id: self.get_own_devices_group_id(),
@@ -94,6 +104,7 @@ impl App {
                 .list_follows(&PageRequest::default())?
                 .follows
                 .is_empty()
+            && self.store.list_users(UserList::Blocked)?.is_empty()
             && self.list_groups()?.is_empty()
             && self.list_devices()?.len() <= 1)
     }

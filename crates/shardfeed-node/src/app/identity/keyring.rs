@@ -4,6 +4,7 @@
 //! Relays store it. A user who loses their only device gets their follows and groups back, and a
 //! primary learns the groups of a device with which it was never online.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
@@ -17,7 +18,7 @@ use shardfeed_core::tree::{DeviceRecord, KEYRING_PURPOSE, LeafSpec, UserKeys};
 use shardfeed_store::{IDENTITY_NAMESPACE, LogKind, LogRow, Scope};
 use zeroize::Zeroizing;
 
-use super::IdentitySource;
+use super::{DeviceState, IdentitySource};
 use crate::app::groups::{LateSource, Settings};
 use crate::{App, Result};
 
@@ -57,7 +58,7 @@ pub(super) struct KeyringAccess {
     remaining_time: Duration,
     /// Whether the device has synced with a peer that replicates keyrings. Followers do not.
     has_synced: bool,
-    /// The devices that were revoked during the recovery. Their cut-offs may precede their keyring.
+    /// The devices whose keyring cut-offs a release up to 0.3.0 deferred.
     uncut_device_ids: Vec<DeviceId>,
 }
 
@@ -78,6 +79,9 @@ pub(crate) struct KeyringSettings {
     pub(crate) settings: Settings,
 }
 
+/// The keys of registers.
+type SettingKeys = BTreeSet<Vec<u8>>;
+
 /// A keyring entry that this device opened.
 struct OpenedEntry {
     plaintext: Zeroizing<Vec<u8>>,
@@ -91,13 +95,22 @@ impl OpenedEntry {
         let ciphertext = self.ciphertext.as_ref();
         ciphertext.is_some_and(|ciphertext| ciphertext.has_recipient(&device_id.0))
     }
+
+    /// Returns `None` for an entry that holds keys.
+    fn decode_settings(&self) -> Option<Settings> {
+        match self.plaintext[..] {
+            [DEVICE_KEY_TAG | ACCOUNT_TAG | EPOCH_KEYS_TAG, ..] => None,
+            _ => Some(Settings::decode(&self.plaintext)),
+        }
+    }
 }
 
 impl App {
     /// Appends the encoded `settings` to this device's keyring log.
     pub(crate) fn append_keyring(&mut self, settings: &[u8]) -> Result<()> {
         self.save_decryption_key()?;
-        let devices = self.store.list_recipient_devices(&self.get_user_id())?;
+        let devices = self.store.list_keyring_recipients(&self.get_user_id())?;
+        self.record_keyring_recipients(&devices)?;
         self.append_keyring_entry(settings, &devices)
     }
 
@@ -114,14 +127,14 @@ impl App {
         for chunk in Vec::from_iter(keys).chunks(MAX_EPOCH_KEYS_PER_ENTRY) {
             self.append_keyring(&Zeroizing::new(encode_value(&(EPOCH_KEYS_TAG, chunk))))?;
         }
-        self.publish_notifications()?;
-        self.publish_read_marks()
+        self.publish_read_state()
     }
 
     /// Seals the account keys to `device_id`. The grant of a pairing can be lost, and this device
     /// cannot repeat it once the link code has expired or a restore has dropped it.
     fn append_account_keys(&mut self, device_id: DeviceId) -> Result<()> {
-        let device = self.identity.root.get_device(&device_id).cloned();
+        let certificate = self.store.certify_device(&self.get_user_id(), device_id)?;
+        let device = certificate.and_then(|certificate| certificate.record().cloned());
         let (Some(account), Some(device)) = (self.identity.record.get_account(), device) else {
             return Ok(());
         };
@@ -149,7 +162,9 @@ impl App {
         let recovered = self
             .store
             .get_value(IDENTITY_NAMESPACE, RECOVERED_KEYS_NAME)?;
-        Ok(recovered.unwrap_or_else(|| vec![self.identity.device.derive_decryption_key()]))
+        Ok(recovered
+            .filter(|_| self.get_keyring_key().is_some())
+            .unwrap_or_else(|| vec![self.identity.device.derive_decryption_key()]))
     }
 
     fn append_keyring_entry(&mut self, plaintext: &[u8], devices: &[DeviceRecord]) -> Result<()> {
@@ -182,7 +197,7 @@ impl App {
         self.import_keyring()
     }
 
-    /// Reads the whole keyring again, with the key that the phrase of `user` yields.
+    /// Makes the next import read the whole keyring, with the key that the phrase of `user` yields.
     pub(super) fn unlock_keyring(&mut self, user: &UserKeys) -> Result<()> {
         self.identity.record.keyring_access = Some(user.into());
         self.save_identity()?;
@@ -191,7 +206,7 @@ impl App {
                 self.store.delete_value(namespace, &name)?;
             }
         }
-        self.import_keyring()
+        Ok(())
     }
 
     /// Whether this device was recovered and has not yet synced with a peer that holds keyrings.
@@ -209,6 +224,8 @@ impl App {
         {
             self.save_decryption_key()?;
         }
+        self.append_keyring_cutoffs()?;
+        self.review_keyring_recipients()?;
         match &mut self.identity.record.keyring_access {
             Some(access) if !access.has_synced => access.has_synced = true,
             _ => return Ok(()),
@@ -216,35 +233,47 @@ impl App {
         self.save_identity()
     }
 
-    /// Keeps the keyring of `device_id` readable if it is revoked before any of it has arrived.
-    pub(super) fn preserve_unread_keyring(&mut self, device_id: DeviceId) -> Result<()> {
-        let mut has_entries = false;
-        for log in self.list_keyring_logs()? {
-            has_entries |= log.head.sequence > 0
-                && self.store.describe_leaf(&log)?.shard.device_id == device_id;
-        }
-        match &mut self.identity.record.keyring_access {
-            Some(access) if !has_entries => access.uncut_device_ids.push(device_id),
-            _ => return Ok(()),
-        }
-        self.save_identity()
-    }
-
     pub(super) fn expire_keyring_key(&mut self, elapsed_time: Duration) -> Result<()> {
-        let expired = self.identity.record.keyring_access.take_if(|access| {
-            if access.has_synced {
-                access.remaining_time = access.remaining_time.saturating_sub(elapsed_time);
+        if let Some(access) = &mut self.identity.record.keyring_access
+            && access.has_synced
+        {
+            access.remaining_time = access.remaining_time.saturating_sub(elapsed_time);
+            if access.remaining_time.is_zero() {
+                return self.erase_keyring_access();
             }
-            access.remaining_time.is_zero()
-        });
-        if expired.is_some() {
-            self.store
-                .delete_value(IDENTITY_NAMESPACE, RECOVERED_KEYS_NAME)?;
         }
         Ok(())
     }
 
-    fn list_keyring_logs(&self) -> Result<Vec<LogRow>> {
+    /// Erases the keyring key if this device was retired or revoked, and converts `uncut_device_ids`.
+    pub(super) fn review_keyring_access(&mut self) -> Result<()> {
+        let is_removed = self.get_local_device_state() >= Some(DeviceState::Retired);
+        match &mut self.identity.record.keyring_access {
+            Some(_) if is_removed => self.erase_keyring_access(),
+            Some(access) if !access.uncut_device_ids.is_empty() => {
+                for device_id in std::mem::take(&mut access.uncut_device_ids) {
+                    self.save_deferred_cutoff(device_id)?;
+                }
+                self.save_identity()
+            }
+            _ => Ok(()),
+        }
+    }
+
+    pub(super) fn erase_keyring_access(&mut self) -> Result<()> {
+        self.identity.record.keyring_access = None;
+        self.store
+            .delete_value(IDENTITY_NAMESPACE, RECOVERED_KEYS_NAME)?;
+        self.save_identity()
+    }
+
+    /// A suspended device keeps the key, and uses it again once it is confirmed.
+    fn get_keyring_key(&self) -> Option<&DecryptionKey> {
+        self.require_active_device().ok()?;
+        Some(&self.identity.record.keyring_access.as_ref()?.key)
+    }
+
+    pub(super) fn list_keyring_logs(&self) -> Result<Vec<LogRow>> {
         let topic = Topic::User(self.get_user_id());
         let mut logs = self.store.list_logs_of_kind(&topic, LogKind::Public)?;
         // The keyring is the only public log with this scope.
@@ -253,16 +282,23 @@ impl App {
     }
 
     pub(super) fn import_keyring(&mut self) -> Result<()> {
-        let mut unshared = Settings::default();
-        for log in self.list_keyring_logs()? {
-            self.import_keyring_log(&log, &mut unshared)?;
-            self.import_keyring_branches(&log, &mut unshared)?;
+        let (logs, mut unshared) = (self.list_keyring_logs()?, SettingKeys::new());
+        for log in &logs {
+            self.import_keyring_log(log, &mut unshared)?;
+            self.import_keyring_branches(log, &mut unshared)?;
         }
-        self.publish_settings(unshared)
+        for log in &logs {
+            self.answer_account_request(log)?;
+        }
+        if unshared.is_empty() {
+            return Ok(());
+        }
+        let unsealed = self.select_unsealed_settings(self.select_settings(&unshared)?)?;
+        self.publish_settings(unsealed)
     }
 
     /// Adds to `unshared` the new settings that some live device cannot read from `log`.
-    fn import_keyring_log(&mut self, log: &LogRow, unshared: &mut Settings) -> Result<()> {
+    fn import_keyring_log(&mut self, log: &LogRow, unshared: &mut SettingKeys) -> Result<()> {
         let name = &log.head.log_id.0;
         let read_progress =
             |namespace| -> Result<u64> { Ok(self.store.get_value(namespace, name)?.unwrap_or(0)) };
@@ -272,12 +308,8 @@ impl App {
         }
         let scanned_count = read_progress(LATE_PROGRESS_NAMESPACE)?;
         let writer_id = self.store.describe_leaf(log)?.shard.device_id;
-        let access = self.identity.record.keyring_access.as_ref();
         let visible_count = log.get_visible_length();
-        let valid_count = match access {
-            Some(access) if access.uncut_device_ids.contains(&writer_id) => log.head.sequence,
-            _ => visible_count,
-        };
+        let valid_count = self.count_valid_keyring_entries(log)?;
         let late_sequences =
             valid_count.max(imported_count).max(scanned_count) + 1..=log.head.sequence;
         if valid_count > imported_count {
@@ -291,10 +323,9 @@ impl App {
         for sequence in (imported_count + 1..=valid_count).chain(late_sequences) {
             if let Some(entry) = self.open_keyring_entry(log, sequence)? {
                 let is_visible = sequence <= visible_count;
-                let changed =
-                    self.import_keyring_entry(&entry, writer_id, sequence > valid_count)?;
-                if !changed.is_empty() && self.must_repeat_entry(&entry, is_visible)? {
-                    unshared.extend(changed);
+                let keys = self.import_keyring_entry(&entry, writer_id, sequence > valid_count)?;
+                if !keys.is_subset(unshared) && self.must_repeat_entry(&entry, is_visible)? {
+                    unshared.extend(keys);
                 }
             }
         }
@@ -303,7 +334,7 @@ impl App {
 
     /// Imports the branches of a forked `log`. Another device may have applied one of them before
     /// the fork's proof arrived, and settings merge in any order.
-    fn import_keyring_branches(&mut self, log: &LogRow, unshared: &mut Settings) -> Result<()> {
+    fn import_keyring_branches(&mut self, log: &LogRow, unshared: &mut SettingKeys) -> Result<()> {
         let (Some(fork_sequence), None) = (log.fork_sequence, log.visible_limit) else {
             return Ok(());
         };
@@ -322,9 +353,9 @@ impl App {
                 .put_value(PROGRESS_NAMESPACE, name, &last_sequence)?;
             for sequence in fork_sequence..=last_sequence {
                 if let Some(entry) = self.open_keyring_entry(&branch, sequence)? {
-                    let changed = self.import_keyring_entry(&entry, writer_id, false)?;
-                    if !changed.is_empty() && self.must_repeat_entry(&entry, true)? {
-                        unshared.extend(changed);
+                    let keys = self.import_keyring_entry(&entry, writer_id, false)?;
+                    if !keys.is_subset(unshared) && self.must_repeat_entry(&entry, true)? {
+                        unshared.extend(keys);
                     }
                 }
             }
@@ -332,68 +363,68 @@ impl App {
         Ok(())
     }
 
-    /// Applies `entry`, which lies beyond a cut-off if `is_late`. Returns the settings that changed.
+    /// Applies `entry`, which lies beyond a cut-off if `is_late`. Returns the keys of its valid settings.
     fn import_keyring_entry(
         &mut self,
         entry: &OpenedEntry,
         writer_id: DeviceId,
         is_late: bool,
-    ) -> Result<Settings> {
+    ) -> Result<SettingKeys> {
         if let Ok((DEVICE_KEY_TAG, key)) = decode_value(&entry.plaintext) {
             self.insert_recovered_key(writer_id, key)?;
-            return Ok(Settings::default());
+            return Ok(SettingKeys::new());
         }
         if let Ok((ACCOUNT_TAG, account)) = decode_value(&entry.plaintext) {
             if !is_late && self.require_active_device().is_ok() {
                 self.complete_pairing(account)?;
             }
-            return Ok(Settings::default());
+            return Ok(SettingKeys::new());
         }
         if let Ok((EPOCH_KEYS_TAG, keys)) = decode_value::<(_, Vec<_>)>(&entry.plaintext) {
             for (group_id, key) in keys.into_iter().filter(|_| !is_late) {
                 self.insert_unconfirmed_keys(group_id, vec![key])?;
             }
-            return Ok(Settings::default());
+            return Ok(SettingKeys::new());
         }
         let mut settings = Settings::decode(&entry.plaintext);
         if is_late {
             self.limit_late_settings(writer_id, &mut settings)?;
         }
         let group_ids = settings.list_group_ids();
-        let changed = self.import_settings(writer_id, settings)?;
+        let keys = settings.iter_keys().collect();
+        self.import_settings(writer_id, settings)?;
         if !group_ids.is_empty() && self.is_primary() {
             let mut device_ids = self.list_inactive_device_ids();
             device_ids
                 .retain(|device_id| *device_id == writer_id || entry.is_sealed_to(*device_id));
             self.bar_devices(&group_ids, &device_ids)?;
         }
-        Ok(changed)
+        Ok(keys)
     }
 
     /// Whether some live device cannot read `entry`, and this one repeats settings for the others.
     fn must_repeat_entry(&mut self, entry: &OpenedEntry, is_visible: bool) -> Result<bool> {
-        if !self.is_primary() && self.identity.record.keyring_access.is_none() {
+        if !self.is_device_linked()
+            || !self.is_primary() && self.identity.record.keyring_access.is_none()
+        {
             return Ok(false);
         }
-        let recipients = self.store.list_recipient_devices(&self.get_user_id())?;
-        let mut device_ids = recipients
-            .iter()
-            .map(|device| device.device_id)
-            .chain([self.get_device_id()]);
+        let mut device_ids = self.list_keyring_recipient_ids()?.into_iter();
         Ok(!is_visible || !device_ids.all(|device_id| entry.is_sealed_to(device_id)))
     }
 
     /// Reads the settings in the keyring entries that this device can open: those beyond a cut-off
     /// if `is_late`, and otherwise all others.
     pub(crate) fn read_keyring_settings(&self, is_late: bool) -> Result<Vec<KeyringSettings>> {
-        let access = self.identity.record.keyring_access.as_ref();
         let mut entries = Vec::new();
         for log in self.list_keyring_logs()? {
             let device_id = self.store.describe_leaf(&log)?.shard.device_id;
-            let is_uncut =
-                access.is_some_and(|access| access.uncut_device_ids.contains(&device_id));
-            let valid_count = self.store.get_valid_length(&log)?.filter(|_| !is_uncut);
-            let valid_count = valid_count.unwrap_or(u64::MAX).min(log.head.sequence);
+            let mut valid_count = self.count_valid_keyring_entries(&log)?;
+            // The entries that this device applied before the revocation arrived are late too.
+            if valid_count == log.get_visible_length() {
+                valid_count =
+                    valid_count.min(self.store.get_valid_length(&log)?.unwrap_or(u64::MAX));
+            }
             let sequences = if is_late {
                 valid_count + 1..=log.head.sequence.min(valid_count + MAX_REVIEWED_ENTRIES)
             } else {
@@ -401,10 +432,7 @@ impl App {
             };
             for sequence in sequences {
                 if let Some(entry) = self.open_keyring_entry(&log, sequence)?
-                    && !matches!(
-                        entry.plaintext[..],
-                        [DEVICE_KEY_TAG | ACCOUNT_TAG | EPOCH_KEYS_TAG, ..]
-                    )
+                    && let Some(settings) = entry.decode_settings()
                 {
                     entries.push(KeyringSettings {
                         source: LateSource {
@@ -413,9 +441,24 @@ impl App {
                             sequence,
                             timestamp_ms: entry.timestamp_ms,
                         },
-                        settings: Settings::decode(&entry.plaintext),
+                        settings,
                     });
                 }
+            }
+        }
+        Ok(entries)
+    }
+
+    /// Reads the settings in the visible keyring entries that are sealed to all of `device_ids`.
+    pub(super) fn read_sealed_settings(
+        &self,
+        device_ids: &BTreeSet<DeviceId>,
+    ) -> Result<Vec<Settings>> {
+        let mut entries = Vec::new();
+        for log in self.list_keyring_logs()? {
+            for sequence in 1..=log.get_visible_length() {
+                let entry = self.open_sealed_entry(&log, sequence, device_ids)?;
+                entries.extend(entry.and_then(|entry| entry.decode_settings()));
             }
         }
         Ok(entries)
@@ -442,7 +485,7 @@ impl App {
         let record = certificate
             .as_ref()
             .and_then(|certificate| certificate.record());
-        if self.identity.record.keyring_access.is_none()
+        if self.get_keyring_key().is_none()
             || record.is_none_or(|record| record.encryption_key != encryption_key)
             || keys
                 .iter()
@@ -457,17 +500,28 @@ impl App {
     }
 
     fn open_keyring_entry(&self, log: &LogRow, sequence: u64) -> Result<Option<OpenedEntry>> {
+        self.open_sealed_entry(log, sequence, &BTreeSet::new())
+    }
+
+    /// Returns `None` without decrypting the entry unless it is sealed to all of `device_ids`.
+    fn open_sealed_entry(
+        &self,
+        log: &LogRow,
+        sequence: u64,
+        device_ids: &BTreeSet<DeviceId>,
+    ) -> Result<Option<OpenedEntry>> {
         let entry = self.store.get_entry(log.key, sequence)?;
         Ok(entry.and_then(|entry| {
             let (header, sealed) = PayloadHeader::split_payload(&entry.payload).ok()?;
-            let phrase_key = self
-                .identity
-                .record
-                .keyring_access
-                .as_ref()
-                .map(|access| &access.key);
             let ciphertext = decode_value::<MultiRecipientCiphertext>(sealed).ok();
-            let padded = match (&ciphertext, phrase_key) {
+            let is_recipient = |device_id: &DeviceId| {
+                (ciphertext.as_ref())
+                    .is_some_and(|ciphertext| ciphertext.has_recipient(&device_id.0))
+            };
+            if !device_ids.iter().all(is_recipient) {
+                return None;
+            }
+            let padded = match (&ciphertext, self.get_keyring_key()) {
                 (Some(ciphertext), Some(key)) => {
                     ciphertext.open(SEAL_CONTEXT, &log.author.0, key)?
                 }

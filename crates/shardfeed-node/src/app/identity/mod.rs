@@ -4,13 +4,16 @@
 //! device that is given the recovery phrase can replace it. Every device writes its own shards and
 //! logs, and abandons them for a new generation at the first sign that its store was rolled back.
 
+mod account_requests;
 mod devices;
 mod generation;
 mod joining;
 mod keyring;
+mod keyring_cutoffs;
 mod link_code;
 mod pairing;
 mod recovery;
+mod repetition;
 mod revocation;
 mod root;
 mod state;
@@ -20,7 +23,7 @@ use std::time::Duration;
 
 use shardfeed_core::replica::TopicChange;
 use shardfeed_core::tree::{AuthorityProof, DeviceKeys, RootState, VerifiedCertificate};
-use shardfeed_core::{DeviceId, Hash, PeerKey, Secret, SeededRng, Topic, UserId};
+use shardfeed_core::{DeviceId, Hash, Instant, PeerKey, Secret, SeededRng, Topic, UserId};
 use shardfeed_store::Store;
 use shardfeed_sync::CircuitId;
 
@@ -34,9 +37,12 @@ pub use self::state::{IdentitySource, ProvisionedIdentity};
 use super::{Action, App, AppConfig, Timer};
 use crate::{Reason, Result};
 
-/// Link codes and the keyring key expire by running time, which is counted in these steps. The
-/// wall clock cannot be trusted, and the monotonic clock does not survive a restart.
+/// Link codes and the keyring key expire by running time, which is counted in steps of at most this.
+/// The wall clock cannot be trusted, and the monotonic clock does not survive a restart.
 const EXPIRY_INTERVAL: Duration = Duration::from_secs(60);
+const EXPIRY_INTERVAL_MIN: Duration = Duration::from_secs(1);
+/// A step is this fraction of the time counted since the start, so that short runs count too.
+const EXPIRY_INTERVAL_DIVISOR: u32 = 4;
 
 pub(crate) struct Identity {
     record: IdentityRecord,
@@ -46,8 +52,13 @@ pub(crate) struct Identity {
     root: RootState,
     /// The strongest valid certificate of this device, which may be from another chain.
     certificate: Option<VerifiedCertificate>,
-    /// The position of the user's topic at the last check of a pending recovery or restore.
-    recovery_position: Option<u64>,
+    /// The position of the user's topic at the last check of a pending recovery or restore, and
+    /// the time of the first check that found it.
+    recovery_position: Option<(u64, Instant)>,
+    /// The delay of the pending [`Timer::Identity`].
+    timer_delay: Duration,
+    /// The sum of the delays that have expired since the start.
+    counted_time: Duration,
     written_logs: generation::WrittenLogs,
     /// Whether the store is known to have been rolled back or restored, until the next start.
     is_rolled_back: bool,
@@ -64,6 +75,8 @@ impl Identity {
             root: RootState::new(record.user_id),
             certificate: None,
             recovery_position: None,
+            timer_delay: Duration::ZERO,
+            counted_time: Duration::ZERO,
             written_logs: BTreeMap::new(),
             is_rolled_back: record.is_catching_up,
             pairing_circuits: BTreeMap::new(),
@@ -82,6 +95,7 @@ impl Identity {
         let previous = std::mem::replace(self, Self::open(config, store, rng)?);
         if previous.device.device_id() == self.device.device_id() {
             self.recovery_position = previous.recovery_position;
+            (self.timer_delay, self.counted_time) = (previous.timer_delay, previous.counted_time);
             self.is_rolled_back |= previous.is_rolled_back;
         }
         Ok(())
@@ -164,6 +178,8 @@ impl App {
     pub(super) fn start_identity(&mut self) -> Result<()> {
         self.load_root()?;
         self.create_initial_root()?;
+        self.review_restored_recovery()?;
+        self.review_keyring_access()?;
         self.push_action(Action::Subscribe {
             subscription: Topic::User(self.get_user_id()).into(),
             key: None,
@@ -178,23 +194,52 @@ impl App {
             self.schedule_identity_timer();
             return self.check_stalled_root_fetch();
         }
-        self.expire_link_codes(EXPIRY_INTERVAL);
-        self.expire_keyring_key(EXPIRY_INTERVAL)?;
+        let elapsed_time = self.identity.timer_delay;
+        self.identity.counted_time += elapsed_time;
+        if self.has_expiring_secret() {
+            self.expire_link_codes(elapsed_time);
+            self.expire_keyring_key(elapsed_time)?;
+            self.save_identity()?;
+        }
         if self.identity.record.is_catching_up {
+            self.schedule_identity_timer();
             self.check_stalled_root_fetch()?;
             self.update_issued_channels();
+            // Subscribers with equal digests open no circuit by themselves.
+            if self.has_reached_peer {
+                self.push_action(Action::RequestReceipt(Topic::User(self.get_user_id())));
+            }
         }
-        self.save_identity()
+        self.request_account_keys()
+    }
+
+    /// Whether `topic` holds the user's root, and this device has to compare it with a peer's.
+    pub(super) fn awaits_root_comparison(&self, topic: &Topic) -> bool {
+        self.identity.record.is_catching_up && *topic == Topic::User(self.get_user_id())
+    }
+
+    /// Completes the changes that the user made before this device was linked.
+    fn handle_device_linked(&mut self) -> Result<()> {
+        self.review_keyring_recipients()?;
+        self.review_replaced_profiles()
     }
 
     pub(super) fn review_identity_changes(&mut self, changes: &[TopicChange]) -> Result<()> {
+        let own_devices_topic = self.get_own_devices_group_id().map(Topic::Group);
         for change in changes {
             self.detect_rollback(change)?;
+            if Some(change.topic) == own_devices_topic {
+                self.review_read_state_sharing()?;
+            }
             if change.topic == Topic::User(self.get_user_id()) {
+                let was_linked = self.is_device_linked();
                 self.review_own_root(change)?;
                 self.update_issued_channels();
                 self.witness_settings()?;
                 self.review_keyring(change)?;
+                if !was_linked && !self.is_rolled_back() {
+                    self.handle_device_linked()?;
+                }
             }
         }
         Ok(())
@@ -203,6 +248,9 @@ impl App {
     pub(super) fn handle_identity_topic_synced(&mut self, topic: Topic) -> Result<()> {
         if topic == Topic::User(self.get_user_id()) {
             self.handle_keyring_synced()?;
+            self.review_replaced_profiles()?;
+        } else if Some(topic) == self.get_own_devices_group_id().map(Topic::Group) {
+            self.publish_earlier_read_state()?;
         }
         self.handle_root_compared(topic)
     }
@@ -244,13 +292,22 @@ impl App {
         if self.timers.contains_key(&Timer::Identity) {
             return;
         }
-        if record.takeover_phrase.is_some() {
-            self.set_timer(Timer::Identity, recovery::ROOT_FETCH_TIMEOUT);
-        } else if record.is_catching_up
-            || !record.issued_codes.is_empty()
-            || record.keyring_access.is_some()
-        {
-            self.set_timer(Timer::Identity, EXPIRY_INTERVAL);
-        }
+        let step = (self.identity.counted_time / EXPIRY_INTERVAL_DIVISOR)
+            .clamp(EXPIRY_INTERVAL_MIN, EXPIRY_INTERVAL);
+        self.identity.timer_delay = if self.is_recovering() || self.lacks_account_keys() {
+            recovery::ROOT_FETCH_TIMEOUT
+        } else if record.is_catching_up {
+            step.min(recovery::ROOT_FETCH_TIMEOUT)
+        } else if self.has_expiring_secret() {
+            step
+        } else {
+            return;
+        };
+        self.set_timer(Timer::Identity, self.identity.timer_delay);
+    }
+
+    fn has_expiring_secret(&self) -> bool {
+        let record = &self.identity.record;
+        !record.issued_codes.is_empty() || record.keyring_access.is_some()
     }
 }

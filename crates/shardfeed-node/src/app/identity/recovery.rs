@@ -5,12 +5,17 @@ use std::time::Duration;
 use shardfeed_core::Topic;
 use shardfeed_core::tree::{RecoveryPhrase, RootState, UserKeys};
 
-use super::DeviceState;
 use super::root::convert_root_error;
+use super::{DeviceState, IdentitySource};
 use crate::{App, Error, Reason, Result};
 
 /// How long a recovery waits without progress for the rest of the user's root.
 pub(super) const ROOT_FETCH_TIMEOUT: Duration = Duration::from_secs(8);
+
+/// How long a restored device waits without progress for a peer that holds the user's root.
+const RESTORE_TIMEOUT: Duration = Duration::from_secs(60);
+/// Set once a restore has erased the phrase of a pending recovery.
+const INTERRUPTED_NAMESPACE: &str = "interrupted recovery/v1";
 
 impl App {
     /// Returns the recovery phrase. Only the user's first device has it, until
@@ -61,7 +66,32 @@ impl App {
             return Ok(());
         }
         self.replace_primary(&user)?;
-        self.unlock_keyring(&user)
+        self.unlock_keyring(&user)?;
+        self.import_keyring()
+    }
+
+    /// Continues the recovery in a restored store only with a phrase from the configuration. The
+    /// original may have completed it and been revoked, which a new delegation would overrule.
+    pub(super) fn review_restored_recovery(&mut self) -> Result<()> {
+        let record = &mut self.identity.record;
+        if let IdentitySource::Recover(phrase) = &self.config.identity {
+            if self
+                .store
+                .get_value::<()>(INTERRUPTED_NAMESPACE, &[])?
+                .is_some()
+            {
+                self.store.delete_value(INTERRUPTED_NAMESPACE, &[])?;
+                record.takeover_phrase = Some(phrase.clone());
+                self.unlock_keyring(&UserKeys::from_phrase(phrase))?;
+            }
+        } else if record.is_catching_up && record.takeover_phrase.take().is_some() {
+            tracing::warn!(
+                "the data directory was copied or restored during a recovery; unless this device is linked after a sync, enter the recovery phrase again"
+            );
+            self.store.put_value(INTERRUPTED_NAMESPACE, &[], &())?;
+            self.erase_keyring_access()?;
+        }
+        Ok(())
     }
 
     /// Links a device that started from the phrase, and erases the phrase.
@@ -69,10 +99,28 @@ impl App {
         let Some(phrase) = self.identity.record.takeover_phrase.take() else {
             return Ok(());
         };
+        if self.is_recovery_superseded()? {
+            tracing::warn!(
+                "this device completed its recovery before a rollback, and another primary has replaced it"
+            );
+            return self.save_identity();
+        }
         self.replace_primary(&UserKeys::from_phrase(&phrase))?;
         self.save_decryption_key()?;
+        self.save_identity()?;
+        self.import_keyring()?;
         tracing::info!("recovery is complete; this device is the primary");
-        self.save_identity()
+        self.handle_device_linked()
+    }
+
+    /// Whether the root already lists this device, and delegates to another one.
+    fn is_recovery_superseded(&mut self) -> Result<bool> {
+        let (user_id, device_id) = (self.get_user_id(), self.get_device_id());
+        let head = self.store.get_root_head(&user_id)?;
+        Ok(
+            head.is_some_and(|head| head.delegation.primary != device_id)
+                && self.store.certify_device(&user_id, device_id)?.is_some(),
+        )
     }
 
     /// Completes a recovery or restore without a peer's root if nothing has arrived since the last
@@ -81,11 +129,21 @@ impl App {
         let position = self
             .store
             .read_topic_position(&Topic::User(self.get_user_id()))?;
-        if self.has_reached_peer
-            && self.identity.recovery_position.replace(position) == Some(position)
-        {
-            self.identity.record.is_catching_up = false;
-            return self.complete_recovery();
+        let timeout = if self.is_recovering() {
+            ROOT_FETCH_TIMEOUT
+        } else {
+            RESTORE_TIMEOUT
+        };
+        match self.identity.recovery_position {
+            _ if !self.has_reached_peer => {}
+            Some((previous, since)) if previous == position => {
+                if self.now - since >= timeout {
+                    self.identity.record.is_catching_up = false;
+                    self.save_identity()?;
+                    return self.complete_recovery();
+                }
+            }
+            _ => self.identity.recovery_position = Some((position, self.now)),
         }
         Ok(())
     }

@@ -3,9 +3,11 @@
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
 
+use shardfeed_core::group::Revocation;
 use shardfeed_core::replica::Head;
 use shardfeed_core::tree::{
     Cutoff, CutoffPartition, DeviceRecord, DeviceStatus, MAX_CUTOFFS, RootOperation,
+    VerifiedCertificate,
 };
 use shardfeed_core::{DeviceId, Topic};
 use shardfeed_store::LogKind;
@@ -15,11 +17,11 @@ use crate::{App, Error, Result};
 
 /// More cut-offs go into partitions, because every group copies the revocation and every invite
 /// code carries the newest root entry.
-const MAX_INLINE_CUTOFFS: usize = 128;
+pub(super) const MAX_INLINE_CUTOFFS: usize = 128;
 /// A revoked primary can certify any number of devices. No more are adopted while this many wait
 /// for a review.
 const MAX_SUSPENDED_DEVICES: usize = 16;
-/// Maps a device that was copied from another primary's branch to that primary.
+/// Maps a device that a release up to 0.3.0 copied from another primary's branch to that primary.
 const ADOPTED_NAMESPACE: &str = "adopted devices/v1";
 /// The devices that the user confirmed with release 0.1.0, whose root had no such operation.
 const CONFIRMED_NAMESPACE: &str = "confirmed devices/v1";
@@ -52,6 +54,9 @@ pub enum LateKind {
 
 /// Maps a device to the primary that linked it.
 pub(super) type Linkers = BTreeMap<DeviceId, DeviceId>;
+
+/// The result of [`shardfeed_store::Store::list_losing_links`].
+type LosingLinks = BTreeMap<DeviceId, (DeviceId, DeviceId)>;
 
 impl App {
     /// Shuts out a lost or stolen device; see [`DeviceState::Revoked`]. Its entries that this device
@@ -144,36 +149,46 @@ impl App {
         })
     }
 
-    /// Removes `device_id` again, if the root lacks a removal that a group's roster shows.
-    pub(crate) fn restore_removal(
-        &mut self,
-        device_id: DeviceId,
-        is_retirement: bool,
-    ) -> Result<()> {
-        let record = self.identity.root.get_device(&device_id);
-        if record.is_none_or(|record| record.status.is_removed())
+    /// Repeats the `removal` on a group's roster, if the root lacks it. If its signer is revoked, it may
+    /// be a thief's, and only suspends a device that no later primary confirmed.
+    pub(crate) fn restore_removal(&mut self, removal: &Revocation) -> Result<()> {
+        let device_id = removal.device_id;
+        let Some(record) = self.identity.root.get_device(&device_id) else {
+            return Ok(());
+        };
+        if record.status.is_removed()
             || device_id == self.get_device_id()
             || self.require_current_root().is_err()
         {
             return Ok(());
         }
-        if is_retirement {
-            self.retire_device(device_id)
-        } else {
-            self.revoke_device(device_id)
+        let signer_state = self.get_device_state(removal.certifier.device_id).ok();
+        match (signer_state == Some(DeviceState::Revoked), &record.status) {
+            (false, _) if removal.is_retirement => self.retire_device(device_id),
+            (false, _) => self.revoke_device(device_id),
+            (true, DeviceStatus::Suspended(_)) => Ok(()),
+            (true, DeviceStatus::Confirmed(number)) if *number >= removal.certifier.delegation => {
+                Ok(())
+            }
+            (true, _) => {
+                self.append_suspension(device_id)?;
+                self.announce_removals(&[device_id])
+            }
         }
     }
 
-    pub(super) fn record_adoption(
+    /// Adds the device of `record`, which only `certificate` on another branch links.
+    pub(super) fn adopt_device(
         &mut self,
-        device_id: DeviceId,
-        linker_id: DeviceId,
+        certificate: &VerifiedCertificate,
+        record: DeviceRecord,
+        links: &LosingLinks,
     ) -> Result<()> {
-        // The last field is unused. It keeps the format of release 0.1.0.
-        let adoption = (device_id, linker_id, 0_u8);
-        Ok(self
-            .store
-            .put_value(ADOPTED_NAMESPACE, &device_id.0, &adoption)?)
+        let signer_id = certificate.root_entry().delegation.primary;
+        let linker_id = links
+            .get(&record.device_id)
+            .map_or(signer_id, |(linker_id, _)| *linker_id);
+        self.append_root_entry(RootOperation::AdoptDevice { linker_id, record })
     }
 
     /// A device that linked itself with the recovery phrase has no linker.
@@ -197,12 +212,11 @@ impl App {
     }
 
     /// Lists as suspended the devices whose links arrived after their linker was revoked. A recovery
-    /// from an outdated root may have missed one of the user's own.
-    pub(super) fn adopt_void_devices(&mut self) -> Result<()> {
+    /// from an outdated root may have missed one of the user's own. A removal by that linker is void too.
+    pub(super) fn adopt_void_devices(&mut self, links: &LosingLinks) -> Result<()> {
         for certificate in self.store.list_device_certificates(&self.get_user_id())? {
             let root = &self.identity.root;
             if let Some(record) = certificate.record()
-                && record.status.is_live()
                 && root.get_device(&record.device_id).is_none()
                 && root
                     .list_devices()
@@ -210,13 +224,8 @@ impl App {
                     .count()
                     < MAX_SUSPENDED_DEVICES
             {
-                let entry = certificate.root_entry();
-                self.record_adoption(record.device_id, entry.delegation.primary)?;
                 let status = DeviceStatus::Suspended(Vec::new());
-                self.append_root_entry(RootOperation::SettleFork {
-                    branch_hash: entry.hash(),
-                    records: vec![DeviceRecord { status, ..*record }],
-                })?;
+                self.adopt_device(&certificate, DeviceRecord { status, ..*record }, links)?;
             }
         }
         Ok(())
@@ -234,40 +243,46 @@ impl App {
         }
         let (linkers, mut device_ids) = (self.list_linkers()?, Vec::new());
         for (device_id, (_, confirmer_id)) in self.store.list_device_links(&self.get_user_id())? {
-            let voucher_id = match self
+            let voucher_ids = match self
                 .identity
                 .root
                 .get_device(&device_id)
                 .map(|record| &record.status)
             {
+                // A stolen primary can name any linker for a device that it adopts.
                 Some(DeviceStatus::Live)
                     if self
                         .store
                         .get_value::<()>(CONFIRMED_NAMESPACE, &device_id.0)?
                         .is_none() =>
                 {
-                    linkers.get(&device_id).copied()
+                    [linkers.get(&device_id).copied(), Some(confirmer_id)]
                 }
-                Some(DeviceStatus::Confirmed(_)) => Some(confirmer_id),
-                _ => None,
+                Some(DeviceStatus::Confirmed(_)) => [None, Some(confirmer_id)],
+                _ => continue,
             };
-            let voucher_state =
-                voucher_id.and_then(|voucher_id| self.get_device_state(voucher_id).ok());
-            if voucher_state == Some(DeviceState::Revoked) && device_id != self.get_device_id() {
-                let mut heads = self.list_shown_heads(device_id)?;
-                heads.truncate(MAX_INLINE_CUTOFFS);
-                self.append_root_entry(RootOperation::SuspendDevice(
-                    device_id,
-                    Cutoff::from_heads(heads),
-                ))?;
+            let has_revoked_voucher = (voucher_ids.into_iter().flatten()).any(|voucher_id| {
+                self.get_device_state(voucher_id).ok() == Some(DeviceState::Revoked)
+            });
+            if has_revoked_voucher && device_id != self.get_device_id() {
+                self.append_suspension(device_id)?;
                 device_ids.push(device_id);
             }
         }
         Ok(device_ids)
     }
 
+    fn append_suspension(&mut self, device_id: DeviceId) -> Result<()> {
+        let mut heads = self.list_shown_heads(device_id)?;
+        heads.truncate(MAX_INLINE_CUTOFFS);
+        self.append_root_entry(RootOperation::SuspendDevice(
+            device_id,
+            Cutoff::from_heads(heads),
+        ))
+    }
+
     fn append_device_revocation(&mut self, device_id: DeviceId) -> Result<()> {
-        self.preserve_unread_keyring(device_id)?;
+        self.defer_keyring_cutoff(device_id)?;
         let mut heads = self.list_shown_heads(device_id)?;
         if heads.len() > MAX_INLINE_CUTOFFS {
             self.append_cutoff_partitions(device_id, std::mem::take(&mut heads))?;

@@ -117,6 +117,8 @@ impl App {
     pub(super) fn reload_root(&mut self) -> Result<()> {
         let previous = self.identity.certificate.clone();
         if self.load_root()? {
+            self.review_keyring_access()?;
+            self.schedule_identity_timer();
             match previous {
                 Some(previous) => self.retain_former_certificate(&previous)?,
                 None => self.ignore_earlier_receipts(),
@@ -207,6 +209,8 @@ impl App {
         {
             return Ok(());
         }
+        let links = self.store.list_losing_links(&self.get_user_id())?;
+        let previous_head = self.identity.root.head().cloned();
         for certificate in self.list_branch_certificates()? {
             let (entry, root) = (certificate.root_entry(), &self.identity.root);
             // A primary that a competing primary revoked cannot sign its own removal.
@@ -215,8 +219,9 @@ impl App {
             }) else {
                 continue;
             };
-            if root.get_device(&record.device_id).is_none() && record.status.is_live() {
-                self.record_adoption(record.device_id, entry.delegation.primary)?;
+            if root.get_device(&record.device_id).is_none() && !record.status.is_removed() {
+                self.adopt_device(&certificate, record.clone(), &links)?;
+                continue;
             }
             self.append_root_entry(RootOperation::SettleFork {
                 branch_hash: entry.hash(),
@@ -227,8 +232,12 @@ impl App {
         if self.get_local_device_state() == Some(DeviceState::Suspended) {
             self.confirm_device(self.get_device_id())?;
         }
-        self.adopt_void_devices()?;
-        self.suspend_unreviewed_devices()
+        self.adopt_void_devices(&links)?;
+        self.suspend_unreviewed_devices()?;
+        if self.identity.root.head() != previous_head.as_ref() && !self.is_rolled_back() {
+            self.review_keyring_recipients()?;
+        }
+        Ok(())
     }
 
     /// Lists the certificates that are valid on any branch.

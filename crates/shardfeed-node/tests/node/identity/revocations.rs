@@ -73,7 +73,7 @@ fn revocation_known_to_one_node_outlives_an_outdated_recovery() {
 }
 
 #[test]
-fn group_restores_a_revocation_whose_signer_was_revoked() {
+fn revocation_whose_signer_was_revoked_still_bars_its_target() {
     let mut fixture = Fixture::new(2);
     let stolen = fixture.pair_device();
     let member_id = fixture.call(FOLLOWER, |app| Ok(app.get_user_id()));
@@ -85,17 +85,22 @@ fn group_restores_a_revocation_whose_signer_was_revoked() {
         })?;
         app.invite_member(group_id, member_id)
     });
-    fixture.call(FOLLOWER, |app| app.join_group_by_code(&code));
+    let group_id = fixture.call(FOLLOWER, |app| app.join_group_by_code(&code));
     let [lost_id, stolen_id] = [PRIMARY, stolen].map(|node| fixture.get_device_id(node));
     let recovered = recover_from_outdated_relay(&mut fixture, stolen);
     fixture.call(recovered, |app| app.revoke_device(lost_id));
     fixture.connect_and_sync(recovered, RELAY);
     assert_eq!(
         fixture.get_device_state(recovered, stolen_id),
-        Some(DeviceState::Revoked)
+        Some(DeviceState::Suspended)
     );
+    fixture.follow_new_user(recovered);
+    fixture.send_message(FOLLOWER, group_id, "later");
     fixture.connect_and_sync(stolen, RELAY);
     fixture.assert_view(&[recovered, FOLLOWER, RELAY], &["kept"], &[]);
+    assert_eq!(fixture.list_follows(stolen), []);
+    assert_eq!(fixture.list_messages(stolen, group_id), [""; 0]);
+    assert_eq!(fixture.list_messages(recovered, group_id), ["later"]);
 }
 
 #[test]

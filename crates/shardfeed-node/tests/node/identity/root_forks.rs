@@ -117,3 +117,20 @@ fn fork_whose_shorter_branch_only_a_follower_holds_is_flagged() {
         fixture.assert_view(&[PRIMARY, RELAY, FOLLOWER], &[], &[LogKind::Root]);
     }
 }
+
+#[test]
+fn root_fork_stays_flagged_after_a_change_of_the_followed_purposes() {
+    let mut fixture = Fixture::new(1);
+    let snapshot = fixture.copy_store(PRIMARY);
+    fixture.link_keys(PRIMARY, 1).unwrap();
+    fixture.run_sync();
+    fixture.replace_store(PRIMARY, snapshot);
+    fixture.link_keys(PRIMARY, 2).unwrap();
+    fixture.run_sync();
+    let author = fixture.author;
+    fixture.call(FOLLOWER, |app| {
+        app.follow_user(author, Some(&["posts".into()]))
+    });
+    fixture.run_sync();
+    fixture.assert_view(&[FOLLOWER], &[], &[LogKind::Root]);
+}

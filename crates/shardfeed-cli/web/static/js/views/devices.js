@@ -118,7 +118,8 @@ function describeLateEntry(entry) {
   let name = String(content.name ?? "");
   if (kind === "deletion" && !hasContent(entry)) name = translate("lateMissingEntry");
   else if (purpose === "likes") name = translate("summaryLike");
-  else if (purpose) name = summarizeEntry(entry) || JSON.stringify(content).slice(0, 200);
+  else if (purpose || entry.group_id)
+    name = summarizeEntry(entry) || JSON.stringify(content).slice(0, 200);
   else if (content.user_id) name = formatUser({ user_id: String(content.user_id), name });
   return kind === "entry" ? name : translate(`lateKind_${kind}`, { name });
 }

@@ -1,0 +1,106 @@
+//! The keyring of a device that is revoked before that keyring has arrived.
+//!
+//! The revocation's cut-offs would discard the settings that a recovery needs. The entries that
+//! precede the revocation by their timestamps therefore stay valid, and the first sync with a holder
+//! of the keyring extends the cut-offs to them.
+
+use std::ops::ControlFlow;
+
+use shardfeed_core::DeviceId;
+use shardfeed_core::log::PayloadHeader;
+use shardfeed_core::replica::Head;
+use shardfeed_store::LogRow;
+
+use super::DeviceState;
+use super::revocation::MAX_INLINE_CUTOFFS;
+use crate::{App, Result};
+
+/// Maps a device whose cut-offs await that sync to its id and the wall clock of its revocation.
+const NAMESPACE: &str = "deferred keyring cut-offs/v1";
+
+impl App {
+    /// Called when this device revokes `device_id`.
+    pub(super) fn defer_keyring_cutoff(&mut self, device_id: DeviceId) -> Result<()> {
+        if self.is_keyring_incomplete()
+            || self.identity.record.keyring_access.is_some()
+                && self.list_device_keyrings(device_id)?.is_empty()
+        {
+            self.save_deferred_cutoff(device_id)?;
+        }
+        Ok(())
+    }
+
+    pub(super) fn save_deferred_cutoff(&mut self, device_id: DeviceId) -> Result<()> {
+        let value = (device_id, self.wall_clock_ms);
+        Ok(self.store.put_value(NAMESPACE, &device_id.0, &value)?)
+    }
+
+    /// Returns the number of entries of the keyring `log` that apply on this device.
+    pub(super) fn count_valid_keyring_entries(&self, log: &LogRow) -> Result<u64> {
+        let mut valid_count = log.get_visible_length();
+        if valid_count < log.head.sequence
+            && let writer_id = self.store.describe_leaf(log)?.shard.device_id
+            && let Some((_, revocation_ms)) = self
+                .store
+                .get_value::<(DeviceId, u64)>(NAMESPACE, &writer_id.0)?
+        {
+            let sequences = valid_count + 1..=log.head.sequence;
+            self.store.visit_entries(log.key, sequences, |entry| {
+                let payload = PayloadHeader::split_payload(&entry.payload);
+                if !payload.is_ok_and(|(header, _)| header.timestamp_ms < revocation_ms) {
+                    return ControlFlow::Break(());
+                }
+                valid_count = entry.sequence;
+                ControlFlow::Continue(())
+            })?;
+        }
+        Ok(valid_count)
+    }
+
+    /// Fixes the cut-offs of the keyrings that a completed sync has supplied.
+    pub(super) fn append_keyring_cutoffs(&mut self) -> Result<()> {
+        for (name, (device_id, _)) in self.store.list_values::<(DeviceId, u64)>(NAMESPACE, &[])? {
+            let (logs, mut heads) = (self.list_device_keyrings(device_id)?, Vec::new());
+            if logs.is_empty() {
+                continue;
+            }
+            self.import_keyring()?;
+            for log in logs.iter().take(MAX_INLINE_CUTOFFS) {
+                let sequence = self.count_valid_keyring_entries(log)?;
+                if sequence > log.get_visible_length()
+                    && let Some(entry) = self.store.get_entry(log.key, sequence)?
+                {
+                    heads.push(Head {
+                        sequence,
+                        hash: entry.hash,
+                        ..log.head
+                    });
+                }
+            }
+            self.store.delete_value(NAMESPACE, &name)?;
+            // Without the extension, other devices get these settings from this device's repetition.
+            if !heads.is_empty()
+                && self
+                    .require_primary()
+                    .and(self.require_current_root())
+                    .is_ok()
+                && self.get_device_state(device_id).ok() == Some(DeviceState::Revoked)
+            {
+                self.extend_cutoffs(device_id, heads)?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Lists the keyring logs of `device_id` that have entries.
+    fn list_device_keyrings(&self, device_id: DeviceId) -> Result<Vec<LogRow>> {
+        let mut logs = Vec::new();
+        for log in self.list_keyring_logs()? {
+            if log.head.sequence > 0 && self.store.describe_leaf(&log)?.shard.device_id == device_id
+            {
+                logs.push(log);
+            }
+        }
+        Ok(logs)
+    }
+}

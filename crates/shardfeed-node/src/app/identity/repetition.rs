@@ -1,0 +1,91 @@
+//! Repeating settings and read state for the devices and mirrors that could not get them before.
+
+use std::collections::BTreeSet;
+
+use shardfeed_core::DeviceId;
+use shardfeed_core::tree::DeviceRecord;
+
+use crate::app::groups::Settings;
+use crate::{App, Result};
+
+/// Holds the devices to which some keyring entry seals each setting of this device.
+const RECIPIENTS_NAMESPACE: &str = "volatile/keyring recipients";
+/// Set while all of this device's read state is in the own-devices group.
+const READ_STATE_NAMESPACE: &str = "volatile/published read state";
+
+impl App {
+    /// Repeats the settings that a new recipient of the keyring cannot read. The primary, which does
+    /// that when it links a device, may never get those of this device.
+    pub(super) fn review_keyring_recipients(&mut self) -> Result<()> {
+        if !self.is_device_linked() || !self.has_other_live_device() {
+            return Ok(());
+        }
+        let device_ids = self.list_keyring_recipient_ids()?;
+        let previous_ids = self.store.get_value(RECIPIENTS_NAMESPACE, &[])?;
+        if previous_ids.is_some_and(|previous_ids| device_ids.is_subset(&previous_ids)) {
+            return Ok(());
+        }
+        self.store
+            .put_value(RECIPIENTS_NAMESPACE, &[], &device_ids)?;
+        let unsealed = self.select_unsealed_settings(self.load_settings()?)?;
+        self.append_keyring_settings(unsealed)
+    }
+
+    /// Records that this device sealed a keyring entry only to `devices`.
+    pub(super) fn record_keyring_recipients(&mut self, devices: &[DeviceRecord]) -> Result<()> {
+        let device_ids = BTreeSet::from_iter(devices.iter().map(|device| device.device_id));
+        if let Some(previous_ids) = self.store.get_value(RECIPIENTS_NAMESPACE, &[])?
+            && !device_ids.is_superset(&previous_ids)
+        {
+            self.store
+                .put_value(RECIPIENTS_NAMESPACE, &[], &(&device_ids & &previous_ids))?;
+        }
+        Ok(())
+    }
+
+    /// Returns those of `settings` that no valid keyring entry seals to all recipients.
+    pub(super) fn select_unsealed_settings(&mut self, mut settings: Settings) -> Result<Settings> {
+        let device_ids = self.list_keyring_recipient_ids()?;
+        settings.remove_contained(&self.read_sealed_settings(&device_ids)?);
+        Ok(settings)
+    }
+
+    pub(super) fn list_keyring_recipient_ids(&mut self) -> Result<BTreeSet<DeviceId>> {
+        let devices = self.store.list_keyring_recipients(&self.get_user_id())?;
+        Ok(devices.iter().map(|device| device.device_id).collect())
+    }
+
+    /// Publishes the read marks and notifications from the time without another device or a mirror.
+    pub(super) fn publish_earlier_read_state(&mut self) -> Result<()> {
+        if self
+            .store
+            .get_value::<()>(READ_STATE_NAMESPACE, &[])?
+            .is_some()
+        {
+            return Ok(());
+        }
+        self.publish_read_state()
+    }
+
+    pub(super) fn publish_read_state(&mut self) -> Result<()> {
+        if self.shares_read_state() {
+            self.publish_notifications()?;
+            self.publish_read_marks()?;
+            self.store.put_value(READ_STATE_NAMESPACE, &[], &())?;
+        }
+        Ok(())
+    }
+
+    /// Notices that the last other device or mirror is gone, so that later read state stays local.
+    pub(super) fn review_read_state_sharing(&mut self) -> Result<()> {
+        if !self.shares_read_state()
+            && self
+                .store
+                .get_value::<()>(READ_STATE_NAMESPACE, &[])?
+                .is_some()
+        {
+            self.store.delete_value(READ_STATE_NAMESPACE, &[])?;
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,120 @@
+//! The links and removals of a former primary.
+
+use shardfeed_core::GroupId;
+use shardfeed_node::app::identity::DeviceState;
+use shardfeed_node::testing::NodeIndex;
+
+use super::fixture::{FOLLOWER, Fixture, PRIMARY, RELAY};
+
+fn claim_primary(fixture: &mut Fixture, node: NodeIndex) {
+    let phrase = fixture.call(PRIMARY, |app| app.get_recovery_phrase());
+    fixture.call(node, |app| app.claim_primary(&phrase));
+}
+
+/// Asserts that `node` and the follower get each other's messages.
+#[track_caller]
+fn assert_message_exchange(fixture: &mut Fixture, group_id: GroupId, node: NodeIndex) {
+    fixture.send_message(node, group_id, "device");
+    fixture.send_message(FOLLOWER, group_id, "member");
+    fixture.run_sync();
+    for node in [node, FOLLOWER] {
+        assert_eq!(
+            fixture.list_messages(node, group_id),
+            ["device", "member"],
+            "{node:?}"
+        );
+    }
+}
+
+#[test]
+fn adopted_device_is_suspended_with_its_linker_on_any_primary() {
+    let mut fixture = Fixture::new(1);
+    let laptop = fixture.pair_device();
+    fixture.sync_and_disconnect(&[laptop]);
+    let thief = fixture.pair_device();
+    fixture.sync_and_disconnect(&[PRIMARY]);
+    claim_primary(&mut fixture, laptop);
+    let recovered = fixture.start_recovery();
+    for node in [laptop, recovered] {
+        fixture.connect_and_sync(node, RELAY);
+    }
+    fixture.revoke_device(recovered, PRIMARY);
+    let thief_id = fixture.get_device_id(thief);
+    assert_eq!(
+        fixture.get_device_state(recovered, thief_id),
+        Some(DeviceState::Suspended)
+    );
+}
+
+#[test]
+fn revoked_primary_removes_no_device_through_a_group() {
+    for (is_confirmed_first, is_retirement) in [(true, false), (false, false), (true, true)] {
+        let mut fixture = Fixture::new(2);
+        let laptop = fixture.pair_device();
+        let laptop_id = fixture.get_device_id(laptop);
+        let member = fixture.network.add_device();
+        fixture.network.connect(member, RELAY);
+        let group_id = fixture.create_group(member, &[PRIMARY, FOLLOWER]);
+        fixture.sync_and_disconnect(&[PRIMARY, laptop, member, FOLLOWER]);
+        let recovered = fixture.start_recovery();
+        fixture.connect_and_sync(recovered, RELAY);
+        fixture.revoke_device(recovered, PRIMARY);
+        if is_confirmed_first {
+            fixture.call(recovered, |app| app.confirm_device(laptop_id));
+        }
+        fixture.call(PRIMARY, |app| match is_retirement {
+            true => app.retire_device(laptop_id),
+            false => app.revoke_device(laptop_id),
+        });
+        fixture.connect_and_sync(PRIMARY, member);
+        fixture.network.stop_node(PRIMARY);
+        fixture.connect_and_sync(member, RELAY);
+        let expected = if is_confirmed_first {
+            DeviceState::Live
+        } else {
+            DeviceState::Suspended
+        };
+        assert_eq!(
+            fixture.get_device_state(recovered, laptop_id),
+            Some(expected)
+        );
+        fixture.call(recovered, |app| app.confirm_device(laptop_id));
+        for node in [laptop, FOLLOWER] {
+            fixture.connect_and_sync(node, RELAY);
+        }
+        assert_message_exchange(&mut fixture, group_id, laptop);
+    }
+}
+
+#[test]
+fn certificate_by_a_retired_primary_is_accepted() {
+    let mut fixture = Fixture::new(3);
+    let [laptop, phone] = [(); 2].map(|()| fixture.pair_device());
+    let group_id = fixture.create_group(FOLLOWER, &[PRIMARY]);
+    let (author, former_id) = (fixture.author, fixture.get_device_id(PRIMARY));
+    fixture.call(FOLLOWER, |app| app.unfollow_user(author));
+    fixture.sync_and_disconnect(&[laptop]);
+    claim_primary(&mut fixture, phone);
+    fixture.call(phone, |app| app.retire_device(former_id));
+    fixture.sync_and_disconnect(&[FOLLOWER]);
+    fixture.network.connect(laptop, FOLLOWER);
+    assert_message_exchange(&mut fixture, group_id, laptop);
+}
+
+#[test]
+fn claim_of_the_primary_role_ends_a_concurrent_retirement_in_groups() {
+    let mut fixture = Fixture::new(4);
+    let laptop = fixture.pair_device();
+    let laptop_id = fixture.get_device_id(laptop);
+    let group_id = fixture.create_group(FOLLOWER, &[PRIMARY]);
+    fixture.sync_and_disconnect(&[laptop]);
+    claim_primary(&mut fixture, laptop);
+    fixture.call(PRIMARY, |app| app.retire_device(laptop_id));
+    fixture.run_sync();
+    fixture.connect_and_sync(laptop, RELAY);
+    assert_eq!(
+        fixture.get_device_state(PRIMARY, laptop_id),
+        Some(DeviceState::Live)
+    );
+    assert_message_exchange(&mut fixture, group_id, laptop);
+}

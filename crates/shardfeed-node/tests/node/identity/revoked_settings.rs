@@ -1,0 +1,118 @@
+//! The settings that a revoked device writes or reads.
+
+use shardfeed_node::app::groups::GroupState;
+use shardfeed_node::app::identity::LateKind;
+use shardfeed_node::testing::NodeIndex;
+
+use super::fixture::{FOLLOWER, Fixture, PRIMARY, RELAY};
+
+#[track_caller]
+fn assert_late_unfollow_and_departure(fixture: &mut Fixture, node: NodeIndex) {
+    let mut kinds = Vec::from_iter(fixture.list_late_entries(node).iter().map(|late| late.kind));
+    kinds.sort_by_key(|kind| *kind as u8);
+    assert_eq!(kinds, [LateKind::Unfollow, LateKind::Departure]);
+}
+
+#[test]
+fn mirror_puts_no_late_setting_in_force() {
+    let mut fixture = Fixture::new(1);
+    fixture.set_default_mirror(PRIMARY);
+    let followed = fixture.follow_new_user(PRIMARY);
+    let group_id = fixture.create_group(FOLLOWER, &[PRIMARY]);
+    fixture.send_message(PRIMARY, group_id, "message");
+    let [stolen, tablet] = [(); 2].map(|()| fixture.pair_device());
+    fixture.sync_and_disconnect(&[PRIMARY, tablet]);
+    fixture.revoke_device(PRIMARY, stolen);
+    fixture.call(stolen, |app| app.unfollow_user(followed));
+    fixture.call(stolen, |app| app.leave_group(group_id));
+    fixture.sync_and_disconnect(&[stolen]);
+    fixture.sync_sequentially(&[PRIMARY, tablet]);
+    for node in [PRIMARY, tablet] {
+        assert_eq!(fixture.list_follows(node), [followed]);
+        assert_eq!(fixture.list_messages(node, group_id), ["message"]);
+        assert_late_unfollow_and_departure(&mut fixture, node);
+    }
+}
+
+#[test]
+fn keyring_that_is_unread_at_the_revocation_ends_at_the_revocation() {
+    for is_thief_first in [false, true] {
+        let mut fixture = Fixture::new(2);
+        let followed = fixture.follow_new_user(PRIMARY);
+        let group_id = fixture.create_group(FOLLOWER, &[PRIMARY]);
+        fixture.publish_post(PRIMARY, "post");
+        fixture.sync_and_disconnect(&[PRIMARY, FOLLOWER]);
+        let recovered = fixture.start_recovery();
+        fixture.connect_and_sync(recovered, FOLLOWER);
+        fixture.revoke_device(recovered, PRIMARY);
+        fixture.run_sync();
+        if !is_thief_first {
+            fixture.sync_sequentially(&[recovered]);
+            fixture.network.set_wall_clock(PRIMARY, 0);
+        }
+        fixture.call(PRIMARY, |app| app.unfollow_user(followed));
+        fixture.call(PRIMARY, |app| app.leave_group(group_id));
+        fixture.sync_sequentially(&[PRIMARY, recovered]);
+        assert_eq!(fixture.list_follows(recovered), [followed]);
+        assert_eq!(
+            fixture.get_group_state(recovered, group_id),
+            Some(GroupState::Member)
+        );
+        assert_late_unfollow_and_departure(&mut fixture, recovered);
+    }
+}
+
+#[test]
+fn recovered_device_reads_no_setting_after_its_removal() {
+    for is_retirement in [false, true] {
+        let mut fixture = Fixture::new(3);
+        let [stolen, replacement] = [(); 2].map(|()| fixture.start_recovery());
+        for node in [stolen, replacement] {
+            fixture.connect_and_sync(node, RELAY);
+        }
+        let stolen_id = fixture.get_device_id(stolen);
+        fixture.call(replacement, |app| match is_retirement {
+            true => app.retire_device(stolen_id),
+            false => app.revoke_device(stolen_id),
+        });
+        fixture.follow_new_user(replacement);
+        fixture.run_sync();
+        let (group_id, author) = (fixture.create_group(FOLLOWER, &[]), fixture.author);
+        fixture.call(FOLLOWER, |app| app.invite_member(group_id, author));
+        fixture.run_sync();
+        assert_eq!(
+            fixture.get_group_state(replacement, group_id),
+            Some(GroupState::Invited)
+        );
+        assert_eq!(fixture.list_follows(stolen), []);
+        assert_eq!(fixture.get_group_state(stolen, group_id), None);
+    }
+}
+
+#[test]
+fn revocation_reaches_a_group_that_the_device_joined_again() {
+    for has_keyring_reached_relay in [true, false] {
+        let mut fixture = Fixture::new(4);
+        let laptop = fixture.pair_device();
+        let inviter = fixture.network.add_device();
+        fixture.network.connect(inviter, RELAY);
+        let group_id = fixture.create_group(inviter, &[PRIMARY]);
+        fixture.call(PRIMARY, |app| app.leave_group(group_id));
+        fixture.sync_and_disconnect(&[PRIMARY, laptop, inviter]);
+        fixture.network.connect(laptop, inviter);
+        fixture.add_member(group_id, inviter, laptop);
+        fixture.network.disconnect(laptop, inviter);
+        if has_keyring_reached_relay {
+            fixture.sync_sequentially(&[laptop]);
+        }
+        fixture.revoke_device(PRIMARY, laptop);
+        fixture.network.connect(inviter, RELAY);
+        fixture.sync_sequentially(&[PRIMARY]);
+        fixture.sync_and_disconnect(&[inviter]);
+        fixture.send_message(inviter, group_id, "later");
+        fixture.connect_and_sync(laptop, inviter);
+        assert_eq!(fixture.list_messages(laptop, group_id), [""; 0]);
+        let is_member = fixture.get_group_state(PRIMARY, group_id) == Some(GroupState::Member);
+        assert_eq!(is_member, has_keyring_reached_relay);
+    }
+}
