@@ -103,6 +103,9 @@ impl Store {
                 ),
             )?;
             if inserted_count > 0 {
+                if order_ms.is_none() {
+                    self.index_deleted_reply(log, entry)?;
+                }
                 row_count += 1;
                 content_count += i64::from(is_counted && order_ms.is_some());
                 stored_bytes += ROW_OVERHEAD_BYTES + payload.len() as i64;
@@ -215,7 +218,7 @@ impl Store {
         else {
             return Ok(false);
         };
-        self.record_shrunk_log(log);
+        self.record_erased_entry(log, &entry);
         self.release_entries(&log.into(), &(sequence..=sequence))?;
         let stored_bytes = ROW_OVERHEAD_BYTES + remainder.len() as i64;
         self.add_usage(log.author_key, stored_bytes, 0);

@@ -58,7 +58,9 @@ pub use query::{
 };
 pub use records::{KeyValue, RecordOwner};
 pub use recovery::{IDENTITY_KEY, IDENTITY_NAMESPACE, VOLATILE_NAMESPACE_PREFIX};
-pub use replica::{EvictedTopic, ImportError, Insertion, MAX_BRANCHES, MAX_INBOX_ENVELOPES};
+pub use replica::{
+    DeletionCount, EvictedTopic, ImportError, Insertion, MAX_BRANCHES, MAX_INBOX_ENVELOPES,
+};
 pub use transaction::Savepoint;
 
 /// One node's database.
@@ -90,6 +92,10 @@ pub struct Store {
     blobs: std::sync::Arc<BlobStore>,
     /// The logs of which an entry was erased or deleted.
     shrunk_logs: std::collections::BTreeMap<(shardfeed_core::Topic, shardfeed_core::LogId), LogRow>,
+    /// Application entries as they were before a tombstone erased them.
+    erased_entries: Vec<ContentEntry>,
+    /// Set on a relay. It distinguishes the link ids of this start from earlier ones.
+    link_id_salt: Option<u64>,
     /// Contains the author of every entry after `committed_position`.
     uncommitted_authors: std::collections::BTreeSet<shardfeed_core::UserId>,
     new_forks: Vec<shardfeed_core::LogId>,

@@ -217,6 +217,8 @@ impl Store {
             needs_maintenance: true,
             blobs: crate::BlobStore::new(crate::DatabaseStorage::in_memory()),
             shrunk_logs: Default::default(),
+            erased_entries: Vec::new(),
+            link_id_salt: None,
             uncommitted_authors: Default::default(),
             may_have_excerpts: false,
             excerpt_topics: Default::default(),

@@ -104,7 +104,13 @@ impl Node {
 
     /// Deletes one of this user's entries on every honest peer.
     pub async fn delete_entry(&self, entry_id: Hash) -> Result<()> {
-        self.call_with_entry(entry_id, App::append_tombstone).await
+        match self.call_with_entry(entry_id, App::append_tombstone).await {
+            Err(crate::Error::NotFound(_)) => {
+                self.call(move |app| app.delete_hidden_entry(entry_id))
+                    .await
+            }
+            result => result,
+        }
     }
 
     /// Returns a user's newest profile.

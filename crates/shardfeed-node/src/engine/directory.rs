@@ -46,8 +46,16 @@ impl Engine {
         Ok(!links.is_empty())
     }
 
-    /// Hands the next waiting notices to a relay.
+    /// Hands the next waiting notices, and a query for deletions that is due, to a relay.
     pub(super) fn send_notices(&mut self) {
+        if self.app.is_deletion_query_due()
+            && let Some(&link) = self.list_uplinks().last()
+        {
+            match self.app.take_deletion_query() {
+                Ok(Some(query)) => self.send_directory_message(link, &query),
+                result => log_failure("query deletions", result.map(drop)),
+            }
+        }
         if !self.app.has_notice_batch() {
             return;
         }
@@ -110,6 +118,15 @@ impl Engine {
                     "record receipts of notices",
                     self.app.accept_receipts(&receipts),
                 );
+            }
+            Ok(DirectoryMessage::DeletionQuery(query)) if self.app.config.is_relay => {
+                match self.app.answer_deletion_query(&query) {
+                    Ok(Some(answer)) => self.send_directory_message(link, &answer),
+                    result => log_failure("answer a query for deletions", result.map(drop)),
+                }
+            }
+            Ok(DirectoryMessage::Deletions(batches)) if self.is_uplink(link) => {
+                log_failure("import deletions", self.app.import_deletions(&batches));
             }
             Ok(_) => self.reject_link(link, &"unexpected directory message"),
             Err(error) => self.reject_link(link, &error),

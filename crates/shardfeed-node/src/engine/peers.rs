@@ -10,7 +10,7 @@ use super::connections::DialRequirements;
 use super::peer::{DialState, Peer, PeerRecord};
 use super::relay_info::RelayInfo;
 use super::{Engine, Output, PeerAddress, PeerSource, Suspension, log_failure};
-use crate::{Error, Result};
+use crate::{Error, Event, Result};
 
 /// The largest number of peers that one node dials.
 pub const MAX_PEERS: usize = 256;
@@ -44,6 +44,7 @@ impl Engine {
             is_key_required: key.is_some(),
             is_saved: stored.is_saved || source == PeerSource::Saved,
         };
+        self.outputs.push_back(Output::Event(Event::Peers));
         let previous = self.stop_dialling(&address);
         if previous
             .is_some_and(|peer| peer.is_failing && peer.record.pinned_key != record.pinned_key)
@@ -74,6 +75,7 @@ impl Engine {
         let peer = self.stop_dialling(address).ok_or_else(|| {
             Error::NotFound(format!("{address} is not a peer that this node dials"))
         })?;
+        self.outputs.push_back(Output::Event(Event::Peers));
         if peer.source.is_chosen_by_user() {
             self.app.store.delete_value(NAMESPACE, address.as_bytes())?;
             if let Some(key) = peer

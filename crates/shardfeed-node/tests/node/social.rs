@@ -1,5 +1,9 @@
 //! Replies, likes and follows between users who do not follow each other, and the directory.
 
+mod lost_notices;
+mod notifications;
+mod threads;
+
 use std::time::Duration;
 
 use serde_json::{Value, json};

@@ -10,6 +10,8 @@ use crate::{LogKey, LogRow, Store, StoreError};
 /// The most arrival positions that one call examines, and the most entries that it returns.
 const SCANNED_POSITION_COUNT: u64 = 16_384;
 const ENTRY_COUNT_MAX: usize = 1_024;
+/// Bounds the payloads that wait for [`Store::take_erased_entries`].
+const ERASED_ENTRY_COUNT_MAX: usize = 256;
 
 impl Store {
     /// Returns the arrival position of the last write.
@@ -23,6 +25,23 @@ impl Store {
         std::mem::take(&mut self.shrunk_logs)
             .into_values()
             .collect()
+    }
+
+    /// Returns the first entries that were erased since the last call, with their payloads. A rollback
+    /// may have restored them.
+    pub fn take_erased_entries(&mut self) -> Vec<ContentEntry> {
+        std::mem::take(&mut self.erased_entries)
+    }
+
+    pub(crate) fn record_erased_entry(&mut self, log: &LogRow, entry: &crate::EntryRow) {
+        self.record_shrunk_log(log);
+        if self.erased_entries.len() < ERASED_ENTRY_COUNT_MAX {
+            self.erased_entries.push(ContentEntry {
+                log: log.clone(),
+                entry: entry.clone(),
+                cursor: Default::default(),
+            });
+        }
     }
 
     pub(crate) fn record_shrunk_log(&mut self, log: &LogRow) {

@@ -2,10 +2,11 @@
 
 use std::ops::ControlFlow;
 
+use shardfeed_core::log::{EntryKind, PayloadHeader};
 use shardfeed_core::{Hash, UserId};
 
 use super::{ContentEntry, EntryFilter, LogCache, SELECT_ENTRIES, decode_content};
-use crate::{LogKey, Store, StoreError};
+use crate::{EntryRow, LogKey, LogKind, LogRow, Store, StoreError};
 
 /// A property by which entries are listed.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -16,6 +17,8 @@ pub enum Relation {
     Like(Hash),
     /// The entry could not be decrypted when it was indexed.
     Sealed,
+    /// The entry is the annotation of a deleted reply to the entry with this id.
+    DeletedReply(Hash),
 }
 
 impl Relation {
@@ -25,6 +28,7 @@ impl Relation {
             Self::Sealed => return 0,
             Self::Reply(entry_id) => (1, entry_id),
             Self::Like(entry_id) => (2, entry_id),
+            Self::DeletedReply(entry_id) => (3, entry_id),
         };
         i64::from_be_bytes([a, b, c, d, e, f, g, h]) & !3 | kind
     }
@@ -41,7 +45,52 @@ pub struct RelatedEntry {
     pub author: UserId,
 }
 
+/// Returns the ids of the parent and of the reply if `entry` is the annotation of a deleted reply.
+fn parse_deleted_reply(entry: &EntryRow<impl AsRef<[u8]>>) -> Option<(Hash, Hash)> {
+    let (header, body) = PayloadHeader::split_payload(entry.payload.as_ref()).ok()?;
+    match body.as_chunks() {
+        (&[parent_id, reply_id], [])
+            if header.kind == EntryKind::Annotation && !entry.is_erased =>
+        {
+            Some((Hash(parent_id), Hash(reply_id)))
+        }
+        _ => None,
+    }
+}
+
 impl Store {
+    /// Lists the ids of up to `limit` replies to `parent_id` that an annotation states as deleted.
+    pub fn list_deleted_replies(
+        &self,
+        parent_id: Hash,
+        filter: &EntryFilter,
+        limit: usize,
+    ) -> Result<Vec<Hash>, StoreError> {
+        let (relation, mut reply_ids) = (Relation::DeletedReply(parent_id), Vec::new());
+        for related in
+            self.list_related_entries(relation, filter, &mut LogCache::default(), limit)?
+        {
+            let entry = self.get_entry(related.log, related.sequence)?;
+            reply_ids.extend(entry.and_then(|entry| Some(parse_deleted_reply(&entry)?.1)));
+        }
+        reply_ids.truncate(limit);
+        Ok(reply_ids)
+    }
+
+    /// Indexes the new `entry` of `log` if it is the annotation of a deleted reply.
+    pub(crate) fn index_deleted_reply(
+        &mut self,
+        log: &LogRow,
+        entry: &EntryRow<impl AsRef<[u8]>>,
+    ) -> Result<(), StoreError> {
+        match parse_deleted_reply(entry).filter(|_| log.kind == LogKind::Public) {
+            Some((parent_id, _)) => {
+                self.insert_relation(log.key, entry.sequence, Relation::DeletedReply(parent_id))
+            }
+            None => Ok(()),
+        }
+    }
+
     /// Lists up to `limit` visible, indexed entries that have `relation` and match `filter`.
     pub fn list_related_entries(
         &self,
@@ -100,12 +149,21 @@ impl Store {
         item: &ContentEntry,
         relations: &[Relation],
     ) -> Result<(), StoreError> {
-        for relation in relations {
-            self.counters.relation_count += self.database.execute(
-                "INSERT OR IGNORE INTO relations VALUES (?, ?, ?)",
-                (item.log.key.0, item.entry.sequence, relation.to_column()),
-            )? as u64;
-        }
+        (relations.iter()).try_for_each(|relation| {
+            self.insert_relation(item.log.key, item.entry.sequence, *relation)
+        })
+    }
+
+    fn insert_relation(
+        &mut self,
+        log: LogKey,
+        sequence: u64,
+        relation: Relation,
+    ) -> Result<(), StoreError> {
+        self.counters.relation_count += self.database.execute(
+            "INSERT OR IGNORE INTO relations VALUES (?, ?, ?)",
+            (log.0, sequence, relation.to_column()),
+        )? as u64;
         Ok(())
     }
 

@@ -14,7 +14,7 @@ use shardfeed_core::{Hash, LogId, Topic, UserId};
 
 use super::markers::{Marker, MarkerOwner};
 use super::{Insertion, build_empty_head};
-use crate::{LogKind, LogRow, NewLog, Scope, Store, StoreError};
+use crate::{LogKind, LogRow, NewLog, RecordOwner, Scope, Store, StoreError};
 
 /// The number of invitations, and that of notices, that an inbox keeps.
 pub const MAX_INBOX_ENVELOPES: usize = 256;
@@ -56,6 +56,13 @@ impl EnvelopeClass {
 /// The priority follows the clock in steps of an hour, so it reveals little about the sender.
 const PRIORITY_STEP_MS: u64 = 3_600_000;
 const PRIORITIES_PER_STEP: u64 = 1 << 16;
+
+/// An envelope's record, on a relay, of the link on which it arrived.
+const SENDER_RECORD: &[u8] = b"sender";
+
+fn compute_rank(head: &Head) -> (u64, LogId) {
+    (head.sequence, head.log_id)
+}
 
 fn compute_envelope_id(recipient: &UserId, sealed: &[u8]) -> LogId {
     LogId(compute_hash("shardfeed v1 envelope id", &[&recipient.0, sealed]).0)
@@ -241,14 +248,21 @@ impl Store {
         let mut rows = self.list_envelope_rows(recipient)?;
         let class = EnvelopeClass::from_head(&head);
         rows.retain(|row| EnvelopeClass::from_head(&row.head) == class);
-        let compute_rank = |head: &Head| (head.sequence, head.log_id);
+        let sender = match (self.link_id_salt, origin) {
+            (Some(salt), Origin::Link(link) | Origin::Multicast(link)) => {
+                Some((salt ^ link).to_be_bytes())
+            }
+            _ => None,
+        };
         if rows.len() >= class.get_capacity()
             && let Some(lowest) = rows.iter().min_by_key(|row| compute_rank(&row.head))
         {
             if compute_rank(&lowest.head) > compute_rank(&head) {
                 return Ok(Insertion::Duplicate);
             }
-            self.delete_log(lowest)?;
+            if !self.evict_flooding_sender(recipient, &rows, &head, sender)? {
+                self.delete_log(lowest)?;
+            }
         }
         let new_log = NewLog {
             topic,
@@ -258,6 +272,45 @@ impl Store {
             author: *recipient,
             certificate: &envelope.sealed,
         };
-        self.insert_log(new_log, origin).map(|_| Insertion::Stored)
+        let row = self.insert_log(new_log, origin)?;
+        if let Some(sender) = sender {
+            self.put_record(RecordOwner::Log(row.key), SENDER_RECORD, &sender)?;
+        }
+        Ok(Insertion::Stored)
+    }
+
+    /// Makes this store, a relay's, record the link of each envelope. `salt` must differ at each start.
+    pub fn track_envelope_senders(&mut self, salt: u64) {
+        self.link_id_salt = Some(salt);
+    }
+
+    /// Evicts the lowest envelope of `sender` if it supplied more than half of `rows`, and returns whether
+    /// it did. The envelopes below that one rise above `new_head`, so every other holder evicts it too.
+    fn evict_flooding_sender(
+        &mut self,
+        recipient: &UserId,
+        rows: &[LogRow],
+        new_head: &Head,
+        sender: Option<[u8; 8]>,
+    ) -> Result<bool, StoreError> {
+        let priority = (rows.iter().map(|row| row.head.sequence)).fold(new_head.sequence, u64::max);
+        let Some(sender) = sender else {
+            return Ok(false);
+        };
+        let mut flooded = Vec::new();
+        for row in rows {
+            let stored = self.get_record(RecordOwner::Log(row.key), SENDER_RECORD)?;
+            flooded.extend((stored.as_deref() == Some(&sender)).then_some(row));
+        }
+        if flooded.len() <= rows.len() / 2 || priority >= self.get_max_priority(recipient)? {
+            return Ok(false);
+        }
+        flooded.sort_by_key(|row| compute_rank(&row.head));
+        for row in rows {
+            if compute_rank(&row.head) < compute_rank(&flooded[0].head) {
+                self.set_head(&mut row.clone(), priority + 1, row.head.hash, Origin::Local)?;
+            }
+        }
+        self.delete_log(flooded[0]).map(|()| true)
     }
 }

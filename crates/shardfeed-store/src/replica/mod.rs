@@ -6,6 +6,7 @@
 
 mod branches;
 mod cutoffs;
+mod deletion_counts;
 mod deletion_proofs;
 mod devices;
 mod eviction;
@@ -38,6 +39,7 @@ mod verify;
 mod withheld;
 
 pub use branches::MAX_BRANCHES;
+pub use deletion_counts::DeletionCount;
 pub use eviction::EvictedTopic;
 pub use import::ImportError;
 pub use inbox::MAX_INBOX_ENVELOPES;

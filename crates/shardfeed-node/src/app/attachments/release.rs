@@ -39,10 +39,34 @@ impl App {
     }
 
     pub(crate) fn release_removed_entries(&mut self) -> Result<()> {
+        self.report_unreferenced_attachments()?;
+        let mut previous_topic = None;
         for log in self.store.take_shrunk_logs() {
+            if previous_topic.replace(log.topic) != Some(log.topic) {
+                self.emit_entries_event(log.topic);
+            }
             self.release_log_references(&log)?;
             if let Some(group_id) = log.get_group_id() {
                 self.release_group_if_purged(group_id)?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Reports the attachments of deleted entries that were never scanned, as on a node without files.
+    fn report_unreferenced_attachments(&mut self) -> Result<()> {
+        for item in self.store.take_erased_entries() {
+            let mut blob_ids = Vec::new();
+            for blob_id in self.read_attachments(&item)?.unwrap_or_default() {
+                let key = self.load_reference(&item, blob_id)?.encode_key();
+                blob_ids.extend(self.get_reference(&key)?.is_none().then_some(blob_id));
+            }
+            if !blob_ids.is_empty()
+                && let Some(entry) = self.store.get_entry(item.log.key, item.entry.sequence)?
+                && entry.is_erased
+            {
+                let author = item.log.author;
+                self.push_action(Action::Emit(Event::AttachmentsDeleted { author, blob_ids }));
             }
         }
         Ok(())

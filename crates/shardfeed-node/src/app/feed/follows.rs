@@ -123,6 +123,10 @@ impl App {
             self.handle_new_follow(user_id)?;
         }
         self.update_user_subscription(user_id);
+        // The home timeline omits the stored posts of a contact.
+        if self.store.read_topic_position(&Topic::User(user_id))? > 0 {
+            self.emit_entries_event(Topic::User(user_id));
+        }
         self.push_action(Action::Emit(Event::Follows));
         Ok(())
     }

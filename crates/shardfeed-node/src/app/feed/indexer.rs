@@ -251,13 +251,35 @@ impl App {
         self.run_term_slice()
     }
 
+    /// Whether indexing a short backlog would add a notification. It is otherwise left unindexed.
+    fn has_unindexed_notification(&mut self) -> Result<bool> {
+        if self.config.is_relay || self.has_long_term_backlog() {
+            return Ok(false);
+        }
+        let position = self.store.get_last_position();
+        let previous = std::mem::replace(&mut self.feed.notification_scan_position, position);
+        for item in
+            (self.store).list_unindexed_entries(position.saturating_sub(previous), usize::MAX)?
+        {
+            if item.log.get_group_id().is_none()
+                && let Some(content) = self.read_indexed_content(&item)?
+                && !self.list_reaction_records(&item, &content)?.is_empty()
+            {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+
     fn run_term_slice(&mut self) -> Result<()> {
+        self.feed.is_indexing |= self.has_unindexed_notification()?;
         let start = *self
             .feed
             .term_indexing_start
             .get_or_insert(self.now + UNATTENDED_DELAY);
-        let is_needed_soon =
-            self.feed.has_reader || self.store.count_entries() >= LARGE_STORE_ENTRY_COUNT;
+        let is_needed_soon = self.feed.has_reader
+            || self.feed.is_indexing
+            || self.store.count_entries() >= LARGE_STORE_ENTRY_COUNT;
         let has_work = self.has_long_term_backlog()
             || self.feed.is_indexing
             || self.feed.has_served_stale_counts;

@@ -5,6 +5,7 @@ mod branches;
 mod budget;
 mod closing;
 mod content;
+mod descendants;
 mod entries;
 mod follow_table;
 mod follows;
@@ -72,6 +73,8 @@ pub(crate) struct Feed {
     has_reader: bool,
     /// Whether the term index is being completed.
     is_indexing: bool,
+    /// The arrival position up to which the unindexed entries were checked for notifications.
+    notification_scan_position: u64,
     /// Whether a timeline was served while the term index was incomplete.
     has_served_stale_counts: bool,
 }
@@ -85,7 +88,7 @@ impl App {
         Ok(())
     }
 
-    fn emit_entries_event(&mut self, topic: Topic) {
+    pub(crate) fn emit_entries_event(&mut self, topic: Topic) {
         let (author, group_id) = match topic {
             Topic::User(author) => (Some(author), None),
             Topic::Group(group_id) if Some(group_id) != self.get_own_devices_group_id() => {

@@ -1,17 +1,19 @@
 //! Publishing and deleting application entries.
 
 use std::collections::BTreeMap;
+use std::ops::ControlFlow;
 
 use serde::Deserialize;
 use serde_json::value::RawValue;
 use shardfeed_core::log::{EntryKind, Tombstone};
 use shardfeed_core::tree::{KEYRING_PURPOSE, Record, validate_purpose};
-use shardfeed_core::{GroupId, Hash};
-use shardfeed_store::ContentEntry;
+use shardfeed_core::{GroupId, Hash, Topic};
+use shardfeed_store::{ContentEntry, EntryCursor};
 
-use super::PROFILE_PURPOSE;
-use super::PublishedEntry;
 use super::content::parse_content;
+use super::terms::read_reference;
+use super::timeline::create_missing_error;
+use super::{POSTS_PURPOSE, PROFILE_PURPOSE, PublishedEntry};
 use crate::app::groups::NameUpdate;
 use crate::{App, Error, Reason, Result};
 
@@ -159,7 +161,37 @@ impl App {
     /// Deletes one of this user's entries. It appends a signed tombstone, on which every honest
     /// peer erases the payload and keeps its hash.
     pub fn delete_entry(&mut self, entry_id: Hash) -> Result<()> {
-        self.append_tombstone(&self.find_entry(entry_id)?)
+        match self.find_entry(entry_id) {
+            Err(Error::NotFound(_)) => self.delete_hidden_entry(entry_id),
+            result => self.append_tombstone(&result?),
+        }
+    }
+
+    /// Deletes a group message of this user that is not shown, for example because an admin hid the user.
+    pub(crate) fn delete_hidden_entry(&mut self, entry_id: Hash) -> Result<()> {
+        let mut group_ids = self.list_known_group_ids();
+        group_ids.retain(|group_id| self.count_readable_epochs(*group_id) > 0);
+        for group_id in group_ids {
+            for log in self
+                .store
+                .list_author_logs(&Topic::Group(group_id), &self.get_user_id())?
+            {
+                let (sequences, mut found) =
+                    (log.get_visible_length() + 1..=log.head.sequence, None);
+                self.store.visit_entries(log.key, sequences, |entry| {
+                    if entry.hash != entry_id || entry.is_erased {
+                        return ControlFlow::Continue(());
+                    }
+                    found = Some(entry);
+                    ControlFlow::Break(())
+                })?;
+                if let Some(entry) = found {
+                    let cursor = EntryCursor::default();
+                    return self.append_tombstone(&ContentEntry { log, entry, cursor });
+                }
+            }
+        }
+        Err(create_missing_error(entry_id))
     }
 
     pub(crate) fn append_tombstone(&mut self, item: &ContentEntry) -> Result<()> {
@@ -186,6 +218,17 @@ impl App {
         if let Some((purpose, plaintext)) =
             item.log.scope.as_purpose().zip(self.read_plaintext(item)?)
         {
+            let content = serde_json::from_slice(&plaintext.content).unwrap_or_default();
+            // Only the payload connects the answers to a reply with their thread.
+            if let Some(parent_id) = read_reference(&content, "reply_to")
+                && purpose == POSTS_PURPOSE
+            {
+                self.append_entries(
+                    &spec,
+                    EntryKind::Annotation,
+                    &[[parent_id.0, entry_id.0].concat()],
+                )?;
+            }
             self.send_hints(purpose, &[plaintext.content])?;
         }
         let tombstone = Tombstone {

@@ -149,6 +149,7 @@ impl App {
         if previous == Some(store_id) {
             return Ok(());
         }
+        self.repeat_confirmed_notices()?;
         if previous.is_some() {
             let topic = Topic::User(self.get_user_id());
             self.reset_receipts(topic)?;

@@ -221,6 +221,10 @@ impl App {
             self.restore_contact(user_id)?;
             self.push_action(Action::RetryRefused);
         }
+        self.push_action(Action::Emit(Event::Entries {
+            author: None,
+            group_id: None,
+        }));
         self.push_action(Action::Emit(Event::Follows));
         Ok(())
     }

@@ -312,7 +312,7 @@ impl App {
     }
 }
 
-fn create_missing_error(entry_id: Hash) -> Error {
+pub(super) fn create_missing_error(entry_id: Hash) -> Error {
     Error::NotFound(format!(
         "entry {entry_id} is not on this device, or was deleted"
     ))

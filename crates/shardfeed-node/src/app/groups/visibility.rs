@@ -54,6 +54,10 @@ impl App {
         let unreadable_sequence = self.apply_entries(group_id, log, sequences)?;
         let limit = unreadable_sequence.map(|sequence| sequence - 1).or(limit);
         self.store.set_visible_limit(log, limit)?;
+        // Neither hiding nor a missing key suspends a deletion.
+        if limit.is_some() && !roster.is_device_barred(&author) {
+            self.store.apply_late_tombstones(log)?;
+        }
         // Settings merge in any order, so those on the branches of a fork apply too.
         if limit.is_none() && log.fork_sequence.is_some() && self.is_own_devices_group(group_id) {
             for change in self.open_branch_entries(group_id, log)? {

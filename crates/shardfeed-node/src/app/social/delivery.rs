@@ -7,6 +7,14 @@ use super::notice::{Notice, compute_receipt};
 use super::outbox::MAX_BATCH_COUNT;
 use crate::{App, Result};
 
+/// Maps a recipient and a receipt to a [`ConfirmedNotice`].
+const CONFIRMED_NAMESPACE: &str = "volatile/confirmed notices";
+/// Above this, the oldest confirmed notices are deleted.
+const MAX_CONFIRMED_NOTICES: usize = 512;
+
+/// The time of the first receipt in milliseconds, and the notice.
+type ConfirmedNotice = (u64, Notice);
+
 impl App {
     /// Keeps `envelope` until a relay has it in the inbox of `recipient`.
     pub(crate) fn send_notice(&mut self, recipient: UserId, envelope: Vec<u8>) -> Result<()> {
@@ -77,8 +85,50 @@ impl App {
         Ok(receipts)
     }
 
+    /// Sends the confirmed notices again, because a relay has a new store. Its inbox may have been the only copy.
+    pub(crate) fn repeat_confirmed_notices(&mut self) -> Result<()> {
+        for (_, (_, notice)) in self.list_confirmed_notices()? {
+            self.send_notice(notice.recipient, notice.envelope)?;
+        }
+        Ok(())
+    }
+
+    /// Lists the keys and values of [`CONFIRMED_NAMESPACE`], oldest first.
+    fn list_confirmed_notices(&self) -> Result<Vec<(Vec<u8>, ConfirmedNotice)>> {
+        let mut values = self
+            .store
+            .list_values::<ConfirmedNotice>(CONFIRMED_NAMESPACE, &[])?;
+        values.sort_by_key(|(_, (time_ms, _))| *time_ms);
+        Ok(values)
+    }
+
+    fn save_confirmed_notices(&mut self, receipts: &[(UserId, Hash)]) -> Result<()> {
+        for (recipient, receipt) in receipts {
+            let key = [recipient.0, receipt.0].concat();
+            if let Some(notice) = self.social.outbox.find_notice(*recipient, receipt)
+                && self
+                    .store
+                    .get_value::<ConfirmedNotice>(CONFIRMED_NAMESPACE, &key)?
+                    .is_none()
+            {
+                self.store
+                    .put_value(CONFIRMED_NAMESPACE, &key, &(self.wall_clock_ms, notice))?;
+            }
+        }
+        for (key, _) in self
+            .list_confirmed_notices()?
+            .iter()
+            .rev()
+            .skip(MAX_CONFIRMED_NOTICES)
+        {
+            self.store.delete_value(CONFIRMED_NAMESPACE, key)?;
+        }
+        Ok(())
+    }
+
     pub(crate) fn accept_receipts(&mut self, receipts: &[(UserId, Hash)]) -> Result<()> {
         let receipts = &receipts[..receipts.len().min(MAX_BATCH_COUNT)];
+        self.save_confirmed_notices(receipts)?;
         for recipient in self
             .social
             .outbox

@@ -59,6 +59,10 @@ pub(crate) enum DirectoryMessage {
     Notices(Vec<super::notice::Notice>),
     /// The recipients and receipts of the envelopes that the relay holds now.
     Receipts(Vec<(UserId, shardfeed_core::Hash)>),
+    /// The deletions that a device holds of some contacts.
+    DeletionQuery(Vec<(UserId, Vec<shardfeed_store::DeletionCount>)>),
+    /// A batch of deletion proofs for each of those contacts of which the relay has more.
+    Deletions(Vec<(UserId, Vec<u8>)>),
 }
 
 struct IndexedProfile {

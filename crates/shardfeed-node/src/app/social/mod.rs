@@ -5,9 +5,11 @@
 //! and blocked like any other entry. `docs/protocol/notices.md` has the formats and limits.
 
 mod contacts;
+mod deletions;
 mod delivery;
 mod directory;
 mod former_follows;
+mod hints;
 mod losses;
 mod notice;
 mod notifications;
@@ -19,28 +21,27 @@ use std::collections::BTreeSet;
 
 use shardfeed_core::replica::{HeadChange, TopicChange};
 use shardfeed_core::{Hash, Selection, Topic, UserId};
-use shardfeed_store::ContentEntry;
+use shardfeed_store::{ContentEntry, EntryFilter, LogCache, Relation};
 
 use self::contacts::Contacts;
 pub(crate) use self::directory::DirectoryMessage;
 pub use self::directory::{PeopleList, Person};
-use self::notice::{FollowNotice, Hint, compute_thread_tag};
+use self::notice::{FollowNotice, Hint};
+use self::notifications::{MAX_NOTIFICATIONS, Notifications, Record};
 pub use self::notifications::{Notification, NotificationKind, NotificationList};
-use self::notifications::{Notifications, Record};
 use self::outbox::Outbox;
 pub use self::threads::{MAX_THREAD_ENTRIES, PostThread};
 use super::feed::{LIKES_PURPOSE, POSTS_PURPOSE, PROFILE_PURPOSE};
 use super::{Action, Timer};
 use crate::{App, Event, Result};
 
-/// A batch with more replies or likes than this completes the index first.
-const MAX_UNINDEXED_LOOKUPS: usize = 8;
-
 /// The social module's state in memory.
 #[derive(Default)]
 pub(crate) struct Social {
     contacts: Contacts,
+    deletion_queries: deletions::DeletionQueries,
     directory: directory::Directory,
+    missing_ancestors: Vec<hints::MissingAncestor>,
     notifications: Notifications,
     outbox: Outbox,
     own_posts: own_posts::OwnPosts,
@@ -78,10 +79,18 @@ impl App {
     pub(super) fn start_social(&mut self) -> Result<()> {
         self.social = Social {
             contacts: Contacts::load(&self.store)?,
+            missing_ancestors: hints::load_missing_ancestors(&self.store)?,
             notifications: Notifications::load(&self.store)?,
             outbox: Outbox::load(&self.store, self.now)?,
             ..Social::default()
         };
+        if self.config.is_relay {
+            self.store
+                .track_envelope_senders(self.wall_clock_ms.rotate_left(32));
+        }
+        if self.social.contacts.iter().next().is_some() {
+            self.social.deletion_queries = deletions::DeletionQueries::new(self.now);
+        }
         Ok(())
     }
 
@@ -103,6 +112,7 @@ impl App {
                         self.social
                             .contacts
                             .charge_growth(&mut self.store, user_id, self.now)?;
+                    self.review_missing_ancestors(user_id)?;
                 }
                 Topic::Inbox(user_id) => {
                     self.read_notices(user_id, &change.heads)?;
@@ -129,7 +139,13 @@ impl App {
         for user_id in changes.evicted {
             self.purge_user(user_id)?;
         }
+        self.social.deletion_queries.handle_timeout(self.now);
         for user_id in changes.toggled {
+            if !self.social.contacts.is_subscribed(&user_id) {
+                self.social
+                    .deletion_queries
+                    .insert_contact(user_id, self.now);
+            }
             self.update_user_subscription(user_id);
         }
         let mut user_ids = self
@@ -147,12 +163,14 @@ impl App {
     fn schedule_social_timer(&mut self) {
         let Social {
             contacts,
+            deletion_queries,
             outbox,
             threads,
             ..
         } = &self.social;
         let deadlines = [
             contacts.poll_timeout(),
+            deletion_queries.poll_timeout(),
             outbox.poll_timeout(),
             threads.poll_timeout(),
         ];
@@ -212,6 +230,7 @@ impl App {
             return Ok(());
         }
         let (key, mut losses) = (self.get_device_keys().derive_decryption_key(), Vec::new());
+        let mut follows = Vec::new();
         for change in heads {
             let Some(envelope) = self.store.get_envelope(&owner, &change.head.log_id)? else {
                 continue;
@@ -223,94 +242,102 @@ impl App {
                 }
             } else if is_own
                 && let Some((user_id, name)) = FollowNotice::open(&owner, &key, &envelope)
-                && self.add_notification(NotificationKind::Follow, user_id, None)?
+                && self.accepts_notifications(&user_id)?
             {
+                follows.extend(self.add_notification(Record::new(
+                    NotificationKind::Follow,
+                    user_id,
+                    None,
+                ))?);
                 self.save_known_name(user_id, name)?;
             }
         }
+        // A follow notice is sealed only to the devices that its sender knew.
+        self.share_notifications(&follows)?;
         self.handle_loss_notices(losses)
     }
 
-    /// Returns false if `user_id` is this user or blocked.
-    fn add_notification(
-        &mut self,
-        kind: NotificationKind,
-        user_id: UserId,
-        entry_ids: Option<(Hash, Hash)>,
-    ) -> Result<bool> {
-        if user_id == self.get_user_id() || self.store.is_blocked(&user_id)? {
-            return Ok(false);
+    /// Adds `record` with the present time, unless its user is this one or blocked. Returns it if it is new.
+    fn add_notification(&mut self, mut record: Record) -> Result<Option<Record>> {
+        if !self.accepts_notifications(&record.user_id)? {
+            return Ok(None);
         }
-        let timestamp = self
-            .social
-            .notifications
-            .select_timestamp(self.wall_clock_ms);
-        let record = Record::new(kind, user_id, entry_ids, timestamp);
-        self.social.notifications.insert(&mut self.store, record)?;
+        let notifications = &mut self.social.notifications;
+        record.timestamp = notifications.select_timestamp(self.wall_clock_ms);
+        let is_new = notifications.insert(&mut self.store, record.clone())?;
         self.push_action(Action::Emit(Event::Notifications));
-        Ok(true)
+        Ok(is_new.then_some(record))
     }
 
-    /// Adds a notification if `item`, which has `content`, answers or likes a post of this user.
+    fn accepts_notifications(&self, user_id: &UserId) -> Result<bool> {
+        Ok(*user_id != self.get_user_id() && !self.store.is_blocked(user_id)?)
+    }
+
+    /// Adds the notifications that follow from indexing `item`, which has `content`.
     pub(crate) fn review_reaction(
         &mut self,
         item: &ContentEntry,
         content: &serde_json::Value,
     ) -> Result<()> {
-        let user_id = self.get_user_id();
-        if let Some((kind, target_id, _)) = read_reaction(item.log.scope.as_purpose(), content)
-            && self
-                .social
-                .own_posts
-                .contains(&mut self.store, user_id, &target_id)?
-        {
-            self.add_notification(kind, item.log.author, Some((item.entry.hash, target_id)))?;
+        for record in self.list_reaction_records(item, content)? {
+            self.add_notification(record)?;
         }
         Ok(())
     }
 
-    /// Tells the authors concerned that this user published or deleted the replies or likes among
-    /// `contents`.
-    pub(crate) fn send_hints(
+    /// Lists `item` if it answers or likes a post of this user. For such a post, it lists the replies and
+    /// likes that were indexed before it.
+    pub(in crate::app) fn list_reaction_records(
         &mut self,
-        purpose: &str,
-        contents: &[impl AsRef<[u8]>],
-    ) -> Result<()> {
-        let reactions: BTreeSet<_> = contents
-            .iter()
-            .filter_map(|content| {
-                read_reaction(
-                    Some(purpose),
-                    &serde_json::from_slice(content.as_ref()).ok()?,
-                )
-            })
-            .collect();
-        // Each lookup of a target would scan all entries that are not indexed.
-        while reactions.len() > MAX_UNINDEXED_LOOKUPS && !self.update_search_index()? {}
-        let mut hints = BTreeSet::new();
-        for (kind, target_id, author) in reactions {
-            let is_reply = kind == NotificationKind::Reply;
-            let mut chain = self.list_ancestors(target_id, author)?;
-            chain.truncate(if is_reply { usize::MAX } else { 1 });
-            if let (Some(parent), Some(first)) = (chain.first(), chain.last()) {
-                let thread = is_reply.then(|| compute_thread_tag(&first.entry_id));
-                hints.extend([(parent.author, thread), (first.author, thread)]);
+        item: &ContentEntry,
+        content: &serde_json::Value,
+    ) -> Result<Vec<Record>> {
+        let (user_id, entry_id) = (self.get_user_id(), item.entry.hash);
+        let (purpose, mut records) = (item.log.scope.as_purpose(), Vec::new());
+        if item.log.author != user_id
+            && let Some((kind, target_id, _)) = read_reaction(purpose, content)
+            && (self.social.own_posts).contains(&mut self.store, user_id, &target_id)?
+        {
+            records.push(Record::new(
+                kind,
+                item.log.author,
+                Some((entry_id, target_id)),
+            ));
+        }
+        if item.log.author != user_id || purpose != Some(POSTS_PURPOSE) {
+            return Ok(records);
+        }
+        for (kind, relation, purpose) in [
+            (
+                NotificationKind::Reply,
+                Relation::Reply(entry_id),
+                POSTS_PURPOSE,
+            ),
+            (
+                NotificationKind::Like,
+                Relation::Like(entry_id),
+                LIKES_PURPOSE,
+            ),
+        ] {
+            let filter = EntryFilter {
+                purpose: Some(purpose.into()),
+                include_excerpts: true,
+                ..EntryFilter::default()
+            };
+            let cache = &mut LogCache::default();
+            for related in
+                self.store
+                    .list_related_entries(relation, &filter, cache, MAX_NOTIFICATIONS)?
+            {
+                let entry = self.store.get_entry(related.log, related.sequence)?;
+                records.extend(
+                    entry.map(|entry| {
+                        Record::new(kind, related.author, Some((entry.hash, entry_id)))
+                    }),
+                );
             }
         }
-        let user_id = self.get_user_id();
-        // Long logs use up the allowance of an earlier hint, which ends the subscription.
-        let is_unique = !hints.is_empty()
-            && (self.store).exceeds_size(&Topic::User(user_id), contacts::ALLOWANCE_BYTES / 2)?;
-        for (recipient, thread) in hints
-            .into_iter()
-            .filter(|(recipient, _)| *recipient != user_id)
-        {
-            self.send_notice(
-                recipient,
-                Hint::new(user_id, thread, self.wall_clock_ms, is_unique).encode(),
-            )?;
-        }
-        Ok(())
+        Ok(records)
     }
 
     /// Sets whether `user_id` has yet to be told that this user follows them.

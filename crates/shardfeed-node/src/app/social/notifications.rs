@@ -1,6 +1,6 @@
 //! The list of replies, likes and follows that concern this user.
 //!
-//! The user's devices share the notifications that were read, and all of them with a new device.
+//! The user's devices share follows and the notifications that were read, and all of them with a new device.
 //! Copies merge in any order: a read one wins, and then the earliest.
 
 use std::cmp::Reverse;
@@ -16,7 +16,7 @@ use crate::app::feed::{PageRequest, TimelineEntry, encode_cursor};
 use crate::{App, Error, Event, Result};
 
 const NAMESPACE: &str = "notifications/v1";
-const MAX_NOTIFICATIONS: usize = 2000;
+pub(super) const MAX_NOTIFICATIONS: usize = 2000;
 /// Above this, a user's notification replaces their own oldest, so one user cannot fill the list.
 const MAX_NOTIFICATIONS_PER_USER: usize = 200;
 /// Starts an entry of the own-devices group that holds notifications, each with its user's name.
@@ -68,12 +68,12 @@ pub struct NotificationList {
 }
 
 #[derive(Clone, Serialize, Deserialize)]
-pub(super) struct Record {
+pub(in crate::app) struct Record {
     kind: NotificationKind,
-    user_id: UserId,
+    pub(super) user_id: UserId,
     /// The reply or like, and the post that it names.
     entry_ids: Option<(Hash, Hash)>,
-    timestamp: u64,
+    pub(super) timestamp: u64,
     is_unread: bool,
 }
 
@@ -84,13 +84,12 @@ impl Record {
         kind: NotificationKind,
         user_id: UserId,
         entry_ids: Option<(Hash, Hash)>,
-        timestamp: u64,
     ) -> Self {
         Self {
             kind,
             user_id,
             entry_ids,
-            timestamp,
+            timestamp: 0,
             is_unread: true,
         }
     }
@@ -130,8 +129,8 @@ impl Notifications {
         })
     }
 
-    /// Adds `record`, or merges it with the one that it repeats.
-    pub(super) fn insert(&mut self, store: &mut Store, mut record: Record) -> Result<()> {
+    /// Adds `record`, or merges it with the one that it repeats. Returns whether it is new.
+    pub(super) fn insert(&mut self, store: &mut Store, mut record: Record) -> Result<bool> {
         let mut same_user = Vec::from_iter(&self.records);
         same_user.retain(|(_, other)| other.user_id == record.user_id);
         let get_identity = |record: &Record| (record.kind, record.get_entry_id());
@@ -141,7 +140,7 @@ impl Notifications {
         {
             (record.is_unread, record.timestamp) =
                 (record.is_unread, record.timestamp).min((first.is_unread, first.timestamp));
-            return self.save_record(store, **sequence, record);
+            return self.save_record(store, **sequence, record).map(|()| false);
         }
         let evicted = if same_user.len() >= MAX_NOTIFICATIONS_PER_USER {
             same_user.first().map(|(sequence, _)| **sequence)
@@ -153,7 +152,7 @@ impl Notifications {
             self.records.remove(&evicted);
             store.delete_value(NAMESPACE, &evicted.to_be_bytes())?;
         }
-        self.save_record(store, sequence, record)
+        self.save_record(store, sequence, record).map(|()| true)
     }
 
     /// Returns `wall_clock_ms`, or the next time that no record has, which keeps the order of arrival.
@@ -180,6 +179,12 @@ impl Notifications {
     /// Lists the records that sort below `end`, newest first.
     fn list_records(&self, end: Option<SortKey>) -> Vec<Record> {
         let mut records = Vec::from_iter(self.records.values().cloned());
+        // The record of `end` has moved if it was marked as read since.
+        let end = end.map(|end| {
+            let mut keys = records.iter().map(Record::get_sort_key);
+            keys.find(|key| (key.2, key.3, key.4) == (end.2, end.3, end.4))
+                .unwrap_or(end)
+        });
         records.retain(|record| end.is_none_or(|end| record.get_sort_key() < end));
         records.sort_by_key(|record| Reverse(record.get_sort_key()));
         records
@@ -238,7 +243,7 @@ impl App {
         self.share_notifications(&records)
     }
 
-    fn share_notifications(&mut self, records: &[Record]) -> Result<()> {
+    pub(super) fn share_notifications(&mut self, records: &[Record]) -> Result<()> {
         if !self.shares_read_state() {
             return Ok(());
         }

@@ -69,6 +69,18 @@ impl Outbox {
         })
     }
 
+    /// Returns the pending notice to `recipient` that `receipt` confirms.
+    pub(super) fn find_notice(&self, recipient: UserId, receipt: &Hash) -> Option<Notice> {
+        let mut envelopes = self.by_recipient.get(&recipient)?.envelopes.iter();
+        let envelope = envelopes
+            .find(|envelope| compute_receipt(envelope) == *receipt)?
+            .clone();
+        Some(Notice {
+            recipient,
+            envelope,
+        })
+    }
+
     pub(super) fn has_unsealed_follow(&self, recipient: &UserId) -> bool {
         let pending = self.by_recipient.get(recipient);
         pending.is_some_and(|pending| pending.has_unsealed_follow)

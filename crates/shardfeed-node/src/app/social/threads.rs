@@ -7,7 +7,7 @@ use serde::Serialize;
 use shardfeed_core::{Hash, Instant, UserId};
 
 use super::notice::{Hint, ThreadTag, compute_thread_tag};
-use crate::app::feed::{EntryOrder, PageRequest, TimelineEntry, TimelineQuery};
+use crate::app::feed::TimelineEntry;
 use crate::{App, Error, Result};
 
 /// The most entries of a thread that one call returns.
@@ -87,15 +87,7 @@ impl App {
             ancestors.push(self.get_entry(post.entry_id)?);
         }
         let entry = ancestors.pop();
-        let (mut replies, mut pending) = (Vec::new(), self.list_direct_replies(entry_id)?);
-        while replies.len() < MAX_THREAD_ENTRIES
-            && let Some(reply) = pending.pop()
-        {
-            if reply.reply_count > 0 {
-                pending.extend(self.list_direct_replies(reply.entry.entry_id)?);
-            }
-            replies.push(reply);
-        }
+        let replies = self.list_descendants(entry_id, MAX_THREAD_ENTRIES)?;
         let is_truncated = replies.len() == MAX_THREAD_ENTRIES;
         Ok(PostThread {
             ancestors,
@@ -157,23 +149,6 @@ impl App {
             next = entry.and_then(|entry| read_parent(&entry.parse_content()));
         }
         Ok(chain)
-    }
-
-    /// Lists the oldest replies to `entry_id`, newest first.
-    fn list_direct_replies(&mut self, entry_id: Hash) -> Result<Vec<TimelineEntry>> {
-        let query = TimelineQuery {
-            reply_to: Some(entry_id),
-            order: Some(EntryOrder::Oldest),
-            include_excerpts: true,
-            ..TimelineQuery::default()
-        };
-        let page = PageRequest {
-            limit: Some(MAX_THREAD_ENTRIES),
-            after: None,
-        };
-        let mut replies = self.list_timeline(&query, &page)?.entries;
-        replies.reverse();
-        Ok(replies)
     }
 }
 

@@ -241,3 +241,26 @@ fn void_addition_is_listed_whoever_reports_it() {
         fixture.assert_agreement(&[FOUNDER, newcomer]);
     }
 }
+
+#[test]
+fn deletion_by_a_hidden_author_erases_its_file() {
+    for is_offline in [true, false] {
+        let mut fixture = Fixture::new(1);
+        let author = fixture.add_member(LEFT_RELAY);
+        fixture.add_left_mirror();
+        let file = fixture.attach_file(author, super::files::Visibility::Group, 1_000);
+        fixture.wait_until_stored(author, &file);
+        fixture.assert_readable(FOUNDER, &file);
+        if is_offline {
+            fixture.network.disconnect(author, LEFT_RELAY);
+        }
+        let user_id = fixture.get_user_id(author);
+        fixture.call(FOUNDER, |app, group_id| {
+            app.set_author_hidden(group_id, user_id, true)
+        });
+        fixture.call(author, |app, _| app.delete_entry(file.entry_id));
+        fixture.network.run_for(DELIVERY_TIMEOUT);
+        fixture.network.connect(author, LEFT_RELAY);
+        fixture.wait_until_files_deleted(&[FOUNDER, LEFT_RELAY]);
+    }
+}

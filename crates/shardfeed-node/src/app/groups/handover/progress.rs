@@ -96,6 +96,7 @@ impl App {
         let is_new_request =
             is_purge_requested && !self.read_progress(group_id)?.is_purge_requested;
         if is_new_request {
+            self.emit_entries_event(topic);
             self.start_departure_report(group_id)?;
         }
         let is_last_member = self.is_last_member(group_id)?;

@@ -1,0 +1,132 @@
+//! Sending the hints for this user's replies and likes.
+//!
+//! A reply concerns the author of its thread's first post, which this device may lack. It then fetches
+//! the missing posts one after another, and sends a hint for each.
+
+use std::collections::BTreeSet;
+
+use serde::{Deserialize, Serialize};
+use shardfeed_core::{Hash, Topic, UserId};
+use shardfeed_store::Store;
+
+use super::notice::{Hint, ThreadTag, compute_thread_tag};
+use super::threads::PostReference;
+use super::{NotificationKind, contacts, read_reaction};
+use crate::{App, Result};
+
+/// Holds all [`MissingAncestor`] values under an empty key.
+const NAMESPACE: &str = "volatile/missing ancestors";
+/// A batch with more replies or likes than this completes the index first.
+const MAX_UNINDEXED_LOOKUPS: usize = 8;
+/// Above this, the oldest missing ancestor is dropped.
+const MAX_MISSING_ANCESTORS: usize = 64;
+/// A post that is missing after this many changes of its author's logs counts as deleted.
+const MAX_LOOKUP_COUNT: u8 = 128;
+
+/// The oldest known post above a reply of this user. It is not stored, and may be a reply too.
+#[derive(Serialize, Deserialize)]
+pub(super) struct MissingAncestor {
+    entry_id: Hash,
+    author: UserId,
+    lookup_count: u8,
+}
+
+pub(super) fn load_missing_ancestors(store: &Store) -> Result<Vec<MissingAncestor>> {
+    Ok(store.get_value(NAMESPACE, &[])?.unwrap_or_default())
+}
+
+impl App {
+    /// Tells the authors concerned that this user published or deleted the replies or likes among
+    /// `contents`.
+    pub(crate) fn send_hints(
+        &mut self,
+        purpose: &str,
+        contents: &[impl AsRef<[u8]>],
+    ) -> Result<()> {
+        let reactions: BTreeSet<_> = contents
+            .iter()
+            .filter_map(|content| {
+                read_reaction(
+                    Some(purpose),
+                    &serde_json::from_slice(content.as_ref()).ok()?,
+                )
+            })
+            .collect();
+        // Each lookup of a target would scan all entries that are not indexed.
+        while reactions.len() > MAX_UNINDEXED_LOOKUPS && !self.update_search_index()? {}
+        let mut hints = BTreeSet::new();
+        for (kind, target_id, author) in reactions {
+            let is_reply = kind == NotificationKind::Reply;
+            let mut chain = self.list_ancestors(target_id, author)?;
+            chain.truncate(if is_reply { usize::MAX } else { 1 });
+            if let (Some(parent), Some(first)) = (chain.first(), chain.last()) {
+                let thread = is_reply.then(|| compute_thread_tag(&first.entry_id));
+                hints.extend([(parent.author, thread), (first.author, thread)]);
+                if is_reply {
+                    self.fetch_missing_ancestor(first)?;
+                }
+            }
+        }
+        self.send_hint_notices(hints)
+    }
+
+    fn send_hint_notices(&mut self, hints: BTreeSet<(UserId, Option<ThreadTag>)>) -> Result<()> {
+        let user_id = self.get_user_id();
+        // Long logs use up the allowance of an earlier hint, which ends the subscription.
+        let is_unique = !hints.is_empty()
+            && (self.store).exceeds_size(&Topic::User(user_id), contacts::ALLOWANCE_BYTES / 2)?;
+        for (recipient, thread) in hints
+            .into_iter()
+            .filter(|(recipient, _)| *recipient != user_id)
+        {
+            self.send_notice(
+                recipient,
+                Hint::new(user_id, thread, self.wall_clock_ms, is_unique).encode(),
+            )?;
+        }
+        Ok(())
+    }
+
+    /// Does nothing if `post` is stored or awaited.
+    fn fetch_missing_ancestor(&mut self, post: &PostReference) -> Result<()> {
+        let ancestors = &mut self.social.missing_ancestors;
+        if post.is_stored
+            || ancestors
+                .iter()
+                .any(|other| other.entry_id == post.entry_id)
+        {
+            return Ok(());
+        }
+        let ancestor = MissingAncestor {
+            entry_id: post.entry_id,
+            author: post.author,
+            lookup_count: 0,
+        };
+        ancestors.insert(0, ancestor);
+        ancestors.truncate(MAX_MISSING_ANCESTORS);
+        self.store.put_value(NAMESPACE, &[], ancestors)?;
+        self.fetch_user(post.author)
+    }
+
+    /// Sends the further hints for the missing posts of `author` that have arrived.
+    pub(super) fn review_missing_ancestors(&mut self, author: UserId) -> Result<()> {
+        let ancestors = &mut self.social.missing_ancestors;
+        for mut ancestor in Vec::from_iter(ancestors.extract_if(.., |other| other.author == author))
+        {
+            ancestor.lookup_count += 1;
+            match &self.list_ancestors(ancestor.entry_id, None)?[..] {
+                [] if ancestor.lookup_count < MAX_LOOKUP_COUNT => {
+                    self.social.missing_ancestors.push(ancestor)
+                }
+                [_, .., first] => {
+                    let thread = compute_thread_tag(&first.entry_id);
+                    self.send_hint_notices([(first.author, Some(thread))].into())?;
+                    self.fetch_missing_ancestor(first)?;
+                }
+                _ => {}
+            }
+            (self.store).put_value(NAMESPACE, &[], &self.social.missing_ancestors)?;
+        }
+        Ok(())
+    }
+}

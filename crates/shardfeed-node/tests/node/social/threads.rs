@@ -1,0 +1,86 @@
+//! Threads with deleted, missing and large posts.
+
+use super::*;
+
+#[test]
+fn answers_to_a_deleted_reply_stay_in_the_thread() {
+    let mut village = Village::new();
+    let (author, post_id, [replier, reader]) = village.create_post(["Lan", "Bo"]);
+    let question_id = village.reply(replier, post_id, "question");
+    village.settle();
+    village.reply(author, question_id, "answer");
+    village.call(replier, |app| app.delete_entry(question_id));
+    village.settle();
+    // The reader never holds the payload of the question.
+    village.list_replies(reader, post_id);
+    village.settle();
+    for node in [author, replier, reader] {
+        assert_eq!(village.list_replies(node, post_id), ["answer"]);
+    }
+}
+
+#[test]
+fn reply_reaches_a_thread_whose_first_post_its_author_lacked() {
+    let mut village = Village::new();
+    let (author, post_id, []) = village.create_post([]);
+    let (mut parent_id, mut parent_author) = (post_id, village.get_user_id(author));
+    let texts = ["1", "2", "3", "4"];
+    for text in texts {
+        let node = village.add_user(text);
+        village.call(node, |app| app.follow_user(parent_author, None));
+        village.settle();
+        let content =
+            json!({"text": text, "reply_to": parent_id, "reply_to_author": parent_author});
+        parent_id = village.publish(node, POSTS_PURPOSE, content);
+        parent_author = village.get_user_id(node);
+        let store = village.network.crash_node(node);
+        village.network.start_node(node, store).unwrap();
+    }
+    village.settle();
+    assert_eq!(village.list_replies(author, post_id), texts);
+}
+
+#[test]
+fn listing_nested_replies_takes_linear_time() {
+    let mut village = Village::new();
+    let (author, post_id, []) = village.create_post([]);
+    let mut parent_id = post_id;
+    for index in 0..60 {
+        let readings = vec![json!({"t": 1}); 4_000];
+        let content =
+            json!({"text": index.to_string(), "reply_to": parent_id, "readings": readings});
+        parent_id = village.publish(author, POSTS_PURPOSE, content);
+    }
+    while !village.call(author, App::update_search_index) {}
+    let mut measure_call = |operation: &dyn Fn(&mut App) -> shardfeed_node::Result<usize>| {
+        let durations = (0..5).map(|_| {
+            let start = std::time::Instant::now();
+            assert_eq!(village.call(author, operation), 60);
+            start.elapsed()
+        });
+        durations.min().unwrap()
+    };
+    // Listing the ancestors parses each entry once.
+    let linear_duration = measure_call(&|app| Ok(app.get_thread(parent_id)?.ancestors.len()));
+    let duration = measure_call(&|app| Ok(app.get_thread(post_id)?.replies.len()));
+    assert!(
+        duration < 4 * linear_duration,
+        "{duration:?} against {linear_duration:?}"
+    );
+}
+
+#[test]
+fn deletion_reaches_a_contact_that_is_not_subscribed() {
+    let mut village = Village::new();
+    let (author, post_id, []) = village.create_post([]);
+    let (reader, author_id) = (village.add_user("Lan"), village.get_user_id(author));
+    village.call(reader, |app| app.fetch_user(author_id));
+    for _ in 0..25 {
+        village.publish(author, POSTS_PURPOSE, json!({"text": "x".repeat(100_000)}));
+        village.network.run_for(Duration::from_secs(1));
+    }
+    village.call(reader, |app| app.get_entry(post_id));
+    village.call(author, |app| app.delete_entry(post_id));
+    village.settle();
+    assert!(village.call(reader, |app| Ok(app.get_entry(post_id).is_err())));
+}
