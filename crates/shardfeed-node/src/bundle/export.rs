@@ -127,14 +127,14 @@ impl ExportState {
         let mut topics: Vec<_> = changed_topics
             .filter(|topic| options.includes_topic(topic))
             .collect();
-        // The group of the user's own devices comes first, because it adds follows and groups.
-        // An inbox precedes the users, because its notices make the reader subscribe to their senders.
+        // Settings, notices and the own root and keyring come first, because they add subscriptions.
         let own_devices = app.get_own_devices_group_id().map(Topic::Group);
+        let own_user = Topic::User(app.get_user_id());
         topics.sort_by_key(|topic| {
             (
                 Some(*topic) != own_devices,
-                topic.is_public(),
-                matches!(topic, Topic::User(_)),
+                !matches!(topic, Topic::Inbox(_)),
+                *topic != own_user,
             )
         });
         Ok(Self {

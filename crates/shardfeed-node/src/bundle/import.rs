@@ -117,14 +117,10 @@ impl ImportState {
     /// Stores the items that one commit covers. The commit applies what they mean for later items:
     /// a notice or a setting adds subscriptions.
     fn run_step(&mut self, engine: &mut Engine) -> Result<()> {
-        let (row_count, inbox) = engine.call(|app| {
-            Ok((
-                app.store.get_read_row_count(),
-                Topic::Inbox(app.get_user_id()),
-            ))
-        })?;
+        let (row_count, user_id) =
+            engine.call(|app| Ok((app.store.get_read_row_count(), app.get_user_id())))?;
         while let Some(item) = self.items.pop_front() {
-            let needs_commit = matches!(item, Item::Batch(topic, _) if topic == inbox);
+            let needs_commit = matches!(item, Item::Batch(Topic::Inbox(owner) | Topic::User(owner), _) if owner == user_id);
             self.store_item(engine, item)?;
             let read_count =
                 engine.call(|app| Ok(app.store.get_read_row_count().wrapping_sub(row_count)))?;

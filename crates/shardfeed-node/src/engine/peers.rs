@@ -37,11 +37,12 @@ impl Engine {
             .store
             .get_value(NAMESPACE, address.as_bytes())?
             .unwrap_or_default();
+        // Every start adds the configured peers again, which must not weaken what the user saved.
+        let is_configured = source == PeerSource::Configured;
         let record = PeerRecord {
-            pinned_key: key.or(stored
-                .pinned_key
-                .filter(|_| source == PeerSource::Configured)),
-            is_key_required: key.is_some(),
+            pinned_key: key.or(stored.pinned_key.filter(|_| is_configured)),
+            is_key_required: key.is_some()
+                || is_configured && stored.is_saved && stored.is_key_required,
             is_saved: stored.is_saved || source == PeerSource::Saved,
         };
         self.outputs.push_back(Output::Event(Event::Peers));
