@@ -6,6 +6,9 @@
 
 **Cause.** Attempts were only in memory, and members with equal digests get no circuit.
 
-**Fix.** Each new link requests a receipt for every topic that has unconfirmed writes and another possible holder.
+**Fix.** Each new link requests a receipt for every topic that has unconfirmed writes and another possible holder. If the holder
+returned instead, the next attempt could be 34 minutes away, so a forwarder that gains a subscriber tells the ports whose last
+attempt found none.
 
-**Test.** `receipt_is_requested_again_after_a_crash` in `crates/shardfeed-node/tests/node/receipts.rs`.
+**Test.** `receipt_is_requested_again_after_a_crash` in `crates/shardfeed-node/tests/node/receipts.rs`. Also
+`receipt_arrives_when_the_holder_returns_much_later`.

@@ -131,6 +131,9 @@ pub struct Export {
     pub is_packed: bool,
     /// Whether a group's message logs are reduced to their deletions. It starts as `false`.
     pub is_for_full_mirror: bool,
+    /// The logs whose entries the receiver refuses, with its sequence of each. It gets only the
+    /// proofs of their deletions.
+    pub refused_logs: BTreeMap<LogId, u64>,
     /// Identifies the certificates that the receiver holds or that an earlier batch carried.
     pub known_certificates: BTreeSet<Hash>,
     /// For the authors of a group's new logs, one log per device that the receiver holds.

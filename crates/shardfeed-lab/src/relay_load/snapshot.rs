@@ -207,6 +207,7 @@ impl Replica for SnapshotReplica<'_> {
             explicit,
             is_packed: false,
             is_for_full_mirror: false,
+            refused_logs: Default::default(),
             base_logs: Default::default(),
             excerpts: Default::default(),
             known_certificates: Default::default(),

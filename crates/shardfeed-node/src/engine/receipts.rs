@@ -17,8 +17,9 @@ const FIRST_DELAY: Duration = Duration::from_secs(1);
 /// The delay doubles this often. Attempts never end, because a holder that was too busy to answer
 /// needs nothing from this node afterwards, and so causes no new request.
 const MAX_DOUBLING_COUNT: u32 = 11;
-/// After this many attempts, the next one is so far away that a reconnect starts them again.
-const PROMPT_ATTEMPT_COUNT: u32 = 7;
+/// After this many attempts, the next one is so far away that a reconnect of any subscriber starts
+/// them again.
+const PROMPT_ATTEMPT_COUNT: u32 = 6;
 
 #[derive(Default)]
 pub(super) struct Receipts {

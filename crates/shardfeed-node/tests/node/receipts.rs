@@ -88,6 +88,13 @@ impl Group {
         }
     }
 
+    /// Adds the relay that later invitees dial.
+    fn add_relay(&mut self) {
+        let relay = self.network.add_relay();
+        self.network
+            .connect(relay, std::mem::replace(&mut self.relay, relay));
+    }
+
     fn add_invitee(&mut self) -> NodeIndex {
         let (node, group_id) = (self.network.add_device(), self.group_id);
         self.network.connect(node, self.relay);
@@ -129,6 +136,51 @@ fn receipt_is_requested_again_after_a_crash() {
     group.network.start_node(author, store).unwrap();
     group.network.run_for(DELIVERY_TIMEOUT);
     assert!(!group.is_waiting(author));
+}
+
+#[test]
+fn receipt_arrives_when_the_holder_returns_much_later() {
+    for (seed, is_remote) in (0..3).flat_map(|seed| [(seed, false), (seed, true)]) {
+        let mut group = Group::new(seed);
+        if is_remote {
+            group.add_relay();
+        }
+        let reader = group.add_invitee();
+        group.join_group(reader);
+        group.network.run_for(DELIVERY_TIMEOUT);
+        group.send_message(group.founder);
+        group.network.run_for(Duration::from_millis(500));
+        let store = group.network.stop_node(reader);
+        group.network.run_for(10 * DELIVERY_TIMEOUT);
+        assert!(group.is_waiting(group.founder));
+        group.network.start_node(reader, store).unwrap();
+        group.network.run_for(DELIVERY_TIMEOUT);
+        assert!(
+            !group.is_waiting(group.founder),
+            "seed {seed}, is_remote {is_remote}"
+        );
+    }
+}
+
+#[test]
+fn joiner_that_restarts_at_any_time_stops_waiting_for_the_history() {
+    for delay_ms in (0..400).step_by(20) {
+        let mut group = Group::new(3);
+        group.send_message(group.founder);
+        let (group_id, mirror_id) = (group.group_id, get_user_id(&mut group.network, group.relay));
+        (group
+            .network
+            .call(group.founder, |app| app.add_mirror(group_id, mirror_id)))
+        .unwrap();
+        group.add_relay();
+        let joiner = group.add_invitee();
+        group.join_group(joiner);
+        group.network.run_for(Duration::from_millis(delay_ms));
+        let store = group.network.stop_node(joiner);
+        group.network.start_node(joiner, store).unwrap();
+        group.network.run_for(DELIVERY_TIMEOUT);
+        assert!(!group.is_waiting(joiner), "delay_ms {delay_ms}");
+    }
 }
 
 #[test]

@@ -1,5 +1,7 @@
 //! Evicting a user's public logs or inbox as a whole. The node decides which, and when.
 
+use std::ops::ControlFlow;
+
 use serde::{Deserialize, Serialize};
 use shardfeed_core::codec::encode_value;
 use shardfeed_core::replica::Origin;
@@ -17,7 +19,7 @@ const NAMESPACE: &str = "volatile/evicted";
 pub struct EvictedTopic {
     /// A user's public logs or inbox.
     pub topic: Topic,
-    /// Its size at the eviction. Its holders may have more.
+    /// Its size at the eviction, or as its author last stated it. Its holders may have more.
     pub byte_count: u64,
 }
 
@@ -106,6 +108,42 @@ impl Store {
     pub fn list_evicted_topics(&self) -> Result<Vec<EvictedTopic>, StoreError> {
         let values = self.list_values(NAMESPACE, &[])?;
         Ok(values.into_iter().map(|(_, evicted)| evicted).collect())
+    }
+
+    /// Lists the first `count` users after `last_user_id` whose public logs are evicted, with their sizes.
+    pub fn list_evicted_users(
+        &self,
+        last_user_id: Option<UserId>,
+        count: usize,
+    ) -> Result<Vec<(UserId, u64)>, StoreError> {
+        let (first_key, mut users) = (
+            encode_value(&Topic::User(last_user_id.unwrap_or_default())),
+            Vec::new(),
+        );
+        self.visit_values_from(
+            NAMESPACE,
+            &first_key,
+            |_, EvictedTopic { topic, byte_count }| {
+                Ok(match topic {
+                    Topic::User(user_id) if users.len() < count => {
+                        users.extend(
+                            (Some(user_id) != last_user_id).then_some((user_id, byte_count)),
+                        );
+                        ControlFlow::Continue(())
+                    }
+                    _ => ControlFlow::Break(()),
+                })
+            },
+        )?;
+        Ok(users)
+    }
+
+    /// Replaces the recorded size of the topic, if it is evicted.
+    pub fn update_evicted_topic(&mut self, evicted: EvictedTopic) -> Result<(), StoreError> {
+        if self.is_evicted(&evicted.topic)? {
+            self.put_value(NAMESPACE, &encode_value(&evicted.topic), &evicted)?;
+        }
+        Ok(())
     }
 
     /// Returns the time of the newest evicted entry, or `None` if no topic is evicted.

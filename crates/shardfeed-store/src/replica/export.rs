@@ -161,6 +161,14 @@ impl Exporter<'_> {
         let remote_sequence = request.remote_sequence.unwrap_or(0);
         match log.kind {
             LogKind::Root | LogKind::Shard => self.export_metafeed(&log, remote_sequence),
+            LogKind::Public | LogKind::Group
+                if self.export.refused_logs.contains_key(&request.log_id) =>
+            {
+                Ok(match self.export_tombstone_proofs(&log, remote_sequence)? {
+                    true => Progress::Complete,
+                    false => Progress::BatchFull(remote_sequence),
+                })
+            }
             LogKind::Group if self.export.is_for_full_mirror => {
                 self.export_deletions(&log, request.remote_sequence)
             }

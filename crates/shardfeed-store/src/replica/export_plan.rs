@@ -108,6 +108,7 @@ impl Store {
             explicit,
             is_packed: false,
             is_for_full_mirror: false,
+            refused_logs: Default::default(),
             known_certificates,
             base_logs,
             excerpts: ExcerptPlan {

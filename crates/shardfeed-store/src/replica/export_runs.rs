@@ -114,9 +114,11 @@ impl Exporter<'_> {
             return Ok(false);
         }
         if let Some(proof) = self.store.read_deletion_proof(log, tombstone)? {
+            // A receiver that refuses a log takes its announcement only in one batch with a proof.
+            let is_unannounced = self.export.refused_logs.get(&proof.log_id) == Some(&0);
             if let Some(other_log) = self
                 .find_log(&proof.log_id)?
-                .filter(|other| other.key != log.key)
+                .filter(|other| other.key != log.key || is_unannounced)
             {
                 self.export_announcement(&other_log)?;
             }

@@ -6,6 +6,7 @@
 use shardfeed_core::log::Run;
 
 use super::export::{Exporter, Progress};
+use super::refusals::may_hold_target;
 use super::tombstones::{parse_payload, parse_proof};
 use crate::{GroupCapacity, LogKind, LogRow, Store, StoreError};
 
@@ -65,20 +66,35 @@ impl Exporter<'_> {
             .store
             .read_run(log, None, remote_sequence + 1, MAX_PRECEDING_BYTES)?;
         // The proofs go first, because an exhausted reserve refuses the run.
-        let payloads = self.store.database.query_rows(
-            "SELECT payload FROM entries
-             WHERE log = ? AND sequence > ? AND order_ms IS NULL AND NOT is_erased",
-            (log.key.0, remote_sequence),
-            |row| Ok(row.get::<_, Vec<u8>>(0)?),
-        )?;
-        for tombstone in payloads.iter().filter_map(|payload| parse_payload(payload)) {
-            if !self.export_deletion_proof(log, &tombstone)? {
-                return Ok(Progress::BatchFull(remote_sequence));
-            }
+        if !self.export_tombstone_proofs(log, remote_sequence)? {
+            return Ok(Progress::BatchFull(remote_sequence));
         }
         match run.filter(is_deletion_run) {
             Some(run) => self.write_run(log, &run, log.head.sequence),
             None => Ok(Progress::Complete),
         }
+    }
+
+    /// Writes the proofs of the tombstones in `log` that follow `remote_sequence`, except those whose
+    /// target the receiver has refused. Returns `false` if the batch filled up before the last one.
+    pub(super) fn export_tombstone_proofs(
+        &mut self,
+        log: &LogRow,
+        remote_sequence: u64,
+    ) -> Result<bool, StoreError> {
+        let payloads = self.store.database.query_rows(
+            "SELECT payload FROM entries
+             WHERE log = ? AND sequence > ? AND order_ms IS NULL AND NOT is_erased",
+            (log.key.0, remote_sequence.min(log.head.sequence)),
+            |row| Ok(row.get::<_, Vec<u8>>(0)?),
+        )?;
+        for tombstone in payloads.iter().filter_map(|payload| parse_payload(payload)) {
+            if may_hold_target(self.export, &tombstone)
+                && !self.export_deletion_proof(log, &tombstone)?
+            {
+                return Ok(false);
+            }
+        }
+        Ok(true)
     }
 }

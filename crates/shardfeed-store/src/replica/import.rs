@@ -3,6 +3,8 @@
 //! A record that carries all of its signed fields and fails verification proves misbehaviour.
 //! Records stored before such a failure were verified on their own and stay.
 
+mod exemptions;
+
 use std::collections::{BTreeMap, BTreeSet};
 use std::iter::Peekable;
 
@@ -11,8 +13,8 @@ use shardfeed_core::codec::DecodeError;
 use shardfeed_core::log::{LogError, Run, RunEntry};
 use shardfeed_core::replica::{ImportOutcome, Origin, ReplicaError};
 use shardfeed_core::tree::{
-    DeviceProof, DeviceStatus, ForkProof, MetafeedEntry, RootEntry, ShardDescriptor, TreeError,
-    VerifiedCertificate, VerifiedRootEntry, VerifiedShardEntry,
+    DeviceProof, DeviceStatus, ForkProof, LeafDescriptor, MetafeedEntry, RootEntry,
+    ShardDescriptor, TreeError, VerifiedCertificate, VerifiedRootEntry, VerifiedShardEntry,
 };
 use shardfeed_core::{DeviceId, GroupId, LogId, Subscription, Topic, UserId};
 
@@ -23,7 +25,7 @@ use super::leaves::{compute_leaf_scope, is_leaf};
 use super::parse::{Dependencies, MetafeedQueues, RootProofs, parse_batch};
 use super::root_head::verify_history;
 use super::shards::compute_shard_scope;
-use crate::{GroupCapacity, LogRow, Scope, ScopeFilter, Store, StoreError};
+use crate::{GroupCapacity, LogKind, LogRow, Scope, ScopeFilter, Store, StoreError};
 
 /// Each write also updates the shard's head, and waits until all of its entries are verified.
 const SHARD_ENTRIES_PER_WRITE: usize = 48;
@@ -74,6 +76,8 @@ pub(super) fn import_batches(
             admissions: BTreeMap::new(),
             last_device: None,
             deletion_proofs: Vec::new(),
+            exempt_logs: Vec::new(),
+            membership_reserves: BTreeMap::new(),
             copy_budget: CopyBudget::default(),
         })
         .collect();
@@ -108,6 +112,10 @@ pub(super) struct BatchState<'a> {
     last_device: Option<(DeviceId, Option<DeviceStatus>)>,
     /// The accepted proofs. Their entries may follow in the batch.
     deletion_proofs: Vec<Run>,
+    /// The logs whose announcement no limit refuses, because they delete a stored entry.
+    exempt_logs: Vec<LeafDescriptor>,
+    /// Whether the membership logs of each refused author are within their reserve.
+    membership_reserves: BTreeMap<UserId, bool>,
     pub(super) copy_budget: CopyBudget,
 }
 
@@ -155,6 +163,16 @@ impl Importer<'_, '_> {
             .take(dependencies.root_proofs.len())
             .collect::<Result<Vec<_>, _>>()
             .map_err(ImportError::from)?;
+        let mut shard_entries = (&mut queues.shard_entries).take(dependencies.shard_entry_count);
+        let mut announcements = Vec::new();
+        if !dependencies.tombstones.is_empty() {
+            announcements.extend(&mut shard_entries);
+            self.batch.exempt_logs = self.store.list_exempt_logs(
+                &self.batch.topic,
+                announcements.iter().flatten(),
+                &dependencies.tombstones,
+            )?;
+        }
         let mut member_proofs = MemberProofs::new();
         for (entry, proofs) in certified_entries.iter().zip(&dependencies.root_proofs) {
             self.import_certificates(entry, proofs, &mut member_proofs)?;
@@ -163,9 +181,7 @@ impl Importer<'_, '_> {
             let insertion = self.import_root_entry(&entry.map_err(ImportError::from)?)?;
             self.count_insertion(insertion);
         }
-        let mut shard_entries = (&mut queues.shard_entries)
-            .take(dependencies.shard_entry_count)
-            .peekable();
+        let mut shard_entries = announcements.into_iter().chain(shard_entries).peekable();
         while let Some(entries) = take_entries_of_one_shard(&mut shard_entries)? {
             match self.batch.topic {
                 Topic::Group(group_id) => {
@@ -231,11 +247,27 @@ impl Importer<'_, '_> {
 
     /// Like [`Self::is_admitted`], for entries of the leaf `log`.
     pub(super) fn is_leaf_admitted(&mut self, log: &LogRow) -> Result<bool, StoreError> {
-        if self.is_admitted(log.author, false)? {
+        if self.is_admitted(log.author, false)?
+            || log.kind == LogKind::Membership && self.has_membership_reserve(log.author)?
+        {
             return Ok(true);
         }
         let device_id = self.store.describe_leaf(log)?.shard.device_id;
         self.is_device_admitted(log.author, Some(device_id), false)
+    }
+
+    fn has_membership_reserve(&mut self, author: UserId) -> Result<bool, StoreError> {
+        if !self.batch.membership_reserves.contains_key(&author) {
+            let has_reserve = self
+                .store
+                .has_membership_reserve(&self.batch.topic, &author)?;
+            self.batch.membership_reserves.insert(author, has_reserve);
+        }
+        Ok(self.batch.membership_reserves[&author])
+    }
+
+    fn is_log_exempt(&self, leaf: &LeafDescriptor) -> bool {
+        (self.batch.exempt_logs.iter()).any(|exempt| exempt.log_id == leaf.log_id)
     }
 
     /// Classifies a record of an unknown log. Requesting it again cannot help if the policy
@@ -311,15 +343,18 @@ impl Importer<'_, '_> {
             is_admitted = is_admitted
                 && self.is_device_admitted(user_id, Some(entry.delegation.primary), false)?;
             // A full quota must not keep out the revocation of the device that filled it.
-            let insertion =
-                if is_admitted || self.store.is_device_tracked(&user_id, &proof.device_id())? {
-                    // Each stored certificate repeats the root entry, so the batch's size is no bound.
-                    self.batch.admissions.remove(&(user_id, false));
-                    self.store
-                        .insert_device_certificate(&certificate, self.batch.origin)?
-                } else {
-                    Insertion::Refused
-                };
+            let insertion = if is_admitted
+                || (self.batch.exempt_logs.iter())
+                    .any(|leaf| leaf.shard.device_id == proof.device_id())
+                || self.store.is_device_tracked(&user_id, &proof.device_id())?
+            {
+                // Each stored certificate repeats the root entry, so the batch's size is no bound.
+                self.batch.admissions.remove(&(user_id, false));
+                self.store
+                    .insert_device_certificate(&certificate, self.batch.origin)?
+            } else {
+                Insertion::Refused
+            };
             self.count_insertion(insertion);
         }
         Ok(self.store.save_root_history(entry, &proofs.histories)?)
@@ -349,13 +384,20 @@ impl Importer<'_, '_> {
     fn import_shard(&mut self, entries: &[VerifiedShardEntry]) -> Result<(), ReplicaError> {
         let shard = entries[0].shard;
         self.check_topic(shard.topic(), "shard entry")?;
-        let insertions = if !self.batch.filter.covers_scope(&compute_shard_scope(&shard))
-            || !self.is_device_admitted(shard.user_id, Some(shard.device_id), true)?
-        {
-            vec![Insertion::Refused; entries.len()]
-        } else {
-            self.insert_admitted_shard(entries)?
-        };
+        let mut insertions = vec![Insertion::Refused; entries.len()];
+        let is_selected = self.batch.filter.covers_scope(&compute_shard_scope(&shard));
+        if is_selected && self.is_device_admitted(shard.user_id, Some(shard.device_id), true)? {
+            insertions = self.insert_admitted_shard(entries)?;
+        } else if is_selected && !self.batch.exempt_logs.is_empty() {
+            for (entry, insertion) in entries.iter().zip(&mut insertions) {
+                if entry
+                    .describe_public_log()
+                    .is_some_and(|leaf| self.is_log_exempt(&leaf))
+                {
+                    *insertion = self.insert_admitted_shard(std::slice::from_ref(entry))?[0];
+                }
+            }
+        }
         insertions
             .into_iter()
             .for_each(|insertion| self.count_insertion(insertion));
@@ -404,7 +446,9 @@ impl Importer<'_, '_> {
             let insertion = if self.batch.filter.covers_scope(&scope)
                 && (self.batch.group_authors).is_none_or(|authors| authors.contains(&user_id))
                 && (capacity != GroupCapacity::Exhausted || scope == Scope::Always)
-                && self.is_device_admitted(user_id, Some(device_id), true)?
+                && (self.is_device_admitted(user_id, Some(device_id), true)?
+                    || self.is_log_exempt(&leaf)
+                    || scope == Scope::Always && self.has_membership_reserve(user_id)?)
             {
                 let proof = member_proofs.remove(&(user_id, device_id));
                 let certificate = proof
@@ -487,7 +531,10 @@ impl Importer<'_, '_> {
             return Ok(self.classify_unknown_log()?);
         };
         if !self.batch.filter.covers_scope(&log.scope)
-            || !self.is_leaf_admitted(&log)?
+            || !(self.is_leaf_admitted(&log)?
+                || self
+                    .store
+                    .is_proof_exempt(&log.topic, &log.author, &log.scope, proof)?)
             || !self.store.has_capacity_for_proof(&log, proof)?
         {
             return Ok(Insertion::Refused);

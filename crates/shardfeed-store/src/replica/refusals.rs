@@ -2,11 +2,15 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
+use shardfeed_core::log::{Run, Tombstone};
 use shardfeed_core::replica::{Export, RefusalReason};
+use shardfeed_core::tree::Record;
 use shardfeed_core::{Topic, UserId};
 
 use super::export_plan::Stage;
-use crate::{Refusal, Store, StoreError};
+use super::markers::Marker;
+use super::tombstones::parse_proof;
+use crate::{LogKind, Refusal, Scope, Store, StoreError};
 
 impl From<Refusal> for RefusalReason {
     fn from(refusal: Refusal) -> Self {
@@ -20,6 +24,12 @@ impl From<Refusal> for RefusalReason {
             | Refusal::Evicted(_) => Self::StoreFull,
         }
     }
+}
+
+/// Whether the receiver of `export` may hold the entry that `tombstone` deletes.
+pub(super) fn may_hold_target(export: &Export, tombstone: &Tombstone) -> bool {
+    (export.refused_logs.get(&tombstone.log_id))
+        .is_none_or(|sequence| tombstone.sequence <= *sequence)
 }
 
 impl Store {
@@ -49,7 +59,7 @@ impl Store {
             .any(|(_, reason)| *reason == RefusalReason::MirrorFull);
         let topic = export.subscription.topic;
         let reasons = BTreeMap::from_iter(refusals.iter().copied());
-        let mut retained = VecDeque::new();
+        let (mut retained, mut orphans) = (VecDeque::new(), Vec::new());
         for request in std::mem::take(&mut export.pending) {
             let Some(log) = self.get_log(&topic, &request.log_id)? else {
                 continue;
@@ -60,14 +70,48 @@ impl Store {
             };
             let is_refused = match (reasons.get(&author), self.find_stage(&log)?) {
                 (None, _) | (_, Stage::RootHead | Stage::DeviceStatus | Stage::Fork) => false,
-                (Some(RefusalReason::AuthorLogCount), Stage::Content | Stage::Membership) => {
+                (_, Stage::Membership) => false,
+                (_, Stage::Branch)
+                    if matches!((topic, &log.scope), (Topic::Group(_), Scope::Always)) =>
+                {
+                    false
+                }
+                (Some(RefusalReason::AuthorLogCount), Stage::Content) => {
                     request.remote_sequence.is_none()
                 }
                 (Some(RefusalReason::AuthorLogCount), stage) => stage == Stage::Shard,
                 (Some(_), _) => true,
             };
-            retained.extend((!is_refused).then_some(request));
+            match log.kind {
+                _ if !is_refused => retained.push_back(request),
+                LogKind::Public | LogKind::Group => {
+                    (export.refused_logs)
+                        .insert(request.log_id, request.remote_sequence.unwrap_or(0));
+                    retained.push_back(request);
+                }
+                LogKind::Marker => {
+                    if let Marker::Orphan(proof) = self.read_marker(&log)? {
+                        orphans.extend(
+                            parse_proof(&Run::from_bytes(&proof)?)
+                                .map(|tombstone| (request, tombstone)),
+                        );
+                    }
+                }
+                _ => {}
+            }
         }
+        // After an eviction, the receiver has nothing to delete.
+        if topic.is_public() && !export.refused_logs.is_empty() {
+            let logs = self.list_logs_of_kind(&topic, LogKind::Public)?;
+            if logs
+                .iter()
+                .all(|log| export.refused_logs.get(&log.head.log_id) == Some(&0))
+            {
+                retained.retain(|request| !export.refused_logs.contains_key(&request.log_id));
+            }
+        }
+        orphans.retain(|(_, tombstone)| may_hold_target(export, tombstone));
+        retained.extend(orphans.into_iter().map(|(request, _)| request));
         export.pending = retained;
         Ok(())
     }

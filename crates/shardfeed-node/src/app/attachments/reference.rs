@@ -82,7 +82,7 @@ impl Reference {
     }
 }
 
-fn parse_attachments(content: &[u8]) -> Vec<BlobId> {
+pub(super) fn parse_attachments(content: &[u8]) -> Vec<BlobId> {
     const FIELD: &str = "attachments";
     if !str::from_utf8(content).is_ok_and(|text| text.contains(FIELD)) {
         return Vec::new();

@@ -8,6 +8,7 @@ use shardfeed_core::codec::encode_value;
 use shardfeed_core::{BlobId, GroupId};
 use shardfeed_store::{BlobArea, ContentEntry, EntryCursor, EntryRow, LogRow};
 
+use super::reference::parse_attachments;
 use crate::app::Action;
 use crate::{App, Event, Result};
 
@@ -72,6 +73,25 @@ impl App {
         Ok(())
     }
 
+    /// Called when a client repeats the publication of `content`. An upload that it repeated too
+    /// belongs to the existing entry, which may have been deleted since.
+    pub(crate) fn release_repeated_uploads(&mut self, content: &[u8]) -> Result<()> {
+        for blob_id in parse_attachments(content) {
+            if self.store.get_blobs().is_unattached_upload(blob_id) {
+                self.mark_attached(blob_id)?;
+                self.record_release(Release::Upload(blob_id))?;
+            }
+        }
+        Ok(())
+    }
+
+    fn record_release(&mut self, release: Release) -> Result<()> {
+        self.attachments.releases.insert(release);
+        Ok(self
+            .store
+            .put_value(NAMESPACE, &encode_value(&release), &release)?)
+    }
+
     /// Deletes all files of the group if the user has left it. A restart repeats this.
     fn release_group_if_purged(&mut self, group_id: GroupId) -> Result<()> {
         if self.is_group_purged(group_id)? {
@@ -100,9 +120,7 @@ impl App {
             deleted_ids.extend(is_deleted.then_some(reference.blob_id));
             self.charge_file(reference.clone(), None)?;
             self.delete_reference(&reference)?;
-            self.store
-                .put_value(NAMESPACE, &encode_value(&release), &release)?;
-            self.attachments.releases.insert(release);
+            self.record_release(release)?;
         }
         if !deleted_ids.is_empty() {
             self.push_action(Action::Emit(Event::AttachmentsDeleted {

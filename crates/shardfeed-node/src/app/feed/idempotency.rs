@@ -38,6 +38,7 @@ impl App {
         if let Some((_, published)) = publications.0.iter().rfind(|(other, _)| *other == digest)
             && !self.is_publication_lost(entry, published)?
         {
+            self.release_repeated_uploads(entry.content.get().as_bytes())?;
             return Ok(*published);
         }
         let published = self.publish_entry(entry)?;

@@ -3,7 +3,7 @@
 //! A receipt does not name its sender. When any holder of a topic may have dropped it, all receipts
 //! for that topic are therefore discarded and a new one is requested.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
 
 use shardfeed_core::codec::encode_value;
@@ -163,7 +163,10 @@ impl App {
     /// Requests a receipt for each topic that awaits one. Subscribers with equal digests get no
     /// circuit, so a node that returns has to ask.
     pub(crate) fn renew_all_receipts(&mut self) {
-        for topic in Vec::from_iter(self.feed.unconfirmed.positions.keys().copied()) {
+        let mut topics =
+            BTreeSet::from_iter(self.list_known_group_ids().into_iter().map(Topic::Group));
+        topics.extend(self.feed.unconfirmed.positions.keys());
+        for topic in topics {
             self.renew_receipt(topic);
         }
     }
@@ -191,13 +194,13 @@ impl App {
         (self.feed.unconfirmed.positions.keys()).any(|topic| self.awaits_receipt(topic))
     }
 
-    /// Whether `topic` has unconfirmed writes, and another node is allowed to store it.
+    /// Whether `topic` has unconfirmed writes or awaits its first sync, and another node is allowed to store it.
     fn awaits_receipt(&self, topic: &Topic) -> bool {
         let has_other_users = match topic {
             Topic::Group(group_id) => self.count_group_members(*group_id) != 1,
             _ => topic.is_public(),
         };
-        self.has_unconfirmed_writes(topic)
+        self.needs_receipt(topic)
             && (has_other_users || !self.list_devices().is_ok_and(|devices| devices.len() == 1))
     }
 

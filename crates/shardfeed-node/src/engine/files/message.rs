@@ -38,6 +38,9 @@ pub(super) enum Query {
     FetchSealed { blob_id: BlobId, block: Block },
     /// Asks for this relay or mirror. Requests for pages of its inventory of the scope's topic follow.
     Inventory(Keeper),
+    /// Asks for a device of the scope's user whose public logs take at most this. One empty request
+    /// follows, and its response has their size.
+    TopicSize { byte_count_max: u64 },
 }
 
 #[derive(Debug, Clone, Copy, Serialize, Deserialize)]

@@ -8,6 +8,7 @@ mod message;
 mod replication;
 mod routes;
 mod serve;
+mod topic_sizes;
 
 use std::collections::BTreeMap;
 
@@ -22,6 +23,7 @@ use self::message::Codec;
 use self::replication::Replication;
 use self::routes::Routes;
 use self::serve::ServedRoute;
+use self::topic_sizes::TopicSizes;
 use super::{Engine, log_failure};
 
 #[derive(Default)]
@@ -34,6 +36,7 @@ pub(super) struct Files {
     served_inventories: BTreeMap<RouteId, (Codec, Topic)>,
     replication: Replication,
     comparisons: Comparisons,
+    topic_sizes: TopicSizes,
 }
 
 impl Files {
@@ -73,6 +76,7 @@ impl Engine {
         }
         self.files.routes.router.handle_timeout(self.app.now);
         log_failure("compare inventories", self.advance_comparisons());
+        log_failure("query topic sizes", self.query_topic_sizes());
         loop {
             self.handle_route_outputs();
             log_failure("replicate files", self.advance_replication());
@@ -89,6 +93,7 @@ impl Engine {
             self.files.downloads.poll_timeout(),
             self.files.replication.poll_timeout(),
             self.files.comparisons.poll_timeout(),
+            self.files.topic_sizes.next_round_at,
             self.app.poll_attachments_timeout(),
         ];
         deadlines
@@ -132,6 +137,11 @@ impl Engine {
             log_failure(
                 "compare an inventory",
                 self.handle_comparison_event(route, event),
+            );
+        } else if self.files.topic_sizes.owns_route(route) {
+            log_failure(
+                "record a topic's size",
+                self.handle_topic_size_event(route, event),
             );
         } else if let Some((codec, topic)) = self.files.served_inventories.remove(&route) {
             self.handle_inventory_event(route, codec, topic, event);

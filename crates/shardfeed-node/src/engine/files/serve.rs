@@ -178,7 +178,16 @@ impl Engine {
                     return None;
                 }
             }
-            None => {}
+            Some((_, Query::TopicSize { byte_count_max }))
+                if scope == Scope::Author(self.app.get_user_id()) =>
+            {
+                log_failure(
+                    "measure the public logs",
+                    self.offer_topic_size(route, byte_count_max),
+                );
+                return None;
+            }
+            Some((_, Query::TopicSize { .. })) | None => {}
         }
         let links = self.select_query_links(scope, false);
         self.files

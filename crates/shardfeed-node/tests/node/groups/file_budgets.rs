@@ -134,6 +134,21 @@ fn concurrent_fetches_of_own_files_stop_at_half_of_the_budget() {
 }
 
 #[test]
+fn lower_cache_quota_evicts_cached_files_without_a_new_download() {
+    let fixture = &mut Fixture::new(8);
+    let follower = fixture.add_follower(LEFT_RELAY);
+    let files = attach_photos(fixture, FOUNDER, Visibility::Public, 0..1);
+    fixture.assert_readable(follower, &files[0]);
+    fixture
+        .network
+        .get_store(follower)
+        .get_blobs()
+        .set_cache_quota(0);
+    restart_node(fixture, follower);
+    fixture.wait_until_files_deleted(&[follower]);
+}
+
+#[test]
 fn mirror_that_joins_late_evicts_the_oldest_files() {
     let fixture = &mut Fixture::new(6);
     set_mirror_quota(fixture, 8 * PHOTO_BYTES);

@@ -2,6 +2,8 @@
 
 use std::time::Duration;
 
+use shardfeed_node::app::feed::{Audience, NewEntry};
+
 use super::file_budgets::set_mirror_quota;
 use super::file_damage::restart_node;
 use super::files::{PHOTO_BYTES, Visibility};
@@ -67,6 +69,24 @@ fn suspension_waits_until_an_attachment_is_stored_elsewhere() {
             !network.get_engine(FOUNDER).is_flushing()
         }));
         assert_eq!(fixture.read_stored_elsewhere(FOUNDER, &file), Some(true));
+    }
+}
+
+#[test]
+fn repeated_send_leaves_no_copy_of_a_deleted_file() {
+    for is_deleted_first in [false, true] {
+        let fixture = &mut Fixture::new(5);
+        for is_deleted in [is_deleted_first, !is_deleted_first] {
+            let blob_id = fixture.network.upload_file(FOUNDER, None, b"file").unwrap();
+            let content = serde_json::json!({"attachments": [{"blob_id": blob_id}]});
+            let entry = NewEntry::new(Audience::Public("posts".into()), &content);
+            let published = fixture.call(FOUNDER, |app, _| app.publish_entry_once(b"key", &entry));
+            if is_deleted {
+                fixture.call(FOUNDER, |app, _| app.delete_entry(published.entry_id));
+            }
+            fixture.network.run_for(DELIVERY_TIMEOUT);
+        }
+        fixture.wait_until_files_deleted(&[FOUNDER, LEFT_RELAY]);
     }
 }
 

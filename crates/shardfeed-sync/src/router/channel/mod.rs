@@ -184,6 +184,7 @@ impl Channel {
             self.ports
                 .insert(index, Port::new(now, id, alias, kind, report));
             self.last_inserted_at = now;
+            self.repeat_confirmations();
             if self.ports.len() == 1 {
                 self.select_founder(now);
             }

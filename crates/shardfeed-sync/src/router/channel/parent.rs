@@ -203,6 +203,7 @@ impl Channel {
                 }
             }
             ParentMessage::InStep(head) => {
+                self.repeat_confirmations();
                 self.parent.supply = Supply::Complete(newest);
                 self.parent.has_answered = true;
                 self.parent.is_behind_gap &=

@@ -98,6 +98,8 @@ pub(super) struct Port {
     pub(super) partner_count: u16,
     /// The channel's last `selection_pass` in which a circuit led to the port.
     pub(super) selected_pass: Option<u16>,
+    /// Whether its last receipt circuit found no partner here.
+    pub(super) lacks_receipt_partner: bool,
     pub(super) inserted_at: Instant,
     /// When it was last found to lack a backlog. It has had the states of the channel since.
     pub(super) lagged_at: Instant,
@@ -138,6 +140,7 @@ impl Port {
             held_bytes: 0,
             partner_count: 0,
             selected_pass: None,
+            lacks_receipt_partner: false,
             inserted_at: now,
             lagged_at: now,
             standing: Standing::Following,

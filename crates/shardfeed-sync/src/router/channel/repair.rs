@@ -11,7 +11,7 @@ use shardfeed_core::Instant;
 
 use super::log::Version;
 use super::message::Demand;
-use super::port::{Port, PortId, PortKind, Standing};
+use super::port::{Delivery, Port, PortId, PortKind, Standing};
 use super::{Channel, Declaration, Host};
 use crate::LinkId;
 
@@ -582,6 +582,22 @@ impl Channel {
                 )
             }),
         };
-        port.map(|port| port.id)
+        let selected = port.map(|port| port.id);
+        if choice == PartnerChoice::SameDigest
+            && let Some(index) = origin.and_then(|origin| self.find_port(origin))
+        {
+            self.ports[index].lacks_receipt_partner = selected.is_none();
+        }
+        selected
+    }
+
+    /// A subscriber may have returned. `InStep` makes the ports that found no partner for a receipt
+    /// try again.
+    pub(super) fn repeat_confirmations(&mut self) {
+        for port in &mut self.ports {
+            if std::mem::take(&mut port.lacks_receipt_partner) && port.delivery == Delivery::Idle {
+                port.delivery = Delivery::Unconfirmed;
+            }
+        }
     }
 }

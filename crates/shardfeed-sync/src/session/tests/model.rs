@@ -220,6 +220,7 @@ impl Replica for ModelReplica {
             explicit,
             is_packed: false,
             is_for_full_mirror: false,
+            refused_logs: Default::default(),
             base_logs: Default::default(),
             excerpts: Default::default(),
             known_certificates: Default::default(),

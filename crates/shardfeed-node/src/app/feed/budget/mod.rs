@@ -70,6 +70,7 @@ impl Budget {
         let target_bytes = app.get_budget_target();
         let (database_bytes, blobs) = (app.store.get_used_bytes()?, app.store.get_blobs());
         blobs.set_budget(budget_bytes.saturating_sub(database_bytes))?;
+        blobs.evict_cache(blobs.get_cache_quota())?;
         let temporary_bytes = blobs.get_area_bytes(BlobArea::Cache)
             + blobs.get_area_bytes(BlobArea::Upload)
             + blobs.get_area_bytes(BlobArea::Partial)
@@ -178,6 +179,39 @@ impl Budget {
             app.push_action(Action::RetryRefused);
         }
         Ok(())
+    }
+}
+
+impl App {
+    /// Lists up to `count` evicted users after `last_user_id`, each with the size to which its logs
+    /// must shrink to be stored again. It is empty while the budget has no room.
+    pub(crate) fn list_restorable_sizes(
+        &self,
+        last_user_id: Option<UserId>,
+        count: usize,
+    ) -> Result<Vec<(UserId, u64)>> {
+        let free_bytes = self.feed.budget.reviewed_free_bytes.unwrap_or(0);
+        if free_bytes <= self.store.get_policy().store_bytes_max / 100 {
+            return Ok(Vec::new());
+        }
+        // The margin covers indexes, so that the topic is not evicted again at once.
+        let users = self
+            .store
+            .list_evicted_users(last_user_id, count)?
+            .into_iter();
+        Ok(users
+            .map(|(user_id, byte_count)| (user_id, byte_count.min(free_bytes) / 4 * 3))
+            .collect())
+    }
+
+    /// Records that the evicted logs of `user_id` take only `byte_count`, and stores them if they fit.
+    pub(crate) fn reduce_evicted_size(&mut self, user_id: UserId, byte_count: u64) -> Result<()> {
+        let topic = Topic::User(user_id);
+        let budget = &mut self.feed.budget;
+        budget.reviewed_free_bytes = budget.reviewed_free_bytes.and(Some(0));
+        Ok(self
+            .store
+            .update_evicted_topic(EvictedTopic { topic, byte_count })?)
     }
 }
 

@@ -38,7 +38,7 @@ enum Source {
 }
 
 enum Upload {
-    Log(Export),
+    Log(Box<Export>),
     File(Box<FileUpload>),
 }
 
@@ -273,7 +273,7 @@ impl Sender {
         let export = app
             .store
             .start_export(&log.topic.into(), vec![request], true)?;
-        Ok(Some(Upload::Log(export)))
+        Ok(Some(Upload::Log(export.into())))
     }
 }
 
