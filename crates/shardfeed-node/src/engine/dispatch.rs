@@ -274,6 +274,10 @@ impl Engine {
                     self.set_service_prioritized(channel, false);
                 }
                 self.set_service_busy(channel, false);
+                // The state in memory holds changes that were rolled back, and must not be saved.
+                if self.reload_at.is_some() {
+                    return;
+                }
                 log_failure(
                     "close a service circuit",
                     self.app

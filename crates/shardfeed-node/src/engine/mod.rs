@@ -276,8 +276,8 @@ impl Engine {
         self.reload_if_stale()?;
         let (result, is_rolled_back) = self.app.run_operation(operation);
         if is_rolled_back {
-            self.close_service_circuits();
             self.reload_at = Some(self.app.now);
+            self.close_service_circuits();
         }
         result
     }
@@ -425,11 +425,11 @@ impl Engine {
         self.router
             .set_forwarding_limit(self.max_forward_bytes_per_hour);
         (self.channels, self.subscribers, self.receipts) = Default::default();
+        self.reload_at = Some(self.app.now + RELOAD_RETRY_INTERVAL);
         for link in self.connections.list_links() {
             self.remove_connection(link, LinkFailure::new(reason));
         }
         self.app.take_actions();
-        self.reload_at = Some(self.app.now + RELOAD_RETRY_INTERVAL);
     }
 
     pub(crate) fn reload_if_stale(&mut self) -> Result<()> {

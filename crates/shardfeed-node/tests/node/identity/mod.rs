@@ -12,6 +12,7 @@ mod pairing;
 mod profiles;
 mod recovered_state;
 mod recovery;
+mod refused_calls;
 mod replaced_primaries;
 mod restored_links;
 mod restores;
