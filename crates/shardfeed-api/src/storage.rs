@@ -3,10 +3,11 @@
 use std::path::PathBuf;
 
 use crate::routing::routes;
-use axum::extract::State;
+use axum::{body::Body, extract::State, http::header, response::IntoResponse};
 use serde::{Deserialize, Serialize};
 use shardfeed_core::UserId;
 use shardfeed_node::Node;
+use shardfeed_node::api::BackupStream;
 use shardfeed_node::app::feed::{
     AdmissionList, BlockList, PageRequest, StorageLimits, StorageStatus,
 };
@@ -23,6 +24,7 @@ pub(super) fn create_router() -> ApiRouter {
         .routes(routes!(get_storage, set_storage_limits))
         .routes(routes!(check_store))
         .routes(routes!(create_backup))
+        .routes(routes!(stream_backup))
 }
 
 #[derive(Deserialize, ToSchema)]
@@ -146,4 +148,18 @@ async fn create_backup(
             .create_backup_with_files(output_directory, state.host_files)
             .await?,
     }))
+}
+
+/// Send a backup to `shardfeed backup`, which writes it to a directory that the node cannot write.
+#[utoipa::path(get, path = "/v1/backups/stream", tag = "storage",
+    responses((status = OK, description = "The files, in a format that only this release reads.", content_type = "application/octet-stream")))]
+async fn stream_backup(
+    State(state): State<super::ApiState>,
+) -> Result<impl IntoResponse, ApiError> {
+    let backup = state.node.start_backup(&state.host_files).await?;
+    let chunks = futures_util::stream::try_unfold(backup, BackupStream::read_chunk);
+    Ok((
+        [(header::CONTENT_TYPE, "application/octet-stream")],
+        Body::from_stream(chunks),
+    ))
 }

@@ -67,12 +67,21 @@ impl Client {
     /// Creates a client for `endpoint`. Proxy environment variables are ignored, so the token goes
     /// only to the node.
     pub fn new(endpoint: Endpoint) -> Self {
+        Self::with_response_timeout(endpoint, Some(RESPONSE_TIMEOUT))
+    }
+
+    /// Returns a client for calls whose duration grows with the size of the store.
+    pub fn remove_response_timeout(self) -> Self {
+        Self::with_response_timeout(self.endpoint, None)
+    }
+
+    fn with_response_timeout(endpoint: Endpoint, timeout: Option<Duration>) -> Self {
         let config = Agent::config_builder()
             .proxy(None)
             .max_redirects(0)
             .http_status_as_error(false)
             .timeout_connect(Some(CONNECT_TIMEOUT))
-            .timeout_recv_response(Some(RESPONSE_TIMEOUT))
+            .timeout_recv_response(timeout)
             .build();
         Self {
             endpoint,

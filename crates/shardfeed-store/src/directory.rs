@@ -3,7 +3,7 @@
 use std::fs::{self, DirBuilder, File};
 use std::io;
 use std::path::{Path, PathBuf};
-use std::sync::Mutex;
+use std::sync::{Mutex, MutexGuard, PoisonError};
 use std::time::UNIX_EPOCH;
 
 // Unlike the standard library's file locks, these exist on Android. WebAssembly has no files.
@@ -13,6 +13,7 @@ use fs4::{FileExt as FileLock, TryLockError};
 use std::fs::{File as FileLock, TryLockError};
 
 use crate::StoreError;
+use crate::backup::SnapshotState;
 
 /// The name of the database file in the data directory.
 pub const DATABASE_FILE_NAME: &str = "store.sqlite";
@@ -25,12 +26,16 @@ pub const LOCK_FILE_NAME: &str = "store.lock";
 pub(crate) struct LockedDirectory {
     pub(crate) path: PathBuf,
     lock: File,
-    /// The descriptor from which backups read the database. Closing it would release SQLite's
-    /// POSIX lock, so it stays open while a connection exists.
-    pub(crate) database_file: Mutex<Option<File>>,
+    snapshot_state: Mutex<SnapshotState>,
 }
 
 impl LockedDirectory {
+    pub(crate) fn lock_snapshot_state(&self) -> MutexGuard<'_, SnapshotState> {
+        self.snapshot_state
+            .lock()
+            .unwrap_or_else(PoisonError::into_inner)
+    }
+
     pub(crate) fn acquire(path: &Path) -> Result<Self, StoreError> {
         if !path.is_dir() {
             let mut builder = DirBuilder::new();
@@ -47,7 +52,7 @@ impl LockedDirectory {
             Ok(()) => Ok(Self {
                 path: path.into(),
                 lock,
-                database_file: Mutex::new(None),
+                snapshot_state: Mutex::default(),
             }),
             Err(TryLockError::WouldBlock) => Err(StoreError::Locked(path.into())),
             Err(TryLockError::Error(error)) => Err(StoreError::from_io(path)(error)),

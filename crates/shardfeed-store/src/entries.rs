@@ -196,11 +196,21 @@ impl Store {
             entries.visit_entries(log, sequences, visit);
             return Ok(());
         }
+        let mut next_sequence = None;
         self.database.visit_rows(
             "SELECT sequence, hash, signature, payload, is_erased, checksum FROM entries
              WHERE log = ? AND sequence BETWEEN ? AND ? ORDER BY sequence",
             encode_range(log, &sequences),
-            |row| Ok(visit(decode_entry(row, log)?)),
+            |row| {
+                let entry = decode_entry(row, log)?;
+                match next_sequence.replace(entry.sequence + 1) {
+                    Some(expected) if expected != entry.sequence => {
+                        self.check_missing_entry(log, expected)?
+                    }
+                    _ => {}
+                }
+                Ok(visit(entry))
+            },
         )
     }
 
@@ -256,6 +266,10 @@ impl Store {
         sequences: RangeInclusive<u64>,
     ) -> Result<usize, StoreError> {
         self.release_entries(log, &sequences)?;
+        self.database.execute(
+            "DELETE FROM delayed_entries WHERE log = ? AND sequence BETWEEN ? AND ?",
+            encode_range(log.key, &sequences),
+        )?;
         self.database.execute(
             "DELETE FROM entries WHERE log = ? AND sequence BETWEEN ? AND ?",
             encode_range(log.key, &sequences),

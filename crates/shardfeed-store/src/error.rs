@@ -14,6 +14,9 @@ pub enum StoreError {
     /// Another store holds the directory's lock.
     #[error("data directory {0} is in use by another process")]
     Locked(PathBuf),
+    /// The directory holds a backup that was interrupted.
+    #[error("{0} holds an incomplete backup; repeat the backup or restore another one")]
+    IncompleteBackup(PathBuf),
     /// The database was written by a newer release.
     #[error("store has schema version {actual}; this release supports version {supported}")]
     UnsupportedVersion {

@@ -39,10 +39,10 @@ mod value_ranges;
 mod wal;
 
 pub use authors::AuthorUsage;
-pub use backup::Snapshot;
+pub use backup::{Snapshot, extract_backup};
 pub use blobs::{
     BlobArea, BlobPath, BlobStorage, BlobStore, BlobTransfer, BlobUpload, DEFAULT_BLOB_CACHE_BYTES,
-    DatabaseStorage, MIN_BLOB_BYTES, copy_durable_blobs,
+    DatabaseStorage, MIN_BLOB_BYTES,
 };
 pub use directory::{DATABASE_FILE_NAME, LOCK_FILE_NAME};
 pub use entries::EntryRow;
@@ -61,6 +61,7 @@ pub use recovery::{IDENTITY_KEY, IDENTITY_NAMESPACE, VOLATILE_NAMESPACE_PREFIX};
 pub use replica::{
     DeletionCount, EvictedTopic, ImportError, Insertion, MAX_BRANCHES, MAX_INBOX_ENVELOPES,
 };
+pub use starts::StartRecord;
 pub use transaction::Savepoint;
 
 /// One node's database.

@@ -236,7 +236,9 @@ impl Store {
         let visible_limit = visible_limit.filter(|limit| *limit <= INTEGER_MAX);
         if log.visible_limit != visible_limit {
             self.new_topics.invalidate_log(log);
+            let previous_length = log.get_visible_length();
             log.visible_limit = visible_limit;
+            self.handle_visibility_change(log, previous_length)?;
             self.database.execute(
                 "UPDATE logs SET visible_limit = ?1, visible_limit_check = ~?1 WHERE key = ?2",
                 (visible_limit, log.key.0),
@@ -256,7 +258,9 @@ impl Store {
             self.new_forks.push(log.head.log_id);
         }
         self.new_topics.invalidate_log(log);
+        let previous_length = log.get_visible_length();
         log.fork_sequence = fork_sequence.map(|sequence| sequence.min(INTEGER_MAX));
+        self.handle_visibility_change(log, previous_length)?;
         self.database.execute(
             "UPDATE logs SET fork_sequence = ?1, fork_sequence_check = ~?1 WHERE key = ?2",
             (log.fork_sequence, log.key.0),

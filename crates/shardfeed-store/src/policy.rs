@@ -297,6 +297,9 @@ impl Store {
     ) -> Result<(), StoreError> {
         let author_key = self.intern_author(user_id)?;
         self.budget.has_admissions.take();
+        if list == UserList::Blocked && self.is_blocked(user_id)? != is_listed {
+            self.handle_block_change(user_id, is_listed)?;
+        }
         match is_listed {
             true => self.put_value(list.get_namespace(), &user_id.0, user_id)?,
             false => _ = self.delete_value(list.get_namespace(), &user_id.0)?,

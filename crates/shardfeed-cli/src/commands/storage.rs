@@ -114,7 +114,9 @@ fn run_storage_command(context: &Context, command: StorageCommand) -> Result<()>
             (client.put("/v1/storage", &arguments.to_request())?, None)
         }
         StorageCommand::Check => (
-            client.post("/v1/storage/check", &json!({}))?,
+            client
+                .remove_response_timeout()
+                .post("/v1/storage/check", &json!({}))?,
             Some("The store is intact"),
         ),
         StorageCommand::Admit { user_ids } => (

@@ -95,6 +95,9 @@ pub(crate) async fn run_node(data_directory: &Path, arguments: RunArguments) -> 
     let node = Node::start(node_config).await?;
     let config_path =
         (arguments.config_path.clone()).unwrap_or_else(|| Config::get_default_path(data_directory));
+    if let Err(error) = remove_staged_backups(data_directory) {
+        tracing::warn!(%error, "cannot delete an interrupted backup");
+    }
     tokio::spawn(expire_upgrade_backups(data_directory.to_owned()));
     let result = serve_api(
         &node,
@@ -189,6 +192,26 @@ async fn serve_api(
         tracing::warn!("aborting API requests that did not finish within {SHUTDOWN_TIMEOUT:?}");
     }
     result
+}
+
+/// Deletes the copies `backup-RANDOM` that an interrupted `shardfeed backup` of release 0.3.0 left.
+fn remove_staged_backups(data_directory: &Path) -> io::Result<()> {
+    for entry in fs::read_dir(data_directory)? {
+        let entry = entry?;
+        // An operator's own backup may be named after a time, which has only decimal digits.
+        if let Some(suffix) = entry
+            .file_name()
+            .as_encoded_bytes()
+            .strip_prefix(b"backup-")
+            && HEXLOWER
+                .decode(suffix)
+                .is_ok_and(|bytes| bytes.len() == size_of::<u64>())
+            && !suffix.iter().all(u8::is_ascii_digit)
+        {
+            fs::remove_dir_all(entry.path())?;
+        }
+    }
+    Ok(())
 }
 
 async fn expire_upgrade_backups(data_directory: PathBuf) {

@@ -20,7 +20,7 @@ fn modify_file(node: &TestNode, name: &str, modify: impl FnOnce(&mut Vec<u8>)) {
     fs::write(path, content).unwrap();
 }
 
-fn find_bytes(content: &[u8], bytes: &[u8]) -> Option<usize> {
+pub(crate) fn find_bytes(content: &[u8], bytes: &[u8]) -> Option<usize> {
     content
         .windows(bytes.len())
         .position(|window| window == bytes)
@@ -38,7 +38,7 @@ fn open_database(node: &TestNode) -> Connection {
 }
 
 /// Overwrites the root page of the table or index `name` with zeros.
-fn clear_root_page(node: &TestNode, name: &str) {
+pub(crate) fn clear_root_page(node: &TestNode, name: &str) {
     let sql = "SELECT ifnull((SELECT rootpage FROM sqlite_schema WHERE name = ?), 1), page_size FROM pragma_page_size";
     let (page_number, page_bytes): (usize, usize) = open_database(node)
         .query_row(sql, [name], |row| row.try_into())
@@ -56,7 +56,7 @@ fn start_with_rebuild(node: &mut TestNode) {
 }
 
 /// Restarts `node` with damage that affects no entry and no value.
-pub(crate) fn rebuild_store(node: &mut TestNode) {
+fn rebuild_store(node: &mut TestNode) {
     node.stop();
     clear_root_page(node, "peer_states");
     start_with_rebuild(node);

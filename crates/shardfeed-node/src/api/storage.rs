@@ -1,18 +1,37 @@
 //! Blocks, storage limits and backups.
 
-use std::io;
+use std::io::{self, Read};
 use std::path::PathBuf;
 use std::time::Duration;
 
 use shardfeed_core::UserId;
-use shardfeed_store::{StoreError, copy_durable_blobs};
+use shardfeed_store::{Snapshot, StoreError};
 
 use crate::app::feed::{AdmissionList, BlockList, PageRequest, StorageLimits, StorageStatus};
 use crate::handle::{run_blocking, sleep};
-use crate::{Error, Node, Result};
+use crate::{App, Error, Node, Result};
 
 /// The pause before another attempt to take a snapshot.
 const SNAPSHOT_RETRY_INTERVAL: Duration = Duration::from_millis(50);
+const CHUNK_BYTES: u64 = 1 << 20;
+
+/// A backup that the caller writes with [`shardfeed_store::extract_backup`].
+#[derive(Debug)]
+pub struct BackupStream(Snapshot);
+
+impl BackupStream {
+    /// Returns the next bytes and the rest of the stream, or `None` at its end.
+    pub async fn read_chunk(mut self) -> io::Result<Option<(Vec<u8>, Self)>> {
+        let result = run_blocking(move || {
+            let mut chunk = Vec::new();
+            (&mut self.0).take(CHUNK_BYTES).read_to_end(&mut chunk)?;
+            Ok((!chunk.is_empty()).then_some((chunk, self)))
+        });
+        result
+            .await
+            .unwrap_or_else(|| Err(io::Error::other(Error::Stopped)))
+    }
+}
 
 impl Node {
     /// Unfollows a user, refuses their public logs and hides their group messages.
@@ -71,22 +90,9 @@ impl Node {
         output_directory: PathBuf,
         host_files: Vec<(&'static str, PathBuf)>,
     ) -> Result<u64> {
-        let data_directory = self
-            .call(|app| Ok(app.store.get_directory().map(PathBuf::from)))
-            .await?;
-        let data_directory = data_directory.ok_or_else(|| {
-            Error::Forbidden("this device has no data directory; export a bundle instead".into())
-        })?;
-        let snapshot = loop {
-            match self.call(|app| Ok(app.store.create_snapshot()?)).await? {
-                Some(snapshot) => break snapshot,
-                None => sleep(SNAPSHOT_RETRY_INTERVAL).await,
-            }
-        };
-        let copy = run_blocking(move || {
-            Ok(snapshot.write_backup(&output_directory, &host_files)?
-                + copy_durable_blobs(&data_directory, &output_directory)?)
-        });
+        let BackupStream(snapshot) = self.start_backup(&host_files).await?;
+        let copy =
+            run_blocking(move || shardfeed_store::extract_backup(snapshot, &output_directory));
         match copy.await {
             Some(Err(StoreError::Io { path, source })) => Err(match source.kind() {
                 io::ErrorKind::AlreadyExists => {
@@ -99,6 +105,27 @@ impl Node {
             }),
             Some(result) => Ok(result?),
             None => Err(Error::Stopped),
+        }
+    }
+
+    /// Like [`create_backup_with_files`](Self::create_backup_with_files), for a destination that this
+    /// process cannot write. It waits for an earlier backup to end.
+    pub async fn start_backup(
+        &self,
+        host_files: &[(&'static str, PathBuf)],
+    ) -> Result<BackupStream> {
+        let create_snapshot = |app: &mut App| match app.store.get_directory() {
+            Some(_) => Ok(app.store.create_snapshot()?),
+            None => Err(Error::Forbidden(
+                "this device has no data directory; export a bundle instead".into(),
+            )),
+        };
+        loop {
+            if let Some(mut snapshot) = self.call(create_snapshot).await? {
+                snapshot.add_host_files(host_files)?;
+                return Ok(BackupStream(snapshot));
+            }
+            sleep(SNAPSHOT_RETRY_INTERVAL).await;
         }
     }
 }

@@ -86,6 +86,7 @@ impl App {
         app.set_clock(now, wall_clock_ms);
         app.start_modules()?;
         app.migrate_mirror_descriptors()?;
+        app.erase_retained_phrases();
         Ok(app)
     }
 

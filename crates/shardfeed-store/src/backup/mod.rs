@@ -3,79 +3,25 @@
 //! In WAL mode only a checkpoint writes to the database file. A snapshot suspends checkpoints, so
 //! another thread can copy that file while the store keeps committing.
 
+mod output;
+mod retained;
+mod snapshot;
 #[cfg(not(target_family = "wasm"))]
 pub(crate) mod upgrade;
 
-use std::fs::File;
-use std::io::{self, Seek};
-use std::path::{Path, PathBuf};
-use std::sync::{Arc, PoisonError};
-
 use rusqlite::config::DbConfig;
 
-use crate::directory::{LockedDirectory, replace_file};
-use crate::{DATABASE_FILE_NAME, Store, StoreError};
+pub(crate) use self::output::INCOMPLETE_MARKER_NAME;
+pub use self::output::extract_backup;
+pub use self::snapshot::Snapshot;
+pub(crate) use self::snapshot::SnapshotState;
+use crate::{Store, StoreError};
 
 const WAL_BYTES_MIN: u64 = 4 << 20;
 /// A checkpoint blocks the store for a time proportional to the WAL's size.
 const WAL_BYTES_MAX: u64 = 32 << 20;
 
-/// The committed state of a store at one instant. The WAL grows until it is dropped.
-#[derive(Debug)]
-pub struct Snapshot {
-    directory: Arc<LockedDirectory>,
-}
-
-impl Snapshot {
-    /// Durably copies the snapshot into `output_directory`, which then works as a data directory,
-    /// and returns its size in bytes. An existing store is never overwritten. Those of `host_files` that
-    /// exist are copied too, under the given names.
-    pub fn write_backup(
-        self,
-        output_directory: &Path,
-        host_files: &[(&str, PathBuf)],
-    ) -> Result<u64, StoreError> {
-        let output_path = output_directory.join(DATABASE_FILE_NAME);
-        if output_path.exists() {
-            return Err(StoreError::from_io(output_path)(
-                io::ErrorKind::AlreadyExists.into(),
-            ));
-        }
-        let _lock = LockedDirectory::acquire(output_directory)?;
-        for (name, path) in host_files.iter().filter(|(_, path)| path.exists()) {
-            replace_file(output_directory, name, |output| {
-                io::copy(&mut File::open(path)?, output)
-            })?;
-        }
-        replace_file(output_directory, DATABASE_FILE_NAME, |output| {
-            let mut slot =
-                (self.directory.database_file.lock()).unwrap_or_else(PoisonError::into_inner);
-            let input = match &mut *slot {
-                Some(file) => file,
-                empty => empty.insert(File::open(self.directory.path.join(DATABASE_FILE_NAME))?),
-            };
-            input.rewind()?;
-            io::copy(input, output)
-        })
-    }
-}
-
 impl Store {
-    /// Takes a snapshot. While an earlier snapshot exists or the store has uncommitted writes, it
-    /// returns `None` and the caller should try again.
-    pub fn create_snapshot(&mut self) -> Result<Option<Snapshot>, StoreError> {
-        if self.has_snapshot() || self.has_uncommitted_writes() {
-            return Ok(None);
-        }
-        let directory = self
-            .directory
-            .clone()
-            .ok_or_else(|| StoreError::from_io(":memory:")(io::ErrorKind::Unsupported.into()))?;
-        self.truncate_wal()?;
-        self.suspend_checkpoints(true)?;
-        Ok(Some(Snapshot { directory }))
-    }
-
     /// Runs the checkpoint that a deletion or a dropped snapshot left pending. The commit before
     /// it is durable even if this fails.
     pub(crate) fn run_pending_checkpoint(&mut self) {
@@ -112,7 +58,7 @@ impl Store {
     fn has_snapshot(&self) -> bool {
         self.directory
             .as_ref()
-            .is_some_and(|directory| Arc::strong_count(directory) > 1)
+            .is_some_and(|directory| directory.lock_snapshot_state().needs_database)
     }
 
     fn truncate_wal(&self) -> Result<(), StoreError> {

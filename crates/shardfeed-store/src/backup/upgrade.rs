@@ -8,12 +8,11 @@ use std::time::Duration;
 use rusqlite::Connection;
 use rusqlite::config::DbConfig;
 
+use super::retained::UPGRADE_BACKUP_PREFIX as NAME_PREFIX;
 use crate::directory::{WAL_FILE_NAME, sync_directory};
 use crate::open::SCHEMA_VERSION;
 use crate::{DATABASE_FILE_NAME, LOCK_FILE_NAME, Store, StoreError};
 
-/// The name of a backup, before its store version.
-const NAME_PREFIX: &str = "upgrade-backup-";
 /// What takes the place of the store version until the backup is complete.
 const PARTIAL_SUFFIX: &str = "partial";
 const COPIED_FILE_NAMES: [&str; 4] = [

@@ -12,6 +12,8 @@ use super::{BlobArea, BlobPath, BlobStorage};
 use crate::StoreError;
 use crate::directory::{LockedDirectory, open_private_file, remove_file, sync_directory};
 
+const ROOT_NAME: &str = "blobs";
+
 /// The files below `blobs/` in a data directory.
 pub(crate) struct DirectoryStorage {
     data_directory: PathBuf,
@@ -45,17 +47,34 @@ impl DirectoryStorage {
     }
 
     fn get_root_path(&self) -> PathBuf {
-        self.data_directory.join("blobs")
+        self.data_directory.join(ROOT_NAME)
     }
 
     fn get_area_path(&self, area: BlobArea) -> PathBuf {
-        self.get_root_path().join(match area {
-            BlobArea::Own => "own",
-            BlobArea::Replica => "replicas",
-            BlobArea::Cache => "cache",
-            BlobArea::Partial => "partial",
-            BlobArea::Upload => "uploads",
-        })
+        self.get_root_path().join(get_area_name(area))
+    }
+
+    pub(crate) fn format_relative_path((area, blob_id): BlobPath) -> String {
+        format!("{ROOT_NAME}/{}/{blob_id}", get_area_name(area))
+    }
+
+    /// Returns where a deleted file stays while a snapshot has it. A start deletes it like an interrupted upload.
+    pub(crate) fn get_deleted_path(&self, blob_id: BlobId) -> PathBuf {
+        self.get_area_path(BlobArea::Upload)
+            .join(format!("deleted-{blob_id}"))
+    }
+
+    /// Opens the file that was at `path` when the snapshot was taken, and may have moved since.
+    pub(crate) fn open_snapshot_file(&self, (area, blob_id): BlobPath) -> io::Result<Option<File>> {
+        let paths = [area]
+            .into_iter()
+            .chain(BlobArea::DURABLE)
+            .map(|area| self.get_path((area, blob_id)));
+        (paths
+            .chain([self.get_deleted_path(blob_id)])
+            .map(File::open))
+        .find(|result| !matches!(result, Err(error) if error.kind() == io::ErrorKind::NotFound))
+        .transpose()
     }
 
     fn get_path(&self, (area, blob_id): BlobPath) -> PathBuf {
@@ -121,7 +140,17 @@ impl BlobStorage for DirectoryStorage {
     }
 
     fn remove_file(&self, path: BlobPath) -> Result<(), StoreError> {
-        let _lock = self.hold_lock()?;
+        let directory = self.hold_lock()?;
+        if let Some(mut state) = directory
+            .as_deref()
+            .map(LockedDirectory::lock_snapshot_state)
+            && BlobArea::DURABLE.contains(&path.0)
+            && state.blob_ids.contains(&path.1)
+            && self.prepare_path((BlobArea::Upload, path.1)).is_ok()
+            && fs::rename(self.get_path(path), self.get_deleted_path(path.1)).is_ok()
+        {
+            state.deleted_blob_ids.push(path.1);
+        }
         remove_file(&self.get_path(path))
     }
 
@@ -134,32 +163,14 @@ impl BlobStorage for DirectoryStorage {
     }
 }
 
-/// Durably copies the files that cannot be evicted from `data_directory` to `output_directory`,
-/// and returns their size. The node may keep running.
-pub fn copy_durable_blobs(
-    data_directory: &Path,
-    output_directory: &Path,
-) -> Result<u64, StoreError> {
-    let [source, destination] = [data_directory, output_directory].map(DirectoryStorage::new);
-    let mut byte_count = 0;
-    for area in [BlobArea::Own, BlobArea::Replica] {
-        let files = source.list_files(area)?;
-        for (blob_id, _) in &files {
-            let path = destination.prepare_path((area, *blob_id))?;
-            match fs::copy(source.get_path((area, *blob_id)), &path) {
-                // The file was deleted after it was listed.
-                Err(error) if error.kind() == io::ErrorKind::NotFound => {}
-                result => {
-                    let result = result.and_then(|size| sync_file(&path).map(|()| size));
-                    byte_count += result.map_err(StoreError::from_io(path))?;
-                }
-            }
-        }
-        if !files.is_empty() {
-            sync_directory(&destination.get_area_path(area))?;
-        }
+fn get_area_name(area: BlobArea) -> &'static str {
+    match area {
+        BlobArea::Own => "own",
+        BlobArea::Replica => "replicas",
+        BlobArea::Cache => "cache",
+        BlobArea::Partial => "partial",
+        BlobArea::Upload => "uploads",
     }
-    Ok(byte_count)
 }
 
 fn sync_file(path: &Path) -> io::Result<()> {

@@ -17,7 +17,6 @@ use shardfeed_core::{BlobId, GroupId};
 
 pub use self::database_storage::DatabaseStorage;
 pub(crate) use self::directory_storage::DirectoryStorage;
-pub use self::directory_storage::copy_durable_blobs;
 pub use self::transfer::BlobTransfer;
 use self::transfer::Reservation;
 use crate::{Store, StoreError};
@@ -270,6 +269,16 @@ impl BlobStore {
             }
         }
         Ok(is_removed)
+    }
+
+    pub(crate) fn list_durable_files(&self) -> Vec<BlobPath> {
+        let index = self.lock_index();
+        index
+            .files
+            .keys()
+            .filter(|(area, _)| BlobArea::DURABLE.contains(area))
+            .copied()
+            .collect()
     }
 
     /// Lists the private files of `group_id` in all areas.

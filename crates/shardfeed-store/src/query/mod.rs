@@ -4,6 +4,8 @@
 //! an import writes only one index.
 
 mod arrivals;
+mod delayed;
+mod gaps;
 mod log_list;
 mod postings;
 mod relations;
@@ -54,6 +56,8 @@ pub struct EntryFilter {
     pub excluded_group_id: Option<GroupId>,
     /// Whether the entries of excerpts match too.
     pub include_excerpts: bool,
+    /// Whether [`Store::find_entry`] also finds the entries that a block or a limit hides.
+    pub include_hidden: bool,
 }
 
 impl EntryFilter {
@@ -297,9 +301,9 @@ impl Store {
         sequence: u64,
     ) -> Result<Option<&'a LogRow>, StoreError> {
         let state = self.load_log(cache, key)?.filter(|(log, is_blocked)| {
-            !is_blocked
-                && sequence <= log.get_last_listed_sequence(filter.include_excerpts)
-                && filter.matches_log(log)
+            let is_shown =
+                !is_blocked && sequence <= log.get_last_listed_sequence(filter.include_excerpts);
+            (is_shown || filter.include_hidden) && filter.matches_log(log)
         });
         Ok(state.map(|(log, _)| log))
     }

@@ -4,7 +4,8 @@
 //! no index. Any other merges feeds of the `timeline` table, which lists each entry once: in its
 //! group's feed, or in one of 256 feeds that its purpose selects.
 
-use std::collections::{BinaryHeap, VecDeque};
+use std::collections::{BinaryHeap, HashMap, VecDeque};
+use std::ops::ControlFlow;
 
 use shardfeed_core::{LogId, Topic};
 
@@ -25,7 +26,7 @@ const FETCH_COUNT_MAX: usize = 256;
 const FIRST_GROUP_FEED: i64 = 128;
 
 /// The `order_ms`, `rank` and `position` of an entry.
-type SortKey = (u64, u64, u64);
+pub(super) type SortKey = (u64, u64, u64);
 
 /// What the removal of a log's entries from the counts and indexes needs of its row.
 pub(crate) struct IndexedLog {
@@ -137,14 +138,25 @@ impl Store {
                 .collect::<Result<_, _>>()?,
             None => self.open_feed_sources(filter, range.order, after)?,
         };
-        // A late entry can sort before the cursor while its successors sort after it. Ascending
-        // pages therefore omit all that arrived after the first page, or they would show a gap.
-        let snapshot_position = match (range.order, range.after) {
-            (Order::OldestFirst, None) if filter.log_id.is_none() => self.counters.position,
-            (_, None) => INTEGER_MAX,
-            _ => start.snapshot_position,
+        let snapshot_position = match filter.log_id {
+            Some(_) => INTEGER_MAX,
+            None => self.get_snapshot_position(range),
         };
         self.merge_sources(sources, filter, range, snapshot_position)
+    }
+
+    /// Returns the greatest [`Store::read_visible_position`] that a page of `range` in time order may have.
+    ///
+    /// A late entry can sort before the cursor while its successors sort after it. Ascending pages
+    /// therefore omit all that became visible after the first page, or they would show a gap.
+    pub fn get_snapshot_position(&self, range: EntryRange) -> u64 {
+        let position = range
+            .after
+            .map_or(INTEGER_MAX, |cursor| cursor.snapshot_position);
+        position.min(match range.order {
+            Order::OldestFirst => self.counters.position,
+            Order::NewestFirst => INTEGER_MAX,
+        })
     }
 
     /// Whether a list with `filter` has to wait for [`Store::update_timeline`].
@@ -218,7 +230,7 @@ impl Store {
 
     /// Lists up to `limit` application entries in the half-open range `sequences`, each as its
     /// sequence and key.
-    fn read_log_keys(
+    pub(super) fn read_log_keys(
         &self,
         log: &IndexedLog,
         sequences: (u64, u64),
@@ -227,18 +239,40 @@ impl Store {
     ) -> Result<Vec<(u64, SortKey)>, StoreError> {
         let sql = format!(
             "SELECT sequence, order_ms, position FROM entries
-             WHERE log = ? AND sequence >= ? AND sequence < ? AND order_ms IS NOT NULL
-             ORDER BY sequence {} LIMIT +?",
+             WHERE log = ? AND sequence >= ? AND sequence < ? ORDER BY sequence {}",
             order.to_sql().1
         );
+        let (mut keys, mut prefix) = (
+            Vec::new(),
+            sequences.0..sequences.1.min(log.head_sequence + 1),
+        );
+        let report_gap = || self.database.report_damage("a log lacks entries");
         self.database
-            .query_rows(&sql, (log.key.0, sequences.0, sequences.1, limit), |row| {
-                let (sequence, order_ms, position) = row.try_into()?;
-                Ok((
-                    sequence,
-                    (order_ms, replace_sequence(log.rank, sequence), position),
-                ))
-            })
+            .visit_rows(&sql, (log.key.0, sequences.0, sequences.1), |row| {
+                let (sequence, order_ms, position): (_, Option<u64>, _) = row.try_into()?;
+                let expected = match order {
+                    _ if sequence > log.head_sequence => Some(sequence),
+                    Order::OldestFirst => prefix.next(),
+                    Order::NewestFirst => prefix.next_back(),
+                };
+                if expected != Some(sequence) {
+                    return Err(report_gap());
+                }
+                keys.extend(order_ms.map(|order_ms| {
+                    (
+                        sequence,
+                        (order_ms, replace_sequence(log.rank, sequence), position),
+                    )
+                }));
+                Ok(match keys.len() < limit {
+                    true => ControlFlow::Continue(()),
+                    false => ControlFlow::Break(()),
+                })
+            })?;
+        match keys.len() == limit || prefix.is_empty() {
+            true => Ok(keys),
+            false => Err(report_gap()),
+        }
     }
 
     /// Opens the feeds that `filter` can match, and the entries that the index lacks.
@@ -351,10 +385,14 @@ impl Store {
                     .map(|key| (order.to_priority(key), index)),
             );
         }
+        let sql = "SELECT 1 FROM delayed_entries WHERE position > ?";
+        let has_later_entries = self.database.query_value(sql, [snapshot_position])? == Some(true);
+        let mut last_sequences = HashMap::new();
         while let Some((priority, index)) = heap.pop() {
             let key = order.to_priority(priority);
             if key.2 <= snapshot_position
                 && let Some(mut item) = self.read_shown_entry(&mut cache, filter, key.2)?
+                && (!has_later_entries || self.read_visible_position(&item)? <= snapshot_position)
             {
                 let EntryCursor {
                     order_ms,
@@ -366,6 +404,13 @@ impl Store {
                     return Err(self
                         .database
                         .report_damage("a timeline row differs from its entry"));
+                }
+                let sequence = item.entry.sequence;
+                if let Some(last) = last_sequences.insert(item.log.key, sequence) {
+                    self.check_skipped_entries(
+                        &item.log,
+                        last.min(sequence) + 1..last.max(sequence),
+                    )?;
                 }
                 item.cursor.snapshot_position = snapshot_position;
                 if builder.push_item(item).is_break() {
@@ -478,26 +523,29 @@ impl Store {
         Ok(())
     }
 
+    /// Checks that `feed` has `key`, if the timeline covers its entry.
+    pub(super) fn check_timeline_row(&self, feed: i64, key: SortKey) -> Result<(), StoreError> {
+        let sql =
+            "SELECT 1 FROM timeline WHERE feed = ? AND order_ms = ? AND rank = ? AND position = ?";
+        if key.2 <= self.counters.timeline_position
+            && self
+                .database
+                .query_value(sql, (feed, key.0, key.1, key.2))?
+                != Some(true)
+        {
+            return Err(self.database.report_damage("the timeline lacks an entry"));
+        }
+        Ok(())
+    }
+
     /// Checks that the timeline has the row of every entry that it covers, and no other.
     pub(crate) fn check_timeline(&self) -> Result<(), StoreError> {
         let mut position = 0;
-        let sql =
-            "SELECT 1 FROM timeline WHERE feed = ? AND order_ms = ? AND rank = ? AND position = ?";
-        let indexed_position = self.counters.timeline_position.min(self.counters.position);
-        while position < indexed_position {
+        while position < self.counters.timeline_position.min(self.counters.position) {
             let rows;
             (rows, position) = self.list_timeline_rows(position, SORT_ENTRY_COUNT_MAX)?;
-            for (feed, key) in rows
-                .into_iter()
-                .filter(|(_, key)| key.2 <= indexed_position)
-            {
-                if self
-                    .database
-                    .query_value(sql, (feed, key.0, key.1, key.2))?
-                    != Some(true)
-                {
-                    return Err(self.database.report_damage("the timeline lacks an entry"));
-                }
+            for (feed, key) in rows {
+                self.check_timeline_row(feed, key)?;
             }
         }
         self.check_rows(

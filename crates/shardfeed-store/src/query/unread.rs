@@ -13,7 +13,7 @@ use crate::{LogRow, Order, Store, StoreError};
 /// What a user has read of a topic. It covers a prefix of each log.
 #[derive(Debug)]
 pub struct ReadState<GetSequence> {
-    /// Every entry up to this arrival position is read.
+    /// Every entry that became visible up to this position is read.
     pub position: u64,
     /// Returns the sequence up to which a log is read.
     pub get_sequence: GetSequence,
@@ -40,7 +40,8 @@ impl Store {
         limit: u64,
     ) -> Result<UnreadEntries, StoreError> {
         let changed_logs = self.select_logs(
-            "logs.key > ?1 << 32 AND logs.key < (?1 + 1) << 32 AND logs.position > ?2",
+            "logs.key > ?1 << 32 AND logs.key < (?1 + 1) << 32 AND (logs.position > ?2 OR ?2 <
+                 (SELECT position FROM delayed_entries WHERE log = logs.key ORDER BY delayed_entries.sequence DESC))",
             (self.find_topic_key(topic)?, read.position),
         )?;
         let mut unread = UnreadEntries::default();
@@ -90,6 +91,9 @@ impl Store {
         log: &LogRow,
         cursor: Option<EntryCursor>,
     ) -> Result<u64, StoreError> {
+        if self.is_blocked(&log.author)? {
+            return Ok(0);
+        }
         let sql = "SELECT sequence FROM entries WHERE log = ? AND sequence <= ? AND (order_ms, ? + sequence) <= (?, ?)
                    ORDER BY sequence DESC LIMIT 1";
         let (order_ms, rank) =
@@ -115,7 +119,8 @@ impl Store {
         mut visit: impl FnMut(EntryCursor, Hash) -> ControlFlow<()>,
     ) -> Result<(), StoreError> {
         let sql = format!(
-            "SELECT sequence, order_ms, position, hash FROM entries
+            "SELECT sequence, order_ms, ifnull(delayed_entries.position, entries.position), hash
+             FROM entries LEFT JOIN delayed_entries USING (log, sequence)
              WHERE log = ? AND sequence BETWEEN ? AND ? AND order_ms IS NOT NULL ORDER BY sequence {}",
             order.to_sql().1
         );

@@ -4,7 +4,8 @@
 //! predecessor. That is wrong if this device's clock was wrong at the arrival, or if the predecessor
 //! is dated in the future. Such a log is marked, and sorted again before the next list.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::ControlFlow;
 
 use shardfeed_core::log::{PLAUSIBLE_CLOCK_MS_MIN, PayloadHeader};
 
@@ -23,6 +24,8 @@ const FUTURE_AUTHOR_COUNT_MAX: usize = 3;
 const AGREEMENT_DIVISOR: u64 = 16;
 /// A list stops correcting further logs after this many entries. The next list continues.
 const CORRECTED_ENTRY_COUNT_MAX: usize = 20_000;
+/// The number of positions after an early entry in which another user's entry can confirm the clock.
+const CONFIRMING_POSITION_COUNT: u64 = 16_384;
 
 /// This device's wall clock.
 #[derive(Debug, Default)]
@@ -34,6 +37,11 @@ pub(crate) struct WallClock {
     unreviewed_key: Option<LogKey>,
     /// Whether the logs were searched for future entries since the clock last jumped.
     has_searched_future: bool,
+    /// The arrival position at the start or the last jump.
+    jump_position: u64,
+    /// The marked logs whose early entries may have arrived while this device's clock was behind, each
+    /// with the latest signed time that is believed. It is kept until all marked logs are examined.
+    believed_times: Option<BTreeMap<LogKey, u64>>,
 }
 
 struct DatedEntry {
@@ -41,6 +49,24 @@ struct DatedEntry {
     position: u64,
     order_ms: u64,
     signed_ms: u64,
+}
+
+impl DatedEntry {
+    /// Decodes a row that starts with `sequence, position, order_ms` and the start of `payload`.
+    fn from_row(row: &rusqlite::Row<'_>) -> Result<Self, StoreError> {
+        Ok(Self {
+            sequence: row.get(0)?,
+            position: row.get(1)?,
+            order_ms: row.get(2)?,
+            signed_ms: PayloadHeader::split_payload(&row.get::<_, Vec<u8>>(3)?)?
+                .0
+                .logical_clock,
+        })
+    }
+
+    fn is_early(&self) -> bool {
+        self.signed_ms > self.order_ms + TOLERANCE_MS
+    }
 }
 
 /// Whether more than `FUTURE_AUTHOR_COUNT_MAX` of `leads_ms`, which has one value per author, agree.
@@ -61,6 +87,7 @@ impl Store {
             (clock.start_ms, clock.unreviewed_key) = (wall_clock_ms, Some(LogKey(0)));
             // A search under a clock that was behind found too many authors in the future.
             clock.has_searched_future = false;
+            (clock.jump_position, clock.believed_times) = (self.counters.position, None);
         }
         if wall_clock_ms < clock.now_ms {
             clock.start_ms = wall_clock_ms;
@@ -149,20 +176,20 @@ impl Store {
         if !std::mem::replace(&mut self.wall_clock.has_searched_future, true) {
             self.mark_future_logs()?;
         }
-        let mut logs = BTreeMap::new();
-        if let Some(first_key) = self.wall_clock.unreviewed_key.take() {
-            let marks = self.list_values::<(LogKey, u64)>(NAMESPACE, &[])?;
-            logs.extend(
-                marks
-                    .into_iter()
-                    .map(|(_, mark)| mark)
-                    .filter(|(key, _)| *key >= first_key),
-            );
-        }
+        let Some(first_key) = self.wall_clock.unreviewed_key.take() else {
+            return Ok(());
+        };
+        let marks = self.list_values::<(LogKey, u64)>(NAMESPACE, &[])?;
+        let marks = BTreeMap::from_iter(marks.into_iter().map(|(_, mark)| mark));
+        let believed_times = match self.wall_clock.believed_times.take() {
+            Some(times) => times,
+            None => self.list_believed_times(&marks)?,
+        };
         let mut entry_count = 0;
-        for (key, first_sequence) in logs {
+        for (&key, &first_sequence) in marks.range(first_key..) {
             if entry_count > CORRECTED_ENTRY_COUNT_MAX {
                 self.wall_clock.unreviewed_key = Some(key);
+                self.wall_clock.believed_times = Some(believed_times);
                 break;
             }
             match self
@@ -172,12 +199,90 @@ impl Store {
                 Some(log) => {
                     let (previous_ms, entries) = self.list_dated_entries(&log, first_sequence)?;
                     entry_count += entries.len();
-                    self.sort_entries(&log, previous_ms, &entries)?;
+                    self.sort_entries(
+                        &log,
+                        previous_ms,
+                        believed_times.get(&key).copied(),
+                        &entries,
+                    )?;
                 }
                 None => _ = self.delete_value(NAMESPACE, &key.0.to_be_bytes())?,
             }
         }
         Ok(())
+    }
+
+    /// Computes [`WallClock::believed_times`]. An entry is early if it is signed long after its arrival.
+    /// That its time has come shows nothing, because time also passes under a correct clock.
+    fn list_believed_times(
+        &self,
+        marks: &BTreeMap<LogKey, u64>,
+    ) -> Result<BTreeMap<LogKey, u64>, StoreError> {
+        let WallClock {
+            now_ms,
+            jump_position,
+            ..
+        } = self.wall_clock;
+        let (mut first_entries, mut author_leads_ms) = (Vec::new(), BTreeMap::new());
+        for (&key, &first_sequence) in marks {
+            self.database.visit_rows(
+                "SELECT sequence, position, order_ms, substr(payload, 1, 20), (SELECT author FROM logs WHERE key = log)
+                 FROM entries WHERE log = ? AND sequence >= ? AND order_ms IS NOT NULL ORDER BY sequence LIMIT 1",
+                (key.0, first_sequence),
+                |row| {
+                    let entry = DatedEntry::from_row(row)?;
+                    if entry.is_early() && entry.position <= jump_position {
+                        author_leads_ms.insert(row.get::<_, Option<i64>>(4)?, entry.signed_ms - entry.order_ms);
+                        first_entries.push((key, entry));
+                    }
+                    Ok(ControlFlow::Break(()))
+                },
+            )?;
+        }
+        let is_agreed = has_agreeing_authors(author_leads_ms.values().copied().collect());
+        // This user's entries have the time of the clock in question.
+        let owner_key = self
+            .owner
+            .map(|owner| self.find_author_key(&owner))
+            .transpose()?;
+        let ignored_authors =
+            BTreeSet::from_iter(author_leads_ms.into_keys().chain(owner_key).flatten());
+        let mut times = BTreeMap::new();
+        for (key, entry) in first_entries {
+            if is_agreed {
+                times.insert(key, now_ms + TOLERANCE_MS);
+            } else if !self.is_clock_confirmed(&entry, &ignored_authors)? {
+                times.insert(key, now_ms);
+            }
+        }
+        Ok(times)
+    }
+
+    /// Whether a public entry that arrived after the early `entry`, before the clock last jumped, is dated
+    /// between its arrival and its signed time. The entries of `ignored_authors` do not count.
+    fn is_clock_confirmed(
+        &self,
+        entry: &DatedEntry,
+        ignored_authors: &BTreeSet<i64>,
+    ) -> Result<bool, StoreError> {
+        let last_position = self
+            .wall_clock
+            .jump_position
+            .min(entry.position + CONFIRMING_POSITION_COUNT);
+        let mut is_confirmed = false;
+        self.database.visit_rows(
+            "SELECT author FROM entries CROSS JOIN logs ON key = log
+             WHERE entries.position > ? AND entries.position <= ? AND kind = ? AND order_ms BETWEEN ? AND ?",
+            (entry.position, last_position, LogKind::Public as u8, entry.order_ms, entry.signed_ms),
+            |row| {
+                is_confirmed = !ignored_authors.contains(&row.get(0)?);
+                Ok(match is_confirmed {
+                    true => ControlFlow::Break(()),
+                    false => ControlFlow::Continue(()),
+                })
+            },
+        )?;
+        Ok(is_confirmed)
     }
 
     /// Raises the activity of each message log to the signed clock of its last message. Store
@@ -212,54 +317,52 @@ impl Store {
              WHERE log = ? AND sequence <= ? AND order_ms IS NOT NULL ORDER BY sequence DESC",
             (log.key.0, log.head.sequence),
             |row| {
-                let (sequence, position, order_ms, payload): (_, _, _, Vec<u8>) = row.try_into()?;
-                if sequence < first_sequence && order_ms <= self.wall_clock.now_ms {
-                    previous_ms = order_ms;
-                    return Ok(std::ops::ControlFlow::Break(()));
+                let entry = DatedEntry::from_row(row)?;
+                if entry.sequence < first_sequence && entry.order_ms <= self.wall_clock.now_ms {
+                    previous_ms = entry.order_ms;
+                    return Ok(ControlFlow::Break(()));
                 }
-                let signed_ms = PayloadHeader::split_payload(&payload)?.0.logical_clock;
-                entries.push(DatedEntry {
-                    sequence,
-                    position,
-                    order_ms,
-                    signed_ms,
-                });
-                Ok(std::ops::ControlFlow::Continue(()))
+                entries.push(entry);
+                Ok(ControlFlow::Continue(()))
             },
         )?;
         Ok((previous_ms, entries))
     }
 
     /// Gives `entries`, which are newest first, the times that are plausible now. None is in the
-    /// future, where it would stay above newer entries.
+    /// future, where it would stay above newer entries. An early entry moves to its signed time only if that is
+    /// at most `believed_ms`.
     fn sort_entries(
         &mut self,
         log: &LogRow,
         mut previous_ms: u64,
+        believed_ms: Option<u64>,
         entries: &[DatedEntry],
     ) -> Result<(), StoreError> {
         let WallClock {
             now_ms, start_ms, ..
         } = self.wall_clock;
         let limit_ms = now_ms + TOLERANCE_MS;
+        let is_doubted =
+            |entry: &DatedEntry| entry.is_early() && Some(entry.signed_ms) > believed_ms;
         // A successor's time bounds that of an entry whose own time is in doubt.
         let mut next_ms = u64::MAX;
         let targets: Vec<u64> = entries
             .iter()
             .map(
-                |&DatedEntry {
+                |entry @ &DatedEntry {
                      order_ms,
                      signed_ms,
                      ..
                  }| {
-                    next_ms = if signed_ms > limit_ms {
+                    next_ms = if signed_ms > limit_ms || is_doubted(entry) {
                         // An entry that is ordered in the future arrived before the clock was set back.
                         next_ms.min(if order_ms > limit_ms {
                             start_ms
                         } else {
                             order_ms
                         })
-                    } else if signed_ms > order_ms + TOLERANCE_MS {
+                    } else if entry.is_early() {
                         signed_ms.min(next_ms.max(order_ms))
                     } else {
                         signed_ms.min(order_ms)
@@ -285,7 +388,7 @@ impl Store {
                     previous_ms,
                 )?;
             }
-            if entry.signed_ms > limit_ms {
+            if entry.signed_ms > limit_ms || (is_doubted(entry) && believed_ms.is_some()) {
                 first_early_sequence.get_or_insert(entry.sequence);
             }
         }

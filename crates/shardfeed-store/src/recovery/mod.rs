@@ -23,6 +23,7 @@ use shardfeed_core::SeededRng;
 pub(crate) use self::key_copy::{FILE_NAME as KEY_COPY_FILE_NAME, KeyCopyState};
 pub use self::key_copy::{IDENTITY_KEY, IDENTITY_NAMESPACE, VOLATILE_NAMESPACE_PREFIX};
 pub(crate) use self::source::DamagedEntries;
+use crate::backup::INCOMPLETE_MARKER_NAME;
 use crate::blobs::{BlobStore, DirectoryStorage};
 use crate::database::Database;
 use crate::directory::{LockedDirectory, restrict_permissions};
@@ -65,6 +66,9 @@ impl Store {
         incarnation: Option<u64>,
         rng: &mut SeededRng,
     ) -> Result<Self, StoreError> {
+        if directory.path.join(INCOMPLETE_MARKER_NAME).exists() {
+            return Err(StoreError::IncompleteBackup(directory.path.clone()));
+        }
         restrict_permissions(&directory.path);
         let mut result = Self::open_intact(&directory.path, page_bytes, rng);
         if matches!(result, Err(StoreError::DiskFull)) && remove_disk_reserve(&directory.path)? {
@@ -74,9 +78,7 @@ impl Store {
             Err(StoreError::Damaged(reason)) => {
                 tracing::error!(reason, "the store is damaged; rebuilding it");
                 // The rebuilt database is another file.
-                if let Ok(mut file) = directory.database_file.lock() {
-                    *file = None;
-                }
+                directory.lock_snapshot_state().database_file = None;
                 Self::rebuild(&directory.path, page_bytes, incarnation, rng)?
             }
             result => result?,

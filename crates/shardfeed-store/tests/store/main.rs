@@ -1,5 +1,7 @@
 //! Tests of the store's public API.
 
+mod backups;
+mod clocks;
 mod durability;
 mod fixtures;
 mod heads;

@@ -16,6 +16,28 @@ fn find_backup(data_directory: &Path) -> Option<PathBuf> {
 }
 
 #[test]
+fn second_upgrade_replaces_the_backup_of_the_first() {
+    let release = Release::extract("shardfeed-0.2.0");
+    let mut node = release.restore_node("member");
+    let backup = node.data_directory().join("upgrade-backup-2");
+    fs::create_dir(&backup).unwrap();
+    fs::write(backup.join("store.sqlite"), "outdated").unwrap();
+    let expected_bytes = fs::read(node.data_directory().join("store.sqlite")).unwrap();
+    node.restart();
+    assert!(fs::read(backup.join("store.sqlite")).unwrap() == expected_bytes);
+}
+
+#[test]
+fn start_deletes_only_the_staging_directory_of_an_interrupted_backup() {
+    let mut node = TestNode::start(&[]);
+    let paths = ["backup-0123456789abcdef", "backup-2026123123595900"]
+        .map(|name| node.data_directory().join(name));
+    paths.iter().try_for_each(fs::create_dir).unwrap();
+    node.restart();
+    assert_eq!(paths.map(|path| path.exists()), [false, true]);
+}
+
+#[test]
 fn migration_leaves_the_earlier_store_and_its_files_for_14_days() {
     for release in Release::extract_all() {
         let mut node = release.restore_node("founder");

@@ -3,6 +3,7 @@
 mod backups;
 mod fixture;
 mod generator;
+mod phrases;
 mod ranges;
 
 use std::io::{BufRead, BufReader};

@@ -88,25 +88,23 @@ impl App {
     /// Lists entries by time, each log's in sequence order.
     pub fn list_entries(&mut self, query: &EntryQuery, page: &PageRequest) -> Result<EntryList> {
         let filter = self.create_entry_filter(query);
+        if query.order == EntryOrder::Arrival {
+            return self.list_arrived_entries(&filter, page);
+        }
         let range = self.resolve_range(page, query.order)?;
-        let is_arrival_order = query.order == EntryOrder::Arrival;
-        let page = if is_arrival_order {
-            self.store.list_search_candidates(&[], &filter, range)?
-        } else {
-            self.store.list_entries(&filter, range)?
-        };
-        let last_cursor = page.items.last().map(|item| item.cursor).or(range.after);
-        let resume =
-            is_arrival_order.then(|| encode_cursor(page.next.or(last_cursor).unwrap_or_default()));
-        let entries = page
-            .items
-            .iter()
-            .filter_map(|item| self.decode_entry(item).transpose());
+        let page = self.store.list_entries(&filter, range)?;
         Ok(EntryList {
-            entries: entries.collect::<Result<_>>()?,
+            entries: self.decode_entries(&page.items)?,
             next: page.next.map(encode_cursor),
-            resume,
+            resume: None,
         })
+    }
+
+    pub(super) fn decode_entries(&mut self, items: &[ContentEntry]) -> Result<Vec<Entry>> {
+        items
+            .iter()
+            .filter_map(|item| self.decode_entry(item).transpose())
+            .collect()
     }
 
     /// Returns the number of stored application entries, without those that carry settings
@@ -136,6 +134,7 @@ impl App {
             }),
             log_id: query.log_id,
             include_excerpts: query.include_excerpts,
+            include_hidden: false,
             excluded_authors: Default::default(),
             excluded_group_id: self.get_own_devices_group_id(),
         }

@@ -1,6 +1,7 @@
 //! Publishing, follows and queries.
 
 mod append;
+mod arrivals;
 mod branches;
 mod budget;
 mod closing;

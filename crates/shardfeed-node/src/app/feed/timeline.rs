@@ -214,15 +214,16 @@ impl App {
         filter: &EntryFilter,
         range: EntryRange,
     ) -> Result<DecodedPage> {
-        let mut replies = Vec::new();
+        let (mut replies, snapshot_position) =
+            (Vec::new(), self.store.get_snapshot_position(range));
         for reply in
             reactions.list_related(&self.store, Relation::Reply(entry_id), filter, usize::MAX)?
         {
-            replies.extend(
-                reactions
-                    .read_entry(&self.store, reply)?
-                    .map(|item| (item.cursor, reply)),
-            );
+            if let Some(item) = reactions.read_entry(&self.store, reply)?
+                && self.store.read_visible_position(&item)? <= snapshot_position
+            {
+                replies.push((item.cursor, reply));
+            }
         }
         let compare = |left: &EntryCursor, right: &EntryCursor| {
             let [left, right] =
@@ -248,7 +249,12 @@ impl App {
                 next: rest.first().and(page.last()).map(|(cursor, _)| *cursor),
             })
         };
-        self.scan_entries(range, fetch_page, |_| true)
+        let mut page = self.scan_entries(range, fetch_page, |_| true)?;
+        page.next = page.next.map(|cursor| EntryCursor {
+            snapshot_position,
+            ..cursor
+        });
+        Ok(page)
     }
 
     pub(super) fn annotate_page(

@@ -51,6 +51,11 @@ impl App {
             HiddenContent::Entry(entry_id) => Some(*entry_id),
             HiddenContent::Author(_) => None,
         });
+        let hidden_entries = BTreeSet::from_iter(hidden_entries);
+        for entry_id in &hidden_entries ^ &self.get_details(group_id)?.hidden_entries {
+            self.store
+                .set_entry_hidden(&entry_id, hidden_entries.contains(&entry_id))?;
+        }
         self.save_posting_right(group_id, roster)?;
         let name = self.find_group_name(group_id, ledger);
         let has_ended = self.get_record(group_id)?.has_ended();
@@ -60,7 +65,7 @@ impl App {
             details.mirror_ids = mirrors.map(|(membership, _)| membership.user_id).collect();
             details.link_reset_count = roster.get_moderation().count_link_resets();
             details.only_admins_post = roster.get_moderation().is_posting_restricted();
-            details.hidden_entries = hidden_entries.collect();
+            details.hidden_entries = hidden_entries;
             details.undecided_count = super::decisions::list_undecided(roster).len();
         })
     }

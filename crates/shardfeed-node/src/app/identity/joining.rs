@@ -76,6 +76,9 @@ impl App {
         // Peers may have pinned the key.
         record.transport_secret = self.identity.get_transport_secret();
         self.config.identity = IdentitySource::default();
+        if discard && record.user_id != user_id {
+            self.store.delete_retained_stores()?;
+        }
         record.save(&mut self.store)?;
         for area in BlobArea::READABLE.into_iter().filter(|_| discard) {
             self.store.get_blobs().evict_files(area, 0, &[])?;

@@ -37,6 +37,13 @@ impl App {
         self.save_identity()
     }
 
+    /// Erases the copies of a phrase that release 0.3.0 left when it was confirmed.
+    pub(crate) fn erase_retained_phrases(&self) {
+        if let Err(error) = self.identity.record.erase_retained_phrases(&self.store) {
+            tracing::error!(%error, "cannot erase the recovery phrase from an earlier database");
+        }
+    }
+
     /// Makes this device the primary, and links it again if it is suspended or its link is void. The
     /// former primary stays linked until it is revoked.
     pub fn claim_primary(&mut self, phrase: &RecoveryPhrase) -> Result<()> {

@@ -141,7 +141,32 @@ impl IdentityRecord {
     }
 
     pub(super) fn save(&self, store: &mut Store) -> Result<()> {
+        match store.get_value::<Self>(NAMESPACE, RECORD_KEY)? {
+            Some(previous) => self.erase_dropped_phrases(&previous, store)?,
+            None => self.erase_retained_phrases(store)?,
+        }
         Ok(store.put_value(NAMESPACE, RECORD_KEY, self)?)
+    }
+
+    /// Erases the phrases that this record lacks from upgrade backups and damaged databases.
+    pub(super) fn erase_retained_phrases(&self, store: &Store) -> Result<()> {
+        let records = store.list_retained_identities()?;
+        records
+            .iter()
+            .try_for_each(|previous| self.erase_dropped_phrases(previous, store))
+    }
+
+    fn erase_dropped_phrases(&self, previous: &Self, store: &Store) -> Result<()> {
+        for phrase in previous.iter_phrases() {
+            if previous.user_id != self.user_id || self.iter_phrases().next().is_none() {
+                store.erase_retained_secret(phrase)?;
+            }
+        }
+        Ok(())
+    }
+
+    fn iter_phrases(&self) -> impl Iterator<Item = &RecoveryPhrase> {
+        self.unconfirmed_phrase.iter().chain(&self.takeover_phrase)
     }
 
     pub(super) fn get_account(&self) -> Option<&Account> {

@@ -5,6 +5,7 @@ mod backhaul;
 mod chats;
 mod concurrent_joins;
 mod control;
+mod cursors;
 mod departures;
 mod device_removals;
 mod devices;

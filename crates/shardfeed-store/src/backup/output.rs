@@ -1,0 +1,118 @@
+//! Writing a snapshot into a directory, which is marked as incomplete until every file is durable.
+
+use std::collections::BTreeSet;
+use std::fs;
+use std::io::{self, BufReader, Read};
+use std::path::{Component, Path};
+
+use crate::blobs::DirectoryStorage;
+use crate::directory::{
+    LockedDirectory, WAL_FILE_NAME, open_private_file, remove_file, sync_directory,
+};
+use crate::recovery::KEY_COPY_FILE_NAME;
+use crate::{BlobArea, BlobStorage, DATABASE_FILE_NAME, StoreError};
+
+/// No store opens in a directory with this file.
+pub(crate) const INCOMPLETE_MARKER_NAME: &str = "backup.incomplete";
+const PARTIAL_DATABASE_NAME: &str = "store.sqlite.partial";
+const BUFFER_BYTES: usize = 1 << 20;
+
+/// Durably writes what a [`Snapshot`](super::Snapshot) yields into `output_directory`, which then works
+/// as a data directory, and returns its size in bytes. It replaces an incomplete backup, but never a store.
+pub fn extract_backup(snapshot: impl Read, output_directory: &Path) -> Result<u64, StoreError> {
+    let marker_path = output_directory.join(INCOMPLETE_MARKER_NAME);
+    check_no_store(output_directory)?;
+    let _lock = LockedDirectory::acquire(output_directory)?;
+    check_no_store(output_directory)?;
+    if marker_path.exists() {
+        remove_incomplete_backup(output_directory)?;
+    }
+    open_private_file(&marker_path)?;
+    sync_directory(output_directory)?;
+    let byte_count = write_files(
+        BufReader::with_capacity(BUFFER_BYTES, snapshot),
+        output_directory,
+    )?;
+    let database_path = output_directory.join(DATABASE_FILE_NAME);
+    fs::rename(output_directory.join(PARTIAL_DATABASE_NAME), &database_path)
+        .map_err(StoreError::from_io(database_path))?;
+    sync_directory(output_directory)?;
+    remove_file(&marker_path)?;
+    sync_directory(output_directory).map(|()| byte_count)
+}
+
+fn check_no_store(directory: &Path) -> Result<(), StoreError> {
+    let paths = [DATABASE_FILE_NAME, KEY_COPY_FILE_NAME].map(|name| directory.join(name));
+    match paths.into_iter().find(|path| path.exists()) {
+        Some(path) if !directory.join(INCOMPLETE_MARKER_NAME).exists() => {
+            Err(StoreError::from_io(path)(
+                io::ErrorKind::AlreadyExists.into(),
+            ))
+        }
+        _ => Ok(()),
+    }
+}
+
+/// Removes the files that the next snapshot may not have.
+fn remove_incomplete_backup(directory: &Path) -> Result<(), StoreError> {
+    let storage = DirectoryStorage::new(directory);
+    for area in BlobArea::DURABLE {
+        for (blob_id, _) in storage.list_files(area)? {
+            storage.remove_file((area, blob_id))?;
+        }
+    }
+    remove_file(&directory.join(WAL_FILE_NAME))
+}
+
+fn write_files(mut snapshot: impl Read, directory: &Path) -> Result<u64, StoreError> {
+    let (mut total_bytes, mut directories) = (0, BTreeSet::new());
+    while let Some((name, byte_count)) =
+        read_header(&mut snapshot).map_err(StoreError::from_io(directory))?
+    {
+        let path = directory.join(if name == DATABASE_FILE_NAME {
+            PARTIAL_DATABASE_NAME
+        } else {
+            &name
+        });
+        for parent in Path::new(&name)
+            .ancestors()
+            .skip(1)
+            .map(|parent| directory.join(parent))
+        {
+            if directories.insert(parent.clone()) {
+                fs::create_dir_all(&parent).map_err(StoreError::from_io(parent))?;
+            }
+        }
+        let mut file = open_private_file(&path)?;
+        let mut copy_content = || {
+            file.set_len(0)?;
+            if io::copy(&mut snapshot.by_ref().take(byte_count), &mut file)? < byte_count {
+                return Err(io::ErrorKind::UnexpectedEof.into());
+            }
+            file.sync_all()
+        };
+        copy_content().map_err(StoreError::from_io(path))?;
+        total_bytes += byte_count;
+    }
+    directories
+        .iter()
+        .try_for_each(|directory| sync_directory(directory))?;
+    Ok(total_bytes)
+}
+
+/// Returns the name and the length of the next file, or `None` after the last.
+fn read_header(snapshot: &mut impl Read) -> io::Result<Option<(String, u64)>> {
+    let (mut name_length, mut length) = ([0], [0; 8]);
+    snapshot.read_exact(&mut name_length)?;
+    let name = io::read_to_string(snapshot.take(name_length[0].into()))?;
+    snapshot.read_exact(&mut length)?;
+    if !Path::new(&name)
+        .components()
+        .all(|component| matches!(component, Component::Normal(_)))
+    {
+        return Err(io::Error::other(format!(
+            "file name {name:?} leaves the directory"
+        )));
+    }
+    Ok((!name.is_empty()).then_some((name, u64::from_be_bytes(length))))
+}

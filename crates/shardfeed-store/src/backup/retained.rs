@@ -1,0 +1,141 @@
+//! The earlier databases that a data directory retains: `upgrade-backup-N` and `damaged-N`. A secret
+//! that the store erases must not stay in them.
+
+use std::fs::{self, File};
+use std::io::{self, Read, Seek, SeekFrom, Write};
+use std::path::{Path, PathBuf};
+
+use serde::{Serialize, de::DeserializeOwned};
+use shardfeed_core::codec::encode_value;
+
+use crate::directory::WAL_FILE_NAME;
+use crate::recovery::DAMAGED_DIRECTORY_NAME;
+use crate::wal::{Wal, WalState};
+use crate::{
+    DATABASE_FILE_NAME, IDENTITY_KEY, IDENTITY_NAMESPACE, LOCK_FILE_NAME, Store, StoreError,
+};
+
+/// The name of the backup from before a migration, without its store version.
+pub(super) const UPGRADE_BACKUP_PREFIX: &str = "upgrade-backup-";
+const CHUNK_BYTES: u64 = 1 << 20;
+
+impl Store {
+    /// Lists the readable values at [`IDENTITY_KEY`] in the retained databases.
+    pub fn list_retained_identities<T: DeserializeOwned>(&self) -> Result<Vec<T>, StoreError> {
+        let identities = self.map_retained_directories(|directory| {
+            let store = Self::open_damaged(&directory.join(DATABASE_FILE_NAME))?;
+            Ok(store
+                .get_value(IDENTITY_NAMESPACE, IDENTITY_KEY)
+                .unwrap_or_default())
+        })?;
+        Ok(identities.into_iter().flatten().collect())
+    }
+
+    /// Durably replaces `Some(secret)` by `None` in those values. Where a database is too damaged
+    /// for that, it overwrites the bytes of `secret`.
+    pub fn erase_retained_secret(&self, secret: &impl Serialize) -> Result<(), StoreError> {
+        let erase_secret =
+            |directory: &Path| match remove_field(directory, &encode_value(&Some(secret))) {
+                Err(StoreError::Damaged(_) | StoreError::Database(_)) => {
+                    for path in [DATABASE_FILE_NAME, WAL_FILE_NAME].map(|name| directory.join(name))
+                    {
+                        overwrite_bytes(&path, &encode_value(secret))
+                            .map_err(StoreError::from_io(path))?;
+                    }
+                    Ok(())
+                }
+                result => result,
+            };
+        self.map_retained_directories(erase_secret).map(drop)
+    }
+
+    /// It preserves the modification time of each directory, by which an upgrade backup expires.
+    fn map_retained_directories<T>(
+        &self,
+        operation: impl Fn(&Path) -> Result<T, StoreError>,
+    ) -> Result<Vec<T>, StoreError> {
+        let results = self
+            .list_retained_directories()?
+            .into_iter()
+            .map(|directory| {
+                let modified_at = fs::metadata(&directory).and_then(|metadata| metadata.modified());
+                let result = operation(&directory);
+                modified_at
+                    .and_then(|time| File::open(directory)?.set_modified(time))
+                    .ok();
+                result
+            });
+        results.collect()
+    }
+
+    /// Deletes the retained databases with their files.
+    pub fn delete_retained_stores(&self) -> Result<(), StoreError> {
+        (self.list_retained_directories()?.into_iter())
+            .try_for_each(|path| fs::remove_dir_all(&path).map_err(StoreError::from_io(path)))
+    }
+
+    /// A directory in which a node has run has a lock file, and belongs to that node.
+    fn list_retained_directories(&self) -> Result<Vec<PathBuf>, StoreError> {
+        let Some(directory) = self.get_directory() else {
+            return Ok(Vec::new());
+        };
+        let mut paths: Vec<_> = fs::read_dir(directory)
+            .and_then(|entries| entries.map(|entry| Ok(entry?.path())).collect())
+            .map_err(StoreError::from_io(directory))?;
+        paths.retain(|path| {
+            let name = path.file_name().unwrap_or_default().to_string_lossy();
+            let number = (name.strip_prefix(UPGRADE_BACKUP_PREFIX))
+                .or_else(|| name.strip_prefix(DAMAGED_DIRECTORY_NAME)?.strip_prefix('-'));
+            number.is_some_and(|text| text.parse::<u32>().is_ok())
+                && !path.join(LOCK_FILE_NAME).exists()
+        });
+        Ok(paths)
+    }
+}
+
+/// Replaces the encoded optional `field` by `None` in the identity of the database in `directory`.
+fn remove_field(directory: &Path, field: &[u8]) -> Result<(), StoreError> {
+    let wal = Wal::read_file(directory).map_err(StoreError::from_io(directory))?;
+    let mut store = Store::open_damaged(&directory.join(DATABASE_FILE_NAME))?;
+    let value = store.get_encoded_value(IDENTITY_NAMESPACE, IDENTITY_KEY)?;
+    let Some(mut value) = value.filter(|_| wal.state == WalState::Intact) else {
+        return Err(StoreError::Damaged(
+            "the last version of the identity is not readable".into(),
+        ));
+    };
+    if let Some(index) = value
+        .windows(field.len())
+        .position(|window| window == field)
+    {
+        value.splice(index..index + field.len(), encode_value(&None::<()>));
+        store
+            .database
+            .connection
+            .execute_batch("PRAGMA secure_delete = ON")?;
+        store.put_encoded_value(IDENTITY_NAMESPACE, IDENTITY_KEY, &value)?;
+        store.database.commit()?;
+    }
+    store.truncate_wal()
+}
+
+/// Overwrites each occurrence of `bytes` in the file at `path`, if that exists, with zeros.
+fn overwrite_bytes(path: &Path, bytes: &[u8]) -> io::Result<()> {
+    if !path.exists() {
+        return Ok(());
+    }
+    let mut file = &File::options().read(true).write(true).open(path)?;
+    for start in (0..file.metadata()?.len()).step_by(CHUNK_BYTES as usize) {
+        let mut chunk = Vec::new();
+        file.seek(SeekFrom::Start(start))?;
+        file.take(CHUNK_BYTES + bytes.len() as u64)
+            .read_to_end(&mut chunk)?;
+        for (offset, _) in (start..)
+            .zip(chunk.windows(bytes.len()))
+            .filter(|(_, window)| *window == bytes)
+        {
+            file.seek(SeekFrom::Start(offset))?;
+            file.write_all(&vec![0; bytes.len()])?;
+        }
+    }
+    file.sync_all()
+}

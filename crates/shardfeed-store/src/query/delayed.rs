@@ -1,0 +1,246 @@
+//! The order in which clients get entries: that of their first visibility.
+//!
+//! An entry that is visible from its commit on has its arrival position. One that a visible limit, a
+//! block or an admin hid until later is *delayed*: it gets a new position in `delayed_entries`. Sync and
+//! receipts keep using the arrival position.
+
+use std::ops::ControlFlow;
+
+use shardfeed_core::codec::{decode_value, encode_value};
+use shardfeed_core::{Hash, UserId};
+
+use super::{
+    ContentEntry, EntryCursor, EntryFilter, EntryPage, EntryRange, LogCache, Order, PageBuilder,
+};
+use crate::database::INTEGER_MAX;
+use crate::{LogKey, LogRow, RecordOwner, Store, StoreError};
+
+/// A log's record of the longest prefix that was visible before a part of it was hidden.
+const SHOWN_LENGTH_RECORD: &[u8] = b"shown length";
+/// Maps the id of an entry that an admin hid to the last position before that.
+const HIDDEN_NAMESPACE: &str = "volatile/hidden entries";
+/// The number of delayed entries that one page examines.
+const SCANNED_ENTRY_COUNT_MAX: usize = 8_192;
+
+impl Store {
+    /// Lists the committed entries that match `filter` and became visible after `position`, in that
+    /// order. Their cursors have that position. A page that is not the last may be short or empty.
+    pub fn list_entries_by_visibility(
+        &self,
+        filter: &EntryFilter,
+        position: u64,
+        limit: usize,
+    ) -> Result<EntryPage, StoreError> {
+        let range = EntryRange {
+            after: Some(build_cursor(position)),
+            ..EntryRange::new(Order::OldestFirst, limit)
+        };
+        let stored = self.list_search_candidates(&[], filter, range)?;
+        let stored_end = stored.next.map_or(INTEGER_MAX, |cursor| cursor.position);
+        let EntryPage { mut items, next } =
+            self.list_delayed_entries(filter, position, stored_end, limit)?;
+        let end = next.map_or(stored_end, |cursor| cursor.position);
+        for item in stored.items {
+            if self.read_visible_position(&item)? == item.cursor.position {
+                items.push(item);
+            }
+        }
+        items.retain(|item| item.cursor.position <= end.min(self.committed_position));
+        items.sort_by_key(|item| item.cursor.position);
+        let mut builder = PageBuilder::new(limit);
+        builder.page.next = (end < self.committed_position).then(|| build_cursor(end));
+        let _ = items
+            .into_iter()
+            .try_for_each(|item| builder.push_item(item));
+        Ok(builder.page)
+    }
+
+    fn list_delayed_entries(
+        &self,
+        filter: &EntryFilter,
+        position: u64,
+        last_position: u64,
+        limit: usize,
+    ) -> Result<EntryPage, StoreError> {
+        let (mut builder, mut cache, mut scanned_count) =
+            (PageBuilder::new(limit), LogCache::default(), 0);
+        self.database.visit_rows(
+            "SELECT log, sequence, position FROM delayed_entries WHERE position > ? AND position <= ? ORDER BY position",
+            (position.min(INTEGER_MAX), last_position),
+            |row| {
+                let (key, sequence, position) = row.try_into()?;
+                if let Some(mut item) = self.read_content_entry(LogKey(key), sequence, filter, &mut cache)? {
+                    item.cursor.position = position;
+                    if builder.push_item(item).is_break() {
+                        return Ok(ControlFlow::Break(()));
+                    }
+                }
+                scanned_count += 1;
+                if scanned_count < SCANNED_ENTRY_COUNT_MAX {
+                    return Ok(ControlFlow::Continue(()));
+                }
+                builder.page.next = Some(build_cursor(position));
+                Ok(ControlFlow::Break(()))
+            },
+        )?;
+        Ok(builder.page)
+    }
+
+    /// Returns the position at which `item` became visible.
+    pub fn read_visible_position(&self, item: &ContentEntry) -> Result<u64, StoreError> {
+        let sql = "SELECT position FROM delayed_entries WHERE log = ? AND sequence = ?";
+        let position = self
+            .database
+            .query_value(sql, (item.log.key.0, item.entry.sequence))?;
+        Ok(position.unwrap_or(item.cursor.position))
+    }
+
+    /// Like [`Store::read_visible_position`] for the entry with `entry_id`, which may be hidden or
+    /// deleted by now. Returns `None` if its log is not stored.
+    pub fn find_visible_position(&self, entry_id: &Hash) -> Result<Option<u64>, StoreError> {
+        let sql = "SELECT ifnull(delayed_entries.position, entries.position)
+                   FROM entries LEFT JOIN delayed_entries USING (log, sequence)
+                   WHERE is_erased AND substr(hash, 1, 8) = substr(?1, 1, 8) AND +hash = ?1";
+        if let Some(position) = self.database.query_value(sql, [entry_id.0])? {
+            return Ok(Some(position));
+        }
+        (self.find_stored_entry(entry_id)?)
+            .map(|item| self.read_visible_position(&item))
+            .transpose()
+    }
+
+    /// Records that an admin hid the entry with `entry_id`, which may not be stored yet, or that this no longer holds.
+    pub fn set_entry_hidden(&mut self, entry_id: &Hash, is_hidden: bool) -> Result<(), StoreError> {
+        if is_hidden {
+            let position = self.committed_position;
+            return self.put_value(HIDDEN_NAMESPACE, &entry_id.0, &position);
+        }
+        if let Some(position) = self.get_value::<u64>(HIDDEN_NAMESPACE, &entry_id.0)?
+            && let Some(item) = self.find_stored_entry(entry_id)?
+            && self.read_visible_position(&item)? > position
+        {
+            self.delay_entry(item.log.key, item.entry.sequence)?;
+        }
+        self.delete_value(HIDDEN_NAMESPACE, &entry_id.0).map(drop)
+    }
+
+    fn find_stored_entry(&self, entry_id: &Hash) -> Result<Option<ContentEntry>, StoreError> {
+        let (filter, mut after) = (
+            EntryFilter {
+                include_hidden: true,
+                ..EntryFilter::default()
+            },
+            None,
+        );
+        loop {
+            let EntryPage { mut items, next } = self.find_entry(entry_id, &filter, after)?;
+            if !items.is_empty() || next.is_none() {
+                return Ok(items.pop());
+            }
+            after = next;
+        }
+    }
+
+    /// Called after [`LogRow::get_visible_length`] of `log` changed from `previous_length`, other than by an append.
+    pub(crate) fn handle_visibility_change(
+        &mut self,
+        log: &LogRow,
+        previous_length: u64,
+    ) -> Result<(), StoreError> {
+        let length = log.get_visible_length();
+        if length == previous_length
+            || !log.has_application_entries()
+            || self.is_blocked(&log.author)?
+        {
+            Ok(())
+        } else if length < previous_length {
+            self.record_shown_length(log.key, length, previous_length)
+        } else {
+            self.delay_entries(log.key, previous_length, length)
+        }
+    }
+
+    /// Called after `author` was added to the block list or removed from it.
+    pub(crate) fn handle_block_change(
+        &mut self,
+        author: &UserId,
+        is_blocked: bool,
+    ) -> Result<(), StoreError> {
+        let logs = self.select_logs("author = ?", [self.find_author_key(author)?])?;
+        for log in logs.iter().filter(|log| log.has_application_entries()) {
+            match is_blocked {
+                true => self.record_shown_length(log.key, 0, log.get_visible_length())?,
+                false => self.delay_entries(log.key, 0, log.get_visible_length())?,
+            }
+        }
+        Ok(())
+    }
+
+    /// Records the last entry beyond `length`, up to `previous_length`, that a client may have read.
+    fn record_shown_length(
+        &mut self,
+        log: LogKey,
+        length: u64,
+        previous_length: u64,
+    ) -> Result<(), StoreError> {
+        let sequence: Option<u64> = self.database.query_value(
+            "SELECT sequence FROM entries LEFT JOIN delayed_entries USING (log, sequence)
+             WHERE log = ? AND sequence > ? AND sequence <= ?
+                 AND ifnull(delayed_entries.position, entries.position) <= ? ORDER BY sequence DESC",
+            (log.0, length.max(self.read_shown_length(log)?), previous_length, self.committed_position),
+        )?;
+        sequence.map_or(Ok(()), |sequence| {
+            self.put_record(
+                RecordOwner::Log(log),
+                SHOWN_LENGTH_RECORD,
+                &encode_value(&sequence),
+            )
+        })
+    }
+
+    fn read_shown_length(&self, log: LogKey) -> Result<u64, StoreError> {
+        let record = self.get_record(RecordOwner::Log(log), SHOWN_LENGTH_RECORD)?;
+        Ok(record.map_or(Ok(0), |bytes| decode_value(&bytes))?)
+    }
+
+    /// Gives new positions to the entries beyond `previous_length`, up to `length`, that were never
+    /// visible. If none of them is committed, no client has passed their arrival positions.
+    fn delay_entries(
+        &mut self,
+        log: LogKey,
+        previous_length: u64,
+        length: u64,
+    ) -> Result<(), StoreError> {
+        let sql = "SELECT position, sequence FROM entries
+                   WHERE log = ? AND sequence > ? AND sequence <= ? AND order_ms IS NOT NULL ORDER BY sequence";
+        let parameters = (
+            log.0,
+            previous_length.max(self.read_shown_length(log)?),
+            length,
+        );
+        let first_position = self.database.query_value::<u64>(sql, parameters)?;
+        if first_position.is_some_and(|position| position <= self.committed_position) {
+            for sequence in self
+                .database
+                .query_rows(sql, parameters, |row| Ok(row.get(1)?))?
+            {
+                self.delay_entry(log, sequence)?;
+            }
+        }
+        Ok(())
+    }
+
+    fn delay_entry(&mut self, log: LogKey, sequence: u64) -> Result<(), StoreError> {
+        let parameters = (log.0, sequence, self.allocate_position());
+        self.database
+            .execute("REPLACE INTO delayed_entries VALUES (?, ?, ?)", parameters)
+            .map(drop)
+    }
+}
+
+fn build_cursor(position: u64) -> EntryCursor {
+    EntryCursor {
+        position,
+        ..EntryCursor::default()
+    }
+}

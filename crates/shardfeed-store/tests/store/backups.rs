@@ -1,0 +1,85 @@
+//! Snapshots with files, and interrupted backups.
+
+use std::io::Read;
+use std::path::Path;
+
+use shardfeed_core::BlobId;
+use shardfeed_store::{BlobArea, Store, StoreError, extract_backup};
+use tempfile::tempdir;
+
+use crate::fixtures::create_rng;
+
+fn upload_file(store: &Store, content: &[u8]) -> BlobId {
+    let mut upload = store.get_blobs().start_upload();
+    upload.append_blocks(content).unwrap();
+    upload.finish(None).unwrap()
+}
+
+fn has_file(directory: &Path, blob_id: BlobId) -> bool {
+    let store = Store::open(directory, &mut create_rng(2)).unwrap();
+    store.get_blobs().contains((BlobArea::Own, blob_id))
+}
+
+#[test]
+fn backup_has_exactly_the_files_of_its_snapshot() {
+    let (directory, output_directory) = (tempdir().unwrap(), tempdir().unwrap());
+    let mut store = Store::open(directory.path(), &mut create_rng(1)).unwrap();
+    let deleted_id = upload_file(&store, b"deleted");
+    let snapshot = store.create_snapshot().unwrap().unwrap();
+    store
+        .get_blobs()
+        .remove_files(deleted_id, &[BlobArea::Own])
+        .unwrap();
+    let later_id = upload_file(&store, b"later");
+    snapshot.write_backup(output_directory.path(), &[]).unwrap();
+
+    assert_eq!(
+        [deleted_id, later_id].map(|blob_id| has_file(output_directory.path(), blob_id)),
+        [true, false]
+    );
+    assert_eq!(
+        directory
+            .path()
+            .join("blobs/uploads")
+            .read_dir()
+            .unwrap()
+            .count(),
+        0
+    );
+    drop(store);
+    assert!(!has_file(directory.path(), deleted_id));
+}
+
+#[test]
+fn interrupted_backup_does_not_open_and_can_be_repeated() {
+    let directory = tempdir().unwrap();
+    let mut store = Store::open(directory.path(), &mut create_rng(1)).unwrap();
+    let deleted_id = upload_file(&store, &[1; 1_000]);
+    let mut bytes = Vec::new();
+    store
+        .create_snapshot()
+        .unwrap()
+        .unwrap()
+        .read_to_end(&mut bytes)
+        .unwrap();
+    store
+        .get_blobs()
+        .remove_files(deleted_id, &[BlobArea::Own])
+        .unwrap();
+    let kept_id = upload_file(&store, b"kept");
+
+    for length in [0, 1_000, bytes.len() - 500, bytes.len() - 1] {
+        let output_directory = tempdir().unwrap();
+        let path = output_directory.path();
+        extract_backup(&bytes[..length], path).unwrap_err();
+        assert!(matches!(
+            Store::open(path, &mut create_rng(2)),
+            Err(StoreError::IncompleteBackup(_))
+        ));
+        extract_backup(store.create_snapshot().unwrap().unwrap(), path).unwrap();
+        assert_eq!(
+            [deleted_id, kept_id].map(|blob_id| has_file(path, blob_id)),
+            [false, true]
+        );
+    }
+}
