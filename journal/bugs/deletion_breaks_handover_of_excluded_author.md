@@ -12,4 +12,5 @@ made the batch unneeded, and an unneeded log counted as stored.
 store at the end, and a declined one must still reach its agreed prefix. Markers of an excluded author, fork branches included,
 are taken from a leaver or a mirror.
 
-**Test:** `log_of_an_excluded_author_arrives_although_a_deletion_proof_precedes_its_tombstone`.
+**Test:** `log_of_an_excluded_author_arrives_although_a_deletion_proof_precedes_its_tombstone` and
+`leaver_delivers_the_branches_of_an_excluded_author`.

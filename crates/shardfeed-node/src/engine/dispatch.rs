@@ -54,6 +54,7 @@ impl Engine {
     }
 
     pub(super) fn close_service_circuits(&mut self) {
+        self.app.discard_control_sessions();
         let circuits: Vec<_> = self
             .channels
             .circuits

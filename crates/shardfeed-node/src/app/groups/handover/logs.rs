@@ -169,7 +169,7 @@ impl LogImporter {
                 _ if is_revoked_user => Import::Declined,
                 Standing::Active(..) => Import::Stored,
                 Standing::Removed(membership) if ledger.has_left(membership) => Import::Stored,
-                Standing::Removed(_) if self.is_sender_trusted => Import::Stored,
+                _ if self.is_sender_trusted => Import::Stored,
                 _ if log.head.sequence == 0 => Import::Dependency,
                 _ => Import::Declined,
             });
@@ -218,7 +218,8 @@ impl LogImporter {
         };
         let is_stored = may_lack_head && import == Some(Import::Stored)
             || find_gap(app, session, logs, &offered.head)?.is_none();
-        if !is_stored && import != Some(Import::Declined) {
+        let is_required = self.is_sender_trusted && offered.accepted_sequence == 0;
+        if !is_stored && (is_required || import != Some(Import::Declined)) {
             return Ok(Receipt::Incomplete);
         }
         if let Some(log) = log.filter(|log| !is_stored && log.fork_sequence.is_none())

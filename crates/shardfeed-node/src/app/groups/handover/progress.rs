@@ -138,6 +138,11 @@ impl App {
             .map(drop)
     }
 
+    /// Drops the sessions after a rollback. Finishing one would store or purge on stale state.
+    pub(crate) fn discard_control_sessions(&mut self) {
+        self.groups.control_sessions.clear();
+    }
+
     /// Completes the handover because no member remains.
     pub(super) fn record_empty_group(&mut self, group_id: GroupId) -> Result<()> {
         self.update_progress(group_id, |progress| {

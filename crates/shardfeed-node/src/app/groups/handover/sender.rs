@@ -1,5 +1,6 @@
 //! The former member's side of a handover.
 
+use std::cmp::Reverse;
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
@@ -156,10 +157,11 @@ impl Sender {
                 self.unoffered_logs.push((log, accepted_sequence));
             }
         }
-        // The user's own messages are the most likely to have no other copy.
+        // The user's own messages are the most likely to have no other copy. A fork proof has the
+        // greatest sequence, and must precede its branches.
         let user_id = app.get_user_id();
         self.unoffered_logs
-            .sort_by_key(|(log, _)| (log.kind, log.author != user_id));
+            .sort_by_key(|(log, _)| (log.kind, log.author != user_id, Reverse(log.head.sequence)));
         self.unoffered_files = app.list_handover_files(group_id)?;
         Ok(())
     }

@@ -3,6 +3,7 @@
 use serde_json::json;
 use shardfeed_core::blob::{BLOCK_BYTES, BlobHasher, FANOUT};
 use shardfeed_node::app::feed::{Audience, NewEntry};
+use shardfeed_node::app::groups::GroupState;
 use shardfeed_node::{App, BlobLocation};
 use shardfeed_store::BlobArea;
 
@@ -119,4 +120,24 @@ fn leaver_delivers_a_file_that_was_uploaded_to_the_other_group_of_a_direct_chat(
         let download = (fixture.network).start_download(FOUNDER, blob_id, BlobLocation::default());
         assert!(fixture.network.finish_download(download.unwrap()).unwrap() == content);
     }
+}
+
+#[test]
+fn failed_call_during_an_upload_changes_nothing() {
+    let mut fixture = Fixture::new(6);
+    let author = fixture.add_member(LEFT_RELAY);
+    fixture.limit_link(author, 128);
+    fixture.attach_file(author, Visibility::Group, 10 * PHOTO_BYTES);
+    fixture.wait_for_texts(FOUNDER, &["photo"]);
+    fixture.call_with_user(FOUNDER, App::exclude_member, author);
+    fixture.network.run_for(DELIVERY_TIMEOUT);
+    let result = fixture.try_call(author, |app, group_id| {
+        app.leave_group(group_id)?;
+        app.delete_entry(Default::default())
+    });
+    assert!(result.is_err());
+    assert_eq!(
+        fixture.get_view(author).unwrap().state,
+        GroupState::Excluded
+    );
 }

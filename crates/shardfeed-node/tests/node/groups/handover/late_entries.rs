@@ -2,9 +2,10 @@
 
 use rand::SeedableRng;
 use rand::distr::{Alphanumeric, SampleString};
-use shardfeed_core::SeededRng;
+use shardfeed_core::{SeededRng, Topic};
 use shardfeed_node::App;
 use shardfeed_node::app::groups::GroupState;
+use shardfeed_store::LogKind;
 
 use crate::groups::files::{PHOTO_BYTES, Visibility};
 use crate::groups::fixture::{DELIVERY_TIMEOUT, FOUNDER, Fixture, LEFT_RELAY, RIGHT_RELAY};
@@ -113,4 +114,36 @@ fn excluded_author_delivers_its_photo_after_a_later_witness() {
     fixture.wait_for_texts(FOUNDER, &["photo"]);
     fixture.network.run_for(DELIVERY_TIMEOUT);
     fixture.assert_readable(FOUNDER, &file);
+}
+
+#[test]
+fn leaver_delivers_the_branches_of_an_excluded_author() {
+    let mut fixture = Fixture::new(6);
+    let [author, member] = [LEFT_RELAY, RIGHT_RELAY].map(|relay| fixture.add_member(relay));
+    fixture.send_message(author, "prefix");
+    fixture.start_partition();
+    let backup = fixture.network.get_store(author).copy_to_memory().unwrap();
+    fixture.send_message(author, "first branch");
+    fixture.network.run_for(DELIVERY_TIMEOUT);
+    fixture.network.stop_node(author);
+    fixture.network.start_node(author, backup).unwrap();
+    fixture.send_message(author, "second branch");
+    let count_branches = |fixture: &mut Fixture, node| -> usize {
+        let (topic, store) = (
+            Topic::Group(fixture.group_id),
+            fixture.network.get_store(node),
+        );
+        let logs = store.list_logs_of_kind(&topic, LogKind::Group).unwrap();
+        (logs
+            .iter()
+            .map(|log| store.list_branches(log).unwrap().len()))
+        .sum()
+    };
+    fixture.wait_for_value(2, |fixture| count_branches(fixture, FOUNDER));
+    fixture.call_with_user(FOUNDER, App::exclude_member, author);
+    fixture.network.stop_node(author);
+    fixture.call(FOUNDER, App::leave_group);
+    fixture.end_partition();
+    fixture.wait_until_purged(FOUNDER);
+    assert_eq!(count_branches(&mut fixture, member), 2);
 }
