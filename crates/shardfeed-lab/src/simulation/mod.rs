@@ -8,6 +8,7 @@ mod convergence;
 mod durability;
 mod faults;
 mod generator;
+mod handover;
 mod limits;
 mod membership;
 pub mod misbehaviour;

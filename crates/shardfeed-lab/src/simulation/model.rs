@@ -67,6 +67,8 @@ pub(super) struct NodeModel {
 #[derive(Default)]
 pub(super) struct NodeView {
     pub(super) shown: BTreeSet<EntryIndex>,
+    /// The messages that it stores as a mirror, or has shown and hides until their handover.
+    pub(super) unshown_messages: BTreeSet<EntryIndex>,
     /// The node's own entries that it marks as stored elsewhere.
     pub(super) marked_stored: BTreeSet<EntryIndex>,
     pub(super) forks: BTreeMap<LogId, ForkView>,

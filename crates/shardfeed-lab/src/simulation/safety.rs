@@ -47,6 +47,7 @@ impl Simulation<'_> {
         self.model.add_holder(node, store)?;
         self.check_forks(node)?;
         self.check_entries(node)?;
+        self.check_purges(node)?;
         self.update_uninformed_mirrors(node)?;
         self.check_timelines(node)?;
         self.record_stored_entries(node)?;
@@ -271,6 +272,11 @@ impl Simulation<'_> {
         let previous = std::mem::take(&mut self.model.get_node_mut(node).view.shown);
         for &index in previous.difference(&shown) {
             self.check_withdrawal(node, index)?;
+            self.model
+                .get_node_mut(node)
+                .view
+                .unshown_messages
+                .insert(index);
         }
         self.model.get_node_mut(node).view.shown = shown;
         Ok(())
