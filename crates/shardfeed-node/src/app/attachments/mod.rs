@@ -4,6 +4,7 @@
 mod copy;
 mod damage;
 mod eviction;
+mod forwarded;
 mod losses;
 mod mirrored;
 mod own_files;
@@ -19,6 +20,7 @@ use shardfeed_core::{GroupId, Hash, Instant, Topic};
 
 pub(crate) use self::copy::LocalCopy;
 use self::damage::ReferenceCheck;
+use self::forwarded::ForwardedFiles;
 use self::losses::LossSchedule;
 pub(crate) use self::losses::{FileLossNotice, compute_tag};
 pub use self::quota::MAX_REPLICA_BYTES;
@@ -32,6 +34,7 @@ use crate::{App, Result};
 pub(crate) struct Attachments {
     scans: Scans,
     check: ReferenceCheck,
+    forwarded: ForwardedFiles,
     losses: LossSchedule,
     /// Committed deletions of files that have yet to be carried out.
     releases: BTreeSet<Release>,
@@ -50,6 +53,7 @@ impl App {
         self.load_releases()?;
         self.load_uploads()?;
         self.start_file_checks()?;
+        self.start_forwarded_files();
         self.schedule_loss_notices();
         for group_id in self.list_known_group_ids() {
             self.mark_inventory_changed(group_id);
@@ -62,6 +66,7 @@ impl App {
         self.handle_scan_timeout()
             .and(self.run_file_checks())
             .and(self.send_due_loss_notices())
+            .and(self.delete_unnamed_files())
     }
 
     /// Updates the references in the transaction that changed their entries.
@@ -110,6 +115,7 @@ impl App {
             has_work.then_some(self.now),
             self.poll_scan_timeout(),
             self.attachments.check.due_at,
+            self.attachments.forwarded.next_check_at,
             self.attachments.losses.due_at,
         ];
         deadlines.into_iter().flatten().min()

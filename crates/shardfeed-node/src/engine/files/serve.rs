@@ -238,6 +238,7 @@ impl Engine {
                 let (block, bytes) = served.codec.decode_body::<Block>(body)?;
                 // In a resumed transfer the relay may not see the ancestors; only the requester verifies then.
                 if !bytes.is_empty() && served.copy.load_ancestors(block).is_ok() {
+                    self.app.record_forwarded_block(served.copy.get_blob_id());
                     let result = served.copy.insert_block(block, &bytes);
                     result
                         .inspect_err(|error| tracing::warn!(%error, "closing a file route"))

@@ -7,7 +7,7 @@ use shardfeed_store::BlobArea;
 
 use super::file_damage::{has_file, list_sealed_ids, restart_node};
 use super::files::{Attachment, PHOTO_BYTES, Visibility};
-use super::fixture::{DELIVERY_TIMEOUT, FOUNDER, Fixture, LEFT_RELAY};
+use super::fixture::{DELIVERY_TIMEOUT, FOUNDER, Fixture, LEFT_RELAY, RIGHT_RELAY};
 use crate::refusals::{count_author_bytes, publish_posts, set_limits, wait_for_bytes};
 
 const BUDGET_BYTES: u64 = 20 * PHOTO_BYTES as u64;
@@ -146,6 +146,26 @@ fn lower_cache_quota_evicts_cached_files_without_a_new_download() {
         .set_cache_quota(0);
     restart_node(fixture, follower);
     fixture.wait_until_files_deleted(&[follower]);
+}
+
+#[test]
+fn relay_keeps_a_forwarded_file_only_while_a_stored_entry_names_it() {
+    for (admitted_only, is_restarted) in
+        [(true, false), (true, true), (false, false), (false, true)]
+    {
+        let fixture = &mut Fixture::new(9);
+        set_limits(&mut fixture.network, RIGHT_RELAY, |limits| {
+            limits.admitted_only = Some(admitted_only)
+        });
+        let follower = fixture.add_follower(RIGHT_RELAY);
+        let files = attach_photos(fixture, FOUNDER, Visibility::Public, 0..1);
+        fixture.assert_readable(follower, &files[0]);
+        if is_restarted {
+            restart_node(fixture, RIGHT_RELAY);
+        }
+        fixture.network.run_for(DELIVERY_TIMEOUT);
+        assert_eq!(fixture.get_file_bytes(RIGHT_RELAY) == 0, admitted_only);
+    }
 }
 
 #[test]
