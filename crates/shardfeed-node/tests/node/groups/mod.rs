@@ -1,6 +1,7 @@
 //! Private groups on a simulated network.
 
 mod arrival_order;
+mod author_quotas;
 mod backhaul;
 mod chats;
 mod concurrent_joins;
